@@ -1,0 +1,1 @@
+"""A scheduler for disaggregated LLM serving across regions."""

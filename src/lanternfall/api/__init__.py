@@ -1,0 +1,1 @@
+"""The front door: OpenAI's HTTP API, tokenising and resuming."""

@@ -1,0 +1,1 @@
+"""Workloads, load, checkers, baseline policies and reports."""

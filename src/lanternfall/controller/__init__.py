@@ -1,0 +1,1 @@
+"""The controller core: sizes the pools against prices."""

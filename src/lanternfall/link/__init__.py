@@ -1,0 +1,1 @@
+"""The link core: owns and measures a region's outbound links."""

@@ -1,0 +1,1 @@
+"""What every part agrees on: the fleet, the cost model, tokens, hashes and messages."""

@@ -1,0 +1,42 @@
+"""Names for prefixes.
+
+A prompt is cut into blocks, and each block's hash covers everything before it, so one comparison tells
+whether two prompts agree up to there. The hash is SHA-256 under the cluster's secret: a client that cannot
+compute it cannot search for a collision. Hashes are packed end to end in `bytes`, and only whole blocks
+have one.
+"""
+
+from hashlib import sha256
+
+BLOCK_TOKENS = 128
+HASH_BYTES = 8
+TOKEN_BYTES = 4  # Tokens travel as little-endian uint32.
+_BLOCK_BYTES = BLOCK_TOKENS * TOKEN_BYTES
+
+
+def blocks_for(tokens: int) -> int:
+    """How many blocks of memory hold that many tokens."""
+    return -(-tokens // BLOCK_TOKENS)
+
+
+class PrefixHasher:
+    def __init__(self, secret: bytes) -> None:
+        self._key = sha256(b"prefix hashes\0" + secret).digest()
+
+    def root(self, cache_domain: str, cache_salt: str = "") -> bytes:
+        """Stands before a prompt's first block. Prompts with different roots share nothing."""
+        scope = f"{len(cache_domain)}:{cache_domain}{cache_salt}".encode(errors="surrogatepass")
+        return sha256(self._key + b"root" + scope).digest()[:HASH_BYTES]
+
+    def chain(self, previous: bytes, tokens: bytes) -> bytes:
+        """The hashes of the whole blocks in `tokens`, which follow the root or block named `previous`."""
+        key, hashes = self._key, []
+        for end in range(_BLOCK_BYTES, len(tokens) + 1, _BLOCK_BYTES):
+            previous = sha256(key + previous + tokens[end - _BLOCK_BYTES : end]).digest()[:HASH_BYTES]
+            hashes.append(previous)
+        return b"".join(hashes)
+
+    def extend(self, root: bytes, hashes: bytes, tokens: bytes) -> bytes:
+        """The hashes of all of `tokens`, given `hashes` for some prefix of them (or none)."""
+        hashed_bytes = len(hashes) // HASH_BYTES * _BLOCK_BYTES
+        return hashes + self.chain(hashes[-HASH_BYTES:] or root, tokens[hashed_bytes:])

@@ -1,0 +1,60 @@
+"""What work costs on one lane of a pod, and how long a client will wait for it.
+
+One iteration of a lane takes, in milliseconds:
+
+    work(chunk)     = b*new + c*new*(cached + new/2)
+    prefill only    = a + sum of work(chunk)
+    with any decode = d + e*batch + f*context_tokens + sum of work(chunk)
+
+The coefficients keep the milliseconds that they were fitted in. Every method returns seconds.
+"""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+Positive = Annotated[float, Meta(gt=0)]
+NotNegative = Annotated[float, Meta(ge=0)]
+Count = Annotated[int, Meta(ge=1)]
+
+MAX_CONTEXT_TOKENS = 128_000
+TOKEN_INTERVAL_S = 0.050  # Token i of a good reply arrives within the first-token limit plus i of these.
+MAX_GAP_S = 2.0  # No gap between the tokens of a good reply is longer.
+
+
+class Profile(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
+    """One kind of pod. The defaults are a 72-GPU GB200 rack serving Llama-3.1-405B with 4-bit weights."""
+
+    lanes: Count = 18
+    layers: Count = 126
+    kv_bytes_per_token: Count = 516_096
+    memory_bytes: Count = 9_288_000_000_000
+    fabric_bytes_per_s: Positive = 1.8e12
+    prefill_a_ms: NotNegative = 20.47
+    prefill_b_ms: Positive = 0.07696
+    prefill_c_ms: NotNegative = 1.701e-6
+    decode_d_ms: Positive = 23.36
+    decode_e_ms: NotNegative = 0.06814
+    decode_f_ms: NotNegative = 1.668e-5
+    on_demand_usd_per_hour: Positive = 1025.0
+    spot_usd_per_hour: Positive = 360.0
+
+    def work_s(self, new_tokens: float, cached_tokens: float) -> float:
+        """The part of an iteration that one chunk adds. It is the same however the tokens are chunked."""
+        per_token_ms = self.prefill_b_ms + self.prefill_c_ms * (cached_tokens + new_tokens / 2)
+        return new_tokens * per_token_ms / 1000
+
+    def prefill_s(self, new_tokens: float, cached_tokens: float = 0) -> float:
+        """One chunk alone on an idle lane."""
+        return self.prefill_a_ms / 1000 + self.work_s(new_tokens, cached_tokens)
+
+    def decode_load_s(self, streams: float, context_tokens: float) -> float:
+        """The part of a decode step that grows with the batch. `context_tokens` is summed over it."""
+        return (self.decode_e_ms * streams + self.decode_f_ms * context_tokens) / 1000
+
+    def step_s(self, streams: float, context_tokens: float) -> float:
+        return self.decode_d_ms / 1000 + self.decode_load_s(streams, context_tokens)
+
+    def first_token_limit_s(self, prompt_tokens: int) -> float:
+        """How long a good request may wait for its first token."""
+        return 0.5 + 2 * self.prefill_s(prompt_tokens)

@@ -1,0 +1,67 @@
+"""Reads fleet files, the built-in ones included, and refuses those that make no sense."""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator
+from itertools import permutations
+from pathlib import Path
+
+import msgspec
+
+from lanternfall.model.errors import InputError
+from lanternfall.model.fleet import DEFAULT_PROFILE, Fleet
+
+BUILT_IN = {path.stem: path for path in sorted(Path(__file__).parent.glob("*.toml"))}
+
+
+def load_fleet(name_or_path: str, scale: float = 1.0) -> Fleet:
+    """A built-in fleet, or a TOML or JSON file."""
+    if not 0 < scale <= 100:
+        raise InputError(f"--scale must be above 0 and at most 100, not {scale}")
+    path = BUILT_IN.get(name_or_path, Path(name_or_path))
+    try:
+        text = path.read_bytes()
+        if path.suffix == ".json":
+            fleet = msgspec.json.decode(text, type=Fleet)
+        else:
+            fleet = msgspec.toml.decode(text, type=Fleet)
+    except OSError as error:
+        names = ", ".join(BUILT_IN)
+        raise InputError(f"fleet {name_or_path}: {error.strerror}; the built-in fleets are {names}") from None
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise InputError(f"fleet {name_or_path}: {error}") from None
+    if problem := next(problems(fleet), None):
+        raise InputError(f"fleet {name_or_path}: {problem}")
+    return fleet.scaled(scale)
+
+
+def problems(fleet: Fleet) -> Iterator[str]:
+    """What is wrong between fields. The types have already checked each field alone."""
+    yield from _repeats("regions", (region.name for region in fleet.regions))
+    yield from _repeats("tenants", (tenant.name for tenant in fleet.tenants))
+    yield from _repeats("links", (f"{link.source} to {link.target}" for link in fleet.links))
+    if DEFAULT_PROFILE not in fleet.profiles:
+        yield f"`profiles` needs one named `{DEFAULT_PROFILE}`"
+    if len({(profile.kv_bytes_per_token, profile.layers) for profile in fleet.profiles.values()}) > 1:
+        yield "`profiles` serve one model, so they must agree on `kv_bytes_per_token` and `layers`"
+    for index, region in enumerate(fleet.regions):
+        for key in ("prefill_profile", "decode_profile"):
+            if getattr(region, key) not in fleet.profiles:
+                yield f"`regions[{index}].{key}` names no profile: {getattr(region, key)}"
+        if region.quota_pods < max(region.pods, region.min_prefill_pods + region.min_decode_pods):
+            yield f"`regions[{index}].max_pods` is below the region's starting or minimum size"
+    pairs = list(permutations(fleet.region_named, 2))
+    for index, link in enumerate(fleet.links):
+        if (link.source, link.target) not in pairs:
+            yield f"`links[{index}]` must join two different regions, not {link.source} and {link.target}"
+    yield from (f"`links` has none from {a} to {b}" for a, b in pairs if (a, b) not in fleet.link_between)
+    for key in ("decode_pods", "schedulers"):
+        if not any(getattr(region, key) for region in fleet.regions):
+            yield f"`regions` has no `{key}` anywhere"
+    if not fleet.tenants:
+        yield "`tenants` is empty"
+    if fleet.stores % 2 == 0:
+        yield "`stores` must be odd, so that a majority exists"
+
+
+def _repeats(key: str, names: Iterable[str]) -> Iterator[str]:
+    return (f"`{key}` lists {name} twice" for name, times in Counter(names).items() if times > 1)

@@ -1,0 +1,11 @@
+"""Everything that nodes say to each other. Importing this package defines every kind of message."""
+
+from lanternfall.model.messages import control, links
+from lanternfall.model.messages.base import Bulk, Message
+
+__all__ = ["Bulk", "Message", "all_kinds", "control", "links"]
+
+
+def all_kinds(base: type[Message] = Message) -> list[type[Message]]:
+    """Every concrete kind, for building a decoder."""
+    return [kind for child in base.__subclasses__() for kind in all_kinds(child) or [child]]

@@ -1,0 +1,54 @@
+"""Between the controller and what it sizes. Serving carries on without any of these."""
+
+from typing import Literal
+
+from lanternfall.model.messages.base import Amount, Id, Message, Quantity, Seconds
+
+
+class Usage(Message):
+    """From each pod to every controller, each second. Totals run from the pod's start, so loss is harmless."""
+
+    incarnation: Id
+    role: Literal["prefill", "decode"]
+    draining: bool
+    uptime_s: Quantity
+    prefill_lane_s: Quantity  # Total lane time spent on prefill.
+    decode_lane_s: Quantity  # Total lane time that decode needed, were its lanes packed full.
+    queued_s: Quantity  # Prefill work waiting now, in lane seconds.
+    jobs: Amount  # Streams, prefills and transfers now. A draining pod with none can be ended.
+    held_fraction: Quantity  # Of memory, pinned or reserved now.
+    cached_fraction: Quantity  # Of memory, evictable now.
+
+
+class Demand(Message):
+    """From each scheduler to every controller, each second. Totals run from the scheduler's start."""
+
+    incarnation: Id
+    uptime_s: Quantity
+    offered: Amount
+    refused: Amount
+    late: Amount  # Accepted, but the first token missed its limit.
+    forwarded: Amount  # Placed in another region.
+    prompt_tokens: Amount  # Of accepted requests, as are the next three.
+    cached_tokens: Amount
+    output_tokens: Amount
+    first_token_s: Quantity  # Summed.
+
+
+class Prices(Message):
+    """From the leading controller to every scheduler."""
+
+    term: Id  # Of the leadership. Receivers ignore an older one.
+    factors: dict[str, Quantity]  # By region: dollars and queue price of a lane, as a multiple of base spot.
+    delay_factor: Quantity = 1.0  # The latency debt: how much dearer than usual a second of delay is.
+
+
+class Drain(Message):
+    """Take no new work, and move or finish what is running. Repeats are harmless.
+
+    A preemption notice is a `Drain` from the cloud, with term 0, which every pod obeys.
+    """
+
+    term: Id
+    within_s: Seconds
+    then_role: Literal["prefill", "decode"] | None = None  # Serve again in this role, once drained.

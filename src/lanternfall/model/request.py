@@ -1,0 +1,106 @@
+"""What the front door and the scheduler core say to each other, inside one process."""
+
+from dataclasses import dataclass
+from enum import Enum
+from typing import Any, Literal, Protocol
+
+from msgspec import Struct
+
+from lanternfall.model.token_rows import Rows
+
+Transport = Literal["reuse", "recompute", "ship", "stream"]
+
+
+@dataclass(slots=True, frozen=True)
+class Resume:
+    """Where an earlier connection left off."""
+
+    position: int  # How many tokens the client has.
+    crc: int  # `zlib.crc32` of those tokens, packed. A continuation that differs is an error.
+    decode_pod: str  # Who probably still has them.
+
+
+@dataclass(slots=True, eq=False)
+class Request:
+    id: str
+    tenant: str
+    tokens: bytes  # The prompt: at least one token, packed.
+    root: bytes  # From `PrefixHasher.root`.
+    hashes: bytes  # From `PrefixHasher.chain`.
+    max_tokens: int  # At least 1, and with the prompt at most `MAX_CONTEXT_TOKENS`.
+    arrived_s: float  # On the scheduler's clock, as is the deadline.
+    deadline_s: float
+    ignore_eos: bool = False
+    sim_output_tokens: int = 0  # Passed to the simulated engine, and read by nothing else. 0 is none.
+    flex: bool = False
+    resume: Resume | None = None
+    client: Any = None  # The door's own.
+
+
+class Alternative(Struct, frozen=True, gc=False):
+    """A plan that lost."""
+
+    prefill_pod: str
+    decode_pod: str
+    transport: Transport
+    predicted_s: float
+    cost_usd: float
+
+
+class Placement(Struct, frozen=True, gc=False):
+    """The plan that the pods granted, with what they really had."""
+
+    source_pod: str | None  # Where a prefix was fetched from, if anywhere.
+    prefill_pod: str
+    decode_pod: str
+    transport: Transport
+    cached_tokens: int  # Prompt tokens that nobody computed for this attempt.
+    reused_tokens: int  # This and the next two add up to the context: already at the decode pod,
+    moved_tokens: int  # moved there,
+    recomputed_tokens: int  # or computed there.
+    predicted_s: float  # Time to the first token.
+    cost_usd: float  # The planner's objective: lane time at congestion prices, egress and delay.
+    reason: str
+    offers: int  # How many offers this request has taken so far.
+    alternatives: tuple[Alternative, ...] = ()
+
+
+class Refusal(Enum):
+    BUSY = "busy"  # 429
+    NO_PODS = "no_pods"  # 503
+
+
+class Ending(Enum):
+    STOP = "stop"
+    LENGTH = "length"
+    DEADLINE = "deadline_exceeded"
+    MISMATCH = "resume_mismatch"
+
+
+class Door(Protocol):
+    """Gets, for each request, `refused`, or else `accepted`, tokens and `ended`; after `cancel`, nothing.
+
+    Any of these may be called before `submit` returns. A resume is accepted at once, and never refused.
+    """
+
+    def refused(self, request: Request, why: Refusal) -> None: ...
+
+    def accepted(self, request: Request, slot: int) -> None:
+        """`slot` is a small number that names the stream in `deliver`. It is reused after the stream ends."""
+
+    def placed(self, request: Request, placement: Placement) -> None:
+        """Just before a new request's `accepted`, and again after each failover or move."""
+
+    def deliver(self, rows: Rows) -> None:
+        """The next tokens of many streams: in order, never repeated, and at most one row for each."""
+
+    def ended(self, request: Request, ending: Ending) -> None: ...
+
+
+class Desk(Protocol):
+    """The scheduler core, as a door sees it. Both calls are safe from inside a `Door` callback."""
+
+    def submit(self, request: Request) -> None: ...
+
+    def cancel(self, request: Request) -> None:
+        """Frees all that the request holds. Harmless if it has ended."""

@@ -1,0 +1,26 @@
+"""Tokens on their way to clients, as a table with one row for each stream.
+
+Peak traffic is 7.5 million tokens a second, so nothing on their path may cost a Python object for each.
+Rows have a fixed width: the frames of many pods join into one table, which numpy checks in a few calls.
+"""
+
+import numpy as np
+from numpy.typing import NDArray
+
+Rows = NDArray[np.uint32]
+
+SLOT = 0  # With SERIAL, the attempt: `serial << 32 | slot`.
+SERIAL = 1
+POSITION = 2  # Of the row's first token, within the reply.
+COUNT = 3  # How many of the token columns are filled.
+END = 4  # Whether the reply ends after them, and why.
+TOKENS = 5  # The first token column.
+ROW_TOKENS = 11
+ROW_WORDS = TOKENS + ROW_TOKENS
+ROW_BYTES = 4 * ROW_WORDS
+
+GOES_ON, STOPPED, AT_LENGTH = 0, 1, 2  # The values of END.
+
+
+def unpack_rows(packed: bytes) -> Rows:
+    return np.frombuffer(packed, np.uint32).reshape(-1, ROW_WORDS)

@@ -1,0 +1,1 @@
+"""The pod core: owns one rack's memory and lanes."""

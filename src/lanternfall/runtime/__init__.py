@@ -1,0 +1,1 @@
+"""Runs one core as a process: sockets, the store and metrics."""

@@ -1,0 +1,1 @@
+"""Runs the same cores in virtual time, reproducibly from a seed."""

@@ -1,0 +1,1 @@
+"""What production would supply, emulated: links, the spot market and faults."""
