@@ -39,6 +39,21 @@ class Preempt(OnNodes, tag="preempt", frozen=True, kw_only=True):
     pick: Literal["busiest", "random"] = "random"
 
 
+class Reclaim(_Event, tag="reclaim", frozen=True, kw_only=True):
+    """The market takes back each spot pod of a region with chance `fraction`, and sells none for `for_s`."""
+
+    region: str
+    fraction: Annotated[float, Meta(ge=0, le=1)]
+    notice_s: NotNegative = 0.0
+    for_s: NotNegative = 0.0
+
+
+class SetBootFailures(_Event, tag="boot_failures", frozen=True, kw_only=True):
+    """From now on, this share of launches boots, is billed, and never serves."""
+
+    fraction: Annotated[float, Meta(ge=0, le=1)]
+
+
 class Kill(OnNodes, tag="kill", frozen=True, kw_only=True):
     for_s: NotNegative = 0.0
 
@@ -69,4 +84,5 @@ class Partition(_Event, tag="partition", frozen=True, kw_only=True):
     one_way: bool = False
 
 
-Event = SetLink | SetPrice | Preempt | Kill | Pause | Wipe | Slow | Evict | Partition
+MarketEvent = SetPrice | Reclaim | SetBootFailures  # What `Cloud.apply` takes.
+Event = SetLink | MarketEvent | Preempt | Kill | Pause | Wipe | Slow | Evict | Partition
