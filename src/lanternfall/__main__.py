@@ -1,0 +1,5 @@
+"""`python -m lanternfall` is the `lanternfall` command."""
+
+from lanternfall.cli.main import main
+
+main()

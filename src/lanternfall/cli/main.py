@@ -1,0 +1,27 @@
+"""The `lanternfall` command. Each subcommand is a thin module that imports what it needs only when run."""
+
+import sys
+
+import typer
+
+from lanternfall.model.errors import InputError
+
+app = typer.Typer(
+    help="A scheduler for disaggregated LLM serving across regions.",
+    no_args_is_help=True,
+    add_completion=False,
+    pretty_exceptions_enable=False,  # They print local variables, which may hold keys.
+)
+
+
+@app.callback()
+def _group() -> None:
+    """Keeps each command a subcommand, however few there are."""
+
+
+def main() -> None:
+    try:
+        app(prog_name="lanternfall")
+    except InputError as error:
+        print(f"lanternfall: {error}", file=sys.stderr)
+        sys.exit(2)
