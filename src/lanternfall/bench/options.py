@@ -1,0 +1,106 @@
+"""What describes a run, live or simulated. Equal options give equal traffic."""
+
+import math
+from dataclasses import replace
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+
+from lanternfall.bench.workloads import WORKLOADS
+from lanternfall.bench.workloads.peak import REUSABLE_RANGE
+from lanternfall.bench.workloads.scenario import Scenario, Setting
+from lanternfall.bench.workloads.traces import read_events, replay
+from lanternfall.model.errors import InputError
+from lanternfall.model.fleet import Tenant
+from lanternfall.model.fleets import load_fleet
+
+_FULL_SIZE_PODS = 480
+_DEFAULT_WARMUP_S = 20.0
+_DEFAULT_SECONDS = 60.0
+CACHE_DOMAIN = "bench"
+
+
+class Options(Struct, frozen=True, kw_only=True):
+    fleet: str = "laptop"
+    scale: float = 1.0
+    workload: str | None = None  # `peak`, if there is no trace either.
+    seconds: float | None = None  # After the warm-up. By default a minute, or the whole trace.
+    warmup_s: float | None = None  # By default 20, or none for a trace.
+    load: float = 1.0
+    reusable: float = 0.7
+    trace: str | None = None
+    speedup: float = 1.0
+    smear_s: float = 0.0
+    spread: bool = True
+    events: str | None = None
+    policy: str = "lanternfall"
+    sizer: str = "fixed"
+    seed: int = 0
+
+    @property
+    def measure_from_s(self) -> float:
+        if self.warmup_s is not None:
+            return self.warmup_s
+        return 0.0 if self.trace else _DEFAULT_WARMUP_S
+
+
+def prepare(options: Options) -> Scenario:
+    """The scenario, with its events in order and its tenants in its fleet."""
+    _validate(options)
+    scenario = _replay(options, options.trace) if options.trace else _built_in(options)
+    events = list(scenario.events)
+    if options.events:
+        events += read_events(Path(options.events), scenario.fleet)
+    tenants = {tenant.name: tenant for tenant in scenario.fleet.tenants}
+    for name in scenario.tenants:
+        tenants[name] = msgspec.structs.replace(
+            tenants.get(name, Tenant(name=name)), cache_domain=CACHE_DOMAIN
+        )
+    fleet = msgspec.structs.replace(scenario.fleet, tenants=tuple(tenants.values()))
+    return replace(scenario, fleet=fleet, events=sorted(events, key=lambda event: event.at_s))
+
+
+def _built_in(options: Options) -> Scenario:
+    unscaled_pods = sum(region.pods for region in load_fleet(options.fleet).regions)
+    setting = Setting(
+        fleet=load_fleet(options.fleet, options.scale),
+        size=options.scale * unscaled_pods / _FULL_SIZE_PODS,
+        load=options.load,
+        warmup_s=options.measure_from_s,
+        seconds=options.seconds or _DEFAULT_SECONDS,
+        seed=options.seed,
+        reusable=options.reusable,
+    )
+    return WORKLOADS[options.workload or "peak"](setting)
+
+
+def _replay(options: Options, trace: str) -> Scenario:
+    scenario = replay(
+        Path(trace),
+        load_fleet(options.fleet, options.scale),
+        options.seed,
+        speedup=options.speedup * options.load,
+        smear_s=options.smear_s,
+        spread=options.spread,
+        until_s=options.measure_from_s + (options.seconds or math.inf),
+    )
+    if scenario.duration_s < options.measure_from_s:
+        raise InputError(f"--warmup is longer than the trace, which lasts {scenario.duration_s:.0f} s")
+    return scenario
+
+
+def _validate(options: Options) -> None:
+    if options.trace and options.workload:
+        raise InputError("give --workload or --trace, not both")
+    if options.workload and options.workload not in WORKLOADS:
+        raise InputError(f"--workload must be one of {', '.join(WORKLOADS)}, not {options.workload}")
+    for name, value in {"seconds": options.seconds, "load": options.load, "speedup": options.speedup}.items():
+        if value is not None and not 0 < value < math.inf:
+            raise InputError(f"--{name} must be above 0, not {value}")
+    for name, value in {"warmup": options.warmup_s, "smear": options.smear_s, "seed": options.seed}.items():
+        if value is not None and not 0 <= value < math.inf:
+            raise InputError(f"--{name} must be 0 or more, not {value}")
+    least, most = REUSABLE_RANGE
+    if not least <= options.reusable <= most:
+        raise InputError(f"--reusable must be from {least} to {most}, not {options.reusable}")

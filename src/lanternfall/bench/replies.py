@@ -1,0 +1,44 @@
+"""Reference replies, many at a time.
+
+Each token depends on the one before, so one reply cannot be vectorised. A thousand replies can: sorted by
+length, those still running at any step are a leading slice.
+"""
+
+from collections.abc import Generator, Sequence
+
+import numpy as np
+
+from lanternfall.bench.workloads.scenario import PastReply
+from lanternfall.model.reference import POSITION_STEP, POSITION_WORDS, Tokens, mix_words
+
+_STEPS_BETWEEN_PAUSES = 32
+
+
+def write_replies(
+    starts: Sequence[PastReply], alphabet: Tokens
+) -> Generator[None, None, tuple[list[Tokens], list[int]]]:
+    """Returns each reply and the state after it. Yields about every millisecond, for an event loop's sake."""
+    states, positions, lengths = np.array(starts, np.uint64).T
+    sizes = lengths.astype(np.intp)
+    ends = np.cumsum(sizes)
+    order = np.argsort(-sizes, kind="stable")
+    states, words, cursors = states[order], POSITION_WORDS[positions[order]], (ends - sizes)[order]
+    running = np.searchsorted(-sizes[order], -np.arange(sizes.max())).tolist()
+    choices, step_word = np.array(len(alphabet), np.uint64), np.array(POSITION_STEP, np.uint64)
+    written = np.empty(ends[-1], np.uint32)
+    for step, count in enumerate(running):
+        state, word = states[:count], words[:count]
+        draws = mix_words(state)
+        draws -= (
+            draws // choices * choices
+        )  # numpy divides by a constant several times faster than it does `%`.
+        tokens = alphabet.take(draws.view(np.int64))
+        written[step:][cursors[:count]] = tokens
+        state += mix_words(word + tokens)
+        word += step_word
+        if step % _STEPS_BETWEEN_PAUSES == 0:
+            yield None
+    after = np.empty_like(states)
+    after[order] = states
+    bounds = [0, *ends.tolist()]
+    return [written[bounds[n] : bounds[n + 1]] for n in range(len(starts))], after.tolist()

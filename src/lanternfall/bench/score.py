@@ -1,0 +1,193 @@
+"""Judges each request, and then the load.
+
+A `Tally` holds only counts, so the tallies of many processes and machines add up exactly.
+"""
+
+from bisect import bisect
+from collections.abc import Iterable
+from math import ceil
+from typing import Any, Literal, get_args
+
+from msgspec import Struct
+
+from lanternfall.model.cost import MAX_GAP_S
+from lanternfall.model.request import Transport
+
+Verdict = Literal["good", "late_first_token", "fell_behind", "stalled", "refused", "error", "wrong", "lost"]
+Histogram = dict[int, int]  # Counts by whole milliseconds, rounded up.
+
+BANDS = ("under 2k", "2-8k", "8-32k", "over 32k")
+_BAND_STARTS = (2000, 8000, 32_001)
+_COMPLETED = ("good", "late_first_token", "fell_behind", "stalled")
+HELD_OVERALL, HELD_IN_EACH_PART, HELD_GAP_P99_MS = 0.99, 0.95, 250
+
+
+def judge_timing(*, flex: bool, first_late_s: float, worst_late_s: float, longest_gap_s: float) -> Verdict:
+    """For a reply that came whole, exact and by its deadline. Lateness is counted from each token's limit."""
+    if flex:
+        return "good"
+    if first_late_s > 0:
+        return "late_first_token"
+    if longest_gap_s > MAX_GAP_S:
+        return "stalled"
+    return "fell_behind" if worst_late_s > 0 else "good"
+
+
+class Tally(Struct):
+    measure_from_s: float
+    cells: dict[str, int] = {}  # By "verdict/region/minute/band". This and the rest leave the warm-up out,
+    transports: dict[str, int] = {}
+    ttft_ms: Histogram = {}
+    gap_ms: Histogram = {}
+    prompt_tokens: int = 0
+    cached_tokens: int = 0
+    verdicts: dict[str, int] = {}  # except for these two.
+    resumes: int = 0
+
+    def count(
+        self, verdict: Verdict, at_s: float, region: str, prompt_tokens: int, ttft_s: float | None
+    ) -> None:
+        self.verdicts[verdict] = self.verdicts.get(verdict, 0) + 1
+        if at_s >= self.measure_from_s:
+            minute = int((at_s - self.measure_from_s) // 60)
+            cell = f"{verdict}/{region}/{minute}/{BANDS[bisect(_BAND_STARTS, prompt_tokens)]}"
+            self.cells[cell] = self.cells.get(cell, 0) + 1
+            if ttft_s is not None:
+                record(self.ttft_ms, ttft_s)
+
+    def count_plan(self, at_s: float, transport: str | None, prompt_tokens: int, cached_tokens: int) -> None:
+        if at_s >= self.measure_from_s:
+            if transport:
+                self.transports[transport] = self.transports.get(transport, 0) + 1
+            self.prompt_tokens += prompt_tokens
+            self.cached_tokens += min(cached_tokens, prompt_tokens)
+
+    def add(self, other: "Tally") -> None:
+        for name in ("cells", "transports", "ttft_ms", "gap_ms", "verdicts"):
+            add_counts(getattr(self, name), getattr(other, name).items())
+        self.prompt_tokens += other.prompt_tokens
+        self.cached_tokens += other.cached_tokens
+        self.resumes += other.resumes
+
+
+class Books(Struct, kw_only=True):
+    """What the world saw of a run, which its clients could not."""
+
+    usd: float = 0.0  # After the warm-up, egress included.
+    limit_violations: int = 0
+    lane_time: dict[str, float] = {}  # Shares of all lanes' time after the warm-up.
+
+
+class Result(Struct, kw_only=True):
+    runtime: Literal["live", "simulated"]
+    offered: int
+    good: int
+    completed: int
+    refused: int
+    errors: int
+    wrong: int
+    lost: int
+    limit_violations: int
+    held: bool
+    not_held_because: list[str]
+    ttft_p50_ms: float
+    ttft_p99_ms: float
+    gap_p99_ms: float
+    prefix_hit_ratio: float
+    usd: float
+    usd_per_million_good: float | None  # None when nothing was good.
+    transports: dict[str, int]
+    seconds: float
+    offered_per_s: float
+    good_per_s: float
+    resumes: int
+    truncated: int
+    not_good: dict[str, int]
+    good_by_region: dict[str, float]
+    good_by_minute: dict[str, float]
+    good_by_band: dict[str, float]
+    lane_time: dict[str, float]
+
+    @property
+    def kept_promises(self) -> bool:
+        return not (self.wrong or self.lost or self.limit_violations)
+
+
+def score(
+    tally: Tally, books: Books, runtime: Literal["live", "simulated"], seconds: float, truncated: int
+) -> Result:
+    cells = [(cell.split("/"), count) for cell, count in tally.cells.items()]
+    verdicts = dict.fromkeys(get_args(Verdict), 0)
+    add_counts(verdicts, ((parts[0], count) for parts, count in cells))
+    offered, good = sum(verdicts.values()), verdicts["good"]
+    by_region = dict(sorted(_good_shares(cells, 1).items()))
+    by_minute = dict(sorted(_good_shares(cells, 2).items(), key=lambda item: int(item[0])))
+    by_band = dict(sorted(_good_shares(cells, 3).items(), key=lambda item: BANDS.index(item[0])))
+    wrong, lost = tally.verdicts.get("wrong", 0), tally.verdicts.get("lost", 0)
+    gap_p99_ms = percentile(tally.gap_ms, 0.99)
+
+    failings = ["a promise was broken"] if wrong or lost or books.limit_violations else []
+    if (share := good / max(offered, 1)) < HELD_OVERALL:
+        failings.append(f"{share:.2%} good overall")
+    for kind, shares in {"region": by_region, "minute": by_minute, "band": by_band}.items():
+        failings += [f"{s:.1%} good in {kind} {part}" for part, s in shares.items() if s < HELD_IN_EACH_PART]
+    if gap_p99_ms > HELD_GAP_P99_MS:
+        failings.append(f"p99 gap of {gap_p99_ms} ms")
+    return Result(
+        runtime=runtime,
+        offered=offered,
+        good=good,
+        completed=sum(verdicts[verdict] for verdict in _COMPLETED),
+        refused=verdicts["refused"],
+        errors=verdicts["error"],
+        wrong=wrong,
+        lost=lost,
+        limit_violations=books.limit_violations,
+        held=not failings,
+        not_held_because=failings,
+        ttft_p50_ms=percentile(tally.ttft_ms, 0.5),
+        ttft_p99_ms=percentile(tally.ttft_ms, 0.99),
+        gap_p99_ms=gap_p99_ms,
+        prefix_hit_ratio=tally.cached_tokens / max(tally.prompt_tokens, 1),
+        usd=books.usd,
+        usd_per_million_good=books.usd / good * 1e6 if good else None,
+        transports=dict.fromkeys(get_args(Transport), 0) | tally.transports,
+        seconds=seconds,
+        offered_per_s=offered / seconds if seconds else 0.0,
+        good_per_s=good / seconds if seconds else 0.0,
+        resumes=tally.resumes,
+        truncated=truncated,
+        not_good={verdict: count for verdict, count in verdicts.items() if count and verdict != "good"},
+        good_by_region=by_region,
+        good_by_minute=by_minute,
+        good_by_band=by_band,
+        lane_time=books.lane_time,
+    )
+
+
+def record(histogram: Histogram, seconds: float) -> None:
+    milliseconds = ceil(seconds * 1000)
+    histogram[milliseconds] = histogram.get(milliseconds, 0) + 1
+
+
+def percentile(histogram: Histogram, fraction: float) -> int:
+    """The least value that this fraction of all do not exceed, or 0 if there are none."""
+    rank = fraction * sum(histogram.values())
+    for value, count in sorted(histogram.items()):
+        rank -= count
+        if rank <= 1e-9:
+            return value
+    return 0
+
+
+def add_counts(total: dict[Any, int], more: Iterable[tuple[Any, int]]) -> None:
+    for key, count in more:
+        total[key] = total.get(key, 0) + count
+
+
+def _good_shares(cells: list[tuple[list[str], int]], column: int) -> dict[str, float]:
+    offered: dict[str, int] = {}
+    good: dict[str, int] = {}
+    add_counts(offered, ((parts[column], count) for parts, count in cells))
+    add_counts(good, ((parts[column], count) for parts, count in cells if parts[0] == "good"))
+    return {part: good.get(part, 0) / count for part, count in offered.items()}
