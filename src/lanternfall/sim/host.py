@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterable
 from random import Random
 from typing import TYPE_CHECKING, Any
 
+from lanternfall.link.pacer import Pacer
 from lanternfall.model.messages import Message
 from lanternfall.model.node import Member, Node, Store
 from lanternfall.sim.clock import Clock
@@ -23,6 +24,7 @@ class Host:
         self.running = True  # Alive and not paused.
         # No two clocks agree, so that code which compares them fails here first.
         self.skew_s = float(rng.randrange(1000))
+        self.pacers: dict[str, Pacer] = {}  # By far region.
         self._clock = clock
         self._network = network
         self._missed: list[tuple[Callable[..., None], tuple[Any, ...]]] = []

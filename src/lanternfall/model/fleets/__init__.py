@@ -8,7 +8,8 @@ from pathlib import Path
 import msgspec
 
 from lanternfall.model.errors import InputError
-from lanternfall.model.fleet import DEFAULT_PROFILE, Fleet
+from lanternfall.model.fleet import BYTES_PER_S_PER_GBPS, DEFAULT_PROFILE, Fleet
+from lanternfall.model.shares import Shares
 
 BUILT_IN = {path.stem: path for path in sorted(Path(__file__).parent.glob("*.toml"))}
 
@@ -29,7 +30,7 @@ def load_fleet(name_or_path: str, scale: float = 1.0) -> Fleet:
         raise InputError(f"fleet {name_or_path}: {error.strerror}; the built-in fleets are {names}") from None
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise InputError(f"fleet {name_or_path}: {error}") from None
-    if problem := next(problems(fleet), None):
+    if problem := next(problems(fleet), None) or next(_narrow_links(fleet.scaled(scale)), None):
         raise InputError(f"fleet {name_or_path}: {problem}")
     return fleet.scaled(scale)
 
@@ -61,6 +62,16 @@ def problems(fleet: Fleet) -> Iterator[str]:
         yield "`tenants` is empty"
     if fleet.stores % 2 == 0:
         yield "`stores` must be odd, so that a majority exists"
+
+
+def _narrow_links(fleet: Fleet) -> Iterator[str]:
+    for index, link in enumerate(fleet.links):
+        least_gbps = Shares(fleet, link).least_reserved_bytes_per_s / BYTES_PER_S_PER_GBPS
+        if link.reserved_gbps < least_gbps:
+            yield (
+                f"`links[{index}].reserved_gbps` must be at least {least_gbps + 0.005:.2f}, "
+                f"to carry the prompts and tokens of every node that {link.source} may have"
+            )
 
 
 def _repeats(key: str, names: Iterable[str]) -> Iterator[str]:

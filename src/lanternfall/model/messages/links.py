@@ -2,11 +2,12 @@
 
 pod ─ LinkAsk ─▶ gate ─ LinkGrant or LinkRefusal ─▶ pod
 pod ─ SliceAsk ─▶ gate ─ Slice ─▶ pod ═ Cache ═▶ far pod ─ Receipt ─▶ gate      (until all is sent)
+gate ═ Probe ═▶ far gate ─ ProbeReceipt ─▶ gate                                 (while no cache flows)
 """
 
 from msgspec import Struct
 
-from lanternfall.model.messages.base import Amount, Id, Message, Quantity, Seconds
+from lanternfall.model.messages.base import Amount, Bulk, Id, Message, Quantity, Seconds
 
 # A slice may be spent only this long after it was *asked* for, by the sender's own clock. So a sender that
 # was paused cannot wake and spend old slices, and no two clocks need agree.
@@ -63,12 +64,23 @@ class LinkDone(Message):
     transfer: Id
 
 
+class Probe(Bulk):
+    """Filler, sent to any gate of the far region to see how long the link takes to carry it."""
+
+    number: Id
+
+
+class ProbeReceipt(Message):
+    number: Id
+
+
 class LinkState(Struct, frozen=True, array_like=True, gc=False):
     to_region: str
     capacity_bytes_per_s: Quantity  # As measured, and never above the reserved share. 0 if cut off.
     leased_bytes_per_s: Quantity  # The rate at which the gate would pace cache now.
     backlog_s: Quantity  # How long a transfer granted now would wait for its first slice.
     used_bytes_per_s: Quantity
+    urgent_backlog_s: Quantity = 0.0  # The same wait, for a transfer that is due within two seconds.
 
 
 class LinkReport(Message):

@@ -1,0 +1,141 @@
+"""Moves a TCP connection's bytes over emulated links, and tells the meter when they can have come."""
+
+import asyncio
+import math
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from time import monotonic
+from typing import cast
+
+from lanternfall.model.fleet import Fleet
+from lanternfall.world.link import EmulatedLink
+
+_LINE_BYTES = 512
+_BULK_PIECE_BYTES = 2048  # Real bytes arrive in pieces, so a long read does not arrive all at its end.
+_PIECE_BYTES = 65_536
+_CATCH_UP_S = 0.1  # After a large read or a wait, the socket may hold old bytes for this much longer.
+
+
+def _call_at(at_s: float, callback: Callable[[], None]) -> None:
+    """The loop's own clock is coarse, and it would spin on a wait that it rounds to nothing."""
+    asyncio.get_running_loop().call_later(max(at_s - monotonic(), 0.001), callback)
+
+
+@dataclass
+class Sockets:
+    """What the connections of one emulator share."""
+
+    open: set["End"] = field(default_factory=set)
+    waiting: set["End"] = field(default_factory=set)  # Not being read, for want of room further on.
+    looked_at_s: float = field(default_factory=monotonic)  # Whatever is read now came after this.
+
+
+class Direction:
+    def __init__(self, fleet: Fleet, source: str, target: str) -> None:
+        self.link = EmulatedLink(fleet, fleet.link_between[source, target], monotonic, _call_at, self._launch)
+        self._flying: deque[tuple[float, End, bytes]] = deque()
+
+    def _launch(self, at_s: float, to: "End", piece: bytes) -> None:
+        self._flying.append((at_s, to, piece))
+        if len(self._flying) == 1:
+            _call_at(at_s, self._land)
+
+    def _land(self) -> None:
+        now_s = monotonic()
+        while self._flying and self._flying[0][0] <= now_s:
+            _, to, piece = self._flying.popleft()
+            to.write(piece)
+        if self._flying:
+            _call_at(self._flying[0][0], self._land)
+
+
+class End(asyncio.Protocol):
+    """One of a relayed connection's two sockets. What it reads crosses `outward` and is written by `peer`."""
+
+    peer: "End"
+
+    def __init__(self, sockets: Sockets, on_line: Callable[["End", bytes], None] | None = None) -> None:
+        """With `on_line`, the socket's first line says where it leads, and `on_line` joins or closes it."""
+        self.outward: Direction | None = None
+        self.weight = 1
+        self.blocked = True  # Nothing can be written to this socket yet, or for now.
+        self._sockets, self._on_line = sockets, on_line
+        self._early: list[bytes] = []
+        self._transport: asyncio.Transport | None = None
+        self._line = b""
+        self._unread_since_s = sockets.looked_at_s
+        self._behind_until_s = monotonic() + _CATCH_UP_S
+
+    def join(self, peer: "End", outward: Direction, weight: int) -> None:
+        self.peer, self.outward, self.weight = peer, outward, weight
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self.blocked = False
+        self._sockets.open.add(self)
+        for piece in self._early:
+            self.write(piece)
+        self._early.clear()
+
+    def data_received(self, data: bytes) -> None:
+        if self.outward is None:
+            line, ended, data = (self._line + data).partition(b"\n")
+            self._line = line
+            if len(line) > _LINE_BYTES:
+                self.close()
+            elif ended and self._on_line:
+                self._on_line(self, line)
+            if self.outward is None:
+                return
+        self._cross(self.outward.link, data)
+
+    def _cross(self, link: EmulatedLink, data: bytes) -> None:
+        now_s, bulk = monotonic(), self.weight > 1
+        if self._sockets.looked_at_s > self._behind_until_s:
+            self._unread_since_s = self._sockets.looked_at_s
+        if len(data) >= _PIECE_BYTES:
+            self._behind_until_s = now_s + _CATCH_UP_S
+        link.meter.add(len(data) * self.weight, self._unread_since_s, now_s)
+        step = _BULK_PIECE_BYTES if bulk else _PIECE_BYTES
+        for start in range(0, len(data), step):
+            piece = data[start : start + step]
+            link.enter(now_s, len(piece) * self.weight, bulk, (self.peer, piece))
+        if self._transport and (self.peer.blocked or link.is_full(bulk)):
+            self._transport.pause_reading()
+            self._behind_until_s = math.inf
+            self._sockets.waiting.add(self)
+
+    def resume_if_room(self) -> None:
+        assert self.outward is not None
+        if not self.peer.blocked and not self.outward.link.is_full(self.weight > 1):
+            self._sockets.waiting.discard(self)
+            self._behind_until_s = monotonic() + _CATCH_UP_S
+            if self._transport and not self._transport.is_closing():
+                self._transport.resume_reading()
+
+    def write(self, piece: bytes) -> None:
+        """An empty piece is the news that the other side has closed."""
+        if self._transport is None:
+            if self.blocked:  # Still dialling.
+                self._early.append(piece)
+        elif not piece:
+            self._transport.close()
+        elif not self._transport.is_closing():
+            self._transport.write(piece)
+
+    def pause_writing(self) -> None:
+        self.blocked = True
+
+    def resume_writing(self) -> None:
+        self.blocked = False
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._transport, self.blocked = None, False
+        self._sockets.open.discard(self)
+        if self.outward is not None:
+            self.outward.link.enter(monotonic(), 1, self.weight > 1, (self.peer, b""))
+
+    def close(self) -> None:
+        if self._transport:
+            self._transport.abort()
