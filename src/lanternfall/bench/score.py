@@ -17,9 +17,10 @@ Verdict = Literal["good", "late_first_token", "fell_behind", "stalled", "refused
 Histogram = dict[int, int]  # Counts by whole milliseconds, rounded up.
 
 BANDS = ("under 2k", "2-8k", "8-32k", "over 32k")
-_BAND_STARTS = (2000, 8000, 32_001)
+BAND_STARTS = (2000, 8000, 32_001)
 _COMPLETED = ("good", "late_first_token", "fell_behind", "stalled")
 HELD_OVERALL, HELD_IN_EACH_PART, HELD_GAP_P99_MS = 0.99, 0.95, 250
+SILENCE_S = 2.5  # A client that hears nothing for this long, not even a keep-alive, tries another scheduler.
 
 
 def judge_timing(*, flex: bool, first_late_s: float, worst_late_s: float, longest_gap_s: float) -> Verdict:
@@ -50,7 +51,7 @@ class Tally(Struct):
         self.verdicts[verdict] = self.verdicts.get(verdict, 0) + 1
         if at_s >= self.measure_from_s:
             minute = int((at_s - self.measure_from_s) // 60)
-            cell = f"{verdict}/{region}/{minute}/{BANDS[bisect(_BAND_STARTS, prompt_tokens)]}"
+            cell = f"{verdict}/{region}/{minute}/{BANDS[bisect(BAND_STARTS, prompt_tokens)]}"
             self.cells[cell] = self.cells.get(cell, 0) + 1
             if ttft_s is not None:
                 record(self.ttft_ms, ttft_s)
@@ -163,6 +164,15 @@ def score(
         good_by_band=by_band,
         lane_time=books.lane_time,
     )
+
+
+def lane_shares(before_s: dict[str, float], after_s: dict[str, float]) -> dict[str, float]:
+    """From two readings of the lane seconds spent on `prefill` and `decode`, and of `all` that there were."""
+    spent_s = {use: after_s[use] - before_s[use] for use in after_s}
+    if spent_s["all"] <= 0:
+        return {}
+    prefill, decode = spent_s["prefill"] / spent_s["all"], spent_s["decode"] / spent_s["all"]
+    return {"prefill": prefill, "decode": decode, "idle": max(1 - prefill - decode, 0.0)}
 
 
 def record(histogram: Histogram, seconds: float) -> None:

@@ -4,6 +4,7 @@ import sys
 
 import typer
 
+from lanternfall.cli import reference, sim
 from lanternfall.model.errors import InputError
 
 app = typer.Typer(
@@ -17,6 +18,10 @@ app = typer.Typer(
 @app.callback()
 def _group() -> None:
     """Keeps each command a subcommand, however few there are."""
+
+
+app.command()(sim.sim)
+app.command()(reference.reference)
 
 
 def main() -> None:

@@ -1,0 +1,98 @@
+"""Shows a run to a person while it goes, and its result when it ends."""
+
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+import msgspec
+from rich.console import Console
+from rich.progress import BarColumn, Progress, TextColumn, TimeElapsedColumn
+from rich.table import Table
+
+from lanternfall.bench.score import Result
+from lanternfall.model.errors import InputError
+
+ShowProgress = Callable[[float, Mapping[str, int]], None]  # Takes seconds into the run, and verdicts so far.
+
+_PLAIN_LINES = 10
+
+
+@contextmanager
+def progress(duration_s: float, warmup_s: float) -> Iterator[ShowProgress]:
+    """A bar on a terminal, and a few plain lines in a log."""
+    console = Console(stderr=True, highlight=False)
+    columns = (
+        TextColumn("{task.description}"),
+        BarColumn(),
+        TimeElapsedColumn(),
+        TextColumn("{task.fields[counts]}"),
+    )
+    with Progress(*columns, console=console, transient=True, disable=not console.is_terminal) as bar:
+        task = bar.add_task("starting", total=duration_s, counts="")
+        next_line_s = 0.0
+
+        def show(at_s: float, verdicts: Mapping[str, int]) -> None:
+            nonlocal next_line_s
+            phase = "warming up" if at_s < warmup_s else "measuring" if at_s < duration_s else "finishing"
+            counts = _listed({verdict: count for verdict, count in verdicts.items() if count}, ",")
+            bar.update(
+                task, completed=at_s, description=f"{phase} {at_s:.0f}/{duration_s:.0f} s", counts=counts
+            )
+            if not console.is_terminal and at_s >= next_line_s:
+                next_line_s = at_s + max(duration_s / _PLAIN_LINES, 10)
+                console.print(f"{phase} {at_s:.0f}/{duration_s:.0f} s: {counts}", soft_wrap=True)
+
+        yield show
+
+
+def show_result(result: Result, costs: Mapping[str, Any]) -> None:
+    """`costs` are what the run itself took, which differ from one run to the next."""
+    r = result
+    dollars = "-" if r.usd_per_million_good is None else f"${r.usd_per_million_good:,.0f}"
+    rows = {
+        "offered": f"{r.offered:,} in {r.seconds:.0f} s, {r.offered_per_s:,.1f} a second ({r.runtime})",
+        "good": f"{r.good:,}, {r.good / max(r.offered, 1):.2%}",
+        "not good": _listed(r.not_good, ","),
+        "good by region": _listed(r.good_by_region, ".1%"),
+        "good by band": _listed(r.good_by_band, ".1%"),
+        "good by minute": " ".join(f"{share:.1%}" for share in r.good_by_minute.values()),
+        "first token": f"p50 {r.ttft_p50_ms:,} ms, p99 {r.ttft_p99_ms:,} ms",
+        "gap": f"p99 {r.gap_p99_ms:,} ms",
+        "prefix hits": f"{r.prefix_hit_ratio:.1%}",
+        "transports": _listed(r.transports, ","),
+        "lane time": _listed(r.lane_time, ".1%"),
+        "a million good": dollars,
+        "resumes": f"{r.resumes:,}" if r.resumes else "",
+        "truncated": f"{r.truncated:,} prompts" if r.truncated else "",
+        **{name: f"{value:,.2f}" for name, value in costs.items()},
+        "promises": f"{r.wrong} wrong, {r.lost} lost, {r.limit_violations} over a limit",
+        "load": "[bold green]held"
+        if r.held
+        else f"[bold red]not held:[/] {'; '.join(r.not_held_because[:6])}",
+    }
+    table = Table.grid(padding=(0, 2))
+    table.add_column(style="dim", no_wrap=True)
+    for name, text in rows.items():
+        if text:
+            table.add_row(name, text)
+    console = Console(highlight=False)
+    console.print(table, width=None if console.is_terminal else 200, crop=False)
+
+
+def write_result(path: Path, result: Result, more: Mapping[str, Any]) -> None:
+    write_file(
+        path, msgspec.json.format(msgspec.json.encode(msgspec.to_builtins(result) | dict(more))) + b"\n"
+    )
+
+
+def write_file(path: Path, content: bytes) -> None:
+    try:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(content)
+    except OSError as error:
+        raise InputError(f"cannot write {path}: {error.strerror}") from None
+
+
+def _listed(values: Mapping[str, float], style: str) -> str:
+    return ", ".join(f"{name.replace('_', ' ')} {value:{style}}" for name, value in values.items())

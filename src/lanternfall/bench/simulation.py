@@ -1,0 +1,94 @@
+"""One run in virtual time: the real cores, a scenario's traffic and events, and the score."""
+
+import gc
+from collections.abc import Callable
+from random import Random
+
+from lanternfall.bench.compose import STAND_IN
+from lanternfall.bench.options import Options, prepare
+from lanternfall.bench.policies import cores_for
+from lanternfall.bench.score import Books, Result, Tally, lane_shares, score
+from lanternfall.bench.sizers import controller_for
+from lanternfall.bench.virtual_clients import VirtualClients
+from lanternfall.bench.workloads.scenario import Scenario
+from lanternfall.model.node import Charter, Role
+from lanternfall.runtime.cores import Cores
+from lanternfall.sim.cluster import Build, VirtualCluster
+from lanternfall.sim.faults import Faults
+from lanternfall.sim.world import VirtualWorld
+
+READY_S = 10.0  # Time for nodes to meet, and for gates to be elected and to measure their links.
+_SECONDS_BETWEEN_COLLECTIONS = 120
+
+Watcher = Callable[[float, Tally], None]  # Told, each second, how far into the scenario the run is.
+
+
+class Simulation:
+    def __init__(
+        self,
+        options: Options,
+        *,
+        scenario: Scenario | None = None,
+        cores: Cores | None = None,
+        audit_s: float = 5.0,
+    ) -> None:
+        """`scenario` and `cores` stand in for those that the options name. `audit_s` is `VirtualWorld`'s."""
+        self.scenario = scenario or prepare(options)
+        self.tally = Tally(options.measure_from_s)
+        self.cluster = VirtualCluster(
+            Charter(self.scenario.fleet, b"simulated", STAND_IN.alphabet), options.seed
+        )
+        self.clients = VirtualClients(
+            self.cluster, self.scenario, self.tally, Random(f"clients {options.seed}")
+        )
+        chosen, controller = cores or cores_for(options.policy), controller_for(options.sizer)
+
+        def builder_for(role: Role) -> Build:
+            if role == "scheduler":
+                return self.clients.at_the_door_of(chosen.scheduler)
+            return controller if role == "controller" else chosen.for_role(role)
+
+        self.world = VirtualWorld(self.cluster, builder_for, audit_s)
+        self.faults = Faults(self.world, Random(f"faults {options.seed}"))
+
+    def run(self, watcher: Watcher | None = None) -> Result:
+        """Until every request is judged. The cluster can be run on afterwards, to see it settle."""
+        clock, scenario, clients = self.cluster.clock, self.scenario, self.clients
+        readings: list[tuple[float, dict[str, float]]] = []
+        for at_s in (self.tally.measure_from_s, scenario.duration_s):
+            clock.call_at(READY_S + at_s, lambda: readings.append((self.world.usd(), self.world.lane_s())))
+        for event in scenario.events:
+            clock.call_at(READY_S + event.at_s, self.faults.apply, event)
+        clock.call_at(READY_S, clients.start)
+
+        collecting = gc.isenabled()
+        gc.disable()  # Its passes over millions of long-lived objects would take much of the run.
+        try:
+            second = 0
+            while len(readings) < 2 or clients.open or not clients.sent_all:
+                second += 1
+                clock.run_until(READY_S + second)
+                if second % 10 == 0:
+                    clients.give_up()
+                if second % _SECONDS_BETWEEN_COLLECTIONS == 0:
+                    gc.collect()
+                if watcher:
+                    watcher(second, self.tally)
+        finally:
+            if collecting:
+                gc.enable()
+        clients.close()
+
+        (usd_before, lanes_before), (usd_after, lanes_after) = readings
+        books = Books(
+            usd=usd_after - usd_before,
+            limit_violations=self.world.limit_violations,
+            lane_time=lane_shares(lanes_before, lanes_after),
+        )
+        seconds = scenario.duration_s - self.tally.measure_from_s
+        return score(self.tally, books, "simulated", seconds, scenario.truncated)
+
+
+def simulate(options: Options) -> Result:
+    """Equal options give equal results."""
+    return Simulation(options).run()

@@ -1,0 +1,39 @@
+"""The options that `sim` and `bench` share. They are named as the fields of `bench.options.Options`."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Any
+
+import typer
+
+if TYPE_CHECKING:
+    from lanternfall.bench.options import Options
+
+
+def _traffic(text: str, *names: str) -> Any:
+    return typer.Option(*names, help=text, rich_help_panel="Traffic")
+
+
+Fleet = Annotated[str, typer.Option(help="laptop, lanternfall, small-kv, or a fleet file.")]
+Scale = Annotated[float, typer.Option(help="Multiplies pods, schedulers and a built-in workload's rate.")]
+Policy = Annotated[str, typer.Option(help="Who places requests: lanternfall, or a baseline.")]
+Sizer = Annotated[str, typer.Option(help="Who sizes the pools: fixed, dpp, threshold or forecast.")]
+Seed = Annotated[int, typer.Option(help="Chooses the traffic and the victims of events.")]
+Json = Annotated[Path | None, typer.Option("--json", help="Write the result here.")]
+Workload = Annotated[str | None, _traffic("A built-in workload (docs/workloads.md). By default, peak.")]
+Seconds = Annotated[float | None, _traffic("Time after the warm-up. By default 60, or the whole trace.")]
+Warmup = Annotated[
+    float | None, _traffic("Seconds that are not scored. By default 20, or 0 for a trace.", "--warmup")
+]
+Load = Annotated[float, _traffic("Multiplies the request rate.")]
+Reusable = Annotated[float, _traffic("The share of peak's tokens that an infinite cache would hit.")]
+Trace = Annotated[str | None, _traffic("Replay Mooncake JSONL or Azure CSV, plain or gzipped.")]
+Speedup = Annotated[float, _traffic("Replay the trace this many times faster.")]
+Smear = Annotated[float, _traffic("Delay each line by up to this many seconds, to undo bursts.", "--smear")]
+Spread = Annotated[bool, _traffic("Spread lines with no region over all regions, or send them to the first.")]
+Events = Annotated[str | None, _traffic("A JSONL file of faults, link changes and prices.")]
+
+
+def options_from(context: typer.Context) -> "Options":
+    from lanternfall.bench.options import Options
+
+    return Options(**{name: context.params[name] for name in Options.__struct_fields__})
