@@ -37,6 +37,10 @@ class Region(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
         return self.prefill_pods + self.decode_pods
 
     @property
+    def min_pods(self) -> int:
+        return self.min_prefill_pods + self.min_decode_pods
+
+    @property
     def quota_pods(self) -> int:
         return self.max_pods or 2 * self.pods
 
@@ -69,6 +73,14 @@ class Tenant(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     max_streams: Count | None = None  # At each scheduler.
 
 
+class Sizing(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
+    """The controller's settings."""
+
+    v: Positive = 1.0  # Higher saves dollars, lower saves delay.
+    slot_s: Annotated[float, Meta(ge=1)] = 15.0
+    preemptions_per_pod_hour: NotNegative = 0.44  # What to expect of spot pods, until it has been measured.
+
+
 class Fleet(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True, dict=True):
     name: str
     regions: Annotated[tuple[Region, ...], Meta(min_length=1, max_length=32)]
@@ -82,6 +94,7 @@ class Fleet(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True, dict=
     controllers: Size = 2
     boot_s: NotNegative = 120.0
     role_change_s: NotNegative = 10.0
+    sizing: Sizing = Sizing()
     cache_shrink: Count = 1000  # Cache crosses a link as this many times fewer real bytes than it is charged.
     scale: Positive = 1.0  # What this fleet has been scaled by. Built-in workloads scale their rates with it.
 

@@ -24,7 +24,7 @@ from lanternfall.model.cost import MAX_CONTEXT_TOKENS, Count, NotNegative, Posit
 from lanternfall.model.errors import InputError
 from lanternfall.model.fleet import Fleet
 from lanternfall.model.reference import MASK, mix
-from lanternfall.world.events import Event, Partition, SetLink
+from lanternfall.world.events import Event, Partition, SetBootFailures, SetLink
 
 _BLOCK_TOKENS = 512
 _AZURE_COLUMNS = ["TIMESTAMP", "ContextTokens", "GeneratedTokens"]
@@ -97,7 +97,7 @@ def read_events(path: Path, fleet: Fleet) -> list[Event]:
         if isinstance(event, SetLink):
             if (event.source, event.target) not in fleet.link_between:
                 raise InputError(f"{path}, line {number}: no link `from` {event.source} `to` {event.target}")
-        else:
+        elif not isinstance(event, SetBootFailures):
             for region in event.regions if isinstance(event, Partition) else [event.region]:
                 if region is not None and region not in fleet.region_named:
                     raise InputError(f"{path}, line {number}: `region` {region} is not in fleet {fleet.name}")

@@ -1,0 +1,26 @@
+"""Every sizer that a run may name: ours, and the baselines that it is measured against."""
+
+from collections.abc import Callable
+
+from lanternfall.bench.sizers.baselines import Forecast, Threshold
+from lanternfall.controller.core import Controller
+from lanternfall.controller.dpp import DriftPlusPenalty
+from lanternfall.controller.fixed import Fixed
+from lanternfall.controller.sizer import Sizer
+from lanternfall.model.errors import InputError
+from lanternfall.model.fleet import Fleet
+from lanternfall.model.node import Charter, Port
+
+SIZERS: dict[str, Callable[[Fleet], Sizer]] = {
+    "fixed": Fixed,
+    "dpp": DriftPlusPenalty,
+    "threshold": Threshold,
+    "forecast": Forecast,
+}
+
+
+def controller_for(sizer: str, *, change_roles: bool = True) -> Callable[[Port, Charter], Controller]:
+    """A policy that tunes its own split of prefill and decode pods turns `change_roles` off."""
+    if sizer not in SIZERS:
+        raise InputError(f"--sizer must be one of {', '.join(SIZERS)}, not {sizer}")
+    return lambda port, charter: Controller(port, charter, SIZERS[sizer](charter.fleet), change_roles=change_roles)

@@ -1,0 +1,109 @@
+"""Every pod that is rented or ordered, as one list: the provider's listing, our intents and the pods' own word."""
+
+from collections import Counter
+from collections.abc import Iterable
+from dataclasses import dataclass
+from typing import Literal
+
+from msgspec.structs import replace
+
+from lanternfall.controller.sizer import Size
+from lanternfall.controller.state import Intents
+from lanternfall.controller.telemetry import Telemetry
+from lanternfall.model.messages.cloud import Instance, Listing, Order, PodRole
+from lanternfall.model.messages.control import Usage
+
+_ORDER_PATIENCE_S = 15.0  # An order that a listing still does not show is dropped. If it lands later, it is listed.
+_START_S = 30.0  # From the cloud's "running" to the pod's first report.
+_DEAD_S = 180.0  # A pod that is silent for this long, in a region that we can hear, is replaced.
+
+Phase = Literal["booting", "serving", "leaving"]
+
+
+@dataclass(frozen=True)
+class Rented:
+    order: Order
+    phase: Phase
+    role: PodRole  # The one that it has, or is turning to.
+    usage: Usage | None = None  # None if it is silent.
+    booted: bool = False
+
+
+def size_of(pods: Iterable[Rented]) -> Size:
+    spot = [pod.order.spot for pod in pods]
+    return Size(sum(spot), len(spot) - sum(spot))
+
+
+class Roster:
+    """Lives for one term. The timers in it start again under a new leader, which only makes that one patient."""
+
+    def __init__(self, telemetry: Telemetry) -> None:
+        self.pods: dict[str, Rented] = {}
+        self.preempted: Counter[str] = Counter()  # By region. The reader clears it.
+        self._telemetry = telemetry
+        self._ordered_s: dict[str, float] = {}
+        self._unwell_s: dict[str, float] = {}  # Since when a running pod has been silent or idly draining.
+        self._heard: set[str] = set()
+        self._roles: dict[str, PodRole] = {}
+
+    def staying(self, region: str) -> list[Rented]:
+        return [pod for pod in self.pods.values() if pod.order.region == region and pod.phase != "leaving"]
+
+    def update(self, now_s: float, listing: Listing, intents: Intents) -> tuple[Intents, bool]:
+        """Answers the intents still to be carried out, and whether a pod that was counted on has been lost."""
+        listed = {instance.order.name: instance for instance in listing.instances}
+        self._ordered_s = {o.name: self._ordered_s.get(o.name, now_s) for o in intents.launch}
+        launch = tuple(
+            order
+            for order in intents.launch
+            if order.name not in listed
+            and order.name not in listing.endings
+            and now_s - self._ordered_s[order.name] < _ORDER_PATIENCE_S
+        )
+        self._note_health(now_s, listed)
+        dead = [name for name, since_s in self._unwell_s.items() if now_s - since_s > _DEAD_S]
+        retire = tuple(name for name in dict.fromkeys([*intents.retire, *dead]) if name in listed)
+
+        pods = {order.name: Rented(order, "booting", order.role) for order in launch}
+        turn: dict[str, PodRole] = {}
+        for name, instance in listed.items():
+            usage = self._telemetry.usage_of(now_s, name)
+            role = intents.turn.get(name) or self._roles.get(name, instance.order.role)
+            phase: Phase = "serving"
+            if instance.state == "noticed" or name in retire:
+                phase = "leaving"
+            elif instance.state == "booting" or (
+                name not in self._heard and now_s - self._unwell_s.get(name, now_s) < _START_S
+            ):
+                phase = "booting"
+            if name in intents.turn and phase != "leaving" and (not usage or usage.draining or usage.role != role):
+                turn[name] = role
+            pods[name] = Rented(instance.order, phase, role, usage, instance.state != "booting")
+
+        lost = [
+            pod.order
+            for name, pod in self.pods.items()
+            if pod.phase != "leaving"
+            and name not in intents.retire
+            and (name not in pods or pods[name].phase == "leaving")
+        ]
+        for order in lost:
+            if order.name in listed or listing.endings.get(order.name) == "preempted":
+                self.preempted[order.region] += 1
+        self.pods = pods
+        return replace(intents, launch=launch, retire=retire, turn=turn), bool(lost)
+
+    def _note_health(self, now_s: float, listed: dict[str, Instance]) -> None:
+        unwell_s = {}
+        for name, instance in listed.items():
+            usage = self._telemetry.usage_of(now_s, name)
+            if usage:
+                self._heard.add(name)
+                self._roles[name] = usage.role
+            # If the region's schedulers are silent too, the fault is more likely ours or the link's.
+            silent = not usage and self._telemetry.hears_schedulers(now_s, instance.order.region)
+            if instance.state == "running" and (silent or (usage and usage.draining)):
+                unwell_s[name] = self._unwell_s.get(name, now_s)
+        self._unwell_s = unwell_s
+        self._heard &= listed.keys()
+        self._roles = {name: role for name, role in self._roles.items() if name in listed}
