@@ -14,6 +14,7 @@ from lanternfall.bench.workloads.traces import read_events, replay
 from lanternfall.model.errors import InputError
 from lanternfall.model.fleet import Tenant
 from lanternfall.model.fleets import load_fleet
+from lanternfall.world.market import MEDIAN_PREEMPTIONS_PER_POD_HOUR
 
 _FULL_SIZE_PODS = 480
 _DEFAULT_WARMUP_S = 20.0
@@ -29,6 +30,7 @@ class Options(Struct, frozen=True, kw_only=True):
     warmup_s: float | None = None  # By default 20, or none for a trace.
     load: float = 1.0
     reusable: float = 0.7
+    preemptions_per_pod_hour: float = MEDIAN_PREEMPTIONS_PER_POD_HOUR  # On `day`.
     trace: str | None = None
     speedup: float = 1.0
     smear_s: float = 0.0
@@ -71,6 +73,7 @@ def _built_in(options: Options) -> Scenario:
         seconds=options.seconds or _DEFAULT_SECONDS,
         seed=options.seed,
         reusable=options.reusable,
+        preemptions_per_pod_hour=options.preemptions_per_pod_hour,
     )
     return WORKLOADS[options.workload or "peak"](setting)
 
@@ -101,6 +104,8 @@ def _validate(options: Options) -> None:
     for name, value in {"warmup": options.warmup_s, "smear": options.smear_s, "seed": options.seed}.items():
         if value is not None and not 0 <= value < math.inf:
             raise InputError(f"--{name} must be 0 or more, not {value}")
+    if not 0 <= options.preemptions_per_pod_hour <= 100:
+        raise InputError(f"--preemptions must be from 0 to 100, not {options.preemptions_per_pod_hour}")
     least, most = REUSABLE_RANGE
     if not least <= options.reusable <= most:
         raise InputError(f"--reusable must be from {least} to {most}, not {options.reusable}")

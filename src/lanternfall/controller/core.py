@@ -110,5 +110,7 @@ def _decode(entry: Entry) -> State:
     try:
         return msgspec.json.decode(entry.value, type=State)
     except msgspec.DecodeError as error:
-        _log.warning("starting afresh from the provider's listing: the stored state is unreadable (%s)", error)
+        _log.warning(
+            "starting afresh from the provider's listing: the stored state is unreadable (%s)", error
+        )
         return State()

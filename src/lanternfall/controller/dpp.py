@@ -44,7 +44,9 @@ class _Memory(Struct):
     outlook: Outlook = field(default_factory=Outlook)
     queue_pod_s: dict[str, float] = field(default_factory=dict)
     debt: float = 0.0  # In seconds of all traffic, missed beyond the allowance.
-    recent_pods: list[tuple[float, float]] = field(default_factory=list)  # Each forecast's age, and its total.
+    recent_pods: list[tuple[float, float]] = field(
+        default_factory=list
+    )  # Each forecast's age, and its total.
     preempted_pods: float = 0.0
     spot_pod_hours: float = 0.0
 
@@ -103,11 +105,15 @@ class DriftPlusPenalty:
         demand = np.array([outlook.demand_pods(name, self._horizon_s) for name in view.regions])
         total = max(float(demand.sum()), sum(outlook.demand_pods(name) for name in view.regions))
         aged = [(age_s + view.elapsed_s, pods) for age_s, pods in kept.recent_pods]
-        kept.recent_pods = [old for old in aged if old[0] < tuning.patience * self._horizon_s] + [(0.0, total)]
+        kept.recent_pods = [old for old in aged if old[0] < tuning.patience * self._horizon_s] + [
+            (0.0, total)
+        ]
         total = max(pods for _, pods in kept.recent_pods)
 
         regions = view.regions.values()
-        prices = np.array([r.spot_usd_per_hour for r in regions] + [r.on_demand_usd_per_hour for r in regions])
+        prices = np.array(
+            [r.spot_usd_per_hour for r in regions] + [r.on_demand_usd_per_hour for r in regions]
+        )
         rent = fleet.sizing.v * prices / fleet.default_profile.spot_usd_per_hour
         queues = np.array([kept.queue_pod_s[name] for name in view.regions])
         return Objective(

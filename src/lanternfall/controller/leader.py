@@ -124,7 +124,9 @@ class Leader:
         for order in intents.launch:
             self._provider.launch(term, order)
         since_s = self._draining_since_s
-        since_s = self._draining_since_s = {n: since_s.get(n, now_s) for n in [*intents.retire, *intents.turn]}
+        since_s = self._draining_since_s = {
+            n: since_s.get(n, now_s) for n in [*intents.retire, *intents.turn]
+        }
         for name, started_s in since_s.items():
             role = None if name in intents.retire else intents.turn[name]
             self._port.send(name, Drain(term, max(started_s + DRAIN_S - now_s, 0.0), role))

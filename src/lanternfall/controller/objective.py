@@ -14,7 +14,9 @@ Vector = NDArray[np.float64]
 # The share of a region's spot pods that one reclaim takes, and how often: SkyPilot's multi-node traces, rounded.
 LOSS_FRACTIONS = np.array([0.25, 0.65, 1.0])
 LOSS_ODDS = np.array([0.3, 0.25, 0.45])
-_TOLERABLE_SHORTFALL = 0.05  # A minute that misses more than this share is not held, so beyond it misses cost more.
+_TOLERABLE_SHORTFALL = (
+    0.05  # A minute that misses more than this share is not held, so beyond it misses cost more.
+)
 _COARSE_STEPS = 24
 
 
@@ -35,7 +37,9 @@ class Objective:
     def __call__(self, fleets: Vector) -> Vector:
         """One value for each row."""
         change = fleets - self.start
-        penalty = fleets @ self.rent + change.clip(min=0) @ self.launch_cost - change.clip(max=0) @ self.retire_cost
+        penalty = (
+            fleets @ self.rent + change.clip(min=0) @ self.launch_cost - change.clip(max=0) @ self.retire_cost
+        )
         spot, on_demand = np.hsplit(fleets, 2)
         spill = (self.local_pods - self.usable * (spot + on_demand)).clip(min=0)
         pods = fleets.sum(axis=1)
@@ -58,7 +62,9 @@ def minimise(objective: Objective, low: Vector, high: Vector, fewest: Vector, mo
     helps, little is left to gain.
     """
     units = np.vstack([np.zeros(len(low)), np.eye(len(low))])
-    moves = (units[:, None] - units[None]).reshape(-1, len(low))  # The first is to stay, so staying wins ties.
+    moves = (units[:, None] - units[None]).reshape(
+        -1, len(low)
+    )  # The first is to stay, so staying wins ties.
 
     def breach(fleets: Vector) -> Vector:
         pods = np.add(*np.hsplit(fleets, 2))

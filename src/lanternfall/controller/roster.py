@@ -13,7 +13,9 @@ from lanternfall.controller.telemetry import Telemetry
 from lanternfall.model.messages.cloud import Instance, Listing, Order, PodRole
 from lanternfall.model.messages.control import Usage
 
-_ORDER_PATIENCE_S = 15.0  # An order that a listing still does not show is dropped. If it lands later, it is listed.
+_ORDER_PATIENCE_S = (
+    15.0  # An order that a listing still does not show is dropped. If it lands later, it is listed.
+)
 _START_S = 30.0  # From the cloud's "running" to the pod's first report.
 _DEAD_S = 180.0  # A pod that is silent for this long, in a region that we can hear, is replaced.
 
@@ -76,7 +78,11 @@ class Roster:
                 name not in self._heard and now_s - self._unwell_s.get(name, now_s) < _START_S
             ):
                 phase = "booting"
-            if name in intents.turn and phase != "leaving" and (not usage or usage.draining or usage.role != role):
+            if (
+                name in intents.turn
+                and phase != "leaving"
+                and (not usage or usage.draining or usage.role != role)
+            ):
                 turn[name] = role
             pods[name] = Rented(instance.order, phase, role, usage, instance.state != "booting")
 

@@ -80,7 +80,10 @@ class Steps:
         decode_pods = _count(serving, "decode")
         busy = self._change_roles and traffic.load_pods >= _BUSY * len(serving)
         role: PodRole
-        if busy and (short := self._decode_pods(region, len(serving), traffic, _FEWEST_DECODE) - decode_pods) > 0:
+        if (
+            busy
+            and (short := self._decode_pods(region, len(serving), traffic, _FEWEST_DECODE) - decode_pods) > 0
+        ):
             role, count = "decode", short
         elif busy and decode_pods > max(self._decode_pods(region, len(serving), traffic, _MOST_DECODE), 2):
             role, count = "prefill", 1

@@ -21,7 +21,9 @@ _LEAST_STEP_PODS = 2
 class Survey:
     """Lives for one term."""
 
-    def __init__(self, fleet: Fleet, telemetry: Telemetry, roster: Roster, last: dict[str, RegionView]) -> None:
+    def __init__(
+        self, fleet: Fleet, telemetry: Telemetry, roster: Roster, last: dict[str, RegionView]
+    ) -> None:
         self._fleet, self._telemetry, self._roster = fleet, telemetry, roster
         self._last = last
         self._sold_out_until_s: dict[str, float] = {}
@@ -65,7 +67,9 @@ class Survey:
             spot += short
         else:
             on_demand += short
-        leaving = sum(p.order.region == region.name and p.phase == "leaving" for p in self._roster.pods.values())
+        leaving = sum(
+            p.order.region == region.name and p.phase == "leaving" for p in self._roster.pods.values()
+        )
         most = max(2 * rented.pods, rented.pods + _LEAST_STEP_PODS, region.pods)
         room = max(min(most, region.quota_pods - leaving) - rented.pods, 0)
         spot = min(spot, rented.spot + room)
@@ -88,7 +92,9 @@ class Survey:
         if (
             quote is not None
             and 1 / _PRICE_RANGE <= quote.spot_usd_per_hour / usual.spot_usd_per_hour <= _PRICE_RANGE
-            and 1 / _PRICE_RANGE <= quote.on_demand_usd_per_hour / usual.on_demand_usd_per_hour <= _PRICE_RANGE
+            and 1 / _PRICE_RANGE
+            <= quote.on_demand_usd_per_hour / usual.on_demand_usd_per_hour
+            <= _PRICE_RANGE
         ):
             return quote
         self.doubts.append(f"{region.name}: {'absurd' if quote else 'no'} prices")

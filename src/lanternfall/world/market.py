@@ -28,11 +28,15 @@ _STOCK_OUT_S = 300.0
 _BOOT_FAILURES = 0.02
 
 
-def market_events(fleet: Fleet, seconds: float, seed: int, preemptions_per_pod_hour: float) -> list[MarketEvent]:
+def market_events(
+    fleet: Fleet, seconds: float, seed: int, preemptions_per_pod_hour: float
+) -> list[MarketEvent]:
     events: list[MarketEvent] = [SetBootFailures(fraction=_BOOT_FAILURES)]
     for region in fleet.regions:
         events += _prices(region, seconds, Random(f"{seed} prices {region.name}"))
-        events += _reclaims(region, seconds, Random(f"{seed} reclaims {region.name}"), preemptions_per_pod_hour)
+        events += _reclaims(
+            region, seconds, Random(f"{seed} reclaims {region.name}"), preemptions_per_pod_hour
+        )
     return sorted(events, key=lambda event: event.at_s)
 
 

@@ -23,4 +23,6 @@ def controller_for(sizer: str, *, change_roles: bool = True) -> Callable[[Port, 
     """A policy that tunes its own split of prefill and decode pods turns `change_roles` off."""
     if sizer not in SIZERS:
         raise InputError(f"--sizer must be one of {', '.join(SIZERS)}, not {sizer}")
-    return lambda port, charter: Controller(port, charter, SIZERS[sizer](charter.fleet), change_roles=change_roles)
+    return lambda port, charter: Controller(
+        port, charter, SIZERS[sizer](charter.fleet), change_roles=change_roles
+    )

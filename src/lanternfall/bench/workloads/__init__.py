@@ -2,9 +2,11 @@
 
 from collections.abc import Callable
 
+from lanternfall.bench.workloads.day import day
 from lanternfall.bench.workloads.peak import peak
 from lanternfall.bench.workloads.scenario import Scenario, Setting
 
 WORKLOADS: dict[str, Callable[[Setting], Scenario]] = {
     "peak": peak,
+    "day": day,
 }

@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 from lanternfall.model.fleet import Fleet
 from lanternfall.world.events import Event
+from lanternfall.world.market import MEDIAN_PREEMPTIONS_PER_POD_HOUR
 
 DEFAULT_DEADLINE_S = 600.0
 MAX_TOKENS = 4096  # What clients allow, far above most replies, so that it tells the planner nothing.
@@ -64,6 +65,7 @@ class Setting:
     seconds: float  # After the warm-up.
     seed: int
     reusable: float
+    preemptions_per_pod_hour: float = MEDIAN_PREEMPTIONS_PER_POD_HOUR  # Where there is a spot market.
 
     @property
     def duration_s(self) -> float:
