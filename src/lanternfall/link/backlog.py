@@ -1,0 +1,100 @@
+"""The transfers that a gate has promised to carry over one link, earliest deadline first.
+
+One test both admits and revokes: lay the transfers end to end at the link's present rate, and see whether
+each arrives in time. A newcomer is admitted only if it does and makes nobody else late.
+"""
+
+import math
+from bisect import bisect_right
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from lanternfall.model.messages.links import SLICE_VALID_S
+
+MOST_BACKLOG_S = 15.0  # However distant its deadline, no transfer is promised a later arrival than this.
+_MOST_TRANSFERS = 512
+_SILENT_S = 3.0
+_DOOMED_S = 0.35  # Late for this long, and it is not just a hiccup in the estimate.
+_ASK_FRESH_S = 0.9 * SLICE_VALID_S
+
+
+@dataclass(slots=True, eq=False)
+class Transfer:
+    sender: str
+    id: int
+    size_bytes: int
+    ready_at_s: float
+    due_at_s: float
+    heard_at_s: float
+    # The plan was chosen for the wait that was promised. With a far longer one it is better made again.
+    patience_s: float = MOST_BACKLOG_S
+    late_since_s: float = math.inf
+    sent_bytes: int = 0  # Counting the last slice as spent, until the sender says otherwise.
+    ask_number: int = -1
+    asked_bytes: int = 0  # 0 once that ask is answered.
+
+
+class Backlog:
+    def __init__(self) -> None:
+        self._transfers: list[Transfer] = []
+
+    def admit(self, new: Transfer, now_s: float, bytes_per_s: float, lead_s: float) -> float | None:
+        """In how long its last byte will arrive, or `None`. Any byte takes `lead_s` once it has a slice."""
+        if not bytes_per_s or len(self._transfers) >= _MOST_TRANSFERS:
+            return None
+        place = bisect_right(self._transfers, new.due_at_s, key=lambda transfer: transfer.due_at_s)
+        transfers = [*self._transfers[:place], new, *self._transfers[place:]]
+        waits_s = list(_waits_s(transfers, now_s, bytes_per_s, lead_s))
+        if any(_is_late(*pair, now_s) for pair in zip(transfers[place:], waits_s[place:], strict=True)):
+            return None
+        self._transfers = transfers
+        new.patience_s = 2 * waits_s[place] + 2.0
+        return waits_s[place]
+
+    def wait_s(self, transfer: Transfer, now_s: float, bytes_per_s: float, lead_s: float) -> float:
+        return list(_waits_s(self._transfers, now_s, bytes_per_s, lead_s))[self._transfers.index(transfer)]
+
+    def remove(self, transfer: Transfer) -> None:
+        self._transfers.remove(transfer)
+
+    def next_to_serve(self, now_s: float) -> Transfer | None:
+        """The most urgent with bytes ready. One that is waiting for its prefill holds up nobody."""
+        for transfer in self._transfers:
+            if transfer.asked_bytes and now_s < transfer.heard_at_s + _ASK_FRESH_S:
+                return transfer
+        return None
+
+    def unsent_bytes(self, due_by_s: float = math.inf) -> int:
+        return sum(t.size_bytes - t.sent_bytes for t in self._transfers if t.due_at_s <= due_by_s)
+
+    def hopeless(self, now_s: float, bytes_per_s: float, lead_s: float) -> list[Transfer]:
+        """Those whose senders have gone silent, and those that can no longer arrive in time."""
+        found, ahead_s = [], 0.0
+        for transfer in self._transfers:
+            unsent_bytes = transfer.size_bytes - transfer.sent_bytes
+            own_s = unsent_bytes / bytes_per_s if bytes_per_s else math.inf
+            if unsent_bytes and _is_late(transfer, _wait_s(transfer, now_s, ahead_s, own_s) + lead_s, now_s):
+                transfer.late_since_s = min(transfer.late_since_s, now_s)
+            else:
+                transfer.late_since_s = math.inf
+                ahead_s += own_s if unsent_bytes else 0.0
+            silent_s = now_s - max(transfer.heard_at_s, transfer.ready_at_s)
+            if silent_s > _SILENT_S or now_s > transfer.late_since_s + _DOOMED_S:
+                found.append(transfer)
+        return found
+
+
+def _waits_s(transfers: list[Transfer], now_s: float, bytes_per_s: float, lead_s: float) -> Iterator[float]:
+    ahead_s = 0.0
+    for transfer in transfers:
+        own_s = (transfer.size_bytes - transfer.sent_bytes) / bytes_per_s
+        yield _wait_s(transfer, now_s, ahead_s, own_s) + lead_s
+        ahead_s += own_s
+
+
+def _wait_s(transfer: Transfer, now_s: float, ahead_s: float, own_s: float) -> float:
+    return max(ahead_s, transfer.ready_at_s - now_s) + own_s
+
+
+def _is_late(transfer: Transfer, wait_s: float, now_s: float) -> bool:
+    return wait_s > min(transfer.patience_s, transfer.due_at_s - now_s)

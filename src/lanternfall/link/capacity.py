@@ -1,0 +1,145 @@
+"""Estimates what a link can really carry, from nothing but the receipts for what was sent over it.
+
+A parcel (a slice or a probe) is written in one burst, so it crosses at the link's full speed however slowly
+parcels are paced. Its time on the wire ends at its receipt, and starts a round trip after it was sent or at
+the receipt before it, whichever is later. Recent bytes over recent time on the wire is the capacity.
+
+After a fall no receipt comes for a long while, so silence counts too: a link that has not finished a parcel
+in some time is slower than that parcel over that time.
+"""
+
+import math
+from collections import deque
+from collections.abc import Hashable
+from dataclasses import dataclass
+
+SLICE_S = 0.025  # Long enough to time on a busy machine, and still under a second after a 25-fold fall.
+_LEAST_BYTES_PER_S = 2_500_000.0
+_MEMORY_S = 0.12  # Older evidence fades by a factor of e in this time.
+_MOST_GROWTH = 4.0  # For one receipt, since a parcel that crossed in no time says little about how fast.
+_MOVED = 1.25
+_LATE_S = 0.005
+_OVERDUE_S = 0.15
+_CUT_S = 3.0
+_QUEUE_S = 0.1  # What may be in flight beyond a round trip's worth. It is all that a fall can strand.
+_FORGET_S = 10.0
+
+
+@dataclass(slots=True)
+class _Parcel:
+    size_bytes: int
+    sent_at_s: float
+    timeable: bool  # Large enough that its time on the wire stands out from noise.
+    gauges_latency: bool
+
+
+class Capacity:
+    def __init__(self, ceiling_bytes_per_s: float, round_trip_s: float) -> None:
+        self.measured_bytes_per_s = max(ceiling_bytes_per_s / _MOST_GROWTH**2, _LEAST_BYTES_PER_S)
+        self.measured_at_s = -math.inf  # Until then, the figure above only sizes the first probe.
+        self._heard_at_s = -math.inf
+        self.doubted = True  # Something suggests that the estimate is wrong, so measure again.
+        self.flying_bytes = 0
+        self._ceiling_bytes_per_s = ceiling_bytes_per_s
+        self._flying: dict[Hashable, _Parcel] = {}  # In the order sent.
+        self._round_trips_s = deque([round_trip_s], maxlen=12)
+        self._round_trip_s, self._jitter_s = round_trip_s, 0.0
+        self._recent_bytes = self._recent_wire_s = 0.0
+        self._faded_at_s = -math.inf
+        self._falling = False
+
+    @property
+    def slice_bytes(self) -> int:
+        return int(self.measured_bytes_per_s * SLICE_S)
+
+    @property
+    def timing(self) -> bool:
+        """Whether a parcel that can be timed is on its way."""
+        return any(parcel.timeable for parcel in self._flying.values())
+
+    def bytes_per_s(self, now_s: float) -> float:
+        owed_bytes = 0
+        for parcel in self._flying.values():
+            owed_bytes += parcel.size_bytes
+            if parcel.timeable:
+                silent_s = now_s - self._start_s(parcel)
+                if silent_s > owed_bytes / self.measured_bytes_per_s + (0.0 if self._falling else _OVERDUE_S):
+                    return owed_bytes / silent_s if silent_s < _CUT_S else 0.0
+                break
+        return self.measured_bytes_per_s
+
+    def overdue(self, now_s: float) -> bool:
+        first = next(iter(self._flying.values()), None)
+        return first is not None and self._lateness_s(first, now_s) > _OVERDUE_S
+
+    def has_room(self, now_s: float) -> bool:
+        return self.flying_bytes < self.bytes_per_s(now_s) * (self._round_trip_s + _QUEUE_S)
+
+    def queued_s(self, bytes_per_s: float) -> float:
+        """How long a parcel sent now would wait behind those in flight."""
+        return max(0.0, self.flying_bytes / bytes_per_s - self._round_trip_s)
+
+    def sent(self, key: Hashable, size_bytes: int, now_s: float, *, probe: bool = False) -> None:
+        timeable = 2 * size_bytes >= self.slice_bytes
+        self.forget(key)
+        self._flying[key] = _Parcel(size_bytes, now_s, timeable, probe and not timeable)
+        self.flying_bytes += size_bytes
+
+    def forget(self, key: Hashable) -> None:
+        if parcel := self._flying.pop(key, None):
+            self.flying_bytes -= parcel.size_bytes
+
+    def forget_stragglers(self, now_s: float) -> None:
+        """Bounds what a long cut leaves in flight. A timeable parcel stays, as the evidence of the cut."""
+        for key, parcel in list(self._flying.items()):
+            if not parcel.timeable and now_s > parcel.sent_at_s + _FORGET_S:
+                self.forget(key)
+
+    def delivered(self, key: Hashable, now_s: float) -> bool:
+        """Returns whether that parcel was in flight on this link."""
+        parcel = self._flying.get(key)
+        if parcel is None:
+            return False
+        overtook = False
+        while (first := next(iter(self._flying))) != key:
+            self.forget(first)  # Its sender, receiver or receipt failed, which says nothing about the link.
+            overtook = True
+        self.forget(key)
+        if overtook:
+            self.doubted = True
+        elif parcel.timeable or self._heard_at_s > parcel.sent_at_s + self._round_trip_s:
+            self._measure(parcel, now_s)
+        else:
+            self._watch(parcel, now_s)
+        self._heard_at_s = now_s
+        return True
+
+    def _start_s(self, parcel: _Parcel) -> float:
+        return max(parcel.sent_at_s + self._round_trip_s, self._heard_at_s)
+
+    def _lateness_s(self, parcel: _Parcel, now_s: float) -> float:
+        return now_s - self._start_s(parcel) - parcel.size_bytes / self.measured_bytes_per_s
+
+    def _measure(self, parcel: _Parcel, now_s: float) -> None:
+        self._falling = self._lateness_s(parcel, now_s) > _OVERDUE_S  # Then the past is no guide at all.
+        fade = 0.0 if self._falling else math.exp((self._faded_at_s - now_s) / _MEMORY_S)
+        self._faded_at_s = now_s
+        self._recent_bytes = self._recent_bytes * fade + parcel.size_bytes
+        self._recent_wire_s = self._recent_wire_s * fade + max(now_s - self._start_s(parcel), 1e-6)
+        if not parcel.timeable and self._recent_wire_s < SLICE_S:
+            return
+        before = self.measured_bytes_per_s
+        seen = min(self._recent_bytes / self._recent_wire_s, before * _MOST_GROWTH, self._ceiling_bytes_per_s)
+        self.measured_bytes_per_s, self.measured_at_s = max(seen, _LEAST_BYTES_PER_S), now_s
+        self.doubted = not before / _MOVED < self.measured_bytes_per_s < before * _MOVED
+
+    def _watch(self, parcel: _Parcel, now_s: float) -> None:
+        """A small parcel on an idle link cannot give the capacity, but it is late if that has collapsed."""
+        if self._lateness_s(parcel, now_s) > _LATE_S + 2 * self._jitter_s:
+            self.doubted = True
+        if parcel.gauges_latency:
+            wire_s = parcel.size_bytes / self.measured_bytes_per_s
+            self._round_trips_s.append(now_s - parcel.sent_at_s - wire_s)
+            ranked_s = sorted(self._round_trips_s)
+            self._round_trip_s = ranked_s[len(ranked_s) // 4]
+            self._jitter_s = ranked_s[(len(ranked_s) - 1) * 3 // 4] - self._round_trip_s

@@ -1,0 +1,144 @@
+"""The one owner of the leased part of a region's outbound links.
+
+Thirty schedulers may believe the same stale figure; their pods all ask here, and here the figure is fresh.
+Ownership is a lease, and the other gates of the region stand by. A gate keeps nothing on disk: a new owner
+waits until the old one's slices have left every one-second window, starts with no transfers, and measures
+again. Senders learn that theirs is gone from the refusal of their next ask.
+"""
+
+from collections.abc import Hashable, Mapping
+
+from lanternfall.link.backlog import Transfer
+from lanternfall.link.outbound import Outbound
+from lanternfall.link.pace import SPAN_S
+from lanternfall.model.lease import Lease
+from lanternfall.model.messages.links import (
+    LinkAsk,
+    LinkDone,
+    LinkGrant,
+    LinkRefusal,
+    LinkReport,
+    LinkState,
+    Probe,
+    ProbeReceipt,
+    Receipt,
+    SliceAsk,
+)
+from lanternfall.model.node import POD_ROLES, Charter, Member, Node, Port
+
+TERM_S = 12.0  # Renewed every 2 s, so it outlasts the 5 to 8 s that the store takes to elect a leader.
+_TICK_S = 0.1
+_REPORT_S = 0.5
+_NEWS = 1.5  # A capacity that has moved by this factor is reported without waiting.
+
+
+class Gate(Node):
+    def __init__(self, port: Port, charter: Charter) -> None:
+        super().__init__(port, charter)
+        self.lease = Lease(port, f"gate.{port.me.region}", TERM_S, handover_s=SPAN_S)
+        self.links: dict[str, Outbound] = {}  # By far region. Empty on a standby.
+        self._transfers: dict[tuple[str, int], tuple[Outbound, Transfer]] = {}
+        self._listeners: list[str] = []
+        self._far_gates: dict[str, list[str]] = {}
+        self._reported: dict[str, float] = {}
+        self._reported_at_s = float("-inf")
+        self.handlers |= {
+            LinkAsk: self._on_link_ask,
+            SliceAsk: self._on_slice_ask,
+            LinkDone: lambda sender, done: self._drop(sender, done.transfer),
+            Receipt: self._on_receipt,
+            Probe: lambda sender, probe: port.send(sender, ProbeReceipt(probe.number)),
+            ProbeReceipt: lambda sender, receipt: self._on_delivery(receipt.number),
+        }
+
+    def start(self) -> None:
+        self.lease.start()
+        self.every(_TICK_S, self._tick)
+
+    def on_members(self, members: Mapping[str, Member]) -> None:
+        super().on_members(members)
+        here = self.port.me.region
+        roles = ("scheduler", *POD_ROLES)
+        self._listeners = sorted(m.name for m in members.values() if m.region == here and m.role in roles)
+        self._far_gates = {
+            region: self.names_of("link", region) for region in self.charter.fleet.region_named
+        }
+
+    def on_peer_down(self, name: str) -> None:
+        for key in [key for key in self._transfers if key[0] == name]:
+            self._drop(*key)
+
+    def states(self) -> list[LinkState]:
+        return [state for link in self.links.values() if (state := link.state())]
+
+    def _tick(self) -> None:
+        if not self.lease.held:
+            for key in list(self._transfers):
+                self._revoke(*key)
+            self.links.clear()
+            return
+        if not self.links:
+            self._take_over()
+        for region, link in self.links.items():
+            for transfer in link.hopeless():
+                self._revoke(transfer.sender, transfer.id)
+            link.probe(self._far_gates[region])
+            link.serve()
+        self._report()
+
+    def _take_over(self) -> None:
+        fleet = self.charter.fleet
+        for link in fleet.links:
+            if link.source == self.port.me.region:
+                self.links[link.target] = Outbound(self.port, fleet, link, lambda: self.lease.held)
+
+    def _report(self) -> None:
+        states, now_s = self.states(), self.port.now_s()
+        capacities = {state.to_region: state.capacity_bytes_per_s for state in states}
+        news = any(
+            not capacity / _NEWS <= self._reported.get(region, -1.0) <= capacity * _NEWS
+            for region, capacity in capacities.items()
+        )
+        if news or now_s >= self._reported_at_s + _REPORT_S - _TICK_S / 2:
+            self._reported, self._reported_at_s = capacities, now_s
+            self.port.broadcast(self._listeners, LinkReport(states))
+
+    def _on_link_ask(self, sender: str, ask: LinkAsk) -> None:
+        link, now_s = self.links.get(ask.to_region), self.port.now_s()
+        wait_s = None
+        if known := self._transfers.get((sender, ask.transfer)):
+            wait_s = known[0].wait_s(known[1])
+        elif link and self.lease.held:
+            ready_at_s, due_at_s = now_s + ask.ready_in_s, now_s + ask.within_s
+            transfer = Transfer(sender, ask.transfer, ask.size_bytes, ready_at_s, due_at_s, heard_at_s=now_s)
+            wait_s = link.admit(transfer)
+            if wait_s is not None:
+                self._transfers[sender, ask.transfer] = link, transfer
+        if wait_s is None:
+            self._revoke(sender, ask.transfer)
+        else:
+            self.port.send(sender, LinkGrant(ask.transfer, wait_s))
+
+    def _on_slice_ask(self, sender: str, ask: SliceAsk) -> None:
+        if known := self._transfers.get((sender, ask.transfer)):
+            known[0].on_slice_ask(known[1], ask)
+        else:
+            self.port.send(sender, LinkRefusal(ask.transfer))
+
+    def _on_receipt(self, receiver: str, receipt: Receipt) -> None:
+        self._on_delivery((receipt.sender, receipt.transfer, receipt.number))
+
+    def _on_delivery(self, parcel: Hashable) -> None:
+        """Parcels outlive their transfers, and membership may not list the receiver, so every link looks."""
+        for link in self.links.values():
+            if link.capacity.delivered(parcel, self.port.now_s()):
+                link.serve()
+                return
+
+    def _revoke(self, sender: str, transfer: int) -> None:
+        self._drop(sender, transfer)
+        self.port.send(sender, LinkRefusal(transfer))
+
+    def _drop(self, sender: str, transfer: int) -> None:
+        if known := self._transfers.pop((sender, transfer), None):
+            known[0].backlog.remove(known[1])

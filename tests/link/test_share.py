@@ -1,0 +1,107 @@
+"""The link's own meter judges whether the share holds while everything that can send does its worst."""
+
+from random import Random
+
+import pytest
+
+from lanternfall.link.gate import Gate
+from lanternfall.link.pace import Pace
+from lanternfall.link.pacer import Pacer
+from lanternfall.model.errors import InputError
+from lanternfall.model.fleets import BUILT_IN, load_fleet
+from lanternfall.model.messages.links import LinkAsk
+from lanternfall.model.node import Node
+from lanternfall.model.shares import Shares
+from lanternfall.sim.network import Mischief
+from tests.link.rig import GB, Rig, two_regions
+
+LONGEST_PROMPT_BYTES = 4 * 128_000
+
+
+def filler(size_bytes):
+    return LinkAsk(0, "x" * size_bytes, 0, 0.0, 0.0)
+
+
+def storm(seed, reserved_gbps, seconds=90):
+    """Floods a link that is faster than its share, while nodes freeze and die and the store comes and goes."""
+    rig, rng = Rig(two_regions(4 * reserved_gbps, reserved_gbps), seed), Random(seed)
+    cluster = rig.cluster
+    rig.network.mischief = Mischief(rng, lost=0.002, late=0.01, repeated=0.02, most_late_s=0.3)
+    for n in range(2):
+        cluster.add(f"a-scheduler-{n}", "scheduler", "a", Node)
+    prompt, tokens = filler(LONGEST_PROMPT_BYTES), filler(100_000)
+    for step in range(seconds * 5):
+        rig.send(reserved_gbps * GB / 16, within_s=rng.uniform(2, 30), pod=rng.randrange(8))
+        for host in list(cluster.hosts.values()):
+            if host.me.region == "a" and host.me.role != "link" and host.running:
+                for _ in range(2):
+                    host.send("b-pod-1", prompt if host.me.role == "scheduler" else tokens)
+        host = rng.choice([host for host in cluster.hosts.values() if host.me.region == "a"])
+        if host.me.role != "link" or rng.random() < 0.1:
+            host.pause()
+            cluster.clock.call_at(rig.now_s + rng.choice([0.1, 0.19, 0.5, 3]), host.wake)
+        if step == 60:
+            cluster.hosts[rig.owners()[0]].pause()
+        if step == 170:
+            for n in range(2):
+                cluster.kill(f"a-gate-{n}")
+                cluster.add(f"a-gate-{n}", "link", "a", Gate)
+        if step in (300, 380):
+            cluster.store.down ^= set(cluster.store.regions)
+        if step % 7 == 0:
+            cluster.kill("a-scheduler-0")
+            cluster.add("a-scheduler-0", "scheduler", "a", Node)
+        rig.run(0.2)
+        assert len(rig.owners()) <= 1
+    return rig.link.reading()
+
+
+@pytest.mark.parametrize(("seed", "reserved_gbps"), [(0, 0.15), (1, 0.4), (2, 1), (3, 20)])
+def test_the_share_holds_through_pauses_failover_and_store_loss(seed, reserved_gbps):
+    reading = storm(seed, reserved_gbps)
+    assert reading.violations == 0
+    # The storm must really have pressed on the limit. On a narrow link, half the share is fixed allowances.
+    fleet = two_regions(1, reserved_gbps)
+    assert reading.peak_bytes_per_s > 0.75 * Shares(fleet, fleet.links[0]).leased_bytes_per_s
+
+
+def test_the_meter_catches_a_gate_that_does_not_pace(monkeypatch):
+    monkeypatch.setattr(Pace, "take", lambda *_: None)
+    assert storm(1, 0.4, seconds=10).violations
+
+
+def test_the_meter_catches_senders_that_skip_their_pacers(monkeypatch):
+    monkeypatch.setattr(Pacer, "_take", lambda self, size_bytes: True)
+    assert storm(0, 0.15, seconds=10).violations
+
+
+def test_the_longest_prompts_pass_in_order_on_the_narrowest_link_and_the_queue_is_bounded():
+    rig = Rig(two_regions(1, reserved_gbps=0.1))
+    host = rig.cluster.add("a-scheduler-0", "scheduler", "a", Node)
+    sent = []
+    pacer = Pacer(host, rig.cluster.charter.fleet, "b", sent.append)
+    for number in range(100):
+        pacer.send(LONGEST_PROMPT_BYTES, number)
+    rig.run(4)
+    assert sent == [0, 1, 2]
+    assert pacer.dropped == 97
+
+
+@pytest.mark.parametrize("name", BUILT_IN)
+@pytest.mark.parametrize("scale", [0.05, 1, 4])
+def test_the_allowances_and_the_leased_part_never_add_up_to_more_than_the_share(name, scale):
+    fleet = load_fleet(name, scale)
+    for link in fleet.links:
+        shares, region = Shares(fleet, link), fleet.region_named[link.source]
+        senders = {"scheduler": region.schedulers, "decode": region.quota_pods, "link": region.gates}
+        senders |= {"controller": fleet.controllers, "world": 1}
+        fixed = sum(count * shares.allowance(role).bytes_per_s for role, count in senders.items())
+        assert fixed + shares.leased_bytes_per_s < link.reserved_bytes_per_s
+        assert shares.allowance("scheduler").burst_bytes > LONGEST_PROMPT_BYTES
+
+
+def test_a_link_too_narrow_for_its_senders_is_refused_by_name(tmp_path):
+    path = tmp_path / "fleet.toml"
+    path.write_text(BUILT_IN["lanternfall"].read_text().replace("reserved_gbps = 20", "reserved_gbps = 0.1"))
+    with pytest.raises(InputError, match=r"links\[0\].reserved_gbps` must be at least"):
+        load_fleet(str(path))
