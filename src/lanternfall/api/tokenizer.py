@@ -49,7 +49,7 @@ class Tokenizer:
         byte_level = b'"ByteLevel"' in msgspec.json.encode([spec.get("decoder"), spec.get("pre_tokenizer")])
         spell = _from_byte_level if byte_level else _from_metaspace
         known = {token: spell(piece) for token, piece in _pieces(spec).items()}
-        known |= {added["id"]: added["content"] for added in spec.get("added_tokens", ())}
+        known |= {added["id"]: added["content"] for added in spec.get("added_tokens") or ()}
         return [known.get(token, "") for token in range(max(known) + 1)]
 
     @property
@@ -72,7 +72,7 @@ class Tokenizer:
         for name, value in _ONE_THREAD.items():
             os.environ.setdefault(name, value)
         spec = self._read() | {"truncation": None, "padding": None}
-        for added in spec.get("added_tokens", ()):
+        for added in spec.get("added_tokens") or ():
             added["special"] = True  # Vocabularies often leave even their role markers unflagged.
         source = msgspec.json.encode(spec).decode()
         try:

@@ -1,0 +1,56 @@
+"""Errors as OpenAI shapes them."""
+
+import random
+from dataclasses import dataclass
+from http import HTTPStatus
+
+import msgspec
+
+_RETRY_AFTER_MS = (1000, 3000)
+
+
+@dataclass
+class ApiError(Exception):
+    """Raise a copy of a shared one: an exception keeps the frames that it passed through."""
+
+    status: int
+    code: str
+    message: str
+    param: str | None = None
+
+    @property
+    def body(self) -> bytes:
+        error = {"message": self.message, "type": self._type, "param": self.param, "code": self.code}
+        return msgspec.json.encode({"error": error})
+
+    @property
+    def headers(self) -> bytes:
+        match self.status:
+            case HTTPStatus.TOO_MANY_REQUESTS | HTTPStatus.SERVICE_UNAVAILABLE:
+                # SDKs add no jitter to a delay that the server names, so refused clients would return as one.
+                wait_ms = random.randint(*_RETRY_AFTER_MS)
+                return b"Retry-After: %d\r\nRetry-After-Ms: %d\r\n" % (round(wait_ms / 1000), wait_ms)
+            case HTTPStatus.GATEWAY_TIMEOUT:
+                return b"X-Should-Retry: false\r\n"  # The time that the caller allowed is spent.
+            case HTTPStatus.UNAUTHORIZED:
+                return b"WWW-Authenticate: Bearer\r\n"
+        return b""
+
+    @property
+    def _type(self) -> str:
+        if self.status == HTTPStatus.TOO_MANY_REQUESTS:
+            return "rate_limit_error"
+        return "server_error" if self.status >= 500 else "invalid_request_error"
+
+
+def invalid(param: str, problem: str, code: str = "invalid_value") -> ApiError:
+    return ApiError(400, code, f"`{param}` {problem}.", param)
+
+
+BUSY = ApiError(429, "overloaded", "No pod can serve this request in time. Try again shortly.")
+NO_PODS = ApiError(503, "no_pods", "No pod is in service. Try again shortly.")
+DRAINING = ApiError(503, "scheduler_draining", "This scheduler is shutting down. Carry on at another.")
+DEADLINE = ApiError(504, "deadline_exceeded", "The reply did not finish within `X-Deadline-Ms`.")
+MISMATCH = ApiError(409, "resume_mismatch", "The reply can no longer be continued from what was delivered.")
+SUPERSEDED = ApiError(409, "superseded", "This stream has been resumed on other connections.")
+BUG = ApiError(500, "internal_error", "The scheduler has a bug. Its log has the details.")

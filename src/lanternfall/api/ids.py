@@ -1,0 +1,97 @@
+"""The two signed names that let any scheduler speak for a request that it has never seen.
+
+A request id proves that this tenant's request was accepted, and says when it is due and on which page of the
+ledger it is written. An event id says how much of the reply the client has. Its key is derived from the
+tenant and from everything that decides the reply, so it is worthless with any other request. Neither needs
+the store.
+"""
+
+import os
+import re
+import struct
+from base64 import urlsafe_b64decode, urlsafe_b64encode
+from dataclasses import dataclass
+from hashlib import blake2s
+from hmac import compare_digest
+
+from lanternfall.api.errors import invalid
+
+_TICKET = struct.Struct("<QIQI")  # Page, nonce, arrival, time allowed.
+_TICKET_MAC_BYTES = 12
+_REQUEST_ID = "req-[A-Za-z0-9_-]{48}"
+_EVENT_ID = re.compile(
+    rf"(?P<stem>(?P<request>{_REQUEST_ID})\.(?P<leg>[0-9]{{1,9}})\.(?P<cached>[0-9]{{1,9}})\.(?P<pod>.*)\.)"
+    r"(?P<mark>(?:[0-9a-f]{1,8}\.){3}[012])\.(?P<mac>[0-9a-f]{20})",
+    re.ASCII,
+)
+
+
+@dataclass(slots=True, frozen=True)
+class Ticket:
+    """What a request id says. Times are on the first scheduler's wall clock."""
+
+    id: str
+    page: int
+    arrived_ms: int
+    deadline_ms: int
+
+
+@dataclass(slots=True, frozen=True)
+class Bookmark:
+    """What an event id says."""
+
+    ticket: Ticket
+    leg: int  # 0 on the first connection, and one more with each resume.
+    cached_tokens: int
+    decode_pod: str
+    position: int
+    crc: int
+    left_ms: int  # Until the deadline, when the event was sent. It bounds what a slow clock can add.
+    end: int  # As in `token_rows.END`.
+
+
+def event_stem(request_id: str, leg: int, cached_tokens: int, decode_pod: str) -> bytes:
+    """The part of an event id that changes only when the plan does."""
+    return f"{request_id}.{leg}.{cached_tokens}.{decode_pod}.".encode()
+
+
+def sign_mark(key: bytes, position: int, crc: int, left_s: float, end: int) -> bytes:
+    """The rest of it. BLAKE2 cannot be extended, so key and mark can share its one cheapest block."""
+    mark = b"%x.%x.%x.%d" % (position, crc, int(left_s * 1000) if left_s > 0 else 0, end)
+    return b"%b.%.20b" % (mark, blake2s(key + mark).hexdigest().encode())
+
+
+class Notary:
+    def __init__(self, secret: bytes) -> None:
+        self._key = blake2s(b"request and event ids\0" + secret).digest()
+
+    def issue(self, tenant: str, page: int, arrived_ms: int, allowed_ms: int) -> Ticket:
+        facts = _TICKET.pack(page, int.from_bytes(os.urandom(4)), arrived_ms, allowed_ms)
+        name = urlsafe_b64encode(facts + self._ticket_mac(tenant, facts)).decode()
+        return Ticket(f"req-{name}", page, arrived_ms, arrived_ms + allowed_ms)
+
+    def read_ticket(self, tenant: str, request_id: str) -> Ticket | None:
+        """`None` alike for an id that was never issued and for another tenant's."""
+        if not re.fullmatch(_REQUEST_ID, request_id):
+            return None
+        signed = urlsafe_b64decode(request_id.removeprefix("req-"))
+        facts, mac = signed[: _TICKET.size], signed[_TICKET.size :]
+        if not compare_digest(mac, self._ticket_mac(tenant, facts)):
+            return None
+        page, _, arrived_ms, allowed_ms = _TICKET.unpack(facts)
+        return Ticket(request_id, page, arrived_ms, arrived_ms + allowed_ms)
+
+    def event_key(self, fingerprint: bytes, stem: bytes) -> bytes:
+        return blake2s(fingerprint + stem, key=self._key, person=b"event").digest()
+
+    def read_bookmark(self, tenant: str, fingerprint: bytes, event_id: bytes) -> Bookmark:
+        parts = _EVENT_ID.fullmatch(event_id.decode(errors="replace").strip())
+        if parts and (ticket := self.read_ticket(tenant, parts["request"])):
+            key = self.event_key(fingerprint, parts["stem"].encode())
+            if compare_digest(blake2s(key + parts["mark"].encode()).hexdigest()[:20], parts["mac"]):
+                mark = (int(number, 16) for number in parts["mark"].split("."))
+                return Bookmark(ticket, int(parts["leg"]), int(parts["cached"]), parts["pod"], *mark)
+        raise invalid("Last-Event-ID", "is not from a stream of this request and key", "invalid_event_id")
+
+    def _ticket_mac(self, tenant: str, facts: bytes) -> bytes:
+        return blake2s(facts + tenant.encode(), key=self._key, person=b"ticket").digest()[:_TICKET_MAC_BYTES]

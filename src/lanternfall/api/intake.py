@@ -1,0 +1,164 @@
+"""From an HTTP request to a `Request` for the core, or to an error that names what is wrong."""
+
+import time
+from array import array
+from dataclasses import dataclass
+from hashlib import blake2s
+from typing import Annotated, Any
+
+import msgspec
+from jinja2 import TemplateError
+from msgspec import Meta
+
+from lanternfall.api.errors import ApiError, invalid
+from lanternfall.api.http import HttpRequest
+from lanternfall.api.ids import Bookmark, Notary, Ticket
+from lanternfall.api.keys import Account
+from lanternfall.api.ledger.writer import Pages
+from lanternfall.api.options import Options, convert, read_options
+from lanternfall.api.template import ChatTemplate
+from lanternfall.api.tokenizer import Tokenizer
+from lanternfall.model.blocks import BLOCK_TOKENS, HASH_BYTES, TOKEN_BYTES, PrefixHasher
+from lanternfall.model.cost import MAX_CONTEXT_TOKENS
+from lanternfall.model.node import Charter
+from lanternfall.model.request import Request, Resume
+
+DEFAULT_DEADLINE_MS, MAX_DEADLINE_MS = 600_000, 24 * 3600 * 1000
+
+
+@dataclass(slots=True)
+class Order:
+    """A request that has passed every check, and how its reply is wanted."""
+
+    request: Request
+    account: Account
+    ticket: Ticket
+    bookmark: Bookmark | None
+    fingerprint: bytes  # Of all that decides the reply.
+    stops: list[str]
+    chat: bool
+    streamed: bool
+    with_token_ids: bool
+    with_usage: bool
+
+
+class Intake:
+    def __init__(self, charter: Charter, tokenizer: Tokenizer, notary: Notary) -> None:
+        self._model, self._tokenizer, self._notary = charter.fleet.model, tokenizer, notary
+        self._template = ChatTemplate(tokenizer, charter.fleet.chat_template)
+        self._template.encode(("user",), [""])  # Loads the engine now, and finds a broken template.
+        self._hasher = PrefixHasher(charter.secret)
+        self._pages = Pages()
+        self._token_ids: Any = list[Annotated[int, Meta(ge=0, lt=tokenizer.vocabulary_size)]]
+
+    def order(self, http: HttpRequest, account: Account, chat: bool) -> Order:
+        options = read_options(http.body)
+        allowed_ms = _allowed_ms(http.headers.get(b"x-deadline-ms"))
+        tokens = self.tokenize(options, chat)
+        max_tokens = _max_tokens(options, len(tokens) // TOKEN_BYTES, "messages" if chat else "prompt")
+        ignore_eos = _ignores_eos(options, max_tokens)
+        root = self._hasher.root(account.cache_domain, options.cache_salt)
+        hashes = self._hasher.chain(root, tokens)
+        unhashed = tokens[len(hashes) // HASH_BYTES * BLOCK_TOKENS * TOKEN_BYTES :]
+        ending = (max_tokens, ignore_eos, options.sim_output_tokens, options.stops)
+        facts = (chat, root, hashes[-HASH_BYTES:], unhashed, ending)
+        fingerprint = blake2s(msgspec.msgpack.encode(facts)).digest()
+        arrived_ms = int((time.time() - (time.monotonic() - http.arrived_s)) * 1000)
+        bookmark = resume = None
+        if event_id := http.headers.get(b"last-event-id"):
+            if not options.stream:
+                raise invalid("stream", "must be true to resume with Last-Event-ID")
+            bookmark = self._notary.read_bookmark(account.name, fingerprint, event_id)
+            resume = Resume(bookmark.position, bookmark.crc, bookmark.decode_pod)
+            ticket = bookmark.ticket
+            allowed_ms = min(ticket.deadline_ms - arrived_ms, bookmark.left_ms)
+        else:
+            ticket = self._notary.issue(
+                account.name, self._pages.next(http.arrived_s), arrived_ms, allowed_ms
+            )
+        request = Request(
+            id=ticket.id,
+            tenant=account.name,
+            tokens=tokens,
+            root=root,
+            hashes=hashes,
+            max_tokens=max_tokens,
+            arrived_s=http.arrived_s,
+            deadline_s=http.arrived_s + allowed_ms / 1000,
+            ignore_eos=ignore_eos,
+            sim_output_tokens=options.sim_output_tokens,
+            flex=options.service_tier == "flex",
+            resume=resume,
+        )
+        wishes = options.stream, options.return_token_ids, bool(options.stream_options.include_usage)
+        return Order(request, account, ticket, bookmark, fingerprint, options.stops, chat, *wishes)
+
+    def tokenize(self, options: Options, chat: bool) -> bytes:
+        if options.model not in (None, self._model):
+            raise ApiError(404, "model_not_found", f"`model` must be {self._model}.", "model")
+        return self._conversation(options) if chat else self._prompt(options.prompt)
+
+    def _conversation(self, options: Options) -> bytes:
+        if options.messages is None:
+            raise invalid("messages", "is required", "missing_parameter")
+        contents = []
+        for number, message in enumerate(options.messages):
+            content = message.content
+            if content is None and message.role != "assistant":
+                raise invalid(f"messages[{number}].content", "is required", "missing_parameter")
+            contents.append(content if isinstance(content, str) else "\n".join(p.text for p in content or ()))
+        roles = tuple(
+            "system" if message.role == "developer" else message.role for message in options.messages
+        )
+        try:
+            return self._template.encode(roles, contents, options.add_generation_prompt)
+        except TemplateError as error:
+            raise invalid("messages", f"does not suit the chat template: {error}") from None
+
+    def _prompt(self, prompt: Any) -> bytes:
+        if prompt is None:
+            raise invalid("prompt", "is required", "missing_parameter")
+        if isinstance(prompt, list) and prompt and isinstance(prompt[0], str | list):
+            if len(prompt) > 1:
+                raise invalid("prompt", "must be one prompt, not a batch", "unsupported_parameter")
+            prompt = prompt[0]
+        if isinstance(prompt, str):
+            return self._tokenizer.encode(prompt)
+        return array("I", convert(prompt, self._token_ids, "prompt")).tobytes()
+
+
+def _allowed_ms(header: bytes | None) -> int:
+    try:
+        allowed_ms = float(DEFAULT_DEADLINE_MS if header is None else header)
+    except ValueError:
+        allowed_ms = 0
+    if not 1 <= allowed_ms < float("inf"):
+        raise invalid("X-Deadline-Ms", "must be a number of milliseconds, at least 1")
+    return int(min(allowed_ms, MAX_DEADLINE_MS))
+
+
+def _max_tokens(options: Options, prompt_tokens: int, prompt_field: str) -> int:
+    room = MAX_CONTEXT_TOKENS - prompt_tokens
+    rule = (
+        f"prompt and reply together may have {MAX_CONTEXT_TOKENS} tokens, and the prompt has {prompt_tokens}"
+    )
+    if not prompt_tokens:
+        raise invalid(prompt_field, "is empty")
+    if room < 1:
+        raise invalid(prompt_field, f"is too long: {rule}", "context_length_exceeded")
+    limit = options.max_completion_tokens or options.max_tokens or room
+    if limit > room:
+        field = "max_completion_tokens" if options.max_completion_tokens else "max_tokens"
+        raise invalid(field, f"is too large for this `{prompt_field}`: {rule}", "context_length_exceeded")
+    return limit
+
+
+def _ignores_eos(options: Options, max_tokens: int) -> bool:
+    """Benchmarks fix a reply's length with `min_tokens`. That much of it can be honoured exactly."""
+    if options.min_tokens <= 1:
+        return options.ignore_eos
+    reachable = min(options.sim_output_tokens or max_tokens, max_tokens) >= options.min_tokens
+    if reachable and not options.stops and (options.ignore_eos or options.min_tokens == max_tokens):
+        return True
+    problem = "is supported only with `ignore_eos` or when equal to the token limit, and without `stop`"
+    raise invalid("min_tokens", problem, "unsupported_parameter")

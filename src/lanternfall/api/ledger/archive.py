@@ -1,0 +1,161 @@
+"""The ledger's pages in JetStream: one subject for each page, spread over one stream for each store node.
+
+Any replica may be read, since what it has is always a beginning of the page. The stream's leader is asked
+only how far that page goes.
+"""
+
+import asyncio
+import logging
+import time
+import zlib
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass, field
+from datetime import datetime
+from typing import Any
+
+import msgspec
+from nats.errors import Error as NatsError
+
+from lanternfall.api.ledger.records import Record, unpack
+from lanternfall.model.fleet import Fleet
+from lanternfall.runtime.store import Connection, StoreAway
+
+log = logging.getLogger(__name__)
+
+RETENTION_S = 48 * 3600  # Twice the longest deadline.
+RETAINED_BYTES_PER_POD = 32 * 1024 * 1024
+_CACHED_PAGES = 8
+_READ_MESSAGES = 256
+_NO_MESSAGE, _NO_STREAM = 10037, 10059
+_CLOCK_SLACK_S = 60
+
+
+@dataclass
+class Page:
+    through: int = 0  # The sequence number of the last message read.
+    records: dict[str, list[Record]] = field(default_factory=dict)
+    reading: asyncio.Lock = field(default_factory=asyncio.Lock)
+
+
+class Archive:
+    def __init__(self, connection: Connection, fleet: Fleet) -> None:
+        self._connection, self._shards = connection, fleet.stores
+        pods = sum(region.pods for region in fleet.regions)
+        self._shard_bytes = RETAINED_BYTES_PER_POD * max(pods, 8) // fleet.stores
+        self._pages: dict[int, Page] = {}
+        self._trouble_s, self._connections = time.monotonic(), connection.count
+
+    def steady_s(self) -> float:
+        """For how long the store has answered without fail, as far as this node has noticed."""
+        if self._connections != self._connection.count or self._connection.jetstream() is None:
+            self._trouble_s, self._connections = time.monotonic(), self._connection.count
+        return time.monotonic() - self._trouble_s
+
+    async def prepare(self) -> None:
+        for shard in range(self._shards):
+            await self._create(shard)
+
+    async def append(self, page: int, packed: bytes) -> int:
+        """The message's sequence number, once a majority has it on disk."""
+        with self._watch():
+            reply = await self._connection.ask(self._subject(page), zlib.compress(packed, 1))
+            if error := reply.get("error"):
+                if error.get("err_code") == _NO_STREAM:
+                    await self._create(page)
+                raise StoreAway
+            return int(reply["seq"])
+
+    def known(self, page: int, request_id: str) -> list[Record]:
+        """What has been read already."""
+        return self._pages[page].records.get(request_id, []) if page in self._pages else []
+
+    async def read(self, number: int, request_id: str, through: int | None = None) -> list[Record]:
+        """One request's records, in the store's order, up to `through` or else to the end of the page."""
+        page = self._pages[number] = self._pages.pop(number, Page())
+        if len(self._pages) > _CACHED_PAGES:
+            del self._pages[next(iter(self._pages))]
+        with self._watch():
+            through = through or await self._last_sequence(number)
+            async with page.reading:
+                while page.through < through:
+                    before = page.through
+                    await self._read_on(number, page)
+                    if page.through == before:
+                        await asyncio.sleep(0.02)  # That replica is behind.
+        return page.records.get(request_id, [])
+
+    async def may_have_discarded(self, page: int, since_s: float) -> bool:
+        """Whether records written after that wall time might have been dropped to make room."""
+        with self._watch():
+            reply = await self._api("INFO", page, {})
+            if "error" in reply:
+                raise StoreAway
+        state = reply["state"]
+        if state["bytes"] < 0.9 * reply["config"]["max_bytes"]:
+            return False
+        return datetime.fromisoformat(state["first_ts"]).timestamp() > since_s - _CLOCK_SLACK_S
+
+    async def _last_sequence(self, page: int) -> int:
+        reply = await self._api("MSG.GET", page, {"last_by_subj": self._subject(page)})
+        if message := reply.get("message"):
+            return int(message["seq"])
+        if reply["error"].get("err_code") == _NO_MESSAGE:
+            return 0
+        raise StoreAway
+
+    async def _read_on(self, number: int, page: Page) -> None:
+        client = self._connection.client
+        inbox = await client.subscribe(client.new_inbox())
+        query = {"seq": page.through + 1, "next_by_subj": self._subject(number), "batch": _READ_MESSAGES}
+        try:
+            subject = f"$JS.API.DIRECT.GET.{self._stream(number)}"
+            await client.publish(subject, msgspec.json.encode(query), inbox.subject)
+            while True:
+                message = await inbox.next_msg(timeout=1)
+                headers = message.headers or {}
+                # A status ends the batch. So does a gap, where the client library dropped a message.
+                if "Status" in headers or int(headers.get("Nats-Last-Sequence", 0)) > page.through:
+                    return
+                page.through = int(headers["Nats-Sequence"])
+                for record in unpack(zlib.decompress(message.data)):
+                    page.records.setdefault(record.id, []).append(record)
+        finally:
+            with suppress(NatsError):
+                await inbox.unsubscribe()
+
+    async def _create(self, page: int) -> None:
+        config = {
+            "name": self._stream(page),
+            "subjects": [f"{self._stream(page)}.*"],
+            "num_replicas": min(3, self._shards),
+            "storage": "file",
+            "max_age": RETENTION_S * 10**9,
+            "max_bytes": self._shard_bytes,
+            "allow_direct": True,
+        }
+        # Numbering from the clock keeps sequence numbers rising even if every disk is lost.
+        reply = await self._api("INFO", page, {})
+        if reply.get("error", {}).get("err_code") == _NO_STREAM:
+            reply = await self._api("CREATE", page, config | {"first_seq": time.time_ns() // 1000})
+        if error := reply.get("error"):
+            log.info("the ledger's stream is not ready: %s", error.get("description", "no answer"))
+            raise StoreAway
+
+    async def _api(self, call: str, page: int, body: dict[str, Any]) -> dict[str, Any]:
+        subject = f"$JS.API.STREAM.{call}.{self._stream(page)}"
+        return await self._connection.ask(subject, msgspec.json.encode(body))
+
+    @contextmanager
+    def _watch(self) -> Iterator[None]:
+        try:
+            yield
+        except (StoreAway, NatsError, OSError):
+            self._trouble_s = time.monotonic()
+            raise StoreAway from None
+
+    def _stream(self, page: int) -> str:
+        return f"outcomes-{page % self._shards}"
+
+    def _subject(self, page: int) -> str:
+        return f"{self._stream(page)}.{page:x}"

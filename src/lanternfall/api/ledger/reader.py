@@ -1,0 +1,168 @@
+"""Answers `GET /v1/requests/{id}`.
+
+If the store has no final record yet, the other schedulers are asked, since one may hold what it has not yet
+shipped. An answer is called final only after it has been read back from the store, so two readers that race
+with each other, or with a scheduler's late return, agree. Nothing has to watch for requests whose scheduler
+died: the id proves that there was one, and the first reader after its deadline writes the verdict.
+"""
+
+import asyncio
+import random
+import time
+from contextlib import suppress
+from dataclasses import dataclass, field, replace
+from typing import Any
+
+import msgspec
+
+from lanternfall.api.errors import ApiError
+from lanternfall.api.ids import Ticket
+from lanternfall.api.ledger.archive import RETENTION_S, Archive
+from lanternfall.api.ledger.records import Record, final, latest, pack, timeline, unpack, verdict_on
+from lanternfall.api.shapes import usage
+from lanternfall.api.streams import Streams
+from lanternfall.model.messages.outcomes import AskOutcome, TellOutcome
+from lanternfall.model.node import Node
+from lanternfall.runtime.store import StoreAway
+
+GRACE_S = 20.0  # After the deadline, for a restarting scheduler to ship its spool, and for clock skew.
+STEADY_S = 10.0  # The same, after the store returns.
+ASK_S, STORE_S = 0.75, 2.5
+NOT_FOUND = ApiError(
+    404, "request_not_found", "This key has no accepted request with that id on record.", "id"
+)
+_UNKNOWN = ApiError(
+    503, "ledger_unavailable", "The store is away, and no scheduler can say. Try again shortly."
+)
+
+
+@dataclass
+class Question:
+    silent: set[str]
+    records: list[Record]
+    settled: asyncio.Event = field(default_factory=asyncio.Event)
+
+
+class Reader:
+    def __init__(self, node: Node, archive: Archive, streams: Streams) -> None:
+        self._node, self._archive, self._streams = node, archive, streams
+        self._questions: dict[int, Question] = {}
+        self._answering: set[asyncio.Task[None]] = set()
+        node.handlers |= {AskOutcome: self._on_ask, TellOutcome: self._on_tell}
+
+    async def describe(self, ticket: Ticket) -> dict[str, Any]:
+        if time.time() - ticket.arrived_ms / 1000 > RETENTION_S - 3600:
+            raise replace(NOT_FOUND)
+        stored = self._archive.known(ticket.page, ticket.id)
+        if (outcome := final(stored)) and any(record.event == "accepted" for record in stored):
+            return _view(ticket, stored, outcome, is_final=True)
+        try:
+            async with asyncio.timeout(ASK_S + STORE_S):
+                return await self._settle(ticket)
+        except (StoreAway, TimeoutError):
+            return await self._without_store(ticket)
+
+    async def _settle(self, ticket: Ticket) -> dict[str, Any]:
+        stored = await self._archive.read(ticket.page, ticket.id)
+        complete = final(stored) and any(record.event == "accepted" for record in stored)
+        told = [] if complete else await self._ask(ticket, from_disk=False)
+        if outcome := final(stored):
+            return _view(ticket, stored + told, outcome, is_final=True)
+        last = latest(stored + told) or Record(ticket.id, ticket.page, "accepted", ticket.arrived_ms)
+        if last.event != "completed":
+            if not told and await self._archive.may_have_discarded(ticket.page, ticket.arrived_ms / 1000):
+                raise replace(NOT_FOUND)
+            overdue = _is_overdue(ticket) and self._archive.steady_s() > STEADY_S and last.event != "progress"
+            if not overdue and last.event != "failed":
+                return _view(ticket, stored + told, last, is_final=False)
+            if last.status == "running":
+                last = msgspec.structs.replace(last, at_ms=ticket.deadline_ms)
+            last = verdict_on(last)
+        news = [record for record in told if record.event not in ("progress", "completed")]
+        sequence = await self._archive.append(ticket.page, b"".join(map(pack, [*news, last])))
+        stored = await self._archive.read(ticket.page, ticket.id, sequence)
+        return _view(ticket, stored, final(stored) or last, is_final=True)
+
+    async def _without_store(self, ticket: Ticket) -> dict[str, Any]:
+        stored = self._archive.known(ticket.page, ticket.id)
+        if outcome := final(stored):
+            return _view(ticket, stored, outcome, is_final=True)
+        records = stored + await self._ask(ticket, from_disk=True)
+        last = latest(records)
+        # Past the deadline the store may hold a verdict, and an old `accepted` says nothing about now.
+        if last is None or _is_overdue(ticket) or last.event in ("accepted", "resumed", "moved"):
+            raise replace(_UNKNOWN)
+        return _view(ticket, records, last, is_final=False)
+
+    async def _ask(self, ticket: Ticket, from_disk: bool) -> list[Record]:
+        port, number = self._node.port, random.getrandbits(63)
+        others = set(self._node.names_of("scheduler")) - {port.me.name}
+        records = unpack(await self._own_records(ticket.id, from_disk))
+        if not others or _is_whole(records):
+            return records
+        question = self._questions[number] = Question(others, records)
+        try:
+            port.broadcast(sorted(others), AskOutcome(number, ticket.id, from_disk))
+            with suppress(TimeoutError):
+                await asyncio.wait_for(question.settled.wait(), ASK_S)
+        finally:
+            del self._questions[number]
+        return question.records
+
+    async def _own_records(self, request_id: str, from_disk: bool) -> bytes:
+        ledger = self._streams.ledger
+        packed = ledger.recent.get(request_id, b"") + b"".join(map(pack, self._streams.progress(request_id)))
+        if packed and from_disk:
+            try:
+                await ledger.spool.sync()
+            except OSError:
+                return b""
+        return packed
+
+    def _on_ask(self, sender: str, ask: AskOutcome) -> None:
+        async def answer() -> None:
+            records = await self._own_records(ask.request_id, ask.from_disk)
+            self._node.port.send(sender, TellOutcome(ask.question, records))
+
+        if len(self._answering) < 4096:
+            task = asyncio.create_task(answer())
+            self._answering.add(task)
+            task.add_done_callback(self._answering.discard)
+
+    def _on_tell(self, sender: str, tell: TellOutcome) -> None:
+        if question := self._questions.get(tell.question):
+            with suppress(msgspec.DecodeError):
+                question.records += unpack(tell.records)
+            question.silent.discard(sender)
+            if not question.silent or _is_whole(question.records):
+                question.settled.set()
+
+
+def _is_whole(records: list[Record]) -> bool:
+    return {"accepted", "completed"} <= {record.event for record in records}
+
+
+def _is_overdue(ticket: Ticket) -> bool:
+    return time.time() > ticket.deadline_ms / 1000 + GRACE_S
+
+
+def _view(ticket: Ticket, records: list[Record], outcome: Record, is_final: bool) -> dict[str, Any]:
+    placed = [record for record in records if record.placement]
+    plan = max(placed, key=lambda record: (record.leg, record.at_ms)).placement if placed else None
+    return {
+        "id": ticket.id,
+        "object": "request",
+        "status": outcome.status,
+        "final": is_final,
+        "finish_reason": outcome.reason if outcome.status == "completed" else None,
+        "error": outcome.reason if outcome.status in ("failed", "cancelled") else None,
+        "created": ticket.arrived_ms // 1000,
+        "deadline": ticket.deadline_ms / 1000,
+        "usage": usage(outcome.prompt_tokens, outcome.cached_tokens, outcome.completion_tokens),
+        **{
+            name: plan and getattr(plan, name)
+            for name in ("prefill_pod", "decode_pod", "transport", "reason")
+        },
+        "plan": plan,
+        "timeline": [{"event": "arrived", "at": ticket.arrived_ms / 1000}, *timeline(records, outcome)],
+    }

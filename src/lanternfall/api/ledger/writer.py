@@ -1,0 +1,134 @@
+"""Gets this scheduler's records to the store, without ever making a request wait.
+
+Shipping always reads from the spool, so a restart, an outage and an ordinary half second are the same code.
+The spool is synced only while shipping is behind: otherwise the store's disks are about to have it anyway.
+"""
+
+import asyncio
+import logging
+import os
+import time
+from collections import OrderedDict
+from contextlib import suppress
+from pathlib import Path
+
+from lanternfall.api.ledger import spool
+from lanternfall.api.ledger.archive import Archive
+from lanternfall.api.ledger.records import Record, pack, split, unpack
+from lanternfall.api.metrics import Metrics
+from lanternfall.runtime.store import StoreAway
+
+log = logging.getLogger(__name__)
+
+SHIP_S = 0.5
+PAGE_REQUESTS, PAGE_S = 4096, 20.0  # Larger pages make fuller messages, and slower look-ups.
+RECENT_REQUESTS = 32_768
+_MESSAGE_RECORDS = 1000
+_SEGMENT_BYTES = 1024 * 1024
+_MAX_UNSPOOLED = 20_000
+
+
+class Pages:
+    """Chooses the page for each new request. Numbers are random, so a restart needs no memory of them."""
+
+    def __init__(self) -> None:
+        self._page = self._room = 0
+        self._until_s = 0.0
+
+    def next(self, now_s: float) -> int:
+        if not self._room or now_s > self._until_s:
+            self._page, self._room, self._until_s = (
+                int.from_bytes(os.urandom(8)),
+                PAGE_REQUESTS,
+                now_s + PAGE_S,
+            )
+        self._room -= 1
+        return self._page
+
+
+class Writer:
+    def __init__(self, archive: Archive, folder: Path, metrics: Metrics) -> None:
+        self.spool = spool.Spool(folder)
+        self.recent: OrderedDict[str, bytes] = OrderedDict()  # For readers who ask before the store knows.
+        self._archive, self._metrics = archive, metrics
+        self._unspooled: list[bytes] = []  # What a full disk would not take.
+        self._caught_up_s = time.monotonic()
+        metrics.spooled_bytes.set_function(lambda: self.spool.size_bytes)
+        for segment in list(self.spool.closed)[-32:]:
+            for record in unpack(spool.read(segment)):
+                self._remember(record.id, pack(record))
+
+    def write(self, record: Record) -> None:
+        packed = pack(record)
+        self._remember(record.id, packed)
+        if not self.spool.append(packed):
+            if len(self._unspooled) < _MAX_UNSPOOLED:
+                self._unspooled.append(packed)
+            else:
+                self._metrics.dropped_records.inc()
+
+    async def keep_shipping(self) -> None:
+        prepared = False
+        while True:
+            try:
+                if not prepared:
+                    await self._archive.prepare()
+                    prepared = True
+                await self._ship()
+            except StoreAway:
+                pass
+            except OSError as error:
+                log.error("the ledger's spool cannot be used: %s", error)
+            await asyncio.sleep(SHIP_S)
+
+    async def keep_safe(self) -> None:
+        while True:
+            await asyncio.sleep(SHIP_S)
+            self._archive.steady_s()  # So that it notices an outage even while there is nothing to ship.
+            if time.monotonic() - self._caught_up_s > 1.5 * SHIP_S:
+                with suppress(OSError):  # Shipping reports it.
+                    if self.spool.current.size_bytes > _SEGMENT_BYTES:
+                        await self.spool.roll()
+                    await self.spool.sync()
+
+    async def close(self, within_s: float) -> None:
+        with suppress(StoreAway, OSError):  # A timeout is one of those.
+            await asyncio.wait_for(self._ship(), within_s)
+        with suppress(OSError):
+            await self.spool.sync()
+        self.spool.close()
+
+    async def _ship(self) -> None:
+        started_s = time.monotonic()
+        if count := len(self._unspooled):
+            await self._publish(b"".join(self._unspooled))
+            del self._unspooled[:count]
+        await self._ship_closed()  # First, so that an outage does not leave a file for each attempt.
+        await self.spool.roll()
+        await self._ship_closed()
+        self._caught_up_s = started_s
+
+    async def _ship_closed(self) -> None:
+        while self.spool.closed:
+            if self._archive.steady_s() < 0.01:  # No connection: spare the reading.
+                raise StoreAway
+            await self._publish(await asyncio.to_thread(spool.read, self.spool.closed[0]))
+            await self.spool.drop_oldest()
+
+    async def _publish(self, packed: bytes) -> None:
+        pages: dict[int, list[bytes]] = {}
+        for page, record in split(packed):
+            pages.setdefault(page, []).append(record)
+        appends = [
+            self._archive.append(page, b"".join(records[at : at + _MESSAGE_RECORDS]))
+            for page, records in pages.items()
+            for at in range(0, len(records), _MESSAGE_RECORDS)
+        ]
+        for result in await asyncio.gather(*appends, return_exceptions=True):
+            if isinstance(result, BaseException):
+                raise result
+
+    def _remember(self, request_id: str, packed: bytes) -> None:
+        self.recent[request_id] = self.recent.pop(request_id, b"") + packed
+        if len(self.recent) > RECENT_REQUESTS:
+            self.recent.popitem(last=False)

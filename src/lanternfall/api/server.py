@@ -1,0 +1,208 @@
+"""The front door of one scheduler: its routes, and its life from listening to drained."""
+
+import asyncio
+import logging
+import resource
+import time
+from collections.abc import Callable, Coroutine
+from contextlib import suppress
+from dataclasses import replace
+from functools import partial
+from pathlib import Path
+from ssl import SSLContext
+from typing import TYPE_CHECKING
+
+from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
+
+from lanternfall.api import errors
+from lanternfall.api.errors import ApiError
+from lanternfall.api.http import Connection, HttpRequest, Listener
+from lanternfall.api.ids import Notary, Ticket
+from lanternfall.api.intake import Intake
+from lanternfall.api.keys import Account, Keyring
+from lanternfall.api.ledger.archive import Archive
+from lanternfall.api.ledger.reader import NOT_FOUND, Reader
+from lanternfall.api.ledger.writer import Writer
+from lanternfall.api.metrics import Metrics
+from lanternfall.api.options import read_options
+from lanternfall.api.shapes import to_json
+from lanternfall.api.streams import SWEEP_S, Streams
+from lanternfall.api.tokenizer import load_tokenizer
+from lanternfall.model.cost import MAX_CONTEXT_TOKENS
+from lanternfall.runtime import store
+
+if TYPE_CHECKING:
+    from lanternfall.scheduler.core import Scheduler
+
+log = logging.getLogger(__name__)
+
+MAX_CONNECTIONS = 50_000
+MAX_LOOKUPS = 1024
+_SPARE_DESCRIPTORS = 512  # For pods, peers and the spool: clients must not be able to take them all.
+_FAREWELL_S = 2.0
+
+Route = Callable[[Connection, HttpRequest], None]
+
+
+class FrontDoor:
+    def __init__(self, scheduler: "Scheduler", connection: store.Connection, disk: Path) -> None:
+        """Takes a second or two, to load the tokenizer."""
+        charter, fleet = scheduler.charter, scheduler.charter.fleet
+        self._tokenizer, self._notary = load_tokenizer(fleet.tokenizer), Notary(charter.secret)
+        self._keyring, self._metrics = Keyring(fleet), Metrics(fleet.model)
+        self._intake = Intake(charter, self._tokenizer, self._notary)
+        archive = Archive(connection, fleet)
+        self._writer = Writer(archive, disk / "ledger", self._metrics)
+        name, parts = scheduler.port.me.name, (self._tokenizer, self._notary, self._writer, self._metrics)
+        self.streams = scheduler.door = Streams(scheduler, name, fleet.model, *parts)
+        self._reader = Reader(scheduler, archive, self.streams)
+        self.listener = Listener(self._handle, self._metrics.count_response, _connection_limit())
+        self._metrics.connections.set_function(lambda: len(self.listener.connections))
+        self._duties: list[asyncio.Task[None]] = []
+        self._lookups: set[asyncio.Task[None]] = set()
+        self._model = {
+            "id": fleet.model,
+            "object": "model",
+            "created": int(time.time()),
+            "owned_by": "lanternfall",
+            "max_model_len": MAX_CONTEXT_TOKENS,
+        }
+        self._routes: dict[bytes, tuple[bytes, Route]] = {
+            b"/v1/chat/completions": (b"POST", partial(self._complete, chat=True)),
+            b"/v1/completions": (b"POST", partial(self._complete, chat=False)),
+            b"/v1/models": (b"GET", self._list_models),
+            b"/v1/models/" + fleet.model.encode(): (b"GET", self._show_model),
+            b"/v1/requests/": (b"GET", self._show_request),
+            b"/tokenize": (b"POST", self._tokenize),
+            b"/health": (b"GET", self._health),
+            b"/metrics": (b"GET", self._show_metrics),
+        }
+
+    async def start(self, host: str, port: int, ssl: SSLContext | None = None) -> str:
+        """Returns the URL that it serves at."""
+        loop = asyncio.get_running_loop()
+        accept = partial(Connection, self.listener)
+        self._server = await loop.create_server(accept, host, port, ssl=ssl, backlog=4096, reuse_address=True)
+        duties = (self._keep_sweeping, self._writer.keep_shipping, self._writer.keep_safe)
+        self._duties = [loop.create_task(_for_ever(duty)) for duty in duties]
+        return f"{'https' if ssl else 'http'}://{host}:{self._server.sockets[0].getsockname()[1]}"
+
+    async def drain(self, within_s: float) -> None:
+        """Takes no more work, lets streams finish for that long, then tells the rest to resume elsewhere."""
+        listener = self.listener
+        listener.draining = True
+        self._server.close()
+        await _until(lambda: not self.streams.open and not self._lookups, within_s)
+        self.streams.send_away()
+        for task in (*self._duties, *self._lookups):
+            task.cancel()
+        for connection in list(listener.connections):
+            connection.transport.close()  # After what has been written.
+        await asyncio.gather(self._writer.close(_FAREWELL_S), _until(lambda: not listener.connections, 1.0))
+        for connection in list(listener.connections):
+            connection.transport.abort()
+
+    async def _keep_sweeping(self) -> None:
+        while True:
+            for _ in range(5):
+                await asyncio.sleep(SWEEP_S)
+                self.streams.sweep(time.monotonic())
+            self.listener.sweep(time.monotonic())
+
+    def _handle(self, connection: Connection, http: HttpRequest) -> None:
+        path = http.target = http.target.partition(b"?")[0]
+        route = self._routes.get(b"/v1/requests/" if path.startswith(b"/v1/requests/") else path)
+        if route is None:
+            raise ApiError(404, "unknown_url", "Nothing is served at this path.")
+        method, serve = route
+        if http.method != method and (http.method, method) != (b"HEAD", b"GET"):
+            error = ApiError(405, "wrong_method", f"This path takes {method.decode()}.")
+            connection.respond(error.status, error.body, headers=b"Allow: %b\r\n" % method)
+        elif self.listener.draining and serve != self._show_metrics:
+            connection.refuse(errors.DRAINING)
+        else:
+            serve(connection, http)
+
+    def _account(self, http: HttpRequest) -> Account:
+        return self._keyring.account_for(http.headers.get(b"authorization", b""))
+
+    def _complete(self, connection: Connection, http: HttpRequest, chat: bool) -> None:
+        account = self._account(http)
+        if not http.headers.get(b"last-event-id"):
+            account.admit(time.monotonic())  # Before tokenising, so that a refusal costs little.
+        self.streams.begin(connection, self._intake.order(http, account, chat))
+
+    def _list_models(self, connection: Connection, http: HttpRequest) -> None:
+        self._account(http)
+        connection.respond(200, to_json({"object": "list", "data": [self._model]}))
+
+    def _show_model(self, connection: Connection, http: HttpRequest) -> None:
+        self._account(http)
+        connection.respond(200, to_json(self._model))
+
+    def _tokenize(self, connection: Connection, http: HttpRequest) -> None:
+        options = read_options(http.body)
+        tokens = (
+            memoryview(self._intake.tokenize(options, chat=options.messages is not None)).cast("I").tolist()
+        )
+        texts = [self._tokenizer.texts[token] for token in tokens] if options.return_token_strs else None
+        reply = {
+            "count": len(tokens),
+            "max_model_len": MAX_CONTEXT_TOKENS,
+            "tokens": tokens,
+            "token_strs": texts,
+        }
+        connection.respond(200, to_json(reply))
+
+    def _health(self, connection: Connection, http: HttpRequest) -> None:
+        connection.respond(200, b"", content_type=b"text/plain")
+
+    def _show_metrics(self, connection: Connection, http: HttpRequest) -> None:
+        connection.respond(200, self._metrics.render(), content_type=CONTENT_TYPE_PLAIN_0_0_4.encode())
+
+    def _show_request(self, connection: Connection, http: HttpRequest) -> None:
+        request_id = http.target.removeprefix(b"/v1/requests/").decode(errors="replace")
+        ticket = self._notary.read_ticket(self._account(http).name, request_id)
+        if ticket is None:
+            raise replace(NOT_FOUND)
+        if len(self._lookups) >= MAX_LOOKUPS:
+            raise ApiError(429, "overloaded", "Too many look-ups are in progress. Try again shortly.")
+        task = asyncio.create_task(self._look_up(connection, ticket))
+        self._lookups.add(task)
+        task.add_done_callback(self._lookups.discard)
+
+    async def _look_up(self, connection: Connection, ticket: Ticket) -> None:
+        try:
+            connection.respond(200, to_json(await self._reader.describe(ticket)))
+        except ApiError as error:
+            connection.refuse(error)
+        except Exception:
+            log.exception("a look-up failed")
+            connection.refuse(errors.BUG)
+
+
+async def _for_ever(duty: Callable[[], Coroutine[None, None, None]]) -> None:
+    """A bug in one round must not silently end keep-alives or the ledger for good."""
+    while True:
+        try:
+            await duty()
+        except Exception:
+            log.exception("a duty of the front door failed, and starts again")
+            await asyncio.sleep(SWEEP_S)
+
+
+async def _until(condition: Callable[[], bool], within_s: float) -> None:
+    give_up_s = time.monotonic() + within_s
+    while not condition() and time.monotonic() < give_up_s:
+        await asyncio.sleep(0.02)
+
+
+def _connection_limit() -> int:
+    soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+    wanted = MAX_CONNECTIONS + _SPARE_DESCRIPTORS
+    if 0 <= soft < wanted:
+        with suppress(ValueError, OSError):
+            resource.setrlimit(resource.RLIMIT_NOFILE, (wanted if hard < 0 else min(wanted, hard), hard))
+        soft = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+        return max(soft - _SPARE_DESCRIPTORS, soft // 2)
+    return MAX_CONNECTIONS

@@ -1,0 +1,185 @@
+"""One reply on one connection, from submission to its last byte.
+
+Most tokens never pass through here: while a stream is `direct`, `Streams.deliver` writes them itself. All the
+rest (an ending, stop strings, a reply that is not streamed, a slow reader) goes by way of a backlog of bare
+token ids, four bytes each. So a slow reader holds up no pod, costs little, and still gets its whole reply.
+"""
+
+import time
+from array import array
+from typing import TYPE_CHECKING
+from zlib import crc32
+
+import numpy as np
+
+from lanternfall.api.errors import ApiError
+from lanternfall.api.http import Connection
+from lanternfall.api.ids import event_stem, sign_mark
+from lanternfall.api.intake import Order
+from lanternfall.api.ledger.records import Event, Record
+from lanternfall.api.shapes import DONE, Shape, to_json, usage
+from lanternfall.api.stops import StopMatcher
+from lanternfall.model.blocks import TOKEN_BYTES
+from lanternfall.model.request import Placement
+from lanternfall.model.token_rows import AT_LENGTH, GOES_ON, STOPPED
+
+if TYPE_CHECKING:
+    from lanternfall.api.streams import Streams
+
+_REASONS = {STOPPED: "stop", AT_LENGTH: "length"}
+_EVENT_TOKENS = 512  # More than a stop string can span, so its text is all in the last event.
+
+
+class Stream:
+    def __init__(self, streams: "Streams", connection: Connection, order: Order) -> None:
+        self.order, self.connection, self.write = order, connection, connection.transport.write
+        self.deadline_s = order.request.deadline_s
+        self.slot: int | None = None
+        self.accepted = self.closed = self.direct = False
+        self.first_token_s = self.written_s = 0.0
+        self.pattern = self.key = b""
+        self.with_token_ids = order.with_token_ids
+        mark = order.bookmark
+        self.position, self.crc, self.end = (mark.position, mark.crc, mark.end) if mark else (0, 0, GOES_ON)
+        self.leg, self.cached_tokens = (mark.leg + 1, mark.cached_tokens) if mark else (0, 0)
+        self._streams = streams
+        self._shape = Shape(order, streams.model)
+        self._matcher = StopMatcher(order.stops, streams.tokenizer.texts) if order.stops else None
+        self._backlog = array("I")
+        self._placement: Placement | None = None
+
+    @property
+    def prompt_tokens(self) -> int:
+        return len(self.order.request.tokens) // TOKEN_BYTES
+
+    def place(self, placement: Placement) -> None:
+        if not self.accepted and not self.order.bookmark:
+            self.cached_tokens = min(placement.cached_tokens, self.prompt_tokens)
+        self._placement = placement
+        if self.accepted:
+            self._streams.ledger.write(self.record("moved", placement=placement))
+            self._sign_for(placement.decode_pod)
+
+    def accept(self) -> None:
+        order, mark, plan = self.order, self.order.bookmark, self._placement
+        self.accepted = True
+        self._streams.ledger.write(self.record("resumed" if mark else "accepted", placement=plan))
+        if order.streamed:
+            stem = self._sign_for(plan.decode_pod if plan else mark.decode_pod if mark else "")
+            self.connection.begin_events(order.ticket.id, self._plan_header())
+            # SDKs add up the deltas, so a second role would be appended to the first.
+            opening = self._shape.event_pattern(stem, with_role=not mark)
+            self.connection.send(opening % (self._mark(self.end), b"", b""))
+        self.on_flow()
+
+    def take(self, tokens: list[int], end: int) -> None:
+        if self.end or self.closed:
+            return
+        if matcher := self._matcher:
+            tokens = matcher.release(tokens, last=bool(end))
+            if matcher.cut_characters:
+                end = STOPPED
+                self._streams.withdraw(self)
+        self._backlog.extend(tokens)
+        self.end = end
+        self.on_flow()
+
+    def fail(self, error: ApiError, event: Event = "failed") -> None:
+        self._streams.withdraw(self)
+        self._close(event, error.code)
+        if not self.accepted:
+            self.connection.refuse(error)
+        elif self.order.streamed:
+            self.connection.end_events(b"data: %b\n\n" % error.body)
+        else:
+            self.connection.refuse(error, self.order.ticket.id)
+
+    def on_flow(self) -> None:
+        if self.closed or not self.accepted:
+            return
+        connection = self.connection
+        if not self.order.streamed:
+            if self.end:
+                self._answer_whole()
+            return
+        while len(self._backlog) >= 2 * _EVENT_TOKENS and not connection.congested:
+            connection.send(self._event(_EVENT_TOKENS, GOES_ON))
+        if not connection.congested:
+            if self.end:
+                self._finish_events()
+            elif self._backlog:
+                connection.send(self._event(len(self._backlog), GOES_ON))
+        self.direct = connection.chunked and not (connection.congested or self._matcher or self.end)
+
+    def on_disconnect(self) -> None:
+        self._streams.withdraw(self)
+        self._close("cancelled", "client_disconnected")
+
+    def record(self, event: Event, reason: str = "", placement: Placement | None = None) -> Record:
+        now_ms = int(time.time() * 1000)
+        since_first_ms = int((time.monotonic() - self.first_token_s) * 1000)
+        return Record(
+            id=self.order.ticket.id,
+            page=self.order.ticket.page,
+            event=event,
+            at_ms=now_ms,
+            scheduler=self._streams.name,
+            leg=self.leg,
+            prompt_tokens=self.prompt_tokens,
+            cached_tokens=self.cached_tokens,
+            completion_tokens=self.position,
+            first_token_ms=now_ms - since_first_ms if self.first_token_s else 0,
+            reason=reason,
+            placement=placement,
+        )
+
+    def _finish_events(self) -> None:
+        reason = _REASONS[self.end]
+        last = self._event(len(self._backlog), self.end) if self._backlog else b""
+        last += self._shape.finish_event(reason)
+        if self.order.with_usage:
+            last += self._shape.usage_event(usage(self.prompt_tokens, self.cached_tokens, self.position))
+        self._close("completed", reason)  # First, so that no client sees an ending that is not on record.
+        self.connection.end_events(last + DONE)
+
+    def _answer_whole(self) -> None:
+        reason = _REASONS[self.end]
+        text, token_ids = self._release(len(self._backlog), self.end)
+        used = usage(self.prompt_tokens, self.cached_tokens, self.position)
+        self._close("completed", reason)
+        body = self._shape.whole(text, token_ids, reason, used)
+        self.connection.respond(200, body, self.order.ticket.id, self._plan_header())
+
+    def _plan_header(self) -> bytes:
+        return (
+            b"X-Lanternfall-Transport: %b\r\n" % self._placement.transport.encode()
+            if self._placement
+            else b""
+        )
+
+    def _event(self, count: int, end: int) -> bytes:
+        text, token_ids = self._release(count, end)
+        return self.pattern % (self._mark(end), text, token_ids)
+
+    def _release(self, count: int, end: int) -> tuple[bytes, bytes]:
+        tokens = self._backlog[:count]
+        del self._backlog[:count]
+        self.position, self.crc = self.position + count, crc32(tokens, self.crc)
+        texts, numbers = self._streams.spelling.of(np.frombuffer(tokens, np.uint32))
+        if end and self._matcher and (cut := self._matcher.cut_characters):
+            texts = [to_json(self._streams.tokenizer.decode(tokens.tolist())[:-cut])[1:-1]]
+        return b"".join(texts), b",".join(numbers)
+
+    def _mark(self, end: int) -> bytes:
+        self.written_s = time.monotonic()
+        return sign_mark(self.key, self.position, self.crc, self.deadline_s - self.written_s, end)
+
+    def _sign_for(self, decode_pod: str) -> bytes:
+        stem = event_stem(self.order.ticket.id, self.leg, self.cached_tokens, decode_pod)
+        self.key = self._streams.notary.event_key(self.order.fingerprint, stem)
+        self.pattern = self._shape.event_pattern(stem)
+        return stem
+
+    def _close(self, event: Event, reason: str) -> None:
+        self.closed, self.direct = True, False
+        self._streams.forget(self, event, reason)

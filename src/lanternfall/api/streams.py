@@ -1,0 +1,196 @@
+"""The `Door`: every open stream of one scheduler.
+
+`deliver` is the hottest loop in the system. It converts a whole table of tokens with a few numpy calls, and
+then spends one checksum, one hash, one format and one write on each stream. Keep-alives and deadlines are a
+sweep over all streams, so that none needs a timer.
+"""
+
+import time
+from zlib import crc32
+
+import numpy as np
+
+from lanternfall.api import errors
+from lanternfall.api.http import Connection
+from lanternfall.api.ids import Notary, sign_mark
+from lanternfall.api.intake import Order
+from lanternfall.api.ledger.records import Event, Record
+from lanternfall.api.ledger.writer import Writer
+from lanternfall.api.metrics import Metrics
+from lanternfall.api.shapes import KEEP_ALIVE, Spelling
+from lanternfall.api.stream import Stream
+from lanternfall.api.tokenizer import Tokenizer
+from lanternfall.model.blocks import TOKEN_BYTES
+from lanternfall.model.request import Desk, Ending, Placement, Refusal, Request
+from lanternfall.model.token_rows import (
+    AT_LENGTH,
+    COUNT,
+    END,
+    GOES_ON,
+    ROW_TOKENS,
+    SLOT,
+    STOPPED,
+    TOKENS,
+    Rows,
+)
+
+SWEEP_S = 0.2
+QUIET_S = 0.55  # With a sweep's delay, this leaves a quarter of the promised second for a busy loop.
+MAX_LEGS = 4  # Resumes are never refused, so this is what stops one request from becoming many.
+_COLUMNS = np.arange(ROW_TOKENS, dtype=np.uint32)
+
+
+class Streams:
+    def __init__(
+        self,
+        desk: Desk,
+        name: str,
+        model: str,
+        tokenizer: Tokenizer,
+        notary: Notary,
+        ledger: Writer,
+        metrics: Metrics,
+    ) -> None:
+        self.name, self.model, self.tokenizer, self.notary, self.ledger = (
+            name,
+            model,
+            tokenizer,
+            notary,
+            ledger,
+        )
+        self.spelling = Spelling(tokenizer.texts)
+        self.open: set[Stream] = set()
+        self._desk, self._metrics = desk, metrics
+        self._slots: dict[int, Stream] = {}
+        self._legs: dict[str, list[Stream]] = {}
+        metrics.running.set_function(lambda: sum(stream.accepted for stream in self.open))
+        metrics.waiting.set_function(lambda: sum(not stream.accepted for stream in self.open))
+
+    def begin(self, connection: Connection, order: Order) -> None:
+        request = order.request
+        if len(legs := self._legs.get(request.id, [])) >= MAX_LEGS:
+            legs[0].fail(errors.SUPERSEDED, "cancelled")
+        stream = request.client = connection.responder = Stream(self, connection, order)
+        self.open.add(stream)
+        self._legs.setdefault(request.id, []).append(stream)
+        order.account.open_streams += 1
+        if order.bookmark:
+            self._metrics.resumes.inc()
+            if stream.end or stream.deadline_s <= time.monotonic():  # Nothing is left for a pod to do.
+                stream.accept()
+                if not stream.closed:
+                    stream.fail(errors.DEADLINE)
+                return
+        self._desk.submit(request)
+
+    def withdraw(self, stream: Stream) -> None:
+        """Takes back a request that the core may still be serving."""
+        self._vacate(stream)
+        self._desk.cancel(stream.order.request)
+
+    def forget(self, stream: Stream, event: Event, reason: str) -> None:
+        request, metrics = stream.order.request, self._metrics
+        self._vacate(stream)
+        self.open.remove(stream)
+        self._legs[request.id].remove(stream)
+        if not self._legs[request.id]:
+            del self._legs[request.id]
+        stream.order.account.open_streams -= 1
+        request.client = None
+        if not stream.accepted:
+            return
+        self.ledger.write(stream.record(event, reason))
+        metrics.count_ending(event == "completed", reason)
+        if event == "completed" and not request.resume:
+            now_s = time.monotonic()
+            metrics.whole_s.observe(now_s - request.arrived_s)
+            if stream.position > 1:
+                metrics.token_s.observe((now_s - stream.first_token_s) / (stream.position - 1))
+
+    def progress(self, request_id: str) -> list[Record]:
+        return [stream.record("progress") for stream in self._legs.get(request_id, ()) if stream.accepted]
+
+    def sweep(self, now_s: float) -> None:
+        quiet_since_s = now_s - QUIET_S
+        for stream in [s for s in self.open if s.written_s < quiet_since_s or s.deadline_s < now_s]:
+            if stream.closed:
+                continue
+            if stream.deadline_s < now_s:  # The core is done with a reply that waits for a slow reader.
+                stream.fail(errors.DEADLINE if stream.accepted else errors.BUSY)
+            elif stream.accepted and stream.order.streamed and not stream.connection.congested:
+                stream.written_s = now_s
+                stream.connection.send(KEEP_ALIVE)
+
+    def send_away(self) -> None:
+        """Ends every stream with an error that asks its client to resume elsewhere."""
+        while self.open:
+            next(iter(self.open)).fail(errors.DRAINING, "cancelled")
+
+    # What the core calls.
+
+    def refused(self, request: Request, why: Refusal) -> None:
+        if stream := request.client:
+            stream.fail(errors.BUSY if why is Refusal.BUSY else errors.NO_PODS)
+
+    def accepted(self, request: Request, slot: int) -> None:
+        stream: Stream = request.client
+        stream.slot, self._slots[slot] = slot, stream
+        stream.accept()
+        if not request.resume:
+            metrics = self._metrics
+            metrics.queue_s.observe(time.monotonic() - request.arrived_s)
+            metrics.prompt_tokens.inc(stream.prompt_tokens)
+            metrics.cache_queries.inc(stream.prompt_tokens)
+            metrics.cache_hits.inc(stream.cached_tokens)
+
+    def placed(self, request: Request, placement: Placement) -> None:
+        if stream := request.client:
+            stream.place(placement)
+
+    def deliver(self, rows: Rows) -> None:
+        counts = rows[:, COUNT]
+        tokens = rows[:, TOKENS:][counts[:, None] > _COLUMNS]
+        packed, (texts, numbers) = tokens.tobytes(), self.spelling.of(tokens)
+        now_s, stream_at, stop = time.monotonic(), self._slots.get, 0
+        for slot, count, end in zip(
+            rows[:, SLOT].tolist(), counts.tolist(), rows[:, END].tolist(), strict=True
+        ):
+            start, stop = stop, stop + count
+            stream = stream_at(slot)
+            if stream is None:
+                continue
+            if not stream.first_token_s:
+                self._first_token(stream, now_s)
+            if end or not stream.direct:
+                stream.take(tokens[start:stop].tolist(), end)
+                continue
+            position = stream.position = stream.position + count
+            crc = stream.crc = crc32(packed[start * TOKEN_BYTES : stop * TOKEN_BYTES], stream.crc)
+            event = stream.pattern % (
+                sign_mark(stream.key, position, crc, stream.deadline_s - now_s, GOES_ON),
+                b"".join(texts[start:stop]),
+                b",".join(numbers[start:stop]) if stream.with_token_ids else b"",
+            )
+            stream.written_s = now_s
+            stream.write(b"%x\r\n%b\r\n" % (len(event), event))
+        self._metrics.deliveries.inc(len(rows))
+        self._metrics.generation_tokens.inc(stop)
+
+    def ended(self, request: Request, ending: Ending) -> None:
+        if not (stream := request.client):
+            return  # Its last row has already finished it.
+        self._vacate(stream)
+        if ending is Ending.STOP or ending is Ending.LENGTH:
+            stream.take([], STOPPED if ending is Ending.STOP else AT_LENGTH)
+        else:
+            stream.fail(errors.DEADLINE if ending is Ending.DEADLINE else errors.MISMATCH)
+
+    def _first_token(self, stream: Stream, now_s: float) -> None:
+        stream.first_token_s = now_s
+        if not stream.order.bookmark:
+            self._metrics.first_token_s.observe(now_s - stream.order.request.arrived_s)
+
+    def _vacate(self, stream: Stream) -> None:
+        if stream.slot is not None and self._slots.get(stream.slot) is stream:
+            del self._slots[stream.slot]
+        stream.slot = None

@@ -1,0 +1,18 @@
+"""Between front doors: what has become of a request, before the store knows or while it is away."""
+
+from typing import Annotated
+
+from msgspec import Meta
+
+from lanternfall.model.messages.base import Id, Message
+
+
+class AskOutcome(Message):
+    question: Id
+    request_id: Annotated[str, Meta(max_length=64)]
+    from_disk: bool  # The store is away, so answer only once the records would survive a power cut.
+
+
+class TellOutcome(Message):
+    question: Id
+    records: bytes  # Empty if the request was never here.
