@@ -50,7 +50,9 @@ class Capacity:
 
     @property
     def slice_bytes(self) -> int:
-        return int(self.measured_bytes_per_s * SLICE_S)
+        """Where receipts are noisy, slices must be longer to be timed. The pace counts on the ceiling."""
+        wire_s = min(max(SLICE_S, 4 * self._jitter_s), 4 * SLICE_S)
+        return int(min(self.measured_bytes_per_s * wire_s, self._ceiling_bytes_per_s * SLICE_S))
 
     @property
     def timing(self) -> bool:
