@@ -164,3 +164,15 @@ def test_a_frozen_owner_is_replaced_and_grants_nothing_when_it_wakes():
     assert len(rig.owners()) == 1 and rig.owners() != [first]
     assert stranded.refused_at_s and stranded.sent_bytes == sent_bytes
     assert load.arrived_at_s
+
+
+def test_a_store_that_forgets_everything_never_makes_two_owners_and_ends_with_one():
+    rig = Rig(two_regions(10))
+    rig.run(10)
+    rig.cluster.store.entries.clear()
+    for _ in range(250):
+        rig.run(0.1)
+        assert len(rig.owners()) <= 1
+    load = rig.send(GB)
+    rig.run(2)
+    assert load.arrived_at_s

@@ -32,12 +32,12 @@ class Lease:
 
     def _on_read(self, entry: Entry | None) -> None:
         now_s = self._port.now_s()
-        if entry is not None and (self._seen is None or entry.revision > self._seen.revision):
-            self._seen, self._seen_at_s = entry, now_s
+        # Revisions go back if the store loses every disk. That is a change like any other: wait it out.
+        if entry is not None and entry != self._seen:
+            never_owned = self._seen is None and entry.revision == 0
+            self._seen, self._seen_at_s = entry, float("-inf") if never_owned else now_s
         seen = self._seen
-        if seen is not None and (
-            seen.revision == 0 or seen.value == self._claim or now_s - self._seen_at_s > self._takeover_s
-        ):
+        if seen is not None and (seen.value == self._claim or now_s - self._seen_at_s > self._takeover_s):
             self._write(seen.revision)
         else:
             self._port.call_at(now_s + self._term_s / _POLLS_PER_TERM, self.start)
