@@ -12,11 +12,12 @@ from lanternfall.bench.workloads.peak import REUSABLE_RANGE
 from lanternfall.bench.workloads.scenario import Scenario, Setting
 from lanternfall.bench.workloads.traces import read_events, replay
 from lanternfall.model.errors import InputError
-from lanternfall.model.fleet import Tenant
+from lanternfall.model.fleet import Fleet, Tenant
 from lanternfall.model.fleets import load_fleet
 from lanternfall.world.market import MEDIAN_PREEMPTIONS_PER_POD_HOUR
 
 _FULL_SIZE_PODS = 480
+_FULL_SIZE_FLEETS = ("lanternfall", "small-kv")  # Their rates follow the scale, however pods are rounded.
 _DEFAULT_WARMUP_S = 20.0
 _DEFAULT_SECONDS = 60.0
 CACHE_DOMAIN = "bench"
@@ -47,10 +48,14 @@ class Options(Struct, frozen=True, kw_only=True):
         return 0.0 if self.trace else _DEFAULT_WARMUP_S
 
 
-def prepare(options: Options) -> Scenario:
-    """The scenario, with its events in order and its tenants in its fleet."""
+def prepare(options: Options, fleet: Fleet | None = None) -> Scenario:
+    """The scenario, with its events in order and its tenants in its fleet.
+
+    `fleet` stands in for the one that the options name.
+    """
     _validate(options)
-    scenario = _replay(options, options.trace) if options.trace else _built_in(options)
+    fleet = fleet or load_fleet(options.fleet, options.scale)
+    scenario = _replay(options, options.trace, fleet) if options.trace else _built_in(options, fleet)
     events = list(scenario.events)
     if options.events:
         events += read_events(Path(options.events), scenario.fleet)
@@ -63,11 +68,11 @@ def prepare(options: Options) -> Scenario:
     return replace(scenario, fleet=fleet, events=sorted(events, key=lambda event: event.at_s))
 
 
-def _built_in(options: Options) -> Scenario:
-    unscaled_pods = sum(region.pods for region in load_fleet(options.fleet).regions)
+def _built_in(options: Options, fleet: Fleet) -> Scenario:
+    pods = sum(region.pods for region in fleet.regions)
     setting = Setting(
-        fleet=load_fleet(options.fleet, options.scale),
-        size=options.scale * unscaled_pods / _FULL_SIZE_PODS,
+        fleet=fleet,
+        size=fleet.scale if fleet.name in _FULL_SIZE_FLEETS else pods / _FULL_SIZE_PODS,
         load=options.load,
         warmup_s=options.measure_from_s,
         seconds=options.seconds or _DEFAULT_SECONDS,
@@ -78,10 +83,10 @@ def _built_in(options: Options) -> Scenario:
     return WORKLOADS[options.workload or "peak"](setting)
 
 
-def _replay(options: Options, trace: str) -> Scenario:
+def _replay(options: Options, trace: str, fleet: Fleet) -> Scenario:
     scenario = replay(
         Path(trace),
-        load_fleet(options.fleet, options.scale),
+        fleet,
         options.seed,
         speedup=options.speedup * options.load,
         smear_s=options.smear_s,

@@ -157,7 +157,7 @@ class VirtualClients:
             deadline_s=client.sent_s + arrival.deadline_s - client.delay_s + skew_s,
             sim_output_tokens=len(call.reply),
             flex=arrival.flex,
-            resume=Resume(have, zlib.crc32(call.reply[:have]), client.decode_pod)
+            resume=Resume(have, zlib.crc32(call.reply[:have].data), client.decode_pod)
             if client.accepted
             else None,
             client=client,

@@ -8,10 +8,10 @@ from typing import Any
 class Clock:
     def __init__(self) -> None:
         self.now_s = 0.0
-        self._heap: list[tuple[float, int, Callable[..., None], tuple[Any, ...]]] = []
+        self._heap: list[tuple[float, int, Callable[..., object], tuple[Any, ...]]] = []
         self._scheduled = 0
 
-    def call_at(self, at_s: float, callback: Callable[..., None], *args: Any) -> None:
+    def call_at(self, at_s: float, callback: Callable[..., object], *args: Any) -> None:
         self._scheduled += 1
         heappush(self._heap, (at_s if at_s > self.now_s else self.now_s, self._scheduled, callback, args))
 

@@ -1,4 +1,4 @@
-"""What surrounds a virtual cluster: the cloud that it rents from, and a tally of what its pods really hold."""
+"""What surrounds a virtual cluster: the cloud that it rents from, and a tally of what its pods hold."""
 
 from collections.abc import Callable
 from random import Random
@@ -20,7 +20,7 @@ class VirtualWorld:
     """It is also the cloud's `Machines`."""
 
     def __init__(self, cluster: VirtualCluster, builder_for: Callable[[Role], Build], audit_s: float) -> None:
-        """Starts the fleet's nodes. Each pod's memory is recounted every `audit_s`, which takes about 1 ms."""
+        """Starts the fleet's nodes. Each pod's memory is recounted every `audit_s`, in about 1 ms."""
         fleet = cluster.charter.fleet
         self.cluster = cluster
         self.cloud = Cloud(fleet, self, lambda: cluster.clock.now_s, Random(cluster.rng.getrandbits(64)))

@@ -35,7 +35,7 @@ class LogNormal:
         low, high = 0.0, 100 * self.most
         for _ in range(50):
             median = (low + high) / 2
-            values = np.clip(median * shape, self.least, self.most)
+            values: Floats = np.clip(median * shape, self.least, self.most)
             low, high = (median, high) if np.average(values, weights=weights) < self.mean else (low, median)
         return values
 

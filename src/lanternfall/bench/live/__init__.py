@@ -1,0 +1,1 @@
+"""Load over real HTTP, from many processes and machines."""

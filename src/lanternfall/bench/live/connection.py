@@ -1,0 +1,164 @@
+"""A keep-alive HTTP connection that reads server-sent events into an `Attempt`, and does no more.
+
+A reply comes in some sixty writes, so this is the load generator's inner loop. It has no task, future or
+stream object: bytes go from the event loop to the parser to a list.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from time import monotonic
+from typing import cast
+
+import msgspec
+from httptools import HttpParserError, HttpResponseParser
+from msgspec import Struct
+
+from lanternfall.bench.history import Attempt
+
+
+class _Delta(Struct, gc=False):
+    content: str | None = None
+
+
+class _Choice(Struct, gc=False):
+    delta: _Delta
+    token_ids: list[int] | None = None
+    finish_reason: str | None = None
+
+
+class _Details(Struct):
+    cached_tokens: int = 0
+
+
+class _Usage(Struct):
+    prompt_tokens_details: _Details = msgspec.field(default_factory=_Details)
+
+
+class _Error(Struct):
+    code: str | int | None = None
+
+
+class _Chunk(Struct, gc=False):
+    choices: tuple[_Choice, ...] = ()
+    usage: _Usage | None = None
+    error: _Error | None = None
+
+
+_decode_chunk = msgspec.json.Decoder(_Chunk).decode
+
+
+@dataclass(slots=True, eq=False)
+class Transcript:
+    """What has come for one request, over all its attempts."""
+
+    attempts: list[Attempt] = field(default_factory=list)
+    texts: list[str] = field(default_factory=list)
+    last_event_id: bytes | None = None
+    transport: str | None = None
+    cached_tokens: int | None = None
+    garbled: bool = False  # Whether anything came that was not HTTP, or not a chunk.
+
+
+class Connection(asyncio.Protocol):
+    def __init__(self) -> None:
+        self.open = False
+        self.heard_s = 0.0
+        self._parser = HttpResponseParser(self)
+        self._transcript = Transcript()
+        self._attempt = Attempt("", 0.0)
+        self._then: Callable[[], None] | None = None
+        self._unread = b""
+        self._streaming = False
+
+    def ask(self, head: bytes, body: bytes, transcript: Transcript, then: Callable[[], None]) -> None:
+        """Fills in the transcript's last attempt, and calls `then` once, however that ends."""
+        self._transcript, self._attempt, self._then = transcript, transcript.attempts[-1], then
+        self._unread, self._streaming, self.heard_s = b"", False, monotonic()
+        self._transport.writelines((head, body))
+
+    def abort(self) -> None:
+        self.open = False
+        self._transport.abort()
+        self._finish()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport, self.open = cast(asyncio.Transport, transport), True
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.open = False
+        self._finish()
+        del self._parser  # It refers back to us, and the cycle collector is off.
+
+    def data_received(self, data: bytes) -> None:
+        self.heard_s = monotonic()
+        try:
+            self._parser.feed_data(data)
+        except HttpParserError:  # Which also wraps whatever a callback below raises.
+            self._transcript.garbled = True
+            self.abort()
+
+    def on_header(self, name: bytes, value: bytes) -> None:
+        match name.lower():
+            case b"x-request-id":
+                self._attempt.request_id = value.decode()
+            case b"retry-after":
+                self._attempt.retry_after = value.decode()
+            case b"x-lanternfall-transport":
+                self._transcript.transport = self._transcript.transport or value.decode()
+
+    def on_headers_complete(self) -> None:
+        self._attempt.status = self._parser.get_status_code()
+        self._streaming = self._attempt.status == 200
+
+    def on_body(self, body: bytes) -> None:
+        if not self._streaming:
+            self._unread += body
+            return
+        *events, self._unread = (self._unread + body).split(b"\n\n")
+        for event in events:
+            event_id = None
+            for line in event.split(b"\n"):
+                if line[:5] == b"data:":
+                    self._on_data(line[5:])
+                elif line[:3] == b"id:":
+                    event_id = line[3:]
+            if event_id:
+                self._transcript.last_event_id = event_id
+
+    def on_message_complete(self) -> None:
+        self._attempt.closed_cleanly = True
+        if not self._streaming:
+            self._attempt.error = str(self._attempt.status)
+            with contextlib.suppress(msgspec.DecodeError):
+                self._on_data(self._unread)
+        if not self._parser.should_keep_alive():
+            self.open = False
+            self._transport.close()
+        self._finish()
+
+    def _on_data(self, data: bytes) -> None:
+        attempt = self._attempt
+        if len(data) < 8 and data.strip() == b"[DONE]":
+            attempt.done, attempt.ended_s = True, self.heard_s
+            return
+        chunk = _decode_chunk(data)
+        for choice in chunk.choices:
+            if tokens := choice.token_ids:
+                attempt.tokens += tokens
+                attempt.deliveries.append((self.heard_s, len(tokens)))
+            if choice.delta.content:
+                self._transcript.texts.append(choice.delta.content)
+            if choice.finish_reason:
+                attempt.finish_reason = choice.finish_reason
+        if chunk.usage:
+            self._transcript.cached_tokens = chunk.usage.prompt_tokens_details.cached_tokens
+        if chunk.error:
+            attempt.error, attempt.ended_s = str(chunk.error.code), self.heard_s
+
+    def _finish(self) -> None:
+        then, self._then = self._then, None
+        self._transcript, self._attempt = Transcript(), Attempt("", 0.0)  # Late bytes must change nothing.
+        if then:
+            then()

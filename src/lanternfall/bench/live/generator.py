@@ -1,0 +1,128 @@
+"""One load-generating process: sends its shard's requests on time, whatever became of the earlier ones.
+
+It speaks to its parent in lines of JSON. It reads a `Brief`, reports when it is ready, reads the start time,
+and reports each second until it is done. It ends at once if the parent goes away.
+"""
+
+import asyncio
+import contextlib
+import gc
+import os
+import resource
+import signal
+import ssl
+import sys
+import time
+from collections import deque
+from collections.abc import Callable
+from random import Random
+from time import monotonic
+
+import msgspec
+import uvloop
+from msgspec import Struct
+
+from lanternfall.bench.compose import Call
+from lanternfall.bench.live.clients import Clients
+from lanternfall.bench.live.judge import Effort, Judge
+from lanternfall.bench.live.speech import Speech
+from lanternfall.bench.options import Options, prepare
+from lanternfall.bench.score import Tally, record
+from lanternfall.bench.workloads.scenario import Shard
+from lanternfall.model.fleet import Fleet
+
+_AHEAD_S = 3.0  # Requests are composed this long before they are due, in the pauses between sends.
+_COMPOSING_S = 0.001
+
+
+class Brief(Struct, kw_only=True):
+    options: Options
+    fleet: Fleet  # That the workload is made to fit.
+    shard: Shard
+    frames: list[bytes]
+    schedulers: list[tuple[str, str]]  # URL and region.
+    keys: dict[str, str]  # By tenant.
+    authority_pem: str | None = None  # Who signs the schedulers' certificates, if not a public authority.
+    history: str | None = None
+
+
+class Report(Struct):
+    verdicts: dict[str, int] = {}
+    final: tuple[Tally, Effort] | None = None
+
+
+class Generator:
+    def __init__(self, brief: Brief, files: contextlib.ExitStack) -> None:
+        scenario = prepare(brief.options, brief.fleet)
+        self._brief, self._fleet = brief, scenario.fleet
+        self._speech = Speech(scenario.fleet, brief.frames, exact=scenario.exact)
+        history = files.enter_context(open(brief.history, "wb")) if brief.history else None  # noqa: SIM115
+        self._judge = Judge(self._speech, self._fleet.default_profile, brief.options.measure_from_s, history)
+        self._calls = self._speech.composer.calls(scenario.arrivals(brief.shard))
+        self._ready: deque[Call] = deque()
+        self._composed_all = False
+        while self._compose_towards(_AHEAD_S):
+            pass
+
+    async def run(self, start_unix_s: float, tell: Callable[[Report], None]) -> tuple[Tally, Effort]:
+        brief, judge = self._brief, self._judge
+        tls = ssl.create_default_context(cadata=brief.authority_pem) if brief.authority_pem else None
+        rng = Random(repr((brief.options.seed, brief.shard)))
+        clients = Clients(self._fleet, brief.schedulers, brief.keys, tls, rng, judge.judge)
+        start_s = tell_at_s = monotonic() + start_unix_s - time.time()
+        cpu_before_s = time.process_time()
+        while self._ready or clients.open or not self._composed_all:
+            while self._ready and (due_s := start_s + self._ready[0].arrival.at_s) <= monotonic():
+                call = self._ready.popleft()
+                clients.send(call, self._speech.body(call), due_s)
+                record(judge.effort.lag_ms, monotonic() - due_s)
+            if monotonic() >= tell_at_s:
+                tell_at_s = monotonic() + 1
+                tell(Report(judge.tally.verdicts))
+            busy = self._compose_towards(monotonic() - start_s + _AHEAD_S)
+            next_s = min(start_s + self._ready[0].arrival.at_s, tell_at_s) if self._ready else tell_at_s
+            await asyncio.sleep(0 if busy else max(next_s - monotonic(), 0.001))
+        judge.effort.cpu_s = time.process_time() - cpu_before_s
+        return judge.tally, judge.effort
+
+    def _compose_towards(self, at_s: float) -> bool:
+        """Works for a moment. Returns whether more is needed to cover the run up to `at_s`."""
+        stop_s = monotonic() + _COMPOSING_S
+        while not self._composed_all and (not self._ready or self._ready[-1].arrival.at_s < at_s):
+            if monotonic() > stop_s:
+                return True
+            try:
+                if call := next(self._calls):
+                    self._ready.append(call)
+            except StopIteration:
+                self._composed_all = True
+        return False
+
+
+def _tell(report: Report) -> None:
+    sys.stdout.buffer.write(msgspec.json.encode(report) + b"\n")
+    sys.stdout.buffer.flush()
+
+
+async def _run_while_wanted(generator: Generator, start_unix_s: float) -> tuple[Tally, Effort]:
+    asyncio.get_running_loop().add_reader(sys.stdin, os._exit, 1)
+    return await generator.run(start_unix_s, _tell)
+
+
+def _main() -> None:
+    signal.signal(signal.SIGINT, signal.SIG_IGN)  # The parent hears it too, and ends us.
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    with contextlib.suppress(ValueError, OSError):
+        resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    with contextlib.ExitStack() as files:
+        generator = Generator(msgspec.json.decode(sys.stdin.buffer.readline(), type=Brief), files)
+        gc.disable()  # Its pauses would be blamed on the system under test.
+        _tell(Report())
+        if not (start := sys.stdin.buffer.readline()):
+            return
+        tally, effort = uvloop.run(_run_while_wanted(generator, float(start)))
+    _tell(Report(tally.verdicts, (tally, effort)))
+
+
+if __name__ == "__main__":
+    _main()
