@@ -30,9 +30,10 @@ class Simulation:
         *,
         scenario: Scenario | None = None,
         cores: Cores | None = None,
+        controller: Build | None = None,
         audit_s: float = 5.0,
     ) -> None:
-        """`scenario` and `cores` stand in for those that the options name. `audit_s` is `VirtualWorld`'s."""
+        """`scenario`, `cores` and `controller` stand in for those that the options name."""
         self.scenario = scenario or prepare(options)
         self.tally = Tally(options.measure_from_s)
         self.cluster = VirtualCluster(
@@ -41,12 +42,12 @@ class Simulation:
         self.clients = VirtualClients(
             self.cluster, self.scenario, self.tally, Random(f"clients {options.seed}")
         )
-        chosen, controller = cores or cores_for(options.policy), controller_for(options.sizer)
+        chosen, sizing = cores or cores_for(options.policy), controller or controller_for(options.sizer)
 
         def builder_for(role: Role) -> Build:
             if role == "scheduler":
                 return self.clients.at_the_door_of(chosen.scheduler)
-            return controller if role == "controller" else chosen.for_role(role)
+            return sizing if role == "controller" else chosen.for_role(role)
 
         self.world = VirtualWorld(self.cluster, builder_for, audit_s)
         self.faults = Faults(self.world, Random(f"faults {options.seed}"))

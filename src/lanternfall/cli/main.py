@@ -4,7 +4,7 @@ import sys
 
 import typer
 
-from lanternfall.cli import reference, sim
+from lanternfall.cli import bench, check, reference, sim
 from lanternfall.model.errors import InputError
 
 app = typer.Typer(
@@ -21,6 +21,9 @@ def _group() -> None:
 
 
 app.command()(sim.sim)
+app.command()(bench.bench)
+app.command()(bench.merge)
+app.command()(check.check)
 app.command()(reference.reference)
 
 

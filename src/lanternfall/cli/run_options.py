@@ -26,6 +26,7 @@ Warmup = Annotated[
 ]
 Load = Annotated[float, _traffic("Multiplies the request rate.")]
 Reusable = Annotated[float, _traffic("The share of peak's tokens that an infinite cache would hit.")]
+Preemptions = Annotated[float | None, _traffic("On day: losses for each spot pod and hour.", "--preemptions")]
 Trace = Annotated[str | None, _traffic("Replay Mooncake JSONL or Azure CSV, plain or gzipped.")]
 Speedup = Annotated[float, _traffic("Replay the trace this many times faster.")]
 Smear = Annotated[float, _traffic("Delay each line by up to this many seconds, to undo bursts.", "--smear")]
@@ -36,4 +37,5 @@ Events = Annotated[str | None, _traffic("A JSONL file of faults, link changes an
 def options_from(context: typer.Context) -> "Options":
     from lanternfall.bench.options import Options
 
-    return Options(**{name: context.params[name] for name in Options.__struct_fields__})
+    given = {name: context.params.get(name) for name in Options.__struct_fields__}
+    return Options(**{name: value for name, value in given.items() if value is not None})

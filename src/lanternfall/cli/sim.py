@@ -16,6 +16,7 @@ def sim(
     warmup_s: o.Warmup = None,
     load: o.Load = 1.0,
     reusable: o.Reusable = 0.7,
+    preemptions_per_pod_hour: o.Preemptions = None,
     trace: o.Trace = None,
     speedup: o.Speedup = 1.0,
     smear_s: o.Smear = 0.0,

@@ -42,7 +42,7 @@ class Brief(Struct, kw_only=True):
     frames: list[bytes]
     schedulers: list[tuple[str, str]]  # URL and region.
     keys: dict[str, str]  # By tenant.
-    authority_pem: str | None = None  # Who signs the schedulers' certificates, if not a public authority.
+    ca_file: str | None = None  # Who signs the schedulers' certificates, if not a public authority.
     history: str | None = None
 
 
@@ -66,7 +66,7 @@ class Generator:
 
     async def run(self, start_unix_s: float, tell: Callable[[Report], None]) -> tuple[Tally, Effort]:
         brief, judge = self._brief, self._judge
-        tls = ssl.create_default_context(cadata=brief.authority_pem) if brief.authority_pem else None
+        tls = ssl.create_default_context(cafile=brief.ca_file) if brief.ca_file else None
         rng = Random(repr((brief.options.seed, brief.shard)))
         clients = Clients(self._fleet, brief.schedulers, brief.keys, tls, rng, judge.judge)
         start_s = tell_at_s = monotonic() + start_unix_s - time.time()

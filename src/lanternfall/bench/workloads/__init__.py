@@ -3,10 +3,22 @@
 from collections.abc import Callable
 
 from lanternfall.bench.workloads.day import day
+from lanternfall.bench.workloads.others import (
+    flash_crowd,
+    flex_batch,
+    long_documents,
+    short_chats,
+    tool_loops,
+)
 from lanternfall.bench.workloads.peak import peak
 from lanternfall.bench.workloads.scenario import Scenario, Setting
 
 WORKLOADS: dict[str, Callable[[Setting], Scenario]] = {
     "peak": peak,
     "day": day,
+    "short-chats": short_chats,
+    "long-documents": long_documents,
+    "tool-loops": tool_loops,
+    "flash-crowd": flash_crowd,
+    "flex-batch": flex_batch,
 }

@@ -1,0 +1,197 @@
+"""One live run: starts load generators against a cluster, applies the events, and keeps the books."""
+
+import asyncio
+import hashlib
+import math
+import os
+import secrets
+import shutil
+import sys
+import time
+from collections import Counter
+from collections.abc import AsyncIterator, Iterator
+from contextlib import AsyncExitStack, asynccontextmanager, contextmanager
+from dataclasses import dataclass
+from itertools import takewhile
+from pathlib import Path
+from tempfile import TemporaryDirectory
+
+import msgspec
+from msgspec.structs import replace
+
+from lanternfall.api.tokenizer import load_tokenizer
+from lanternfall.bench.history import Alphabet, Limits, line_of
+from lanternfall.bench.live.bookkeeper import Bookkeeper
+from lanternfall.bench.live.generator import Brief, Report
+from lanternfall.bench.live.judge import Effort
+from lanternfall.bench.live.result import Part
+from lanternfall.bench.live.speech import template_frames
+from lanternfall.bench.options import Options, prepare
+from lanternfall.bench.report import ShowProgress, write_file
+from lanternfall.bench.score import Tally
+from lanternfall.bench.workloads.scenario import Scenario, Shard
+from lanternfall.cluster.handle import Cluster
+from lanternfall.model.errors import InputError
+from lanternfall.model.fleet import Fleet
+from lanternfall.model.fleets import load_fleet
+
+_REQUESTS_PER_S_A_PROCESS = 350  # About a third of a core, so that the generator's own queueing stays small.
+_LONGEST_REPORT_BYTES = 2**26
+
+
+@dataclass(frozen=True)
+class Target:
+    cluster: Cluster
+    fleet: Fleet  # That the workload is made to fit.
+    scenario: Scenario
+    keys: dict[str, str]  # For each of the scenario's tenants.
+
+
+@contextmanager
+def own_cluster(options: Options, state: Path | None = None) -> Iterator[Target]:
+    fleet = load_fleet(options.fleet, options.scale)
+    scenario = prepare(options, fleet)
+    keys = {tenant: secrets.token_hex(16) for tenant in scenario.tenants}
+    tenants = tuple(
+        replace(t, key_sha256=(hashlib.sha256(keys[t.name].encode()).hexdigest(),)) if t.name in keys else t
+        for t in scenario.fleet.tenants
+    )
+    with Cluster.start(
+        replace(scenario.fleet, tenants=tenants), state, policy=options.policy, sizer=options.sizer
+    ) as cluster:
+        yield Target(cluster, fleet, scenario, keys)
+
+
+@contextmanager
+def running_cluster(options: Options, path: Path) -> Iterator[Target]:
+    """Its own fleet, policy and sizer hold, and all requests come from the tenant of its one key."""
+    cluster = Cluster.attach(path)
+    scenario = prepare(options, cluster.fleet)
+    if scenario.fleet.regions != cluster.fleet.regions:
+        raise InputError(f"workload {options.workload} brings its own fleet, so it cannot use --cluster")
+    yield Target(cluster, cluster.fleet, scenario, dict.fromkeys(scenario.tenants, cluster.api_key))
+
+
+@dataclass(frozen=True)
+class LiveRun:
+    options: Options
+    target: Target
+    shard: Shard = Shard()  # noqa: RUF009 (it is a tuple)
+    start_unix_s: float | None = None  # The same for every shard. By default, as soon as all is ready.
+    processes: int | None = None
+    history: Path | None = None
+
+    async def run(self, show: ShowProgress) -> Part:
+        scenario, measure_from_s = self.target.scenario, self.options.measure_from_s
+        keeper = Bookkeeper(self.target.cluster, scenario, measure_from_s)
+        async with AsyncExitStack() as stack:
+            scratch = Path(stack.enter_context(TemporaryDirectory(prefix="lanternfall-history-")))
+            generators = [await stack.enter_async_context(_Generator.start(b)) for b in self._briefs(scratch)]
+            for generator in generators:
+                await generator.read()
+            start_unix_s = self.start_unix_s or time.time() + 0.5
+            if start_unix_s < time.time():
+                raise InputError(
+                    f"--start-at passed {time.time() - start_unix_s:.0f} s before the load was ready"
+                )
+            async with asyncio.TaskGroup() as tasks:
+                loads = [tasks.create_task(generator.run(start_unix_s)) for generator in generators]
+                if self.shard.number == 0:
+                    tasks.create_task(keeper.keep(start_unix_s, loads))
+                while (await asyncio.wait(loads, timeout=0.5))[1]:
+                    verdicts = sum((Counter(generator.verdicts) for generator in generators), Counter[str]())
+                    show(max(time.time() - start_unix_s, 0), verdicts)
+            if self.history:
+                self._join_histories(self.history, scratch, keeper.books.limit_violations)
+        tally, effort = Tally(measure_from_s), Effort()
+        for load in loads:
+            tally.add(load.result()[0])
+            effort.add(load.result()[1])
+        return Part(
+            options=self.options,
+            shard=self.shard,
+            start_unix_s=start_unix_s,
+            seconds=scenario.duration_s - measure_from_s,
+            truncated=scenario.truncated,
+            tally=tally,
+            effort=effort,
+            books=keeper.books,
+            footprint=keeper.footprint,
+        )
+
+    def _briefs(self, scratch: Path) -> list[Brief]:
+        target, processes = self.target, self.processes or self._enough_processes()
+        schedulers = [(node.url, node.region) for node in target.cluster.nodes("scheduler")]
+        frames = template_frames(target.scenario.fleet)
+        if self.history:
+            write_file(
+                self.history, line_of(Alphabet(load_tokenizer(target.fleet.tokenizer).alphabet.tolist()))
+            )
+        return [
+            Brief(
+                options=self.options,
+                fleet=target.fleet,
+                # Within this machine's shard, whatever number of processes the other machines have.
+                shard=Shard(self.shard.number + n * self.shard.of, processes * self.shard.of),
+                frames=frames,
+                schedulers=schedulers,
+                keys=target.keys,
+                ca_file=target.cluster.roster.ca_file,
+                history=str(scratch / str(n)) if self.history else None,
+            )
+            for n in range(processes)
+        ]
+
+    def _enough_processes(self) -> int:
+        scenario = self.target.scenario
+        sample_s = min(scenario.duration_s, 10)
+        sample = takewhile(lambda arrival: arrival.at_s <= sample_s, scenario.arrivals(self.shard))
+        wanted = math.ceil(sum(1 for _ in sample) / sample_s / _REQUESTS_PER_S_A_PROCESS)
+        return max(min(wanted, os.cpu_count() or 1), 1)
+
+    def _join_histories(self, path: Path, scratch: Path, violations: int) -> None:
+        with path.open("ab") as whole:
+            for piece in sorted(scratch.iterdir()):
+                with piece.open("rb") as lines:
+                    shutil.copyfileobj(lines, whole)
+            if self.shard.number == 0:
+                whole.write(line_of(Limits(violations)))
+
+
+class _Generator:
+    """Our end of one `generator` process."""
+
+    def __init__(self, reports: asyncio.StreamReader, orders: asyncio.StreamWriter) -> None:
+        self.verdicts: dict[str, int] = {}
+        self._reports, self._orders = reports, orders
+
+    @classmethod
+    @asynccontextmanager
+    async def start(cls, brief: Brief) -> AsyncIterator["_Generator"]:
+        pipe = asyncio.subprocess.PIPE
+        process = await asyncio.create_subprocess_exec(
+            sys.executable,
+            *("-m", "lanternfall.bench.live.generator"),
+            stdin=pipe,
+            stdout=pipe,
+            limit=_LONGEST_REPORT_BYTES,
+            env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},
+        )
+        assert process.stdin and process.stdout
+        try:
+            process.stdin.write(msgspec.json.encode(brief) + b"\n")
+            yield cls(process.stdout, process.stdin)
+        finally:
+            process.stdin.close()  # Which ends it.
+            await process.wait()
+
+    async def read(self) -> Report:
+        if not (line := await self._reports.readline()):
+            raise RuntimeError("a load generator died, so the run cannot be scored")
+        return msgspec.json.decode(line, type=Report)
+
+    async def run(self, start_unix_s: float) -> tuple[Tally, Effort]:
+        self._orders.write(b"%f\n" % start_unix_s)
+        while not (report := await self.read()).final:
+            self.verdicts = report.verdicts
+        return report.final

@@ -1,0 +1,88 @@
+"""`lanternfall bench`, and `lanternfall merge` for one that ran on many machines."""
+
+import re
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Any
+
+import typer
+
+from lanternfall.cli import run_options as o
+from lanternfall.model.errors import InputError
+
+if TYPE_CHECKING:
+    from lanternfall.bench.live.result import Part
+
+
+def _live(text: str) -> Any:
+    return typer.Option(help=text, rich_help_panel="Live runs")
+
+
+def bench(
+    context: typer.Context,
+    fleet: o.Fleet = "laptop",
+    scale: o.Scale = 1.0,
+    workload: o.Workload = None,
+    seconds: o.Seconds = None,
+    warmup_s: o.Warmup = None,
+    load: o.Load = 1.0,
+    reusable: o.Reusable = 0.7,
+    preemptions_per_pod_hour: o.Preemptions = None,
+    trace: o.Trace = None,
+    speedup: o.Speedup = 1.0,
+    smear_s: o.Smear = 0.0,
+    spread: o.Spread = True,
+    events: o.Events = None,
+    policy: o.Policy = "lanternfall",
+    sizer: o.Sizer = "fixed",
+    seed: o.Seed = 0,
+    json: o.Json = None,
+    cluster: Annotated[Path | None, _live("The cluster.json of a running cluster, to use instead.")] = None,
+    state: Annotated[Path | None, _live("Keep the cluster's cluster.json, disks and logs here.")] = None,
+    history: Annotated[Path | None, _live("Record what clients sent and got, for `check`.")] = None,
+    processes: Annotated[int | None, _live("Load generators. By default, enough for the rate.")] = None,
+    shard: Annotated[str, _live("I/N: send the I-th of N shares, counting from 0. See `merge`.")] = "0/1",
+    start_at: Annotated[float | None, _live("The Unix time at which all shards start.")] = None,
+) -> None:
+    """Run a workload against real processes over HTTP, check every token, and score it."""
+    import asyncio
+
+    from lanternfall.bench.live.run import LiveRun, own_cluster, running_cluster
+    from lanternfall.bench.report import progress
+    from lanternfall.bench.workloads.scenario import Shard
+
+    options = o.options_from(context)
+    numbers = re.fullmatch(r"([0-9]{1,6})/([0-9]{1,6})", shard)
+    if not numbers or int(numbers[1]) >= int(numbers[2]):
+        raise InputError(f"--shard must be I/N with I from 0 to N-1, not {shard}")
+    share = Shard(int(numbers[1]), int(numbers[2]))
+    if share.of > 1 and not (cluster and start_at and json):
+        raise InputError("--shard needs --cluster, --start-at and --json")
+    if processes is not None and processes < 1:
+        raise InputError(f"--processes must be at least 1, not {processes}")
+    with (
+        running_cluster(options, cluster) if cluster else own_cluster(options, state) as target,
+        progress(target.scenario.duration_s, options.measure_from_s) as show,
+    ):
+        part = asyncio.run(LiveRun(options, target, share, start_at, processes, history).run(show))
+    _conclude([part], json, {"part": part} if share.of > 1 else {})
+
+
+def merge(
+    files: Annotated[list[Path], typer.Argument(help="The --json file of each shard.")], json: o.Json = None
+) -> None:
+    """Score a run of `bench --shard` as a whole."""
+    from lanternfall.bench.live.result import read_parts
+
+    _conclude(read_parts(files), json, {})
+
+
+def _conclude(parts: list["Part"], json: Path | None, more: dict[str, Any]) -> None:
+    from lanternfall.bench.live.result import summarise
+    from lanternfall.bench.report import show_result, write_result
+
+    result, figures = summarise(parts)
+    show_result(result, figures)
+    if json:
+        cpu_s = min(parts, key=lambda part: part.shard).footprint.cpu_s
+        write_result(json, result, figures | {"cpu_s_by_role": cpu_s, "options": parts[0].options} | more)
+    raise typer.Exit(0 if result.kept_promises else 1)
