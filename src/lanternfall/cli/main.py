@@ -1,10 +1,11 @@
 """The `lanternfall` command. Each subcommand is a thin module that imports what it needs only when run."""
 
+import os
 import sys
 
 import typer
 
-from lanternfall.cli import bench, check, reference, sim
+from lanternfall.cli import bench, check, reference, sim, up
 from lanternfall.model.errors import InputError
 
 app = typer.Typer(
@@ -20,6 +21,8 @@ def _group() -> None:
     """Keeps each command a subcommand, however few there are."""
 
 
+app.command()(up.up)
+app.command()(up.node)
 app.command()(sim.sim)
 app.command()(bench.bench)
 app.command()(bench.merge)
@@ -28,6 +31,8 @@ app.command()(reference.reference)
 
 
 def main() -> None:
+    for pool in ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "RAYON_NUM_THREADS"):
+        os.environ.setdefault(pool, "1")  # Each process is one core's worth of work. Pools would only spin.
     try:
         app(prog_name="lanternfall")
     except InputError as error:

@@ -4,7 +4,6 @@ Faults overlap. Each lasting one is kept in a list until it ends, and the state 
 from the whole list, so the end of one pause or partition never undoes another.
 """
 
-import math
 from collections.abc import Callable
 from random import Random
 from typing import Any, cast
@@ -25,6 +24,7 @@ from lanternfall.world.events import (
     Slow,
     Wipe,
 )
+from lanternfall.world.targets import candidates, first_few, links_cut_by
 
 _RESTART_S = 1.0  # From a restart to the new process joining.
 
@@ -68,19 +68,10 @@ class Faults:
             if host.alive
         ]
         nodes += [(name, "store", region) for name, region in self._cluster.store.regions.items()]
-        names = [
-            name
-            for name, role, region in nodes
-            if event.region in (None, region)
-            and (role == event.role if event.role else role != "world")
-            and (role in POD_ROLES or not isinstance(event, Preempt | Slow))
-        ]
-        self._rng.shuffle(names)
+        names = candidates(event, nodes, self._rng)
         if isinstance(event, Preempt) and event.pick == "busiest":
             names.sort(key=lambda name: -cast(Pod, self._cluster.hosts[name].node).jobs_now)
-        return names[
-            : event.count or (math.ceil(event.fraction * len(names) - 1e-9) if event.fraction else 1)
-        ]
+        return first_few(event, names)
 
     def _strike(self, name: str, event: Kill | Wipe | Pause | Slow) -> None:
         if name in self._cluster.store.regions:
@@ -122,10 +113,7 @@ class Faults:
         cut = self._cluster.network.cut
         cut.clear()
         for partition in self._partitions:
-            for source, target in self._cluster.charter.fleet.link_between:
-                leaves, enters = source in partition.regions, target in partition.regions
-                if leaves != enters and (leaves or not partition.one_way):
-                    cut.add((source, target))
+            cut |= links_cut_by(partition, self._cluster.charter.fleet)
 
     def _weaken_store(self) -> None:
         store = self._cluster.store

@@ -48,7 +48,7 @@ class Archive:
 
     def steady_s(self) -> float:
         """For how long the store has answered without fail, as far as this node has noticed."""
-        if self._connections != self._connection.count or self._connection.jetstream() is None:
+        if self._connections != self._connection.count or not self._connection.is_up:
             self._trouble_s, self._connections = time.monotonic(), self._connection.count
         return time.monotonic() - self._trouble_s
 

@@ -1,0 +1,120 @@
+"""The small HTTP door of every process that is not a scheduler.
+
+`/health` and `/metrics` are open. Everything under `/admin/` takes and returns JSON, by POST, and needs the
+operator's key.
+"""
+
+import hmac
+import inspect
+import socket
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager
+from typing import Any
+
+import aiohttp
+import msgspec
+from aiohttp import web
+from aiohttp.abc import AbstractResolver, ResolveResult
+from prometheus_client import CONTENT_TYPE_LATEST, REGISTRY, CollectorRegistry, generate_latest
+
+from lanternfall.cluster.setup import Setup
+from lanternfall.model.errors import InputError
+
+_IDLE_S = 30.0
+_CALL_S = 2.0
+
+
+class AdminDoor:
+    def __init__(
+        self, setup: Setup, health: Callable[[], Any] = dict, registry: CollectorRegistry = REGISTRY
+    ) -> None:
+        self._setup, self._health, self._registry = setup, health, registry
+        self.app = web.Application()
+        self.app.add_routes([web.get("/health", self._get_health), web.get("/metrics", self._get_metrics)])
+
+    def offer(self, name: str, act: Callable[..., Any], body_type: Any = None) -> None:
+        """`act` is given the decoded body, if it has a type. It may be async, and may raise `InputError`."""
+        expected = f"Bearer {self._setup.operator_key}".encode()
+
+        async def handle(request: web.Request) -> web.Response:
+            offered = request.headers.get("Authorization", "").encode(errors="replace")
+            if not hmac.compare_digest(offered, expected):
+                return _json({"error": "this needs the operator's key"}, 401)
+            try:
+                body = [msgspec.json.decode(await request.read(), type=body_type)] if body_type else []
+                return _json(await _result_of(act, *body))
+            except (msgspec.DecodeError, UnicodeDecodeError, InputError) as error:
+                return _json({"error": str(error)}, 400)
+
+        self.app.router.add_post(f"/admin/{name}", handle)
+
+    @asynccontextmanager
+    async def open(self, port: int) -> AsyncIterator[None]:
+        setup = self._setup
+        runner = web.AppRunner(self.app, access_log=None, keepalive_timeout=_IDLE_S, shutdown_timeout=0.1)
+        await runner.setup()
+        try:
+            tls = setup.tls.for_http if setup.tls else None
+            await web.TCPSite(runner, setup.bind_host, port, ssl_context=tls, reuse_address=True).start()
+            yield
+        finally:
+            await runner.cleanup()
+
+    async def _get_health(self, request: web.Request) -> web.Response:
+        return _json({"status": "ok"} | await _result_of(self._health))
+
+    async def _get_metrics(self, request: web.Request) -> web.Response:
+        return web.Response(
+            body=generate_latest(self._registry), headers={"Content-Type": CONTENT_TYPE_LATEST}
+        )
+
+
+class Unreachable(Exception):
+    """The process is down, frozen or cut off."""
+
+    def __init__(self, may_have_acted: bool) -> None:
+        self.may_have_acted = may_have_acted
+
+
+class _Resolver(AbstractResolver):
+    """Looks names up without a thread, which a process that forks must not have."""
+
+    async def resolve(self, host: str, port: int = 0, family: int = socket.AF_INET) -> list[ResolveResult]:
+        address = socket.gethostbyname(host)
+        return [
+            ResolveResult(hostname=host, host=address, port=port, family=socket.AF_INET, proto=0, flags=0)
+        ]
+
+    async def close(self) -> None:
+        """It holds nothing."""
+
+
+class AdminClient:
+    def __init__(self, setup: Setup) -> None:
+        self._session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(
+                ssl=setup.tls.dialling if setup.tls else True, resolver=_Resolver(), ttl_dns_cache=60, limit=0
+            ),
+            headers={"Authorization": f"Bearer {setup.operator_key}"},
+            timeout=aiohttp.ClientTimeout(total=_CALL_S),
+            raise_for_status=True,
+        )
+
+    async def call(self, url: str, name: str, body: Any = None, reply_type: Any = Any) -> Any:
+        try:
+            async with self._session.post(f"{url}/admin/{name}", data=msgspec.json.encode(body)) as response:
+                return msgspec.json.decode(await response.read(), type=reply_type)
+        except (aiohttp.ClientError, OSError) as error:
+            raise Unreachable(may_have_acted=isinstance(error, TimeoutError)) from None
+
+    async def aclose(self) -> None:
+        await self._session.close()
+
+
+async def _result_of(act: Callable[..., Any], *args: Any) -> Any:
+    result = act(*args)
+    return await result if inspect.isawaitable(result) else result
+
+
+def _json(value: Any, status: int = 200) -> web.Response:
+    return web.Response(body=msgspec.json.encode(value), status=status, content_type="application/json")

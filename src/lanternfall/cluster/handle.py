@@ -1,0 +1,189 @@
+"""A live cluster, as a benchmark or a test holds it. Every call blocks, and any thread may make one."""
+
+import http.client
+import shutil
+import ssl
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any, Self
+from urllib.parse import urlsplit
+
+import msgspec
+from msgspec import Struct
+
+from lanternfall.cluster.roster import ROSTER_FILE, NodeEntry, Usage, read_roster
+from lanternfall.model.errors import InputError
+from lanternfall.model.fleet import Fleet
+from lanternfall.world.events import Event
+from lanternfall.world.link import Reading
+
+_START_S, _STOP_S, _CALL_S = 180.0, 20.0, 90.0
+
+
+class ClusterError(Exception):
+    """The cluster did not start, or a process that was needed stayed away."""
+
+
+class Bill(Struct, frozen=True):
+    """Since the cluster started."""
+
+    pods_usd: float
+    egress_usd: float
+
+
+class Cluster:
+    def __init__(self, path: Path) -> None:
+        try:
+            self._roster = read_roster(path)
+        except (OSError, msgspec.DecodeError) as error:
+            raise InputError(f"cluster {path}: {getattr(error, 'strerror', error)}") from None
+        self.path, self.state = path, path.parent
+        self.api_key, self.fleet, self.ca_file = (
+            self._roster.api_key,
+            self._roster.fleet,
+            self._roster.ca_file,
+        )
+        self.process: subprocess.Popen[bytes] | None = None  # `lanternfall up`, if this started it.
+        self._erase_state = False
+        self._last_usage: dict[str, Usage] = {}
+
+    @classmethod
+    def attach(cls, path: Path) -> Self:
+        """To one that is running already, by its `cluster.json`. Stopping the handle leaves it running."""
+        return cls(Path(path))
+
+    @classmethod
+    def start(
+        cls,
+        fleet: Fleet,
+        state: Path | None = None,
+        *,
+        policy: str = "lanternfall",
+        sizer: str = "fixed",
+        tls: bool = False,
+        options: Sequence[str] = (),
+    ) -> Self:
+        """Runs `lanternfall up`, and returns once it serves. The cluster cannot outlive this process."""
+        directory = state or Path(tempfile.mkdtemp(prefix="lanternfall-"))
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        fleet_file, complaints = directory / "fleet.json", directory / "up.stderr"
+        fleet_file.write_bytes(msgspec.json.encode(fleet))
+        command = [sys.executable, "-m", "lanternfall", "up", "--until-stdin-closes", *options]
+        command += [f"--fleet={fleet_file}", f"--state={directory}", f"--policy={policy}", f"--sizer={sizer}"]
+        command += [f"--tls={directory / 'tls'}"] if tls else []
+        (directory / ROSTER_FILE).unlink(missing_ok=True)
+        with complaints.open("wb") as stderr:
+            process = subprocess.Popen(
+                command, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, stderr=stderr
+            )
+        try:
+            give_up_at_s = time.monotonic() + _START_S
+            while not (directory / ROSTER_FILE).exists():
+                if process.poll() == 2:
+                    raise InputError(complaints.read_text().strip().removeprefix("lanternfall: "))
+                if process.poll() is not None or time.monotonic() > give_up_at_s:
+                    raise ClusterError(f"the cluster in {directory} did not start. {complaints.read_text()}")
+                time.sleep(0.05)
+            cluster = cls(directory / ROSTER_FILE)
+        except BaseException:
+            _end(process)
+            raise
+        cluster.process, cluster._erase_state = process, state is None
+        return cluster
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.stop()
+
+    def stop(self) -> None:
+        if self.process:
+            _end(self.process)
+        if self._erase_state:
+            shutil.rmtree(self.state, ignore_errors=True)
+
+    def nodes(self, role: str | None = None, region: str | None = None) -> list[NodeEntry]:
+        nodes = read_roster(self.path).nodes
+        return [node for node in nodes if role in (None, node.role) and region in (None, node.region)]
+
+    def apply(self, event: Event) -> list[str]:
+        """Acts now, whatever `at_s` says, or as soon as the world is back. Returns the nodes that it picked."""
+        names: list[str] = self._call(self._roster.world, "event", event, list[str])
+        return names
+
+    def seed_faults(self, seed: int) -> None:
+        self._call(self._roster.world, "seed", seed)
+
+    def cpu_s(self) -> dict[str, float]:
+        """By node, over all its incarnations."""
+        return {name: spent for usage in self._usage() for name, spent in usage.cpu_s.items()}
+
+    def rss_bytes(self) -> dict[str, int]:
+        return {name: size for usage in self._usage() for name, size in usage.rss_bytes.items()}
+
+    def violations(self) -> int:
+        """Of pods' memory and links' shares, since the start."""
+        return sum(tally.violations for usage in self._usage() for tally in usage.tallies.values())
+
+    def bill(self) -> Bill:
+        egress_usd = sum(tally.egress_usd for usage in self._usage() for tally in usage.tallies.values())
+        return Bill(sum(self._call(self._roster.world, "bill").values()), egress_usd)
+
+    def links(self) -> list[Reading]:
+        wires = [node for node in self.nodes("world") if node.url != self._roster.world]
+        return [
+            reading for wire in wires for reading in self._call(wire.url, "readings", None, list[Reading])
+        ]
+
+    def _usage(self) -> list[Usage]:
+        """A machine that has been lost counts for what it last said."""
+        for url in self._roster.supervisors:
+            try:
+                self._last_usage[url] = self._call(url, "usage", None, Usage, patience_s=5.0)
+            except ClusterError:
+                if url not in self._last_usage or len(self._roster.supervisors) == 1:
+                    raise
+        return list(self._last_usage.values())
+
+    def _call(
+        self, url: str, name: str, body: Any = None, reply_type: Any = Any, patience_s: float = _CALL_S
+    ) -> Any:
+        give_up_at_s, address = time.monotonic() + patience_s, urlsplit(url).netloc
+        headers = {"Authorization": f"Bearer {self._roster.operator_key}"}
+        while True:
+            connection = http.client.HTTPConnection(address, timeout=patience_s)
+            if self.ca_file:
+                context = ssl.create_default_context(cafile=self.ca_file)
+                connection = http.client.HTTPSConnection(address, timeout=patience_s, context=context)
+            try:
+                connection.request("POST", f"/admin/{name}", msgspec.json.encode(body), headers)
+                response = connection.getresponse()
+                reply = response.read()
+                break
+            except (OSError, http.client.HTTPException) as error:
+                if time.monotonic() > give_up_at_s:
+                    raise ClusterError(f"{url} does not answer: {error}") from None
+                time.sleep(0.1)
+            finally:
+                connection.close()
+        if response.status == 400:
+            raise InputError(msgspec.json.decode(reply)["error"])
+        if response.status != 200:
+            raise ClusterError(f"{url} answered {response.status} to {name}")
+        return msgspec.json.decode(reply, type=reply_type)
+
+
+def _end(process: subprocess.Popen[bytes]) -> None:
+    process.terminate()
+    try:
+        process.communicate(timeout=_STOP_S)
+    except subprocess.TimeoutExpired:
+        process.kill()
+        process.wait()
+    except ValueError:  # Stopped before.
+        process.wait()

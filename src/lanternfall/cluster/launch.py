@@ -1,0 +1,139 @@
+"""Turns what the user asked for into a `Setup`, and runs it: a machine's share of a fleet, or one node."""
+
+import asyncio
+import fcntl
+import os
+import shutil
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+
+from lanternfall.api.tokenizer import load_tokenizer
+from lanternfall.cluster.children import Line, allow_many_files
+from lanternfall.cluster.layout import Spec, lay_out
+from lanternfall.cluster.machine import Machine
+from lanternfall.cluster.ports import CountedPorts, FreePorts
+from lanternfall.cluster.roles import run_node
+from lanternfall.cluster.roster import ROSTER_FILE, Roster
+from lanternfall.cluster.setup import Setup, bind_host_for, own_secret
+from lanternfall.cluster.world import INVITATION_KEY, Invitation
+from lanternfall.model.errors import InputError
+from lanternfall.model.fleet import Fleet
+from lanternfall.model.node import Role
+from lanternfall.runtime.cores import Cores
+from lanternfall.runtime.files import read_if_present, write_atomically
+from lanternfall.runtime.logs import log_to
+from lanternfall.runtime.station import CONTROL_TABLE
+from lanternfall.runtime.store import Connection, StoreAway, Table
+from lanternfall.runtime.tls import Tls
+
+ROLES_STARTED_ALONE: tuple[Role, ...] = ("scheduler", "prefill", "decode", "link", "controller")
+_AWAIT_STORE_S = 10.0
+
+
+def up(
+    fleet: Fleet,
+    cores: Cores,
+    state: Path,
+    *,
+    hosts: Sequence[str],
+    machine: int,
+    base_port: int | None,
+    secret: bytes | None,
+    tls: Tls | None,
+    on_serving: Callable[[Roster], None],
+    until_stdin_closes: bool,
+) -> None:
+    """Returns when told to stop, and every node has."""
+    allow_many_files()
+    _lock(state / "up.lock", f"another cluster is running in {state}; choose another --state")
+    (state / ROSTER_FILE).unlink(missing_ok=True)
+    for of_the_last_run in ("world", "tallies"):
+        shutil.rmtree(state / of_the_last_run, ignore_errors=True)
+    ports = FreePorts(bind_host_for(hosts[machine])) if base_port is None else CountedPorts(base_port)
+    layout = lay_out(fleet, hosts, ports.take)
+    if isinstance(ports, CountedPorts):
+        ports.keep_share(machine, len(hosts))
+    alphabet = load_tokenizer(fleet.tokenizer).alphabet
+    setup = Setup(layout, secret or own_secret(state), alphabet, cores, state, machine, tls)
+    log_to(setup.directory("logs") / "supervisor.log", "supervisor")
+
+    async def run() -> None:
+        await Machine(setup, ports).run(on_serving, until_stdin_closes)
+
+    asyncio.run(run())  # Not uvloop, whose state does not survive a fork.
+
+
+def node(
+    role: Role,
+    name: str,
+    region: str,
+    cores: Cores,
+    state: Path,
+    *,
+    stores: Sequence[str],
+    secret: bytes,
+    host: str,
+    port: int,
+    http_port: int,
+    tls: Tls | None,
+    on_starting: Callable[[str], None],
+) -> None:
+    """Runs one core in this process until SIGTERM. The fleet and the ways between regions come from the store."""
+    allow_many_files()
+    _lock(state / f"{name}.lock", f"a node named {name} is running in {state}; choose another --name")
+    invitation = _invitation(stores, secret, tls, state / f"{name}.invitation")
+    layout = replace(invitation.layout, hosts=(*invitation.layout.hosts, host))
+    if region not in layout.fleet.region_named:
+        raise InputError(f"--region must be one of {', '.join(layout.fleet.region_named)}, not {region}")
+    if any(spec.name == name for spec in layout.nodes):
+        raise InputError(f"--name {name} is one of the fleet's own nodes")
+    machine, free = len(layout.hosts) - 1, FreePorts(bind_host_for(host))
+    spec = Spec(name, role, region, machine, port or free.take(), http_port or free.take())
+    setup = Setup(layout, secret, np.frombuffer(invitation.alphabet, np.uint32), cores, state, machine, tls)
+    on_starting(setup.url_of(spec))
+    try:
+        run_node(setup, spec, Line())
+    except* OSError as errors:
+        raise InputError(f"{name} could not run: {errors.exceptions[0]}") from None
+
+
+def _invitation(stores: Sequence[str], secret: bytes, tls: Tls | None, copy: Path) -> Invitation:
+    """From the store if it answers, or else as it was last time."""
+
+    async def fetch() -> bytes | None:
+        connection = Connection(stores, secret, 1, tls)
+        keeping = asyncio.create_task(connection.keep())
+        try:
+            async with asyncio.timeout(_AWAIT_STORE_S if saved is None else 1.0):
+                while True:
+                    try:
+                        if value := (await Table(connection, CONTROL_TABLE).get(INVITATION_KEY)).value:
+                            return value
+                    except StoreAway:
+                        pass
+                    await asyncio.sleep(0.1)
+        except TimeoutError:
+            return saved
+        finally:
+            keeping.cancel()
+
+    saved = read_if_present(copy)
+    content = asyncio.run(fetch())
+    if content is None:
+        raise InputError(f"--store {','.join(stores)}: no store there answers to this secret")
+    write_atomically(copy, content, durably=True)
+    return msgspec.msgpack.decode(content, type=Invitation)
+
+
+def _lock(path: Path, if_taken: str) -> None:
+    """Held until this process ends."""
+    try:
+        fcntl.lockf(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        raise InputError(if_taken) from None
+    except OSError as error:
+        raise InputError(f"--state {path.parent}: {error.strerror}") from None

@@ -1,0 +1,198 @@
+"""One machine's share of a cluster, from the first fork to the last exit: the body of `lanternfall up`.
+
+Each machine reports its nodes to the first, which answers with everyone's. So every machine's `cluster.json`
+lists the whole cluster, and none but the world's events depends on the first being up.
+"""
+
+import asyncio
+import logging
+import os
+import signal
+import sys
+from collections.abc import Callable
+from contextlib import AsyncExitStack, aclosing, suppress
+from functools import partial
+from time import monotonic
+
+from msgspec import Struct
+
+from lanternfall.api.tokenizer import load_tokenizer
+from lanternfall.cluster.admin import AdminClient, AdminDoor, Unreachable
+from lanternfall.cluster.layout import Spec
+from lanternfall.cluster.ports import CountedPorts, FreePorts
+from lanternfall.cluster.roles import run_node
+from lanternfall.cluster.roster import ROSTER_FILE, NodeEntry, Roster
+from lanternfall.cluster.setup import Setup
+from lanternfall.cluster.store_server import store_door
+from lanternfall.cluster.supervisor import Fault, Supervisor
+from lanternfall.cluster.world import PodOrder
+from lanternfall.model.errors import InputError
+from lanternfall.model.node import POD_ROLES
+from lanternfall.runtime.keys import key_for
+
+log = logging.getLogger(__name__)
+
+_DRAIN_S = 6.0
+_EXIT_S = 1.5
+_REPORT_S = 1.0
+_AWAIT_OTHERS_S = 30.0  # Then the roster is written without the machines that are missing.
+_SETTLE_S = 0.5  # Once all know of each other, for pods to introduce themselves to schedulers.
+
+
+class _Report(Struct):
+    machine: int
+    nodes: list[NodeEntry]
+
+
+class Machine:
+    def __init__(self, setup: Setup, ports: FreePorts | CountedPorts) -> None:
+        self._setup, self._ports = setup, ports
+        self._supervisor = Supervisor(setup, run_node, self._write_roster_soon)
+        self._elsewhere: dict[int, list[NodeEntry]] = {}  # By machine.
+        self._ready = self._roster_due = self._stopping = False
+        self._await_others_until_s = 0.0
+        self._on_serving: Callable[[Roster], None] | None = None
+
+    async def run(self, on_serving: Callable[[Roster], None], until_stdin_closes: bool) -> None:
+        setup, loop, stop = self._setup, asyncio.get_running_loop(), asyncio.Event()
+        self._on_serving = on_serving
+        for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+            if number != signal.SIGHUP or signal.getsignal(number) != signal.SIG_IGN:  # As under nohup.
+                loop.add_signal_handler(number, stop.set)
+        if until_stdin_closes:
+            loop.add_reader(sys.stdin, _read_stdin, stop)
+        async with AsyncExitStack() as doors:
+            await self._open_doors(doors)
+            working, stopped = asyncio.create_task(self._work()), asyncio.create_task(stop.wait())
+            try:
+                await asyncio.wait([working, stopped], return_when=asyncio.FIRST_COMPLETED)
+                if working.done():
+                    working.result()
+            finally:
+                working.cancel()
+                await self._stop()
+                (setup.state / ROSTER_FILE).unlink(missing_ok=True)
+
+    async def _open_doors(self, doors: AsyncExitStack) -> None:
+        setup, supervisor = self._setup, self._supervisor
+        door = AdminDoor(setup)
+        door.offer("fault", supervisor.inflict, Fault)
+        door.offer("usage", supervisor.usage)
+        door.offer("pods", self._run_only, list[PodOrder])
+        door.offer("nodes", self._on_report, _Report)
+        try:
+            await doors.enter_async_context(door.open(setup.layout.supervisor_ports[setup.machine]))
+            for store in setup.layout.stores:
+                if store.machine == setup.machine:
+                    door = store_door(setup, store, partial(self._pid_of, store.name))
+                    await doors.enter_async_context(door.open(store.http_port))
+        except OSError as error:
+            raise InputError(f"cannot listen: {error.strerror}") from None
+
+    async def _work(self) -> None:
+        setup, supervisor = self._setup, self._supervisor
+        mine = [spec for spec in setup.layout.nodes if spec.machine == setup.machine]
+        for spec in mine:
+            if spec.role == "store" or spec.far_region:
+                supervisor.start(spec)
+        if any(spec.role == "scheduler" for spec in mine):
+            # Built while the store holds its election, and then shared by every scheduler that is forked.
+            tokenizer = load_tokenizer(setup.layout.fleet.tokenizer)
+            tokenizer.decode([])
+            tokenizer.encode("")
+        for spec in mine:
+            if spec.name not in supervisor.children:
+                supervisor.start(spec)
+        while not all(child.ready or child.spec.role == "store" for child in supervisor.children.values()):
+            for name, child in supervisor.children.items():
+                if child.failure:
+                    raise InputError(f"{name} could not start: {child.failure} (see {setup.state / 'logs'})")
+            await asyncio.sleep(0.05)
+        await asyncio.sleep(_SETTLE_S)
+        self._ready, self._await_others_until_s = True, monotonic() + _AWAIT_OTHERS_S
+        self._write_roster()
+        asyncio.get_running_loop().call_later(_AWAIT_OTHERS_S + 0.1, self._write_roster)
+        await (self._keep_reporting() if setup.machine else asyncio.Future())
+
+    async def _stop(self) -> None:
+        """Schedulers drain while pods still serve, and everyone says goodbye while the store still listens."""
+        self._stopping = True
+        children = list(self._supervisor.children.values())
+        for child in children:
+            child.wanted = False
+            child.signal(signal.SIGCONT)
+        await self._supervisor.stop((c for c in children if c.spec.role == "scheduler"), _DRAIN_S)
+        await self._supervisor.stop((c for c in children if c.spec.role not in ("store", "world")), _EXIT_S)
+        await self._supervisor.stop(children, _EXIT_S)
+
+    def _run_only(self, orders: list[PodOrder]) -> None:
+        if self._stopping or not self._ready:
+            return
+        supervisor, wanted = self._supervisor, {order.name for order in orders}
+        for name, child in list(supervisor.children.items()):
+            if child.spec.role in POD_ROLES and name not in wanted:
+                supervisor.end(name)
+                self._ports.give_back(child.spec.port)
+                self._ports.give_back(child.spec.http_port)
+        for order in orders:
+            if order.name not in supervisor.children:
+                ports = self._ports.take(), self._ports.take()
+                supervisor.start(Spec(order.name, order.role, order.region, self._setup.machine, *ports))
+
+    def _pid_of(self, name: str) -> int:
+        return self._supervisor.children[name].pid
+
+    def _on_report(self, report: _Report) -> dict[int, list[NodeEntry]]:
+        if self._elsewhere.get(report.machine) != report.nodes:
+            self._elsewhere[report.machine] = report.nodes
+            self._write_roster_soon()
+        return self._elsewhere | ({0: self._supervisor.entries()} if self._ready else {})
+
+    async def _keep_reporting(self) -> None:
+        setup, reply_type = self._setup, dict[int, list[NodeEntry]]
+        async with aclosing(AdminClient(setup)) as client:
+            while True:
+                with suppress(Unreachable):
+                    report = _Report(setup.machine, self._supervisor.entries())
+                    everyone = await client.call(setup.supervisor_urls[0], "nodes", report, reply_type)
+                    del everyone[setup.machine]
+                    if (known := self._elsewhere | everyone) != self._elsewhere:
+                        self._elsewhere = known
+                        self._write_roster()
+                await asyncio.sleep(_REPORT_S)
+
+    def _write_roster_soon(self) -> None:
+        if not self._roster_due:
+            self._roster_due = True
+            asyncio.get_running_loop().call_soon(self._write_roster)
+
+    def _write_roster(self) -> None:
+        setup, layout = self._setup, self._setup.layout
+        self._roster_due = False
+        if self._stopping or not self._ready:
+            return
+        by_machine = self._elsewhere | {setup.machine: self._supervisor.entries()}
+        if len(by_machine) < len(layout.hosts) and monotonic() < self._await_others_until_s:
+            return
+        world = setup.url_of(layout.world)
+        roster = Roster(
+            api_key=key_for("api", setup.secret),
+            dashboard=f"{world}/",
+            nodes=[node for _, nodes in sorted(by_machine.items()) for node in nodes],
+            operator_key=setup.operator_key,
+            world=world,
+            supervisors=setup.supervisor_urls,
+            stores=[layout.address(store) for store in layout.stores],
+            ca_file=str(setup.tls.ca_file) if setup.tls else None,
+            fleet=layout.fleet,
+        )
+        roster.write(setup.state)
+        if self._on_serving:
+            self._on_serving(roster)
+            self._on_serving = None
+
+
+def _read_stdin(closed: asyncio.Event) -> None:
+    if not os.read(sys.stdin.fileno(), 1024):
+        asyncio.get_running_loop().remove_reader(sys.stdin)
+        closed.set()

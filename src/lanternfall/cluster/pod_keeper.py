@@ -1,0 +1,52 @@
+"""The world's hand inside a pod's process: it audits the pod's memory, and does what only hardware could."""
+
+import asyncio
+import logging
+from time import monotonic
+
+from lanternfall.cluster.admin import AdminDoor
+from lanternfall.cluster.children import Line
+from lanternfall.cluster.roster import read_tally
+from lanternfall.cluster.setup import Setup
+from lanternfall.model.messages.cloud import CLOUD_NODE
+from lanternfall.model.messages.control import Drain
+from lanternfall.pod.core import Pod
+from lanternfall.world.events import Evict, Slow
+
+log = logging.getLogger(__name__)
+
+_AUDIT_S = 0.25
+
+
+class PodKeeper:
+    def __init__(self, setup: Setup, pod: Pod, door: AdminDoor, line: Line) -> None:
+        self._pod, self._line = pod, line
+        self._tally_file = setup.directory("tallies") / pod.port.me.name
+        self._slowdowns: list[float] = []
+        door.offer("slow", self._slow, Slow)
+        door.offer("evict", lambda event: pod.evict(event.fraction), Evict)
+        door.offer("notice", lambda notice: pod.on_message(CLOUD_NODE, notice), Drain)
+        door.offer("jobs", lambda: pod.jobs_now)
+
+    async def run(self) -> None:
+        pod, role, tally = self._pod, self._pod.port.me.role, read_tally(self._tally_file)
+        while True:
+            await asyncio.sleep(_AUDIT_S)
+            if (resident_bytes := pod.count_resident_bytes()) > pod.profile.memory_bytes:
+                log.error("over the memory limit", extra={"resident_bytes": resident_bytes})
+                tally.violations += 1
+                tally.write(self._tally_file)
+            if pod.role != role:
+                role = pod.role
+                self._line.report("role", role)
+
+    def _slow(self, event: Slow) -> None:
+        """Of slowdowns that overlap, the worst holds."""
+
+        def recover() -> None:
+            self._slowdowns.remove(event.factor)
+            self._pod.set_slowdown(max(self._slowdowns, default=1.0))
+
+        self._slowdowns.append(event.factor)
+        self._pod.set_slowdown(max(self._slowdowns))
+        self._pod.port.call_at(monotonic() + event.for_s, recover)

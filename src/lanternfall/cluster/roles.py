@@ -1,0 +1,112 @@
+"""What each kind of process does, from its start to its SIGTERM."""
+
+import asyncio
+import logging
+import signal
+from collections.abc import AsyncIterator, Coroutine
+from contextlib import asynccontextmanager
+from time import monotonic
+from typing import Any, cast
+
+import uvloop
+from prometheus_client import REGISTRY
+
+from lanternfall.api.server import FrontDoor
+from lanternfall.cluster.admin import AdminDoor
+from lanternfall.cluster.children import Line
+from lanternfall.cluster.layout import Spec
+from lanternfall.cluster.pod_keeper import PodKeeper
+from lanternfall.cluster.setup import Setup
+from lanternfall.cluster.store_server import become_store
+from lanternfall.cluster.wire import Wire
+from lanternfall.cluster.world import World
+from lanternfall.model.node import POD_ROLES, Node, starting_nodes
+from lanternfall.pod.core import Pod
+from lanternfall.runtime.logs import log_to
+from lanternfall.runtime.metrics import StationMetrics
+from lanternfall.runtime.station import Station, quieten_collector
+from lanternfall.scheduler.core import Scheduler
+
+log = logging.getLogger(__name__)
+
+_DRAIN_S = 3.0  # Streams still open by then are told to resume elsewhere.
+_AWAIT_PEERS_S = 5.0  # After joining. Some may never come, if this machine starts long after the rest.
+
+
+def run_node(setup: Setup, spec: Spec, line: Line) -> None:
+    if spec.role == "store":
+        become_store(setup, spec)
+    log_to(setup.directory("logs") / f"{spec.name}.log", spec.name)
+    uvloop.run(_run(setup, spec, line))
+
+
+async def _run(setup: Setup, spec: Spec, line: Line) -> None:
+    stopping = asyncio.Event()
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stopping.set)
+    if signal.getsignal(signal.SIGINT) != signal.SIG_IGN:  # A supervised node leaves it to the supervisor.
+        asyncio.get_running_loop().add_signal_handler(signal.SIGINT, stopping.set)
+    line.exit_when_cut()
+    log.info("starting", extra={"role": spec.role, "region": spec.region})
+    if spec.far_region:
+        door = AdminDoor(setup)
+        async with Wire(setup, spec, door).running(), door.open(spec.http_port):
+            quieten_collector()
+            line.report("ready")
+            await stopping.wait()
+        return
+    station = Station(setup.site(spec), setup.charter)
+    REGISTRY.register(StationMetrics(station))
+    run = _run_scheduler if spec.role == "scheduler" else _run_behind_admin_door
+    async with _meanwhile(_report_ready(station, line)):
+        await run(setup, station, line, stopping)
+    log.info("stopped")
+
+
+async def _run_scheduler(setup: Setup, station: Station, line: Line, stopping: asyncio.Event) -> None:
+    scheduler = cast(Scheduler, setup.cores.scheduler(station.port, setup.charter))
+    site = station.site
+    door = FrontDoor(scheduler, station.connection, site.disk)
+    async with station.running(scheduler):
+        await door.start(site.bind_host, site.http_port, site.tls.for_http if site.tls else None)
+        quieten_collector()
+        await stopping.wait()
+        await door.drain(_DRAIN_S)
+
+
+async def _run_behind_admin_door(setup: Setup, station: Station, line: Line, stopping: asyncio.Event) -> None:
+    def health() -> dict[str, Any]:
+        members = len(station.port.roll.members)
+        return {"incarnation": me.incarnation, "members": members, "store": station.membership.in_touch}
+
+    me, door = station.port.me, AdminDoor(setup, health)
+    duties: list[Coroutine[None, None, None]] = []
+    node: Node
+    if me.role == "world":
+        world = World(setup, station, door)
+        node, duties = world.desk, [world.run()]
+    else:
+        node = setup.cores.for_role(me.role)(station.port, setup.charter)
+    if me.role in POD_ROLES:
+        duties = [PodKeeper(setup, cast(Pod, node), door, line).run()]
+    async with station.running(node), door.open(station.site.http_port), _meanwhile(*duties):
+        quieten_collector()
+        await stopping.wait()
+
+
+async def _report_ready(station: Station, line: Line) -> None:
+    while not station.membership.in_touch:
+        await asyncio.sleep(0.05)
+    expected = {name for name, _, _ in starting_nodes(station.charter.fleet)}
+    give_up_at_s = monotonic() + _AWAIT_PEERS_S
+    while expected - station.port.roll.members.keys() and monotonic() < give_up_at_s:
+        await asyncio.sleep(0.05)
+    line.report("ready")
+
+
+@asynccontextmanager
+async def _meanwhile(*duties: Coroutine[None, None, None]) -> AsyncIterator[None]:
+    async with asyncio.TaskGroup() as group:
+        tasks = [group.create_task(duty) for duty in duties]
+        yield
+        for task in tasks:
+            task.cancel()

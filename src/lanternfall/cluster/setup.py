@@ -1,0 +1,128 @@
+"""What every process on one machine is told, and where it keeps its files.
+
+STATE/cluster.json    who is running, for clients and operators
+STATE/secret          what all keys are derived from
+STATE/disks/NAME/     each node's own disk, which a `wipe` erases
+STATE/logs/NAME.log
+STATE/tallies/NAME    what was counted about a node, out of reach of its faults
+STATE/world/          the state of the emulated world, which is new at each `up`
+"""
+
+import hashlib
+import ipaddress
+import secrets
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from lanternfall.cluster.layout import Layout, Spec
+from lanternfall.model.errors import InputError
+from lanternfall.model.fleet import Fleet
+from lanternfall.model.node import Charter
+from lanternfall.model.reference import Tokens
+from lanternfall.runtime.cores import Cores
+from lanternfall.runtime.files import write_atomically
+from lanternfall.runtime.keys import key_for
+from lanternfall.runtime.station import Site
+from lanternfall.runtime.tls import Tls
+
+LOOPBACK = "127.0.0.1"
+_MIN_SECRET_BYTES = 16
+
+
+@dataclass(frozen=True)
+class Setup:
+    layout: Layout
+    secret: bytes
+    alphabet: Tokens
+    cores: Cores
+    state: Path
+    machine: int
+    tls: Tls | None = None
+
+    @cached_property
+    def charter(self) -> Charter:
+        return Charter(
+            _with_api_key(self.layout.fleet, key_for("api", self.secret)), self.secret, self.alphabet
+        )
+
+    @property
+    def operator_key(self) -> str:
+        return key_for("operator", self.secret)
+
+    @property
+    def bind_host(self) -> str:
+        return bind_host_for(self.layout.hosts[self.machine])
+
+    def url(self, machine: int, port: int) -> str:
+        return f"{'https' if self.tls else 'http'}://{self.layout.hosts[machine]}:{port}"
+
+    def url_of(self, spec: Spec) -> str:
+        return self.url(spec.machine, spec.http_port)
+
+    @property
+    def supervisor_urls(self) -> list[str]:
+        return [self.url(machine, port) for machine, port in enumerate(self.layout.supervisor_ports)]
+
+    def directory(self, *names: str) -> Path:
+        path = self.state.joinpath(*names)
+        path.mkdir(parents=True, exist_ok=True)
+        return path
+
+    def site(self, spec: Spec) -> Site:
+        layout, region = self.layout, spec.region
+        return Site(
+            spec.name,
+            spec.role,
+            region,
+            layout.address(spec),
+            self.bind_host,
+            spec.http_port,
+            self.directory("disks", spec.name),
+            layout.stores_from(region),
+            layout.via(region),
+            self.tls,
+        )
+
+
+def bind_host_for(host: str) -> str:
+    """Only a machine that is known to others by a real name or address listens beyond loopback."""
+    try:
+        return host if ipaddress.ip_address(host).is_loopback else "0.0.0.0"
+    except ValueError:
+        return LOOPBACK if host == "localhost" else "0.0.0.0"
+
+
+def make_state_directory(state: Path) -> Path:
+    try:
+        state.mkdir(mode=0o700, parents=True, exist_ok=True)
+    except OSError as error:
+        raise InputError(f"--state {state}: {error.strerror}") from None
+    return state.resolve()
+
+
+def read_secret(path: Path) -> bytes:
+    try:
+        secret = path.read_bytes().strip()
+    except OSError as error:
+        raise InputError(f"--secret-file {path}: {error.strerror}") from None
+    if len(secret) < _MIN_SECRET_BYTES:
+        raise InputError(f"--secret-file {path} must hold at least {_MIN_SECRET_BYTES} characters")
+    return secret
+
+
+def own_secret(state: Path) -> bytes:
+    """Made once for each state directory, so keys and resume ids outlast a restart."""
+    path = state / "secret"
+    if not path.exists():
+        write_atomically(path, secrets.token_hex(32).encode(), durably=True)
+    return read_secret(path)
+
+
+def _with_api_key(fleet: Fleet, api_key: str) -> Fleet:
+    """The key in `cluster.json` belongs to the first tenant."""
+    first, *others = fleet.tenants
+    digest = hashlib.sha256(api_key.encode()).hexdigest()
+    return replace(fleet, tenants=(replace(first, key_sha256=(*first.key_sha256, digest)), *others))

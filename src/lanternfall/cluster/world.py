@@ -1,0 +1,122 @@
+"""The `world` process: the emulated cloud, and the door through which an operator makes things happen.
+
+It tells each machine, every second, the whole list of pods that it should be running. So a lost call, or a
+restart at either end, is put right by the next.
+"""
+
+import asyncio
+import time
+from contextlib import aclosing, suppress
+from random import Random
+
+import msgspec
+from aiohttp import web
+from msgspec import Struct
+
+from lanternfall.cluster.admin import AdminClient, AdminDoor, Unreachable
+from lanternfall.cluster.faults import Faults
+from lanternfall.cluster.layout import Layout
+from lanternfall.cluster.setup import Setup
+from lanternfall.cluster.status_page import status_page
+from lanternfall.model.messages.cloud import PodRole
+from lanternfall.model.messages.control import Drain
+from lanternfall.runtime.files import read_if_present, write_atomically
+from lanternfall.runtime.station import Station
+from lanternfall.runtime.store import StoreAway
+from lanternfall.world.cloud import Cloud
+from lanternfall.world.cloud_desk import CloudDesk
+from lanternfall.world.events import Event
+
+INVITATION_KEY = "invitation"
+_TICK_S = 0.25
+_REMIND_S = 1.0
+_INVITE_S = 30.0
+
+
+class Invitation(Struct):
+    """Kept in the store: all that a node started by hand needs, besides the secret."""
+
+    layout: Layout
+    alphabet: bytes
+
+
+class PodOrder(Struct, frozen=True):
+    name: str
+    role: PodRole
+    region: str
+
+
+class World:
+    """It is also the cloud's `Machines`."""
+
+    def __init__(self, setup: Setup, station: Station, door: AdminDoor) -> None:
+        self._setup, self._station = setup, station
+        self._client = AdminClient(setup)
+        self._pods: dict[str, PodOrder] = {}
+        self._changed = [asyncio.Event() for _ in setup.layout.hosts]
+        books = setup.directory("world") / "cloud.json"
+        saved = read_if_present(books)
+        self._cloud = Cloud(
+            setup.layout.fleet, self, time.time, Random(), saved, lambda new: write_atomically(books, new)
+        )
+        if saved is None:
+            for instance in self._cloud.listing().instances:
+                self.start(instance.order.name, instance.order.role, instance.order.region)
+        self._faults = Faults(setup, self._cloud, self._client)
+        self.desk = CloudDesk(station.port, setup.charter, self._cloud)
+        door.offer("event", self._faults.apply, Event)
+        door.offer("seed", self._faults.rng.seed, int)
+        door.offer("bill", self._cloud.bill_usd)
+        door.app.router.add_get("/", self._show_status)
+
+    async def run(self) -> None:
+        async with aclosing(self._client), asyncio.TaskGroup() as group:
+            group.create_task(self._invite())
+            for machine in range(len(self._changed)):
+                group.create_task(self._remind(machine))
+            while True:
+                self._cloud.tick()
+                await asyncio.sleep(_TICK_S)
+
+    def start(self, name: str, role: PodRole, region: str) -> None:
+        self._pods[name] = PodOrder(name, role, region)
+        self._changed[self._setup.layout.machine_of_pod(name, region)].set()
+
+    def warn(self, name: str, within_s: float) -> None:
+        for node in self._faults.nodes():
+            if node.name == name:
+                self._faults.deliver(node.url, "notice", Drain(term=0, within_s=within_s))
+
+    def end(self, name: str) -> None:
+        if pod := self._pods.pop(name, None):
+            self._changed[self._setup.layout.machine_of_pod(name, pod.region)].set()
+
+    async def _remind(self, machine: int) -> None:
+        layout, url, changed = (
+            self._setup.layout,
+            self._setup.supervisor_urls[machine],
+            self._changed[machine],
+        )
+        while True:
+            changed.clear()
+            pods = [p for p in self._pods.values() if layout.machine_of_pod(p.name, p.region) == machine]
+            with suppress(Unreachable):
+                await self._client.call(url, "pods", pods)
+            with suppress(TimeoutError):
+                await asyncio.wait_for(changed.wait(), _REMIND_S)
+
+    async def _invite(self) -> None:
+        table, setup = self._station.control, self._setup
+        invitation = msgspec.msgpack.encode(Invitation(setup.layout, setup.alphabet.tobytes()))
+        written = 0
+        while True:
+            try:
+                if not written or (await table.get(INVITATION_KEY)).revision != written:
+                    written = await table.put(INVITATION_KEY, invitation)
+                await asyncio.sleep(_INVITE_S)  # The store may lose every disk, and the invitation with them.
+            except StoreAway:
+                await asyncio.sleep(_TICK_S)
+
+    async def _show_status(self, request: web.Request) -> web.Response:
+        page = status_page(self._setup.layout.fleet, self._faults.nodes(), self._cloud.bill_usd())
+        return web.Response(text=page, content_type="text/html")

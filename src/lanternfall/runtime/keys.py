@@ -1,0 +1,13 @@
+"""Every credential of a cluster comes from its one secret, so machines need share nothing else.
+
+Each is a keyed hash of its purpose: one that leaks reveals neither the secret nor any other.
+"""
+
+import hmac
+from typing import Literal
+
+Purpose = Literal["api", "operator", "peers", "store-client", "store-route"]
+
+
+def key_for(purpose: Purpose, secret: bytes) -> str:
+    return f"lf-{purpose}-{hmac.new(secret, purpose.encode(), 'sha256').hexdigest()[:40]}"

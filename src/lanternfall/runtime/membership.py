@@ -1,0 +1,166 @@
+"""Keeps a node's `Roll` in step with the store, at a cost to each node that does not grow with the fleet.
+
+The `members` table is written only when someone joins or goes. Each node asks the nearest replica, once a
+second, for whatever follows the last sequence that it saw; so there is no consumer to lose and no gap to miss.
+Heartbeats are unstored publishes, which only the few wardens hear.
+"""
+
+import asyncio
+import logging
+from collections.abc import Callable
+from contextlib import suppress
+from random import random
+from time import monotonic
+from typing import Literal
+
+import msgspec
+from msgspec import Struct
+from nats.aio.msg import Msg
+from nats.errors import Error as NatsError
+
+from lanternfall.model.node import Member
+from lanternfall.runtime.roll import Roll
+from lanternfall.runtime.store import TIMEOUT_S, StoreAway, Table
+
+log = logging.getLogger(__name__)
+
+_POLL_S = 1.0
+_EAGER_POLL_S, _EAGER_FOR_S = 0.3, 10.0  # A node that has just started is seldom the only one.
+_BEAT_S = 2.0
+_SILENCE_S = 10.0  # With the roll's doubt, a member is gone some 15 s after its last heartbeat.
+_REREAD_S = 600.0  # Well within the time that departures are kept.
+_KEEP_DEPARTURES_S = 3600
+_BATCH = 1000
+_BEATS = "beats"
+
+
+class _Record(Struct, array_like=True):
+    member: Member
+    state: Literal["joined", "left", "expired"]
+
+
+_decode_record = msgspec.msgpack.Decoder(_Record).decode
+
+
+class Membership:
+    def __init__(self, me: Member, table: Table, roll: Roll, on_news: Callable[[], None]) -> None:
+        self._me, self._table, self._roll, self._on_news = me, table, roll, on_news
+        self._connection = table.connection
+        self._revisions: dict[str, int] = {}  # Of the record of each member that the store lists.
+        self._next_sequence = 1
+        self._reread_at_s = 0.0
+        self._joined_revision = 0
+        self.in_touch = False  # Joined, and the last poll was answered.
+
+    async def follow(self) -> None:
+        eager_until_s = monotonic() + _EAGER_FOR_S
+        while True:
+            try:
+                await self._catch_up()
+                if not self._joined_revision:
+                    self._joined_revision = await self._write(self._me, "joined")
+                self.in_touch = True
+                self._roll.settle(monotonic())
+            except StoreAway:
+                self.in_touch, self._reread_at_s = False, 0.0
+            self._on_news()
+            settled = self.in_touch and monotonic() > eager_until_s
+            await asyncio.sleep((_POLL_S if settled else _EAGER_POLL_S) * (0.5 + random()))
+
+    async def beat(self) -> None:
+        while True:
+            with suppress(StoreAway, NatsError, OSError):
+                await self._connection.client.publish(_BEATS, self._me.name.encode())
+            await asyncio.sleep(_BEAT_S)
+
+    async def leave(self) -> None:
+        with suppress(StoreAway):
+            await self._write(self._me, "left", self._joined_revision)
+
+    async def keep_watch(self, proof: Table) -> None:
+        """Expires the silent. Silence counts only while this warden's own writes reach a majority."""
+        heard_at_s: dict[str, float] = {}
+        listening_on, proven_at_s = 0, 0.0
+
+        async def on_beat(beat: Msg) -> None:
+            heard_at_s[beat.data.decode()] = monotonic()
+
+        while True:
+            await asyncio.sleep(_BEAT_S)
+            with suppress(StoreAway, NatsError, OSError):
+                if listening_on != (count := self._connection.count):
+                    await self._connection.client.subscribe(_BEATS, cb=on_beat, pending_msgs_limit=10_000)
+                    listening_on = count
+                    heard_at_s.clear()
+                await proof.put("warden", b"")
+                now_s = monotonic()
+                if now_s - proven_at_s > _BEAT_S + TIMEOUT_S:  # The store, or this process, was away.
+                    heard_at_s.clear()
+                proven_at_s = now_s
+                for name in heard_at_s.keys() - self._revisions.keys():
+                    del heard_at_s[name]
+                silent = [n for n in self._revisions if now_s - heard_at_s.setdefault(n, now_s) > _SILENCE_S]
+                await asyncio.gather(*map(self._expire, silent))
+
+    async def _expire(self, name: str) -> None:
+        member, revision = self._roll.members.get(name), self._revisions.get(name)
+        if member and revision and await self._write(member, "expired", revision):
+            log.warning("expired a silent member", extra={"member": name})
+
+    async def _write(
+        self, member: Member, state: Literal["joined", "left", "expired"], revision: int | None = None
+    ) -> int:
+        record = msgspec.msgpack.encode(_Record(member, state))
+        keep_s = 0 if state == "joined" else _KEEP_DEPARTURES_S
+        return await self._table.put(member.name, record, revision=revision, keep_s=keep_s)
+
+    async def _catch_up(self) -> None:
+        whole = monotonic() > self._reread_at_s
+        if whole:
+            self._next_sequence, self._revisions = 1, {}
+        while await self._read_batch() == _BATCH:
+            pass
+        if whole:
+            self._reread_at_s = monotonic() + _REREAD_S * (1 + random())
+            self._roll.listed(self._revisions, monotonic())
+            if self._me.name not in self._revisions:
+                self._joined_revision = 0
+
+    async def _read_batch(self) -> int:
+        client, name = self._connection.client, self._table.name
+        query = {"seq": self._next_sequence, "batch": _BATCH, "next_by_subj": f"{name}.*"}
+        count = 0
+        try:
+            inbox = await client.subscribe(client.new_inbox(), pending_msgs_limit=2 * _BATCH)
+            try:
+                await client.publish(f"$JS.API.DIRECT.GET.{name}", msgspec.json.encode(query), inbox.subject)
+                while True:
+                    reply = await inbox.next_msg(TIMEOUT_S)
+                    headers = reply.headers or {}
+                    if "Status" in headers:
+                        break
+                    self._learn(_decode_record(reply.data), int(headers["Nats-Sequence"]))
+                    count += 1
+            finally:
+                await inbox.unsubscribe()
+        except (NatsError, OSError):
+            raise StoreAway from None
+        if headers["Status"] not in ("204", "404"):  # The end of the batch, and nothing new.
+            await self._table.create()
+            raise StoreAway
+        return count
+
+    def _learn(self, record: _Record, revision: int) -> None:
+        member = record.member
+        self._next_sequence = revision + 1
+        if record.state == "joined":
+            self._revisions[member.name] = revision
+            self._roll.joined(member, monotonic())
+            return
+        self._revisions.pop(member.name, None)
+        if member.name == self._me.name and revision > self._joined_revision:
+            self._joined_revision = 0
+        if record.state == "left":
+            self._roll.left(member)
+        else:
+            self._roll.expired(member.name, monotonic())

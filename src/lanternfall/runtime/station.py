@@ -1,0 +1,112 @@
+"""Puts one core on the air: its sockets, its store and its place in the membership.
+
+A station waits for none of them to answer. It starts its core on the members that it knew when it last ran, so
+a node that restarts while the store is away still serves.
+"""
+
+import asyncio
+import gc
+import logging
+import time
+from collections.abc import AsyncIterator, Mapping, Sequence
+from contextlib import asynccontextmanager
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import msgspec
+
+from lanternfall.model.node import Charter, Member, Node, Role
+from lanternfall.runtime.files import read_if_present, write_atomically
+from lanternfall.runtime.membership import Membership
+from lanternfall.runtime.port import SocketPort
+from lanternfall.runtime.store import Connection, NatsStore, Table
+from lanternfall.runtime.tls import Tls
+
+log = logging.getLogger(__name__)
+
+CONTROL_TABLE, MEMBERS_TABLE = "control", "members"
+_SAVE_MEMBERS_S = 2.0
+_GOODBYE_S = 1.0
+
+
+@dataclass(frozen=True)
+class Site:
+    """Where one node stands, and what it can reach from there."""
+
+    name: str
+    role: Role
+    region: str
+    address: str  # As peers dial it.
+    bind_host: str
+    http_port: int
+    disk: Path
+    stores: Sequence[str]  # Nearest first.
+    via: Mapping[str, str] = field(default_factory=dict)  # By region: the relay to go through, if any.
+    tls: Tls | None = None
+
+
+class Station:
+    def __init__(self, site: Site, charter: Charter) -> None:
+        self.site, self.charter = site, charter
+        self._members_file = site.disk / "members.json"
+        known = self._last_known()
+        # The clock, for a node with an empty disk; the disk, for one whose clock went back.
+        incarnation = max(
+            [time.time_ns() // 1000, *(m.incarnation + 1 for m in known if m.name == site.name)]
+        )
+        me = Member(site.name, site.role, site.region, incarnation, site.address)
+        self.connection = Connection(site.stores, charter.secret, charter.fleet.stores, site.tls)
+        self.control = Table(self.connection, CONTROL_TABLE)
+        self.port = SocketPort(me, charter, NatsStore(self.control), known, site.via, site.tls)
+        members = Table(self.connection, MEMBERS_TABLE)
+        self.membership = Membership(me, members, self.port.roll, self.port.spread_news)
+
+    @asynccontextmanager
+    async def running(self, node: Node) -> AsyncIterator[None]:
+        """A failure of any background duty ends the node: it is better restarted than half alive."""
+        await self.port.open(node, self.site.bind_host)
+        duties = [self.connection.keep(), self.membership.follow(), self.membership.beat(), self._remember()]
+        if self._is_warden():
+            duties.append(self.membership.keep_watch(self.control))
+        try:
+            async with asyncio.TaskGroup() as group:
+                tasks = [group.create_task(duty) for duty in duties]
+                yield
+                tasks[1].cancel()  # Or it would see its own departure, and rejoin.
+                await asyncio.wait([group.create_task(self.membership.leave())], timeout=_GOODBYE_S)
+                for task in tasks:
+                    task.cancel()
+        finally:
+            self.port.close()
+
+    def _is_warden(self) -> bool:
+        """Hearing every heartbeat is a job for nodes that carry no requests, if the fleet has any."""
+        fleet = self.charter.fleet
+        has_idle_nodes = fleet.controllers > 0 or len(fleet.regions) > 1
+        return self.site.role in (("controller", "link") if has_idle_nodes else ("scheduler",))
+
+    def _last_known(self) -> list[Member]:
+        try:
+            known = msgspec.json.decode(read_if_present(self._members_file) or b"[]", type=list[Member])
+        except msgspec.DecodeError:
+            log.warning("the saved membership is damaged, and ignored")
+            return []
+        return [member for member in known if member.region in self.charter.fleet.region_named]
+
+    async def _remember(self) -> None:
+        roll, saved = self.port.roll, -1
+        while True:
+            if saved != (changes := roll.changes):
+                content = msgspec.json.encode(list(roll.members.values()))
+                try:
+                    await asyncio.to_thread(write_atomically, self._members_file, content, durably=True)
+                    saved = changes
+                except OSError as error:
+                    log.warning("could not save the membership: %s", error)
+            await asyncio.sleep(_SAVE_MEMBERS_S)
+
+
+def quieten_collector() -> None:
+    """Call once start-up is done. What was built by then is never scanned again, and the rest seldom."""
+    gc.freeze()
+    gc.set_threshold(50_000, 20, 100)

@@ -1,0 +1,185 @@
+"""The store, on NATS JetStream: a connection that replaces itself, and a compare-and-set map.
+
+The map is a plain stream with one subject for each key, and a revision is a stream sequence. It does not use
+nats-py's key-value layer, whose reads go to any replica and whose expired keys block `create`.
+"""
+
+import asyncio
+import base64
+import logging
+import time
+from collections.abc import Callable, Coroutine, Sequence
+from contextlib import suppress
+from itertools import cycle
+from typing import Any, TypeVar
+from urllib.parse import quote
+
+import msgspec
+from nats.aio.client import Client
+from nats.errors import Error as NatsError
+from nats.errors import NoRespondersError
+
+from lanternfall.model.node import Entry
+from lanternfall.runtime.keys import key_for
+from lanternfall.runtime.tls import Tls
+
+log = logging.getLogger(__name__)
+T = TypeVar("T")
+
+TIMEOUT_S = 2.0
+_RETRY_S = 0.2
+_WRONG_LAST_SEQUENCE, _NO_MESSAGE, _NO_STREAM = 10071, 10037, 10059
+
+
+class StoreAway(Exception):
+    """No answer came, so a write may or may not have happened."""
+
+
+class Connection:
+    """Tries each address in turn, nearest first, for ever.
+
+    nats-py's own reconnection would replay what was buffered meanwhile, and gives up on some errors.
+    """
+
+    def __init__(
+        self, addresses: Sequence[str], secret: bytes, replicas: int, tls: Tls | None = None
+    ) -> None:
+        self.replicas = replicas  # For every stream made through it.
+        self._addresses, self._password = addresses, key_for("store-client", secret)
+        self._tls = tls.dialling if tls else None
+        self._client: Client | None = None
+        self.count = 0  # Of connections made. Subscriptions end with the one that they were made on.
+
+    @property
+    def is_up(self) -> bool:
+        return self._client is not None and self._client.is_connected
+
+    @property
+    def client(self) -> Client:
+        """Ask again for each operation, since connections are replaced."""
+        if self._client is None or not self._client.is_connected:
+            raise StoreAway
+        return self._client
+
+    async def keep(self) -> None:
+        for address in cycle(self._addresses):
+            client = Client()
+            try:
+                await asyncio.wait_for(self._connect(client, address), 2 * TIMEOUT_S)
+                self._client, self.count = client, self.count + 1
+                log.info("connected to the store", extra={"address": address})
+                while client.is_connected:
+                    await asyncio.sleep(_RETRY_S)
+                log.warning("lost the store", extra={"address": address})
+            except (OSError, NatsError) as error:
+                if "uthoriz" in str(error):
+                    log.error("the store refused this node's secret", extra={"address": address})
+            finally:
+                with suppress(OSError, NatsError):
+                    await asyncio.wait_for(client.close(), _RETRY_S)
+            await asyncio.sleep(_RETRY_S)
+
+    async def ask(self, subject: str, body: bytes, headers: dict[str, str] | None = None) -> dict[str, Any]:
+        """A call to JetStream's JSON API. If no stream listens there, that is its error too."""
+        try:
+            reply = await self.client.request(subject, body, TIMEOUT_S, headers=headers)
+        except NoRespondersError:
+            return {"error": {"err_code": _NO_STREAM}}
+        except (OSError, NatsError):
+            raise StoreAway from None
+        return msgspec.json.decode(reply.data, type=dict[str, Any])
+
+    async def _connect(self, client: Client, address: str) -> None:
+        async def on_error(error: Exception) -> None:
+            log.debug("store connection: %r", error)
+
+        await client.connect(
+            f"nats://{address}",
+            user="node",
+            password=self._password,
+            tls=self._tls,
+            error_cb=on_error,
+            allow_reconnect=False,
+            ping_interval=2,  # A frozen or cut-off server gives no other sign.
+            max_outstanding_pings=2,
+        )
+
+
+class Table:
+    """A replicated stream that keeps the last value of each key. Its first writer creates it."""
+
+    def __init__(self, connection: Connection, name: str) -> None:
+        self.connection, self.name = connection, name
+
+    async def get(self, key: str) -> Entry:
+        query = msgspec.json.encode({"last_by_subj": self._subject(key)})
+        reply = await self.connection.ask(f"$JS.API.STREAM.MSG.GET.{self.name}", query)
+        if message := reply.get("message"):
+            return Entry(base64.b64decode(message.get("data", "")), message["seq"])
+        if reply["error"].get("err_code") in (_NO_MESSAGE, _NO_STREAM):
+            return Entry(b"", 0)
+        raise StoreAway
+
+    async def put(self, key: str, value: bytes, *, revision: int | None = None, keep_s: int = 0) -> int:
+        """The new revision, once a majority has the value on disk; or 0 if the key was not at `revision`."""
+        headers = {"Nats-TTL": f"{keep_s}s"} if keep_s else {}
+        if revision is not None:
+            headers["Nats-Expected-Last-Subject-Sequence"] = str(revision)
+        reply = await self.connection.ask(self._subject(key), value, headers or None)
+        error = reply.get("error")
+        if error is None:
+            return int(reply["seq"])
+        if error.get("err_code") == _WRONG_LAST_SEQUENCE:
+            if revision and error["description"].endswith(": 0"):
+                # Every disk was lost. A lease would otherwise wait for ever on a revision that is gone.
+                return await self.put(key, value, revision=0, keep_s=keep_s)
+            return 0
+        if error.get("err_code") == _NO_STREAM:
+            await self.create()
+        raise StoreAway
+
+    async def create(self) -> None:
+        """Harmless if the stream exists."""
+        config = {
+            "name": self.name,
+            "subjects": [f"{self.name}.*"],
+            "num_replicas": self.connection.replicas,
+            "storage": "file",
+            "max_msgs_per_subject": 1,
+            "allow_direct": True,
+            "allow_msg_ttl": True,
+            "first_seq": time.time_ns() // 1000,  # So revisions keep rising even if every disk is lost.
+        }
+        await self.connection.ask(f"$JS.API.STREAM.CREATE.{self.name}", msgspec.json.encode(config))
+
+    def _subject(self, key: str) -> str:
+        return f"{self.name}.{quote(key, safe='').replace('.', '%2E')}"
+
+
+class NatsStore:
+    """The `Store` that cores see."""
+
+    def __init__(self, table: Table) -> None:
+        self._table = table
+        self._calls: set[asyncio.Task[None]] = set()
+
+    def read(self, key: str, then: Callable[[Entry | None], None]) -> None:
+        self._call(self._table.get(key), then)
+
+    def swap(self, key: str, value: bytes, revision: int, then: Callable[[int | None], None]) -> None:
+        self._call(self._table.put(key, value, revision=revision), then)
+
+    def _call(self, operation: Coroutine[None, None, T], then: Callable[[T | None], None]) -> None:
+        async def run() -> None:
+            answer = None
+            try:
+                answer = await operation
+            except StoreAway:
+                await asyncio.sleep(_RETRY_S)  # A core that retries at once must not spin.
+            except Exception:
+                log.exception("the store's answer made no sense")
+            asyncio.get_running_loop().call_soon(then, answer)
+
+        task = asyncio.create_task(run())
+        self._calls.add(task)
+        task.add_done_callback(self._calls.discard)

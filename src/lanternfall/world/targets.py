@@ -1,0 +1,35 @@
+"""Whom an event falls on. Both runtimes choose here, so an event means the same in each."""
+
+import math
+from collections.abc import Iterable
+from random import Random
+
+from lanternfall.model.fleet import Fleet
+from lanternfall.model.node import POD_ROLES
+from lanternfall.world.events import OnNodes, Partition, Preempt, Slow
+
+
+def candidates(event: OnNodes, nodes: Iterable[tuple[str, str, str]], rng: Random) -> list[str]:
+    """Of nodes given as name, role and region, those it could fall on, shuffled. The world only if named."""
+    names = [
+        name
+        for name, role, region in nodes
+        if event.region in (None, region)
+        and (role == event.role if event.role else role != "world")
+        and (role in POD_ROLES or not isinstance(event, Preempt | Slow))
+    ]
+    rng.shuffle(names)
+    return names
+
+
+def first_few(event: OnNodes, names: list[str]) -> list[str]:
+    return names[: event.count or (math.ceil(event.fraction * len(names) - 1e-9) if event.fraction else 1)]
+
+
+def links_cut_by(partition: Partition, fleet: Fleet) -> set[tuple[str, str]]:
+    inside = partition.regions
+    return {
+        (source, target)
+        for source, target in fleet.link_between
+        if (source in inside) != (target in inside) and (source in inside or not partition.one_way)
+    }
