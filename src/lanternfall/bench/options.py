@@ -68,9 +68,9 @@ def prepare(options: Options, fleet: Fleet | None = None) -> Scenario:
     return replace(scenario, fleet=fleet, events=sorted(events, key=lambda event: event.at_s))
 
 
-def _built_in(options: Options, fleet: Fleet) -> Scenario:
+def setting_of(options: Options, fleet: Fleet) -> Setting:
     pods = sum(region.pods for region in fleet.regions)
-    setting = Setting(
+    return Setting(
         fleet=fleet,
         size=fleet.scale if fleet.name in _FULL_SIZE_FLEETS else pods / _FULL_SIZE_PODS,
         load=options.load,
@@ -80,7 +80,10 @@ def _built_in(options: Options, fleet: Fleet) -> Scenario:
         reusable=options.reusable,
         preemptions_per_pod_hour=options.preemptions_per_pod_hour,
     )
-    return WORKLOADS[options.workload or "peak"](setting)
+
+
+def _built_in(options: Options, fleet: Fleet) -> Scenario:
+    return WORKLOADS[options.workload or "peak"](setting_of(options, fleet))
 
 
 def _replay(options: Options, trace: str, fleet: Fleet) -> Scenario:

@@ -11,9 +11,9 @@ from numpy.typing import NDArray
 
 Vector = NDArray[np.float64]
 
-# The share of a region's spot pods that one reclaim takes, and how often: SkyPilot's multi-node traces, rounded.
-LOSS_FRACTIONS = np.array([0.25, 0.65, 1.0])
-LOSS_ODDS = np.array([0.3, 0.25, 0.45])
+# The share of a region's spot pods that one reclaim takes, and how often: from SkyPilot's traces, for three zones.
+LOSS_FRACTIONS = np.array([0.2, 0.45, 0.75, 1.0])
+LOSS_ODDS = np.array([0.52, 0.32, 0.13, 0.03])
 _TOLERABLE_SHORTFALL = (
     0.05  # A minute that misses more than this share is not held, so beyond it misses cost more.
 )

@@ -34,7 +34,7 @@ class Threshold:
     def decide(self, view: View, memory: bytes) -> tuple[Plan, bytes]:
         kept, pods = recall(memory, _Recommendations), {}
         for name, region in view.regions.items():
-            old = kept.recent.get(name, [])
+            old = kept.recent.get(name, [(0.0, region.rented.pods)])
             recent = [(age_s + view.elapsed_s, n) for age_s, n in old if age_s < self.cool_down_s]
             needed, rented = region.traffic.load_pods / self.target, region.rented.pods
             wanted = rented if abs(needed - rented) <= self.tolerance * rented else math.ceil(needed)
@@ -48,7 +48,7 @@ class Threshold:
 class _Floors(Struct):
     outlook: Outlook = field(default_factory=Outlook)
     pods: dict[str, int] = field(default_factory=dict)
-    age_s: float = 1e9
+    age_s: float = 0.0
 
 
 @dataclass(frozen=True)
@@ -70,7 +70,7 @@ class Forecast:
         kept, pods = recall(memory, _Floors), {}
         kept.outlook.observe(view, self.smoothing_s, self.fleet.sizing.slot_s)
         kept.age_s += view.elapsed_s
-        if (kept.age_s >= self.interval_s or not any(kept.pods.values())) and kept.outlook.pod_s_per_request:
+        if kept.age_s >= self.interval_s:
             kept.age_s = 0.0
             for name in view.regions:
                 ahead = (0.0, self.fleet.boot_s + self.interval_s)
@@ -82,7 +82,7 @@ class Forecast:
                 count += 1
             elif load < self.target * (count - 1) and not region.booting.pods:
                 count -= 1
-            pods[name] = max(count, kept.pods.get(name, 0))
+            pods[name] = max(count, kept.pods.get(name, self.fleet.region_named[name].pods))
         return _plan(self.fleet, view, pods, self.steering), msgspec.json.encode(kept)
 
 

@@ -1,0 +1,47 @@
+"""Real controllers and the real emulated cloud around a fluid fleet, whose demand a test sets."""
+
+from collections import Counter
+
+from msgspec.structs import replace
+
+from lanternfall.bench.sizers.fluid import FluidFleet, Serving
+from lanternfall.bench.sizers.trial import controller_of
+from lanternfall.controller.core import Controller
+from lanternfall.model.fleets import load_fleet
+
+POD_S = 0.02
+
+
+class Rig(FluidFleet):
+    """Six regions of eight pods, each asked for `demand_pods` of work."""
+
+    def __init__(self, sizer="dpp", demand_pods=4.0, seed=0, serving=None, **fleet_changes):
+        fleet = replace(load_fleet("lanternfall", 0.1), **fleet_changes)
+        self.demand_pods = dict.fromkeys(fleet.region_named, demand_pods)
+        serving = serving or Serving(pod_s_per_request=POD_S, cache_elasticity=0)
+        super().__init__(fleet, lambda region, _: self.demand_pods[region] / POD_S, controller_of(sizer), seed, serving)
+
+    def run(self, seconds):
+        self.cluster.clock.run_until(self.cluster.clock.now_s + seconds)
+
+    def rented(self):
+        return Counter(instance.order.region for instance in self.cloud.listing().instances)
+
+    def total(self):
+        return self.rented().total()
+
+    def leaders(self):
+        hosts = self.cluster.hosts.items()
+        return [n for n, h in hosts if h.running and isinstance(h.node, Controller) and h.node.snapshot()]
+
+    def snapshot(self):
+        [leader] = self.leaders()
+        return self.cluster.hosts[leader].node.snapshot()
+
+    def restart(self, name):
+        region = self.cluster.hosts[name].me.region
+        self.cluster.kill(name)
+        self.cluster.add(name, "controller", region, self.controller)
+
+    def worst_good_share(self, last_s):
+        return min(second.good / second.offered for second in self.seconds[-last_s:])
