@@ -49,6 +49,7 @@ class _Memory(Struct):
     )  # Each forecast's age, and its total.
     preempted_pods: float = 0.0
     spot_pod_hours: float = 0.0
+    watched_s: float = 0.0
 
 
 class DriftPlusPenalty:
@@ -70,7 +71,10 @@ class DriftPlusPenalty:
 
         in_stock = np.array([region.spot_in_stock for region in regions])
         high = np.concatenate([np.where(in_stock, self._most, rented[: len(regions)]), self._most])
-        wanted = minimise(later, np.zeros_like(rented), high, self._fewest, self._most)
+        # Until demand has been watched for a horizon, its absence proves nothing.
+        low = rented * (kept.watched_s < self._horizon_s)
+        kept.watched_s += view.elapsed_s
+        wanted = minimise(later, low, high, self._fewest, self._most)
         now = replace(later, start=serving, retire_cost=np.zeros_like(rented))
         needed = minimise(now, np.minimum(wanted, serving), serving, self._fewest, self._most)
         spot, on_demand = np.hsplit(np.where(wanted < serving, needed, wanted).astype(int), 2)

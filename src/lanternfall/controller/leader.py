@@ -42,10 +42,10 @@ class Leader:
         self.fence = 0  # The highest term that the provider has seen.
         self._over = False
         self._port, self._fleet = node.port, node.charter.fleet
-        telemetry, self._sizer, self._provider = parts
+        self._telemetry, self._sizer, self._provider = parts
         self._revision, self._held, self._change_roles = revision, held, change_roles
-        self._roster = Roster(telemetry)
-        self._survey = Survey(self._fleet, telemetry, self._roster, state.snapshot.regions)
+        self._roster = Roster(self._telemetry)
+        self._survey = Survey(self._fleet, self._telemetry, self._roster, state.snapshot.regions)
         self._writing = False
         self._decided_s = self._port.now_s() - self._fleet.sizing.slot_s
         self._draining_since_s: dict[str, float] = {}
@@ -67,7 +67,8 @@ class Leader:
         intents, lost = self._roster.update(now_s, listing, self.state.intents)
         state = replace(self.state, intents=intents)
         # A lost pod is replaced at once: a slot's wait would add to the time that the fleet runs short.
-        if lost or now_s - self._decided_s >= self._fleet.sizing.slot_s - 0.25:
+        due = lost or now_s - self._decided_s >= self._fleet.sizing.slot_s - 0.25
+        if due and self._telemetry.ready:
             state = self._decide(now_s, listing, state)
         if state == self.state:
             self._act()

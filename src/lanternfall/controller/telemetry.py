@@ -101,10 +101,13 @@ class Telemetry:
     def hears_schedulers(self, now_s: float, region: str) -> bool:
         return now_s - self._demand_heard_s.get(region, float("-inf")) < FRESH_S
 
+    @property
+    def ready(self) -> bool:
+        """Whether we have listened long enough to know a rate."""
+        return self._span_s() >= self._fleet.sizing.slot_s / 2
+
     def doubt(self, now_s: float, region: str, serving: Collection[str]) -> str | None:
         """Why the region's traffic cannot be believed, if it cannot."""
-        if self._span_s() < self._fleet.sizing.slot_s / 2:
-            return "too little telemetry yet"
         if self._fleet.region_named[region].schedulers and not self.hears_schedulers(now_s, region):
             return "no believable report from its schedulers"
         heard = sum(self.usage_of(now_s, name) is not None for name in serving)

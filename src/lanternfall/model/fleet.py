@@ -38,7 +38,9 @@ class Region(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
 
     @property
     def min_pods(self) -> int:
-        return self.min_prefill_pods + self.min_decode_pods
+        """The fewest that a sizer may leave. A region that starts with a decode pod always keeps one."""
+        decode_pods = max(self.min_decode_pods, min(self.decode_pods, 1))
+        return min(self.min_prefill_pods + decode_pods, self.quota_pods)
 
     @property
     def quota_pods(self) -> int:
