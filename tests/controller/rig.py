@@ -5,7 +5,7 @@ from collections import Counter
 from msgspec.structs import replace
 
 from lanternfall.bench.sizers.fluid import FluidFleet, Serving
-from lanternfall.bench.sizers.trial import controller_of
+from lanternfall.bench.sizers.variants import controller_of
 from lanternfall.controller.core import Controller
 from lanternfall.model.fleets import load_fleet
 
@@ -19,7 +19,9 @@ class Rig(FluidFleet):
         fleet = replace(load_fleet("lanternfall", 0.1), **fleet_changes)
         self.demand_pods = dict.fromkeys(fleet.region_named, demand_pods)
         serving = serving or Serving(pod_s_per_request=POD_S, cache_elasticity=0)
-        super().__init__(fleet, lambda region, _: self.demand_pods[region] / POD_S, controller_of(sizer), seed, serving)
+        super().__init__(
+            fleet, lambda region, _: self.demand_pods[region] / POD_S, controller_of(sizer), seed, serving
+        )
 
     def run(self, seconds):
         self.cluster.clock.run_until(self.cluster.clock.now_s + seconds)

@@ -43,7 +43,10 @@ LIES = {
     "totals run backwards": (schedulers, lambda d: replace(d, offered=int(1e9 - d.uptime_s))),
     "more refused than offered": (schedulers, lambda d: replace(d, refused=3 * d.offered)),
     "pods fall silent": (lambda rig: rig.pods.values(), lambda usage: None),
-    "more work than lanes": (lambda rig: rig.pods.values(), lambda u: replace(u, prefill_lane_s=u.uptime_s * 1e6)),
+    "more work than lanes": (
+        lambda rig: rig.pods.values(),
+        lambda u: replace(u, prefill_lane_s=u.uptime_s * 1e6),
+    ),
     "a year of work waiting": (lambda rig: rig.pods.values(), lambda usage: replace(usage, queued_s=3e7)),
 }
 
@@ -60,7 +63,10 @@ def test_absurd_or_missing_telemetry_is_logged_and_the_fleet_stays(who, lie, cap
 
 def test_demand_that_is_false_but_possible_grows_the_fleet_by_steps_and_only_to_its_quota():
     rig, before = settled()
-    distort(schedulers(rig), lambda demand: replace(demand, offered=50 * demand.offered, refused=49 * demand.offered))
+    distort(
+        schedulers(rig),
+        lambda demand: replace(demand, offered=50 * demand.offered, refused=49 * demand.offered),
+    )
     for _ in range(10):
         rig.run(14)
         assert all(pods <= min(2 * before[region] + 2, 16) for region, pods in rig.rented().items())

@@ -12,18 +12,23 @@ _USUAL = ["fixed", "threshold", "forecast", "dpp,v=0.25", "dpp,v=1", "dpp,v=4"]
 
 def frontier(
     sizers: Annotated[
-        list[str] | None, typer.Argument(help="Each with its settings, such as dpp,v=2 or threshold,target=0.7.")
+        list[str] | None,
+        typer.Argument(help="Each with its settings, such as dpp,v=2 or threshold,target=0.7."),
     ] = None,
-    out: Annotated[Path, typer.Option(help="Keeps each run, and the chart. Runs found here are reused.")] = Path(
-        "frontier"
-    ),
+    out: Annotated[
+        Path, typer.Option(help="Keeps each run, and the chart. Runs found here are reused.")
+    ] = Path("frontier"),
     fleet: o.Fleet = "lanternfall",
     scale: o.Scale = 0.1,
     seconds: o.Seconds = 3600,
     warmup_s: o.Warmup = 300,
-    preemptions_per_pod_hour: o.Preemptions = 0.44,
+    preemptions_per_pod_hour: Annotated[
+        float, typer.Option("--preemptions", help="Losses for each spot pod and hour.")
+    ] = 0.44,
     seed: o.Seed = 0,
-    fluid: Annotated[bool, typer.Option(help="Use the fluid model: seconds, not an hour. For tuning.")] = False,
+    fluid: Annotated[
+        bool, typer.Option(help="Use the fluid model: seconds, not an hour. For tuning.")
+    ] = False,
     jobs: Annotated[int, typer.Option(min=1, help="Runs at once.")] = 2,
 ) -> None:
     """Run sizers through the same `day`, and chart cost against delay beside the hindsight optimum."""
@@ -45,7 +50,9 @@ def frontier(
     )
     trials = run_trials(sizers or _USUAL, options, out, fluid, jobs)
     bounds = bounds_for(trials)
-    table = Table("sizer", "$ / M good", "held", "good", "worst minute", "p99 TTFT", "hits", "reversals", box=None)
+    table = Table(
+        "sizer", "$ / M good", "held", "good", "worst minute", "p99 TTFT", "hits", "reversals", box=None
+    )
     for trial in trials:
         result = trial.result
         table.add_row(

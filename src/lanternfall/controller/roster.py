@@ -44,9 +44,9 @@ class Roster:
         self.preempted: Counter[str] = Counter()  # By region. The reader clears it.
         self._telemetry = telemetry
         self._ordered_s: dict[str, float] = {}
-        self._unwell_s: dict[str, float] = {}  # Since when a running pod has been silent or idly draining.
-        self._heard: set[str] = set()
-        self._roles: dict[str, PodRole] = {}
+        self._unwell_s: dict[str, float] = {}  # Since when a running pod has been silent, or draining.
+        self._running_s: dict[str, float] = {}
+        self._roles: dict[str, PodRole] = {}  # Of every pod that has ever reported.
 
     def staying(self, region: str) -> list[Rented]:
         return [pod for pod in self.pods.values() if pod.order.region == region and pod.phase != "leaving"]
@@ -75,7 +75,7 @@ class Roster:
             if instance.state == "noticed" or name in retire:
                 phase = "leaving"
             elif instance.state == "booting" or (
-                name not in self._heard and now_s - self._unwell_s.get(name, now_s) < _START_S
+                name not in self._roles and now_s - self._running_s[name] < _START_S
             ):
                 phase = "booting"
             if (
@@ -100,16 +100,17 @@ class Roster:
         return replace(intents, launch=launch, retire=retire, turn=turn), bool(lost)
 
     def _note_health(self, now_s: float, listed: dict[str, Instance]) -> None:
-        unwell_s = {}
-        for name, instance in listed.items():
-            usage = self._telemetry.usage_of(now_s, name)
-            if usage:
-                self._heard.add(name)
-                self._roles[name] = usage.role
-            # If the region's schedulers are silent too, the fault is more likely ours or the link's.
-            silent = not usage and self._telemetry.hears_schedulers(now_s, instance.order.region)
-            if instance.state == "running" and (silent or (usage and usage.draining)):
-                unwell_s[name] = self._unwell_s.get(name, now_s)
-        self._unwell_s = unwell_s
-        self._heard &= listed.keys()
+        running = [name for name, instance in listed.items() if instance.state == "running"]
+        reports = {name: usage for name in running if (usage := self._telemetry.usage_of(now_s, name))}
         self._roles = {name: role for name, role in self._roles.items() if name in listed}
+        self._roles |= {name: usage.role for name, usage in reports.items()}
+        self._running_s = {name: self._running_s.get(name, now_s) for name in running}
+
+        def unwell(name: str) -> bool:
+            if name in reports:
+                return reports[name].draining
+            # If most pods are silent, or the region's schedulers are too, the fault is ours or a link's.
+            heard = self._telemetry.hears_schedulers(now_s, listed[name].order.region)
+            return heard and 2 * len(reports) >= len(running)
+
+        self._unwell_s = {name: self._unwell_s.get(name, now_s) for name in running if unwell(name)}

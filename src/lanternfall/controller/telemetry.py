@@ -70,7 +70,7 @@ class Telemetry:
                 return
             offered = demand.offered - last[1].offered
             refused, late = demand.refused - last[1].refused, demand.late - last[1].late
-            possible = min(offered, refused, late) >= 0 and max(refused, late) <= demand.offered
+            possible = min(offered, refused, late) >= 0 and max(demand.refused, demand.late) <= demand.offered
             if gap_s < FRESH_S and possible and max(offered, refused, late) <= _MAX_OFFERED_PER_S * gap_s:
                 totals = self._open[scheduler.region]
                 totals.offered += offered

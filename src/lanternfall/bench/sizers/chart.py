@@ -7,7 +7,8 @@ from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 
 from lanternfall.bench.sizers.frontier import Bounds
-from lanternfall.bench.sizers.trial import SAMPLE_S, Trial, parse_variant
+from lanternfall.bench.sizers.trial import SAMPLE_S, Trial
+from lanternfall.bench.sizers.variants import parse_variant
 
 _COLOURS = {"dpp": "#d9480f", "threshold": "#1971c2", "forecast": "#2f9e44", "fixed": "#495057"}
 
@@ -28,7 +29,9 @@ def draw(trials: Sequence[Trial], bounds: Bounds, path: Path) -> None:
             hours = [24 * (n + 1) / len(best.samples) for n in range(len(best.samples))]
             pods.plot(hours, [sum(sample.pods) for sample in best.samples], color=colour, label=best.variant)
     pods.fill_between(hours, [s.work_pods for s in best.samples], color="#dee2e6", label="work")
-    pods.set(xlabel=f"hour of the day, UTC (a point every {SAMPLE_S} s)", ylabel="pods rented", ylim=(0, None))
+    pods.set(
+        xlabel=f"hour of the day, UTC (a point every {SAMPLE_S} s)", ylabel="pods rented", ylim=(0, None)
+    )
     pods.legend(fontsize=8, loc="lower left")
     figure.suptitle(
         f"day, {options.fleet} at scale {options.scale:g}, {options.preemptions_per_pod_hour:g} preemptions a "
@@ -41,11 +44,15 @@ def _scatter(axes: Axes, trials: Sequence[Trial], delays: list[float], bounds: B
     for name, colour in _COLOURS.items():
         points = [(t, x) for t, x in zip(trials, delays, strict=True) if parse_variant(t.variant)[0] == name]
         if points:
-            axes.plot([x for _, x in points], [t.usd_per_million_good for t, _ in points], color=colour, label=name)
+            axes.plot(
+                [x for _, x in points], [t.usd_per_million_good for t, _ in points], color=colour, label=name
+            )
         for trial, x in points:
             y = trial.usd_per_million_good
             axes.scatter([x], [y], edgecolors=colour, facecolors=colour if trial.held else "white", zorder=3)
-            axes.annotate(trial.variant.partition(",")[2], (x, y), (4, 4), textcoords="offset points", fontsize=7)
+            axes.annotate(
+                trial.variant.partition(",")[2], (x, y), (4, 4), textcoords="offset points", fontsize=7
+            )
     axes.axhline(bounds.clairvoyant, color="black", linestyle=":", label="hindsight")
     axes.set(ylabel="dollars per million good requests")
     axes.grid(alpha=0.3)

@@ -120,7 +120,9 @@ class FluidFleet:
         self.pods: dict[str, FluidPod] = {}
         self._schedulers = {region: self._scheduler(region) for region in self.fleet.region_named}
         home = self.fleet.regions[0].name
-        self.cluster.add(CLOUD_NODE, "world", home, lambda port, charter: CloudDesk(port, charter, self.cloud))
+        self.cluster.add(
+            CLOUD_NODE, "world", home, lambda port, charter: CloudDesk(port, charter, self.cloud)
+        )
         for name, role, region in starting_nodes(self.fleet):
             if role == "controller":
                 self.cluster.add(name, role, region, self.controller)

@@ -15,7 +15,8 @@ from msgspec import Struct
 
 from lanternfall.bench.options import Options, prepare
 from lanternfall.bench.sizers.hindsight import hindsight_usd
-from lanternfall.bench.sizers.trial import SAMPLE_S, Trial, fluid_trial, parse_variant, simulated_trial
+from lanternfall.bench.sizers.trial import SAMPLE_S, Trial, fluid_trial, simulated_trial
+from lanternfall.bench.sizers.variants import parse_variant
 from lanternfall.controller.dpp import Tuning
 from lanternfall.model.errors import InputError
 
@@ -29,7 +30,9 @@ class Bounds(Struct):
     with_reserve: float  # Knows prices and demand, but must be ready to lose any region's spot pods.
 
 
-def run_trials(variants: Sequence[str], options: Options, folder: Path, fluid: bool, jobs: int) -> list[Trial]:
+def run_trials(
+    variants: Sequence[str], options: Options, folder: Path, fluid: bool, jobs: int
+) -> list[Trial]:
     for variant in variants:
         parse_variant(variant)
     prepare(options)  # So that a bad option is reported once, before anything starts.

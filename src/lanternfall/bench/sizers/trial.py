@@ -1,29 +1,24 @@
 """One sizer, with its settings, on one `day`: in the simulator, or in the fluid model that stands in for it."""
 
-import dataclasses
+import logging
 import math
-from collections.abc import Callable
 from functools import cache
-from typing import Any
 
 from msgspec import Struct
-from msgspec.structs import replace
 
 from lanternfall.bench.options import Options, prepare, setting_of
 from lanternfall.bench.score import HELD_IN_EACH_PART, HELD_OVERALL, Result, Tally
-from lanternfall.bench.sizers import SIZERS
+from lanternfall.bench.simulation import Simulation
 from lanternfall.bench.sizers.fluid import FluidFleet
+from lanternfall.bench.sizers.variants import controller_of
 from lanternfall.bench.workloads.chat import Rates
 from lanternfall.bench.workloads.day import daily_rates
 from lanternfall.bench.workloads.scenario import Setting
-from lanternfall.controller.core import Controller
-from lanternfall.controller.dpp import DriftPlusPenalty, Tuning
-from lanternfall.controller.sizer import Sizer
-from lanternfall.model.errors import InputError
 from lanternfall.model.fleet import Fleet
-from lanternfall.sim.cluster import Build
 from lanternfall.world.cloud import Cloud
 from lanternfall.world.events import MarketEvent
+
+_log = logging.getLogger(__name__)
 
 SAMPLE_S = 30
 
@@ -52,38 +47,34 @@ class Trial(Struct):
         return self.usd / max(self.good, 1) * 1e6
 
 
-def parse_variant(variant: str) -> tuple[str, dict[str, float]]:
-    """Such as `dpp,v=2` or `threshold,target=0.7,cool_down_s=300`."""
-    name, *pairs = variant.split(",")
-    if name not in SIZERS:
-        raise InputError(f"a sizer must be one of {', '.join(SIZERS)}, not {name}")
-    kind: Any = Tuning if name == "dpp" else SIZERS[name]
-    known = {f.name for f in dataclasses.fields(kind)} - {"fleet"} if dataclasses.is_dataclass(kind) else set()
-    try:
-        settings = {key: float(value) for key, value in (pair.split("=") for pair in pairs)}
-    except ValueError:
-        raise InputError(f"{variant}: write each setting as name=number") from None
-    if unknown := settings.keys() - known - ({"v"} if name == "dpp" else set()):
-        raise InputError(f"{variant}: {name} has no setting {min(unknown)}")
-    return name, settings
+def simulated_trial(variant: str, options: Options) -> Trial:
+    simulation = Simulation(options, controller=controller_of(variant))
+    fleet, world = simulation.scenario.fleet, simulation.world
+    samples: list[Sample] = []
+    busy_s = 0.0
 
+    def sample(at_s: float, tally: Tally) -> None:
+        nonlocal busy_s
+        measured_s = int(at_s - options.measure_from_s)
+        if measured_s % SAMPLE_S or at_s > simulation.scenario.duration_s:
+            return
+        lane_s, before_s = world.lane_s(), busy_s
+        busy_s = lane_s["prefill"] + lane_s["decode"]
+        now = Sample(
+            _rented(fleet, world.cloud), (busy_s - before_s) / SAMPLE_S / fleet.default_profile.lanes
+        )
+        _log.info("%s at %d s: %s, %s", variant, at_s, now, tally.verdicts)
+        if measured_s > 0:
+            samples.append(now)
 
-def controller_of(variant: str) -> Build:
-    name, settings = parse_variant(variant)
-
-    def sizer(fleet: Fleet) -> Sizer:
-        if name != "dpp":
-            kind: Callable[..., Sizer] = SIZERS[name]
-            return kind(fleet, **settings)
-        tuning = Tuning(**{key: value for key, value in settings.items() if key != "v"})
-        sizing = replace(fleet.sizing, v=settings.get("v", fleet.sizing.v))
-        return DriftPlusPenalty(replace(fleet, sizing=sizing), tuning)
-
-    return lambda port, charter: Controller(port, charter, sizer(charter.fleet))
+    result = simulation.run(sample)
+    share, worst = result.good / result.offered, min(result.good_by_minute.values())
+    return Trial(variant, options, False, result.held, share, worst, result.usd, result.good, samples, result)
 
 
 def fluid_trial(variant: str, options: Options) -> Trial:
-    setting, scenario = setting_of(options), prepare(options)
+    scenario = prepare(options)
+    setting = setting_of(options, scenario.fleet)
     model = FluidFleet(scenario.fleet, _bursty(setting), controller_of(variant), options.seed)
     clock, first = model.cluster.clock, int(setting.warmup_s)
     for event in scenario.events:

@@ -8,6 +8,8 @@ pods, so the starting fleet is what one would rent to serve every region's peak 
 import math
 from functools import partial
 
+from msgspec.structs import replace
+
 from lanternfall.bench.workloads.chat import Rates, conversations
 from lanternfall.bench.workloads.peak import REQUESTS_PER_S, chat_mix
 from lanternfall.bench.workloads.scenario import Scenario, Setting
@@ -34,4 +36,7 @@ def daily_rates(setting: Setting) -> Rates:
 def day(setting: Setting) -> Scenario:
     arrivals = partial(conversations, chat_mix(setting), daily_rates(setting), setting)
     market = market_events(setting.fleet, setting.duration_s, setting.seed, setting.preemptions_per_pod_hour)
-    return Scenario(setting.fleet, setting.duration_s, arrivals, [*wandering_links(setting), *market])
+    # The operator knows the published rate, though not when or where.
+    sizing = replace(setting.fleet.sizing, preemptions_per_pod_hour=setting.preemptions_per_pod_hour)
+    fleet = replace(setting.fleet, sizing=sizing)
+    return Scenario(fleet, setting.duration_s, arrivals, [*wandering_links(setting), *market])
