@@ -83,7 +83,7 @@ class LiveRun:
 
     async def run(self, show: ShowProgress) -> Part:
         scenario, measure_from_s = self.target.scenario, self.options.measure_from_s
-        keeper = Bookkeeper(self.target.cluster, scenario, measure_from_s)
+        keeper = Bookkeeper(self.target.cluster, scenario, measure_from_s, self.options.seed)
         async with AsyncExitStack() as stack:
             scratch = Path(stack.enter_context(TemporaryDirectory(prefix="lanternfall-history-")))
             generators = [await stack.enter_async_context(_Generator.start(b)) for b in self._briefs(scratch)]
@@ -136,7 +136,7 @@ class LiveRun:
                 frames=frames,
                 schedulers=schedulers,
                 keys=target.keys,
-                ca_file=target.cluster.roster.ca_file,
+                ca_file=target.cluster.ca_file,
                 history=str(scratch / str(n)) if self.history else None,
             )
             for n in range(processes)

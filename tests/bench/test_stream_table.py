@@ -1,0 +1,62 @@
+import numpy as np
+import pytest
+
+from lanternfall.bench.stream_table import Progress, StreamTable
+from lanternfall.model.token_rows import COUNT, ROW_WORDS, SLOT, TOKENS
+
+REPLY = np.arange(10, 16, dtype=np.uint32)
+
+
+def rows(*streams):
+    table = np.zeros((len(streams), ROW_WORDS), np.uint32)
+    for row, (slot, tokens) in zip(table, streams, strict=True):
+        row[SLOT], row[COUNT], row[TOKENS : TOKENS + len(tokens)] = slot, len(tokens), tokens
+    return table
+
+
+def seen(*deliveries):
+    gaps, progress = {}, Progress(due_s=1.0)
+    table = StreamTable(gaps)
+    table.open(700, REPLY, progress, delay_s=0, measured=True)
+    for at_s, tokens in deliveries:
+        table.deliver(rows((700, tokens)), at_s)
+    table.close(700, progress)
+    table.count_gaps()
+    return progress, gaps
+
+
+WRONG = {
+    "changed": [[10, 99]],
+    "repeated": [[10, 11], [11, 12]],
+    "skipped": [[10], [12]],
+    "reordered": [[12, 13], [10, 11]],
+    "one too many": [[10, 11, 12, 13, 14, 15], [0]],
+}
+
+
+@pytest.mark.parametrize("batches", WRONG.values(), ids=WRONG)
+def test_a_bad_token_is_caught(batches):
+    assert seen(*[(0.5, tokens) for tokens in batches])[0].wrong
+
+
+def test_an_exact_stream_is_timed_token_by_token():
+    progress, gaps = seen((0.9, [10, 11]), (0.9, [12]), (1.2, [13, 14, 15]))
+    assert (progress.wrong, progress.tokens, progress.first_s, gaps) == (False, 6, 0.9, {300: 1})
+    assert progress.worst_late_s == pytest.approx(1.2 - (1.0 + 3 * 0.05))
+
+
+def test_a_resumed_stream_keeps_its_place_and_its_gap():
+    progress, _ = seen((0.5, [10, 11]))
+    elsewhere = StreamTable({})
+    elsewhere.open(0, REPLY, progress, delay_s=0.1, measured=True)
+    elsewhere.deliver(rows((0, [12, 13])), 3.0)
+    elsewhere.close(0, progress)
+    assert (progress.wrong, progress.tokens, progress.longest_gap_s) == (False, 4, pytest.approx(2.6))
+
+
+def test_tokens_after_the_end_are_counted():
+    table = StreamTable({})
+    table.open(1, REPLY, progress := Progress(1.0), delay_s=0, measured=True)
+    table.close(1, progress)
+    table.deliver(rows((1, [10])), 0.5)
+    assert table.strays == 1
