@@ -75,8 +75,9 @@ class Spool:
         await asyncio.to_thread(segment.path.unlink, missing_ok=True)
 
     def close(self) -> None:
-        self._torn = True
-        os.close(self._descriptor)
+        if self._descriptor >= 0:
+            os.close(self._descriptor)
+        self._torn, self._descriptor = True, -1
 
     def _create(self) -> tuple[Segment, int]:
         self._number += 1

@@ -1,0 +1,22 @@
+import pytest
+import uvloop
+
+from tests.api.rig import Rig
+
+
+def pytest_asyncio_loop_factories(config, item):
+    return {
+        "uvloop": uvloop.new_event_loop
+    }  # Schedulers run on it, and its transports differ from asyncio's.
+
+
+@pytest.fixture
+async def rig(tmp_path):
+    rig = Rig(tmp_path)
+    yield rig
+    await rig.close()
+
+
+@pytest.fixture
+async def site(rig):
+    return await rig.start()

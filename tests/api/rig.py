@@ -1,0 +1,235 @@
+"""Real front doors on real sockets, in front of a core that does exactly what a test tells it."""
+
+import asyncio
+import json
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
+from hashlib import sha256
+from itertools import count
+from pathlib import Path
+from typing import Any
+from zlib import crc32
+
+import httpx2
+import numpy as np
+from msgspec.structs import replace
+
+from lanternfall.api.server import FrontDoor
+from lanternfall.api.tokenizer import load_tokenizer
+from lanternfall.model import reference
+from lanternfall.model.fleet import Tenant
+from lanternfall.model.fleets import load_fleet
+from lanternfall.model.node import Charter, Member, Node
+from lanternfall.model.request import Alternative, Ending, Placement, Refusal, Request
+from lanternfall.model.token_rows import AT_LENGTH, COUNT, END, ROW_WORDS, SLOT, STOPPED, TOKENS
+from lanternfall.runtime.store import Connection
+
+TOKENIZER = load_tokenizer()
+PLACEMENT = Placement(
+    None, "pod-0", "pod-1", "ship", 2, 0, 3, 0, 0.1, 0.001, "cheapest", 1,
+    (Alternative("pod-1", "pod-1", "recompute", 0.2, 0.002),),
+)  # fmt: skip
+
+
+def tenant(name: str, **settings: Any) -> Tenant:
+    """Its key is its name."""
+    return Tenant(name=name, key_sha256=(sha256(name.encode()).hexdigest(),), **settings)
+
+
+TENANTS = (
+    tenant("ada"),
+    tenant("bob"),
+    tenant("twin-1", cache_domain="ada"),
+    tenant("twin-2", cache_domain="ada"),
+    tenant("narrow", max_streams=1),
+    tenant("slow", max_requests_per_s=0.01),
+)
+FLEET = replace(load_fleet("laptop"), tenants=TENANTS, stores=1)
+
+
+def expected(prompt: Iterable[int], max_tokens: int) -> list[int]:
+    return reference.reply(list(prompt), TOKENIZER.alphabet, max_tokens, ignore_eos=True)[0]
+
+
+def completion(max_tokens: int = 20, **fields: Any) -> dict[str, Any]:
+    body = {"prompt": [1, 2, 3], "max_tokens": max_tokens, "ignore_eos": True}
+    return body | {"stream": True, "return_token_ids": True} | fields
+
+
+@dataclass
+class Job:
+    slot: int
+    left: list[int]
+    ending: Ending
+
+
+class ScriptedCore(Node):
+    """Replies with reference tokens: all at once, or as `emit` is called if `stepping`."""
+
+    def __init__(self, name: str, charter: Charter, peers: dict[str, "ScriptedCore"]) -> None:
+        super().__init__(self, charter)  # It is its own port, as far as a door needs one.
+        self.me, self._peers = Member(name, "scheduler", "us-east", 1), peers
+        self.jobs: dict[Request, Job] = {}
+        self.last: Request | None = None
+        self.stepping = False
+        self.refusal: Refusal | None = None
+
+    def submit(self, request: Request) -> None:
+        self.last = request
+        if self.refusal and not request.resume:
+            self.door.refused(request, self.refusal)
+            return
+        prompt = np.frombuffer(request.tokens, np.uint32)
+        stops = {"ignore_eos": request.ignore_eos, "sim_output_tokens": request.sim_output_tokens or None}
+        reply, reason = reference.reply(prompt, self.charter.alphabet, request.max_tokens, **stops)
+        position, taken = (
+            request.resume.position if request.resume else 0,
+            {j.slot for j in self.jobs.values()},
+        )
+        job = self.jobs[request] = Job(
+            next(n for n in count() if n not in taken), reply[position:], Ending(reason)
+        )
+        if not request.resume:
+            self.door.placed(request, PLACEMENT)
+        self.door.accepted(request, job.slot)
+        if request.resume and request.resume.crc != crc32(np.array(reply[:position], np.uint32)):
+            self.end(request, Ending.MISMATCH)
+        while request in self.jobs and not self.stepping:
+            self.emit(7)
+
+    def cancel(self, request: Request) -> None:
+        self.jobs.pop(request, None)
+
+    def emit(self, tokens: int) -> None:
+        rows = np.zeros((len(self.jobs), ROW_WORDS), np.uint32)
+        for row, job in zip(rows, self.jobs.values(), strict=True):
+            batch = job.left[:tokens]
+            del job.left[:tokens]
+            row[SLOT], row[COUNT], row[TOKENS : TOKENS + len(batch)] = job.slot, len(batch), batch
+            row[END] = 0 if job.left else STOPPED if job.ending is Ending.STOP else AT_LENGTH
+        self.door.deliver(rows)
+        for request, job in list(self.jobs.items()):
+            if not job.left:
+                self.end(request, job.ending)
+
+    def end(self, request: Request, ending: Ending) -> None:
+        del self.jobs[request]
+        self.door.ended(request, ending)
+
+    def send(self, to: str, message: Any) -> None:
+        if to in self._peers:
+            asyncio.get_running_loop().call_soon(self._peers[to].on_message, self.me.name, message)
+
+    def broadcast(self, to: Iterable[str], message: Any) -> None:
+        for name in to:
+            self.send(name, message)
+
+
+@dataclass
+class Heard:
+    """What one connection has received."""
+
+    response: httpx2.Response
+    raw: bytes = b""
+    events: list[Any] = field(default_factory=list)
+    marks: list[tuple[str, int]] = field(
+        default_factory=list
+    )  # Each event id, and how many tokens it covers.
+    tokens: list[int] = field(default_factory=list)
+    text: str = ""
+
+    def __post_init__(self) -> None:
+        self.id = self.response.headers["x-request-id"]
+        self._lines = self.response.aiter_lines()
+
+    async def until(self, enough: Callable[["Heard"], Any] = lambda _: False) -> "Heard":
+        event_id = ""
+        while not enough(self) and (line := await anext(self._lines, None)) is not None:
+            self.raw += line.encode() + b"\n"
+            name, _, value = line.partition(": ")
+            if name == "id":
+                event_id = value
+            elif name == "data":
+                self.events.append(event := value if value == "[DONE]" else json.loads(value))
+                for choice in event.get("choices", ()) if value != "[DONE]" else ():
+                    self.tokens += choice.get("token_ids", [])
+                    self.text += choice.get("text", "")
+                if event_id:
+                    self.marks.append((event_id, len(self.tokens)))
+                event_id = ""
+        return self
+
+    @property
+    def ending(self) -> str:
+        """The `finish_reason`, or the error's code."""
+        if self.events[-1] != "[DONE]":
+            return self.events[-1]["error"]["code"]
+        (reason,) = (c["finish_reason"] for e in self.events[:-1] for c in e["choices"] if c["finish_reason"])
+        return reason
+
+
+@dataclass
+class Site:
+    core: ScriptedCore
+    door: FrontDoor
+    url: str
+    http: httpx2.AsyncClient
+
+    async def open(self, body: dict[str, Any], key: str = "ada", **headers: str) -> Heard:
+        headers = {name.replace("_", "-"): value for name, value in headers.items()}
+        url = f"{self.url}/v1/chat/completions" if "messages" in body else f"{self.url}/v1/completions"
+        request = self.http.build_request("POST", url, json=body, headers=headers | _bearer(key))
+        response = await self.http.send(request, stream=True)
+        if "event-stream" not in response.headers["content-type"]:
+            await response.aread()
+        return Heard(response)
+
+    async def run(self, body: dict[str, Any], key: str = "ada", **headers: str) -> Heard:
+        return await (await self.open(body, key, **headers)).until()
+
+    async def look_up(self, request_id: str, key: str = "ada") -> httpx2.Response:
+        return await self.http.get(f"{self.url}/v1/requests/{request_id}", headers=_bearer(key))
+
+
+class Rig:
+    def __init__(self, folder: Path) -> None:
+        self.store = Connection([], b"", 1)  # Away, unless a test replaces it.
+        self.http = httpx2.AsyncClient(timeout=30, trust_env=False)
+        self._folder, self._sites, self._cores = folder, {}, {}
+
+    async def start(self, name: str = "a", stepping: bool = False) -> Site:
+        core = self._cores[name] = ScriptedCore(
+            name, Charter(FLEET, b"secret", TOKENIZER.alphabet), self._cores
+        )
+        core.stepping = stepping
+        for each in self._cores.values():
+            each.on_members({peer.me.name: peer.me for peer in self._cores.values()})
+        door = FrontDoor(core, self.store, self._folder / name)
+        site = self._sites[name] = Site(core, door, await door.start("127.0.0.1", 0), self.http)
+        return site
+
+    def kill(self, site: Site) -> None:
+        """Nothing more is said, shipped or written. Its disk stays."""
+        del self._cores[site.core.me.name], self._sites[site.core.me.name]
+        site.door._server.close()
+        site.door.streams.ledger.spool.close()
+        for duty in site.door._duties:
+            duty.cancel()
+        for connection in list(site.door.listener.connections):
+            connection.transport.abort()
+
+    async def close(self) -> None:
+        await self.http.aclose()
+        for site in list(self._sites.values()):
+            self.kill(site)
+        await asyncio.sleep(0)
+
+
+async def eventually(condition: Callable[[], Any]) -> None:
+    async with asyncio.timeout(30):
+        while not condition():
+            await asyncio.sleep(0.01)
+
+
+def _bearer(key: str) -> dict[str, str]:
+    return {"Authorization": f"Bearer {key}"}

@@ -1,0 +1,233 @@
+import asyncio
+import socket
+
+import openai
+import pytest
+
+from lanternfall.api import http
+from lanternfall.model.request import Ending, Refusal
+from tests.api.rig import TOKENIZER, completion, eventually, expected
+
+HELLO = [{"role": "user", "content": "Hello"}]
+
+
+def sdk(site, key="ada"):
+    return openai.AsyncOpenAI(base_url=f"{site.url}/v1", api_key=key, max_retries=0, http_client=site.http)
+
+
+async def dial(site):
+    return await asyncio.open_connection("127.0.0.1", int(site.url.rpartition(":")[2]))
+
+
+async def test_the_sdk_gets_the_reference_reply_in_all_four_forms(site):
+    client, ask = sdk(site), {"model": "lanternfall", "max_tokens": 30, "extra_body": {"ignore_eos": True}}
+    prompt = (await site.http.post(f"{site.url}/tokenize", json={"messages": HELLO})).json()["tokens"]
+    wanted = TOKENIZER.decode(expected(prompt, 30))
+
+    whole = await client.chat.completions.create(messages=HELLO, temperature=0.7, seed=1, user="x", **ask)
+    assert (whole.choices[0].message.content, whole.choices[0].finish_reason) == (wanted, "length")
+    assert (whole.usage.prompt_tokens, whole.usage.prompt_tokens_details.cached_tokens) == (len(prompt), 2)
+    parts = [{"role": "user", "content": [{"type": "text", "text": "Hello"}]}]
+    async with client.chat.completions.stream(
+        messages=parts, stream_options={"include_usage": True}, **ask
+    ) as s:
+        async for _ in s:
+            pass
+    added_up = s.current_completion_snapshot
+    assert (added_up.choices[0].message.content, added_up.usage.completion_tokens) == (wanted, 30)
+    assert (await client.completions.create(prompt=prompt, **ask)).choices[0].text == wanted
+    chunks = await client.completions.create(prompt=TOKENIZER.decode(prompt), stream=True, **ask)
+    assert "".join([chunk.choices[0].text async for chunk in chunks]) == wanted
+    assert [model.id async for model in client.models.list()] == ["lanternfall"]
+    metrics = (await site.http.get(f"{site.url}/metrics")).text
+    assert 'vllm:generation_tokens_total{model_name="lanternfall"} 120.0' in metrics
+
+
+BAD = [
+    ({"prompt": [1, 2, 10**6]}, "prompt[2]"),
+    ({"prompt": [-1]}, "prompt[0]"),
+    ({"prompt": [1, True]}, "prompt[1]"),
+    ({"prompt": ""}, "prompt"),
+    ({"prompt": None}, "prompt"),
+    ({"prompt": 5}, "prompt"),
+    ({"prompt": ["a", "b"]}, "prompt"),
+    ({"prompt": [1] * 128_000}, "prompt"),
+    ({"max_tokens": 127_998}, "max_tokens"),
+    ({"max_tokens": 0}, "max_tokens"),
+    ({"max_completion_tokens": "7"}, "max_completion_tokens"),
+    ({"messages": []}, "messages"),
+    ({"messages": [{"content": "x"}]}, "messages[0].role"),
+    ({"messages": [{"role": "user"}]}, "messages[0].content"),
+    ({"messages": [{"role": "user", "content": [{"type": "image_url"}]}]}, "messages[0].content[0].type"),
+    ({"n": 2}, "n"),
+    ({"logprobs": True}, "logprobs"),
+    ({"tools": [{"type": "function"}]}, "tools"),
+    ({"response_format": {"type": "json_object"}}, "response_format"),
+    ({"min_tokens": 5, "ignore_eos": False}, "min_tokens"),
+    ({"stop": ["x", ""]}, "stop[1]"),
+    ({"temperature": 3}, "temperature"),
+    ({"service_tier": "gold"}, "service_tier"),
+    ({"model": "gpt"}, "model"),
+]
+
+
+async def test_bad_input_is_refused_by_the_name_of_its_field(site):
+    for fields, name in BAD:
+        response = (await site.open(completion() | fields)).response
+        error = response.json()["error"]
+        assert (response.status_code, error["param"]) == (404 if name == "model" else 400, name)
+        assert name in error["message"]
+    for value in ("0", "soon", "nan", "inf", "-5"):
+        response = (await site.open(completion(), x_deadline_ms=value)).response
+        assert response.json()["error"]["param"] == "X-Deadline-Ms"
+    assert site.core.last is None
+
+
+async def test_what_benchmarks_send_reaches_the_core(site):
+    harmless = {
+        "n": 1,
+        "stop": None,
+        "logprobs": None,
+        "tools": [],
+        "no_stop_trim": False,
+        "bootstrap_room": 5,
+    }
+    wishes = {"max_completion_tokens": 9, "min_tokens": 9, "ignore_eos": False, "service_tier": "flex"}
+    usage = {"stream_options": {"include_usage": True, "continuous_usage_stats": True}}
+    heard = await site.run(completion(**harmless, **wishes, **usage), x_deadline_ms="5000")
+    request = site.core.last
+    assert (request.max_tokens, request.ignore_eos, request.flex) == (9, True, True)
+    assert request.deadline_s - request.arrived_s == pytest.approx(5)
+    assert (heard.events[-2]["choices"], heard.events[-2]["usage"]["total_tokens"]) == ([], 12)
+    assert (await site.run(completion(sim_output_tokens=4))).ending == "stop"
+
+
+async def test_refusals_come_before_the_200_and_spread_the_retries(site):
+    for site.core.refusal, status in ((Refusal.BUSY, 429), (Refusal.NO_PODS, 503)):
+        responses = [(await site.open(completion())).response for _ in range(20)]
+        assert {response.status_code for response in responses} == {status}
+        assert len({int(response.headers["retry-after"]) for response in responses}) > 1
+    assert not site.door.streams.open
+
+
+async def test_keys_limits_and_cache_domains(rig):
+    site = await rig.start(stepping=True)
+
+    async def status(key):
+        return (await site.open(completion(), key)).response.status_code
+
+    async def root(key, **fields):
+        await site.open(completion(**fields), key)
+        return site.core.last.root
+
+    assert [await status(key) for key in ("eve", "slow", "slow")] == [401, 200, 429]
+    first = await site.open(completion(), "narrow")
+    assert await status("narrow") == 429
+    assert (
+        await site.open(completion(), "narrow", last_event_id=(await first.until(_begun)).marks[0][0])
+    ).id == first.id
+    apart = [await root("ada"), await root("bob"), await root("ada", cache_salt="x"), await root("twin-1")]
+    assert len(set(apart)) == 4
+    assert await root("twin-2") == apart[-1]
+
+
+def _begun(heard):
+    return heard.marks
+
+
+async def test_a_stop_string_across_tokens_is_never_shown_and_frees_the_pod(rig):
+    site, reply = await rig.start(stepping=True), expected([1, 2, 3], 20)
+    before, after = TOKENIZER.decode(reply[:5]), TOKENIZER.decode(reply[5:])
+    heard = await site.open(completion(stop=before[-2:] + after[:2]))
+    for _ in range(6):
+        site.core.emit(1)
+    await heard.until()
+    assert (heard.text, heard.tokens, heard.ending, site.core.jobs) == (before[:-2], reply[:6], "stop", {})
+
+
+async def test_a_disconnect_cancels(rig):
+    site = await rig.start(stepping=True)
+    heard = await site.open(completion())
+    assert site.core.jobs
+    await heard.response.aclose()
+    await eventually(lambda: not site.core.jobs and not site.door.streams.open)
+
+
+async def test_keep_alives_do_not_upset_the_sdk_and_a_deadline_is_an_error(rig):
+    site = await rig.start(stepping=True)
+    chunks = await sdk(site).chat.completions.create(model="lanternfall", messages=HELLO, stream=True)
+    request, watcher = site.core.last, await site.open(completion())
+    await watcher.until(lambda heard: heard.raw.count(b": keep-alive\n") == 2)
+    site.core.emit(1)
+    site.core.end(request, Ending.DEADLINE)
+    assert [(await anext(chunks)).choices[0].delta.role for _ in range(2)] == ["assistant", None]
+    with pytest.raises(openai.APIError, match="X-Deadline-Ms"):
+        await anext(chunks)
+
+
+async def test_a_slow_reader_is_buffered_as_bare_tokens_and_still_gets_everything(rig):
+    site = await rig.start(stepping=True)
+    slow = await site.open(completion(60_000))
+    connection = site.core.last.client.connection
+    connection.transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 65536)
+    while site.core.jobs:
+        site.core.emit(3)
+        await asyncio.sleep(0)
+        assert connection.transport.get_write_buffer_size() < 2 * http.CONGESTED_BYTES
+    assert connection.congested
+    site.core.stepping = False
+    assert (await site.run(completion())).ending == "length"
+    await slow.until()
+    assert (slow.tokens, slow.ending) == (expected([1, 2, 3], 60_000), "length")
+
+
+async def test_a_drain_lets_short_streams_finish_and_sends_long_ones_elsewhere(rig):
+    site, other = await rig.start(stepping=True), await rig.start("b")
+    short, long = await site.open(completion(5)), await site.open(completion(20))
+    draining = asyncio.create_task(site.door.drain(within_s=0.3))
+    await asyncio.sleep(0)
+    site.core.emit(5)
+    assert [(await heard.until()).ending for heard in (short, long)] == ["length", "scheduler_draining"]
+    await draining
+    rest = await other.run(completion(20), last_event_id=long.marks[-1][0])
+    assert long.tokens + rest.tokens == expected([1, 2, 3], 20)
+
+
+POST = b"POST /v1/completions HTTP/1.%d\r\nAuthorization: Bearer ada\r\nContent-Length: %d\r\n\r\n%b"
+BODY = b'{"prompt": "hi", "max_tokens": 3, "stream": true}'
+ABUSE = {
+    "garbage": (b"\x16\x03\x01\x02\x00", 400),
+    "a header that never ends": (b"GET / HTTP/1.1\r\nX: " + b"x" * 400_000, 431),
+    "too many headers": (b"GET / HTTP/1.1\r\n" + b"X: y\r\n" * 9000 + b"\r\n", 431),
+    "too large a body": (POST % (1, 2**30, b" " * 5 * 2**20), 413),
+    "a body that stops short": (POST % (1, 100, b"{"), 408),
+    "nesting": (POST % (0, 100_000, b"[" * 100_000), 400),
+}
+
+
+@pytest.mark.parametrize(("sent", "status"), ABUSE.values(), ids=ABUSE)
+async def test_abuse_gets_an_answer_and_is_shown_out(site, sent, status):
+    reader, writer = await dial(site)
+    writer.write(sent)
+    if status == 408:
+        await eventually(lambda: site.door.listener.buffered_bytes)
+        site.door.listener.sweep(float("inf"))
+    answer = await reader.read()
+    assert answer.startswith(b"HTTP/1.1 %d" % status) and b"X-Request-Id: " in answer
+    writer.close()
+    await eventually(lambda: not site.door.listener.connections)
+    assert site.door.listener.buffered_bytes == 0
+
+
+async def test_pipelined_requests_and_old_proxies_are_served_and_idlers_are_not_kept(site):
+    reader, writer = await dial(site)
+    writer.write(POST % (1, len(BODY), BODY) * 2 + POST % (0, len(BODY), BODY))
+    answer = await reader.read()
+    assert answer.count(b"[DONE]\n\n\r\n0\r\n\r\n") == 2 and answer.endswith(b"}\n\ndata: [DONE]\n\n")
+    writer.close()
+    await eventually(lambda: not site.door.listener.connections)
+    reader, writer = await dial(site)
+    await eventually(lambda: site.door.listener.connections)
+    site.door.listener.sweep(float("inf"))
+    assert await reader.read() == b""
+    writer.close()

@@ -1,0 +1,169 @@
+"""Against a real NATS server, which the tests stop and start."""
+
+import asyncio
+import os
+import socket
+import subprocess
+import sysconfig
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from lanternfall.api.ledger import reader, spool, writer
+from lanternfall.api.ledger.records import Record, pack, unpack
+from lanternfall.model.request import Ending
+from lanternfall.runtime.store import Connection
+from tests.api.rig import PLACEMENT, completion, eventually
+
+pytestmark = pytest.mark.live
+
+
+class Store:
+    def __init__(self, folder: Path) -> None:
+        with socket.create_server(("127.0.0.1", 0)) as probe:
+            port = str(probe.getsockname()[1])
+        program = Path(sysconfig.get_path("scripts"), "nats-server")
+        self._command = [program, "-a", "127.0.0.1", "-p", port, "-js", "-sd", folder]
+        self.connection = Connection([f"127.0.0.1:{port}"], b"", 1)
+
+    async def start(self) -> None:
+        self._process = subprocess.Popen(self._command, stderr=subprocess.DEVNULL)
+        await eventually(lambda: self.connection.is_up)
+
+    async def kill(self) -> None:
+        self._process.kill()
+        self._process.wait()
+        await eventually(lambda: not self.connection.is_up)
+
+
+@pytest.fixture(autouse=True)
+async def store(rig, tmp_path, monkeypatch):
+    monkeypatch.setattr(reader, "STEADY_S", 0)
+    monkeypatch.setattr(writer, "SHIP_S", 0.05)
+    store = Store(tmp_path / "store")
+    rig.store, keeping = store.connection, asyncio.create_task(store.connection.keep())
+    await store.start()
+    yield store
+    await store.kill()
+    keeping.cancel()
+
+
+async def shipped(site):
+    await eventually(lambda: not site.door.streams.ledger.spool.size_bytes)
+
+
+async def outcome(site, heard):
+    answer = (await site.look_up(heard.id)).json()
+    return answer["status"], answer["final"], answer["usage"]["completion_tokens"]
+
+
+async def begun(site, tokens=0):
+    heard = await site.open(completion())
+    if tokens:
+        site.core.emit(tokens)
+    return await heard.until(lambda heard: heard.marks and len(heard.tokens) == tokens)
+
+
+def let_deadlines_pass(monkeypatch):
+    monkeypatch.setattr(reader, "GRACE_S", -1e6)
+
+
+async def test_any_scheduler_knows_at_once_and_only_the_tenant_may_ask(rig):
+    owner, other = await rig.start("a", stepping=True), await rig.start("b")
+    heard = await begun(owner, 5)
+    await shipped(owner)
+    assert await outcome(other, heard) == ("running", False, 5)
+    owner.door._duties[1].cancel()  # From here on, only asking the owner can tell.
+    owner.door.streams.placed(owner.core.last, replace(PLACEMENT, decode_pod="pod-2", cached_tokens=0))
+    owner.core.emit(11)
+    owner.core.emit(11)
+    assert ".pod-2." in (await heard.until()).marks[-1][0]
+    answer = (await other.look_up(heard.id)).json()
+    assert (answer["status"], answer["final"], answer["finish_reason"]) == ("completed", True, "length")
+    assert (answer["decode_pod"], answer["transport"], answer["reason"]) == ("pod-2", "ship", "cheapest")
+    assert answer["plan"]["alternatives"][0]["transport"] == "recompute"
+    assert answer["usage"]["prompt_tokens_details"]["cached_tokens"] == 2
+    steps = [step["event"] for step in answer["timeline"]]
+    assert steps == ["arrived", "accepted", "first_token", "moved", "completed"]
+    rig.kill(owner)
+    assert (await (await rig.start("c")).look_up(heard.id)).json() == answer
+    strangers = [await other.look_up(heard.id, "bob"), await other.look_up("req-" + "A" * 48)]
+    assert {(response.status_code, response.text) for response in strangers} == {(404, strangers[0].text)}
+
+
+async def test_a_resume_supersedes_cancelled_and_is_counted_once(rig, monkeypatch):
+    first, second = await rig.start("a", stepping=True), await rig.start("b")
+    resumed, abandoned = await begun(first, 5), await begun(first)
+    for heard in (resumed, abandoned):
+        await heard.response.aclose()
+    await eventually(lambda: not first.core.jobs)
+    await shipped(first)
+    assert await outcome(second, resumed) == ("cancelled", False, 5)
+    for _ in range(2):
+        await second.run(completion(), last_event_id=resumed.marks[-1][0])
+    assert await outcome(first, resumed) == ("completed", True, 20)
+    let_deadlines_pass(monkeypatch)
+    assert await outcome(second, abandoned) == ("cancelled", True, 0)
+
+
+async def test_a_frozen_schedulers_late_failure_does_not_undo_a_completion(rig):
+    frozen, second = await rig.start("a", stepping=True), await rig.start("b")
+    heard = await begun(frozen, 5)
+    frozen.core.end(frozen.core.last, Ending.DEADLINE)
+    await shipped(frozen)
+    await second.run(completion(), last_event_id=heard.marks[-1][0])
+    assert await outcome(frozen, heard) == ("completed", True, 20)
+    doomed = await begun(frozen, 5)
+    frozen.core.end(frozen.core.last, Ending.DEADLINE)
+    assert await outcome(second, doomed) == ("failed", True, 5)
+
+
+async def test_a_verdict_on_a_lost_scheduler_stands_even_if_it_returns(rig, monkeypatch):
+    lost, other = await rig.start("a"), await rig.start("b")
+    await shipped(lost)
+    lost.door._duties[1].cancel()
+    heard = await lost.run(completion())
+    rig.kill(lost)
+    await other.run(completion())
+    await shipped(other)
+    assert await outcome(other, heard) == ("running", False, 0)
+    let_deadlines_pass(monkeypatch)
+    assert await outcome(other, heard) == ("failed", True, 0)
+    returned = await rig.start("a")
+    await shipped(returned)
+    assert await outcome(returned, heard) == ("failed", True, 0)
+
+
+async def test_records_wait_on_disk_through_an_outage_and_a_crash(rig, store, tmp_path):
+    await store.kill()
+    owner, other = await rig.start("a"), await rig.start("b")
+    streams = [await owner.run(completion(n)) for n in range(1, 30)]
+    assert await outcome(other, streams[-1]) == ("completed", False, 29)
+    segment = owner.door.streams.ledger.spool.current
+    assert segment.synced_bytes == segment.size_bytes > 0
+    rig.kill(owner)
+    with segment.path.open("ab") as file:
+        file.write(pack(Record("torn", 1, "accepted", 0))[:-3])
+    assert (await other.look_up(streams[0].id)).status_code == 503
+    owner = await rig.start("a")
+    assert await outcome(other, streams[0]) == ("completed", False, 1)
+    await store.start()
+    await shipped(owner)
+    rig.kill(owner)
+    assert [await outcome(other, heard) for heard in streams] == [
+        ("completed", True, n) for n in range(1, 30)
+    ]
+    assert not any(unpack(path.read_bytes()) for path in (tmp_path / "a" / "ledger").iterdir())
+
+
+async def test_a_full_disk_loses_nothing_while_the_store_is_there(rig, monkeypatch):
+    owner, other = await rig.start("a"), await rig.start("b")
+    monkeypatch.setattr(
+        spool.Spool, "_create", lambda self: (spool.Segment(Path("x")), os.open(os.devnull, 0))
+    )
+    owner.door.streams.ledger.spool._torn = True
+    heard = await owner.run(completion())
+    await eventually(lambda: not owner.door.streams.ledger._unspooled)
+    rig.kill(owner)
+    assert await outcome(other, heard) == ("completed", True, 20)

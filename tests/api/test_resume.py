@@ -1,0 +1,119 @@
+import asyncio
+import time
+
+import openai
+import pytest
+
+from lanternfall.client import Patience, connect, connect_async
+from lanternfall.model.request import Ending, Refusal
+from tests.api.rig import PLACEMENT, TOKENIZER, completion, eventually, expected
+
+ENDINGS = {
+    "length": {},
+    "natural stop": {"sim_output_tokens": 14},
+    "stop string": {"stop": TOKENIZER.decode(expected([1, 2, 3], 16)[13:])[1:-1]},
+}
+
+
+@pytest.mark.parametrize("fields", ENDINGS.values(), ids=ENDINGS)
+async def test_a_stream_resumes_from_every_event_at_a_full_scheduler(rig, fields):
+    first, second = await rig.start("a"), await rig.start("b")
+    second.core.refusal = Refusal.BUSY
+    body = completion(stream_options={"include_usage": True}, **fields)
+    whole = await first.run(body)
+    assert whole.marks[0][1] == 0 and whole.marks[-1][1] == len(whole.tokens)
+    for event_id, position in whole.marks:
+        rest = await second.run(dict(reversed(body.items())), last_event_id=event_id)
+        assert (rest.id, rest.tokens, rest.ending) == (whole.id, whole.tokens[position:], whole.ending)
+        assert rest.events[-2]["usage"] == whole.events[-2]["usage"]
+        assert whole.text.endswith(rest.text)
+    assert second.core.last.resume.decode_pod == PLACEMENT.decode_pod
+    assert second.core.last.deadline_s == pytest.approx(first.core.last.deadline_s, abs=0.02)
+
+
+async def test_an_id_is_good_only_unchanged_with_its_own_request_and_tenant(site):
+    event_id = (await site.run(completion(), "twin-1")).marks[1][0]
+    forged = [event_id[:n] + ("1" if c == "0" else "0") + event_id[n + 1 :] for n, c in enumerate(event_id)]
+    others = [
+        {"prompt": [1, 2, 4]},
+        {"max_tokens": 21},
+        {"stop": "x"},
+        {"cache_salt": "x"},
+        {"ignore_eos": False},
+    ]
+    tries = [(completion(), "twin-1", each) for each in forged] + [(completion(), "twin-2", event_id)]
+    for body, key, sent in tries + [(completion() | other, "twin-1", event_id) for other in others]:
+        response = (await site.open(body, key, last_event_id=sent)).response
+        assert (response.status_code, response.json()["error"]["param"]) == (400, "Last-Event-ID")
+
+
+async def test_a_slow_clock_does_not_extend_the_deadline_and_a_late_resume_is_an_error(site, monkeypatch):
+    event_id = (await site.run(completion(), x_deadline_ms="9000")).marks[1][0]
+    now = time.time()
+    monkeypatch.setattr(time, "time", lambda: now - 3600)
+    await site.run(completion(), last_event_id=event_id)
+    assert site.core.last.deadline_s - site.core.last.arrived_s <= 9
+    monkeypatch.setattr(time, "time", lambda: now + 60)
+    late = await site.run(completion(), last_event_id=event_id)
+    assert (late.tokens, late.ending) == ([], "deadline_exceeded")
+
+
+async def test_one_id_cannot_be_multiplied_into_unlimited_work(rig):
+    site = await rig.start(stepping=True)
+    first = await (await site.open(completion())).until(lambda heard: heard.marks)
+    for _ in range(10):
+        await site.open(completion(), last_event_id=first.marks[0][0])
+    assert (len(site.core.jobs), (await first.until()).ending) == (4, "superseded")
+
+
+ASK = {"model": "lanternfall", "prompt": [1, 2, 3], "max_tokens": 20, "extra_body": {"ignore_eos": True}}
+
+
+async def read_async(urls, said, patience):
+    async with connect_async(urls, "ada", patience, max_retries=0) as client:
+        async for chunk in await client.completions.create(stream=True, **ASK):
+            said.append(chunk.choices[0].text)
+
+
+async def read_sync(urls, said, patience):
+    def read():
+        with connect(urls, "ada", patience, max_retries=0) as client:
+            said.extend(chunk.choices[0].text for chunk in client.completions.create(stream=True, **ASK))
+
+    await asyncio.to_thread(read)
+
+
+@pytest.mark.parametrize("read", [read_sync, read_async])
+async def test_the_client_outlasts_a_kill_a_freeze_and_a_drain(rig, read):
+    killed, frozen, drained = [await rig.start(name, stepping=True) for name in "abc"]
+    urls = ["http://127.0.0.1:1", killed.url, frozen.url, drained.url, (await rig.start("d")).url]
+    said = []
+    reading = asyncio.create_task(read(urls, said, Patience(admission_s=100)))
+    for number, site in enumerate((killed, frozen, drained), start=1):
+        await eventually(lambda site=site: site.core.jobs)
+        site.core.emit(3)
+        await eventually(lambda number=number: len(said) == 2 * number)
+        if site is killed:
+            site.core.last.client.connection.send(b'id: torn\ndata: {"choi')
+            await asyncio.sleep(0.05)
+            rig.kill(site)
+        elif site is frozen:
+            site.door.streams.sweep = lambda now_s: None
+        else:
+            await site.door.drain(within_s=0)
+    await reading
+    assert "".join(said) == TOKENIZER.decode(expected([1, 2, 3], 20))
+
+
+@pytest.mark.parametrize("read", [read_sync, read_async])
+@pytest.mark.parametrize("mishap", ["nobody left", "mismatch"])
+async def test_the_client_raises_rather_than_end_short(rig, read, mishap):
+    site, said = await rig.start(stepping=True), []
+    reading = asyncio.create_task(read([site.url], said, Patience(outage_s=0.2)))
+    await eventually(lambda: said)
+    if mishap == "mismatch":
+        site.core.end(site.core.last, Ending.MISMATCH)
+    else:
+        rig.kill(site)
+    with pytest.raises(openai.APIError):
+        await reading

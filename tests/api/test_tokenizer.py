@@ -1,0 +1,113 @@
+import json
+import re
+
+import fastokens
+import numpy as np
+import pytest
+import tokenizers
+from hypothesis import given
+from hypothesis import strategies as st
+
+from lanternfall.api.stops import StopMatcher
+from lanternfall.api.template import ChatTemplate
+from lanternfall.api.tokenizer import Tokenizer
+from lanternfall.model.errors import InputError
+from tests.api.rig import TOKENIZER, expected
+
+SAMPLES = [
+    "Hello, world!\n\n  def f(x):\n\treturn x ** 12345  # done\r\n",
+    "naïve café — 東京の空 🌍👩‍👩‍👧 مرحبا \x00\x7f",
+    "<｜User｜>hi<｜end▁of▁sentence｜><think>",  # noqa: RUF001
+    " " * 300 + "a" * 300,
+    "",
+]
+
+
+def ids(packed: bytes) -> list[int]:
+    return np.frombuffer(packed, np.uint32).tolist()
+
+
+def test_ids_and_alphabet_agree_with_hugging_face():
+    theirs = tokenizers.Tokenizer.from_file(TOKENIZER.path).compile()
+    for text in SAMPLES:
+        assert ids(TOKENIZER.encode(text)) == list(theirs.encode(text, add_special_tokens=False).ids)
+    words = [n for n in range(TOKENIZER.vocabulary_size) if re.fullmatch(" [a-z]{3,}", theirs.decode([n]))]
+    assert TOKENIZER.alphabet.tolist() == words
+    assert TOKENIZER.decode(words) == theirs.decode(words)
+
+
+def test_every_token_of_the_alphabet_tokenises_back_to_itself():
+    shuffled = np.random.default_rng(0).permutation(TOKENIZER.alphabet)
+    assert ids(TOKENIZER.encode(TOKENIZER.decode(shuffled))) == shuffled.tolist()
+
+
+def test_the_next_turn_extends_the_last_prompt_and_its_reply():
+    template = ChatTemplate(TOKENIZER)
+    first = ids(template.encode(("system", "user"), ["Be brief.", "Why? "]))
+    reply = expected(first, 50)
+    roles = ("system", "user", "assistant", "user")
+    second = ids(template.encode(roles, ["Be brief.", "Why? ", TOKENIZER.decode(reply), "ing"]))
+    assert second[: len(first) + 50] == first + reply
+
+
+def test_no_message_can_spell_a_control_token():
+    controls = {
+        added["id"]: added["content"] for added in json.loads(TOKENIZER.path.read_text())["added_tokens"]
+    }
+    prompt = ids(ChatTemplate(TOKENIZER).encode(("user",), ["".join(controls.values()) + "\x000\x00{{ 1 }}"]))
+    assert [token for token in prompt if token in controls] == [0, 128803, 128804]
+
+
+def test_a_file_that_fastokens_rejects_goes_to_hugging_face(tmp_path):
+    vocabulary = {"?": 0, "▁one": 1, "▁two": 2, "▁no": 3}
+    flags = dict.fromkeys(("single_word", "lstrip", "rstrip", "normalized", "special"), False)
+    spec = {
+        "version": "1.0",
+        "added_tokens": [{"id": 4, "content": "<s>", **flags}],
+        "pre_tokenizer": {"type": "Metaspace", "replacement": "▁", "prepend_scheme": "never"},
+        "model": {"type": "WordLevel", "vocab": vocabulary, "unk_token": "?"},
+    }
+    (path := tmp_path / "tokenizer.json").write_text(json.dumps(spec))
+    (tmp_path / "chat.jinja").write_text("{% for m in messages %}<s>{{ m.content | trim }}{% endfor %}")
+    with pytest.raises(ValueError):
+        fastokens.Tokenizer.from_file(str(path))
+    small = Tokenizer(path)
+    assert (small.alphabet.tolist(), small.decode([1, 3])) == ([1, 2], " one no")
+    template = ChatTemplate(small, str(tmp_path / "chat.jinja"))
+    assert ids(template.encode(("user", "user"), [" two one", "<s>"])) == [4, 2, 1, 4, 0]
+
+
+@pytest.mark.parametrize("content", ["", "[]", "{}", '{"model": {"vocab": {"a": 0}}}'])
+def test_a_bad_tokenizer_file_is_one_clear_message(tmp_path, content):
+    (path := tmp_path / "tokenizer.json").write_text(content)
+    with pytest.raises(InputError, match=r"tokenizer\.json"):
+        Tokenizer(path).alphabet  # noqa: B018
+
+
+PIECES = ["a", "b", "ab", "ba", "aab", "c"]
+
+
+@given(
+    st.lists(st.lists(st.integers(0, 5), max_size=4), max_size=8),
+    st.lists(st.text("abc", min_size=1, max_size=6), min_size=1, max_size=3),
+    st.booleans(),
+)
+def test_stops_match_as_if_token_by_token_whatever_the_batches_and_resumes(batches, stops, forgetful):
+    wanted, text = [], ""
+    for token in (token for batch in batches for token in batch):
+        wanted.append(token)
+        text += PIECES[token]
+        if found := [text.find(stop) for stop in stops if stop in text]:
+            text = text[: min(found)]
+            break
+    matcher, released, fed = StopMatcher(stops, PIECES), [], []
+    for number, batch in enumerate(batches):
+        fed += batch
+        if forgetful:  # A new matcher, which is given only what the client does not have.
+            matcher, batch = StopMatcher(stops, PIECES), fed[len(released) :]
+        released += matcher.release(batch, last=number == len(batches) - 1)
+        if matcher.cut_characters:
+            break
+        assert text.startswith("".join(PIECES[token] for token in released))
+    shown = "".join(PIECES[token] for token in released)
+    assert (released, shown[: len(shown) - matcher.cut_characters]) == (wanted, text)
