@@ -2,8 +2,9 @@
 
 Three fences stop a deposed leader, none of which trusts it to notice. Its writes fail, because a new leader's
 first act is to rewrite the state with a higher term. The provider ignores its orders, because the new leader
-decides nothing before it has a listing for its own term. And pods ignore its drains once they have heard the new
-term; one that slips through earlier was written as an intent, which the new leader would have carried out anyway.
+decides nothing before it has a listing for its own term. And pods ignore its drains once they have heard the
+new term; one that slips through earlier was written as an intent, which the new leader would have carried out
+anyway.
 """
 
 import logging

@@ -1,9 +1,9 @@
 """Sizing by drift plus penalty. docs/controller.md derives the rule.
 
-Each slot updates a work queue for every region and one latency debt, and then minimises the same objective twice.
-First for the moment at which a pod ordered now would serve, counting those that are booting: that decides what to
-order. Then for the present, counting only pods that serve: that decides how many of the unwanted ones can go yet. So
-capacity moves to a cheaper region by arriving there before it leaves.
+Each slot updates a work queue for every region and one latency debt, and then minimises the same objective
+twice. First for the moment at which a pod ordered now would serve, counting those that are booting: that
+decides what to order. Then for the present, counting only pods that serve: that decides how many of the
+unwanted ones can go yet. So capacity moves to a cheaper region by arriving there before it leaves.
 """
 
 import math
@@ -86,7 +86,7 @@ class DriftPlusPenalty:
         return plan, msgspec.json.encode(kept)
 
     def _update_queues(self, view: View, kept: _Memory) -> None:
-        """Booting pods count as service in both, or a queue would go on ordering what is already on its way."""
+        """Booting pods count as service, or a queue would go on ordering what is already on its way."""
         elapsed_s, regions = view.elapsed_s, view.regions.values()
         for name, region in view.regions.items():
             traffic = region.traffic

@@ -1,8 +1,8 @@
 """One term of leadership: list, decide, write, and only then act.
 
-Each listing starts the same round. What is rented comes from the listing, and what is on its way from the intents
-in the store, so nothing is ordered twice and no rented pod is overlooked. Acts are taken only from intents that the
-store has confirmed, and are repeated until a listing or a pod's report shows them done.
+Each listing starts the same round. What is rented comes from the listing, and what is on its way from the
+intents in the store, so nothing is ordered twice and no rented pod is overlooked. Acts are taken only from
+intents that the store has confirmed, and are repeated until a listing or a pod's report shows them done.
 """
 
 import logging

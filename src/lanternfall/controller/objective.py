@@ -1,7 +1,7 @@
-"""Drift plus V times cost, for many candidate fleets at once, and a search for the least. See docs/controller.md.
+"""Drift plus V times cost, for many candidate fleets at once, and a search for the least.
 
-A fleet is a vector of pod counts: each region's spot pods, then each region's on-demand pods. Every term is in
-*base pods*: the rent of one pod at the base spot price.
+A fleet is a vector of pod counts: each region's spot pods, then each region's on-demand pods. Every term is
+in *base pods*: the rent of one pod at the base spot price.
 """
 
 from dataclasses import dataclass
@@ -11,7 +11,8 @@ from numpy.typing import NDArray
 
 Vector = NDArray[np.float64]
 
-# The share of a region's spot pods that one reclaim takes, and how often: from SkyPilot's traces, for three zones.
+# The share of a region's spot pods that one reclaim takes, and how often: from SkyPilot's traces, for three
+# zones.
 LOSS_FRACTIONS = np.array([0.2, 0.45, 0.75, 1.0])
 LOSS_ODDS = np.array([0.52, 0.32, 0.13, 0.03])
 _TOLERABLE_SHORTFALL = (
@@ -58,8 +59,8 @@ class Objective:
 def minimise(objective: Objective, low: Vector, high: Vector, fewest: Vector, most: Vector) -> Vector:
     """Descends from `objective.start` by adding, removing or moving pods, in ever smaller steps.
 
-    `low` and `high` bound each pool, `fewest` and `most` each region. Every term is convex, so where no such move
-    helps, little is left to gain.
+    `low` and `high` bound each pool, `fewest` and `most` each region. Every term is convex, so where no such
+    move helps, little is left to gain.
     """
     units = np.vstack([np.zeros(len(low)), np.eye(len(low))])
     moves = (units[:, None] - units[None]).reshape(

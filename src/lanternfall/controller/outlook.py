@@ -1,8 +1,8 @@
 """How much work each region will be offered, in pods: its request rate, smoothed and projected, times the
 fleet's work per request.
 
-Offered requests are counted, not served ones, so an overloaded fleet still sees all of its demand. The work per
-request is measured, so a falling hit ratio or longer prompts show up as demand with no model of either.
+Offered requests are counted, not served ones, so an overloaded fleet still sees all of its demand. The work
+per request is measured, so a falling hit ratio or longer prompts show up as demand with no model of either.
 """
 
 import math

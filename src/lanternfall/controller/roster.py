@@ -1,4 +1,4 @@
-"""Every pod that is rented or ordered, as one list: the provider's listing, our intents and the pods' own word."""
+"""Every pod that is rented or ordered: the provider's listing, our intents and the pods' own word, merged."""
 
 from collections import Counter
 from collections.abc import Iterable
@@ -37,7 +37,7 @@ def size_of(pods: Iterable[Rented]) -> Size:
 
 
 class Roster:
-    """Lives for one term. The timers in it start again under a new leader, which only makes that one patient."""
+    """Lives for one term. Its timers start again under a new leader, which only makes that one patient."""
 
     def __init__(self, telemetry: Telemetry) -> None:
         self.pods: dict[str, Rented] = {}
@@ -52,7 +52,7 @@ class Roster:
         return [pod for pod in self.pods.values() if pod.order.region == region and pod.phase != "leaving"]
 
     def update(self, now_s: float, listing: Listing, intents: Intents) -> tuple[Intents, bool]:
-        """Answers the intents still to be carried out, and whether a pod that was counted on has been lost."""
+        """Answers the intents still to be carried out, and whether a pod that we counted on was lost."""
         listed = {instance.order.name: instance for instance in listing.instances}
         self._ordered_s = {o.name: self._ordered_s.get(o.name, now_s) for o in intents.launch}
         launch = tuple(

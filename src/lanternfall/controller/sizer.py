@@ -1,7 +1,7 @@
 """What a sizer is shown, and what it answers.
 
-A sizer only names pod counts. Checking its inputs, bounding its answer, choosing roles and carrying it all out
-safely are the controller's work, and the same for every sizer.
+A sizer only names pod counts. Checking its inputs, bounding its answer, choosing roles and carrying it all
+out safely are the controller's work, and the same for every sizer.
 
 Load is counted in *pods*: 1.0 keeps every lane of one pod busy.
 """

@@ -1,7 +1,7 @@
 """What the leader keeps in the store: what it means to do, and what it lately decided.
 
-An intent is written before it is acted on, and every act is harmless to repeat. So a new leader simply carries
-out whatever it finds here. What is *rented* is not kept at all: the provider's listing says that.
+An intent is written before it is acted on, and every act is harmless to repeat. So a new leader simply
+carries out whatever it finds here. What is *rented* is not kept at all: the provider's listing says that.
 """
 
 from msgspec import Struct, field

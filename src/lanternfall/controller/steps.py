@@ -1,8 +1,8 @@
 """From a region's wanted size to named steps: which pods to order, which to retire, and which to turn.
 
-Roles are chosen here, the same way for every sizer. A decode pod prefills on the lanes that decode leaves free,
-so too many decode pods cost little and too few cost a lot. The split therefore leans to decode, follows the load
-through the roles of pods that come and go anyway, and turns a serving pod only outside a wide band.
+Roles are chosen here, the same way for every sizer. A decode pod prefills on the lanes that decode leaves
+free, so too many decode pods cost little and too few cost a lot. The split therefore leans to decode, follows
+the load through the roles of pods that come and go anyway, and turns a serving pod only outside a wide band.
 """
 
 import math

@@ -1,8 +1,8 @@
 """Builds the sizer's view from inputs that may be missing or absurd, and bounds what the sizer answers.
 
-What cannot be believed is replaced by the last value that could, and named as a doubt. While telemetry is in doubt
-anywhere, no region shrinks; and no plan ever takes a region below its minimum, above its quota, or to more than
-double its size in one step. So bad inputs can neither empty the fleet nor make it run away.
+What cannot be believed is replaced by the last value that could, and named as a doubt. While telemetry is in
+doubt anywhere, no region shrinks; and no plan ever takes a region below its minimum, above its quota, or to
+more than double its size in one step. So bad inputs can neither empty the fleet nor make it run away.
 """
 
 from msgspec.structs import replace

@@ -1,8 +1,8 @@
-"""Turns the running totals that pods and schedulers report into each region's rates, and says when to doubt them.
+"""Turns the totals that pods and schedulers report into each region's rates, and says when to doubt them.
 
-One report a second comes from each node, whatever the request rate. Every replica listens, so that a new leader
-starts with a full window. A report that cannot be true is dropped, which makes its sender look silent; so there
-is one failure to handle, silence, and it is handled by doubt.
+One report a second comes from each node, whatever the request rate. Every replica listens, so that a new
+leader starts with a full window. A report that cannot be true is dropped, which makes its sender look silent;
+so there is one failure to handle, silence, and it is handled by doubt.
 """
 
 from collections import deque

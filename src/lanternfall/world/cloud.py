@@ -3,8 +3,9 @@
 Nothing here moves unless an event says so; `market.py` draws a market's events from a seed. So every sizer
 meets the same market, and a trace meets none.
 
-All that the cloud knows is in its `_Books`, which are saved before any machine is touched. A cloud that restarts
-from them repeats its last acts, which are harmless to repeat, and so neither loses a pod nor starts one twice.
+All that the cloud knows is in its `_Books`, which are saved before any machine is touched. A cloud that
+restarts from them repeats its last acts, which are harmless to repeat, and so neither loses a pod nor starts
+one twice.
 """
 
 from collections.abc import Callable, Iterable
@@ -66,7 +67,8 @@ class Cloud:
     ) -> None:
         """A new cloud takes the fleet's starting pods to be running, on spot.
 
-        To outlive its process it needs `save`, the bytes last `saved`, and a clock that runs on across restarts.
+        To outlive its process it needs `save`, the bytes last `saved`, and a clock that runs on across
+        restarts.
         """
         self._fleet, self._machines, self._now_s, self._rng, self._save = fleet, machines, now_s, rng, save
         if saved is None:

@@ -1,10 +1,10 @@
 """A spot market's whole future, drawn from a seed as events.
 
-Preemption follows SkyPilot's traces of AWS V100 spot machines (Wu et al., "Can't Be Late", NSDI 2024). The median is
-0.44 losses per instance-hour, and they come together: nearly half of a zone's drops take every machine in it, and
-another zone of the region drops with it 0 to 37% of the time. We assume that racks behave as those machines, and stand
-in three zones a region. The spread of prices is that of GCP's H100 spot price, 18 to 71% of on demand. Their speed,
-the length of a stock-out and the failure rates are assumed.
+Preemption follows SkyPilot's traces of AWS V100 spot machines (Wu et al., "Can't Be Late", NSDI 2024). The
+median is 0.44 losses per instance-hour, and they come together: nearly half of a zone's drops take every
+machine in it, and another zone of the region drops with it 0 to 37% of the time. We assume that racks behave
+as those machines, and stand in three zones a region. The spread of prices is that of GCP's H100 spot price,
+18 to 71% of on demand. Their speed, the length of a stock-out and the failure rates are assumed.
 """
 
 import math

@@ -1,9 +1,9 @@
 """Re-implementations of two published ways to size a fleet, each region by itself.
 
-Both get all that `dpp` gets from the controller: spot pods, falling back to on-demand and returning; immediate
-replacement on a preemption notice; our choice of roles; and a planner that forwards between regions. `steering`
-also lets them send traffic to cheap regions, whose pools then grow. Their defaults are tuned: see
-journal/sizing-rule.md.
+Both get all that `dpp` gets from the controller: spot pods, falling back to on-demand and returning;
+immediate replacement on a preemption notice; our choice of roles; and a planner that forwards between
+regions. `steering` also lets them send traffic to cheap regions, whose pools then grow. Their defaults are
+tuned: see journal/sizing-rule.md.
 """
 
 import math

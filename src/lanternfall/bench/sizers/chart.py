@@ -34,8 +34,9 @@ def draw(trials: Sequence[Trial], bounds: Bounds, path: Path) -> None:
     )
     pods.legend(fontsize=8, loc="lower left")
     figure.suptitle(
-        f"day, {options.fleet} at scale {options.scale:g}, {options.preemptions_per_pod_hour:g} preemptions a "
-        f"pod-hour, seed {options.seed}: {'fluid model' if fluid else 'simulated'}. Hollow: load not held."
+        f"day, {options.fleet} at scale {options.scale:g}, seed {options.seed}, "
+        f"{options.preemptions_per_pod_hour:g} preemptions a pod-hour: "
+        f"{'fluid model' if fluid else 'simulated'}. Hollow: load not held."
     )
     figure.savefig(path, dpi=90)
 

@@ -1,8 +1,9 @@
 """A fluid model of serving, around the real controller and the real emulated cloud. A tool for tuning sizers.
 
-There are no requests here, only rates, so an hour takes seconds. It knows that work is forwarded towards cheaper
-lanes, that a small or cold fleet hits its cache less, and that requests miss as the fleet fills. It knows nothing of
-roles, links or streams. Its constants are fitted to the simulator, and its figures are never results.
+There are no requests here, only rates, so an hour takes seconds. It knows that work is forwarded towards
+cheaper lanes, that a small or cold fleet hits its cache less, and that requests miss as the fleet fills. It
+knows nothing of roles, links or streams. Its constants are fitted to the simulator, and its figures are never
+results.
 """
 
 import math
@@ -180,7 +181,7 @@ def _share_out(demand: dict[str, float], pods: Counter[str], factors: dict[str, 
 
     def loads(price: float) -> dict[str, float]:
         def filled(region: str, lane_price: float) -> float:
-            return pods[region] * max(1 - factors.get(region, 1.0) / lane_price, 0.0) ** 0.25
+            return pods[region] * math.pow(max(1 - factors.get(region, 1.0) / lane_price, 0.0), 0.25)
 
         return {r: min(max(demand[r], filled(r, price / 1.1)), filled(r, price * 1.1)) for r in demand}
 

@@ -1,6 +1,7 @@
 """Runs several sizers through the same `day`, and sets them beside the hindsight bound.
 
-A simulated day takes most of an hour of CPU, so each trial is kept as a file, and one that is there is not run again.
+A simulated day takes most of an hour of CPU, so each trial is kept as a file, and one that is there is not
+run again.
 """
 
 import logging

@@ -1,8 +1,9 @@
 """The least that any sizer could have paid, had it known every price, reclaim and request beforehand.
 
-A mixed-integer program over short steps, solved by HiGHS. It keeps the rules that bind a real sizer: whole pods, paid
-from their order and useless until booted; minimums and quotas; reclaims and stock-outs. It is spared all else: work is
-forwarded freely, pods leave without draining, and no launch fails. So its answer is a lower bound for that much work.
+A mixed-integer program over short steps, solved by HiGHS. It keeps the rules that bind a real sizer: whole
+pods, paid from their order and useless until booted; minimums and quotas; reclaims and stock-outs. It is
+spared all else: work is forwarded freely, pods leave without draining, and no launch fails. So its answer is
+a lower bound for that much work.
 """
 
 from collections.abc import Sequence
@@ -27,9 +28,10 @@ def hindsight_usd(
 ) -> float:
     """`needed_pods` must serve in each step from `start_s`, before which the fleet may be arranged for free.
 
-    With `reserve` reclaims are not foreseen, so 95% of the need must outlast the loss of any one region's spot pods.
+    With `reserve` reclaims are not foreseen, so 95% of the need must outlast the loss of any one region's
+    spot pods.
     """
-    solver = highspy.Highs()
+    solver = highspy.Highs()  # type: ignore[no-untyped-call]
     solver.silent()
     solver.setOptionValue("mip_rel_gap", _GAP)
     solver.setOptionValue("time_limit", _TIME_LIMIT_S)

@@ -1,4 +1,4 @@
-"""One sizer, with its settings, on one `day`: in the simulator, or in the fluid model that stands in for it."""
+"""One sizer, with its settings, on one `day`: in the simulator, or in the fluid model."""
 
 import logging
 import math

@@ -1,8 +1,8 @@
 """`day`: `peak`'s conversations through one day in every time zone, on a moving spot market.
 
-The day is compressed into the measured seconds. Boots, notices and preemption rates are not, so following the sun
-is far harder here than in life. Each region's busiest hour brings it the load that `peak` brings its share of the
-pods, so the starting fleet is what one would rent to serve every region's peak at home.
+The day is compressed into the measured seconds. Boots, notices and preemption rates are not, so following the
+sun is far harder here than in life. Each region's busiest hour brings it the load that `peak` brings its
+share of the pods, so the starting fleet is what one would rent to serve every region's peak at home.
 """
 
 import math

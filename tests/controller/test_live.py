@@ -1,0 +1,115 @@
+"""The controller on real processes. Pods are tiny, so that a surge is a few requests a second."""
+
+import asyncio
+import json
+import time
+from collections import Counter
+from random import Random
+
+import aiohttp
+import numpy as np
+import pytest
+
+from lanternfall.api.tokenizer import load_tokenizer
+from lanternfall.cluster.handle import Cluster
+from lanternfall.model.cost import Profile
+from lanternfall.model.fleet import Fleet, Link, Region, Sizing
+from lanternfall.model.reference import reply
+from lanternfall.world.events import Kill, Pause, Preempt, SetPrice
+
+pytestmark = pytest.mark.live
+
+FLEET = Fleet(
+    name="tiny",
+    regions=tuple(
+        Region(name=name, cloud="aws", prefill_pods=0, decode_pods=1, schedulers=1, gates=1, max_pods=5)
+        for name in ("east", "west")
+    ),
+    links=tuple(
+        Link(source=a, target=b, reserved_gbps=10, rtt_ms=20) for a, b in [("east", "west"), ("west", "east")]
+    ),
+    profiles={"default": Profile(lanes=3, prefill_b_ms=1.0)},  # A prompt keeps a lane busy for half a second.
+    stores=1,
+    boot_s=1,
+    sizing=Sizing(slot_s=2, preemptions_per_pod_hour=0),
+)
+PROMPT_TOKENS, REPLY_TOKENS = 500, 120
+SURGE_PER_S, LULL_PER_S = 18, 2
+
+
+class Clients:
+    """Open-loop load, to each region in turn. Every reply is compared with the reference."""
+
+    def __init__(self, cluster):
+        self.cluster, self.per_s, self.outcomes = cluster, 0, Counter()
+        self._alphabet, self._rng = load_tokenizer(None).alphabet, Random(0)
+
+    async def run(self):
+        urls = [node.url for node in self.cluster.nodes("scheduler")]
+        headers = {"Authorization": f"Bearer {self.cluster.api_key}", "X-Deadline-Ms": "60000"}
+        async with (
+            aiohttp.ClientSession(headers=headers, connector=aiohttp.TCPConnector(limit=0)) as session,
+            asyncio.TaskGroup() as requests,
+        ):
+            while self.per_s:
+                urls.reverse()
+                requests.create_task(self._ask(session, urls[0]))
+                await asyncio.sleep(1 / self.per_s)
+
+    async def _ask(self, session, url):
+        prompt = [self._rng.randrange(1000, 50_000) for _ in range(PROMPT_TOKENS)]
+        body = {"model": "lanternfall", "prompt": prompt, "max_tokens": REPLY_TOKENS, "stream": True}
+        body |= {"ignore_eos": True, "return_token_ids": True}
+        async with session.post(f"{url}/v1/completions", json=body) as response:
+            lines = (await response.text()).splitlines()
+        events = [json.loads(line[6:]) for line in lines if line.startswith("data: {")]
+        tokens = [t for event in events for c in event.get("choices", []) for t in c.get("token_ids") or []]
+        expected = reply(np.array(prompt, np.uint32), self._alphabet, REPLY_TOKENS, ignore_eos=True)[0]
+        exact = "data: [DONE]" in lines and tokens == list(expected)
+        self.outcomes["refused" if response.status == 429 else "exact" if exact else "broken"] += 1
+
+    def pods(self, region=None):
+        return [node for node in self.cluster.nodes(region=region) if node.role in ("prefill", "decode")]
+
+    async def until(self, condition, what):
+        give_up_at_s = time.monotonic() + 90
+        while not condition():
+            assert time.monotonic() < give_up_at_s, f"{what}: {[p.name for p in self.pods()]} {self.outcomes}"
+            await asyncio.sleep(0.25)
+
+    async def happen(self, event):
+        return await asyncio.to_thread(self.cluster.apply, event)
+
+
+@pytest.fixture
+async def clients():
+    with Cluster.start(FLEET, sizer="dpp") as cluster:
+        clients = Clients(cluster)
+        clients.per_s = LULL_PER_S
+        load = asyncio.create_task(clients.run())
+        yield clients
+        clients.per_s = 0
+        await load
+        assert clients.outcomes["exact"] and not clients.outcomes["broken"], clients.outcomes
+        assert cluster.violations() == 0
+
+
+async def test_pods_follow_a_surge_then_a_price_spike_then_a_lull_and_no_stream_breaks(clients):
+    clients.per_s = SURGE_PER_S
+    await clients.until(lambda: min(len(clients.pods(r)) for r in FLEET.region_named) >= 2, "a surge")
+    await clients.happen(SetPrice(region="east", factor=2.8))
+    await clients.until(lambda: len(clients.pods("east")) == 1 and len(clients.pods("west")) >= 3, "a spike")
+    clients.per_s = LULL_PER_S
+    await clients.until(lambda: len(clients.pods()) == 2, "a lull")
+
+
+async def test_clients_see_nothing_of_controllers_dying_and_a_lost_pod_is_replaced_once(clients):
+    await clients.until(lambda: clients.outcomes["exact"] >= 5, "serving")
+    await clients.happen(Kill(role="controller", count=2, for_s=2))
+    [lost] = await clients.happen(Preempt(region="east", notice_s=20))
+    await clients.until(lambda: [pod for pod in clients.pods("east") if pod.name != lost], "a replacement")
+    replaced = {pod.name for pod in clients.pods()} - {lost}
+    await clients.happen(Pause(role="controller", count=2, for_s=8))  # Longer than the lease.
+    await asyncio.sleep(14)
+    assert {pod.name for pod in clients.pods()} == replaced and len(replaced) == 2
+    assert not clients.outcomes["refused"]
