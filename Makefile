@@ -2,7 +2,7 @@ PYTHON ?= python3
 BIN := .venv/bin
 UV := .tools/bin/uv
 
-.PHONY: setup lint test lock
+.PHONY: setup demo lint test lock
 
 setup: .venv/installed
 
@@ -15,6 +15,9 @@ $(UV):
 	$(UV) pip install --quiet --python .venv --require-hashes -r requirements.txt
 	$(UV) pip install --quiet --python .venv --no-deps -e .
 	touch $@
+
+demo: setup
+	$(BIN)/lanternfall demo
 
 lint: setup
 	$(BIN)/ruff format --check .

@@ -8,6 +8,8 @@ import sys
 import tempfile
 import time
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, Self
 from urllib.parse import urlsplit
@@ -18,6 +20,8 @@ from msgspec import Struct
 from lanternfall.cluster.roster import ROSTER_FILE, NodeEntry, Usage, read_roster
 from lanternfall.model.errors import InputError
 from lanternfall.model.fleet import Fleet
+from lanternfall.model.messages import control
+from lanternfall.model.node import POD_ROLES
 from lanternfall.world.events import Event
 from lanternfall.world.link import Reading
 
@@ -139,6 +143,17 @@ class Cluster:
         return [
             reading for wire in wires for reading in self._call(wire.url, "readings", None, list[Reading])
         ]
+
+    def pod_usage(self) -> dict[str, control.Usage]:
+        """Of each pod that answers at once."""
+
+        def ask(pod: NodeEntry) -> Any:
+            with suppress(ClusterError):
+                return self._call(pod.url, "usage", None, control.Usage, patience_s=0.5)
+
+        pods = [node for node in self.nodes() if node.role in POD_ROLES and node.running]
+        with ThreadPoolExecutor(16) as threads:
+            return {pod.name: usage for pod, usage in zip(pods, threads.map(ask, pods), strict=True) if usage}
 
     def _usage(self) -> list[Usage]:
         """A machine that has been lost counts for what it last said."""

@@ -27,6 +27,7 @@ class PodKeeper:
         door.offer("evict", lambda event: pod.evict(event.fraction), Evict)
         door.offer("notice", lambda notice: pod.on_message(CLOUD_NODE, notice), Drain)
         door.offer("jobs", lambda: pod.jobs_now)
+        door.offer("usage", pod.usage)
 
     async def run(self) -> None:
         pod, role, tally = self._pod, self._pod.port.me.role, read_tally(self._tally_file)

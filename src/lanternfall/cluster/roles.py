@@ -20,6 +20,7 @@ from lanternfall.cluster.setup import Setup
 from lanternfall.cluster.store_server import become_store
 from lanternfall.cluster.wire import Wire
 from lanternfall.cluster.world import World
+from lanternfall.link.gate import Gate
 from lanternfall.model.node import POD_ROLES, Node, starting_nodes
 from lanternfall.pod.core import Pod
 from lanternfall.runtime.logs import log_to
@@ -76,7 +77,10 @@ async def _run_scheduler(setup: Setup, station: Station, line: Line, stopping: a
 async def _run_behind_admin_door(setup: Setup, station: Station, line: Line, stopping: asyncio.Event) -> None:
     def health() -> dict[str, Any]:
         members = len(station.port.roll.members)
-        return {"incarnation": me.incarnation, "members": members, "store": station.membership.in_touch}
+        facts: dict[str, Any] = {"incarnation": me.incarnation, "members": members}
+        if isinstance(node, Gate):
+            facts["capacity_bytes_per_s"] = {s.to_region: s.capacity_bytes_per_s for s in node.states()}
+        return facts | {"store": station.membership.in_touch}
 
     me, door = station.port.me, AdminDoor(setup, health)
     duties: list[Coroutine[None, None, None]] = []

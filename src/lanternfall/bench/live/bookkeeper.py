@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from lanternfall.bench.live.result import Footprint
-from lanternfall.bench.score import Books
+from lanternfall.bench.score import Books, lane_shares
 from lanternfall.bench.workloads.scenario import Scenario
 from lanternfall.cluster.handle import Cluster
 
@@ -21,6 +21,7 @@ class _Reading:
     rss_bytes: dict[str, int]
     roles: dict[str, str]
     usd: float
+    lane_s: dict[tuple[str, int], dict[str, float]]  # By pod and incarnation.
 
 
 class Bookkeeper:
@@ -44,7 +45,9 @@ class Bookkeeper:
         first, last = opening.result(), await self._read_at(0)
         await asyncio.sleep(_LAST_TALLIES_S)
         violations = await asyncio.to_thread(self._cluster.violations) - violations_before
-        self.books = Books(usd=closing.usd - first.usd, limit_violations=violations)
+        self.books = Books(
+            usd=closing.usd - first.usd, limit_violations=violations, lane_time=_lane_time(first, closing)
+        )
 
         # After a warm-up, the streams that run into the window stand for those that run out of it.
         until = closing if self._measure_from_s else last
@@ -69,4 +72,24 @@ class Bookkeeper:
         cluster = self._cluster
         at_s, cpu_s, bill = time.monotonic(), cluster.cpu_s(), cluster.bill()
         roles: dict[str, str] = {node.name: node.role for node in cluster.nodes()}
-        return _Reading(at_s, cpu_s, cluster.rss_bytes(), roles, bill.pods_usd + bill.egress_usd)
+        regions = {node.name: node.region for node in cluster.nodes()}
+        lane_s = {
+            (name, usage.incarnation): {
+                "prefill": usage.prefill_lane_s,
+                "decode": usage.decode_lane_s,
+                "all": usage.uptime_s * cluster.fleet.profile_of(regions[name], usage.role).lanes,
+            }
+            for name, usage in cluster.pod_usage().items()
+            if name in regions
+        }
+        return _Reading(at_s, cpu_s, cluster.rss_bytes(), roles, bill.pods_usd + bill.egress_usd, lane_s)
+
+
+def _lane_time(first: _Reading, last: _Reading) -> dict[str, float]:
+    """Of the pods that lived from one reading to the other."""
+    pods = first.lane_s.keys() & last.lane_s.keys()
+    before_s, after_s = (
+        {use: sum(reading.lane_s[pod][use] for pod in pods) for use in ("prefill", "decode", "all")}
+        for reading in (first, last)
+    )
+    return lane_shares(before_s, after_s)

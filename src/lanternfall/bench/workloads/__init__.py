@@ -21,4 +21,5 @@ WORKLOADS: dict[str, Callable[[Setting], Scenario]] = {
     "tool-loops": tool_loops,
     "flash-crowd": flash_crowd,
     "flex-batch": flex_batch,
+    "light": light,
 }

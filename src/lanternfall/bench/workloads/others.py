@@ -4,6 +4,8 @@ All figures here are assumed. Each rate is a round number near what the cost mod
 """
 
 from collections.abc import Iterator
+from dataclasses import replace
+from functools import partial
 from heapq import merge
 
 from lanternfall.bench.workloads.chat import Mix, Rates, conversations
@@ -99,6 +101,13 @@ def flex_batch(setting: Setting) -> Scenario:
     """Chat, beside lumps of batch work that may take five minutes and should get out of its way."""
     chat = chat_mix(setting), skewed_rates(setting, 0.7 * REQUESTS_PER_S)
     return _blend(setting, chat, (_BATCH, skewed_rates(setting, 3000)))
+
+
+def light(setting: Setting) -> Scenario:
+    """`peak`'s prompts at a thirtieth of its rate, with short replies and calm links: for trying things out."""
+    mix = replace(chat_mix(setting), reply_tokens=LogNormal(80, 0.6, 4, 150))
+    arrivals = partial(conversations, mix, skewed_rates(setting, REQUESTS_PER_S / 30), setting)
+    return Scenario(setting.fleet, setting.duration_s, arrivals)
 
 
 def _blend(setting: Setting, *parts: tuple[Mix, Rates]) -> Scenario:
