@@ -14,7 +14,7 @@ from lanternfall.bench.live.connection import Connection, Transcript
 from lanternfall.bench.score import SILENCE_S
 from lanternfall.model.fleet import Fleet
 
-_RESUMABLE_ERRORS = ("scheduler_draining", "slow_reader")
+_DRAINING = "scheduler_draining"  # The one error that asks for a resume.
 _AVOID_S = 5.0  # How long a scheduler that failed us is passed over.
 _WATCH_S = 0.25
 _FREE_ATTEMPTS = 3  # After these, a client pauses between tries.
@@ -126,7 +126,7 @@ class Clients:
             scheduler.idle.append(connection)
         elif connection.open:
             connection.abort()
-        if attempt.error in _RESUMABLE_ERRORS or (attempt.status == 200 and not attempt.closed_cleanly):
+        if attempt.error == _DRAINING or (attempt.status == 200 and not attempt.closed_cleanly):
             scheduler.avoid_until_s = monotonic() + _AVOID_S
         if _is_final(client, attempt):
             self._end(client)
@@ -167,7 +167,7 @@ class Clients:
 def _is_final(client: Client, attempt: Attempt) -> bool:
     if attempt.completed or client.transcript.garbled:
         return True
-    if attempt.error in _RESUMABLE_ERRORS:
+    if attempt.error == _DRAINING:
         return False
     if attempt.status == 200:
         return attempt.closed_cleanly or attempt.error is not None

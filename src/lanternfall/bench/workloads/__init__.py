@@ -6,6 +6,7 @@ from lanternfall.bench.workloads.day import day
 from lanternfall.bench.workloads.others import (
     flash_crowd,
     flex_batch,
+    light,
     long_documents,
     short_chats,
     tool_loops,
