@@ -9,6 +9,7 @@ have one.
 from hashlib import sha256
 
 BLOCK_TOKENS = 128
+LAYER_GROUPS = 4  # A block travels whole, or in this many parts.
 HASH_BYTES = 8
 TOKEN_BYTES = 4  # Tokens travel as little-endian uint32.
 _BLOCK_BYTES = BLOCK_TOKENS * TOKEN_BYTES
@@ -17,6 +18,11 @@ _BLOCK_BYTES = BLOCK_TOKENS * TOKEN_BYTES
 def blocks_for(tokens: int) -> int:
     """How many blocks of memory hold that many tokens."""
     return -(-tokens // BLOCK_TOKENS)
+
+
+def reusable_blocks(context_tokens: int) -> int:
+    """The most that a context can take from a cache. As in real engines, its last token is always computed."""
+    return (context_tokens - 1) // BLOCK_TOKENS
 
 
 class PrefixHasher:

@@ -20,6 +20,8 @@ Count = Annotated[int, Meta(ge=1)]
 MAX_CONTEXT_TOKENS = 128_000
 TOKEN_INTERVAL_S = 0.050  # Token i of a good reply arrives within the first-token limit plus i of these.
 MAX_GAP_S = 2.0  # No gap between the tokens of a good reply is longer.
+STEP_TARGET_S = 0.0495  # Decode lanes are packed up to this step, since each one pays `d` whatever it carries.
+DELIVERY_INTERVAL_S = 0.2  # A busy pod sends a stream its tokens this often.
 
 
 class Profile(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
@@ -58,3 +60,8 @@ class Profile(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     def first_token_limit_s(self, prompt_tokens: int) -> float:
         """How long a good request may wait for its first token."""
         return 0.5 + 2 * self.prefill_s(prompt_tokens)
+
+    def decode_room_s(self, pace: float = 1.0) -> float:
+        """How much decode load one lane can carry and still keep its streams on time."""
+        fixed_s = self.decode_d_ms / 1000
+        return max(STEP_TARGET_S / pace - fixed_s, 0.05 * fixed_s)

@@ -4,6 +4,8 @@ Peak traffic is 7.5 million tokens a second, so nothing on their path may cost a
 Rows have a fixed width: the frames of many pods join into one table, which numpy checks in a few calls.
 """
 
+import struct
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -21,6 +23,13 @@ ROW_BYTES = 4 * ROW_WORDS
 
 GOES_ON, STOPPED, AT_LENGTH = 0, 1, 2  # The values of END.
 
+_HEAD = struct.Struct("<QIII")
+
 
 def unpack_rows(packed: bytes) -> Rows:
     return np.frombuffer(packed, np.uint32).reshape(-1, ROW_WORDS)
+
+
+def pack_row(attempt: int, position: int, tokens: bytes, end: int) -> bytes:
+    head = _HEAD.pack(attempt, position, len(tokens) // 4, end)
+    return (head + tokens).ljust(ROW_BYTES, b"\0")

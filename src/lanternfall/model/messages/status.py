@@ -1,0 +1,63 @@
+"""How schedulers learn about pods. All of it is a hint: stale by the time it is read, and checked by offers.
+
+Pods report to their own region's schedulers. A scheduler hears of another region from one scheduler there.
+"""
+
+from msgspec import Struct
+
+from lanternfall.model.messages.base import Amount, Id, Message, Quantity
+from lanternfall.model.messages.links import LinkState
+
+
+class Load(Struct, frozen=True, array_like=True, gc=False):
+    pod: str
+    incarnation: Id
+    decodes: bool
+    open: bool  # False while it drains or changes role; it still supplies what it has cached.
+    prefill_lanes: Amount  # Those that decode leaves over.
+    busy_lanes: Amount  # Of those, the ones running an iteration.
+    next_lane_s: Quantity  # Until one is free.
+    queued_s: Quantity  # Prefill work that has not started, in lane seconds.
+    decode_fill: Quantity  # The share of its lanes that its streams need, counting those still in prefill.
+    memory_fill: Quantity  # The share that cannot be evicted.
+    pace: Quantity  # Measured time over modelled time.
+    waiting: Amount  # Requests in the prefill queue,
+    queued_tokens: Amount  # and their tokens still to compute.
+    streams: Amount
+    context_tokens: Amount  # Summed over its streams.
+    transfers: bool = True  # Whether its engine can send and receive cache.
+
+
+class KeyChanges(Struct, frozen=True, array_like=True, gc=False):
+    """Block hashes that one region's schedulers should start, then stop, finding at one pod."""
+
+    pod: str
+    audience: str
+    added: bytes
+    removed: bytes
+
+
+class Status(Message):
+    number: Id  # Rises by one, so that a gap shows that key changes were lost.
+    load: Load
+    changes: list[KeyChanges]
+
+
+class Resync(Message):
+    """Asks a pod for every key that it has announced."""
+
+
+class AllKeys(Message):
+    incarnation: Id
+    keys: bytes
+
+
+class Follow(Message):
+    """Asks a scheduler of another region for summaries, for the next few seconds."""
+
+
+class Summary(Message):
+    number: Id
+    loads: list[Load]  # Every pod there that is answering.
+    changes: list[KeyChanges]
+    links: list[LinkState]  # Outbound from there.

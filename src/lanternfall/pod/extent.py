@@ -1,0 +1,52 @@
+"""One node of the prefix cache's tree."""
+
+from lanternfall.model.blocks import HASH_BYTES
+from lanternfall.pod.shares import ROW_BYTES
+
+
+class Extent:
+    __slots__ = (
+        "announced_s",
+        "audience",
+        "children",
+        "end",
+        "hashes",
+        "kept",
+        "kind",
+        "parent",
+        "pins",
+        "push",
+        "rows",
+        "start",
+        "used_s",
+    )
+
+    def __init__(self, hashes: bytes, rows: bytes, start: int, parent: "Extent | None") -> None:
+        self.hashes, self.rows, self.parent = hashes, rows, parent
+        self.start, self.end = start, start + len(hashes) // HASH_BYTES  # In blocks.
+        self.children = 0
+        self.pins = 0  # Jobs that use it or anything below it.
+        self.kept = False
+        self.used_s = 0.0
+        self.kind = 0  # How it has been used so far; see `Retention`.
+        self.push = 0  # Which of its entries in the eviction heap is current.
+        self.audience = 0  # A bit for each region whose schedulers have been told of it.
+        self.announced_s = 0.0
+
+    def path(self) -> list["Extent"]:
+        """From here up, leaving out the root."""
+        path, extent = [], self
+        while extent.parent is not None:
+            path.append(extent)
+            extent = extent.parent
+        return path
+
+    def cut_off_start(self, blocks: int) -> "Extent":
+        """Makes the first blocks a new parent."""
+        hash_bytes, row_bytes = blocks * HASH_BYTES, blocks * ROW_BYTES
+        upper = Extent(self.hashes[:hash_bytes], self.rows[:row_bytes], self.start, self.parent)
+        upper.children, upper.pins, upper.kept, upper.kind = 1, self.pins, self.kept, self.kind
+        upper.used_s, upper.audience, upper.announced_s = self.used_s, self.audience, self.announced_s
+        self.hashes, self.rows = self.hashes[hash_bytes:], self.rows[row_bytes:]
+        self.start, self.parent = upper.end, upper
+        return upper

@@ -1,0 +1,70 @@
+"""One prefill for requests that arrive together with the same cold prefix.
+
+The first is the leader. A later one that shares a long run of the leader's blocks, and can afford to wait,
+follows it: it takes no lane until the leader is done, and then finds the prefix in the cache.
+"""
+
+from lanternfall.model.blocks import BLOCK_TOKENS, HASH_BYTES, reusable_blocks
+from lanternfall.pod.announcer import KEY_SPACING_BLOCKS, Announcer, keys_in
+from lanternfall.pod.cache import shared_blocks
+from lanternfall.pod.job import Job
+from lanternfall.pod.lanes import Lanes
+
+_WORTH_WAITING_BLOCKS = 2
+
+
+class Followers:
+    def __init__(self, lanes: Lanes, announcer: Announcer) -> None:
+        self._lanes, self._announcer = lanes, announcer
+        self._leaders: dict[bytes, Job] = {}  # By the first hash that each is bringing in.
+
+    def follow(self, job: Job) -> int:
+        """How many blocks the job will find cached, counting a leader's if it can follow one."""
+        offer, hit_blocks = job.offer, job.hold.tip.end
+        leader = self._leaders.get(_next_hash(job))
+        if leader is None or leader.task is None:
+            return hit_blocks
+        blocks = min(shared_blocks(leader.offer.hashes, offer.hashes), reusable_blocks(offer.context_tokens))
+        cached_tokens = blocks * BLOCK_TOKENS
+        own_s = self._lanes.profile.prefill_s(offer.context_tokens - cached_tokens, cached_tokens)
+        needed_by_s = job.due_s - (own_s if offer.route[0].computes else 0.0)
+        # Its own prefill would take as long as the leader's, so a recovery waits even if that makes it late.
+        can_wait = leader.ready_s <= needed_by_s or leader.task.urgent
+        if blocks - hit_blocks < _WORTH_WAITING_BLOCKS or not can_wait:
+            return hit_blocks
+        self._lanes.hasten(leader.task, max(needed_by_s, leader.ready_s))
+        job.leader, job.answer.ready_in_s = leader, max(leader.ready_s - job.offered_s, 0.0)
+        leader.followers.append(job)
+        return blocks
+
+    def lead(self, job: Job) -> None:
+        first_hash, hit_blocks = _next_hash(job), job.hold.tip.end
+        if job.leader or not first_hash or first_hash in self._leaders:
+            return
+        self._leaders[first_hash], job.leads_from = job, first_hash
+        coming = job.offer.hashes[hit_blocks * HASH_BYTES :]
+        if len(coming) >= 2 * KEY_SPACING_BLOCKS * HASH_BYTES:
+            job.foretold = keys_in(coming, hit_blocks)
+            self._announcer.foretell(job.foretold, job.audience)
+
+    def step_down(self, job: Job) -> list[Job]:
+        """The job has finished or failed. Returns those who were waiting for it."""
+        if not job.leads_from:
+            return []
+        del self._leaders[job.leads_from]
+        if job.foretold:
+            self._announcer.retract(job.foretold, job.audience)
+        followers, job.followers, job.leads_from = job.followers, [], b""
+        for follower in followers:
+            follower.leader = None
+        return followers
+
+    def unfollow(self, job: Job) -> None:
+        if job.leader:
+            job.leader.followers.remove(job)
+            job.leader = None
+
+
+def _next_hash(job: Job) -> bytes:
+    at = job.hold.tip.end * HASH_BYTES
+    return job.offer.hashes[at : at + HASH_BYTES]

@@ -1,0 +1,54 @@
+"""The schedulers that a pod's streams belong to: one frame for each, and a check that each still listens."""
+
+from itertools import pairwise
+
+import numpy as np
+from numpy.typing import NDArray
+
+from lanternfall.model.messages.serving import Listening, TokenFrame
+from lanternfall.model.node import Node
+from lanternfall.model.token_rows import ROW_BYTES, Rows
+
+_ASK_EVERY_S = 3.0
+_SILENT_S = 5.0  # Long enough for a client to resume elsewhere and claim its stream while it still runs.
+_FRAME_BYTES = 1000 * ROW_BYTES  # Small enough for a pod's fixed share of any link.
+
+
+class Owners:
+    def __init__(self, pod: Node) -> None:
+        self._port = pod.port
+        self._names = [""]  # Numbers start at 1.
+        self._numbers: dict[str, int] = {}
+        self._heard_s: dict[str, float] = {}
+        self._asked_s: dict[str, float] = {}  # When the oldest unanswered question went out.
+        pod.handlers[Listening] = self._on_listening
+
+    def number_of(self, scheduler: str) -> int:
+        if scheduler not in self._numbers:
+            self._numbers[scheduler] = len(self._names)
+            self._names.append(scheduler)
+            self._heard_s[scheduler] = self._port.now_s()
+        return self._numbers[scheduler]
+
+    def send_frames(self, owners: NDArray[np.int64], rows: Rows) -> None:
+        """`rows` are sorted by owner."""
+        now_s, packed = self._port.now_s(), rows.tobytes()
+        bounds = (owners.searchsorted(np.arange(len(self._names) + 1)) * ROW_BYTES).tolist()
+        for name, (start, end) in zip(self._names, pairwise(bounds), strict=True):
+            while start < end:
+                wants_answer = now_s - self._heard_s[name] > _ASK_EVERY_S
+                if wants_answer:
+                    self._asked_s.setdefault(name, now_s)
+                self._port.send(name, TokenFrame(packed[start : min(end, start + _FRAME_BYTES)], wants_answer))
+                start += _FRAME_BYTES
+
+    def take_silent(self) -> set[str]:
+        now_s = self._port.now_s()
+        silent = {name for name, asked_s in self._asked_s.items() if now_s - asked_s > _SILENT_S}
+        for name in silent:
+            del self._asked_s[name]
+        return silent
+
+    def _on_listening(self, scheduler: str, _: Listening) -> None:
+        self._heard_s[scheduler] = self._port.now_s()
+        self._asked_s.pop(scheduler, None)

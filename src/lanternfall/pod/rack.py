@@ -1,0 +1,36 @@
+"""What all parts of a pod share: its identity, its memory and its lanes."""
+
+from typing import Literal
+
+from lanternfall.model.cost import Profile
+from lanternfall.model.node import Charter, Node, Port
+from lanternfall.pod.announcer import Announcer
+from lanternfall.pod.lanes import Lanes
+from lanternfall.pod.memory import Memory
+from lanternfall.pod.prefill_queue import PrefillQueue
+from lanternfall.pod.retention import Retention
+
+PodRole = Literal["prefill", "decode"]
+
+
+class Rack(Node):
+    def __init__(self, port: Port, charter: Charter, retention: Retention, queue: PrefillQueue) -> None:
+        super().__init__(port, charter)
+        self.role: PodRole = "prefill" if port.me.role == "prefill" else "decode"
+        self.open = True  # To new work.
+        self.announcer = Announcer(port.me.name, port.me.region, list(charter.fleet.region_named))
+        self.memory = Memory(self.profile, retention, self.announcer)
+        self.lanes = Lanes(port, self.profile, queue)
+
+    @property
+    def profile(self) -> Profile:
+        return self.charter.fleet.profile_of(self.port.me.region, self.role)
+
+    def region_of(self, name: str) -> str:
+        """Empty for a stranger, who is then treated as far away."""
+        member = self.members.get(name)
+        return member.region if member else ""
+
+    def delay_to_s(self, name: str) -> float:
+        here = self.port.me.region
+        return self.charter.fleet.delay_s(here, self.region_of(name) or here)

@@ -1,0 +1,86 @@
+"""Tells schedulers and controllers how a pod is doing."""
+
+from collections.abc import Mapping
+
+from lanternfall.model.messages.control import Usage
+from lanternfall.model.messages.status import AllKeys, Load, Resync, Status
+from lanternfall.model.node import Member
+from lanternfall.pod.announcer import keys_in
+from lanternfall.pod.rack import Rack
+
+STATUS_INTERVAL_S = 0.2
+USAGE_INTERVAL_S = 1.0
+_ALL_KEYS_FRESH_S = 1.0  # Listing them takes milliseconds, and schedulers that start together ask together.
+
+
+class Reporter:
+    def __init__(self, rack: Rack) -> None:
+        self._rack, self._port = rack, rack.port
+        self._started_s = rack.port.now_s()
+        self._number = 0
+        self._schedulers: list[str] = []
+        self._controllers: list[str] = []
+        self._members: Mapping[str, Member] = {}
+        self._all_keys, self._all_keys_s = b"", float("-inf")
+        rack.handlers[Resync] = self._on_resync
+
+    def send_status(self) -> None:
+        self._look_up_listeners()
+        self._number += 1
+        self._port.broadcast(self._schedulers, Status(self._number, self.load(), self._rack.announcer.take_changes()))
+
+    def load(self) -> Load:
+        rack, lanes, me = self._rack, self._rack.lanes, self._port.me
+        prefill_lanes = lanes.prefill_lanes()
+        return Load(
+            pod=me.name,
+            incarnation=me.incarnation,
+            decodes=rack.role == "decode",
+            open=rack.open,
+            prefill_lanes=prefill_lanes,
+            busy_lanes=len(lanes.running),
+            next_lane_s=max(min(lanes.free_at_s(prefill_lanes)) - self._port.now_s(), 0.0),
+            queued_s=max(lanes.queue.work_s, 0.0),
+            decode_fill=max(lanes.decode_fill(), 0.0),
+            memory_fill=rack.memory.held_fraction,
+            pace=lanes.pace,
+            waiting=len(lanes.queue.tasks),
+            queued_tokens=sum([task.end_tokens - task.done_tokens for task in lanes.queue.tasks]),
+            streams=lanes.streams,
+            context_tokens=lanes.context_tokens,
+        )
+
+    def send_usage(self, usage: Usage) -> None:
+        self._port.broadcast(self._controllers, usage)
+
+    def usage(self, jobs: int) -> Usage:
+        rack, lanes, memory = self._rack, self._rack.lanes, self._rack.memory
+        lanes.steps()
+        return Usage(
+            incarnation=self._port.me.incarnation,
+            role=rack.role,
+            draining=not rack.open,
+            uptime_s=self._port.now_s() - self._started_s,
+            prefill_lane_s=lanes.prefill_lane_s,
+            decode_lane_s=lanes.decode_lane_s,
+            queued_s=max(lanes.queue.work_s, 0.0),
+            jobs=jobs,
+            held_fraction=memory.held_fraction,
+            cached_fraction=(memory.cache.blocks - memory.cache.pinned_blocks) / max(memory.capacity_blocks, 1),
+        )
+
+    def _look_up_listeners(self) -> None:
+        rack = self._rack
+        if self._members is not rack.members:
+            self._members = rack.members
+            # With no scheduler here to speak for it, a pod speaks to all of them.
+            self._schedulers = rack.names_of("scheduler", self._port.me.region) or rack.names_of("scheduler")
+            self._controllers = rack.names_of("controller")
+
+    def _on_resync(self, scheduler: str, _: Resync) -> None:
+        now_s = self._port.now_s()
+        if now_s - self._all_keys_s > _ALL_KEYS_FRESH_S:
+            extents = self._rack.memory.cache.extents.values()
+            self._all_keys = b"".join([keys_in(each.hashes, each.start) for each in extents if each.audience])
+            self._all_keys_s = now_s
+        self._port.send(scheduler, AllKeys(self._port.me.incarnation, self._all_keys))

@@ -1,0 +1,193 @@
+"""A scheduler: `Gossip` keeps its view, `Placer` finds each request pods, and `Outlet` releases the tokens.
+
+Every stream is always waiting for something by some time: an answer, a first token, the next frame. One
+watch over all of them turns any lost message, frozen pod or cut link into a failover, and the deadline into an
+explicit error. Knowing sooner, from a broken connection or a silent pod, only saves time.
+"""
+
+from collections.abc import Callable
+from random import Random
+
+from lanternfall.model.blocks import TOKEN_BYTES
+from lanternfall.model.messages.control import Demand, Prices
+from lanternfall.model.messages.serving import Attach, Cancel, Listening, Replay, TokenFrame
+from lanternfall.model.node import Charter, Node, Port
+from lanternfall.model.request import Door, Ending, Request
+from lanternfall.model.token_rows import GOES_ON, ROW_BYTES, ROW_TOKENS, TOKENS, unpack_rows
+from lanternfall.scheduler.gossip import Gossip
+from lanternfall.scheduler.outlet import Outlet
+from lanternfall.scheduler.placer import Placer
+from lanternfall.scheduler.plan import Planner
+from lanternfall.scheduler.planner import JointPlanner
+from lanternfall.scheduler.stream import Stream
+from lanternfall.scheduler.tally import Tally
+from lanternfall.scheduler.view import FleetView
+
+_WATCH_INTERVAL_S = 0.1
+_GATHER_S = 0.004  # Frames that arrive this close together are checked as one table.
+_REWIND_AT_MOST_EVERY_S = 0.4
+_MOST_DEADLINE_MARGIN_S = 1.0  # The error must reach the client before its deadline.
+
+
+class Scheduler(Node):
+    def __init__(
+        self, port: Port, charter: Charter, planner: Callable[[FleetView, Random], Planner] = JointPlanner
+    ) -> None:
+        super().__init__(port, charter)
+        self.view = FleetView(charter.fleet, port.me.region)
+        self.tally = Tally()
+        self.outlet = Outlet(self._end)
+        self.placer = Placer(self, planner(self.view, port.rng), self.outlet, self.tally)
+        self.gossip = Gossip(self, self.view, self._on_pod_lost)
+        self._frames: list[bytes] = []
+        self._senders: list[str] = []
+        self._watched_s = port.now_s()
+        self._prices_term = 0
+        self.handlers |= {TokenFrame: self._on_frame, Replay: self._on_replay, Prices: self._on_prices}
+
+    @property
+    def door(self) -> Door:
+        return self.outlet.door
+
+    @door.setter
+    def door(self, door: Door) -> None:
+        self.outlet.door = door
+
+    @property
+    def open_streams(self) -> int:
+        return len(self.outlet.by_request)
+
+    def start(self) -> None:
+        self.placer.started_s = self._watched_s = self.port.now_s()
+        self.gossip.start()
+        self.every(_WATCH_INTERVAL_S, self._watch)
+        self.every(1.0, self._each_second)
+
+    def submit(self, request: Request) -> None:
+        prompt_tokens = len(request.tokens) // TOKEN_BYTES
+        limit_s = request.arrived_s + self.charter.fleet.default_profile.first_token_limit_s(prompt_tokens)
+        stream = Stream(request, limit_s)
+        allowed_s = request.deadline_s - request.arrived_s
+        give_up_s = request.deadline_s - min(0.15 * allowed_s, _MOST_DEADLINE_MARGIN_S)
+        self.outlet.add(stream, give_up_s)
+        if allowed_s < 5:  # The watch is too coarse for so small a margin.
+            self.port.call_at(give_up_s, self._run_out, stream)
+        if request.resume is None:
+            self.tally.offered += 1
+            self.placer.fairness.note_asked(request.tenant, prompt_tokens)
+            self.placer.place(stream)
+            return
+        stream.accepted, stream.silent_until = True, request.resume.position
+        self.door.accepted(request, stream.slot)
+        if self.outlet.holds(stream):
+            self.placer.reattach(stream, request.resume.decode_pod)
+
+    def cancel(self, request: Request) -> None:
+        if stream := self.outlet.by_request.get(request):
+            self.placer.abandon(stream)
+            self.outlet.remove(stream)
+
+    def on_peer_down(self, name: str) -> None:
+        if pod := self.view.pods.get(name):
+            self.gossip.lose(pod)
+
+    def _on_pod_lost(self, name: str) -> None:
+        for stream in [stream for stream in self.outlet.streams if stream and self._needs(stream, name)]:
+            if self.outlet.holds(stream):
+                self.placer.fail_over(stream, name)
+
+    def _needs(self, stream: Stream, pod: str) -> bool:
+        if not stream.live:
+            return stream.trial is not None and any(leg.pod == pod for leg in stream.trial.plan.route)
+        is_decoding = self.outlet.position(stream) > stream.context_made
+        return pod in (stream.pods[:1] if is_decoding else stream.pods)
+
+    def _on_frame(self, sender: str, frame: TokenFrame) -> None:
+        if frame.wants_answer:
+            self.port.send(sender, Listening())
+        if len(frame.rows) % ROW_BYTES:
+            return
+        if not self._frames:
+            self.port.call_at(self.port.now_s() + _GATHER_S, self._release_frames)
+        self._frames.append(frame.rows)
+        self._senders.append(sender)
+
+    def _release_frames(self) -> None:
+        frames, senders, self._frames, self._senders = self._frames, self._senders, [], []
+        rows = unpack_rows(b"".join(frames))
+        if others := self.outlet.release(rows, self.port.now_s()):
+            sender_of = [sender for sender, frame in zip(senders, frames, strict=True) for _ in range(len(frame) // ROW_BYTES)]
+            for index in others:
+                slot, serial, position, count, end = rows[index, :TOKENS].tolist()
+                tokens = rows[index, TOKENS : TOKENS + min(count, ROW_TOKENS)].tobytes()
+                self._take(sender_of[index], serial % 2**31 << 32 | slot, position, tokens, end)
+
+    def _take(self, sender: str, attempt: int, position: int, tokens: bytes, end: int) -> None:
+        stream, now_s = self.outlet.find(attempt), self.port.now_s()
+        if not stream or not attempt >> 32 or attempt not in (stream.live, stream.replaced):
+            if not (stream and stream.trial and stream.trial.attempt == attempt):  # Its grant may be just behind.
+                self.port.send(sender, Cancel(attempt))
+        elif not self.outlet.take(stream, position, tokens, end, now_s) and now_s - stream.rewound_s > _REWIND_AT_MOST_EVERY_S:
+            stream.rewound_s = now_s
+            self.port.send(stream.pods[0], Attach(stream.live, stream.request.id, self.outlet.position(stream), claim=False))
+
+    def _on_replay(self, sender: str, replay: Replay) -> None:
+        if len(replay.tokens) % TOKEN_BYTES:
+            return
+        self._take(sender, replay.attempt, replay.position, replay.tokens, replay.end)
+        stream = self.outlet.find(replay.attempt)
+        if stream and stream.live == replay.attempt and not (replay.running or stream.trial) and replay.end == GOES_ON:
+            self.placer.fail_over(stream, None)
+
+    def _end(self, stream: Stream, ending: Ending) -> None:
+        if ending in (Ending.STOP, Ending.LENGTH):
+            self.tally.note_reply(self.outlet.position(stream))
+            if not stream.replaced:
+                stream.live = 0  # It ended by itself, and needs no cancelling.
+        if stream.live or stream.trial:
+            self.placer.abandon(stream)
+        self.outlet.remove(stream)
+        self.door.ended(stream.request, ending)
+
+    def _run_out(self, stream: Stream) -> None:
+        if not self.outlet.holds(stream):
+            return
+        if stream.accepted:
+            self._end(stream, Ending.DEADLINE)
+        else:
+            self.placer.refuse(stream)
+
+    def _watch(self) -> None:
+        now_s = self.port.now_s()
+        stood_still_s, self._watched_s = now_s - self._watched_s - _WATCH_INTERVAL_S, now_s
+        if stood_still_s > _WATCH_INTERVAL_S:  # The frames are probably waiting to be read.
+            self.outlet.extend_all(stood_still_s)
+        for stream in self.outlet.out_of_time(now_s):
+            self._run_out(stream)
+        for stream in self.outlet.overdue(now_s):
+            if self.outlet.holds(stream):
+                route = stream.pods or tuple(leg.pod for leg in (stream.trial.plan.route if stream.trial else ()))
+                stream.avoid.update(pod for pod in route if self._needs(stream, pod))
+                self.placer.fail_over(stream, None)
+
+    def _on_prices(self, _: str, prices: Prices) -> None:
+        if prices.term >= self._prices_term:
+            self._prices_term = prices.term
+            self.view.set_prices(prices.factors, prices.delay_factor)
+
+    def _each_second(self) -> None:
+        self.placer.fairness.review()
+        tally, outlet = self.tally, self.outlet
+        demand = Demand(
+            incarnation=self.port.me.incarnation,
+            uptime_s=self.port.now_s() - self.placer.started_s,
+            offered=tally.offered,
+            refused=tally.refused,
+            late=outlet.late,
+            forwarded=tally.forwarded,
+            prompt_tokens=tally.prompt_tokens,
+            cached_tokens=tally.cached_tokens,
+            output_tokens=outlet.output_tokens,
+            first_token_s=outlet.first_token_s,
+        )
+        self.port.broadcast(self.names_of("controller"), demand)

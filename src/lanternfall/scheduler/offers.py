@@ -1,0 +1,72 @@
+"""Turns a plan into an offer, and the pods' grant into a placement."""
+
+from lanternfall.model.blocks import BLOCK_TOKENS, TOKEN_BYTES
+from lanternfall.model.messages.serving import Granted, Offer, Reply
+from lanternfall.model.request import Placement
+from lanternfall.scheduler.options import name_of
+from lanternfall.scheduler.stream import Stream, Trial
+
+
+def offer_for(
+    stream: Stream,
+    trial: Trial,
+    scheduler: str,
+    so_far: bytes,
+    hashes: bytes,
+    *,
+    due_in_s: float,
+    patience_s: float,
+    now_s: float,
+) -> Offer:
+    request, plan = stream.request, trial.plan
+    reply = Reply(
+        request.id,
+        so_far,
+        request.max_tokens,
+        request.ignore_eos,
+        request.sim_output_tokens,
+        request.deadline_s - now_s,
+        plan.keeper,
+    )
+    tokens = (request.tokens + so_far)[plan.first_block * BLOCK_TOKENS * TOKEN_BYTES :]
+    return Offer(
+        trial.attempt,
+        scheduler,
+        plan.route,
+        request.root,
+        hashes,
+        trial.context_tokens,
+        plan.first_block,
+        tokens,
+        trial.urgency,
+        due_in_s,
+        patience_s,
+        reply,
+    )
+
+
+def placement_of(trial: Trial, granted: Granted, offers: int) -> Placement:
+    plan, length = trial.plan, trial.context_tokens
+    decode = plan.route[0]
+    prefill = next((leg for leg in plan.route if leg.computes), plan.route[-1])
+    if prefill is decode:
+        # A prefix that another request was computing there counts as reused.
+        reused = granted.reused_tokens if granted.fetched else granted.cached_tokens
+        moved, recomputed = granted.cached_tokens - reused, length - granted.cached_tokens
+    else:
+        reused, moved, recomputed = granted.reused_tokens, length - granted.reused_tokens, 0
+    return Placement(
+        plan.route[-1].pod if granted.fetched else None,
+        prefill.pod,
+        decode.pod,
+        name_of(reused, moved, recomputed, layered=prefill.layered),
+        granted.cached_tokens,
+        reused,
+        moved,
+        recomputed,
+        plan.predicted_s,
+        plan.cost_usd,
+        plan.reason,
+        offers,
+        plan.alternatives,
+    )

@@ -1,0 +1,177 @@
+"""The one place where tokens are released to clients.
+
+A stream's next position only ever rises, and a token is released only if it stands exactly there. So a token
+that comes twice, late, or from an attempt that was given up can never repeat, skip or change what a client has.
+Rows that simply continue their stream, which is nearly all of them, are checked together in numpy; the rest
+take `take`, one at a time.
+"""
+
+from collections import deque
+from collections.abc import Callable
+from zlib import crc32
+
+import numpy as np
+
+from lanternfall.model.blocks import TOKEN_BYTES
+from lanternfall.model.request import Door, Ending, Request
+from lanternfall.model.token_log import TokenLog, grown
+from lanternfall.model.token_rows import (
+    COUNT,
+    END,
+    GOES_ON,
+    POSITION,
+    ROW_TOKENS,
+    SERIAL,
+    SLOT,
+    STOPPED,
+    Rows,
+    pack_row,
+    unpack_rows,
+)
+from lanternfall.scheduler.stream import Stream
+
+
+class Outlet:
+    door: Door
+
+    def __init__(self, on_ended: Callable[[Stream, Ending], None]) -> None:
+        self.streams: list[Stream | None] = []  # By slot.
+        self.log = TokenLog()
+        self.by_request: dict[Request, Stream] = {}
+        self.late = 0  # These three are totals.
+        self.first_token_s = 0.0
+        self.output_tokens = 0
+        self._on_ended = on_ended
+        self._free: deque[int] = deque()
+        self._serial = np.zeros(0, np.uint32)  # The attempt whose rows may take the quick way; 0 for none.
+        self._position = np.zeros(0, np.uint32)
+        self._last_row = np.zeros(0, np.int64)
+        self._patience_s = np.zeros(0)
+        self._expect_by_s = np.zeros(0)
+        self._give_up_s = np.zeros(0)
+        self._grow()
+
+    def add(self, stream: Stream, give_up_s: float) -> None:
+        if not self._free:
+            self._grow()
+        slot = stream.slot = self._free.popleft()
+        self.streams[slot] = stream
+        self._position[slot], self._give_up_s[slot] = 0, give_up_s
+        self.by_request[stream.request] = stream
+
+    def remove(self, stream: Stream) -> None:
+        slot = stream.slot
+        self.output_tokens += self.position(stream)
+        self.streams[slot] = None
+        self._serial[slot], self._expect_by_s[slot], self._give_up_s[slot] = 0, np.inf, np.inf
+        self.log.clear(slot)
+        self._free.append(slot)
+        del self.by_request[stream.request]
+
+    def holds(self, stream: Stream) -> bool:
+        return self.streams[stream.slot] is stream
+
+    def find(self, attempt: int) -> Stream | None:
+        slot = attempt & 0xFFFFFFFF
+        return self.streams[slot] if slot < len(self.streams) else None
+
+    def position(self, stream: Stream) -> int:
+        return int(self._position[stream.slot])
+
+    def listen_to(self, stream: Stream, attempt: int, patience_s: float) -> None:
+        """From now on each row of that attempt renews the stream's watch for that long."""
+        self._serial[stream.slot] = 0 if stream.silent_until else attempt >> 32
+        self._patience_s[stream.slot] = patience_s
+
+    def expect_by(self, stream: Stream, at_s: float) -> None:
+        self._expect_by_s[stream.slot] = at_s
+
+    def extend_all(self, by_s: float) -> None:
+        self._expect_by_s += by_s
+
+    def overdue(self, now_s: float) -> list[Stream]:
+        return self._streams_where(self._expect_by_s < now_s)
+
+    def out_of_time(self, now_s: float) -> list[Stream]:
+        return self._streams_where(self._give_up_s < now_s)
+
+    def release(self, rows: Rows, now_s: float) -> list[int]:
+        """Releases the rows that simply continue their streams, and returns the indexes of the others."""
+        slots = rows[:, SLOT].astype(np.int64)
+        fits = self._serial.take(slots, mode="clip") == rows[:, SERIAL]
+        fits &= self._position.take(slots, mode="clip") == rows[:, POSITION]
+        fits &= (slots < len(self.streams)) & (rows[:, SERIAL] != 0) & (rows[:, COUNT] <= ROW_TOKENS)
+        chosen = fits.nonzero()[0]
+        self._last_row[slots[chosen]] = chosen  # A frame may have come twice.
+        chosen = chosen[self._last_row[slots[chosen]] == chosen]
+        others: list[int] = []
+        if len(chosen) < len(rows):
+            others = np.delete(np.arange(len(rows)), chosen).tolist()
+            rows, slots = rows[chosen], slots[chosen]
+            if not len(chosen):
+                return others
+        self._position[slots] = rows[:, POSITION] + rows[:, COUNT]
+        self._expect_by_s[slots] = self._patience_s[slots] + now_s
+        self.log.append_rows(slots, rows)
+        for slot in slots[rows[:, POSITION] == 0].tolist():
+            self._note_first_token(self.streams[slot], now_s)
+        last = rows[:, END].nonzero()[0]
+        ended = [(self.streams[slot], end) for slot, end in zip(slots[last].tolist(), rows[last, END].tolist(), strict=True)]
+        self.door.deliver(rows)
+        for stream, end in ended:
+            if stream and self.holds(stream):
+                self._on_ended(stream, _ending(end))
+        return others
+
+    def take(self, stream: Stream, position: int, tokens: bytes, end: int, now_s: float) -> bool:
+        """Any run of a stream's tokens. False if some before it are missing."""
+        slot, known = stream.slot, self.position(stream)
+        if position > known:
+            return False
+        if position + len(tokens) // TOKEN_BYTES < known:
+            return True
+        if tokens := tokens[(known - position) * TOKEN_BYTES :]:
+            self.log.append(slot, tokens)
+            self._position[slot] = known + len(tokens) // TOKEN_BYTES
+            self._expect_by_s[slot] = max(self._expect_by_s[slot] if stream.waiting else 0, now_s + self._patience_s[slot])
+        if stream.silent_until:
+            if self.position(stream) < stream.silent_until and end == GOES_ON:
+                return True
+            known, resume, reply = stream.silent_until, stream.request.resume, self.log.read(slot)
+            if resume is None or self.position(stream) < known or crc32(reply[: known * TOKEN_BYTES]) != resume.crc:
+                self._on_ended(stream, Ending.MISMATCH)
+                return True
+            stream.silent_until, tokens = 0, reply[known * TOKEN_BYTES :]
+            self._serial[slot] = stream.live >> 32
+        elif known == 0 and tokens:
+            self._note_first_token(stream, now_s)
+        for start in range(0, len(tokens), ROW_TOKENS * TOKEN_BYTES):
+            run = tokens[start : start + ROW_TOKENS * TOKEN_BYTES]
+            row_end = end if start + len(run) == len(tokens) else GOES_ON
+            if self.holds(stream):
+                self.door.deliver(unpack_rows(pack_row(slot, known + start // TOKEN_BYTES, run, row_end)))
+        if end != GOES_ON and self.holds(stream):
+            self._on_ended(stream, _ending(end))
+        return True
+
+    def _note_first_token(self, stream: Stream | None, now_s: float) -> None:
+        if stream and not stream.request.resume:
+            self.first_token_s += now_s - stream.request.arrived_s
+            self.late += now_s > stream.limit_s
+
+    def _streams_where(self, mask: np.ndarray) -> list[Stream]:
+        return [stream for slot in mask.nonzero()[0].tolist() if (stream := self.streams[slot])]
+
+    def _grow(self) -> None:
+        old = len(self.streams)
+        new = max(old + old // 2, 64)
+        self.streams += [None] * (new - old)
+        self._free += range(old, new)
+        self.log.grow(new)
+        for name in ("_serial", "_position", "_last_row", "_patience_s", "_expect_by_s", "_give_up_s"):
+            setattr(self, name, grown(getattr(self, name), new))
+        self._expect_by_s[old:] = self._give_up_s[old:] = np.inf
+
+
+def _ending(end: int) -> Ending:
+    return Ending.STOP if end == STOPPED else Ending.LENGTH

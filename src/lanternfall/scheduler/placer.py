@@ -1,0 +1,237 @@
+"""Finds each stream a home: offers, bounded waits and refusal for a new one; failover and moves later.
+
+Failover is just another attempt, on the prompt plus what was delivered. An accepted stream is never refused:
+it keeps trying until its deadline.
+"""
+
+from lanternfall.model.blocks import HASH_BYTES, TOKEN_BYTES, PrefixHasher, reusable_blocks
+from lanternfall.model.cost import DELIVERY_INTERVAL_S, TOKEN_INTERVAL_S
+from lanternfall.model.messages.serving import Attach, Cancel, Declined, Granted, Move, Shortage, Urgency
+from lanternfall.model.node import Node
+from lanternfall.model.request import Refusal
+from lanternfall.scheduler.fairness import Fairness
+from lanternfall.scheduler.offers import offer_for, placement_of
+from lanternfall.scheduler.options import FIRST_STEP_S
+from lanternfall.scheduler.outlet import Outlet
+from lanternfall.scheduler.plan import Need, Plan, Planner
+from lanternfall.scheduler.stream import Stream, Trial
+from lanternfall.scheduler.tally import Tally
+
+_MOST_OFFERS = 6
+_MOST_WAITS = 4
+_WAIT_S = 0.06
+_ANSWER_S = 1.0  # Beyond the round trips, for an offer to be answered.
+_PATIENCE_S = 1.0  # For a running stream's next frame. It doubles with each failover, in case all are slow.
+_MOST_PATIENCE_S = 16.0
+_MOST_QUEUED_S = 20.0  # Work that can wait still has a due time, so that a lost attempt is noticed.
+_SETTLING_S = 2.0  # A scheduler this young may simply not have heard of its pods yet.
+# The first token must beat its limit by enough for later ones to wait for their frames.
+_DELIVERY_MARGIN_S = DELIVERY_INTERVAL_S + 0.02
+
+
+class Placer:
+    def __init__(self, node: Node, planner: Planner, outlet: Outlet, tally: Tally) -> None:
+        self.fairness = Fairness(node.charter.fleet)
+        self._port, self._planner, self._view = node.port, planner, planner.view
+        self._outlet, self._tally = outlet, tally
+        self._hasher = PrefixHasher(node.charter.secret)
+        self._serial = node.port.rng.randrange(1, 2**31)
+        self.started_s = node.port.now_s()
+        node.handlers |= {Granted: self._on_granted, Declined: self._on_declined, Move: self._on_move}
+
+    def place(self, stream: Stream) -> None:
+        if not self._outlet.holds(stream) or stream.trial or stream.live:
+            return
+        now_s = self._port.now_s()
+        urgency, due_s = self._terms(stream, now_s)
+        if self._offer(stream, urgency, due_s, now_s):
+            return
+        if stream.accepted:
+            stream.avoid.clear()
+            self._wait(stream, now_s + _WAIT_S * min(1.5**stream.waits, 8) * (0.5 + self._port.rng.random()))
+        elif not self._view.pods and now_s < self.started_s + _SETTLING_S:
+            self._wait(stream, now_s + 0.2)
+        elif stream.waits < _MOST_WAITS and not stream.gave_up_on_good and due_s - now_s > 3 * _WAIT_S:
+            stream.avoid.clear()
+            self._wait(stream, now_s + max(_WAIT_S, (due_s - now_s) / 20))
+        else:
+            self._settle_for_less(stream)
+
+    def reattach(self, stream: Stream, decode_pod: str) -> None:
+        """A resume: asks the pod that was decoding for what it has."""
+        pod = self._view.pods.get(decode_pod)
+        if pod is None or not pod.up:
+            self.place(stream)
+            return
+        stream.live, stream.pods = self._next_attempt(stream), (decode_pod,)
+        self._port.send(decode_pod, Attach(stream.live, stream.request.id, 0, claim=True))
+        self._outlet.listen_to(stream, stream.live, _PATIENCE_S)
+        self._outlet.expect_by(stream, self._port.now_s() + _ANSWER_S / 2 + pod.region.rtt_s)
+
+    def fail_over(self, stream: Stream, blame: str | None) -> None:
+        """Gives up whatever the stream has, and tries again."""
+        stream.failovers += stream.accepted
+        self._tally.failovers += stream.accepted
+        self.abandon(stream)
+        if blame:
+            stream.avoid.add(blame)
+        self._retry(stream)
+
+    def abandon(self, stream: Stream) -> None:
+        self._drop_trial(stream)
+        if stream.live:
+            # Once tokens flow only the decode pod holds anything; before that, it passes the word on.
+            self._port.send(stream.pods[0], Cancel(stream.live))
+        stream.live, stream.replaced, stream.pods = 0, 0, ()
+        self._outlet.listen_to(stream, 0, 0.0)
+        self._outlet.expect_by(stream, float("inf"))
+
+    def _terms(self, stream: Stream, now_s: float) -> tuple[Urgency, float]:
+        """How hard to press, and when the next token is due here."""
+        request = stream.request
+        if stream.accepted and not (request.flex and not self._outlet.position(stream)):
+            return Urgency.RECOVERY, request.deadline_s
+        reply_s = self._tally.expected_output_tokens(request) * TOKEN_INTERVAL_S
+        left_s = request.deadline_s - now_s
+        if request.flex or stream.gave_up_on_good:
+            longest_s = _MOST_QUEUED_S + stream.limit_s - request.arrived_s
+            due_s = now_s + min(max(left_s - reply_s, left_s / 2) * 0.8, longest_s)
+        else:
+            due_s = min(stream.limit_s - _DELIVERY_MARGIN_S, request.deadline_s)
+        is_thrifty = stream.gave_up_on_good or request.tenant in self.fairness.over_share
+        return Urgency.THRIFTY if is_thrifty else Urgency.NEW, due_s
+
+    def _offer(self, stream: Stream, urgency: Urgency, due_s: float, now_s: float) -> bool:
+        request = stream.request
+        so_far = self._outlet.log.read(stream.slot) if stream.accepted else b""
+        hashes = self._hasher.extend(request.root, request.hashes, request.tokens + so_far) if so_far else request.hashes
+        length = (len(request.tokens) + len(so_far)) // TOKEN_BYTES
+        reusable = hashes[: reusable_blocks(length) * HASH_BYTES]
+        output_tokens = self._tally.expected_output_tokens(request)
+        need = Need(request, length, reusable, due_s - now_s, urgency, stream.avoid, output_tokens)
+        plan = self._plan(stream, need)
+        if plan is None:
+            return False
+        if urgency <= Urgency.MOVE:
+            due_s = now_s + plan.predicted_s + _ANSWER_S / 2
+        trial = stream.trial = Trial(self._next_attempt(stream), plan, urgency, length, due_s)
+        stream.offers += 1
+        self._tally.offers += 1
+        rtts_s = [self._view.pods[leg.pod].region.rtt_s for leg in plan.route]
+        due_in_s = due_s - now_s - rtts_s[0] - FIRST_STEP_S * 4 / 3
+        name, patience_s = self._port.me.name, self._patience_s(stream)
+        offer = offer_for(stream, trial, name, so_far, hashes, due_in_s=due_in_s, patience_s=patience_s, now_s=now_s)
+        self._port.send(plan.route[0].pod, offer)
+        if not stream.live:
+            self._outlet.expect_by(stream, now_s + patience_s + 2 * sum(rtts_s))
+        return True
+
+    def _plan(self, stream: Stream, need: Need) -> Plan | None:
+        if need.urgency is Urgency.MOVE and (leaving := self._view.pods.get(stream.pods[0])):
+            return self._planner.plan_move(need, leaving, stream.live)
+        return self._planner.plan(need)
+
+    def _on_granted(self, sender: str, granted: Granted) -> None:
+        stream = self._outlet.find(granted.attempt)
+        if not stream or not stream.trial or stream.trial.attempt != granted.attempt:
+            if not stream or stream.live != granted.attempt:
+                self._port.send(sender, Cancel(granted.attempt))
+            return
+        trial, now_s = stream.trial, self._port.now_s()
+        if stream.live and not trial.plan.route[-1].takes_over:
+            self._port.send(stream.pods[0], Cancel(stream.live))
+        stream.replaced, stream.live, stream.trial, stream.waits = stream.live, trial.attempt, None, 0
+        stream.pods = tuple([leg.pod for leg in trial.plan.route])
+        stream.context_made = trial.context_tokens - len(stream.request.tokens) // TOKEN_BYTES
+        stream.avoid.clear()
+        patience_s = self._patience_s(stream)
+        self._outlet.listen_to(stream, trial.attempt, patience_s)
+        self._outlet.expect_by(stream, max(trial.due_s, now_s + 1.5 * granted.ready_in_s) + patience_s)
+        placement = placement_of(trial, granted, stream.offers)
+        self._outlet.door.placed(stream.request, placement)
+        if not stream.accepted and self._outlet.holds(stream):
+            stream.accepted = True
+            decode = self._view.pods.get(sender)
+            self._tally.note_accepted(trial.context_tokens, placement, bool(decode and decode.region is not self._view.home))
+            self._outlet.door.accepted(stream.request, stream.slot)
+
+    def _on_declined(self, _: str, declined: Declined) -> None:
+        stream = self._outlet.find(declined.attempt)
+        if not stream:
+            return
+        if stream.trial and stream.trial.attempt == declined.attempt:
+            trial, stream.trial = stream.trial, None
+            self._learn(stream, trial, declined)
+            if not stream.live:
+                self._outlet.expect_by(stream, float("inf"))
+                self._retry(stream)
+        elif stream.live == declined.attempt:
+            self._tally.declines[declined.shortage] += 1
+            # A revoked transfer left whole blocks at the decode pod, which is no worse a choice for it.
+            self.fail_over(stream, None if declined.pod == stream.pods[0] else declined.pod)
+
+    def _learn(self, stream: Stream, trial: Trial, declined: Declined) -> None:
+        """A refusal carries the truth, which this scheduler's other requests should not have to ask for."""
+        self._tally.declines[declined.shortage] += 1
+        pod = self._view.pods.get(declined.pod)
+        if pod and declined.shortage is Shortage.STALE and trial.urgency is not Urgency.MOVE:
+            request = stream.request
+            hashes = self._hasher.extend(request.root, request.hashes, request.tokens + self._outlet.log.read(stream.slot))
+            if gone := hashes[declined.hit_blocks * HASH_BYTES :]:
+                self._view.directory.forget(pod.number, gone)
+            return
+        stream.avoid.add(declined.pod)
+        if pod and trial.urgency is not Urgency.THRIFTY:
+            pod.note_shortage(declined.shortage)
+
+    def _retry(self, stream: Stream) -> None:
+        if stream.accepted:
+            stream.waits += 1
+            # On the next turn, so that a thousand failovers do not hold up the tokens of other streams.
+            self._port.call_at(self._port.now_s() + (0 if stream.waits < _MOST_OFFERS else _WAIT_S), self.place, stream)
+        elif stream.offers < _MOST_OFFERS + 2 * stream.gave_up_on_good:
+            self.place(stream)
+        else:
+            self._settle_for_less(stream)
+
+    def _wait(self, stream: Stream, until_s: float) -> None:
+        stream.waits = min(stream.waits + 1, 100)
+        self._port.call_at(until_s, self.place, stream)
+
+    def _settle_for_less(self, stream: Stream) -> None:
+        """It cannot be good. It may still run late where that harms nobody; otherwise it is refused."""
+        if not stream.gave_up_on_good:
+            stream.gave_up_on_good = True
+            stream.avoid.clear()
+            self.place(stream)
+        else:
+            self.refuse(stream)
+
+    def refuse(self, stream: Stream) -> None:
+        self.abandon(stream)
+        self._outlet.remove(stream)
+        self._tally.refused += 1
+        self.fairness.note_refused(len(stream.request.tokens) // TOKEN_BYTES)
+        has_pods = any(pod.up for region in self._view.regions.values() for pod in region.decoders)
+        self._outlet.door.refused(stream.request, Refusal.BUSY if has_pods else Refusal.NO_PODS)
+
+    def _on_move(self, sender: str, move: Move) -> None:
+        now_s = self._port.now_s()
+        for attempt in move.attempts:
+            stream = self._outlet.find(attempt)
+            if stream and stream.live == attempt:
+                self._drop_trial(stream)  # The pod asks again only if the last try came to nothing.
+                stream.avoid = {sender}
+                self._offer(stream, Urgency.MOVE, stream.request.deadline_s, now_s)
+
+    def _drop_trial(self, stream: Stream) -> None:
+        if stream.trial:
+            self._port.send(stream.trial.plan.route[0].pod, Cancel(stream.trial.attempt))
+            stream.trial = None
+
+    def _patience_s(self, stream: Stream) -> float:
+        return min(_PATIENCE_S * 2.0 ** min(max(stream.failovers - 1, 0), 10), _MOST_PATIENCE_S)
+
+    def _next_attempt(self, stream: Stream) -> int:
+        self._serial = self._serial % (2**31 - 1) + 1
+        return self._serial << 32 | stream.slot

@@ -1,0 +1,54 @@
+"""What a planner is asked, and what it answers."""
+
+from dataclasses import dataclass
+from random import Random
+
+from lanternfall.model.messages.serving import Leg, Urgency
+from lanternfall.model.request import Alternative, Request
+from lanternfall.scheduler.view import FleetView, PodView
+
+
+@dataclass(slots=True)
+class Need:
+    request: Request
+    context_tokens: int  # The prompt, and after a failover the reply so far.
+    hashes: bytes  # Of the blocks that could come from a cache.
+    budget_s: float  # Until the next token is due at this scheduler.
+    urgency: Urgency
+    avoid: set[str]  # Pods that have declined or failed it.
+    expected_output_tokens: float  # From recent replies; never from the request's simulated length.
+
+
+@dataclass(slots=True)
+class Plan:
+    route: tuple[Leg, ...]  # From the decode pod on.
+    first_block: int  # How many blocks it counts on being cached. If fewer are, the pods decline.
+    keeper: str
+    predicted_s: float
+    cost_usd: float
+    reason: str
+    alternatives: tuple[Alternative, ...] = ()
+
+
+class Planner:
+    """Ranks plans from a stale view. Being wrong costs a declined offer, and nothing worse."""
+
+    def __init__(self, view: FleetView, rng: Random) -> None:
+        self.view, self.rng = view, rng
+
+    def plan(self, need: Need) -> Plan | None:
+        """The best plan that may meet the need, counted into the view; or `None`."""
+        raise NotImplementedError
+
+    def plan_move(self, need: Need, leaving: PodView, attempt: int) -> Plan | None:
+        """Hands a running stream, cache and all, to another pod of its region."""
+        region = leaving.region
+        targets = self.rng.sample(region.decoders, min(len(region.decoders), 4))
+        targets = [pod for pod in targets if pod is not leaving and pod.usable and pod.load.transfers]
+        if not (targets and leaving.load.transfers):
+            return self.plan(need)
+        target = min(targets, key=lambda pod: pod.decode_usd_per_s * pod.load.pace)
+        target.add_stream(need.context_tokens)
+        route = Leg(target.name, False), Leg(leaving.name, False, takes_over=attempt)
+        reason = f"{leaving.name} handed the stream over"
+        return Plan(route, len(need.hashes) // 8, target.name, region.rtt_s + 0.1, 0.0, reason)

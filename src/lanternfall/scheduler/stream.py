@@ -1,0 +1,44 @@
+"""One request, from its arrival at a scheduler to its ending."""
+
+from dataclasses import dataclass, field
+
+from lanternfall.model.messages.serving import Urgency
+from lanternfall.model.request import Request
+from lanternfall.scheduler.plan import Plan
+
+
+@dataclass(slots=True, eq=False)
+class Trial:
+    """An offer that has not been answered."""
+
+    attempt: int
+    plan: Plan
+    urgency: Urgency
+    context_tokens: int
+    due_s: float
+
+
+@dataclass(slots=True, eq=False)
+class Stream:
+    request: Request
+    limit_s: float  # When a good first token must be with the client.
+    slot: int = 0
+    accepted: bool = False
+    silent_until: int = 0  # A resume: the client has this many tokens, which are checked and not sent.
+
+    live: int = 0  # The attempt that is making its tokens, or 0,
+    pods: tuple[str, ...] = ()  # and that attempt's route.
+    context_made: int = 0  # How much of the reply that attempt was given rather than made.
+    replaced: int = 0  # The attempt that handed over to it. Its last frame may still be on the way.
+    trial: Trial | None = None  # Only while the stream is being moved are there both.
+    rewound_s: float = float("-inf")
+
+    offers: int = 0
+    waits: int = 0  # Since it last had a grant.
+    failovers: int = 0
+    gave_up_on_good: bool = False
+    avoid: set[str] = field(default_factory=set)
+
+    @property
+    def waiting(self) -> bool:
+        return self.trial is not None or not self.live

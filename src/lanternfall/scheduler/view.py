@@ -1,0 +1,177 @@
+"""What one scheduler believes about the fleet, with a price on every lane.
+
+A lane's price is its dollars, times the controller's factor, times a congestion term. Most of that term comes
+from the region's smoothed occupancy, which is what a lane second is worth there; the rest from the pod's own
+queue, which spreads work inside the region.
+"""
+
+from dataclasses import dataclass, field
+from operator import attrgetter
+
+from lanternfall.model.blocks import BLOCK_TOKENS
+from lanternfall.model.cost import STEP_TARGET_S, Profile
+from lanternfall.model.fleet import Fleet, Region
+from lanternfall.model.messages.links import LinkState
+from lanternfall.model.messages.serving import Shortage
+from lanternfall.model.messages.status import Load
+from lanternfall.scheduler.directory import POD_BITS, Directory
+
+_FREE_OCCUPANCY = 0.55  # Below this nobody waits, so there is nothing to price.
+_REGION_SLOPE = 2.0
+_POD_SLOPE = 0.7
+_QUEUE_SCALE_S = 0.5  # A queue this long on every lane weighs as much as every lane being busy.
+_SMOOTHING = 0.25
+_KEYS_PER_BLOCK = 0.3
+
+
+@dataclass(slots=True, eq=False)
+class RegionView:
+    spec: Region
+    rtt_s: float  # From this scheduler.
+    pods: list["PodView"] = field(default_factory=list)  # Those that are answering and open.
+    decoders: list["PodView"] = field(default_factory=list)
+    light_pods: list["PodView"] = field(default_factory=list)  # The least occupied third.
+    light_decoders: list["PodView"] = field(default_factory=list)
+    occupancy: float = 0.0
+    congestion: float = 1.0
+    price_factor: float = 1.0  # From the controller.
+    usd_per_lane_s: float = 0.0  # A typical pod's here, all factors included.
+    links: dict[str, LinkState] = field(default_factory=dict)  # Outbound.
+    links_heard_s: float = float("-inf")
+
+
+@dataclass(slots=True, eq=False)
+class PodView:
+    name: str
+    number: int  # In the directory. A new incarnation gets a new one.
+    region: RegionView
+    load: Load
+    heard_s: float
+    status_number: int = 0
+    resynced_s: float = float("-inf")
+    up: bool = True
+    partner: "PodView | None" = None  # Where its requests decode by preference, so that they share prefixes.
+    profile: Profile = field(init=False)
+    base_usd_per_lane_s: float = 0.0
+
+    # These start from the last report, and rise with what this scheduler has sent there since.
+    occupancy: float = 0.0
+    wait_s: float = 0.0
+    decode_fill: float = 0.0
+
+    @property
+    def usable(self) -> bool:
+        return self.up and self.load.open
+
+    @property
+    def prefill_usd_per_s(self) -> float:
+        own = _POD_SLOPE * max(self.occupancy - _FREE_OCCUPANCY, -0.1 * (_FREE_OCCUPANCY - self.occupancy))
+        return self.base_usd_per_lane_s * (self.region.congestion + own)
+
+    @property
+    def decode_usd_per_s(self) -> float:
+        fill = max(self.decode_fill, self.load.memory_fill)
+        return self.base_usd_per_lane_s * (self.region.congestion + fill + 20 * max(fill - 0.85, 0.0))
+
+    @property
+    def prefill_stretch(self) -> float:
+        """How many times longer than on an idle lane a prefill takes there."""
+        if self.load.prefill_lanes:
+            return self.load.pace
+        return STEP_TARGET_S / max((1 - self.decode_fill) * self.profile.decode_room_s(), 0.002)
+
+    def add_prefill(self, work_s: float) -> None:
+        lanes = max(self.load.prefill_lanes, 1)
+        if self.occupancy >= 1:
+            self.wait_s += work_s / lanes
+            self.occupancy += work_s / lanes / _QUEUE_SCALE_S
+        else:
+            self.occupancy += min(work_s / _QUEUE_SCALE_S, 1.0) * 2 / self.profile.lanes
+
+    def note_shortage(self, shortage: Shortage) -> None:
+        """It declined, so until its next report it is fuller than it said."""
+        if shortage is Shortage.PREFILL:
+            self.occupancy, self.wait_s = max(self.occupancy, 1.0) + 0.1, self.wait_s + 0.05
+        elif shortage in (Shortage.DECODE, Shortage.MEMORY):
+            self.decode_fill = max(self.decode_fill, 0.96)
+
+    def add_stream(self, context_tokens: int) -> None:
+        profile = self.profile
+        self.decode_fill += profile.decode_load_s(1, context_tokens) / profile.decode_room_s() / profile.lanes
+
+
+class FleetView:
+    def __init__(self, fleet: Fleet, home: str) -> None:
+        self.fleet = fleet
+        self.regions = {spec.name: RegionView(spec, fleet.rtt_s(home, spec.name)) for spec in fleet.regions}
+        self.home = self.regions[home]
+        self.pods: dict[str, PodView] = {}
+        self.by_number: dict[int, PodView] = {}
+        self.delay_factor = 1.0
+        profile = fleet.default_profile
+        pod_blocks = profile.memory_bytes / profile.kv_bytes_per_token / BLOCK_TOKENS
+        pods = max(region.pods for region in fleet.regions)
+        self.directory = Directory(int(pods * min(pod_blocks, 200_000) * _KEYS_PER_BLOCK))
+        self._last_number = 0
+
+    def report(self, region: RegionView, load: Load, now_s: float) -> PodView:
+        pod = self.pods.get(load.pod)
+        if pod is None or pod.load.incarnation != load.incarnation:
+            pod = self._add(region, load, now_s)
+        elif pod.load.decodes != load.decodes:
+            self._set_profile(pod, load)
+        pod.load, pod.heard_s, pod.up = load, now_s, True
+        queue_s = load.queued_s * load.pace / max(load.prefill_lanes, 1)
+        pod.decode_fill = load.decode_fill
+        pod.occupancy = min(load.decode_fill, 1.5) + load.busy_lanes / pod.profile.lanes + queue_s / _QUEUE_SCALE_S
+        pod.wait_s = load.next_lane_s + queue_s
+        return pod
+
+    def drop(self, pod: PodView) -> None:
+        """Its directory entries die with its number."""
+        pod.up = False
+        del self.pods[pod.name], self.by_number[pod.number]
+
+    def rank(self, region: RegionView, pods: list[PodView]) -> None:
+        """Redraws a region's short lists and prices from all of its pods."""
+        region.pods = usable = [pod for pod in pods if pod.up and pod.load.open]
+        region.decoders = decoders = [pod for pod in usable if pod.load.decodes]
+        region.light_pods = _lightest(usable, "occupancy")
+        region.light_decoders = _lightest(decoders, "decode_usd_per_s")
+        if not usable:
+            return
+        occupancy = sum([min(pod.occupancy, 2.0) for pod in usable]) / len(usable)
+        if decoders:  # A region whose decode lanes are full is full, however idle its prefill pods.
+            occupancy = max(occupancy, 3 * sum([min(pod.decode_fill, 1.0) for pod in decoders]) / len(decoders) - 1.8)
+        region.occupancy += _SMOOTHING * (occupancy - region.occupancy)
+        region.congestion = 1 + _REGION_SLOPE * max(region.occupancy - _FREE_OCCUPANCY, 0.0)
+        region.usd_per_lane_s = usable[0].base_usd_per_lane_s * region.congestion
+        for index, pod in enumerate([pod for pod in usable if not pod.load.decodes]):
+            pod.partner = decoders[index % len(decoders)] if decoders else None
+
+    def set_prices(self, factors: dict[str, float], delay_factor: float) -> None:
+        self.delay_factor = min(max(delay_factor, 0.1), 100.0)
+        for name, region in self.regions.items():
+            region.price_factor = min(max(factors.get(name, 1.0), 0.05), 20.0)
+        for pod in self.pods.values():
+            self._set_profile(pod, pod.load)
+
+    def _add(self, region: RegionView, load: Load, now_s: float) -> PodView:
+        if old := self.pods.get(load.pod):
+            self.drop(old)
+        while (number := self._last_number % (2**POD_BITS - 1) + 1) in self.by_number:
+            self._last_number = number
+        self._last_number = number
+        pod = self.pods[load.pod] = self.by_number[number] = PodView(load.pod, number, region, load, now_s)
+        self._set_profile(pod, load)
+        return pod
+
+    def _set_profile(self, pod: PodView, load: Load) -> None:
+        spec = pod.region.spec
+        pod.profile = profile = self.fleet.profile_of(spec.name, "decode" if load.decodes else "prefill")
+        usd_per_s = profile.spot_usd_per_hour * spec.spot_price_factor * pod.region.price_factor / 3600
+        pod.base_usd_per_lane_s = usd_per_s / profile.lanes
+
+
+def _lightest(pods: list[PodView], measure: str) -> list[PodView]:
+    return sorted(pods, key=attrgetter(measure))[: max(len(pods) // 3, 2)]
