@@ -20,7 +20,9 @@ Count = Annotated[int, Meta(ge=1)]
 MAX_CONTEXT_TOKENS = 128_000
 TOKEN_INTERVAL_S = 0.050  # Token i of a good reply arrives within the first-token limit plus i of these.
 MAX_GAP_S = 2.0  # No gap between the tokens of a good reply is longer.
-STEP_TARGET_S = 0.0495  # Decode lanes are packed up to this step, since each one pays `d` whatever it carries.
+STEP_TARGET_S = (
+    0.0495  # Decode lanes are packed up to this step, since each one pays `d` whatever it carries.
+)
 DELIVERY_INTERVAL_S = 0.2  # A busy pod sends a stream its tokens this often.
 
 

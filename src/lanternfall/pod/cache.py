@@ -43,7 +43,9 @@ class PrefixCache:
             if extent is None or extent.parent is not tip:
                 break
             if extent.end > limit_blocks or not hashes.startswith(extent.hashes, at):
-                return self._split(extent, shared_blocks(extent.hashes, hashes[at : limit_blocks * HASH_BYTES]))
+                return self._split(
+                    extent, shared_blocks(extent.hashes, hashes[at : limit_blocks * HASH_BYTES])
+                )
             tip = extent
         return tip
 

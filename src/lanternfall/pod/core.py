@@ -61,7 +61,9 @@ class Pod(Rack):
         blocks = sum([len(extent.rows) for extent in self.memory.cache.extents.values()]) / ROW_BYTES
         for job in self.jobs.by_attempt.values():
             arriving_blocks = job.inbound.arrived_blocks if job.inbound else 0
-            blocks += max(len(job.rows) / ROW_BYTES - job.hold.tip.end, arriving_blocks if not job.rows else 0, 0)
+            blocks += max(
+                len(job.rows) / ROW_BYTES - job.hold.tip.end, arriving_blocks if not job.rows else 0, 0
+            )
         for stream in self.streams.by_attempt.values():
             blocks += blocks_for(self.streams.context_of(stream)) - stream.hold.tip.end
         return int(blocks * self.memory.block_bytes)

@@ -60,7 +60,9 @@ class FarSender:
             return False
         transfer.gate = self._gate
         self._transfers[transfer.attempt] = transfer
-        self._port.send(self._gate, LinkAsk(transfer.attempt, to_region, transfer.size_bytes, ready_in_s, within_s))
+        self._port.send(
+            self._gate, LinkAsk(transfer.attempt, to_region, transfer.size_bytes, ready_in_s, within_s)
+        )
         return True
 
     def add(self, transfer: FarTransfer, piece: Piece, size_bytes: int) -> None:
@@ -109,7 +111,11 @@ class FarSender:
 
     def _on_slice(self, gate: str, granted: Slice) -> None:
         transfer = self._transfers.get(granted.transfer)
-        if not transfer or transfer.asked_s is None or (gate, granted.number) != (transfer.gate, transfer.number):
+        if (
+            not transfer
+            or transfer.asked_s is None
+            or (gate, granted.number) != (transfer.gate, transfer.number)
+        ):
             return
         if self._port.now_s() - transfer.asked_s < SLICE_VALID_S:
             size_bytes = min(granted.size_bytes, transfer.ready_bytes - transfer.sent_bytes)
@@ -117,7 +123,9 @@ class FarSender:
             pieces = []
             while transfer.pieces and transfer.pieces[0][0] <= transfer.sent_bytes:
                 pieces.append(transfer.pieces.popleft()[1])
-            self._port.send(transfer.receiver, FarBlocks(size_bytes, transfer.attempt, pieces, gate, granted.number))
+            self._port.send(
+                transfer.receiver, FarBlocks(size_bytes, transfer.attempt, pieces, gate, granted.number)
+            )
         transfer.asked_s = None
         if transfer.sent_bytes >= transfer.size_bytes:
             self.close(transfer)

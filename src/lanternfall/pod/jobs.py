@@ -66,7 +66,11 @@ class Jobs:
             self._fail(job, Shortage.BROKEN, blame=name)
 
     def _on_offer(self, asker: str, offer: Offer) -> None:
-        if offer.attempt in self.by_attempt or offer.attempt in self._streams.by_attempt or not _is_whole(offer):
+        if (
+            offer.attempt in self.by_attempt
+            or offer.attempt in self._streams.by_attempt
+            or not _is_whole(offer)
+        ):
             return
         leg, onward = offer.route[0], offer.route[1:]
         only_supplies = not (offer.reply or leg.computes)
@@ -110,7 +114,9 @@ class Jobs:
             cached_tokens = job.answer.cached_tokens
             work_s = profile.work_s(offer.context_tokens - cached_tokens, cached_tokens)
             on_done = partial(self._finish, job)
-            job.task = Prefill(cached_tokens, offer.context_tokens, work_s, job.due_s - leg.transfer_s, on_done)
+            job.task = Prefill(
+                cached_tokens, offer.context_tokens, work_s, job.due_s - leg.transfer_s, on_done
+            )
             job.task.urgent = offer.urgency is Urgency.RECOVERY
             if onward:
                 job.answer.ready_in_s = onward[0].transfer_s
@@ -143,7 +149,9 @@ class Jobs:
         own_s = self._lanes.alone_s(job.task) + offer.route[0].transfer_s if job.task else 0.0
         due_in_s = offer.due_in_s - own_s - self._rack.delay_to_s(job.supplier)
         tokens = offer.tokens if onward[0].computes else b""
-        passed = replace(offer, route=onward, tokens=tokens, due_in_s=due_in_s, reply=None, have_blocks=have_blocks)
+        passed = replace(
+            offer, route=onward, tokens=tokens, due_in_s=due_in_s, reply=None, have_blocks=have_blocks
+        )
         self._port.send(job.supplier, passed)
 
     def _on_granted(self, sender: str, granted: Granted) -> None:
@@ -177,7 +185,9 @@ class Jobs:
             on_refused=partial(self._fail, job, Shortage.LINK),
         )
         now_s = self._port.now_s()
-        head_start_s = self._lanes.alone_s(job.task) * 0.75 if job.task and job.offer.route[0].layered else 0.0
+        head_start_s = (
+            self._lanes.alone_s(job.task) * 0.75 if job.task and job.offer.route[0].layered else 0.0
+        )
         ready_in_s = max(job.ready_s - head_start_s - now_s, 0.0)
         if not self._outbound.far.open(job.far, region, ready_in_s, job.due_s - now_s):
             self._fail(job, Shortage.LINK)
@@ -200,7 +210,9 @@ class Jobs:
 
     def _on_far_blocks(self, sender: str, blocks: FarBlocks) -> None:
         now_s = self._port.now_s()
-        self._port.send(blocks.gate, Receipt(sender, blocks.attempt, blocks.number, blocks.charged_bytes, now_s))
+        self._port.send(
+            blocks.gate, Receipt(sender, blocks.attempt, blocks.number, blocks.charged_bytes, now_s)
+        )
         job = self.by_attempt.get(blocks.attempt)
         if job and sender == job.supplier:
             self._take(job, blocks.pieces, now_s)
@@ -288,7 +300,10 @@ class Jobs:
 
     def _fail(self, job: Job, shortage: Shortage, blame: str | None = None) -> None:
         if self._is_live(job):
-            self._port.send(job.asker, Declined(job.offer.attempt, blame or self._port.me.name, shortage, job.hold.tip.end))
+            self._port.send(
+                job.asker,
+                Declined(job.offer.attempt, blame or self._port.me.name, shortage, job.hold.tip.end),
+            )
             self._close(job)
 
     def _close(self, job: Job) -> None:
@@ -326,7 +341,14 @@ def _is_whole(offer: Offer) -> bool:
     return (
         length > 0
         and len(offer.hashes) == length // BLOCK_TOKENS * HASH_BYTES
-        and max(offer.first_block, *(later.expected_blocks for later in offer.route)) <= reusable_blocks(length)
-        and (not needs_tokens or len(offer.tokens) == (length - offer.first_block * BLOCK_TOKENS) * TOKEN_BYTES)
-        and (len(offer.route) > 1 if offer.reply and not leg.computes else needs_tokens or len(offer.route) == 1)
+        and max(offer.first_block, *(later.expected_blocks for later in offer.route))
+        <= reusable_blocks(length)
+        and (
+            not needs_tokens or len(offer.tokens) == (length - offer.first_block * BLOCK_TOKENS) * TOKEN_BYTES
+        )
+        and (
+            len(offer.route) > 1
+            if offer.reply and not leg.computes
+            else needs_tokens or len(offer.route) == 1
+        )
     )

@@ -39,7 +39,9 @@ class Owners:
                 wants_answer = now_s - self._heard_s[name] > _ASK_EVERY_S
                 if wants_answer:
                     self._asked_s.setdefault(name, now_s)
-                self._port.send(name, TokenFrame(packed[start : min(end, start + _FRAME_BYTES)], wants_answer))
+                self._port.send(
+                    name, TokenFrame(packed[start : min(end, start + _FRAME_BYTES)], wants_answer)
+                )
                 start += _FRAME_BYTES
 
     def take_silent(self) -> set[str]:

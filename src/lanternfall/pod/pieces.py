@@ -58,7 +58,9 @@ class Inbound:
     def take(self, piece: Piece, lands_s: float) -> bool:
         """False if the piece fails its check."""
         end_block = piece.first_block + blocks_in(piece.layer_group, piece.data)
-        if not (self.first_block <= piece.first_block < end_block <= self._most_blocks and self.passes(piece)):
+        if not (
+            self.first_block <= piece.first_block < end_block <= self._most_blocks and self.passes(piece)
+        ):
             return False
         if (piece.first_block, piece.layer_group) not in self._pieces:
             self._pieces[piece.first_block, piece.layer_group] = piece
@@ -85,7 +87,9 @@ class Inbound:
         landed = np.zeros(table.shape, np.bool_)
         for piece in self._pieces.values():
             blocks = slice(piece.first_block, piece.first_block + blocks_in(piece.layer_group, piece.data))
-            columns = list(range(ROW_WORDS)) if piece.layer_group == ALL_LAYERS else [0, 1 + piece.layer_group]
+            columns = (
+                list(range(ROW_WORDS)) if piece.layer_group == ALL_LAYERS else [0, 1 + piece.layer_group]
+            )
             table[blocks, columns] = np.frombuffer(piece.data, np.uint64).reshape(-1, len(columns))
             landed[blocks, columns] = True
         whole_blocks = int(landed[self.first_block :].all(axis=1).argmin())

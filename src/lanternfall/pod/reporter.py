@@ -27,7 +27,9 @@ class Reporter:
     def send_status(self) -> None:
         self._look_up_listeners()
         self._number += 1
-        self._port.broadcast(self._schedulers, Status(self._number, self.load(), self._rack.announcer.take_changes()))
+        self._port.broadcast(
+            self._schedulers, Status(self._number, self.load(), self._rack.announcer.take_changes())
+        )
 
     def load(self) -> Load:
         rack, lanes, me = self._rack, self._rack.lanes, self._port.me
@@ -66,7 +68,8 @@ class Reporter:
             queued_s=max(lanes.queue.work_s, 0.0),
             jobs=jobs,
             held_fraction=memory.held_fraction,
-            cached_fraction=(memory.cache.blocks - memory.cache.pinned_blocks) / max(memory.capacity_blocks, 1),
+            cached_fraction=(memory.cache.blocks - memory.cache.pinned_blocks)
+            / max(memory.capacity_blocks, 1),
         )
 
     def _look_up_listeners(self) -> None:

@@ -90,12 +90,17 @@ class Streams:
         if stream is None or stream.hold.tip.end != stream.context_tokens // BLOCK_TOKENS:
             return None
         reply = self._reply_of(stream)
-        made, known_bytes = reply[stream.inherited_bytes :], (offer.context_tokens - stream.context_tokens) * 4
+        made, known_bytes = (
+            reply[stream.inherited_bytes :],
+            (offer.context_tokens - stream.context_tokens) * 4,
+        )
         if not 0 <= known_bytes <= len(made):
             return None
         rows = self._memory.cache.rows_to(stream.hold.tip) + (stream.last_row if stream.tail_tokens else b"")
         if known := made[:known_bytes]:
-            rows = shares.continued(rows, stream.context_tokens, shares.compute(known, stream.context_tokens, rows))
+            rows = shares.continued(
+                rows, stream.context_tokens, shares.compute(known, stream.context_tokens, rows)
+            )
         ahead = made[known_bytes:]
         self._stop(stream, reply, GOES_ON, keep=False)
         return rows, ahead, shares.compute(ahead, offer.context_tokens, rows) if ahead else b""
@@ -127,7 +132,9 @@ class Streams:
             self._stop(stream, stream.early, end)
             return
         owner = self._owners.number_of(stream.scheduler)
-        stream.slot = self._batch.add(stream.attempt, owner, state, length + 1, stream.early, stream.reply, step)
+        stream.slot = self._batch.add(
+            stream.attempt, owner, state, length + 1, stream.early, stream.reply, step
+        )
         self._batch.set_room(stream.slot, stream.hold.end_block * BLOCK_TOKENS)
         self._by_slot[stream.slot] = stream
 
@@ -171,7 +178,9 @@ class Streams:
             count = min(int(len(self._by_slot) * (1 - 1 / fill) / 4) + 1, _MOVES_PER_TICK)
         else:
             return []
-        return list(islice((s for s in self._by_slot.values() if now_s - s.asked_to_move_s > _ASK_AGAIN_S), count))
+        return list(
+            islice((s for s in self._by_slot.values() if now_s - s.asked_to_move_s > _ASK_AGAIN_S), count)
+        )
 
     def _ask_to_move(self, streams: list[Stream], now_s: float) -> None:
         attempts = defaultdict(list)
@@ -213,4 +222,6 @@ class Streams:
             _, reply, end = self._lingering.get(attach.request_id, (0.0, b"", GOES_ON))
         position = min(attach.position, len(reply) // TOKEN_BYTES)
         running = stream is not None and stream.attempt == attach.attempt
-        self._port.send(scheduler, Replay(attach.attempt, position, reply[position * TOKEN_BYTES :], end, running))
+        self._port.send(
+            scheduler, Replay(attach.attempt, position, reply[position * TOKEN_BYTES :], end, running)
+        )

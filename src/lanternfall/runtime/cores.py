@@ -27,5 +27,9 @@ class Cores:
     def for_role(self, role: Role) -> Build:
         if role in POD_ROLES:
             return self.pod
-        builders: dict[Role, Build] = {"scheduler": self.scheduler, "link": self.gate, "controller": self.controller}
+        builders: dict[Role, Build] = {
+            "scheduler": self.scheduler,
+            "link": self.gate,
+            "controller": self.controller,
+        }
         return builders[role]

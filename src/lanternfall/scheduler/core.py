@@ -116,7 +116,11 @@ class Scheduler(Node):
         frames, senders, self._frames, self._senders = self._frames, self._senders, [], []
         rows = unpack_rows(b"".join(frames))
         if others := self.outlet.release(rows, self.port.now_s()):
-            sender_of = [sender for sender, frame in zip(senders, frames, strict=True) for _ in range(len(frame) // ROW_BYTES)]
+            sender_of = [
+                sender
+                for sender, frame in zip(senders, frames, strict=True)
+                for _ in range(len(frame) // ROW_BYTES)
+            ]
             for index in others:
                 slot, serial, position, count, end = rows[index, :TOKENS].tolist()
                 tokens = rows[index, TOKENS : TOKENS + min(count, ROW_TOKENS)].tobytes()
@@ -125,18 +129,31 @@ class Scheduler(Node):
     def _take(self, sender: str, attempt: int, position: int, tokens: bytes, end: int) -> None:
         stream, now_s = self.outlet.find(attempt), self.port.now_s()
         if not stream or not attempt >> 32 or attempt not in (stream.live, stream.replaced):
-            if not (stream and stream.trial and stream.trial.attempt == attempt):  # Its grant may be just behind.
+            if not (
+                stream and stream.trial and stream.trial.attempt == attempt
+            ):  # Its grant may be just behind.
                 self.port.send(sender, Cancel(attempt))
-        elif not self.outlet.take(stream, position, tokens, end, now_s) and now_s - stream.rewound_s > _REWIND_AT_MOST_EVERY_S:
+        elif (
+            not self.outlet.take(stream, position, tokens, end, now_s)
+            and now_s - stream.rewound_s > _REWIND_AT_MOST_EVERY_S
+        ):
             stream.rewound_s = now_s
-            self.port.send(stream.pods[0], Attach(stream.live, stream.request.id, self.outlet.position(stream), claim=False))
+            self.port.send(
+                stream.pods[0],
+                Attach(stream.live, stream.request.id, self.outlet.position(stream), claim=False),
+            )
 
     def _on_replay(self, sender: str, replay: Replay) -> None:
         if len(replay.tokens) % TOKEN_BYTES:
             return
         self._take(sender, replay.attempt, replay.position, replay.tokens, replay.end)
         stream = self.outlet.find(replay.attempt)
-        if stream and stream.live == replay.attempt and not (replay.running or stream.trial) and replay.end == GOES_ON:
+        if (
+            stream
+            and stream.live == replay.attempt
+            and not (replay.running or stream.trial)
+            and replay.end == GOES_ON
+        ):
             self.placer.fail_over(stream, None)
 
     def _end(self, stream: Stream, ending: Ending) -> None:
@@ -166,7 +183,9 @@ class Scheduler(Node):
             self._run_out(stream)
         for stream in self.outlet.overdue(now_s):
             if self.outlet.holds(stream):
-                route = stream.pods or tuple(leg.pod for leg in (stream.trial.plan.route if stream.trial else ()))
+                route = stream.pods or tuple(
+                    leg.pod for leg in (stream.trial.plan.route if stream.trial else ())
+                )
                 stream.avoid.update(pod for pod in route if self._needs(stream, pod))
                 self.placer.fail_over(stream, None)
 

@@ -56,7 +56,9 @@ class Directory:
         found ^= (halves[1::2] & _FINGERPRINT_MASK)[:, None]  # Leaves just the pod's number where it matches.
         found = found.ravel()
         places = (found <= _POD_MASK).nonzero()[0]
-        return dict(zip(found[places].tolist(), [place // _WAYS + 1 for place in places.tolist()], strict=True))
+        return dict(
+            zip(found[places].tolist(), [place // _WAYS + 1 for place in places.tolist()], strict=True)
+        )
 
     def _put(self, buckets: NDArray[np.uint32], words: NDArray[np.uint32]) -> NDArray[np.bool_]:
         found = self._table.take(buckets, axis=0)
@@ -75,7 +77,9 @@ class Directory:
 
     def _split(self, changes: Changes) -> tuple[NDArray[np.uint32], NDArray[np.uint32]]:
         counts = [len(keys) // HASH_BYTES for _, keys in changes]
-        packed = b"".join([keys[: count * HASH_BYTES] for (_, keys), count in zip(changes, counts, strict=True)])
+        packed = b"".join(
+            [keys[: count * HASH_BYTES] for (_, keys), count in zip(changes, counts, strict=True)]
+        )
         halves = np.frombuffer(packed, np.uint32)
         pods = np.array([pod for pod, _ in changes], np.uint32).repeat(counts)
         return halves[::2] & self._bucket_mask, halves[1::2] & _FINGERPRINT_MASK | pods

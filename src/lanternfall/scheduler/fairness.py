@@ -45,7 +45,9 @@ class Fairness:
         for index, name in enumerate(names):
             if self._asked[name] > left_tokens * weights[name] / left_weight:
                 # If even the smallest is cut short, marking all would favour nobody.
-                return set(names[index:] if index else [n for n in names if self._dwarfs(n, names[0], weights)])
+                return set(
+                    names[index:] if index else [n for n in names if self._dwarfs(n, names[0], weights)]
+                )
             left_tokens -= self._asked[name]
             left_weight -= weights[name]
         return set()

@@ -122,7 +122,9 @@ class Gossip:
                 schedulers = self._node.names_of("scheduler", name)
                 if not schedulers:
                     continue
-                informant = self._port.rng.choice([other for other in schedulers if other != informant] or schedulers)
+                informant = self._port.rng.choice(
+                    [other for other in schedulers if other != informant] or schedulers
+                )
                 self._informants[name] = informant, now_s
             self._port.send(informant, Follow())
         if self._port.rng.random() < 0.05:
@@ -143,7 +145,9 @@ class Gossip:
                 changes = self._to_relay[member.region]
                 if sum([len(each.added) + len(each.removed) for each in changes]) > _MOST_RELAYED_BYTES:
                     changes = []
-                self._port.send(follower, Summary(self._summaries_sent, loads, changes, list(home.links.values())))
+                self._port.send(
+                    follower, Summary(self._summaries_sent, loads, changes, list(home.links.values()))
+                )
         self._to_relay = defaultdict(list)
 
     def _on_summary(self, sender: str, summary: Summary) -> None:

@@ -79,9 +79,15 @@ def crossing(
         state, link = sender.region.links.get(pair[1]), view.fleet.link_between[pair]
         if state is None or state.leased_bytes_per_s <= 0:
             return None
-        send_s, wait_s, delay_s = size_bytes / state.leased_bytes_per_s, state.backlog_s, view.fleet.rtt_s(*pair)
+        send_s, wait_s, delay_s = (
+            size_bytes / state.leased_bytes_per_s,
+            state.backlog_s,
+            view.fleet.rtt_s(*pair),
+        )
         # A link's time is priced like a lane's, and rises with its queue, so that a flat rate is not free.
-        usd = size_bytes * link.egress_usd_per_gb / 1e9 + send_s * (0.25 + wait_s) * sender.base_usd_per_lane_s
+        usd = (
+            size_bytes * link.egress_usd_per_gb / 1e9 + send_s * (0.25 + wait_s) * sender.base_usd_per_lane_s
+        )
     whole_s = wait_s + send_s
     # Layered, sending starts when the first layer exists, and cannot end before the last has been sent.
     layered_s = max(whole_s - prefill_s * (1 - 1 / LAYER_GROUPS), send_s / LAYER_GROUPS)

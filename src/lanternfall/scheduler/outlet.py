@@ -116,7 +116,10 @@ class Outlet:
         for slot in slots[rows[:, POSITION] == 0].tolist():
             self._note_first_token(self.streams[slot], now_s)
         last = rows[:, END].nonzero()[0]
-        ended = [(self.streams[slot], end) for slot, end in zip(slots[last].tolist(), rows[last, END].tolist(), strict=True)]
+        ended = [
+            (self.streams[slot], end)
+            for slot, end in zip(slots[last].tolist(), rows[last, END].tolist(), strict=True)
+        ]
         self.door.deliver(rows)
         for stream, end in ended:
             if stream and self.holds(stream):
@@ -133,12 +136,18 @@ class Outlet:
         if tokens := tokens[(known - position) * TOKEN_BYTES :]:
             self.log.append(slot, tokens)
             self._position[slot] = known + len(tokens) // TOKEN_BYTES
-            self._expect_by_s[slot] = max(self._expect_by_s[slot] if stream.waiting else 0, now_s + self._patience_s[slot])
+            self._expect_by_s[slot] = max(
+                self._expect_by_s[slot] if stream.waiting else 0, now_s + self._patience_s[slot]
+            )
         if stream.silent_until:
             if self.position(stream) < stream.silent_until and end == GOES_ON:
                 return True
             known, resume, reply = stream.silent_until, stream.request.resume, self.log.read(slot)
-            if resume is None or self.position(stream) < known or crc32(reply[: known * TOKEN_BYTES]) != resume.crc:
+            if (
+                resume is None
+                or self.position(stream) < known
+                or crc32(reply[: known * TOKEN_BYTES]) != resume.crc
+            ):
                 self._on_ended(stream, Ending.MISMATCH)
                 return True
             stream.silent_until, tokens = 0, reply[known * TOKEN_BYTES :]

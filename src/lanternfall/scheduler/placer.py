@@ -104,7 +104,11 @@ class Placer:
     def _offer(self, stream: Stream, urgency: Urgency, due_s: float, now_s: float) -> bool:
         request = stream.request
         so_far = self._outlet.log.read(stream.slot) if stream.accepted else b""
-        hashes = self._hasher.extend(request.root, request.hashes, request.tokens + so_far) if so_far else request.hashes
+        hashes = (
+            self._hasher.extend(request.root, request.hashes, request.tokens + so_far)
+            if so_far
+            else request.hashes
+        )
         length = (len(request.tokens) + len(so_far)) // TOKEN_BYTES
         reusable = hashes[: reusable_blocks(length) * HASH_BYTES]
         output_tokens = self._tally.expected_output_tokens(request)
@@ -120,7 +124,9 @@ class Placer:
         rtts_s = [self._view.pods[leg.pod].region.rtt_s for leg in plan.route]
         due_in_s = due_s - now_s - rtts_s[0] - FIRST_STEP_S * 4 / 3
         name, patience_s = self._port.me.name, self._patience_s(stream)
-        offer = offer_for(stream, trial, name, so_far, hashes, due_in_s=due_in_s, patience_s=patience_s, now_s=now_s)
+        offer = offer_for(
+            stream, trial, name, so_far, hashes, due_in_s=due_in_s, patience_s=patience_s, now_s=now_s
+        )
         self._port.send(plan.route[0].pod, offer)
         if not stream.live:
             self._outlet.expect_by(stream, now_s + patience_s + 2 * sum(rtts_s))
@@ -152,7 +158,9 @@ class Placer:
         if not stream.accepted and self._outlet.holds(stream):
             stream.accepted = True
             decode = self._view.pods.get(sender)
-            self._tally.note_accepted(trial.context_tokens, placement, bool(decode and decode.region is not self._view.home))
+            self._tally.note_accepted(
+                trial.context_tokens, placement, bool(decode and decode.region is not self._view.home)
+            )
             self._outlet.door.accepted(stream.request, stream.slot)
 
     def _on_declined(self, _: str, declined: Declined) -> None:
@@ -176,7 +184,9 @@ class Placer:
         pod = self._view.pods.get(declined.pod)
         if pod and declined.shortage is Shortage.STALE and trial.urgency is not Urgency.MOVE:
             request = stream.request
-            hashes = self._hasher.extend(request.root, request.hashes, request.tokens + self._outlet.log.read(stream.slot))
+            hashes = self._hasher.extend(
+                request.root, request.hashes, request.tokens + self._outlet.log.read(stream.slot)
+            )
             if gone := hashes[declined.hit_blocks * HASH_BYTES :]:
                 self._view.directory.forget(pod.number, gone)
             return
@@ -188,7 +198,9 @@ class Placer:
         if stream.accepted:
             stream.waits += 1
             # On the next turn, so that a thousand failovers do not hold up the tokens of other streams.
-            self._port.call_at(self._port.now_s() + (0 if stream.waits < _MOST_OFFERS else _WAIT_S), self.place, stream)
+            self._port.call_at(
+                self._port.now_s() + (0 if stream.waits < _MOST_OFFERS else _WAIT_S), self.place, stream
+            )
         elif stream.offers < _MOST_OFFERS + 2 * stream.gave_up_on_good:
             self.place(stream)
         else:

@@ -61,7 +61,9 @@ class JointPlanner(Planner):
         self._lane_usd_per_s = profile.spot_usd_per_hour / 3600 / profile.lanes
         self._block_usd = profile.work_s(BLOCK_TOKENS, 0) * self._lane_usd_per_s  # To recompute one.
         block_gb = profile.kv_bytes_per_token * BLOCK_TOKENS / 1e9
-        self._links_are_cheap = any(k.egress_usd_per_gb * block_gb < 3 * self._block_usd for k in view.fleet.links)
+        self._links_are_cheap = any(
+            k.egress_usd_per_gb * block_gb < 3 * self._block_usd for k in view.fleet.links
+        )
 
     def plan(self, need: Need) -> Plan | None:
         held = Holdings(self.view, need)
@@ -71,7 +73,9 @@ class JointPlanner(Planner):
         options = self._options(need, held, pods, across=self._links_are_cheap)
         if not options:
             for region in self.view.regions.values():
-                pods += self._some([pod for pod in region.light_pods if pod.name not in need.avoid] or region.pods)
+                pods += self._some(
+                    [pod for pod in region.light_pods if pod.name not in need.avoid] or region.pods
+                )
             options = self._options(need, held, pods, across=True)
         if not options:
             return None
@@ -89,7 +93,9 @@ class JointPlanner(Planner):
         """One where this request's saving would repay the round trip. So large, cold requests leave first."""
         home = self.view.home
         cached_blocks = held.blocks[held.by_region[home][0]] if home in held.by_region else 0
-        lane_s = (need.context_tokens / BLOCK_TOKENS - cached_blocks) * self._block_usd / self._lane_usd_per_s + 0.1
+        lane_s = (
+            need.context_tokens / BLOCK_TOKENS - cached_blocks
+        ) * self._block_usd / self._lane_usd_per_s + 0.1
         delay_usd_per_s = _DELAY_PRICE * self._lane_usd_per_s * self.view.delay_factor
         regions, gains = [], []
         for region in self.view.regions.values():
@@ -112,18 +118,28 @@ class JointPlanner(Planner):
                 sources = held.by_region.get(pod.region, ())[:1] or (None,)
                 if across and (deepest := next(iter(held.blocks), pod)).region is not pod.region:
                     sources = [*sources, deepest]
-                prefills += [option for source in sources if (option := self._prefill(need, held, pod, source))]
+                prefills += [way for source in sources if (way := self._prefill(need, held, pod, source))]
         decoders: dict[RegionView, list[PodView]] = {}
         for region in dict.fromkeys([prefill.pod.region for prefill in prefills] + [self.view.home] * across):
             choices = [pod for pod in self._some(region.light_decoders) if self._decodes(need, pod)]
             choices = choices or [pod for pod in region.decoders if self._decodes(need, pod)][:1]
             decoders[region] = sorted(choices, key=attrgetter("decode_usd_per_s"))[:1]
-        far = [pod for choices in decoders.values() for pod in choices] + list(held.blocks)[:2] if across else []
+        far = (
+            [pod for choices in decoders.values() for pod in choices] + list(held.blocks)[:2]
+            if across
+            else []
+        )
         options = []
         for prefill in prefills:
             pod = prefill.pod
-            for decode in dict.fromkeys([pod if pod.load.decodes else pod.partner, *decoders[pod.region], *far]):
-                if decode and self._decodes(need, decode) and (option := self._join(need, held, prefill, decode)):
+            for decode in dict.fromkeys(
+                [pod if pod.load.decodes else pod.partner, *decoders[pod.region], *far]
+            ):
+                if (
+                    decode
+                    and self._decodes(need, decode)
+                    and (option := self._join(need, held, prefill, decode))
+                ):
                     options.append(option)
         return options
 
@@ -132,7 +148,9 @@ class JointPlanner(Planner):
         has_room = pod.decode_fill < _MOST_FILL[need.urgency]
         return has_room and load.decodes and load.open and pod.up and pod.name not in need.avoid
 
-    def _prefill(self, need: Need, held: Holdings, pod: PodView, source: PodView | None) -> PrefillOption | None:
+    def _prefill(
+        self, need: Need, held: Holdings, pod: PodView, source: PodView | None
+    ) -> PrefillOption | None:
         cached_blocks = own_blocks = held.blocks.get(pod, 0)
         fetch, usd = NO_CROSSING, 0.0
         if source and held.blocks[source] - own_blocks >= _WORTH_FETCHING_BLOCKS and _can_move(source, pod):
@@ -155,7 +173,9 @@ class JointPlanner(Planner):
         if soonest_s > need.budget_s or (need.urgency is Urgency.THRIFTY and pod.wait_s > 0.1):
             return None
         usd += fetch.usd + work_s * pod.load.pace * pod.prefill_usd_per_s
-        return PrefillOption(pod, source, own_blocks, cached_blocks, work_s, fetch, soonest_s, running_s + pod.wait_s, usd)
+        return PrefillOption(
+            pod, source, own_blocks, cached_blocks, work_s, fetch, soonest_s, running_s + pod.wait_s, usd
+        )
 
     def _join(self, need: Need, held: Holdings, prefill: PrefillOption, decode: PodView) -> Option | None:
         pod, profile, length = prefill.pod, decode.profile, need.context_tokens
@@ -163,7 +183,9 @@ class JointPlanner(Planner):
         if decode is not pod:
             is_far = pod.region is not decode.region
             moved_tokens = length - decode_blocks * BLOCK_TOKENS
-            if not _can_move(pod, decode) or (is_far and length - prefill.cached_blocks * BLOCK_TOKENS > _MOST_RELAYED_TOKENS):
+            if not _can_move(pod, decode) or (
+                is_far and length - prefill.cached_blocks * BLOCK_TOKENS > _MOST_RELAYED_TOKENS
+            ):
                 return None
             if is_far or moved_tokens > 16_000:  # Less crosses a fabric too quickly to matter.
                 priced = crossing(self.view, pod, decode, moved_tokens, prefill.work_s)
@@ -171,7 +193,9 @@ class JointPlanner(Planner):
                     return None
                 handoff = priced
             shared_blocks = prefill.cached_blocks / 2 if decode is pod.partner else 0
-            usd += handoff.usd + (moved_tokens / BLOCK_TOKENS - shared_blocks) * self._block_usd * _TRANSIT_RENT
+            usd += (
+                handoff.usd + (moved_tokens / BLOCK_TOKENS - shared_blocks) * self._block_usd * _TRANSIT_RENT
+            )
         after_s = handoff.seconds + FIRST_STEP_S + decode.region.rtt_s
         if prefill.soonest_s + after_s > need.budget_s:
             return None
@@ -192,14 +216,30 @@ class JointPlanner(Planner):
             route.insert(0, Leg(decode.name, False, best.decode_blocks))
         if source := prefill.source:
             gives_up = source.region is pod.region
-            route.append(Leg(source.name, False, prefill.cached_blocks, False, prefill.fetch.seconds, gives_up))
+            route.append(
+                Leg(source.name, False, prefill.cached_blocks, False, prefill.fetch.seconds, gives_up)
+            )
         alternatives = tuple(
-            Alternative(lost.prefill.pod.name, lost.decode.name, lost.transport(length), lost.predicted_s, lost.cost_usd)
+            Alternative(
+                lost.prefill.pod.name,
+                lost.decode.name,
+                lost.transport(length),
+                lost.predicted_s,
+                lost.cost_usd,
+            )
             for lost in options[1:3]
         )
         keeper = pod if pod.region is decode.region else decode
         reason = _reason(options, self.view.home)
-        return Plan(tuple(route), prefill.cached_blocks, keeper.name, best.predicted_s, best.cost_usd, reason, alternatives)
+        return Plan(
+            tuple(route),
+            prefill.cached_blocks,
+            keeper.name,
+            best.predicted_s,
+            best.cost_usd,
+            reason,
+            alternatives,
+        )
 
 
 def _can_move(sender: PodView, receiver: PodView) -> bool:
@@ -214,7 +254,11 @@ def _reason(options: list[Option], home: RegionView) -> str:
     if best.prefill.cached_blocks > second.prefill.cached_blocks:
         edge = "more of the prompt is cached there"
     elif best.decode.region is not second.decode.region:
-        edge = "it stays in the client's region" if best.decode.region is home else "lanes are cheaper in that region"
+        edge = (
+            "it stays in the client's region"
+            if best.decode.region is home
+            else "lanes are cheaper in that region"
+        )
     elif best.prefill.own_blocks > second.prefill.own_blocks:
         edge = "its prefill pod already holds the prefix"
     elif best.prefill.pod is not second.prefill.pod:

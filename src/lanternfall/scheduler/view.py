@@ -123,7 +123,9 @@ class FleetView:
         pod.load, pod.heard_s, pod.up = load, now_s, True
         queue_s = load.queued_s * load.pace / max(load.prefill_lanes, 1)
         pod.decode_fill = load.decode_fill
-        pod.occupancy = min(load.decode_fill, 1.5) + load.busy_lanes / pod.profile.lanes + queue_s / _QUEUE_SCALE_S
+        pod.occupancy = (
+            min(load.decode_fill, 1.5) + load.busy_lanes / pod.profile.lanes + queue_s / _QUEUE_SCALE_S
+        )
         pod.wait_s = load.next_lane_s + queue_s
         return pod
 
@@ -142,7 +144,9 @@ class FleetView:
             return
         occupancy = sum([min(pod.occupancy, 2.0) for pod in usable]) / len(usable)
         if decoders:  # A region whose decode lanes are full is full, however idle its prefill pods.
-            occupancy = max(occupancy, 3 * sum([min(pod.decode_fill, 1.0) for pod in decoders]) / len(decoders) - 1.8)
+            occupancy = max(
+                occupancy, 3 * sum([min(pod.decode_fill, 1.0) for pod in decoders]) / len(decoders) - 1.8
+            )
         region.occupancy += _SMOOTHING * (occupancy - region.occupancy)
         region.congestion = 1 + _REGION_SLOPE * max(region.occupancy - _FREE_OCCUPANCY, 0.0)
         region.usd_per_lane_s = usable[0].base_usd_per_lane_s * region.congestion

@@ -24,7 +24,9 @@ class Urgency(IntEnum):
     RECOVERY = 0  # An accepted stream that has stopped. It goes first, and may use the headroom.
     MOVE = 1  # An accepted stream that is still running elsewhere.
     NEW = 2
-    THRIFTY = 3  # Taken only where it is in nobody's way: it is late already, or its tenant is over its share.
+    THRIFTY = (
+        3  # Taken only where it is in nobody's way: it is late already, or its tenant is over its share.
+    )
 
 
 class Shortage(IntEnum):
