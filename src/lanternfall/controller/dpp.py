@@ -15,7 +15,7 @@ from msgspec import Struct, field
 
 from lanternfall.controller.objective import LOSS_FRACTIONS, LOSS_ODDS, Objective, Vector, minimise
 from lanternfall.controller.outlook import Outlook
-from lanternfall.controller.sizer import Plan, Size, View, recall
+from lanternfall.controller.sizer import Plan, Size, View, lane_factor, recall
 from lanternfall.model.fleet import Fleet
 
 _ALLOWED_MISSES = 0.005  # Half of what a held load may miss.
@@ -23,6 +23,7 @@ _MOST_MISSES = 0.03  # One slot's charge is capped, so that one outage is not pa
 _MOST_DEBT = 10.0
 _MOST_QUEUE_SLOTS = 2.0
 _REACTION_S = 5.0  # From a notice to its replacement's order, and from a boot to the first request.
+_NOTICE_DRAIN_S = 40.0  # A pod works through its notice until this much is left.
 _PRIOR_S = 7200.0  # The stated preemption rate counts as much as this long of watching.
 
 
@@ -141,15 +142,15 @@ class DriftPlusPenalty:
         losses = kept.preempted_pods + fleet.sizing.preemptions_per_pod_hour * prior_pod_hours
         per_pod_s = losses / max(kept.spot_pod_hours + prior_pod_hours, 1.0) / 3600
         reclaims_per_s = per_pod_s / float(LOSS_FRACTIONS @ LOSS_ODDS)
-        return np.full(len(fleet.regions), reclaims_per_s * (fleet.boot_s + _REACTION_S))
+        warned_s = np.array([region.preemption_notice_s - _NOTICE_DRAIN_S for region in fleet.regions])
+        exposure: Vector = reclaims_per_s * (fleet.boot_s + _REACTION_S - warned_s.clip(0, fleet.boot_s))
+        return exposure
 
     def _factors(self, view: View, kept: _Memory) -> dict[str, float]:
         factors = {}
         for name, region in view.regions.items():
-            usd_per_hour = min(region.spot_usd_per_hour, region.on_demand_usd_per_hour)
-            price = usd_per_hour / self._fleet.default_profile.spot_usd_per_hour
             queue_slots = kept.queue_pod_s[name] / self._slot_s / max(region.rented.pods, 1)
-            factors[name] = price**self._tuning.steering * (1 + queue_slots)
+            factors[name] = lane_factor(self._fleet, name, region, self._tuning.steering) * (1 + queue_slots)
         return factors
 
 

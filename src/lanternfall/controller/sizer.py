@@ -6,10 +6,13 @@ out safely are the controller's work, and the same for every sizer.
 Load is counted in *pods*: 1.0 keeps every lane of one pod busy.
 """
 
+import math
 from typing import Protocol, TypeVar
 
 import msgspec
 from msgspec import Struct, field
+
+from lanternfall.model.fleet import Fleet
 
 Memory = TypeVar("Memory", bound=Struct)
 
@@ -63,6 +66,13 @@ class Plan(Struct, frozen=True):
 class Sizer(Protocol):
     def decide(self, view: View, memory: bytes) -> tuple[Plan, bytes]:
         """A pure function. `memory` is what it last returned, under any leader, or empty."""
+
+
+def lane_factor(fleet: Fleet, name: str, region: RegionView, steering: float) -> float:
+    """The factor that makes the planner see the region's price, to the power `steering`."""
+    usd_per_hour = min(region.spot_usd_per_hour, region.on_demand_usd_per_hour)
+    price = usd_per_hour / fleet.default_profile.spot_usd_per_hour
+    return math.pow(price, steering) / fleet.region_named[name].spot_price_factor
 
 
 def recall(memory: bytes, kind: type[Memory]) -> Memory:

@@ -13,7 +13,7 @@ import msgspec
 from msgspec import Struct, field
 
 from lanternfall.controller.outlook import Outlook
-from lanternfall.controller.sizer import Plan, RegionView, Size, View, recall
+from lanternfall.controller.sizer import Plan, RegionView, Size, View, lane_factor, recall
 from lanternfall.model.fleet import Fleet
 
 
@@ -87,11 +87,10 @@ class Forecast:
 
 
 def _plan(fleet: Fleet, view: View, pods: dict[str, int], steering: float) -> Plan:
-    base = fleet.default_profile.spot_usd_per_hour
     sizes, factors = {}, {}
     for name, region in view.regions.items():
         sizes[name] = _buy(region, max(pods[name], fleet.region_named[name].min_pods))
-        factors[name] = (min(region.spot_usd_per_hour, region.on_demand_usd_per_hour) / base) ** steering
+        factors[name] = lane_factor(fleet, name, region, steering)
     return Plan(sizes, factors)
 
 

@@ -23,6 +23,7 @@ from lanternfall.world.cloud import Cloud
 from lanternfall.world.cloud_desk import CloudDesk
 
 _DRAINING_S = 25.0
+_NOTICE_DRAIN_S = 40.0
 
 
 @dataclass(frozen=True)
@@ -139,7 +140,9 @@ class FluidFleet:
         self.launches[name] += 1
 
     def warn(self, name: str, within_s: float) -> None:
-        self.pods[name].on_message(CLOUD_NODE, Drain(0, within_s))
+        clock = self.cluster.clock
+        notice = Drain(0, _NOTICE_DRAIN_S)
+        clock.call_at(clock.now_s + within_s - _NOTICE_DRAIN_S, self.pods[name].on_message, CLOUD_NODE, notice)
 
     def end(self, name: str) -> None:
         if self.pods.pop(name, None):
