@@ -23,7 +23,7 @@ _MOST_MISSES = 0.03  # One slot's charge is capped, so that one outage is not pa
 _MOST_DEBT = 10.0
 _MOST_QUEUE_SLOTS = 2.0
 _REACTION_S = 5.0  # From a notice to its replacement's order, and from a boot to the first request.
-_NOTICE_DRAIN_S = 40.0  # A pod works through its notice until this much is left.
+_NOTICE_DRAIN_S = 30.0  # A pod works through its notice until this much is left.
 _PRIOR_S = 7200.0  # The stated preemption rate counts as much as this long of watching.
 
 

@@ -23,7 +23,7 @@ from lanternfall.world.cloud import Cloud
 from lanternfall.world.cloud_desk import CloudDesk
 
 _DRAINING_S = 25.0
-_NOTICE_DRAIN_S = 40.0
+_NOTICE_DRAIN_S = 30.0
 
 
 @dataclass(frozen=True)
@@ -142,7 +142,9 @@ class FluidFleet:
     def warn(self, name: str, within_s: float) -> None:
         clock = self.cluster.clock
         notice = Drain(0, _NOTICE_DRAIN_S)
-        clock.call_at(clock.now_s + within_s - _NOTICE_DRAIN_S, self.pods[name].on_message, CLOUD_NODE, notice)
+        clock.call_at(
+            clock.now_s + within_s - _NOTICE_DRAIN_S, self.pods[name].on_message, CLOUD_NODE, notice
+        )
 
     def end(self, name: str) -> None:
         if self.pods.pop(name, None):
@@ -184,11 +186,12 @@ def _share_out(demand: dict[str, float], pods: Counter[str], factors: dict[str, 
 
     def loads(price: float) -> dict[str, float]:
         def filled(region: str, lane_price: float) -> float:
-            return pods[region] * math.pow(max(1 - factors.get(region, 1.0) / lane_price, 0.0), 0.25)
+            congestion = lane_price / factors.get(region, 1.0) - 1  # The planner's rule, backwards.
+            return pods[region] * min(max(0.55 + min(congestion / 2, 5 * congestion), 0.0), 0.97)
 
         return {r: min(max(demand[r], filled(r, price / 1.1)), filled(r, price * 1.1)) for r in demand}
 
-    low, high, total = 0.1, 100.0, sum(demand.values())
+    low, high, total = 0.1, 20.0, sum(demand.values())
     for _ in range(14):
         price = math.sqrt(low * high)
         low, high = (price, high) if sum(loads(price).values()) < total else (low, price)
