@@ -189,7 +189,7 @@ async def pester(
 
 
 async def fuzz(site: Site, requests: int, seed: int, clients: int = 8) -> Counter[int]:
-    """Counts the first status of each answer; 0 is a request that was still unfinished when its client left."""
+    """Counts the first status of each answer; 0 is a request that its client left unfinished."""
     complaints: list[Any] = []
     handler = logging.Handler(logging.ERROR)
     handler.emit = complaints.append

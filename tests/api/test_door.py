@@ -1,5 +1,6 @@
 import asyncio
 import socket
+import threading
 
 import openai
 import pytest
@@ -143,6 +144,16 @@ async def test_a_stop_string_across_tokens_is_never_shown_and_frees_the_pod(rig)
         site.core.emit(1)
     await heard.until()
     assert (heard.text, heard.tokens, heard.ending, site.core.jobs) == (before[:-2], reply[:6], "stop", {})
+
+
+async def test_a_long_prompt_is_tokenised_aside_while_other_requests_go_on(site, monkeypatch):
+    prompt, encode, may_finish = expected([7], 60_000), TOKENIZER.encode, threading.Event()
+    monkeypatch.setattr(TOKENIZER, "encode", lambda text: may_finish.wait(30) and encode(text))
+    long = asyncio.create_task(site.run(completion(prompt=TOKENIZER.decode(prompt))))
+    await eventually(lambda: site.door._prompts.tasks)
+    assert (await site.run(completion())).ending == "length" and not long.done()
+    may_finish.set()
+    assert (await long).tokens == expected(prompt, 20)
 
 
 async def test_a_disconnect_cancels(rig):

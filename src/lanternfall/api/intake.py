@@ -54,7 +54,7 @@ class Intake:
     def order(self, http: HttpRequest, account: Account, chat: bool) -> Order:
         options = read_options(http.body)
         allowed_ms = _allowed_ms(http.headers.get(b"x-deadline-ms"))
-        tokens = self.tokenize(options, chat)
+        tokens = self._tokenize(options, chat)
         max_tokens = _max_tokens(options, len(tokens) // TOKEN_BYTES, "messages" if chat else "prompt")
         ignore_eos = _ignores_eos(options, max_tokens)
         root = self._hasher.root(account.cache_domain, options.cache_salt)
@@ -93,7 +93,18 @@ class Intake:
         wishes = options.stream, options.return_token_ids, bool(options.stream_options.include_usage)
         return Order(request, account, ticket, bookmark, fingerprint, options.stops, chat, *wishes)
 
-    def tokenize(self, options: Options, chat: bool) -> bytes:
+    def preview(self, http: HttpRequest) -> bytes:
+        """The answer to `/tokenize`."""
+        options = read_options(http.body)
+        chat = options.messages is not None
+        tokens = memoryview(self._tokenize(options, chat)).cast("I")
+        if len(tokens) > 4 * MAX_CONTEXT_TOKENS:  # Enough to tell a caller how much to cut.
+            raise invalid("messages" if chat else "prompt", "is far too long", "context_length_exceeded")
+        texts = [self._tokenizer.texts[token] for token in tokens] if options.return_token_strs else None
+        sizes = {"count": len(tokens), "max_model_len": MAX_CONTEXT_TOKENS}
+        return msgspec.json.encode({**sizes, "tokens": tokens.tolist(), "token_strs": texts})
+
+    def _tokenize(self, options: Options, chat: bool) -> bytes:
         if options.model not in (None, self._model):
             raise ApiError(404, "model_not_found", f"`model` must be {self._model}.", "model")
         return self._conversation(options) if chat else self._prompt(options.prompt)

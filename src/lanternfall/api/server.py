@@ -8,6 +8,7 @@ from collections.abc import Callable, Coroutine
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
+from itertools import chain
 from pathlib import Path
 from ssl import SSLContext
 from typing import TYPE_CHECKING
@@ -15,16 +16,16 @@ from typing import TYPE_CHECKING
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
 
 from lanternfall.api import errors
+from lanternfall.api.errands import Errands
 from lanternfall.api.errors import ApiError
 from lanternfall.api.http import Connection, HttpRequest, Listener
-from lanternfall.api.ids import Notary, Ticket
+from lanternfall.api.ids import Notary
 from lanternfall.api.intake import Intake
 from lanternfall.api.keys import Account, Keyring
 from lanternfall.api.ledger.archive import Archive
 from lanternfall.api.ledger.reader import NOT_FOUND, Reader
 from lanternfall.api.ledger.writer import Writer
 from lanternfall.api.metrics import Metrics
-from lanternfall.api.options import read_options
 from lanternfall.api.shapes import to_json
 from lanternfall.api.streams import SWEEP_S, Streams
 from lanternfall.api.tokenizer import load_tokenizer
@@ -37,7 +38,7 @@ if TYPE_CHECKING:
 log = logging.getLogger(__name__)
 
 MAX_CONNECTIONS = 50_000
-MAX_LOOKUPS = 1024
+MAX_LOOKUPS, MAX_LARGE_BODIES = 1024, 32
 _SPARE_DESCRIPTORS = 512  # For pods, peers and the spool: clients must not be able to take them all.
 _FAREWELL_S = 2.0
 
@@ -48,18 +49,20 @@ class FrontDoor:
     def __init__(self, scheduler: "Scheduler", connection: store.Connection, disk: Path) -> None:
         """Takes a second or two, to load the tokenizer."""
         charter, fleet = scheduler.charter, scheduler.charter.fleet
-        self._tokenizer, self._notary = load_tokenizer(fleet.tokenizer), Notary(charter.secret)
+        tokenizer, self._notary = load_tokenizer(fleet.tokenizer), Notary(charter.secret)
         self._keyring, self._metrics = Keyring(fleet), Metrics(fleet.model)
-        self._intake = Intake(charter, self._tokenizer, self._notary)
+        self._intake = Intake(charter, tokenizer, self._notary)
         archive = Archive(connection, fleet)
         self._writer = Writer(archive, disk / "ledger", self._metrics)
-        name, parts = scheduler.port.me.name, (self._tokenizer, self._notary, self._writer, self._metrics)
+        name, parts = scheduler.port.me.name, (tokenizer, self._notary, self._writer, self._metrics)
         self.streams = scheduler.door = Streams(scheduler, name, fleet.model, *parts)
         self._reader = Reader(scheduler, archive, self.streams)
         self.listener = Listener(self._handle, self._metrics.count_response, _connection_limit())
         self._metrics.connections.set_function(lambda: len(self.listener.connections))
         self._duties: list[asyncio.Task[None]] = []
-        self._lookups: set[asyncio.Task[None]] = set()
+        self._lookups = Errands(MAX_LOOKUPS, errors.CROWDED)
+        # `/tokenize` needs no key, so it must not be able to keep real work waiting.
+        self._prompts, self._previews = (Errands(MAX_LARGE_BODIES, errors.CROWDED) for _ in range(2))
         self._model = {
             "id": fleet.model,
             "object": "model",
@@ -92,9 +95,10 @@ class FrontDoor:
         listener = self.listener
         listener.draining = True
         self._server.close()
-        await _until(lambda: not self.streams.open and not self._lookups, within_s)
+        errands = (self._lookups.tasks, self._prompts.tasks, self._previews.tasks)
+        await _until(lambda: not self.streams.open and not any(errands), within_s)
         self.streams.send_away()
-        for task in (*self._duties, *self._lookups):
+        for task in chain(self._duties, *errands):
             task.cancel()
         for connection in list(listener.connections):
             connection.transport.close()  # After what has been written.
@@ -130,7 +134,8 @@ class FrontDoor:
         account = self._account(http)
         if not http.headers.get(b"last-event-id"):
             account.admit(time.monotonic())  # Before tokenising, so that a refusal costs little.
-        self.streams.begin(connection, self._intake.order(http, account, chat))
+        order = partial(self._intake.order, http, account, chat)
+        self._prompts.read(connection, len(http.body), order, partial(self.streams.begin, connection))
 
     def _list_models(self, connection: Connection, http: HttpRequest) -> None:
         self._account(http)
@@ -141,18 +146,8 @@ class FrontDoor:
         connection.respond(200, to_json(self._model))
 
     def _tokenize(self, connection: Connection, http: HttpRequest) -> None:
-        options = read_options(http.body)
-        tokens = (
-            memoryview(self._intake.tokenize(options, chat=options.messages is not None)).cast("I").tolist()
-        )
-        texts = [self._tokenizer.texts[token] for token in tokens] if options.return_token_strs else None
-        reply = {
-            "count": len(tokens),
-            "max_model_len": MAX_CONTEXT_TOKENS,
-            "tokens": tokens,
-            "token_strs": texts,
-        }
-        connection.respond(200, to_json(reply))
+        preview = partial(self._intake.preview, http)
+        self._previews.read(connection, len(http.body), preview, partial(connection.respond, 200))
 
     def _health(self, connection: Connection, http: HttpRequest) -> None:
         connection.respond(200, b"", content_type=b"text/plain")
@@ -165,20 +160,11 @@ class FrontDoor:
         ticket = self._notary.read_ticket(self._account(http).name, request_id)
         if ticket is None:
             raise replace(NOT_FOUND)
-        if len(self._lookups) >= MAX_LOOKUPS:
-            raise ApiError(429, "overloaded", "Too many look-ups are in progress. Try again shortly.")
-        task = asyncio.create_task(self._look_up(connection, ticket))
-        self._lookups.add(task)
-        task.add_done_callback(self._lookups.discard)
 
-    async def _look_up(self, connection: Connection, ticket: Ticket) -> None:
-        try:
+        async def look_up() -> None:
             connection.respond(200, to_json(await self._reader.describe(ticket)))
-        except ApiError as error:
-            connection.refuse(error)
-        except Exception:
-            log.exception("a look-up failed")
-            connection.refuse(errors.BUG)
+
+        self._lookups.start(connection, look_up)
 
 
 async def _for_ever(duty: Callable[[], Coroutine[None, None, None]]) -> None:
