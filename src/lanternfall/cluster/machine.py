@@ -93,7 +93,11 @@ class Machine:
         setup, supervisor = self._setup, self._supervisor
         mine = [spec for spec in setup.layout.nodes if spec.machine == setup.machine]
         for spec in mine:
-            if spec.role == "store" or spec.far_region:
+            if spec.far_region:
+                supervisor.start(spec)
+        await self._until_ready()  # A store that finds its wire closed waits a second to try again.
+        for spec in reversed(mine):  # Each store dials those after it.
+            if spec.role == "store":
                 supervisor.start(spec)
         if any(spec.role == "scheduler" for spec in mine):
             # Built while the store holds its election, and then shared by every scheduler that is forked.
@@ -103,16 +107,21 @@ class Machine:
         for spec in mine:
             if spec.name not in supervisor.children:
                 supervisor.start(spec)
-        while not all(child.ready or child.spec.role == "store" for child in supervisor.children.values()):
-            for name, child in supervisor.children.items():
-                if child.failure:
-                    raise InputError(f"{name} could not start: {child.failure} (see {setup.state / 'logs'})")
-            await asyncio.sleep(0.05)
+        await self._until_ready()
         await asyncio.sleep(_SETTLE_S)
         self._ready, self._await_others_until_s = True, monotonic() + _AWAIT_OTHERS_S
         self._write_roster()
         asyncio.get_running_loop().call_later(_AWAIT_OTHERS_S + 0.1, self._write_roster)
         await (self._keep_reporting() if setup.machine else asyncio.Future())
+
+    async def _until_ready(self) -> None:
+        """Stores do not report: the nodes that join through them are the proof."""
+        children, logs = self._supervisor.children, self._setup.state / "logs"
+        while not all(child.ready or child.spec.role == "store" for child in children.values()):
+            for name, child in children.items():
+                if child.failure:
+                    raise InputError(f"{name} could not start: {child.failure} (see {logs})")
+            await asyncio.sleep(0.02)
 
     async def _stop(self) -> None:
         """Schedulers drain while pods still serve, and everyone says goodbye while the store still listens."""
@@ -122,7 +131,9 @@ class Machine:
             child.wanted = False
             child.signal(signal.SIGCONT)
         await self._supervisor.stop((c for c in children if c.spec.role == "scheduler"), _DRAIN_S)
-        await self._supervisor.stop((c for c in children if c.spec.role not in ("store", "world")), _EXIT_S)
+        await self._supervisor.stop(
+            (c for c in children if c.spec.role != "store" and not c.spec.far_region), _EXIT_S
+        )
         await self._supervisor.stop(children, _EXIT_S)
 
     def _run_only(self, orders: list[PodOrder]) -> None:

@@ -33,8 +33,13 @@ def become_store(setup: Setup, spec: Spec) -> NoReturn:
 
 def _config(setup: Setup, spec: Spec) -> dict[str, Any]:
     layout, route_key = setup.layout, key_for("store-route", setup.secret)
-    others = [store for store in layout.stores if store != spec]
-    routes = [layout.way_to_store(spec.region, other, other.route_port) for other in others]
+    # Of each pair only one dials: across a slow link, two that dial at once each drop the other's as a duplicate.
+    # The other lists an address that leads nowhere, since NATS sizes its first quorum by counting routes.
+    rank = [store.name for store in layout.stores].index(spec.name)
+    routes = [
+        layout.way_to_store(spec.region, other, other.route_port) if n > rank else f"{LOOPBACK}:{n + 1}"
+        for n, other in enumerate(layout.stores)
+    ]
     config: dict[str, Any] = {
         "server_name": spec.name,
         "listen": f"{setup.bind_host}:{spec.port}",
@@ -61,7 +66,7 @@ def _config(setup: Setup, spec: Spec) -> dict[str, Any]:
     if tls := setup.tls:
         files = {"ca_file": str(tls.ca_file), "cert_file": str(tls.cert_file), "key_file": str(tls.key_file)}
         config["tls"] = cluster["tls"] = files | {"verify": True, "timeout": 5}
-    return config | ({"cluster": cluster} if others else {})
+    return config | ({"cluster": cluster} if len(routes) > 1 else {})
 
 
 def store_door(setup: Setup, spec: Spec, pid: Callable[[], int]) -> AdminDoor:

@@ -1,0 +1,62 @@
+"""Several machines, played by several supervisors on loopback, with TLS on every hop."""
+
+import socket
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from random import randrange
+from urllib.error import URLError
+
+import pytest
+
+from lanternfall.cluster.certificates import tls_from
+from lanternfall.cluster.roster import read_roster
+from lanternfall.world.events import Kill
+from tests.cluster.live import eventually, fetch, named, serves_exactly, small_fleet
+
+pytestmark = pytest.mark.live
+
+
+def free_base_port(count: int = 60) -> int:
+    while True:
+        base = randrange(10_000, 30_000)
+        try:
+            for port in range(base, base + count):
+                socket.create_server(("127.0.0.1", port)).close()
+        except OSError:
+            continue
+        return base
+
+
+def test_two_machines_make_one_cluster_that_a_node_can_join_by_hand(start_cluster, tmp_path):
+    (tmp_path / "secret").write_text("a secret that both machines hold")
+    shared = [f"--secret-file={tmp_path / 'secret'}", f"--tls={tls_from(tmp_path / 'tls', []).directory}"]
+    options = [*shared, "--machines=127.0.0.1,localhost", f"--base-port={free_base_port()}"]
+    with ThreadPoolExecutor() as pool:
+        first, second = pool.map(
+            lambda n: start_cluster(small_fleet(2), tmp_path / str(n), options=[*options, f"--machine={n}"]),
+            (0, 1),
+        )
+    assert first.nodes() == second.nodes()
+    assert {(node.region, node.machine) for node in first.nodes()} == {("us-east", 0), ("eu-west", 1)}
+    assert set(first.cpu_s()) == {node.name for node in first.nodes()}
+
+    far = named(first, "eu-west-scheduler-0")
+    with pytest.raises((URLError, ConnectionError)):
+        fetch(first, f"{far.url.replace('https', 'http')}/health")
+    first.apply(Kill(role="decode", region="eu-west", for_s=600))
+    eventually(lambda: not named(first, "eu-west-pod-0").running)
+    eventually(lambda: serves_exactly(first, far.url))  # From the other machine's pod.
+
+    known, store = first.state / "disks/us-east-pod-0/members.json", read_roster(first.path).stores[0]
+    command = [sys.executable, "-m", "lanternfall", "node", "scheduler", "--region=us-east", "--name=extra"]
+    command += [*shared, f"--store={store}", f"--state={tmp_path / 'extra'}"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as extra:
+        try:
+            url = extra.stdout.readline().split()[3].rstrip(".")
+            eventually(lambda: serves_exactly(first, url))
+            eventually(lambda: '"extra"' in known.read_text())
+        finally:
+            extra.terminate()
+    assert extra.returncode == 0
+    eventually(lambda: '"extra"' not in known.read_text(), within_s=10)  # Sooner than it could expire.

@@ -1,0 +1,118 @@
+"""`lanternfall up`, as an outsider with `cluster.json` and `kill` meets it."""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+from urllib.error import HTTPError
+
+import psutil
+import pytest
+
+from lanternfall.model.errors import InputError
+from lanternfall.world.events import Evict, Kill, Pause, Preempt, SetLink, SetPrice, Slow
+from tests.cluster.live import eventually, fetch, health, named, serves_exactly, small_fleet
+
+pytestmark = pytest.mark.live
+
+
+def is_running(pid: int) -> bool:
+    try:
+        return psutil.Process(pid).status() != psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return False
+
+
+def test_every_node_is_its_own_process_on_loopback_and_answers_at_its_url(cluster):
+    roster = json.loads(cluster.path.read_text())
+    roles = {"scheduler", "prefill", "decode", "link", "controller", "store", "world"}
+    assert {node["role"] for node in roster["nodes"]} == roles
+    assert len({node["pid"] for node in roster["nodes"]}) == len(roster["nodes"])
+    assert b"us-east-scheduler-0" in fetch(cluster, roster["dashboard"])
+    for node in roster["nodes"]:
+        fetch(cluster, f"{node['url']}/health")
+        assert b"# TYPE" in fetch(cluster, f"{node['url']}/metrics")
+        listening = [c for c in psutil.Process(node["pid"]).net_connections() if c.status == "LISTEN"]
+        assert {connection.laddr.ip for connection in listening} == {"127.0.0.1"}
+    assert all(serves_exactly(cluster, node.url) for node in cluster.nodes("scheduler"))
+
+
+def test_faults_need_the_operators_key_and_no_key_is_logged(cluster):
+    roster = json.loads(cluster.path.read_text())
+    doors = [f"{roster['world']}/admin/event", f"{roster['supervisors'][0]}/admin/fault"]
+    for url in (*doors, f"{cluster.nodes('decode')[0].url}/admin/evict"):
+        with pytest.raises(HTTPError, match="401"):
+            fetch(cluster, url, {"event": "evict", "fraction": 1}, key=cluster.api_key)
+    with pytest.raises(InputError, match="no region mars"):
+        cluster.apply(Evict(fraction=1, region="mars"))
+    logged = "".join(log.read_text() for log in (cluster.state / "logs").iterdir())
+    assert "lf-" not in logged
+    assert (cluster.state / "secret").read_text() not in logged
+
+
+def test_every_process_killed_at_once_comes_back_and_then_sigint_stops_them_all(start_cluster):
+    cluster = start_cluster(small_fleet())
+    cluster.apply(SetLink(source="us-east", target="eu-west", gbps=1.5))
+    before, spent_s = cluster.nodes(), cluster.cpu_s()
+    for node in before:
+        os.kill(node.pid, signal.SIGKILL)
+    eventually(lambda: not {node.pid for node in before} & {node.pid for node in cluster.nodes()})
+    assert [(node.name, node.url) for node in cluster.nodes()] == [(node.name, node.url) for node in before]
+    for scheduler in cluster.nodes("scheduler"):
+        eventually(lambda scheduler=scheduler: serves_exactly(cluster, scheduler.url))
+    assert {(link.source, link.target): link.gbps for link in cluster.links()}["us-east", "eu-west"] == 1.5
+    assert all(now_s >= spent_s[name] for name, now_s in cluster.cpu_s().items())
+
+    pids = [node.pid for node in cluster.nodes()]
+    os.kill(pids[0], signal.SIGSTOP)
+    cluster.process.send_signal(signal.SIGINT)
+    assert cluster.process.wait(timeout=20) == 0
+    assert not any(map(is_running, pids))
+    assert not cluster.path.exists()
+
+
+def test_events_reach_the_processes_and_a_killed_supervisor_leaves_no_orphan(start_cluster):
+    cluster = start_cluster(small_fleet(regions=2))
+    (pod,) = cluster.nodes("decode", "eu-west")
+    assert cluster.apply(Pause(role="decode", region="eu-west", for_s=2)) == [pod.name]
+    eventually(lambda: psutil.Process(pod.pid).status() == psutil.STATUS_STOPPED)
+    first = health(cluster, pod.name)["incarnation"]  # Answered when it wakes.
+    cluster.apply(Kill(role="decode", region="eu-west", for_s=1))
+    eventually(lambda: not named(cluster, pod.name).running)
+    eventually(lambda: health(cluster, pod.name)["incarnation"] > first)
+    assert len(cluster.apply(Slow(fraction=1, factor=2, for_s=0.1))) == 2
+    cluster.apply(Evict(fraction=1))
+    cluster.apply(SetPrice(factor=2))
+
+    billed = cluster.bill()
+    assert cluster.apply(Kill(role="world", fraction=1)) != []
+    eventually(lambda: cluster.bill().pods_usd > billed.pods_usd > 0)
+    world = named(cluster, "world")
+    eventually(lambda: all(node.running for node in cluster.nodes()) and health(cluster, world.name)["store"])
+    assert cluster.apply(Preempt(region="eu-west", notice_s=0.5, pick="busiest")) == [pod.name]
+    eventually(lambda: [n for n in cluster.nodes("decode", "eu-west") if n.name != pod.name])  # Replaced.
+    eventually(lambda: pod.name not in {node.name for node in cluster.nodes()})
+
+    pids = [node.pid for node in cluster.nodes()]
+    os.kill(cluster.nodes("store")[0].pid, signal.SIGSTOP)
+    os.kill(cluster.nodes("scheduler")[0].pid, signal.SIGSTOP)
+    cluster.process.kill()
+    eventually(lambda: not any(map(is_running, pids)), within_s=10)
+
+
+MISTAKES = {
+    "no such fleet": (["up", "--fleet", "nonesuch"], "nonesuch"),
+    "no such policy": (["up", "--policy", "nonesuch"], "nonesuch"),
+    "no such tokenizer": (["up", "--tokenizer", "nonesuch.json"], "nonesuch.json"),
+    "machines with no secret": (["up", "--machines", "a,b"], "--secret-file"),
+    "no such role": (["node", "chef", "--store", "a:1", "--region", "us-east"], "ROLE"),
+}
+
+
+@pytest.mark.parametrize(("arguments", "named_in_message"), MISTAKES.values(), ids=MISTAKES)
+def test_a_mistake_gets_one_line(arguments, named_in_message, tmp_path):
+    command = [sys.executable, "-m", "lanternfall", *arguments]
+    result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, timeout=60)
+    assert (result.returncode, result.stderr.count("\n")) == (2, 1)
+    assert named_in_message in result.stderr

@@ -1,0 +1,44 @@
+"""Live clusters for any test. Mark the tests that use them `live`."""
+
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+
+from lanternfall.cluster.handle import Cluster
+from lanternfall.model.fleet import Fleet
+from lanternfall.model.fleets import load_fleet
+
+
+@pytest.fixture(scope="session")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    """The `laptop` fleet, shared by every test. A test that breaks things starts its own."""
+    with Cluster.start(load_fleet("laptop"), tmp_path_factory.mktemp("shared")) as running:
+        yield running
+        _audit(running.state)
+        assert running.violations() == 0
+
+
+@pytest.fixture
+def start_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Callable[..., Cluster]]:
+    """Takes a fleet or its name, and `Cluster.start`'s options. Stops the cluster when the test ends."""
+    started: list[Cluster] = []
+    with ExitStack() as stack:
+
+        def start(fleet: Fleet | str = "laptop", state: Path | None = None, **options) -> Cluster:
+            fleet = load_fleet(fleet) if isinstance(fleet, str) else fleet
+            running = Cluster.start(fleet, state or tmp_path_factory.mktemp("cluster"), **options)
+            started.append(stack.enter_context(running))
+            return running
+
+        yield start
+    for running in started:
+        _audit(running.state)
+
+
+def _audit(state: Path) -> None:
+    """Nodes survive their own exceptions, so a test would not otherwise notice one."""
+    lines = (line for log in (state / "logs").glob("*.log") for line in log.read_text().splitlines())
+    exceptions = [line for line in lines if '"exception":' in line]
+    assert not exceptions, exceptions[0]

@@ -1,0 +1,56 @@
+import pytest
+
+from lanternfall.model.node import Member
+from lanternfall.runtime import handshake
+from lanternfall.runtime.frames import FrameReader, ProtocolError
+from lanternfall.runtime.handshake import Handshake
+
+ANN, BOB = Member("ann", "scheduler", "east", 1), Member("bob", "decode", "east", 2)
+
+
+def tell(side: Handshake, data: bytes) -> bytes:
+    return b"".join(side.receive(bytes(body)) for body in FrameReader().feed(data))
+
+
+def test_both_sides_learn_who_the_other_is_and_the_key_is_never_sent():
+    caller, listener = Handshake(b"the key", ANN, "bob"), Handshake(b"the key", BOB)
+    hello = caller.opening()
+    answer = tell(listener, hello)
+    assert listener.peer is None
+    proof = tell(caller, answer)
+    tell(listener, proof)
+    assert (caller.peer, listener.peer) == (BOB, ANN)
+    assert b"the key" not in hello + answer + proof
+
+
+def test_a_listener_with_another_key_is_refused():
+    caller = Handshake(b"the key", ANN, "bob")
+    with pytest.raises(ProtocolError, match="secret"):
+        tell(caller, tell(Handshake(b"a guess", BOB), caller.opening()))
+
+
+def test_a_recorded_handshake_cannot_be_replayed():
+    caller, later = Handshake(b"the key", ANN, "bob"), Handshake(b"the key", BOB)
+    hello = caller.opening()
+    proof = tell(caller, tell(Handshake(b"the key", BOB), hello))
+    with pytest.raises(ProtocolError, match="secret"):
+        tell(later, hello + proof)
+
+
+def test_a_listener_is_not_fooled_by_its_own_proof():
+    listener = Handshake(b"the key", BOB)
+    _, its_proof = FrameReader().feed(tell(listener, Handshake(b"a guess", ANN, "bob").opening()))
+    with pytest.raises(ProtocolError, match="secret"):
+        listener.receive(bytes(its_proof))
+
+
+def test_a_node_that_has_taken_over_an_address_is_not_taken_for_the_old_one():
+    with pytest.raises(ProtocolError, match="another node"):
+        tell(Handshake(b"the key", BOB), Handshake(b"the key", ANN, "cat").opening())
+
+
+def test_another_version_is_named(monkeypatch):
+    hello = Handshake(b"the key", ANN, "bob").opening()
+    monkeypatch.setattr(handshake, "VERSION", handshake.VERSION + 1)
+    with pytest.raises(ProtocolError, match="version"):
+        tell(Handshake(b"the key", BOB), hello)
