@@ -67,7 +67,7 @@ class Supervisor:
                 spec.name, spec.role, spec.region, child.pid, url, spec.machine, bool(child.line)
             )
 
-        return [entry(child) for child in self.children.values() if child.pid]
+        return [entry(child) for _, child in sorted(self.children.items()) if child.pid]
 
     def start(self, spec: Spec) -> None:
         child = self.children[spec.name] = Child(spec)
