@@ -32,7 +32,11 @@ class Prefill:
 class PrefillQueue:
     def __init__(self) -> None:
         self.tasks: list[Prefill] = []
-        self.work_s = 0.0
+
+    @property
+    def work_s(self) -> float:
+        """Leaves out the later chunks of a running prefill: they wait for themselves, not for a lane."""
+        return sum([task.work_s for task in self.tasks if not task.running])
 
     def order_of(self, task: Prefill, duration_s: float) -> float:
         return task.due_s - duration_s - (1e6 if task.urgent else 0.0)
@@ -40,11 +44,9 @@ class PrefillQueue:
     def add(self, task: Prefill, duration_s: float) -> None:
         task.start_by_s = self.order_of(task, duration_s)
         self.tasks.insert(bisect_right(self.tasks, task.start_by_s, key=_start_by), task)
-        self.work_s += task.work_s
 
     def remove(self, task: Prefill) -> None:
         self.tasks.remove(task)
-        self.work_s = self.work_s - task.work_s if self.tasks else 0.0
 
     def play(
         self, task: Prefill, free_at_s: list[float], fixed_s: float, stretch: float

@@ -42,7 +42,7 @@ class Reporter:
             prefill_lanes=prefill_lanes,
             busy_lanes=len(lanes.running),
             next_lane_s=max(min(lanes.free_at_s(prefill_lanes)) - self._port.now_s(), 0.0),
-            queued_s=max(lanes.queue.work_s, 0.0),
+            queued_s=lanes.queue.work_s,
             decode_fill=max(lanes.decode_fill(), 0.0),
             memory_fill=rack.memory.held_fraction,
             pace=lanes.pace,
@@ -65,7 +65,7 @@ class Reporter:
             uptime_s=self._port.now_s() - self._started_s,
             prefill_lane_s=lanes.prefill_lane_s,
             decode_lane_s=lanes.decode_lane_s,
-            queued_s=max(lanes.queue.work_s, 0.0),
+            queued_s=lanes.queue.work_s,
             jobs=jobs,
             held_fraction=memory.held_fraction,
             cached_fraction=(memory.cache.blocks - memory.cache.pinned_blocks)
