@@ -1,7 +1,7 @@
 import pytest
 
-from lanternfall.link.backlog import MOST_BACKLOG_S
 from lanternfall.link.gate import TERM_S
+from lanternfall.model.messages.links import MOST_BACKLOG_S
 from tests.link.rig import GB, Rig, two_regions
 
 

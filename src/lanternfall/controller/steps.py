@@ -49,7 +49,8 @@ class Steps:
             decode_pods = math.ceil(margin * share * _FULL * pods)
         else:
             decode_pods = math.ceil(pods * region.decode_pods / max(region.pods, 1) - 1e-9)
-        return min(max(min(decode_pods, pods - region.min_prefill_pods), region.min_decode_pods, 1), pods)
+        least = max(region.min_decode_pods, min(region.decode_pods, 1))  # A region may be for prefill only.
+        return min(max(min(decode_pods, pods - region.min_prefill_pods), least), pods)
 
     def _launch(self, region: Region, pods: list[Rented], spot: bool, role: PodRole) -> None:
         serial = self.intents.next_serial

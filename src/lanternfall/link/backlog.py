@@ -9,9 +9,8 @@ from bisect import bisect_right
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from lanternfall.model.messages.links import SLICE_VALID_S
+from lanternfall.model.messages.links import MOST_BACKLOG_S, SLICE_VALID_S
 
-MOST_BACKLOG_S = 15.0  # However distant its deadline, no transfer is promised a later arrival than this.
 _MOST_TRANSFERS = 512
 _SILENT_S = 3.0
 _DOOMED_S = 0.35  # Late for this long, and it is not just a hiccup in the estimate.
@@ -78,8 +77,7 @@ class Backlog:
             else:
                 transfer.late_since_s = math.inf
                 ahead_s += own_s if unsent_bytes else 0.0
-            silent_s = now_s - max(transfer.heard_at_s, transfer.ready_at_s)
-            if silent_s > _SILENT_S or now_s > transfer.late_since_s + _DOOMED_S:
+            if now_s > transfer.heard_at_s + _SILENT_S or now_s > transfer.late_since_s + _DOOMED_S:
                 found.append(transfer)
         return found
 

@@ -9,7 +9,7 @@ again. Senders learn that theirs is gone from the refusal of their next ask.
 from collections.abc import Hashable, Mapping
 
 from lanternfall.link.backlog import Transfer
-from lanternfall.link.outbound import Outbound
+from lanternfall.link.outbound import OutboundLink
 from lanternfall.link.pace import SPAN_S
 from lanternfall.model.lease import Lease
 from lanternfall.model.messages.links import (
@@ -33,11 +33,13 @@ _NEWS = 1.5  # A capacity that has moved by this factor is reported without wait
 
 
 class Gate(Node):
+    link_kind = OutboundLink
+
     def __init__(self, port: Port, charter: Charter) -> None:
         super().__init__(port, charter)
         self.lease = Lease(port, f"gate.{port.me.region}", TERM_S, handover_s=SPAN_S)
-        self.links: dict[str, Outbound] = {}  # By far region. Empty on a standby.
-        self._transfers: dict[tuple[str, int], tuple[Outbound, Transfer]] = {}
+        self.links: dict[str, OutboundLink] = {}  # By far region. Empty on a standby.
+        self._transfers: dict[tuple[str, int], tuple[OutboundLink, Transfer]] = {}
         self._listeners: list[str] = []
         self._far_gates: dict[str, list[str]] = {}
         self._reported: dict[str, float] = {}
@@ -90,7 +92,7 @@ class Gate(Node):
         fleet = self.charter.fleet
         for link in fleet.links:
             if link.source == self.port.me.region:
-                self.links[link.target] = Outbound(self.port, fleet, link, lambda: self.lease.held)
+                self.links[link.target] = self.link_kind(self.port, fleet, link, lambda: self.lease.held)
 
     def _report(self) -> None:
         states, now_s = self.states(), self.port.now_s()

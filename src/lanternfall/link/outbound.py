@@ -8,17 +8,18 @@ from lanternfall.link.capacity import Capacity
 from lanternfall.link.pace import Pace
 from lanternfall.link.probing import Probing
 from lanternfall.model.fleet import Fleet, Link
-from lanternfall.model.messages.links import LinkState, Probe, Slice, SliceAsk
+from lanternfall.model.messages.links import URGENT_S, LinkState, Probe, Slice, SliceAsk
 from lanternfall.model.node import Port
 
-_URGENT_S = 2.0
 _USE_MEMORY_S = 1.0
 
 
-class Outbound:
+class OutboundLink:
+    capacity_kind = Capacity
+
     def __init__(self, port: Port, fleet: Fleet, link: Link, owned: Callable[[], bool]) -> None:
         self.backlog = Backlog()
-        self.capacity = Capacity(link.reserved_bytes_per_s, fleet.rtt_s(link.source, link.target))
+        self.capacity = self.capacity_kind(link.reserved_bytes_per_s, fleet.rtt_s(link.source, link.target))
         self._port, self._link, self._owned = port, link, owned
         self._pace = Pace(fleet, link, port.now_s())
         self._probing = Probing(self.capacity)
@@ -94,7 +95,7 @@ class Outbound:
             leased_bytes_per_s,
             queued_s + self.backlog.unsent_bytes() / leased_bytes_per_s,
             self._used_bytes_per_s,
-            queued_s + self.backlog.unsent_bytes(now_s + _URGENT_S) / leased_bytes_per_s,
+            queued_s + self.backlog.unsent_bytes(now_s + URGENT_S) / leased_bytes_per_s,
         )
 
     def _outlook(self) -> tuple[float, float, float]:

@@ -39,7 +39,6 @@ class FarTransfer:
     sent_bytes: int = 0
     number: int = 0
     asked_s: float | None = None  # While a slice is awaited.
-    heard_s: float = 0.0
 
 
 class FarSender:
@@ -66,6 +65,8 @@ class FarSender:
         return True
 
     def add(self, transfer: FarTransfer, piece: Piece, size_bytes: int) -> None:
+        if not transfer.pieces:
+            transfer.asked_s = None  # The last ask was for nothing.
         transfer.ready_bytes += size_bytes
         transfer.pieces.append((transfer.ready_bytes, piece))
         self._ask(transfer)
@@ -75,7 +76,8 @@ class FarSender:
             self._port.send(transfer.gate, LinkDone(transfer.attempt))
 
     def _ask(self, transfer: FarTransfer) -> None:
-        if transfer.granted and transfer.asked_s is None and transfer.pieces:
+        """Even with nothing ready, so that the gate can tell a long prefill from a dead sender."""
+        if transfer.granted and transfer.asked_s is None:
             transfer.number += 1
             transfer.asked_s = self._port.now_s()
             waiting_bytes = transfer.ready_bytes - transfer.sent_bytes

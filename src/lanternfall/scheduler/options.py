@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 from lanternfall.model.blocks import BLOCK_TOKENS, LAYER_GROUPS
 from lanternfall.model.cost import STEP_TARGET_S
+from lanternfall.model.messages.links import MOST_BACKLOG_S, URGENT_S
 from lanternfall.model.request import Transport
 from lanternfall.scheduler.view import FleetView, PodView
 
@@ -68,7 +69,7 @@ def name_of(reused_tokens: int, moved_tokens: int, recomputed_tokens: int, *, la
 
 
 def crossing(
-    view: FleetView, sender: PodView, receiver: PodView, tokens: int, prefill_s: float = 0.0
+    view: FleetView, sender: PodView, receiver: PodView, tokens: int, budget_s: float, prefill_s: float = 0.0
 ) -> Crossing | None:
     """Moving that many tokens' cache, which takes `prefill_s` to make. `None` if no link can carry it."""
     size_bytes = tokens * sender.profile.kv_bytes_per_token
@@ -79,11 +80,10 @@ def crossing(
         state, link = sender.region.links.get(pair[1]), view.fleet.link_between[pair]
         if state is None or state.leased_bytes_per_s <= 0:
             return None
-        send_s, wait_s, delay_s = (
-            size_bytes / state.leased_bytes_per_s,
-            state.backlog_s,
-            view.fleet.rtt_s(*pair),
-        )
+        send_s, delay_s = size_bytes / state.leased_bytes_per_s, view.fleet.rtt_s(*pair)
+        wait_s = state.urgent_backlog_s if budget_s <= URGENT_S else state.backlog_s
+        if wait_s + send_s > MOST_BACKLOG_S:
+            return None
         # A link's time is priced like a lane's, and rises with its queue, so that a flat rate is not free.
         usd = (
             size_bytes * link.egress_usd_per_gb / 1e9 + send_s * (0.25 + wait_s) * sender.base_usd_per_lane_s

@@ -158,7 +158,7 @@ class JointPlanner(Planner):
             fetched_blocks = max(cached_blocks - max(own_blocks, held.common_blocks(pod.region)), 0)
             usd = fetched_blocks * self._block_usd * _REPLICA_RENT
             if source.region is not pod.region:
-                far_fetch = crossing(self.view, source, pod, fetched_blocks * BLOCK_TOKENS)
+                far_fetch = crossing(self.view, source, pod, fetched_blocks * BLOCK_TOKENS, need.budget_s)
                 if far_fetch is None:
                     return None
                 fetch = far_fetch
@@ -188,7 +188,7 @@ class JointPlanner(Planner):
             ):
                 return None
             if is_far or moved_tokens > 16_000:  # Less crosses a fabric too quickly to matter.
-                priced = crossing(self.view, pod, decode, moved_tokens, prefill.work_s)
+                priced = crossing(self.view, pod, decode, moved_tokens, need.budget_s, prefill.work_s)
                 if priced is None:
                     return None
                 handoff = priced

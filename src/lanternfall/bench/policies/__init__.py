@@ -1,10 +1,12 @@
 """Policies by name: ours, the baselines that it is measured against, and bugs planted to test the checkers."""
 
+from lanternfall.bench.policies.transfers import TRANSFER_POLICIES
 from lanternfall.model.errors import InputError
 from lanternfall.runtime.cores import Cores
 
 POLICIES: dict[str, Cores] = {
     "lanternfall": Cores(),
+    **TRANSFER_POLICIES,
 }
 
 

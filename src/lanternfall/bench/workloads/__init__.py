@@ -3,6 +3,7 @@
 from collections.abc import Callable
 
 from lanternfall.bench.workloads.day import day
+from lanternfall.bench.workloads.herding import herding
 from lanternfall.bench.workloads.others import (
     flash_crowd,
     flex_batch,
@@ -23,4 +24,5 @@ WORKLOADS: dict[str, Callable[[Setting], Scenario]] = {
     "flash-crowd": flash_crowd,
     "flex-batch": flex_batch,
     "light": light,
+    "herding": herding,
 }

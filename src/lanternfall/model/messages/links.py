@@ -12,6 +12,8 @@ from lanternfall.model.messages.base import Amount, Bulk, Id, Message, Quantity,
 # A slice may be spent only this long after it was *asked* for, by the sender's own clock. So a sender that
 # was paused cannot wake and spend old slices, and no two clocks need agree.
 SLICE_VALID_S = 0.2
+MOST_BACKLOG_S = 15.0  # However distant its deadline, no transfer is promised a later arrival than this.
+URGENT_S = 2.0
 
 
 class LinkAsk(Message):
@@ -80,7 +82,7 @@ class LinkState(Struct, frozen=True, array_like=True, gc=False):
     leased_bytes_per_s: Quantity  # The rate at which the gate would pace cache now.
     backlog_s: Quantity  # How long a transfer granted now would wait for its first slice.
     used_bytes_per_s: Quantity
-    urgent_backlog_s: Quantity = 0.0  # The same wait, for a transfer that is due within two seconds.
+    urgent_backlog_s: Quantity = 0.0  # The same wait, for a transfer that is due within `URGENT_S`.
 
 
 class LinkReport(Message):
