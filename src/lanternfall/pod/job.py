@@ -24,6 +24,7 @@ class Job:
     task: Prefill | None = None
 
     supplier: str | None = None  # The next pod on the route, until all of its cache has arrived.
+    supplier_attempt: int = 0  # What the supplier calls it.
     supplied_blocks: int | None = None  # How far that will reach, once the supplier has said.
     inbound: Inbound | None = None
 

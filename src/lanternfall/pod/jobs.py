@@ -34,6 +34,8 @@ from lanternfall.pod.rack import Rack
 from lanternfall.pod.streams import Streams
 
 _EXPIRY_GRACE_S = 2.0  # A hold outlasts its scheduler's patience by this much.
+# One pod may be both an attempt's decode pod and its source, so a source's job is named with this bit added.
+_SOURCE_BIT = 1 << 31
 
 
 class Jobs:
@@ -149,14 +151,21 @@ class Jobs:
         own_s = self._lanes.alone_s(job.task) + offer.route[0].transfer_s if job.task else 0.0
         due_in_s = offer.due_in_s - own_s - self._rack.delay_to_s(job.supplier)
         tokens = offer.tokens if onward[0].computes else b""
+        job.supplier_attempt = offer.attempt if onward[0].computes else offer.attempt | _SOURCE_BIT
         passed = replace(
-            offer, route=onward, tokens=tokens, due_in_s=due_in_s, reply=None, have_blocks=have_blocks
+            offer,
+            attempt=job.supplier_attempt,
+            route=onward,
+            tokens=tokens,
+            due_in_s=due_in_s,
+            reply=None,
+            have_blocks=have_blocks,
         )
         self._port.send(job.supplier, passed)
 
     def _on_granted(self, sender: str, granted: Granted) -> None:
-        job = self.by_attempt.get(granted.attempt)
-        if not job or sender != job.supplier or job.supplied_blocks is not None:
+        job = self._supplied_by(sender, granted.attempt)
+        if not job or job.supplied_blocks is not None:
             return
         job.supplied_blocks = max(granted.supplies_blocks, job.hold.tip.end)
         answer = job.answer
@@ -200,8 +209,7 @@ class Jobs:
         self._port.send(job.asker, replace(job.answer, ready_in_s=ready_in_s))
 
     def _on_blocks(self, sender: str, blocks: Blocks) -> None:
-        job = self.by_attempt.get(blocks.attempt)
-        if job and sender == job.supplier:
+        if job := self._supplied_by(sender, blocks.attempt):
             now_s = self._port.now_s()
             size_bytes = self._outbound.size_bytes(share_of_blocks(blocks.piece))
             took_s = size_bytes / self._lanes.profile.fabric_bytes_per_s
@@ -213,8 +221,7 @@ class Jobs:
         self._port.send(
             blocks.gate, Receipt(sender, blocks.attempt, blocks.number, blocks.charged_bytes, now_s)
         )
-        job = self.by_attempt.get(blocks.attempt)
-        if job and sender == job.supplier:
+        if job := self._supplied_by(sender, blocks.attempt):
             self._take(job, blocks.pieces, now_s)
 
     def _take(self, job: Job, pieces: list[Piece], lands_s: float) -> None:
@@ -286,10 +293,9 @@ class Jobs:
             self._port.call_at(self._port.now_s(), self._proceed, follower)
 
     def _on_declined(self, sender: str, declined: Declined) -> None:
-        job = self.by_attempt.get(declined.attempt)
-        if job and sender == job.supplier:
+        if job := self._supplied_by(sender, declined.attempt):
             job.supplier = None
-            self._port.send(job.asker, declined)
+            self._port.send(job.asker, replace(declined, attempt=job.offer.attempt))
             self._close(job)
 
     def _on_cancel(self, sender: str, cancel: Cancel) -> None:
@@ -311,7 +317,7 @@ class Jobs:
             return
         now_s = self._port.now_s()
         if job.supplier:
-            self._port.send(job.supplier, Cancel(job.offer.attempt))
+            self._port.send(job.supplier, Cancel(job.supplier_attempt))
         if job.inbound and not job.rows and (rows := job.inbound.whole_rows()):
             # What did arrive is good cache, and the next attempt need not move or compute it again.
             self._memory.commit(job.hold, job.offer.hashes, rows, job.inbound.first_block)
@@ -329,6 +335,10 @@ class Jobs:
         self._lanes.promised_s = self._lanes.promised_s - job.decode_load_s if self.by_attempt else 0.0
         self._followers.unfollow(job)
         job.task = job.far = None  # They refer back to the job, and cycles are never collected.
+
+    def _supplied_by(self, sender: str, attempt: int) -> Job | None:
+        job = self.by_attempt.get(attempt & ~_SOURCE_BIT)
+        return job if job and (sender, attempt) == (job.supplier, job.supplier_attempt) else None
 
     def _is_live(self, job: Job) -> bool:
         return self.by_attempt.get(job.offer.attempt) is job
