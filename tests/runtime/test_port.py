@@ -13,8 +13,9 @@ from msgspec.structs import replace
 from lanternfall.cluster.certificates import tls_from
 from lanternfall.cluster.ports import FreePorts
 from lanternfall.model.fleets import load_fleet
-from lanternfall.model.messages import Bulk, all_kinds
+from lanternfall.model.messages import all_kinds
 from lanternfall.model.messages.control import Drain, Prices
+from lanternfall.model.messages.links import Probe
 from lanternfall.model.node import Charter, Member, Node
 from lanternfall.model.reference import STAND_IN_ALPHABET
 from lanternfall.runtime.frames import frame
@@ -174,7 +175,7 @@ async def test_what_waits_for_a_frozen_peer_is_bounded():
 
 @on_uvloop
 async def test_between_regions_messages_take_the_links_time_and_cache_is_charged_in_full():
-    wire = Emulator(FLEET, "us-east", "eu-west")
+    wire = Emulator(FLEET, "us-east", "eu-west", secret=b"secret")
     via = {"eu-west": f"127.0.0.1:{await wire.listen('127.0.0.1', 0)}"}
     bob = await start(member("bob", "eu-west"))
     ann = await start(member("ann"), bob.port.me, via=via)
@@ -182,15 +183,20 @@ async def test_between_regions_messages_take_the_links_time_and_cache_is_charged
     ann.port.send("bob", Drain(1, 1))
     await until(lambda: bob.heard)
     assert time.monotonic() - began_s > FLEET.rtt_s("us-east", "eu-west")
-    ann.port.send("bob", Parcel(charged_bytes=50_000_000))
+    assert not ann.port.ready_for_bulk("bob")
+    await until(lambda: ann.port.ready_for_bulk("bob"))
+    ann.port.send("bob", Probe(charged_bytes=50_000_000, number=1))
     await until(lambda: len(bob.heard) == 2)
     carried = next(reading.carried_bytes for reading in wire.readings() if reading.source == "us-east")
     assert 50_000_000 <= carried < 50_500_000
+
+    eve = await start(member("eve"), bob.port.me, secret=b"a guess", via=via)
+    eve.port.send("bob", Drain(1, 1))
+    await until(lambda: eve.down)
+    assert carried == next(
+        reading.carried_bytes for reading in wire.readings() if reading.source == "us-east"
+    )
     wire.close()
-
-
-class Parcel(Bulk):
-    pass
 
 
 @on_uvloop

@@ -26,6 +26,8 @@ from lanternfall.model.errors import InputError
 
 log = logging.getLogger(__name__)
 
+HURRY = signal.SIGUSR1  # As SIGTERM, but the whole machine is stopping, so a scheduler drains only briefly.
+
 _PR_SET_PDEATHSIG = 1
 _LINE_FD = 3
 _HANDLED = {signal.SIGINT, signal.SIGTERM, signal.SIGHUP}

@@ -116,7 +116,7 @@ class Cluster:
         return [node for node in nodes if role in (None, node.role) and region in (None, node.region)]
 
     def apply(self, event: Event) -> list[str]:
-        """Acts now, whatever `at_s` says, or as soon as the world is back. Returns the nodes that it picked."""
+        """Acts now, whatever `at_s` says, or once the world is back. Returns the nodes that it picked."""
         names: list[str] = self._call(self._roster.world, "event", event, list[str])
         return names
 

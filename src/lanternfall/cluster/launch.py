@@ -51,12 +51,18 @@ def up(
     allow_many_files()
     _lock(state / "up.lock", f"another cluster is running in {state}; choose another --state")
     (state / ROSTER_FILE).unlink(missing_ok=True)
-    for of_the_last_run in ("world", "tallies"):
-        shutil.rmtree(state / of_the_last_run, ignore_errors=True)
     ports = FreePorts(bind_host_for(hosts[machine])) if base_port is None else CountedPorts(base_port)
     layout = lay_out(fleet, hosts, ports.take)
     if isinstance(ports, CountedPorts):
         ports.keep_share(machine, len(hosts))
+    unfinished_run = state / "running.json"
+    if read_if_present(unfinished_run) != (plan := msgspec.json.encode(layout)):
+        for of_the_last_run in (
+            "world",
+            "tallies",
+        ):  # Unless this machine crashed and is rejoining its cluster.
+            shutil.rmtree(state / of_the_last_run, ignore_errors=True)
+        write_atomically(unfinished_run, plan, durably=True)
     alphabet = load_tokenizer(fleet.tokenizer).alphabet
     setup = Setup(layout, secret or own_secret(state), alphabet, cores, state, machine, tls)
     log_to(setup.directory("logs") / "supervisor.log", "supervisor")
@@ -65,6 +71,7 @@ def up(
         await Machine(setup, ports).run(on_serving, until_stdin_closes)
 
     asyncio.run(run())  # Not uvloop, whose state does not survive a fork.
+    unfinished_run.unlink()
 
 
 def node(
@@ -82,7 +89,7 @@ def node(
     tls: Tls | None,
     on_starting: Callable[[str], None],
 ) -> None:
-    """Runs one core in this process until SIGTERM. The fleet and the ways between regions come from the store."""
+    """Runs one core in this process until SIGTERM. The layout comes from the store."""
     allow_many_files()
     _lock(state / f"{name}.lock", f"a node named {name} is running in {state}; choose another --name")
     invitation = _invitation(stores, secret, tls, state / f"{name}.invitation")

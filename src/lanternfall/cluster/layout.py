@@ -1,7 +1,7 @@
 """Where everything in a cluster stands: each node's machine and ports, and the way between any two regions.
 
-A layout follows from the fleet, the machines and the first port alone. So every machine works out the same one
-for itself, and none has to be up for another to start.
+A layout follows from the fleet, the machines and the first port alone. So every machine works out the same
+one for itself, and none has to be up for another to start.
 """
 
 import zlib

@@ -15,6 +15,7 @@ from functools import partial
 from time import monotonic
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from lanternfall.api.tokenizer import load_tokenizer
 from lanternfall.cluster.admin import AdminClient, AdminDoor, Unreachable
@@ -34,7 +35,7 @@ log = logging.getLogger(__name__)
 
 _DRAIN_S = 6.0
 _EXIT_S = 1.5
-_REPORT_S = 1.0
+_REPORT_S, _LOST_S = 1.0, 5.0
 _AWAIT_OTHERS_S = 30.0  # Then the roster is written without the machines that are missing.
 _SETTLE_S = 0.5  # Once all know of each other, for pods to introduce themselves to schedulers.
 
@@ -50,6 +51,7 @@ class Machine:
         self._supervisor = Supervisor(setup, run_node, self._write_roster_soon)
         self._elsewhere: dict[int, list[NodeEntry]] = {}  # By machine.
         self._ready = self._roster_due = self._stopping = False
+        self._reported_at_s: dict[int, float] = {}
         self._await_others_until_s = 0.0
         self._on_serving: Callable[[Roster], None] | None = None
 
@@ -112,7 +114,7 @@ class Machine:
         self._ready, self._await_others_until_s = True, monotonic() + _AWAIT_OTHERS_S
         self._write_roster()
         asyncio.get_running_loop().call_later(_AWAIT_OTHERS_S + 0.1, self._write_roster)
-        await (self._keep_reporting() if setup.machine else asyncio.Future())
+        await (self._keep_reporting() if setup.machine else self._notice_lost_machines())
 
     async def _until_ready(self) -> None:
         """Stores do not report: the nodes that join through them are the proof."""
@@ -124,7 +126,7 @@ class Machine:
             await asyncio.sleep(0.02)
 
     async def _stop(self) -> None:
-        """Schedulers drain while pods still serve, and everyone says goodbye while the store still listens."""
+        """Schedulers drain while pods still serve, and all say goodbye while the store still listens."""
         self._stopping = True
         children = list(self._supervisor.children.values())
         for child in children:
@@ -154,10 +156,19 @@ class Machine:
         return self._supervisor.children[name].pid
 
     def _on_report(self, report: _Report) -> dict[int, list[NodeEntry]]:
+        self._reported_at_s[report.machine] = monotonic()
         if self._elsewhere.get(report.machine) != report.nodes:
             self._elsewhere[report.machine] = report.nodes
             self._write_roster_soon()
         return self._elsewhere | ({0: self._supervisor.entries()} if self._ready else {})
+
+    async def _notice_lost_machines(self) -> None:
+        while True:
+            await asyncio.sleep(_REPORT_S)
+            for machine, nodes in self._elsewhere.items():
+                if monotonic() > self._reported_at_s[machine] + _LOST_S and any(n.running for n in nodes):
+                    self._elsewhere[machine] = [replace(node, running=False) for node in nodes]
+                    self._write_roster_soon()
 
     async def _keep_reporting(self) -> None:
         setup, reply_type = self._setup, dict[int, list[NodeEntry]]

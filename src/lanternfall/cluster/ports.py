@@ -10,8 +10,8 @@ from lanternfall.model.errors import InputError
 class FreePorts:
     """Ports that the system picks.
 
-    On Linux each stays bound here without listening. Its node can still listen on it, callers are refused while
-    the node is down, and no outgoing connection can take it meanwhile.
+    On Linux each stays bound here without listening. Its node can still listen on it, callers are refused
+    while the node is down, and no outgoing connection can take it meanwhile.
     """
 
     def __init__(self, host: str) -> None:

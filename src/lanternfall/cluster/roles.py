@@ -13,7 +13,7 @@ from prometheus_client import REGISTRY
 
 from lanternfall.api.server import FrontDoor
 from lanternfall.cluster.admin import AdminDoor
-from lanternfall.cluster.children import Line
+from lanternfall.cluster.children import HURRY, Line
 from lanternfall.cluster.layout import Spec
 from lanternfall.cluster.pod_keeper import PodKeeper
 from lanternfall.cluster.setup import Setup
@@ -26,12 +26,14 @@ from lanternfall.pod.core import Pod
 from lanternfall.runtime.logs import log_to
 from lanternfall.runtime.metrics import StationMetrics
 from lanternfall.runtime.station import Station, quieten_collector
-from lanternfall.scheduler.core import Scheduler
 
 log = logging.getLogger(__name__)
 
-_DRAIN_S = 3.0  # Streams still open by then are told to resume elsewhere.
+# Each signal that stops a node, and how long a scheduler's streams then have to finish.
+_DRAIN_S = {signal.SIGTERM: 15.0, signal.SIGINT: 2.0, HURRY: 2.0}
 _AWAIT_PEERS_S = 5.0  # After joining. Some may never come, if this machine starts long after the rest.
+
+Stopping = asyncio.Future[float]
 
 
 def run_node(setup: Setup, spec: Spec, line: Line) -> None:
@@ -42,10 +44,14 @@ def run_node(setup: Setup, spec: Spec, line: Line) -> None:
 
 
 async def _run(setup: Setup, spec: Spec, line: Line) -> None:
-    stopping = asyncio.Event()
-    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stopping.set)
-    if signal.getsignal(signal.SIGINT) != signal.SIG_IGN:  # A supervised node leaves it to the supervisor.
-        asyncio.get_running_loop().add_signal_handler(signal.SIGINT, stopping.set)
+    def stop(drain_s: float) -> None:
+        if not stopping.done():
+            stopping.set_result(drain_s)
+
+    stopping: Stopping = asyncio.Future()
+    for number, drain_s in _DRAIN_S.items():
+        if signal.getsignal(number) != signal.SIG_IGN:  # A supervised node leaves Ctrl-C to the supervisor.
+            asyncio.get_running_loop().add_signal_handler(number, stop, drain_s)
     line.exit_when_cut()
     log.info("starting", extra={"role": spec.role, "region": spec.region})
     if spec.far_region:
@@ -53,7 +59,7 @@ async def _run(setup: Setup, spec: Spec, line: Line) -> None:
         async with Wire(setup, spec, door).running(), door.open(spec.http_port):
             quieten_collector()
             line.report("ready")
-            await stopping.wait()
+            await stopping
         return
     station = Station(setup.site(spec), setup.charter)
     REGISTRY.register(StationMetrics(station))
@@ -63,18 +69,17 @@ async def _run(setup: Setup, spec: Spec, line: Line) -> None:
     log.info("stopped")
 
 
-async def _run_scheduler(setup: Setup, station: Station, line: Line, stopping: asyncio.Event) -> None:
-    scheduler = cast(Scheduler, setup.cores.scheduler(station.port, setup.charter))
+async def _run_scheduler(setup: Setup, station: Station, line: Line, stopping: Stopping) -> None:
+    scheduler = setup.cores.scheduler(station.port, setup.charter)
     site = station.site
     door = FrontDoor(scheduler, station.connection, site.disk)
     async with station.running(scheduler):
         await door.start(site.bind_host, site.http_port, site.tls.for_http if site.tls else None)
         quieten_collector()
-        await stopping.wait()
-        await door.drain(_DRAIN_S)
+        await door.drain(await stopping)
 
 
-async def _run_behind_admin_door(setup: Setup, station: Station, line: Line, stopping: asyncio.Event) -> None:
+async def _run_behind_admin_door(setup: Setup, station: Station, line: Line, stopping: Stopping) -> None:
     def health() -> dict[str, Any]:
         members = len(station.port.roll.members)
         facts: dict[str, Any] = {"incarnation": me.incarnation, "members": members}
@@ -94,7 +99,7 @@ async def _run_behind_admin_door(setup: Setup, station: Station, line: Line, sto
         duties = [PodKeeper(setup, cast(Pod, node), door, line).run()]
     async with station.running(node), door.open(station.site.http_port), _meanwhile(*duties):
         quieten_collector()
-        await stopping.wait()
+        await stopping
 
 
 async def _report_ready(station: Station, line: Line) -> None:

@@ -19,7 +19,9 @@ class NodeEntry(Struct, frozen=True):
     pid: int  # On its own machine.
     url: str
     machine: int = 0
-    running: bool = True  # False while a fault holds it down; `pid` is then its last.
+    running: bool = (
+        True  # False while a fault holds it down, or its machine is silent; `pid` is then its last.
+    )
 
 
 class Roster(Struct, frozen=True):

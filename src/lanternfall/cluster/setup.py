@@ -5,7 +5,7 @@ STATE/secret          what all keys are derived from
 STATE/disks/NAME/     each node's own disk, which a `wipe` erases
 STATE/logs/NAME.log
 STATE/tallies/NAME    what was counted about a node, out of reach of its faults
-STATE/world/          the state of the emulated world, which is new at each `up`
+STATE/world/          the state of the emulated world, which is new at each `up` that does not follow a crash
 """
 
 import hashlib

@@ -33,7 +33,7 @@ def become_store(setup: Setup, spec: Spec) -> NoReturn:
 
 def _config(setup: Setup, spec: Spec) -> dict[str, Any]:
     layout, route_key = setup.layout, key_for("store-route", setup.secret)
-    # Of each pair only one dials: across a slow link, two that dial at once each drop the other's as a duplicate.
+    # Of each pair only one dials: across a slow link, two that dial at once drop each other as duplicates.
     # The other lists an address that leads nowhere, since NATS sizes its first quorum by counting routes.
     rank = [store.name for store in layout.stores].index(spec.name)
     routes = [

@@ -17,7 +17,7 @@ import psutil
 from msgspec import Struct
 from msgspec.structs import replace
 
-from lanternfall.cluster.children import Line, fork
+from lanternfall.cluster.children import HURRY, Line, fork
 from lanternfall.cluster.layout import Spec
 from lanternfall.cluster.roster import NodeEntry, Usage, read_tally
 from lanternfall.cluster.setup import Setup
@@ -111,7 +111,7 @@ class Supervisor:
         children = list(children)
         for child in children:
             child.wanted = False
-            child.signal(signal.SIGTERM)
+            child.signal(HURRY if child.spec.role == "scheduler" else signal.SIGTERM)
             child.signal(signal.SIGCONT)
         exits = [asyncio.create_task(child.exited.wait()) for child in children if child.line]
         if exits:

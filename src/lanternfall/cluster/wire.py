@@ -36,7 +36,9 @@ class Wire(Collector):
         saved_cuts = read_if_present(self._cuts_file) or b"{}"
         self._cut_until = msgspec.json.decode(saved_cuts, type=dict[str, float])  # Unix times, by source.
         saved = read_if_present(self._meters_file)
-        self._emulator = Emulator(setup.layout.fleet, spec.region, spec.far_region, saved, self._save)
+        self._emulator = Emulator(
+            setup.layout.fleet, spec.region, spec.far_region, saved, self._save, setup.secret
+        )
         door.offer("event", self._apply, SetLink | Partition)
         door.offer("readings", self._emulator.readings)
         REGISTRY.register(self)

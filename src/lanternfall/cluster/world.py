@@ -57,7 +57,12 @@ class World:
         books = setup.directory("world") / "cloud.json"
         saved = read_if_present(books)
         self._cloud = Cloud(
-            setup.layout.fleet, self, time.time, Random(), saved, lambda new: write_atomically(books, new)
+            setup.layout.fleet,
+            self,
+            time.time,
+            Random(),
+            saved,
+            lambda new: write_atomically(books, new, durably=True),
         )
         if saved is None:
             for instance in self._cloud.listing().instances:

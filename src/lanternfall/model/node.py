@@ -74,6 +74,9 @@ class Port(Protocol):
 
     def broadcast(self, to: Iterable[str], message: Message) -> None: ...
 
+    def ready_for_bulk(self, to: str) -> bool:
+        """Whether `Bulk` for that far node would enter the link at once. If not, it connects."""
+
     def call_at(self, at_s: float, callback: Callable[..., None], *args: Any) -> None:
         """Timers cannot be cancelled; a callback checks whether it still matters."""
 

@@ -22,6 +22,7 @@ from lanternfall.model.messages.serving import FarBlocks, Piece
 from lanternfall.model.node import Node
 
 _GATE_SILENT_S = 1.5
+_CONNECTING_POLL_S = 0.01
 
 
 @dataclass(slots=True, eq=False)
@@ -58,6 +59,7 @@ class FarSender:
         if self._port.now_s() - self._gate_heard_s > _GATE_SILENT_S:
             return False
         transfer.gate = self._gate
+        self._port.ready_for_bulk(transfer.receiver)  # Connects while the gate and the prefill do their work.
         self._transfers[transfer.attempt] = transfer
         self._port.send(
             self._gate, LinkAsk(transfer.attempt, to_region, transfer.size_bytes, ready_in_s, within_s)
@@ -80,6 +82,10 @@ class FarSender:
         if transfer.granted and transfer.asked_s is None:
             transfer.number += 1
             transfer.asked_s = self._port.now_s()
+            if not self._port.ready_for_bulk(transfer.receiver):  # A slice would lapse before it could leave.
+                again_s = transfer.asked_s + _CONNECTING_POLL_S
+                self._port.call_at(again_s, self._ask_again, transfer, transfer.number)
+                return
             waiting_bytes = transfer.ready_bytes - transfer.sent_bytes
             ask = SliceAsk(transfer.attempt, transfer.number, waiting_bytes, transfer.sent_bytes)
             self._port.send(transfer.gate, ask)

@@ -1,8 +1,8 @@
 """Keeps a node's `Roll` in step with the store, at a cost to each node that does not grow with the fleet.
 
 The `members` table is written only when someone joins or goes. Each node asks the nearest replica, once a
-second, for whatever follows the last sequence that it saw; so there is no consumer to lose and no gap to miss.
-Heartbeats are unstored publishes, which only the few wardens hear.
+second, for whatever follows the last sequence that it saw; so there is no consumer to lose and no gap to
+miss. Heartbeats are unstored publishes, which only the few wardens hear.
 """
 
 import asyncio

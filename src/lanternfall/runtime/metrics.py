@@ -1,4 +1,4 @@
-"""What every node reports to Prometheus. The hot path keeps plain integers, which are read only when scraped."""
+"""What every node reports to Prometheus. The hot path keeps plain integers, read only when scraped."""
 
 from collections.abc import Iterator
 

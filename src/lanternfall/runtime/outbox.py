@@ -77,7 +77,12 @@ class Outbox:
             transport.write(b"".join(self.frames))
             self.frames.clear()
             self.queued_bytes = transport.get_write_buffer_size()
-        elif self._dialling is None and self.frames and not self._closed:
+        elif self.frames:
+            self.dial()
+
+    def dial(self) -> None:
+        """Harmless if the connection is open, or on its way."""
+        if self._dialling is None and not self._closed:
             self.dialled_at_s = monotonic()
             self._dialling = asyncio.create_task(self._dial())
 

@@ -21,7 +21,7 @@ from lanternfall.model.node import Charter, Member, Node, Store
 from lanternfall.runtime.channels import Channel
 from lanternfall.runtime.frames import MAX_FRAME_BYTES, ProtocolError, frame, padded
 from lanternfall.runtime.handshake import Handshake
-from lanternfall.runtime.keys import key_for
+from lanternfall.runtime.keys import key_for, signed_line
 from lanternfall.runtime.outbox import MAX_QUEUED_BYTES, Caller, Outbox, Way, split_address
 from lanternfall.runtime.roll import Roll
 from lanternfall.runtime.timers import Timers
@@ -48,6 +48,7 @@ class SocketPort:
         self.troubles: Counter[str] = Counter()
         self.sent_messages = self.received_messages = 0
         self._fleet, self._via, self._tls = charter.fleet, via or {}, tls
+        self._secret = charter.secret
         self._loop = asyncio.get_running_loop()
         self._timers = Timers(self._on_core_error)
         self._encode = msgspec.msgpack.Encoder().encode
@@ -116,6 +117,12 @@ class SocketPort:
             else:  # It is paced once the connection opens, or all that waited would go in one burst.
                 self._post(outbox, framed)
 
+    def ready_for_bulk(self, to: str) -> bool:
+        outbox = self._bulk_outbox(to)
+        if outbox is not None:
+            outbox.dial()
+        return outbox is not None and outbox.is_open
+
     def spread_news(self) -> None:
         """Tells the core if the membership has changed, and hangs up on those who have gone."""
         if self._changes_told == self.roll.changes:
@@ -126,9 +133,13 @@ class SocketPort:
                 outboxes.pop(name).close()
         self._tell(self._node.on_members, dict(members))
 
+    def _bulk_outbox(self, name: str) -> Outbox | None:
+        outboxes = self._bulk_outboxes
+        return outboxes.get(name) or self._new_outbox(name, outboxes, weight=self._fleet.cache_shrink)
+
     def _post_bulk(self, name: str, framed: bytes, charged_bytes: int) -> None:
         shrink = self._fleet.cache_shrink
-        outbox = self._bulk_outboxes.get(name) or self._new_outbox(name, self._bulk_outboxes, weight=shrink)
+        outbox = self._bulk_outbox(name)
         if outbox and outbox.has_room(charged_bytes // shrink):
             self._post(outbox, padded(framed, charged_bytes // shrink))
         else:
@@ -160,7 +171,7 @@ class SocketPort:
         way = Way(peer.address)
         if relay := self._via.get(peer.region):
             host, port = split_address(peer.address)
-            way = Way(relay, f"{self.me.region} {host} {port} {weight}\n".encode())
+            way = Way(relay, signed_line(f"{self.me.region} {host} {port} {weight}".encode(), self._secret))
         outboxes[name] = Outbox(self._caller, peer, way)
         return outboxes[name]
 

@@ -1,7 +1,7 @@
 """Puts one core on the air: its sockets, its store and its place in the membership.
 
-A station waits for none of them to answer. It starts its core on the members that it knew when it last ran, so
-a node that restarts while the store is away still serves.
+A station waits for none of them to answer. It starts its core on the members that it knew when it last ran,
+so a node that restarts while the store is away still serves.
 """
 
 import asyncio

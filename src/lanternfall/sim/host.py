@@ -39,6 +39,9 @@ class Host:
         for name in to:
             self._network.send(self, name, message)
 
+    def ready_for_bulk(self, to: str) -> bool:
+        return True
+
     def call_at(self, at_s: float, callback: Callable[..., None], *args: Any) -> None:
         self._clock.call_at(at_s - self.skew_s, self.run, callback, args)
 

@@ -1,17 +1,20 @@
 """Shapes the real bytes between two regions, in both directions, as a TCP proxy that needs no root.
 
-A node dials it and sends one line, `SOURCE_REGION HOST PORT WEIGHT`; what follows is opaque. Each byte
-towards the target is charged as WEIGHT bytes, which is how shrunk cache pays in full. The store cannot send
-that line, so it dials fixed forwards instead. A cut or full link stalls a connection and never resets it.
+A node dials it and sends one line, `SOURCE_REGION HOST PORT WEIGHT`, signed with the cluster's secret; what
+follows is opaque. Each byte towards the target is charged as WEIGHT bytes, which is how shrunk cache pays in
+full. The store cannot send that line, so it dials fixed forwards instead. A cut or full link stalls a
+connection and never resets it.
 """
 
 import asyncio
+import hmac
 from collections.abc import Callable
 from time import monotonic
 
 import msgspec
 
 from lanternfall.model.fleet import Fleet
+from lanternfall.runtime.keys import signed_line
 from lanternfall.world.link import Reading
 from lanternfall.world.relay import Direction, End, Sockets
 
@@ -29,6 +32,7 @@ class Emulator:
         other: str,
         saved: bytes | None = None,
         save: Callable[[bytes], None] | None = None,
+        secret: bytes | None = None,
     ) -> None:
         """What is given to `save` and comes back as `saved` carries settings and meters over a restart."""
         self._weights = 1, fleet.cache_shrink
@@ -38,7 +42,7 @@ class Emulator:
         self._servers: list[asyncio.Server] = []
         self._dials: set[asyncio.Task[None]] = set()
         self._timer: asyncio.TimerHandle | None = None
-        self._save = save
+        self._save, self._secret = save, secret
         self._ticked_at_s = self._saved_at_s = monotonic()
         for reading in msgspec.json.decode(saved or b"[]", type=list[Reading]):
             self._from[reading.source].link.restore(reading)
@@ -94,6 +98,10 @@ class Emulator:
         return int(server.sockets[0].getsockname()[1])
 
     def _on_line(self, near: End, line: bytes) -> None:
+        if self._secret is not None:  # Or anyone could use it to reach any address.
+            signed, line = line.strip() + b"\n", line.rpartition(b" ")[0]
+            if not hmac.compare_digest(signed, signed_line(line, self._secret)):
+                line = b""
         match line.decode("ascii", "replace").split():
             case [source, host, port, weight] if (
                 source in self._from and port.isdigit() and weight.isdigit() and int(weight) in self._weights
