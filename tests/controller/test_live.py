@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import re
 import time
 from collections import Counter
 from random import Random
@@ -71,6 +72,13 @@ class Clients:
     def pods(self, region=None):
         return [node for node in self.cluster.nodes(region=region) if node.role in ("prefill", "decode")]
 
+    def terms(self):
+        """Each term of leadership so far, with its leader's region."""
+        logs = {r: self.cluster.state / f"logs/controller-{n}.log" for n, r in enumerate(FLEET.region_named)}
+        return sorted(
+            (int(term), r) for r, log in logs.items() for term in re.findall(r"in term (\d+)", log.read_text())
+        )
+
     async def until(self, condition, what):
         give_up_at_s = time.monotonic() + 90
         while not condition():
@@ -82,16 +90,15 @@ class Clients:
 
 
 @pytest.fixture
-async def clients():
-    with Cluster.start(FLEET, sizer="dpp") as cluster:
-        clients = Clients(cluster)
-        clients.per_s = LULL_PER_S
-        load = asyncio.create_task(clients.run())
-        yield clients
-        clients.per_s = 0
-        await load
-        assert clients.outcomes["exact"] and not clients.outcomes["broken"], clients.outcomes
-        assert cluster.violations() == 0
+async def clients(start_cluster):
+    clients = Clients(start_cluster(FLEET, sizer="dpp"))
+    clients.per_s = LULL_PER_S
+    load = asyncio.create_task(clients.run())
+    yield clients
+    clients.per_s = 0
+    await load
+    assert clients.outcomes["exact"] and not clients.outcomes["broken"], clients.outcomes
+    assert clients.cluster.violations() == 0
 
 
 async def test_pods_follow_a_surge_then_a_price_spike_then_a_lull_and_no_stream_breaks(clients):
@@ -103,13 +110,17 @@ async def test_pods_follow_a_surge_then_a_price_spike_then_a_lull_and_no_stream_
     await clients.until(lambda: len(clients.pods()) == 2, "a lull")
 
 
-async def test_clients_see_nothing_of_controllers_dying_and_a_lost_pod_is_replaced_once(clients):
-    await clients.until(lambda: clients.outcomes["exact"] >= 5, "serving")
-    await clients.happen(Kill(role="controller", count=2, for_s=2))
-    [lost] = await clients.happen(Preempt(region="east", notice_s=20))
-    await clients.until(lambda: [pod for pod in clients.pods("east") if pod.name != lost], "a replacement")
+async def test_clients_see_nothing_of_a_leader_paused_or_killed_and_a_lost_pod_is_replaced_once(clients):
+    await clients.until(lambda: clients.terms() and clients.outcomes["exact"] >= 5, "a leader")
+    _, first = clients.terms()[-1]
+    await clients.happen(Pause(role="controller", region=first, for_s=12))  # Twice the lease.
+    [lost] = await clients.happen(Preempt(region="east", notice_s=25))
+    await clients.until(lambda: {pod.name for pod in clients.pods("east")} - {lost}, "a replacement")
     replaced = {pod.name for pod in clients.pods()} - {lost}
-    await clients.happen(Pause(role="controller", count=2, for_s=8))  # Longer than the lease.
-    await asyncio.sleep(14)
+    term, second = clients.terms()[-1]
+    assert second != first
+    await clients.happen(Kill(role="controller", region=second, for_s=2))
+    await clients.until(lambda: clients.terms()[-1][0] > term, "a third leader")
+    await asyncio.sleep(2 * FLEET.sizing.slot_s)
     assert {pod.name for pod in clients.pods()} == replaced and len(replaced) == 2
     assert not clients.outcomes["refused"]

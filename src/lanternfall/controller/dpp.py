@@ -37,7 +37,7 @@ class Tuning:
     local_weight: float = 1.0  # At V = 1, forwarding a share s of a region's work must save s of its rent.
     smoothing: float = 0.5
     patience: float = 1.0  # Demand must have stayed low this long before pods go.
-    tenure: float = 5.0  # How long a pod is expected to stay.
+    tenure: float = 3.0  # How long a pod is expected to stay.
     steering: float = 0.25  # Rent is already committed, so the planner sees only this power of a price.
 
 
