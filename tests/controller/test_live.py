@@ -12,7 +12,6 @@ import numpy as np
 import pytest
 
 from lanternfall.api.tokenizer import load_tokenizer
-from lanternfall.cluster.handle import Cluster
 from lanternfall.model.cost import Profile
 from lanternfall.model.fleet import Fleet, Link, Region, Sizing
 from lanternfall.model.reference import reply
@@ -76,7 +75,9 @@ class Clients:
         """Each term of leadership so far, with its leader's region."""
         logs = {r: self.cluster.state / f"logs/controller-{n}.log" for n, r in enumerate(FLEET.region_named)}
         return sorted(
-            (int(term), r) for r, log in logs.items() for term in re.findall(r"in term (\d+)", log.read_text())
+            (int(term), r)
+            for r, log in logs.items()
+            for term in re.findall(r"in term (\d+)", log.read_text())
         )
 
     async def until(self, condition, what):
