@@ -27,7 +27,7 @@ from lanternfall.model.reference import MASK, STAND_IN_ALPHABET, Tokens, state_o
 
 _OFFSET_BITS = KEY_BITS // 2
 _HEAD_TOKENS = 6
-_BATCH = 2048
+_BATCH = 8192
 _ARRIVALS_BETWEEN_PAUSES = 32
 CONTEXTS_KEPT = 2**16
 

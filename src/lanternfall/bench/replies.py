@@ -11,7 +11,7 @@ import numpy as np
 from lanternfall.bench.workloads.scenario import PastReply
 from lanternfall.model.reference import POSITION_STEP, POSITION_WORDS, Tokens, mix_words
 
-_STEPS_BETWEEN_PAUSES = 32
+_STEPS_BETWEEN_PAUSES = 8
 
 
 def write_replies(

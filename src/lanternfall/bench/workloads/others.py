@@ -1,6 +1,6 @@
 """Other traffic that a chat assistant meets, so that no policy is tuned to `peak` alone.
 
-All figures here are assumed. Each rate is a round number near what the cost model says 480 pods can serve.
+All figures here are assumed. Each rate is only a round number to start from: load 1 may or may not be held.
 """
 
 from collections.abc import Iterator

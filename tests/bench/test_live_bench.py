@@ -1,0 +1,48 @@
+import json
+import subprocess
+import sys
+import time
+
+import pytest
+
+pytestmark = pytest.mark.live
+
+
+def start(command, cwd):
+    return subprocess.Popen([sys.executable, "-m", "lanternfall", *command.split()], cwd=cwd)
+
+
+def write_lines(path, lines):
+    path.write_text("\n".join(map(json.dumps, lines)))
+
+
+def trace(requests):
+    line = {"input_length": 1500, "output_length": 100, "region": "us-east"}
+    return [
+        line | {"timestamp": 100 * n, "hash_ids": [1, 2, 3 + n], "tenant": n % 2} for n in range(requests)
+    ]
+
+
+def test_a_trace_with_faults_leaves_a_history_that_passes_the_check(tmp_path):
+    write_lines(tmp_path / "trace", trace(40))
+    kills = [
+        {"at_s": 2, "event": "kill", "role": role, "region": "us-east"} for role in ("scheduler", "decode")
+    ]
+    write_lines(tmp_path / "events", kills)
+    assert start("bench --trace trace --events events --history history --json out", tmp_path).wait() == 0
+    result = json.loads((tmp_path / "out").read_text())
+    assert result["offered"] == 40 == result["completed"] + result["refused"] and result["resumes"]
+    assert (
+        result["scheduler_cpu_ms_per_request"] > 0 and result["prefix_hit_ratio"] > 0.3 and result["usd"] > 0
+    )
+    assert start("check history", tmp_path).wait() == 0
+
+
+def test_shards_merge_into_one_result(cluster, tmp_path):
+    write_lines(tmp_path / "trace", trace(11))
+    shared = f"bench --trace trace --cluster {cluster.path} --start-at {time.time() + 15}"
+    shards = [start(f"{shared} --shard {n}/2 --json part-{n}", tmp_path) for n in range(2)]
+    assert [shard.wait() for shard in shards] == [0, 0]
+    assert start("merge part-0", tmp_path).wait() == 2
+    assert start("merge part-1 part-0 --json whole", tmp_path).wait() == 0
+    assert json.loads((tmp_path / "whole").read_text())["offered"] == 11

@@ -1,0 +1,55 @@
+import pytest
+
+from lanternfall.bench.options import Options
+from lanternfall.bench.simulation import Simulation
+from lanternfall.world.events import Kill, Partition, Pause, Preempt, SetPrice
+
+
+@pytest.fixture
+def sim():
+    sim = Simulation(Options(workload="light", seconds=1))
+    sim.cluster.clock.run_until(2)
+    return sim
+
+
+def wait(sim, seconds):
+    sim.cluster.clock.run_until(sim.cluster.clock.now_s + seconds)
+
+
+def test_a_killed_node_comes_back_as_a_new_incarnation(sim):
+    (name,) = sim.faults.apply(Kill(role="scheduler", region="eu-west", for_s=3))
+    dead = sim.cluster.hosts[name]
+    wait(sim, 2.9)
+    assert not sim.cluster.hosts[name].alive and dead.me.region == "eu-west"
+    wait(sim, 2)
+    assert sim.cluster.hosts[name].running and sim.cluster.hosts[name].me.incarnation > dead.me.incarnation
+
+
+def test_a_fraction_is_rounded_up(sim):
+    assert len(sim.faults.apply(Kill(role="decode", fraction=0.34))) == 3
+
+
+def test_a_preempted_pod_goes_when_its_notice_ends_and_stays_gone(sim):
+    (name,) = sim.faults.apply(Preempt(role="prefill", region="us-east", notice_s=3))
+    wait(sim, 2.5)
+    assert sim.cluster.hosts[name].alive
+    wait(sim, 5)
+    assert name not in sim.cluster.hosts
+
+
+def test_the_end_of_one_fault_does_not_end_another(sim):
+    for for_s in (1, 3):
+        sim.faults.apply(Partition(regions=("eu-west",), for_s=for_s, one_way=True))
+        names = sim.faults.apply(Pause(role="link", fraction=1, for_s=for_s))
+    wait(sim, 2)
+    assert sim.cluster.network.cut == {("eu-west", "us-east"), ("eu-west", "us-west")}
+    assert not any(sim.cluster.hosts[name].running for name in names)
+    wait(sim, 2)
+    assert not sim.cluster.network.cut and all(sim.cluster.hosts[name].running for name in names)
+
+
+def test_a_price_reaches_the_bill(sim):
+    sim.faults.apply(SetPrice(region="us-east", factor=2))
+    before_usd = sum(sim.world.cloud.bill_usd().values())
+    wait(sim, 1)
+    assert sum(sim.world.cloud.bill_usd().values()) - before_usd == pytest.approx((6 + 2 * 3) * 360 / 3600)
