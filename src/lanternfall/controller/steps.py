@@ -88,7 +88,7 @@ class Steps:
             role, count = "decode", short
         elif busy and decode_pods > max(self._decode_pods(region, len(serving), traffic, _MOST_DECODE), 2):
             role, count = "prefill", 1
-        elif self._change_roles and not decode_pods:  # Prefill pods alone can serve nothing.
+        elif self._change_roles and region.decode_pods and not decode_pods:  # It could serve nothing alone.
             role, count = "decode", 1
         else:
             return
