@@ -18,7 +18,7 @@ Histogram = dict[int, int]  # Counts by whole milliseconds, rounded up.
 
 BANDS = ("under 2k", "2-8k", "8-32k", "over 32k")
 BAND_STARTS = (2000, 8000, 32_001)
-_COMPLETED = ("good", "late_first_token", "fell_behind", "stalled")
+COMPLETED = ("good", "late_first_token", "fell_behind", "stalled")
 HELD_OVERALL, HELD_IN_EACH_PART, HELD_GAP_P99_MS = 0.99, 0.95, 250
 SILENCE_S = 2.5  # A client that hears nothing for this long, not even a keep-alive, tries another scheduler.
 
@@ -138,7 +138,7 @@ def score(
         runtime=runtime,
         offered=offered,
         good=good,
-        completed=sum(verdicts[verdict] for verdict in _COMPLETED),
+        completed=sum(verdicts[verdict] for verdict in COMPLETED),
         refused=verdicts["refused"],
         errors=verdicts["error"],
         wrong=wrong,

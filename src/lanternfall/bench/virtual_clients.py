@@ -6,7 +6,7 @@ schedulers over the internet, so a partition of our own links does not cut them 
 """
 
 import zlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from functools import lru_cache
 from random import Random
@@ -47,6 +47,9 @@ class VirtualClients:
         self.tally, self.clock = tally, cluster.clock
         self.open = 0  # Requests sent and not yet judged.
         self.sent_all = False
+        # For a scenario that follows single requests, by id: each plan; and arrival, verdict and first token.
+        self.on_placed: Callable[[str, Placement], None] | None = None
+        self.on_judged: Callable[[str, float, Verdict, float | None], None] | None = None
         self._fleet, self._rng = cluster.charter.fleet, rng
         self._composer = Composer(STAND_IN, exact=scenario.exact)
         self._calls: Iterator[Call] = filter(None, self._composer.calls(scenario.arrivals(Shard())))
@@ -101,6 +104,8 @@ class VirtualClients:
         self.open -= 1
         ttft_s = seen.first_s - client.sent_s if seen.tokens else None
         self.tally.count(verdict, call.arrival.at_s, call.arrival.region, call.prompt_tokens, ttft_s)
+        if self.on_judged:
+            self.on_judged(client.id, call.arrival.at_s, verdict, ttft_s)
 
     def _await_next(self) -> None:
         if call := next(self._calls, None):
@@ -238,6 +243,8 @@ class _Door:
     def placed(self, request: Request, placement: Placement) -> None:
         client: _Client = request.client
         client.decode_pod = placement.decode_pod
+        if self._clients.on_placed:
+            self._clients.on_placed(client.id, placement)
         if not client.accepted:
             call = client.call
             self._tally.count_plan(

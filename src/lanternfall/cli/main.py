@@ -5,7 +5,7 @@ import sys
 
 import typer
 
-from lanternfall.cli import bench, check, demo, frontier, reference, sim, up
+from lanternfall.cli import bench, check, demo, frontier, links, reference, sim, up
 from lanternfall.model.errors import InputError
 
 app = typer.Typer(
@@ -29,6 +29,8 @@ app.command()(bench.merge)
 app.command()(check.check)
 app.command()(demo.demo)
 app.command()(frontier.frontier)
+app.command()(links.herding)
+app.command()(links.transports)
 app.command()(reference.reference)
 
 

@@ -29,6 +29,7 @@ class Transfer:
     patience_s: float = MOST_BACKLOG_S
     late_since_s: float = math.inf
     sent_bytes: int = 0  # Counting the last slice as spent, until the sender says otherwise.
+    last_slice: int = -1  # Its number.
     ask_number: int = -1
     asked_bytes: int = 0  # 0 once that ask is answered.
 
@@ -44,7 +45,8 @@ class Backlog:
         place = bisect_right(self._transfers, new.due_at_s, key=lambda transfer: transfer.due_at_s)
         transfers = [*self._transfers[:place], new, *self._transfers[place:]]
         waits_s = list(_waits_s(transfers, now_s, bytes_per_s, lead_s))
-        if any(_is_late(*pair, now_s) for pair in zip(transfers[place:], waits_s[place:], strict=True)):
+        behind = zip(transfers[place:], waits_s[place:], strict=True)
+        if any(t.sent_bytes < t.size_bytes and _is_late(t, wait_s, now_s) for t, wait_s in behind):
             return None
         self._transfers = transfers
         new.patience_s = 2 * waits_s[place] + 2.0
@@ -67,16 +69,20 @@ class Backlog:
         return sum(t.size_bytes - t.sent_bytes for t in self._transfers if t.due_at_s <= due_by_s)
 
     def hopeless(self, now_s: float, bytes_per_s: float, lead_s: float) -> list[Transfer]:
-        """Those whose senders have gone silent, and those that can no longer arrive in time."""
+        """Those whose senders have gone silent, and those that can no longer arrive in time.
+
+        One that is all sent counts too: its last slices may be stranded in the link's queue.
+        """
         found, ahead_s = [], 0.0
         for transfer in self._transfers:
             unsent_bytes = transfer.size_bytes - transfer.sent_bytes
             own_s = unsent_bytes / bytes_per_s if bytes_per_s else math.inf
-            if unsent_bytes and _is_late(transfer, _wait_s(transfer, now_s, ahead_s, own_s) + lead_s, now_s):
+            wait_s = _wait_s(transfer, now_s, ahead_s if unsent_bytes else 0.0, own_s) + lead_s
+            if _is_late(transfer, wait_s, now_s):
                 transfer.late_since_s = min(transfer.late_since_s, now_s)
             else:
                 transfer.late_since_s = math.inf
-                ahead_s += own_s if unsent_bytes else 0.0
+                ahead_s += own_s
             if now_s > transfer.heard_at_s + _SILENT_S or now_s > transfer.late_since_s + _DOOMED_S:
                 found.append(transfer)
         return found

@@ -74,6 +74,9 @@ class Capacity:
         first = next(iter(self._flying.values()), None)
         return first is not None and self._lateness_s(first, now_s) > _OVERDUE_S
 
+    def is_flying(self, key: Hashable) -> bool:
+        return key in self._flying
+
     def has_room(self, now_s: float) -> bool:
         return self.flying_bytes < self.bytes_per_s(now_s) * (self._round_trip_s + _QUEUE_S)
 

@@ -122,10 +122,14 @@ class Gate(Node):
             self.port.send(sender, LinkGrant(ask.transfer, wait_s))
 
     def _on_slice_ask(self, sender: str, ask: SliceAsk) -> None:
-        if known := self._transfers.get((sender, ask.transfer)):
-            known[0].on_slice_ask(known[1], ask)
-        else:
+        if (known := self._transfers.get((sender, ask.transfer))) is None:
             self.port.send(sender, LinkRefusal(ask.transfer))
+            return
+        link, transfer = known
+        link.on_slice_ask(transfer, ask)
+        if link.has_arrived(transfer):
+            self._drop(sender, ask.transfer)
+            self.port.send(sender, LinkDone(ask.transfer))
 
     def _on_receipt(self, receiver: str, receipt: Receipt) -> None:
         self._on_delivery((receipt.sender, receipt.transfer, receipt.number))

@@ -35,6 +35,10 @@ class OutboundLink:
         now_s, bytes_per_s, lead_s = self._outlook()
         return self.backlog.wait_s(transfer, now_s, bytes_per_s, lead_s) if bytes_per_s else None
 
+    def has_arrived(self, transfer: Transfer) -> bool:
+        last = transfer.sender, transfer.id, transfer.last_slice
+        return transfer.sent_bytes == transfer.size_bytes and not self.capacity.is_flying(last)
+
     def hopeless(self) -> list[Transfer]:
         return self.backlog.hopeless(*self._outlook())
 
@@ -62,7 +66,7 @@ class OutboundLink:
             if not self._owned():
                 return
             size_bytes = min(transfer.asked_bytes, self.capacity.slice_bytes)
-            transfer.asked_bytes = 0
+            transfer.asked_bytes, transfer.last_slice = 0, transfer.ask_number
             transfer.sent_bytes += size_bytes
             self._pace.take(size_bytes, self.capacity.measured_bytes_per_s, now_s)
             self.capacity.sent((transfer.sender, transfer.id, transfer.ask_number), size_bytes, now_s)

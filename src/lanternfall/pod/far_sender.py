@@ -1,7 +1,8 @@
 """Sends cache to another region, never faster than the link's gate allows.
 
 Not a byte leaves without a slice, and a slice is spent at once or not at all. A transfer asks for its next
-slice as soon as it has spent the last, so its rate does not depend on the link's round trip.
+slice as soon as it has spent the last, so its rate does not depend on the link's round trip. It stays open
+until the gate has seen it arrive, so that it can still be revoked if its last slices are stranded.
 """
 
 from collections import deque
@@ -31,7 +32,7 @@ class FarTransfer:
     receiver: str
     size_bytes: int
     on_granted: Callable[[float], None]  # With the time until it has all arrived.
-    on_sent: Callable[[], None]
+    on_arrived: Callable[[], None]
     on_refused: Callable[[], None]  # Or revoked.
     gate: str = ""
     granted: bool = False
@@ -52,6 +53,7 @@ class FarSender:
             LinkGrant: self._on_grant,
             LinkRefusal: self._on_refusal,
             Slice: self._on_slice,
+            LinkDone: self._on_done,
         }
 
     def open(self, transfer: FarTransfer, to_region: str, ready_in_s: float, within_s: float) -> bool:
@@ -135,8 +137,10 @@ class FarSender:
                 transfer.receiver, FarBlocks(size_bytes, transfer.attempt, pieces, gate, granted.number)
             )
         transfer.asked_s = None
-        if transfer.sent_bytes >= transfer.size_bytes:
-            self.close(transfer)
-            transfer.on_sent()
-        else:
-            self._ask(transfer)
+        self._ask(transfer)
+
+    def _on_done(self, gate: str, done: LinkDone) -> None:
+        transfer = self._transfers.get(done.transfer)
+        if transfer and transfer.gate == gate:
+            del self._transfers[done.transfer]
+            transfer.on_arrived()

@@ -190,7 +190,7 @@ class Jobs:
             job.asker,
             size_bytes,
             on_granted=partial(self._answer, job),
-            on_sent=partial(self._close, job),
+            on_arrived=partial(self._close, job),
             on_refused=partial(self._fail, job, Shortage.LINK),
         )
         now_s = self._port.now_s()

@@ -86,9 +86,13 @@ def unpack(packed: bytes) -> list[Record]:
     return [_decode(record[_HEADER.size :]) for _, record in split(packed)]
 
 
+_SHOWN_OF_A_PLAN = ("source_pod", "prefill_pod", "decode_pod", "moved_tokens")
+
+
 def timeline(records: list[Record], outcome: Record) -> list[dict[str, Any]]:
     def step(event: str, at_ms: int, record: Record) -> dict[str, Any]:
-        pod = {"decode_pod": record.placement.decode_pod} if record.placement else {}
+        plan = record.placement
+        pod = {name: getattr(plan, name) for name in _SHOWN_OF_A_PLAN} if plan else {}
         why = {"reason": record.reason} if record.reason and event != "first_token" else {}
         return {"event": event, "at": at_ms / 1000, "scheduler": record.scheduler, **pod, **why}
 

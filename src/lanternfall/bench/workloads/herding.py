@@ -20,6 +20,7 @@ from lanternfall.world.events import SetLink
 SENDER, RECEIVER = "us-east", "us-central"
 FAST_GBPS, SLOW_GBPS = 10.0, 0.4
 PROMPT_TOKENS = 6000
+FLEX_TENANT = "enterprise"
 
 _BATCH_REQUESTS, _BATCH_EVERY_S = 3, 12.0  # Three quarters of what the fast link can carry.
 _BATCH_LEAD_S = 1.5  # The link falls this long after a batch, while all of it is in flight.
@@ -84,7 +85,7 @@ def _batches(setting: Setting, fall_s: float) -> Iterator[Arrival]:
     while at_s < setting.duration_s:
         for _ in range(max(round(_BATCH_REQUESTS * setting.load), 1)):
             document = ((rng.getrandbits(KEY_BITS), PROMPT_TOKENS),)
-            yield Arrival(at_s, rng.choice((SENDER, RECEIVER)), "enterprise", (), document, 100, flex=True)
+            yield Arrival(at_s, rng.choice((SENDER, RECEIVER)), FLEX_TENANT, (), document, 100, flex=True)
         at_s += _BATCH_EVERY_S
 
 

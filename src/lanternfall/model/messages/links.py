@@ -1,7 +1,7 @@
 """Between a link gate and those who send cache over its links.
 
 pod ─ LinkAsk ─▶ gate ─ LinkGrant or LinkRefusal ─▶ pod
-pod ─ SliceAsk ─▶ gate ─ Slice ─▶ pod ═ Cache ═▶ far pod ─ Receipt ─▶ gate      (until all is sent)
+pod ─ SliceAsk ─▶ gate ─ Slice ─▶ pod ═ Cache ═▶ far pod ─ Receipt ─▶ gate      (until `LinkDone`)
 gate ═ Probe ═▶ far gate ─ ProbeReceipt ─▶ gate                                 (while no cache flows)
 """
 
@@ -61,7 +61,7 @@ class Receipt(Message):
 
 
 class LinkDone(Message):
-    """All is sent, or the rest never will be."""
+    """From the gate: all has arrived. From the sender: it needs the link no more."""
 
     transfer: Id
 

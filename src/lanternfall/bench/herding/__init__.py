@@ -1,0 +1,1 @@
+"""Measures what the `herding` workload must show, the same way in both runtimes."""

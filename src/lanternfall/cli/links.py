@@ -1,0 +1,45 @@
+"""`lanternfall herding` and `lanternfall transports`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from lanternfall.cli import run_options as o
+
+
+def herding(
+    live: Annotated[bool, typer.Option(help="On real processes: about 50, for two minutes.")] = False,
+    policy: o.Policy = "lanternfall",
+    load: o.Load = 1.0,
+    seed: o.Seed = 0,
+    json: o.Json = None,
+) -> None:
+    """Run the `herding` workload, and time the response to its failing link. Undefended: --policy blind-gate."""
+    from msgspec.structs import asdict
+
+    from lanternfall.bench.herding.live import watch_live
+    from lanternfall.bench.herding.simulated import watch_simulated
+    from lanternfall.bench.options import Options
+    from lanternfall.bench.report import show_result, write_result
+
+    options = Options(workload="herding", policy=policy, load=load, seed=seed)
+    result, findings = watch_live(options) if live else watch_simulated(options)
+    show_result(result, {})
+    for name, value in asdict(findings).items():
+        print(f"{name:32}{'never' if value is None else round(value, 2)}")
+    for failing in findings.failings():
+        print(f"NOT MET: {failing}")
+    if json:
+        write_result(json, result, {"herding": findings, "options": options})
+    raise typer.Exit(0 if result.kept_promises and not findings.failings() else 1)
+
+
+def transports(
+    out: Annotated[Path, typer.Option(help="Where to write the chart.")] = Path("docs/transports.png"),
+) -> None:
+    """Chart which transport the planner picks, against link speed, cached share and the far side's load."""
+    from lanternfall.bench.transport_chart import draw
+
+    draw(out)
+    print(f"Chart: {out}")
