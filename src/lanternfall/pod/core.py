@@ -8,7 +8,7 @@ from lanternfall.pod.jobs import Jobs
 from lanternfall.pod.prefill_queue import PrefillQueue
 from lanternfall.pod.rack import PodRole, Rack
 from lanternfall.pod.reporter import STATUS_INTERVAL_S, USAGE_INTERVAL_S, Reporter
-from lanternfall.pod.retention import Retention
+from lanternfall.pod.retention import LearnedRetention, Retention
 from lanternfall.pod.shares import ROW_BYTES
 from lanternfall.pod.streams import Streams
 
@@ -17,13 +17,13 @@ _DRAIN_TAKES_S = 30.0  # Ample: streams move in seconds, and no prefill is promi
 
 class Pod(Rack):
     # The parts that are policy rather than engine. A subclass may name others.
-    retention_kind: type[Retention] = Retention
+    retention_kind: type[Retention] = LearnedRetention
     queue_kind: type[PrefillQueue] = PrefillQueue
     admission_kind: type[Admission] = Admission
     jobs_kind: type[Jobs] = Jobs
 
     def __init__(self, port: Port, charter: Charter) -> None:
-        super().__init__(port, charter, self.retention_kind(), self.queue_kind())
+        super().__init__(port, charter, self.retention_kind(charter.fleet.default_profile), self.queue_kind())
         self.streams = Streams(self)
         self.jobs = self.jobs_kind(self, self.streams, self.admission_kind(self.memory, self.lanes))
         self.reporter = Reporter(self)

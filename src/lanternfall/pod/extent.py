@@ -12,13 +12,14 @@ class Extent:
         "end",
         "hashes",
         "kept",
-        "kind",
         "parent",
         "pins",
         "push",
         "rows",
         "start",
+        "turn",
         "used_s",
+        "uses",
     )
 
     def __init__(self, hashes: bytes, rows: bytes, start: int, parent: "Extent | None") -> None:
@@ -28,7 +29,8 @@ class Extent:
         self.pins = 0  # Jobs that use it or anything below it.
         self.kept = False
         self.used_s = 0.0
-        self.kind = 0  # How it has been used so far; see `Retention`.
+        self.uses = 0  # Requests that found it here.
+        self.turn = 0  # How many turns of its conversation came before it, as far as can be told.
         self.push = 0  # Which of its entries in the eviction heap is current.
         self.audience = 0  # A bit for each region whose schedulers have been told of it.
         self.announced_s = 0.0
@@ -45,7 +47,8 @@ class Extent:
         """Makes the first blocks a new parent."""
         hash_bytes, row_bytes = blocks * HASH_BYTES, blocks * ROW_BYTES
         upper = Extent(self.hashes[:hash_bytes], self.rows[:row_bytes], self.start, self.parent)
-        upper.children, upper.pins, upper.kept, upper.kind = 1, self.pins, self.kept, self.kind
+        upper.children, upper.pins, upper.kept = 1, self.pins, self.kept
+        upper.uses, upper.turn = self.uses, self.turn
         upper.used_s, upper.audience, upper.announced_s = self.used_s, self.audience, self.announced_s
         self.hashes, self.rows = self.hashes[hash_bytes:], self.rows[row_bytes:]
         self.start, self.parent = upper.end, upper
