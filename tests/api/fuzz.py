@@ -13,6 +13,7 @@ import re
 import tempfile
 from collections import Counter
 from copy import deepcopy
+from dataclasses import dataclass
 from pathlib import Path
 from random import Random
 from typing import Any
@@ -115,10 +116,18 @@ def mutate_bytes(data: bytes, rng: Random) -> bytes:
     return data[:at] + insert + data[at + rng.choice([0, 1, 1, 10, len(data)]) :]
 
 
-def draw(rng: Random, request_id: str, event_id: str) -> tuple[bytes, bool]:
+@dataclass(frozen=True)
+class Victim:
+    url: str
+    headers: dict[str, str]
+    request_id: str
+    event_id: str  # Of `completion(9)`.
+
+
+def draw(rng: Random, victim: Victim) -> tuple[bytes, bool]:
     """A request, and whether its framing is sound, so that it is owed a whole answer."""
-    method, path, body = rng.choice([*TARGETS, ("GET", f"/v1/requests/{request_id}", {})])
-    headers, kind = {"Authorization": "Bearer ada"}, rng.random()
+    method, path, body = rng.choice([*TARGETS, ("GET", f"/v1/requests/{victim.request_id}", {})])
+    headers, event_id, kind = dict(victim.headers), victim.event_id, rng.random()
     for _ in range(rng.randrange(4)):
         body = mutate_json(body, rng)
     if isinstance(body, dict) and body.get("ignore_eos") and not body.get("max_tokens"):
@@ -155,12 +164,10 @@ async def read_answer(reader: asyncio.StreamReader) -> bytes:
     return head
 
 
-async def pester(
-    site: Site, rng: Random, requests: int, ids: tuple[str, str], statuses: Counter[int]
-) -> None:
-    port, writer = int(site.url.rpartition(":")[2]), None
+async def pester(victim: Victim, rng: Random, requests: int, statuses: Counter[int]) -> None:
+    port, writer = int(victim.url.rpartition(":")[2]), None
     for _ in range(requests):
-        data, sound = draw(rng, *ids)
+        data, sound = draw(rng, victim)
         try:
             async with asyncio.timeout(30):
                 if writer is None:
@@ -196,10 +203,10 @@ async def fuzz(site: Site, requests: int, seed: int, clients: int = 8) -> Counte
     logging.root.addHandler(handler)
     statuses: Counter[int] = Counter()
     first = await site.run(completion(9))
-    ids = first.id, first.marks[1][0]
+    victim = Victim(site.url, {"Authorization": "Bearer ada"}, first.id, first.marks[1][0])
     try:
         await asyncio.gather(
-            *(pester(site, Random(f"{seed}/{n}"), requests // clients, ids, statuses) for n in range(clients))
+            *(pester(victim, Random(f"{seed}/{n}"), requests // clients, statuses) for n in range(clients))
         )
     finally:
         logging.root.removeHandler(handler)

@@ -9,6 +9,8 @@ from lanternfall.api import http
 from lanternfall.model.request import Ending, Refusal
 from tests.api.rig import TOKENIZER, completion, eventually, expected
 
+pytestmark = pytest.mark.filterwarnings("ignore:deprecated")  # The SDK's `completions`.
+
 HELLO = [{"role": "user", "content": "Hello"}]
 
 

@@ -8,6 +8,8 @@ from lanternfall.client import Patience, connect, connect_async
 from lanternfall.model.request import Ending, Refusal
 from tests.api.rig import PLACEMENT, TOKENIZER, completion, eventually, expected
 
+pytestmark = pytest.mark.filterwarnings("ignore:deprecated")  # The SDK's `completions`.
+
 ENDINGS = {
     "length": {},
     "natural stop": {"sim_output_tokens": 14},

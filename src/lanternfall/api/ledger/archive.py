@@ -17,7 +17,7 @@ from typing import Any
 import msgspec
 from nats.errors import Error as NatsError
 
-from lanternfall.api.ledger.records import Record, unpack
+from lanternfall.api.ledger.records import Record, find
 from lanternfall.model.fleet import Fleet
 from lanternfall.runtime.store import Connection, StoreAway
 
@@ -25,7 +25,7 @@ log = logging.getLogger(__name__)
 
 RETENTION_S = 48 * 3600  # Twice the longest deadline.
 RETAINED_BYTES_PER_POD = 32 * 1024 * 1024
-_CACHED_PAGES = 8
+_CACHED_PAGES, _CACHED_BYTES = 1024, 32 * 1024 * 1024
 _READ_MESSAGES = 256
 _NO_MESSAGE, _NO_STREAM = 10037, 10059
 _CLOCK_SLACK_S = 60
@@ -34,7 +34,7 @@ _CLOCK_SLACK_S = 60
 @dataclass
 class Page:
     through: int = 0  # The sequence number of the last message read.
-    records: dict[str, list[Record]] = field(default_factory=dict)
+    packed: bytearray = field(default_factory=bytearray)
     reading: asyncio.Lock = field(default_factory=asyncio.Lock)
 
 
@@ -68,13 +68,14 @@ class Archive:
 
     def known(self, page: int, request_id: str) -> list[Record]:
         """What has been read already."""
-        return self._pages[page].records.get(request_id, []) if page in self._pages else []
+        return find(self._pages[page].packed, request_id) if page in self._pages else []
 
     async def read(self, number: int, request_id: str, through: int | None = None) -> list[Record]:
         """One request's records, in the store's order, up to `through` or else to the end of the page."""
         page = self._pages[number] = self._pages.pop(number, Page())
-        if len(self._pages) > _CACHED_PAGES:
-            del self._pages[next(iter(self._pages))]
+        cached_bytes = sum(len(each.packed) for each in self._pages.values())
+        while len(self._pages) > _CACHED_PAGES or cached_bytes > _CACHED_BYTES:
+            cached_bytes -= len(self._pages.pop(next(iter(self._pages))).packed)
         with self._watch():
             through = through or await self._last_sequence(number)
             async with page.reading:
@@ -83,7 +84,7 @@ class Archive:
                     await self._read_on(number, page)
                     if page.through == before:
                         await asyncio.sleep(0.02)  # That replica is behind.
-        return page.records.get(request_id, [])
+        return find(page.packed, request_id)
 
     async def may_have_discarded(self, page: int, since_s: float) -> bool:
         """Whether records written after that wall time might have been dropped to make room."""
@@ -118,8 +119,7 @@ class Archive:
                 if "Status" in headers or int(headers.get("Nats-Last-Sequence", 0)) > page.through:
                     return
                 page.through = int(headers["Nats-Sequence"])
-                for record in unpack(zlib.decompress(message.data)):
-                    page.records.setdefault(record.id, []).append(record)
+                page.packed += zlib.decompress(message.data)
         finally:
             with suppress(NatsError):
                 await inbox.unsubscribe()

@@ -86,6 +86,16 @@ def unpack(packed: bytes) -> list[Record]:
     return [_decode(record[_HEADER.size :]) for _, record in split(packed)]
 
 
+def find(packed: bytes | bytearray, request_id: str) -> list[Record]:
+    """Decodes only this request's records: a page has thousands, and a look-up runs on the serving loop."""
+    name, records, end = _encode(request_id), [], 0
+    while (at := packed.find(name, end)) >= 0:
+        start = at - 1  # The id is the first field, and msgpack opens up to 15 fields with one byte.
+        end = start + _HEADER.unpack_from(packed, start - _HEADER.size)[0]
+        records.append(_decode(packed[start:end]))
+    return records
+
+
 _SHOWN_OF_A_PLAN = ("source_pod", "prefill_pod", "decode_pod", "moved_tokens")
 
 
