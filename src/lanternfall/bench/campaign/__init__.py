@@ -1,0 +1,6 @@
+"""Seeded fault campaigns in the simulator.
+
+One seed draws a small fleet, its traffic and a storm of faults. After the storm everything is healed, and
+every request must end as promised and every hold must drain. Small fleets meet the rare interleavings far
+more often for each CPU-second than large ones do.
+"""
