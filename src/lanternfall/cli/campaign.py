@@ -1,5 +1,6 @@
 """`lanternfall campaign`."""
 
+import logging
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
@@ -28,6 +29,7 @@ def campaign(
     from lanternfall.bench.policies import cores_for
 
     cores_for(policy)
+    logging.disable(logging.WARNING)  # Nodes rightly complain all through a storm.
     failures, seen = 0, Counter[str]()
     options = f" --policy {policy}" * (policy != "lanternfall") + " --hostile" * hostile
     with ProcessPoolExecutor(1 if seeds == 1 else processes) as pool:

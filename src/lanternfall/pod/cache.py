@@ -43,9 +43,9 @@ class PrefixCache:
             if extent is None or extent.parent is not tip:
                 break
             if extent.end > limit_blocks or not hashes.startswith(extent.hashes, at):
-                return self._split(
-                    extent, shared_blocks(extent.hashes, hashes[at : limit_blocks * HASH_BYTES])
-                )
+                shared = shared_blocks(extent.hashes, hashes[at : limit_blocks * HASH_BYTES])
+                # Hashes that are no chain can mislead the bisection, and must not leave an empty extent.
+                return self._split(extent, shared) if 0 < shared < extent.end - extent.start else tip
             tip = extent
         return tip
 

@@ -8,7 +8,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from lanternfall.model.blocks import BLOCK_TOKENS, HASH_BYTES, TOKEN_BYTES, blocks_for, reusable_blocks
+from lanternfall.model.blocks import BLOCK_TOKENS, TOKEN_BYTES, blocks_for, reusable_blocks
 from lanternfall.model.messages.links import Receipt
 from lanternfall.model.messages.serving import (
     Blocks,
@@ -31,6 +31,7 @@ from lanternfall.pod.outbound import Outbound
 from lanternfall.pod.pieces import Inbound, share_of_blocks
 from lanternfall.pod.prefill_queue import Prefill
 from lanternfall.pod.rack import Rack
+from lanternfall.pod.scrutiny import grant_fits, is_whole
 from lanternfall.pod.streams import Streams
 
 _EXPIRY_GRACE_S = 2.0  # A hold outlasts its scheduler's patience by this much.
@@ -71,7 +72,7 @@ class Jobs:
         if (
             offer.attempt in self.by_attempt
             or offer.attempt in self._streams.by_attempt
-            or not _is_whole(offer)
+            or not is_whole(offer)
         ):
             return
         leg, onward = offer.route[0], offer.route[1:]
@@ -104,7 +105,7 @@ class Jobs:
         now_s = self._port.now_s()
         hold = self._memory.pin(offer.hashes, reusable_blocks(offer.context_tokens), now_s, is_hit=is_hit)
         answer = Granted(offer.attempt, 0.0, blocks_for(offer.context_tokens), 0, hold.tip.end * BLOCK_TOKENS)
-        expires_s = now_s + max(offer.due_in_s, 0) + offer.patience_s + _EXPIRY_GRACE_S
+        expires_s = now_s + offer.patience_s + _EXPIRY_GRACE_S  # Until it is granted, however late it is due.
         audience = self._rack.announcer.audience_for(self._rack.region_of(offer.scheduler))
         job = self.by_attempt[offer.attempt] = Job(offer, asker, hold, now_s, answer, expires_s, audience)
         job.sent_blocks = offer.have_blocks
@@ -167,6 +168,9 @@ class Jobs:
         job = self._supplied_by(sender, granted.attempt)
         if not job or job.supplied_blocks is not None:
             return
+        if not grant_fits(granted, job.offer):
+            self._fail(job, Shortage.BROKEN, blame=sender)
+            return
         job.supplied_blocks = max(granted.supplies_blocks, job.hold.tip.end)
         answer = job.answer
         answer.cached_tokens = max(granted.cached_tokens, answer.reused_tokens if job.task else 0)
@@ -205,7 +209,7 @@ class Jobs:
     def _answer(self, job: Job, arrives_in_s: float = 0.0) -> None:
         now_s = self._port.now_s()
         ready_in_s = max(job.ready_s - now_s, arrives_in_s)
-        job.expires_s = max(job.expires_s, now_s + 1.5 * ready_in_s + job.offer.patience_s + _EXPIRY_GRACE_S)
+        job.expires_s = max(job.due_s, now_s + 1.5 * ready_in_s) + job.offer.patience_s + _EXPIRY_GRACE_S
         self._port.send(job.asker, replace(job.answer, ready_in_s=ready_in_s))
 
     def _on_blocks(self, sender: str, blocks: Blocks) -> None:
@@ -342,23 +346,3 @@ class Jobs:
 
     def _is_live(self, job: Job) -> bool:
         return self.by_attempt.get(job.offer.attempt) is job
-
-
-def _is_whole(offer: Offer) -> bool:
-    """Whether its parts agree with each other. A peer's bug must not become a wrong token here."""
-    leg, length = offer.route[0], offer.context_tokens
-    needs_tokens = bool(offer.reply) or leg.computes
-    return (
-        length > 0
-        and len(offer.hashes) == length // BLOCK_TOKENS * HASH_BYTES
-        and max(offer.first_block, *(later.expected_blocks for later in offer.route))
-        <= reusable_blocks(length)
-        and (
-            not needs_tokens or len(offer.tokens) == (length - offer.first_block * BLOCK_TOKENS) * TOKEN_BYTES
-        )
-        and (
-            len(offer.route) > 1
-            if offer.reply and not leg.computes
-            else needs_tokens or len(offer.route) == 1
-        )
-    )

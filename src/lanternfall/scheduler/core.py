@@ -128,7 +128,7 @@ class Scheduler(Node):
 
     def _take(self, sender: str, attempt: int, position: int, tokens: bytes, end: int) -> None:
         stream, now_s = self.outlet.find(attempt), self.port.now_s()
-        if not stream or not attempt >> 32 or attempt not in (stream.live, stream.replaced):
+        if not stream or attempt not in (stream.live, stream.replaced):
             if not (
                 stream and stream.trial and stream.trial.attempt == attempt
             ):  # Its grant may be just behind.

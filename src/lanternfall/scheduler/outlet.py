@@ -72,8 +72,9 @@ class Outlet:
         return self.streams[stream.slot] is stream
 
     def find(self, attempt: int) -> Stream | None:
+        """The stream in that attempt's slot, which may be a later one. No attempt has the serial 0."""
         slot = attempt & 0xFFFFFFFF
-        return self.streams[slot] if slot < len(self.streams) else None
+        return self.streams[slot] if attempt >> 32 and slot < len(self.streams) else None
 
     def position(self, stream: Stream) -> int:
         return int(self._position[stream.slot])

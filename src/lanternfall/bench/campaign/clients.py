@@ -192,7 +192,9 @@ class Door:
             client.deliveries_s.append(self._clients.clock.now_s)
             is_whole = len(client.tokens) == len(reply)
             if client.tokens[start:] != reply[start : start + count] or is_whole != (end != GOES_ON):
-                self._clients.breach("wrong", client, f"got tokens from {start} on that are not the reference's")
+                self._clients.breach(
+                    "wrong", client, f"got tokens from {start} on that are not the reference's"
+                )
                 self._clients.finish(client, "wrong")
 
     def ended(self, request: Request, ending: Ending) -> None:

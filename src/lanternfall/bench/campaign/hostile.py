@@ -34,7 +34,8 @@ class HostileStage(Stage):
         self._names += self.cluster.hosts
 
     def send(self, sender: Host, to: str, message: Message) -> None:
-        super().send(sender, to, message)
+        with suppress(msgspec.ValidationError):  # An absurd figure, passed on, is refused at the next node.
+            super().send(sender, to, message)
         rng, hosts = self._rng, self.cluster.hosts
         for _ in range(3):
             if rng.random() * self.sent[type(message).__name__] < _FORGERIES_OF_A_KIND:
@@ -59,7 +60,9 @@ class HostileStage(Stage):
                 return rng.choice(list(type(value)))
             case int():
                 self._recent_integers[rng.randrange(16)] = value  # Such as another live attempt.
-                return rng.choice((value - 1, value + 1, rng.choice(_INTEGERS), rng.choice(self._recent_integers)))
+                return rng.choice(
+                    (value - 1, value + 1, rng.choice(_INTEGERS), rng.choice(self._recent_integers))
+                )
             case float():
                 return rng.choice(_FLOATS)
             case str():

@@ -31,7 +31,7 @@ class Storm:
         if self._fleet.links:
             kinds += [self._partition, self._squeeze]
         kinds = rng.sample(kinds, rng.randint(1, len(kinds)))  # With fewer kinds, each gets to run deep.
-        for _ in range(rng.choice((1, 3, 6))):
+        for _ in range(rng.choice((2, 5, 12))):
             at_s = stage.clock.now_s + rng.uniform(0, seconds)
             for _ in range(rng.choice((1, 2, 4))):
                 if at_s < self._ends_s:
@@ -51,7 +51,9 @@ class Storm:
         for_s = min(self._rng.choice((0.05, 0.5, 1.5, 3.0, 8.0)), self._ends_s - now_s)
         self.log.append(f"{now_s:7.3f} s  {fault(for_s)}")
 
-    def _apply(self, event: Evict | Kill | Partition | Pause | Preempt | SetLink | SetPrice | Slow | Wipe) -> str:
+    def _apply(
+        self, event: Evict | Kill | Partition | Pause | Preempt | SetLink | SetPrice | Slow | Wipe
+    ) -> str:
         return f"{event} {' '.join(self._stage.faults.apply(event))}"
 
     def _strike(self, for_s: float) -> str:
@@ -67,14 +69,18 @@ class Storm:
 
     def _slow(self, for_s: float) -> str:
         rng = self._rng
-        return self._apply(Slow(count=rng.choice((1, 1, 9)), factor=rng.choice((1.5, 4, 20, 1000)), for_s=for_s))
+        return self._apply(
+            Slow(count=rng.choice((1, 1, 9)), factor=rng.choice((1.5, 4, 20, 1000)), for_s=for_s)
+        )
 
     def _evict(self, _: float) -> str:
         return self._apply(Evict(fraction=self._rng.choice((0.5, 1.0))))
 
     def _reprice(self, _: float) -> str:
         rng = self._rng
-        return self._apply(SetPrice(region=rng.choice(self._fleet.regions).name, factor=rng.choice((0.1, 10))))
+        return self._apply(
+            SetPrice(region=rng.choice(self._fleet.regions).name, factor=rng.choice((0.1, 10)))
+        )
 
     def _partition(self, for_s: float) -> str:
         rng, names = self._rng, list(self._fleet.region_named)

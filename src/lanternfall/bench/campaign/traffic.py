@@ -53,7 +53,7 @@ def draw_traffic(rng: Random, fleet: Fleet, seconds: float) -> list[Ask]:
     replies = [1, 2, 11, 12, 40, 127, 130, 200] + [_LONG_REPLY_TOKENS] * (rng.random() < 0.15)
     documents = [words(rng, _length(rng, most_tokens)) for _ in range(3)]
     asks: list[Ask] = []
-    for at_s in sorted(rng.uniform(0, seconds) for _ in range(rng.choice((8, 20, 40)))):
+    for at_s in sorted(rng.uniform(0, seconds) for _ in range(rng.choice((8, 20, 40, 120)))):
         opening = rng.choice([_NO_TOKENS, words(rng, _length(rng, most_tokens)), *documents])
         if asks and rng.random() < 0.3:
             turn = rng.choice(asks)

@@ -158,7 +158,7 @@ class Replay(Message):
     attempt: Id
     position: TokenCount
     tokens: bytes
-    end: int  # As in `token_rows`.
+    end: Annotated[int, Meta(ge=0, le=2)]  # As in `token_rows`.
     running: bool  # Whether more will follow.
 
 

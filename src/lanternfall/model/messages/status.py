@@ -3,7 +3,9 @@
 Pods report to their own region's schedulers. A scheduler hears of another region from one scheduler there.
 """
 
-from msgspec import Struct
+from typing import Annotated
+
+from msgspec import Meta, Struct
 
 from lanternfall.model.messages.base import Amount, Id, Message, Quantity
 from lanternfall.model.messages.links import LinkState
@@ -20,7 +22,7 @@ class Load(Struct, frozen=True, array_like=True, gc=False):
     queued_s: Quantity  # Prefill work that has not started, in lane seconds.
     decode_fill: Quantity  # The share of its lanes that its streams need, counting those still in prefill.
     memory_fill: Quantity  # The share that cannot be evicted.
-    pace: Quantity  # Measured time over modelled time.
+    pace: Annotated[float, Meta(ge=1e-6, le=1e18)]  # Measured time over modelled time.
     waiting: Amount  # Requests in the prefill queue,
     queued_tokens: Amount  # and their tokens still to compute.
     streams: Amount

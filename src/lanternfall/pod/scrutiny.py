@@ -1,0 +1,46 @@
+"""Whether the parts of a message agree with each other. A peer's bug must not become a wrong token here."""
+
+from lanternfall.model.blocks import BLOCK_TOKENS, HASH_BYTES, TOKEN_BYTES, blocks_for, reusable_blocks
+from lanternfall.model.cost import MAX_CONTEXT_TOKENS
+from lanternfall.model.messages.serving import Granted, Offer
+from lanternfall.pod.shares import ROW_BYTES
+
+
+def is_whole(offer: Offer) -> bool:
+    leg, length = offer.route[0], offer.context_tokens
+    counted_on_blocks = max(offer.first_block, *(each.expected_blocks for each in offer.route))
+    if length == 0 or len(offer.hashes) != length // BLOCK_TOKENS * HASH_BYTES:
+        return False
+    if counted_on_blocks > reusable_blocks(length):
+        return False
+    if not (offer.reply or leg.computes):
+        return len(offer.route) == 1
+    return (
+        not leg.takes_over
+        and (leg.computes or len(offer.route) > 1)
+        and len(offer.tokens) == (length - offer.first_block * BLOCK_TOKENS) * TOKEN_BYTES
+        and _has_tokens_left(offer, b"")
+    )
+
+
+def grant_fits(granted: Granted, offer: Offer) -> bool:
+    """Whether the next pod on the route promises what this one asked it for."""
+    length = offer.context_tokens
+    if offer.route[0].computes:
+        return granted.supplies_blocks <= reusable_blocks(length) and not granted.ahead
+    ahead_blocks = blocks_for(length + len(granted.ahead) // TOKEN_BYTES) - length // BLOCK_TOKENS
+    return (
+        granted.supplies_blocks == blocks_for(length)
+        and len(granted.ahead_cache) == (ahead_blocks * ROW_BYTES if granted.ahead else 0)
+        and _has_tokens_left(offer, granted.ahead)
+    )
+
+
+def _has_tokens_left(offer: Offer, ahead: bytes) -> bool:
+    """Whether the reply goes on after those tokens, and ends inside the context window."""
+    if (reply := offer.reply) is None:
+        return not ahead
+    if len(reply.so_far) % TOKEN_BYTES or len(ahead) % TOKEN_BYTES:
+        return False
+    left_tokens = reply.max_tokens - len(reply.so_far) // TOKEN_BYTES
+    return len(ahead) // TOKEN_BYTES < left_tokens <= MAX_CONTEXT_TOKENS - offer.context_tokens
