@@ -28,7 +28,7 @@ _decode = msgspec.msgpack.Decoder(reduce(operator.or_, all_kinds())).decode
 
 def off_the_wire(message: Message) -> Message:
     """A copy, made as a socket would make it. It raises if a field is out of bounds."""
-    return cast(Message, _decode(_encode(message)))
+    return _decode(_encode(message))
 
 
 class Stage:
