@@ -31,18 +31,20 @@ class Simulation:
         scenario: Scenario | None = None,
         cores: Cores | None = None,
         controller: Build | None = None,
+        tally: Tally | None = None,
         audit_s: float = 5.0,
     ) -> None:
         """`scenario`, `cores` and `controller` stand in for those that the options name."""
         self.scenario = scenario or prepare(options)
-        self.tally = Tally(options.measure_from_s)
+        self.tally = tally or Tally(options.measure_from_s)
+        chosen = cores or cores_for(options.policy)
+        sizing = controller or controller_for(options.sizer, change_roles=not chosen.split)
         self.cluster = VirtualCluster(
-            Charter(self.scenario.fleet, b"simulated", STAND_IN.alphabet), options.seed
+            Charter(chosen.arranged(self.scenario.fleet), b"simulated", STAND_IN.alphabet), options.seed
         )
         self.clients = VirtualClients(
             self.cluster, self.scenario, self.tally, Random(f"clients {options.seed}")
         )
-        chosen, sizing = cores or cores_for(options.policy), controller or controller_for(options.sizer)
 
         def builder_for(role: Role) -> Build:
             if role == "scheduler":

@@ -71,9 +71,10 @@ def up(
         print(f"  API        {scheduler}/v1\n  Dashboard  {roster.dashboard}")
         print(f"  Keys and every node's address are in {state / 'cluster.json'}. Ctrl-C stops.", flush=True)
 
+    cores = _cores(policy, sizer)
     launch.up(
-        chosen,
-        _cores(policy, sizer),
+        cores.arranged(chosen),
+        cores,
         make_state_directory(state),
         hosts=hosts,
         machine=machine,
@@ -136,4 +137,5 @@ def _cores(policy: str, sizer: str) -> "Cores":
     from lanternfall.bench.policies import cores_for
     from lanternfall.bench.sizers import controller_for
 
-    return replace(cores_for(policy), controller=controller_for(sizer))
+    cores = cores_for(policy)
+    return replace(cores, controller=controller_for(sizer, change_roles=not cores.split))

@@ -18,12 +18,6 @@ KEY_SPACING_BLOCKS = 8
 _REPEAT_AFTER_S = 5.0
 
 
-def keys_in(hashes: bytes, start: int) -> bytes:
-    """The keys of a run of blocks whose first is at position `start`."""
-    spaced = memoryview(hashes).cast("Q")[(-start - 1) % KEY_SPACING_BLOCKS :: KEY_SPACING_BLOCKS]
-    return hashes[:HASH_BYTES] + spaced.tobytes() + hashes[-HASH_BYTES:]
-
-
 class Announcer:
     def __init__(self, pod: str, home: str, regions: list[str]) -> None:
         self._pod, self._regions = pod, regions
@@ -32,6 +26,11 @@ class Announcer:
         # By audience, as a set of bits, so that a change is recorded once however many will hear of it.
         self._added: defaultdict[int, list[bytes]] = defaultdict(list)
         self._removed: defaultdict[int, list[bytes]] = defaultdict(list)
+
+    def keys_in(self, hashes: bytes, start: int) -> bytes:
+        """The keys of a run of blocks whose first is at position `start`."""
+        spaced = memoryview(hashes).cast("Q")[(-start - 1) % KEY_SPACING_BLOCKS :: KEY_SPACING_BLOCKS]
+        return hashes[:HASH_BYTES] + spaced.tobytes() + hashes[-HASH_BYTES:]
 
     def audience_for(self, client_region: str) -> int:
         return self.home_bit | self._bit.get(client_region, 0)
@@ -43,7 +42,7 @@ class Announcer:
             audience &= ~extent.audience
         if audience:
             extent.audience |= audience
-            self._added[audience].append(keys_in(extent.hashes, extent.start))
+            self._added[audience].append(self.keys_in(extent.hashes, extent.start))
 
     def foretell(self, keys: bytes, audience: int) -> None:
         """For blocks still being computed, so that requests which share them come and wait for them."""
@@ -58,7 +57,7 @@ class Announcer:
 
     def withdraw(self, extent: Extent) -> None:
         if extent.audience:
-            self._removed[extent.audience].append(keys_in(extent.hashes, extent.start))
+            self._removed[extent.audience].append(self.keys_in(extent.hashes, extent.start))
             extent.audience = 0
 
     def take_changes(self) -> list[KeyChanges]:

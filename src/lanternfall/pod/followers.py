@@ -5,7 +5,7 @@ follows it: it takes no lane until the leader is done, and then finds the prefix
 """
 
 from lanternfall.model.blocks import BLOCK_TOKENS, HASH_BYTES, reusable_blocks
-from lanternfall.pod.announcer import KEY_SPACING_BLOCKS, Announcer, keys_in
+from lanternfall.pod.announcer import KEY_SPACING_BLOCKS, Announcer
 from lanternfall.pod.cache import shared_blocks
 from lanternfall.pod.job import Job
 from lanternfall.pod.lanes import Lanes
@@ -44,7 +44,7 @@ class Followers:
         self._leaders[first_hash], job.leads_from = job, first_hash
         coming = job.offer.hashes[hit_blocks * HASH_BYTES :]
         if len(coming) >= 2 * KEY_SPACING_BLOCKS * HASH_BYTES:
-            job.foretold = keys_in(coming, hit_blocks)
+            job.foretold = self._announcer.keys_in(coming, hit_blocks)
             self._announcer.foretell(job.foretold, job.audience)
 
     def step_down(self, job: Job) -> list[Job]:

@@ -14,13 +14,16 @@ PodRole = Literal["prefill", "decode"]
 
 
 class Rack(Node):
+    announcer_kind: type[Announcer] = Announcer
+    lanes_kind: type[Lanes] = Lanes
+
     def __init__(self, port: Port, charter: Charter, retention: Retention, queue: PrefillQueue) -> None:
         super().__init__(port, charter)
         self.role: PodRole = "prefill" if port.me.role == "prefill" else "decode"
         self.open = True  # To new work.
-        self.announcer = Announcer(port.me.name, port.me.region, list(charter.fleet.region_named))
+        self.announcer = self.announcer_kind(port.me.name, port.me.region, list(charter.fleet.region_named))
         self.memory = Memory(self.profile, retention, self.announcer)
-        self.lanes = Lanes(port, self.profile, queue)
+        self.lanes = self.lanes_kind(port, self.profile, queue)
 
     @property
     def profile(self) -> Profile:

@@ -5,7 +5,6 @@ from collections.abc import Mapping
 from lanternfall.model.messages.control import Usage
 from lanternfall.model.messages.status import AllKeys, Load, Resync, Status
 from lanternfall.model.node import Member
-from lanternfall.pod.announcer import keys_in
 from lanternfall.pod.rack import Rack
 
 STATUS_INTERVAL_S = 0.2
@@ -83,7 +82,7 @@ class Reporter:
     def _on_resync(self, scheduler: str, _: Resync) -> None:
         now_s = self._port.now_s()
         if now_s - self._all_keys_s > _ALL_KEYS_FRESH_S:
-            extents = self._rack.memory.cache.extents.values()
+            extents, keys_in = self._rack.memory.cache.extents.values(), self._rack.announcer.keys_in
             self._all_keys = b"".join([keys_in(each.hashes, each.start) for each in extents if each.audience])
             self._all_keys_s = now_s
         self._port.send(scheduler, AllKeys(self._port.me.incarnation, self._all_keys))

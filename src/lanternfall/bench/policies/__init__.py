@@ -1,16 +1,25 @@
 """Policies by name: ours, the baselines that it is measured against, and bugs planted to test the checkers."""
 
+from functools import partial
+
+from lanternfall.bench.policies.baselines import RULES, cores_of, rule_of
+from lanternfall.bench.policies.placement_first import PlacementFirst
 from lanternfall.bench.policies.transfers import TRANSFER_POLICIES
 from lanternfall.model.errors import InputError
 from lanternfall.runtime.cores import Cores
+from lanternfall.scheduler.core import Scheduler
 
 POLICIES: dict[str, Cores] = {
     "lanternfall": Cores(),
+    **{name: cores_of(rule) for name, rule in RULES.items()},
+    "placement-first": Cores(scheduler=partial(Scheduler, planner=PlacementFirst)),
     **TRANSFER_POLICIES,
 }
 
 
 def cores_for(policy: str) -> Cores:
+    if "," in policy and policy.partition(",")[0] in RULES:
+        return cores_of(rule_of(policy))
     if policy not in POLICIES:
         raise InputError(f"--policy {policy} is unknown; choose from {', '.join(POLICIES)}")
     return POLICIES[policy]

@@ -1,0 +1,150 @@
+"""How each published router picks a pod. These are re-implementations from public code and papers.
+
+The defaults are the best that tuning found here (journal/baselines.md), and comments give the authors' own.
+They differ most where a rule weighs a hit against load: a pod here is 18 of the authors' workers.
+"""
+
+from dataclasses import dataclass
+
+from lanternfall.scheduler.view import PodView
+
+
+@dataclass(slots=True)
+class Candidate:
+    """One pod as a router sees it for one request. Loads count what replicas have sent since its report."""
+
+    pod: PodView
+    hit_tokens: int
+    requests: float  # Prefills waiting or running, and one for each lane that decodes.
+    prefill_tokens: float  # In those prefills.
+    decode_tokens: float
+
+
+@dataclass(frozen=True, kw_only=True)
+class Rule:
+    """The settings that all share. Their use is in `Router`."""
+
+    prefill_share: float = 0.0  # Of a region's pods. With none, each pod prefills its own requests.
+    most_wait_s: float = 0.3  # A pod with a longer queue is passed over, and refuses at `refuse_wait_s`.
+    refuse_wait_s: float = 0.3
+    overflow_from: float = 0.6  # The occupancy above which a region's lanes start to look dear,
+    overflow_slope: float = 4.0  # and how fast.
+    local_tokens: float = 0.0  # A prefill shorter than this stays on the decode pod.
+    mixed_steps: float = 0.0  # 1 for `MixedLanes`.
+
+    def choose(self, candidates: list[Candidate], tokens: int) -> Candidate:
+        """The pod to prefill on."""
+        raise NotImplementedError
+
+    def choose_decode(self, candidates: list[Candidate], tokens: int) -> Candidate:
+        return min(candidates, key=lambda each: each.decode_tokens)
+
+    def fetches(self, hit_tokens: int, best_hit_tokens: int) -> bool:
+        """Whether a pod takes the region's best prefix from its holder."""
+        return False
+
+
+@dataclass(frozen=True, kw_only=True)
+class RoundRobin(Rule):
+    """Candidates come in an order that turns by one with each request."""
+
+    def choose(self, candidates: list[Candidate], tokens: int) -> Candidate:
+        return candidates[0]
+
+
+@dataclass(frozen=True, kw_only=True)
+class Smg(Rule):
+    """The SGLang gateway's `cache_aware`, fed by events: follow the prefix until load is skewed."""
+
+    balance_requests: float = 12.0  # 64
+    balance_ratio: float = 1.5
+    least_match: float = 0.1  # 0.3
+
+    def choose(self, candidates: list[Candidate], tokens: int) -> Candidate:
+        lightest = min(candidates, key=lambda each: each.requests)
+        most = max([each.requests for each in candidates])
+        if most - lightest.requests > self.balance_requests and most > self.balance_ratio * lightest.requests:
+            return lightest
+        return _best_match(candidates, self.least_match * tokens) or lightest
+
+
+@dataclass(frozen=True, kw_only=True)
+class Dynamo(Rule):
+    """The least weighted sum of this prefill, the pod's active prefills and its active decodes."""
+
+    overlap_weight: float = 16.0  # 1
+    decode_weight: float = 0.003  # 1
+
+    def choose(self, candidates: list[Candidate], tokens: int) -> Candidate:
+        def cost(each: Candidate) -> float:
+            own = self.overlap_weight * (tokens - each.hit_tokens)
+            return own + each.prefill_tokens + self.decode_weight * each.decode_tokens
+
+        return min(candidates, key=cost)
+
+
+@dataclass(frozen=True, kw_only=True)
+class LlmD(Rule):
+    """The highest weighted sum of prefix, queue and memory scores."""
+
+    prefix_weight: float = 12.0  # 3
+    queue_weight: float = 2.0
+    memory_weight: float = 2.0
+
+    def choose(self, candidates: list[Candidate], tokens: int) -> Candidate:
+        queues = [each.requests for each in candidates]
+        longest = max(queues)
+        spread = max(longest - min(queues), 1e-9)
+
+        def score(each: Candidate) -> float:
+            return (
+                self.prefix_weight * each.hit_tokens / tokens
+                + self.queue_weight * (longest - each.requests) / spread
+                + self.memory_weight * (1 - each.pod.load.memory_fill)
+            )
+
+        return max(candidates, key=score)
+
+    def choose_decode(self, candidates: list[Candidate], tokens: int) -> Candidate:
+        return self.choose(candidates, tokens)
+
+
+@dataclass(frozen=True, kw_only=True)
+class Mooncake(Rule):
+    """The soonest predicted first token, where a pod may fetch the best prefix from any pod of its region."""
+
+    prefill_share: float = 0.75
+    fetch_ratio: float = 1.1  # The paper's threshold, whose value it does not give.
+    request_s: float = 0.002  # The wait expected from each request already there.
+
+    def choose(self, candidates: list[Candidate], tokens: int) -> Candidate:
+        best = max([each.hit_tokens for each in candidates])
+
+        def first_token_s(each: Candidate) -> float:
+            pod, profile = each.pod, each.pod.profile
+            cached = best if self.fetches(each.hit_tokens, best) else each.hit_tokens
+            fetch_s = (cached - each.hit_tokens) * profile.kv_bytes_per_token / profile.fabric_bytes_per_s
+            wait_s = pod.wait_s + self.request_s * each.requests
+            return fetch_s + wait_s + profile.work_s(tokens - cached, cached)
+
+        return min(candidates, key=first_token_s)
+
+    def fetches(self, hit_tokens: int, best_hit_tokens: int) -> bool:
+        return best_hit_tokens > self.fetch_ratio * hit_tokens
+
+
+@dataclass(frozen=True, kw_only=True)
+class SkyWalker(Rule):
+    """The longest match among pods where nothing waits; with none, another region."""
+
+    most_wait_s: float = 0.1  # 0
+    least_match: float = 0.1  # 0.5
+
+    def choose(self, candidates: list[Candidate], tokens: int) -> Candidate:
+        best = _best_match(candidates, self.least_match * tokens)
+        return best or min(candidates, key=lambda each: each.requests)
+
+
+def _best_match(candidates: list[Candidate], least_tokens: float) -> Candidate | None:
+    best = max(candidates, key=lambda each: (each.hit_tokens, -each.requests))
+    return best if best.hit_tokens > least_tokens else None
