@@ -15,7 +15,7 @@ from lanternfall.model.request import Transport
 from lanternfall.scheduler.view import FleetView, PodView
 
 FIRST_STEP_S = 1.5 * STEP_TARGET_S  # A stream waits for the step in progress, then takes one.
-_STREAM_IF_SAVES_S = 0.01  # Less than this is a tie, and shipping is simpler.
+_STREAM_IF_SAVES_S = 0.03  # Less is a tie: even a complete cache has one short iteration left to overlap.
 
 
 class Crossing(NamedTuple):

@@ -120,7 +120,8 @@ class JointPlanner(Planner):
                     sources = [*sources, deepest]
                 prefills += [way for source in sources if (way := self._prefill(need, held, pod, source))]
         decoders: dict[RegionView, list[PodView]] = {}
-        for region in dict.fromkeys([prefill.pod.region for prefill in prefills] + [self.view.home] * across):
+        places = pods if across else [prefill.pod for prefill in prefills]
+        for region in dict.fromkeys([pod.region for pod in places] + [self.view.home] * across):
             choices = [pod for pod in self._some(region.light_decoders) if self._decodes(need, pod)]
             choices = choices or [pod for pod in region.decoders if self._decodes(need, pod)][:1]
             decoders[region] = sorted(choices, key=attrgetter("decode_usd_per_s"))[:1]
