@@ -7,8 +7,8 @@ from lanternfall.pod.extent import Extent
 _MOST_USES = 6
 _SIZE_STEPS_BLOCKS = (8, 48)
 _KINDS = (_MOST_USES + 1) * 4 * 3
-_LEAST, _MOST = 0.5, 6.0  # An extent's lifetime, as a multiple of the average.
-_POWER = 0.5  # Lifetime grows as the square root of worth. In proportion, it overrated old hits.
+_LEAST, _MOST = 0.7, 6.0  # An extent's lifetime, as a multiple of the average.
+_POWER = 0.7  # Lifetime grows more slowly than worth. In proportion, it overrated old hits.
 _PRIOR = 20.0  # A kind counts as average until it has been seen about this often.
 _HALVE_AFTER = 20_000  # Counts, so that they follow the traffic.
 
