@@ -1,27 +1,25 @@
 import numpy as np
 import pytest
 
-from lanternfall.bench.stream_table import Progress, StreamTable
-from lanternfall.model.token_rows import COUNT, ROW_WORDS, SLOT, TOKENS
+from lanternfall.bench.stream_table import NO_STREAM, Progress, StreamTable
+from lanternfall.model.token_rows import COUNT, ROW_WORDS, TOKENS
 
 REPLY = np.arange(10, 16, dtype=np.uint32)
 
 
-def rows(*streams):
-    table = np.zeros((len(streams), ROW_WORDS), np.uint32)
-    for row, (slot, tokens) in zip(table, streams, strict=True):
-        row[SLOT], row[COUNT], row[TOKENS : TOKENS + len(tokens)] = slot, len(tokens), tokens
-    return table
+def deliver(table, stream, tokens, at_s):
+    rows = np.zeros((1, ROW_WORDS), np.uint32)
+    rows[0, COUNT], rows[0, TOKENS : TOKENS + len(tokens)] = len(tokens), tokens
+    table.deliver(np.array([stream]), rows, at_s)
 
 
 def seen(*deliveries):
     gaps, progress = {}, Progress(due_s=1.0)
     table = StreamTable(gaps)
-    table.open(700, REPLY, progress, delay_s=0, measured=True)
+    stream = table.open(REPLY, progress, delay_s=0, measured=True)
     for at_s, tokens in deliveries:
-        table.deliver(rows((700, tokens)), at_s)
-    table.close(700, progress)
-    table.count_gaps()
+        deliver(table, stream, tokens, at_s)
+    table.close(stream, progress)
     return progress, gaps
 
 
@@ -48,15 +46,14 @@ def test_an_exact_stream_is_timed_token_by_token():
 def test_a_resumed_stream_keeps_its_place_and_its_gap():
     progress, _ = seen((0.5, [10, 11]))
     elsewhere = StreamTable({})
-    elsewhere.open(0, REPLY, progress, delay_s=0.1, measured=True)
-    elsewhere.deliver(rows((0, [12, 13])), 3.0)
-    elsewhere.close(0, progress)
+    stream = elsewhere.open(REPLY, progress, delay_s=0.1, measured=True)
+    deliver(elsewhere, stream, [12, 13], 3.0)
+    elsewhere.close(stream, progress)
     assert (progress.wrong, progress.tokens, progress.longest_gap_s) == (False, 4, pytest.approx(2.6))
 
 
 def test_tokens_after_the_end_are_counted():
     table = StreamTable({})
-    table.open(1, REPLY, progress := Progress(1.0), delay_s=0, measured=True)
-    table.close(1, progress)
-    table.deliver(rows((1, [10])), 0.5)
+    deliver(table, NO_STREAM, [10], 0.5)
+    table.check()
     assert table.strays == 1

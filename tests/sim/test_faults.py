@@ -2,12 +2,14 @@ import pytest
 
 from lanternfall.bench.options import Options
 from lanternfall.bench.simulation import Simulation
+from lanternfall.model.node import Node
 from lanternfall.world.events import Kill, Partition, Pause, Preempt, SetPrice
 
 
 @pytest.fixture
 def sim():
-    sim = Simulation(Options(workload="light", seconds=1))
+    # With no controller, which would rightly end a drained pod before its notice does.
+    sim = Simulation(Options(workload="light", seconds=1), controller=Node)
     sim.cluster.clock.run_until(2)
     return sim
 

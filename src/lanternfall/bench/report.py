@@ -8,7 +8,6 @@ from typing import Any
 import msgspec
 from rich.console import Console
 from rich.progress import BarColumn, Progress, TextColumn, TimeElapsedColumn
-from rich.table import Table
 
 from lanternfall.bench.score import Result
 from lanternfall.model.errors import InputError
@@ -71,13 +70,10 @@ def show_result(result: Result, costs: Mapping[str, Any]) -> None:
         if r.held
         else f"[bold red]not held:[/] {'; '.join(r.not_held_because[:6])}",
     }
-    table = Table.grid(padding=(0, 2))
-    table.add_column(style="dim", no_wrap=True)
+    console, width = Console(highlight=False), max(map(len, rows))
     for name, text in rows.items():
         if text:
-            table.add_row(name, text)
-    console = Console(highlight=False)
-    console.print(table, width=None if console.is_terminal else 200, crop=False)
+            console.print(f"[dim]{name.replace('_', ' '):{width}}[/]  {text}", soft_wrap=True)
 
 
 def write_result(path: Path, result: Result, more: Mapping[str, Any]) -> None:

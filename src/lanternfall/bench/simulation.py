@@ -71,8 +71,7 @@ class Simulation:
             while len(readings) < 2 or clients.open or not clients.sent_all:
                 second += 1
                 clock.run_until(READY_S + second)
-                if second % 10 == 0:
-                    clients.give_up()
+                clients.settle()
                 if second % _SECONDS_BETWEEN_COLLECTIONS == 0:
                     gc.collect()
                 if watcher:
@@ -80,7 +79,6 @@ class Simulation:
         finally:
             if collecting:
                 gc.enable()
-        clients.close()
 
         (usd_before, lanes_before), (usd_after, lanes_after) = readings
         books = Books(

@@ -49,7 +49,7 @@ class Placer:
         if stream.accepted:
             stream.avoid.clear()
             self._wait(stream, now_s + _WAIT_S * min(1.5**stream.waits, 8) * (0.5 + self._port.rng.random()))
-        elif not self._view.pods and now_s < self.started_s + _SETTLING_S:
+        elif now_s < self.started_s + _SETTLING_S and not self._has_pods():
             self._wait(stream, now_s + 0.2)
         elif stream.waits < _MOST_WAITS and not stream.gave_up_on_good and due_s - now_s > 3 * _WAIT_S:
             stream.avoid.clear()
@@ -224,8 +224,10 @@ class Placer:
         self._outlet.remove(stream)
         self._tally.refused += 1
         self.fairness.note_refused(len(stream.request.tokens) // TOKEN_BYTES)
-        has_pods = any(pod.up for region in self._view.regions.values() for pod in region.decoders)
-        self._outlet.door.refused(stream.request, Refusal.BUSY if has_pods else Refusal.NO_PODS)
+        self._outlet.door.refused(stream.request, Refusal.BUSY if self._has_pods() else Refusal.NO_PODS)
+
+    def _has_pods(self) -> bool:
+        return any(pod.up for region in self._view.regions.values() for pod in region.decoders)
 
     def _on_move(self, sender: str, move: Move) -> None:
         now_s = self._port.now_s()
