@@ -94,6 +94,19 @@ async def test_a_death_is_reported_and_the_next_incarnation_is_reached():
 
 
 @on_uvloop
+async def test_a_node_that_was_given_up_for_dead_is_known_again_when_it_speaks():
+    bob = await start(member("bob"))
+    ann = await start(member("ann"), bob.port.me)
+    ann.port.send("bob", Drain(1, 1))
+    await until(lambda: bob.heard)
+    bob.port.roll.expired("ann", 0)
+    bob.port.roll.settle(bob.port.now_s() + 60)
+    bob.port.spread_news()
+    assert "ann" not in bob.members
+    await until(lambda: ann.port.send("bob", Drain(2, 1)) or "ann" in bob.members)
+
+
+@on_uvloop
 async def test_a_node_with_another_secret_is_neither_heard_nor_listed():
     bob = await start(member("bob"))
     eve = await start(member("eve"), bob.port.me, secret=b"a guess")

@@ -41,7 +41,7 @@ class Channel(asyncio.Protocol):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
         self._deadline = asyncio.get_running_loop().call_later(HANDSHAKE_S, self.drop, TimeoutError())
-        _notice_silence(transport.get_extra_info("socket"))
+        notice_silence(transport.get_extra_info("socket"))
         if self._why_dropped:
             self.transport.abort()
         else:
@@ -80,7 +80,7 @@ class Channel(asyncio.Protocol):
         return self.peer
 
 
-def _notice_silence(sock: socket.socket) -> None:
+def notice_silence(sock: socket.socket) -> None:
     options = {"TCP_USER_TIMEOUT": _GIVE_UP_S * 1000, "TCP_KEEPIDLE": _GIVE_UP_S, "TCP_KEEPINTVL": 2}
     try:
         sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)

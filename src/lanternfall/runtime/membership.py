@@ -1,6 +1,6 @@
 """Keeps a node's `Roll` in step with the store, at a cost to each node that does not grow with the fleet.
 
-The `members` table is written only when someone joins or goes. Each node asks the nearest replica, once a
+The `members` table is written only when someone joins or goes. Each node asks any replica, once a
 second, for whatever follows the last sequence that it saw; so there is no consumer to lose and no gap to
 miss. Heartbeats are unstored publishes, which only the few wardens hear.
 """
@@ -49,6 +49,7 @@ class Membership:
         self._revisions: dict[str, int] = {}  # Of the record of each member that the store lists.
         self._next_sequence = 1
         self._reread_at_s = 0.0
+        self._read_on = 0  # Which connection. The store cannot have lost its disks while that one lasts.
         self._joined_revision = 0
         self.in_touch = False  # Joined, and the last poll was answered.
 
@@ -62,7 +63,7 @@ class Membership:
                 self.in_touch = True
                 self._roll.settle(monotonic())
             except StoreAway:
-                self.in_touch, self._reread_at_s = False, 0.0
+                self.in_touch = False
             self._on_news()
             settled = self.in_touch and monotonic() > eager_until_s
             await asyncio.sleep((_POLL_S if settled else _EAGER_POLL_S) * (0.5 + random()))
@@ -115,25 +116,39 @@ class Membership:
         return await self._table.put(member.name, record, revision=revision, keep_s=keep_s)
 
     async def _catch_up(self) -> None:
-        whole = monotonic() > self._reread_at_s
+        connection = self._connection.count
+        whole = connection != self._read_on or monotonic() > self._reread_at_s
         if whole:
             self._next_sequence, self._revisions = 1, {}
+        elif not await self._has_news():
+            return
         while await self._read_batch() == _BATCH:
             pass
         if whole:
-            self._reread_at_s = monotonic() + _REREAD_S * (1 + random())
+            self._read_on, self._reread_at_s = connection, monotonic() + _REREAD_S * (1 + random())
             self._roll.listed(self._revisions, monotonic())
             if self._me.name not in self._revisions:
                 self._joined_revision = 0
 
+    def _question(self, **options: int) -> tuple[str, bytes]:
+        name = self._table.name
+        query = {"seq": self._next_sequence, "next_by_subj": f"{name}.*", **options}
+        return f"$JS.API.DIRECT.GET.{name}", msgspec.json.encode(query)
+
+    async def _has_news(self) -> bool:
+        """Far cheaper for the store than an empty batch, which needs a subscription of its own."""
+        try:
+            reply = await self._connection.client.request(*self._question(), TIMEOUT_S)
+        except (NatsError, OSError):
+            raise StoreAway from None
+        return (reply.headers or {}).get("Status") != "404"
+
     async def _read_batch(self) -> int:
-        client, name = self._connection.client, self._table.name
-        query = {"seq": self._next_sequence, "batch": _BATCH, "next_by_subj": f"{name}.*"}
-        count = 0
+        client, count = self._connection.client, 0
         try:
             inbox = await client.subscribe(client.new_inbox(), pending_msgs_limit=2 * _BATCH)
             try:
-                await client.publish(f"$JS.API.DIRECT.GET.{name}", msgspec.json.encode(query), inbox.subject)
+                await client.publish(*self._question(batch=_BATCH), inbox.subject)
                 while True:
                     reply = await inbox.next_msg(TIMEOUT_S)
                     headers = reply.headers or {}

@@ -18,7 +18,7 @@ import msgspec
 from lanternfall.link.pacer import Pacer
 from lanternfall.model.messages import Bulk, Message, all_kinds
 from lanternfall.model.node import Charter, Member, Node, Store
-from lanternfall.runtime.channels import Channel
+from lanternfall.runtime.channels import HANDSHAKE_S, Channel
 from lanternfall.runtime.frames import MAX_FRAME_BYTES, ProtocolError, frame, padded
 from lanternfall.runtime.handshake import Handshake
 from lanternfall.runtime.keys import key_for, signed_line
@@ -73,7 +73,14 @@ class SocketPort:
         self._node = node
         port, tls = split_address(self.me.address)[1], self._tls.for_peers if self._tls else None
         self._server = await self._loop.create_server(
-            self._accept, bind_host, port, ssl=tls, backlog=1024, reuse_address=True, start_serving=False
+            self._accept,
+            bind_host,
+            port,
+            ssl=tls,
+            ssl_handshake_timeout=HANDSHAKE_S if tls else None,
+            backlog=1024,
+            reuse_address=True,
+            start_serving=False,
         )
         node.on_members(dict(self.roll.members))
         node.start()
@@ -131,6 +138,11 @@ class SocketPort:
         for outboxes in (self._outboxes, self._bulk_outboxes):
             for name in [name for name, outbox in outboxes.items() if outbox.peer != members.get(name)]:
                 outboxes.pop(name).close()
+        for name in self._callers.keys() - members.keys():
+            for channel in self._callers[
+                name
+            ]:  # If it wakes it must shake hands again, and so be known again.
+                channel.drop(ConnectionAbortedError())
         self._tell(self._node.on_members, dict(members))
 
     def _bulk_outbox(self, name: str) -> Outbox | None:

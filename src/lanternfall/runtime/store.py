@@ -28,6 +28,7 @@ T = TypeVar("T")
 
 TIMEOUT_S = 2.0
 _RETRY_S = 0.2
+_GO_HOME_S = 30.0
 _WRONG_LAST_SEQUENCE, _NO_MESSAGE, _NO_STREAM = 10071, 10037, 10059
 
 
@@ -62,22 +63,14 @@ class Connection:
         return self._client
 
     async def keep(self) -> None:
-        for address in cycle(self._addresses):
-            client = Client()
-            try:
-                await asyncio.wait_for(self._connect(client, address), 2 * TIMEOUT_S)
-                self._client, self.count = client, self.count + 1
-                log.info("connected to the store", extra={"address": address})
-                while client.is_connected:
-                    await asyncio.sleep(_RETRY_S)
-                log.warning("lost the store", extra={"address": address})
-            except (OSError, NatsError) as error:
-                if "uthoriz" in str(error):
-                    log.error("the store refused this node's secret", extra={"address": address})
-            finally:
-                with suppress(OSError, NatsError):
-                    await asyncio.wait_for(client.close(), _RETRY_S)
-            await asyncio.sleep(_RETRY_S)
+        try:
+            for address in cycle(self._addresses):
+                if await self._move_to(address):
+                    await self._while_up(at_home=address == self._addresses[0])
+                    log.warning("lost the store")
+                await asyncio.sleep(_RETRY_S)
+        finally:
+            await _close(self._client)
 
     async def ask(self, subject: str, body: bytes, headers: dict[str, str] | None = None) -> dict[str, Any]:
         """A call to JetStream's JSON API. If no stream listens there, that is its error too."""
@@ -89,20 +82,48 @@ class Connection:
             raise StoreAway from None
         return msgspec.json.decode(reply.data, type=dict[str, Any])
 
-    async def _connect(self, client: Client, address: str) -> None:
+    async def _while_up(self, at_home: bool) -> None:
+        """Goes back to the nearest server when it can, or one crash would load a link for ever."""
+        try_at_s = time.monotonic() + _GO_HOME_S
+        while self.is_up:
+            await asyncio.sleep(_RETRY_S)
+            if not at_home and time.monotonic() > try_at_s:
+                at_home = await self._move_to(self._addresses[0])
+                try_at_s = time.monotonic() + _GO_HOME_S
+
+    async def _move_to(self, address: str) -> bool:
         async def on_error(error: Exception) -> None:
             log.debug("store connection: %r", error)
 
-        await client.connect(
-            f"nats://{address}",
-            user="node",
-            password=self._password,
-            tls=self._tls,
-            error_cb=on_error,
-            allow_reconnect=False,
-            ping_interval=2,  # A frozen or cut-off server gives no other sign.
-            max_outstanding_pings=2,
-        )
+        client = Client()
+        unwanted: Client | None = client
+        try:
+            async with asyncio.timeout(2 * TIMEOUT_S):
+                await client.connect(
+                    f"nats://{address}",
+                    user="node",
+                    password=self._password,
+                    tls=self._tls,
+                    error_cb=on_error,
+                    allow_reconnect=False,
+                    ping_interval=2,  # A frozen or cut-off server gives no other sign.
+                    max_outstanding_pings=2,
+                )
+            unwanted, self._client = self._client, client
+            self.count += 1
+            log.info("connected to the store", extra={"address": address})
+        except (OSError, NatsError) as error:
+            if "authorization" in str(error).lower():
+                log.error("the store refused this node's secret", extra={"address": address})
+        finally:
+            await _close(unwanted)
+        return self._client is client
+
+
+async def _close(client: Client | None) -> None:
+    if client is not None:
+        with suppress(OSError, NatsError):
+            await asyncio.wait_for(client.close(), _RETRY_S)
 
 
 class Table:

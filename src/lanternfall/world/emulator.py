@@ -14,6 +14,7 @@ from time import monotonic
 import msgspec
 
 from lanternfall.model.fleet import Fleet
+from lanternfall.runtime.channels import notice_silence
 from lanternfall.runtime.keys import signed_line
 from lanternfall.world.link import Reading
 from lanternfall.world.relay import Direction, End, Sockets
@@ -121,7 +122,9 @@ class Emulator:
     async def _dial(self, far: End, host: str, port: int) -> None:
         try:
             async with asyncio.timeout(_DIAL_TIMEOUT_S):
-                await asyncio.get_running_loop().create_connection(lambda: far, host, port)
+                transport, _ = await asyncio.get_running_loop().create_connection(lambda: far, host, port)
+            if not transport.is_closing():
+                notice_silence(transport.get_extra_info("socket"))
         except (OSError, OverflowError, ValueError) as error:
             far.connection_lost(error)  # The refusal travels back over the link, like any other news.
 
