@@ -145,7 +145,7 @@ class Connection(asyncio.Protocol):
         if self.closing:
             return
         self.closing, self.expires_s = True, time.monotonic() + CLOSING_S
-        if self._deaf and self.transport.can_write_eof():
+        if self.transport.can_write_eof():
             self.transport.write_eof()  # Closing on a client that is still sending would reset the answer.
         else:
             self.transport.close()

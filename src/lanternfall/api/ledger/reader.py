@@ -28,6 +28,7 @@ from lanternfall.runtime.store import StoreAway
 GRACE_S = 20.0  # After the deadline, for a restarting scheduler to ship its spool, and for clock skew.
 STEADY_S = 10.0  # The same, after the store returns.
 ASK_S, STORE_S = 0.75, 2.5
+_UNCLAIMED = ("accepted", "resumed", "moved")  # As the latest record: nobody says that it is open, or ended.
 NOT_FOUND = ApiError(
     404, "request_not_found", "This key has no accepted request with that id on record.", "id"
 )
@@ -57,12 +58,12 @@ class Reader:
         if (outcome := final(stored)) and any(record.event == "accepted" for record in stored):
             return _view(ticket, stored, outcome, is_final=True)
         try:
-            async with asyncio.timeout(ASK_S + STORE_S):
+            async with asyncio.timeout(2 * ASK_S + STORE_S):
                 return await self._settle(ticket)
         except (StoreAway, TimeoutError):
             return await self._without_store(ticket)
 
-    async def _settle(self, ticket: Ticket) -> dict[str, Any]:
+    async def _settle(self, ticket: Ticket, may_wait: bool = True) -> dict[str, Any]:
         stored = await self._archive.read(ticket.page, ticket.id)
         complete = final(stored) and any(record.event == "accepted" for record in stored)
         told = [] if complete else await self._ask(ticket, from_disk=False)
@@ -73,6 +74,8 @@ class Reader:
             if not told and await self._archive.may_have_discarded(ticket.page, ticket.arrived_ms / 1000):
                 raise replace(NOT_FOUND)
             overdue = _is_overdue(ticket) and self._archive.steady_s() > STEADY_S and last.event != "progress"
+            if may_wait and not overdue and last.event in _UNCLAIMED:  # Its scheduler may just be slow.
+                return await self._settle(ticket, may_wait=False)
             if not overdue and last.event != "failed":
                 return _view(ticket, stored + told, last, is_final=False)
             if last.status == "running":
@@ -90,7 +93,7 @@ class Reader:
         records = stored + await self._ask(ticket, from_disk=True)
         last = latest(records)
         # Past the deadline the store may hold a verdict, and an old `accepted` says nothing about now.
-        if last is None or _is_overdue(ticket) or last.event in ("accepted", "resumed", "moved"):
+        if last is None or _is_overdue(ticket) or last.event in _UNCLAIMED:
             raise replace(_UNKNOWN)
         return _view(ticket, records, last, is_final=False)
 
