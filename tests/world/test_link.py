@@ -53,7 +53,7 @@ def test_a_token_does_not_wait_behind_cache():
     wire.clock.run_until(1)
     wire.send("token", 100, bulk=False)
     wire.clock.run_until(2)
-    assert wire.arrivals_s["token"] < 1.01
+    assert wire.arrivals_s["token"] < 1.0001
 
 
 def test_a_flood_of_prompts_and_cache_get_half_the_link_each():

@@ -41,6 +41,7 @@ class _Queue:
     items: deque[tuple[int, float, tuple[Any, ...]]] = field(default_factory=deque)
     size_bytes: int = 0
     head_sent_bytes: float = 0.0
+    done_at_s: float = float("-inf")  # When its last item left the wire.
 
 
 class EmulatedLink:
@@ -52,7 +53,7 @@ class EmulatedLink:
         call_at: Callable[[float, Callable[[], None]], Any],
         deliver_at: Callable[..., None],
     ) -> None:
-        """`deliver_at(at_s, *item)` is called for each item, in order of arrival and usually ahead of it."""
+        """`deliver_at(at_s, *item)` is called for each item, in its queue's order and usually ahead of time."""
         self.meter = Meter(link.reserved_bytes_per_s)
         self.carried_bytes = 0
         self._link, self._delay_s = link, link.delay_s
@@ -83,6 +84,9 @@ class EmulatedLink:
             if end_s - now_s < _COMMITTED_S and not (self._turn_due and self._free_at_s < now_s):
                 self._free_at_s = end_s
                 self.carried_bytes += size_bytes
+                # A flow of its own would go at half speed beside the cache, not wait for the end of its turn.
+                beside_s = max(now_s, self._small.done_at_s) + 2 * (end_s - start_s)
+                self._small.done_at_s = end_s = min(end_s, beside_s)
                 self._deliver_at(end_s + self._delay_s, *item)
                 return
         queue = self._bulk if bulk else self._small
@@ -145,6 +149,6 @@ class EmulatedLink:
                 return
             queue.items.popleft()
             queue.size_bytes -= size_bytes
-            queue.head_sent_bytes = 0.0
+            queue.head_sent_bytes, queue.done_at_s = 0.0, self._free_at_s
             self.carried_bytes += size_bytes
             self._deliver_at(self._free_at_s + self._delay_s, *item)
