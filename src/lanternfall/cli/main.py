@@ -5,7 +5,7 @@ import sys
 
 import typer
 
-from lanternfall.cli import bench, campaign, check, demo, frontier, links, reference, sim, up
+from lanternfall.cli import bench, campaign, check, compare, demo, frontier, links, reference, sim, up
 from lanternfall.model.errors import InputError
 
 app = typer.Typer(
@@ -28,6 +28,7 @@ app.command()(bench.bench)
 app.command()(bench.merge)
 app.command()(check.check)
 app.command()(campaign.campaign)
+app.command()(compare.compare)
 app.command()(demo.demo)
 app.command()(frontier.frontier)
 app.command()(links.herding)

@@ -1,4 +1,4 @@
-"""Policies by name: ours, the baselines that it is measured against, and bugs planted to test the checkers."""
+"""Policies by name: ours, the baselines it is measured against, and bugs planted to test the checkers."""
 
 from functools import partial
 
@@ -18,8 +18,12 @@ POLICIES: dict[str, Cores] = {
 
 
 def cores_for(policy: str) -> Cores:
-    if "," in policy and policy.partition(",")[0] in RULES:
+    if "," in policy and is_baseline(policy):
         return cores_of(rule_of(policy))
     if policy not in POLICIES:
         raise InputError(f"--policy {policy} is unknown; choose from {', '.join(POLICIES)}")
     return POLICIES[policy]
+
+
+def is_baseline(policy: str) -> bool:
+    return policy.partition(",")[0] in RULES

@@ -1,4 +1,4 @@
-"""Ours, but in two steps: pods are chosen by what each holds and how busy it is, and only then how cache moves."""
+"""Ours in two steps: pods are chosen by what each holds and how busy it is, and then how cache moves."""
 
 from operator import attrgetter
 

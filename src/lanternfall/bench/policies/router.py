@@ -1,8 +1,8 @@
 """What surrounds a published rule, so that it is judged at its best in a fleet of many regions.
 
-Every rule gets an exact index, load figures that count what replicas have sent since the last report, a filter
-on busy pods, and overflow to other regions that keeps a conversation where its cache is. Few of the real
-systems have all of these. A plan counts on no hit, since a stock engine just computes whatever it lacks.
+Every rule gets an exact index, load figures that count what replicas have sent since the last report, a
+filter on busy pods, and overflow to other regions that keeps a conversation where its cache is. Few of the
+real systems have all of these. A plan counts on no hit, since a stock engine just computes whatever it lacks.
 """
 
 from collections.abc import Iterator
@@ -186,10 +186,14 @@ def split(prefill_share: float, fleet: Fleet) -> Fleet:
     for region in fleet.regions:
         if region.decode_pods and region.prefill_profile == region.decode_profile:
             owed += prefill_share * region.pods
-            pods = min(
-                max(round(owed), region.min_prefill_pods), region.pods - max(region.min_decode_pods, 1)
+            pods = min(round(owed), region.pods - 1)
+            owed -= pods
+            region = replace(
+                region,
+                prefill_pods=pods,
+                decode_pods=region.pods - pods,
+                min_prefill_pods=min(region.min_prefill_pods, pods),
+                min_decode_pods=min(region.min_decode_pods, region.pods - pods),
             )
-            pods, owed = max(pods, 0), owed - pods
-            region = replace(region, prefill_pods=pods, decode_pods=region.pods - pods)
         regions.append(region)
     return replace(fleet, regions=tuple(regions))

@@ -1,0 +1,1 @@
+"""`lanternfall compare`: each policy's goodput, found by search and set beside the bound."""

@@ -1,0 +1,87 @@
+"""`lanternfall compare`."""
+
+import os
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Any
+
+import typer
+
+from lanternfall.cli import run_options as o
+
+if TYPE_CHECKING:
+    from lanternfall.bench.compare.probe import Probe
+
+
+def _many(name: str, text: str) -> Any:
+    return typer.Option(name, help=f"{text} May be repeated.", show_default=False)
+
+
+def compare(
+    policies: Annotated[
+        list[str] | None,
+        typer.Argument(
+            help="By default ours and every baseline. A baseline may have settings: smg,least_match=0.3."
+        ),
+    ] = None,
+    workloads: Annotated[
+        list[str] | None, _many("--workload", "By default peak, if there is no trace.")
+    ] = None,
+    fleets: Annotated[
+        list[str] | None, _many("--fleet", "For the workloads. By default lanternfall.")
+    ] = None,
+    traces: Annotated[list[str] | None, _many("--trace", "Replayed whole, as fast as can be held.")] = None,
+    trace_fleet: Annotated[
+        str, typer.Option(help="For the traces, which are too short for a large one.")
+    ] = "laptop",
+    seeds: Annotated[list[int] | None, _many("--seed", "By default 11, 12 and 13. Tune on others.")] = None,
+    scale: o.Scale = 0.1,
+    seconds: Annotated[float, typer.Option(help="Of each workload's run, after the warm-up.")] = 60,
+    warmup_s: Annotated[float, typer.Option("--warmup", help="Caches need about 150 s.")] = 150,
+    reusable: o.Reusable = 0.7,
+    out: Annotated[
+        Path, typer.Option(help="For the report, and every run. Runs found here are reused.")
+    ] = Path("results/compare"),
+    again: Annotated[list[str] | None, _many("--again", "A policy whose kept runs are out of date.")] = None,
+    jobs: Annotated[int, typer.Option(min=1, help="Runs at once.")] = os.cpu_count() or 1,
+) -> None:
+    """Find each policy's goodput by search in the simulator, and write a report with charts."""
+    from rich.console import Console
+    from rich.markdown import Markdown
+
+    from lanternfall.bench.compare.contest import Contest
+    from lanternfall.bench.compare.report import write_report
+    from lanternfall.bench.options import Options, prepare
+    from lanternfall.bench.policies import cores_for
+    from lanternfall.bench.policies.baselines import RULES
+
+    policies = list(dict.fromkeys(policies or ["lanternfall", "placement-first", *RULES]))
+    cases = [
+        Options(
+            fleet=fleet, scale=scale, workload=name, seconds=seconds, warmup_s=warmup_s, reusable=reusable
+        )
+        for fleet in fleets or ["lanternfall"]
+        for name in workloads or ([] if traces else ["peak"])
+    ]
+    cases += [Options(fleet=trace_fleet, trace=trace) for trace in traces or []]
+    for case in cases:  # So that a mistake is reported once, before anything starts.
+        prepare(case)
+    for policy in [*policies, *(again or [])]:
+        cores_for(policy)
+
+    contest = Contest(out, jobs, _show)
+    for policy in again or []:
+        contest.forget(policy)
+    markdown = write_report(contest.run(cases, policies, seeds or [11, 12, 13]), out)
+    Console().print(Markdown(markdown))
+    print(f"Report: {out / 'report.html'}")
+
+
+def _show(run: "Probe") -> None:
+    options = run.options
+    traffic = options.workload or Path(options.trace or "").name
+    verdict = "held" if run.held else "not held" if run.result else "stopped early"
+    typer.echo(
+        f"{traffic} on {options.fleet}, {options.policy}, seed {options.seed}, "
+        f"load {options.load:g}: {verdict}, {run.missed_share:.1%} missed ({run.cpu_s:.0f} CPU-s)",
+        err=True,
+    )
