@@ -13,13 +13,13 @@ from typing import cast
 
 from lanternfall.bench.compose import CONTEXTS_KEPT, STAND_IN, Call, Composer
 from lanternfall.bench.options import CACHE_DOMAIN
-from lanternfall.bench.score import SILENCE_S, Tally, Verdict, add_counts
+from lanternfall.bench.score import SILENCE_S, Tally, add_counts
 from lanternfall.bench.stream_table import NO_STREAM, Progress, StreamTable
 from lanternfall.bench.virtual_door import Client, VirtualDoor
 from lanternfall.bench.workloads.scenario import Scenario, Shard, Text
 from lanternfall.model.blocks import PrefixHasher
 from lanternfall.model.node import Charter, Node, Port
-from lanternfall.model.request import Desk, Placement, Request, Resume
+from lanternfall.model.request import Desk, Request, Resume
 from lanternfall.sim.cluster import Build, VirtualCluster
 from lanternfall.sim.host import Host
 
@@ -32,9 +32,7 @@ class VirtualClients:
         self.tally, self.clock = tally, cluster.clock
         self.open = 0  # Requests sent and not yet judged.
         self.sent_all = False
-        # For a scenario that follows single requests, by id: each plan; and arrival, verdict and first token.
-        self.on_placed: Callable[[str, Placement], None] | None = None
-        self.on_judged: Callable[[str, float, Verdict, float | None], None] | None = None
+        self.on_judged: Callable[[Client], None] | None = None  # For a scenario that follows single requests.
         self._fleet, self._rng = cluster.charter.fleet, rng
         self._composer = Composer(STAND_IN, exact=scenario.exact)
         self._calls: Iterator[Call] = filter(None, self._composer.calls(scenario.arrivals(Shard())))
@@ -81,6 +79,8 @@ class VirtualClients:
             self.tally.count(
                 client.verdict(), call.arrival.at_s, call.arrival.region, call.prompt_tokens, ttft_s
             )
+            if self.on_judged:
+                self.on_judged(client)
         self.open -= len(self._ended)
         self._ended.clear()
         add_counts(self.tally.verdicts, [("wrong", self._streams.strays)])

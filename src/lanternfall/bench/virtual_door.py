@@ -26,6 +26,7 @@ class Client:
     progress: Progress
     accepted: bool = False
     decode_pod: str = ""
+    plans: tuple[tuple[float, Placement], ...] = ()  # Each with its time.
     delay_s: float = 0.0  # From its present scheduler.
     slot: int = 0  # At that scheduler,
     stream: int = NO_STREAM  # and in the `StreamTable`, once it has been accepted there.
@@ -103,6 +104,7 @@ class VirtualDoor:
     def placed(self, request: Request, placement: Placement) -> None:
         client: Client = request.client
         client.decode_pod = placement.decode_pod
+        client.plans += ((self._clock.now_s, placement),)
         if not client.accepted:
             call = client.call
             self._tally.count_plan(
