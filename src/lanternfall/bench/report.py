@@ -58,6 +58,10 @@ def show_result(result: Result, costs: Mapping[str, Any]) -> None:
         "good by minute": " ".join(f"{share:.1%}" for share in r.good_by_minute.values()),
         "first token": f"p50 {r.ttft_p50_ms:,} ms, p99 {r.ttft_p99_ms:,} ms",
         "gap": f"p99 {r.gap_p99_ms:,} ms",
+        "watched": f"{w.completed:,} of {w.offered:,} completed; "
+        f"stall p50 {w.stall_p50_ms:,} ms, p99 {w.stall_p99_ms:,} ms, longest {w.stall_max_ms:,} ms"
+        if (w := r.watched)
+        else "",
         "prefix hits": f"{r.prefix_hit_ratio:.1%}",
         "transports": _listed(r.transports, ","),
         "lane time": _listed(r.lane_time, ".1%"),

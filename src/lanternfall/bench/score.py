@@ -40,6 +40,8 @@ class Tally(Struct):
     transports: dict[str, int] = {}
     ttft_ms: Histogram = {}
     gap_ms: Histogram = {}
+    stall_ms: Histogram = {}  # The longest gap of each watched request that completed.
+    watched: int = 0
     prompt_tokens: int = 0
     cached_tokens: int = 0
     verdicts: dict[str, int] = {}  # except for these two.
@@ -56,6 +58,11 @@ class Tally(Struct):
             if ttft_s is not None:
                 record(self.ttft_ms, ttft_s)
 
+    def count_watched(self, verdict: Verdict, longest_gap_s: float) -> None:
+        self.watched += 1
+        if verdict in COMPLETED:
+            record(self.stall_ms, longest_gap_s)
+
     def count_plan(self, at_s: float, transport: str | None, prompt_tokens: int, cached_tokens: int) -> None:
         if at_s >= self.measure_from_s:
             if transport:
@@ -64,11 +71,12 @@ class Tally(Struct):
             self.cached_tokens += min(cached_tokens, prompt_tokens)
 
     def add(self, other: "Tally") -> None:
-        for name in ("cells", "transports", "ttft_ms", "gap_ms", "verdicts"):
+        for name in ("cells", "transports", "ttft_ms", "gap_ms", "stall_ms", "verdicts"):
             add_counts(getattr(self, name), getattr(other, name).items())
         self.prompt_tokens += other.prompt_tokens
         self.cached_tokens += other.cached_tokens
         self.resumes += other.resumes
+        self.watched += other.watched
 
 
 class Books(Struct, kw_only=True):
@@ -77,6 +85,16 @@ class Books(Struct, kw_only=True):
     usd: float = 0.0  # After the warm-up, egress included.
     limit_violations: int = 0
     lane_time: dict[str, float] = {}  # Shares of all lanes' time after the warm-up.
+
+
+class Watched(Struct):
+    """The requests that a scenario singles out, and the longest gap that each saw."""
+
+    offered: int
+    completed: int
+    stall_p50_ms: int
+    stall_p99_ms: int
+    stall_max_ms: int
 
 
 class Result(Struct, kw_only=True):
@@ -108,6 +126,7 @@ class Result(Struct, kw_only=True):
     good_by_minute: dict[str, float]
     good_by_band: dict[str, float]
     lane_time: dict[str, float]
+    watched: Watched | None = None
 
     @property
     def kept_promises(self) -> bool:
@@ -163,7 +182,13 @@ def score(
         good_by_minute=by_minute,
         good_by_band=by_band,
         lane_time=books.lane_time,
+        watched=_watched(tally) if tally.watched else None,
     )
+
+
+def _watched(tally: Tally) -> Watched:
+    stalls_ms = (percentile(tally.stall_ms, fraction) for fraction in (0.5, 0.99, 1.0))
+    return Watched(tally.watched, sum(tally.stall_ms.values()), *stalls_ms)
 
 
 def lane_shares(before_s: dict[str, float], after_s: dict[str, float]) -> dict[str, float]:

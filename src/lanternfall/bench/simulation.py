@@ -37,7 +37,7 @@ class Simulation:
         """`scenario`, `cores` and `controller` stand in for those that the options name."""
         self.scenario = scenario or prepare(options)
         self.tally = tally or Tally(options.measure_from_s)
-        chosen = cores or cores_for(options.policy)
+        chosen = cores or cores_for(self.scenario.staged(options.policy))
         sizing = controller or controller_for(options.sizer, change_roles=not chosen.split)
         self.cluster = VirtualCluster(
             Charter(chosen.arranged(self.scenario.fleet), b"simulated", STAND_IN.alphabet), options.seed

@@ -79,6 +79,8 @@ class VirtualClients:
             self.tally.count(
                 client.verdict(), call.arrival.at_s, call.arrival.region, call.prompt_tokens, ttft_s
             )
+            if call.arrival.watched:
+                self.tally.count_watched(client.verdict(), seen.longest_gap_s)
             if self.on_judged:
                 self.on_judged(client)
         self.open -= len(self._ended)

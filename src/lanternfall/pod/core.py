@@ -87,6 +87,7 @@ class Pod(Rack):
             return
         self._term = max(self._term, drain.term)
         self._next_role, self._leaving = drain.then_role, drain.then_role is None
+        self.empty_by_s = self.port.now_s() + drain.within_s
         # A long notice covers the replacement's boot, so most of it is worth working through.
         works_for_s = max(drain.within_s - _DRAIN_TAKES_S, 0.0) if drain.term == 0 else 0.0
         self.port.call_at(self.port.now_s() + works_for_s, self._close)

@@ -26,6 +26,8 @@ _LINGER_S = 30.0
 _QUIET_STREAMS = 16  # With so few, frequent frames cost nothing and a chat looks smooth.
 _QUIET_INTERVAL_S = 0.05
 _MOVES_PER_TICK = 150
+# A pod that is sent streams faster than its prefills give lanes back slows every stream that it has.
+_GENTLE_MOVES_PER_TICK = 20
 _ASK_AGAIN_S = 1.0
 _OVERFULL = 1.05
 
@@ -172,8 +174,11 @@ class Streams:
     def _surplus(self, now_s: float) -> list[Stream]:
         """Streams that this pod cannot keep on time, or cannot keep at all."""
         fill = self._lanes.decode_fill()
-        if not self._rack.open or self._lanes.too_slow:
+        if self._lanes.too_slow:
             count = _MOVES_PER_TICK
+        elif not self._rack.open:
+            ticks = (self._rack.empty_by_s - now_s) / self._interval_s() / 2  # Half, so that a try may fail.
+            count = max(int(len(self._by_slot) / max(ticks, 1)), _GENTLE_MOVES_PER_TICK)
         elif fill > _OVERFULL:
             count = min(int(len(self._by_slot) * (1 - 1 / fill) / 4) + 1, _MOVES_PER_TICK)
         else:

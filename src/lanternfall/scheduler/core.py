@@ -30,14 +30,16 @@ _MOST_DEADLINE_MARGIN_S = 1.0  # The error must reach the client before its dead
 
 
 class Scheduler(Node):
+    outlet_kind, placer_kind = Outlet, Placer  # A subclass may name others.
+
     def __init__(
         self, port: Port, charter: Charter, planner: Callable[[FleetView, Random], Planner] = JointPlanner
     ) -> None:
         super().__init__(port, charter)
         self.view = FleetView(charter.fleet, port.me.region)
         self.tally = Tally()
-        self.outlet = Outlet(self._end)
-        self.placer = Placer(self, planner(self.view, port.rng), self.outlet, self.tally)
+        self.outlet = self.outlet_kind(self._end)
+        self.placer = self.placer_kind(self, planner(self.view, port.rng), self.outlet, self.tally)
         self.gossip = Gossip(self, self.view, self._on_pod_lost)
         self._frames: list[bytes] = []
         self._senders: list[str] = []

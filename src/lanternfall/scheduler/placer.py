@@ -32,7 +32,7 @@ _DELIVERY_MARGIN_S = DELIVERY_INTERVAL_S + 0.02
 class Placer:
     def __init__(self, node: Node, planner: Planner, outlet: Outlet, tally: Tally) -> None:
         self.fairness = Fairness(node.charter.fleet)
-        self._port, self._planner, self._view = node.port, planner, planner.view
+        self._port, self.planner, self._view = node.port, planner, planner.view
         self._outlet, self._tally = outlet, tally
         self._hasher = PrefixHasher(node.charter.secret)
         self._serial = node.port.rng.randrange(1, 2**31)
@@ -134,8 +134,8 @@ class Placer:
 
     def _plan(self, stream: Stream, need: Need) -> Plan | None:
         if need.urgency is Urgency.MOVE and (leaving := self._view.pods.get(stream.pods[0])):
-            return self._planner.plan_move(need, leaving, stream.live)
-        return self._planner.plan(need)
+            return self.planner.plan_move(need, leaving, stream.live)
+        return self.planner.plan(need)
 
     def _on_granted(self, sender: str, granted: Granted) -> None:
         stream = self._outlet.find(granted.attempt)

@@ -1,5 +1,6 @@
 """Scores what each live client saw, and keeps the generator's own figures."""
 
+from itertools import pairwise
 from typing import BinaryIO
 
 import numpy as np
@@ -49,6 +50,9 @@ class Judge:
 
         ttft_s = deliveries[0][0] - client.due_s if deliveries else None
         self.tally.count(verdict, arrival.at_s, arrival.region, call.prompt_tokens, ttft_s)
+        if arrival.watched:
+            gaps_s = (later[0] - earlier[0] for earlier, later in pairwise(deliveries))
+            self.tally.count_watched(verdict, max(gaps_s, default=0.0))
         if client.accepted:
             known_tokens = 0 if transcript.cached_tokens is None else call.prompt_tokens
             self.tally.count_plan(

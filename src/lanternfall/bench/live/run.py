@@ -57,7 +57,10 @@ def own_cluster(options: Options, state: Path | None = None) -> Iterator[Target]
         for t in scenario.fleet.tenants
     )
     with Cluster.start(
-        replace(scenario.fleet, tenants=tenants), state, policy=options.policy, sizer=options.sizer
+        replace(scenario.fleet, tenants=tenants),
+        state,
+        policy=scenario.staged(options.policy),
+        sizer=options.sizer,
     ) as cluster:
         yield Target(cluster, fleet, scenario, keys)
 
@@ -69,6 +72,8 @@ def running_cluster(options: Options, path: Path) -> Iterator[Target]:
     scenario = prepare(options, cluster.fleet)
     if scenario.fleet.regions != cluster.fleet.regions:
         raise InputError(f"workload {options.workload} brings its own fleet, so it cannot use --cluster")
+    if scenario.staging:
+        raise InputError(f"workload {options.workload} places streams itself, so it cannot use --cluster")
     yield Target(cluster, cluster.fleet, scenario, dict.fromkeys(scenario.tenants, cluster.api_key))
 
 

@@ -3,8 +3,11 @@
 from functools import partial
 
 from lanternfall.bench.policies.baselines import RULES, cores_of, rule_of
+from lanternfall.bench.policies.breakages import BREAKAGES
+from lanternfall.bench.policies.crowding import with_crowding
 from lanternfall.bench.policies.placement_first import PlacementFirst
 from lanternfall.bench.policies.transfers import TRANSFER_POLICIES
+from lanternfall.bench.workloads.preemption import CROWD
 from lanternfall.model.errors import InputError
 from lanternfall.runtime.cores import Cores
 from lanternfall.scheduler.core import Scheduler
@@ -14,10 +17,14 @@ POLICIES: dict[str, Cores] = {
     **{name: cores_of(rule) for name, rule in RULES.items()},
     "placement-first": Cores(scheduler=partial(Scheduler, planner=PlacementFirst)),
     **TRANSFER_POLICIES,
+    **BREAKAGES,
 }
 
 
 def cores_for(policy: str) -> Cores:
+    """A name may end with a scenario's staging, as `Scenario.staged` gives it."""
+    if policy.endswith(f"+{CROWD}"):
+        return with_crowding(cores_for(policy.removesuffix(f"+{CROWD}")))
     if "," in policy and is_baseline(policy):
         return cores_of(rule_of(policy))
     if policy not in POLICIES:

@@ -13,6 +13,7 @@ from lanternfall.bench.workloads.others import (
     tool_loops,
 )
 from lanternfall.bench.workloads.peak import peak
+from lanternfall.bench.workloads.preemption import preemption, preemption_with_notice
 from lanternfall.bench.workloads.scenario import Scenario, Setting
 
 WORKLOADS: dict[str, Callable[[Setting], Scenario]] = {
@@ -25,4 +26,6 @@ WORKLOADS: dict[str, Callable[[Setting], Scenario]] = {
     "flex-batch": flex_batch,
     "light": light,
     "herding": herding,
+    "preemption": preemption,
+    "preemption-with-notice": preemption_with_notice,
 }

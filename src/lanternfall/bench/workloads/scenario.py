@@ -45,6 +45,7 @@ class Arrival:
     thread: Thread | None = None  # Not needed for a conversation of one turn.
     flex: bool = False
     deadline_s: float = DEFAULT_DEADLINE_S  # Counted from `at_s`.
+    watched: bool = False  # The result reports the stalls of these apart.
 
 
 class Shard(NamedTuple):
@@ -85,6 +86,10 @@ class Scenario:
     tenants: Sequence[str] = tuple(TENANT_SHARES)  # They share one cache domain.
     truncated: int = 0  # Prompts cut to fit the context window.
     exact: bool = False  # Whether the lengths of its messages include the chat template, as a trace's do.
+    staging: str = ""  # Names what it adds to the policy, if it must place some requests itself.
+
+    def staged(self, policy: str) -> str:
+        return f"{policy}+{self.staging}" if self.staging else policy
 
 
 def length_of(text: Text) -> int:
