@@ -1,7 +1,5 @@
 """Cores with one defence missing: to measure what it buys, and to show that the checker for it can fail."""
 
-
-
 from lanternfall.model.messages.serving import Move
 from lanternfall.model.node import Charter, Port
 from lanternfall.model.request import Ending
