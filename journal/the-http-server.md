@@ -43,6 +43,10 @@ The real door, tokenizer and ledger in front of a stand-in core that only invent
 - Python objects: 5.8 KB a stream, apart from the prompt's ids. The process grew from 200 to 335 MB, which is 36 KB for
   each open stream with the ids, the tokenizer's cache and the ledger's recent records. That misses the 30 KB target.
 
+In a whole cluster (`bench --fleet lanternfall --scale 0.02 --workload peak --load 0.5`, one run, with the machine
+overloaded by other work) a scheduler spent 3.85 ms a request, planner included. That misses the target too, but at only
+240 requests a second over all schedulers, where little is batched and idle upkeep counts for much.
+
 So the number of deliveries is what decides CPU. The next saving is in fewer, fuller events, not in the loop.
 
 ## What we got wrong
@@ -52,7 +56,7 @@ So the number of deliveries is what decides CPU. The next saving is in fewer, fu
   Bodies over 256 KB now go to a thread. fastokens frees the GIL: beside the 4 MB word, the main thread's worst turn was 7-16 ms.
 - **DeepSeek's role markers are not flagged special,** so "split special tokens" would have let a user type
   `<｜User｜>`. We flag every added token when loading, and tokenise each message alone.
-- **Closing is not just `close()`.** We half-closed only after a malformed request. Eleven minutes into the first run
+- **Closing is not just `close()`.** We half-closed only after a malformed request. More than ten minutes into the first run
   of a million, the fuzzer's client died on a reset connection; our reading is that it had sent more after a request that
   asked to close. A reset can destroy an answer that is still in flight, so every close is now a half-close.
 - **Dropping a slow reader** was the plan. Keeping its tokens as bare ids costs at most 512 KB, needed no more code than stop

@@ -10,11 +10,11 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.api.ledger import reader, spool, writer
+from lanternfall.api.ledger import archive, reader, spool, writer
 from lanternfall.api.ledger.records import Record, pack, unpack
 from lanternfall.model.request import Ending
 from lanternfall.runtime.store import Connection
-from tests.api.rig import PLACEMENT, completion, eventually
+from tests.api.rig import FLEET, PLACEMENT, completion, eventually
 
 pytestmark = pytest.mark.live
 
@@ -159,11 +159,22 @@ async def test_records_wait_on_disk_through_an_outage_and_a_crash(rig, store, tm
 
 async def test_a_full_disk_loses_nothing_while_the_store_is_there(rig, monkeypatch):
     owner, other = await rig.start("a"), await rig.start("b")
-    monkeypatch.setattr(
-        spool.Spool, "_create", lambda self: (spool.Segment(Path("x")), os.open(os.devnull, 0))
-    )
-    owner.door.streams.ledger.spool._torn = True
-    heard = await owner.run(completion())
+    with monkeypatch.context() as full_disk:
+        full_disk.setattr(spool.os, "write", lambda descriptor, data: 0)
+        heard = await owner.run(completion())
+    assert owner.door.streams.ledger._unspooled
     await eventually(lambda: not owner.door.streams.ledger._unspooled)
     rig.kill(owner)
     assert await outcome(other, heard) == ("completed", True, 20)
+
+
+async def test_an_outcome_dropped_to_make_room_is_unknown_rather_than_failed(rig, monkeypatch):
+    monkeypatch.setattr(archive, "RETAINED_BYTES_PER_POD", 5000)
+    owner, other = await rig.start("a"), await rig.start("b")
+    heard = await owner.run(completion())
+    await shipped(owner)
+    rig.kill(owner)
+    for _ in range(100):
+        await archive.Archive(rig.store, FLEET).append(0, os.urandom(1000))
+    let_deadlines_pass(monkeypatch)
+    assert (await other.look_up(heard.id)).status_code == 404

@@ -46,6 +46,10 @@ class Archive:
         self._pages: dict[int, Page] = {}
         self._trouble_s, self._connections = time.monotonic(), connection.count
 
+    @property
+    def is_connected(self) -> bool:
+        return self._connection.is_up
+
     def steady_s(self) -> float:
         """For how long the store has answered without fail, as far as this node has noticed."""
         if self._connections != self._connection.count or not self._connection.is_up:

@@ -110,7 +110,7 @@ class Writer:
 
     async def _ship_closed(self) -> None:
         while self.spool.closed:
-            if self._archive.steady_s() < 0.01:  # No connection: spare the reading.
+            if not self._archive.is_connected:  # Spares reading the file twice a second for a whole outage.
                 raise StoreAway
             await self._publish(await asyncio.to_thread(spool.read, self.spool.closed[0]))
             await self.spool.drop_oldest()
