@@ -1,7 +1,7 @@
 # Forking nodes from the supervisor
 
 **Problem.** `laptop` is 30 processes and must start on two cores. A killed node should be back at once. A new
-interpreter spends about 1.5 s on imports, and a scheduler 1.5 s more building its tokenizer: for 27 Python processes, some
+interpreter spends about 1.6 s on imports, and a scheduler 1.5 s more building its tokenizer: for 27 Python processes, some
 50 CPU-seconds.
 
 **Options.** A new interpreter for each node costs the above. `multiprocessing`'s fork server pickles what it passes, so it cannot

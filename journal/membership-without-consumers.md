@@ -38,6 +38,9 @@ subscription. Now a poll is one plain request, and only news is read as a batch.
   table can only have been lost if our own server died, so a new connection is the trigger.
 - A node that was dropped while frozen still had its old connections, so on waking it could talk to peers that could not
   answer until it had rejoined through the store. Dropping a member now hangs up on it, and its next handshake lists it.
+- We counted the 5 s of doubt from reading an expiry. The partition test passed three times and then failed on two busy cores: after the
+  heal the table could be read at once, but had no leader for 8 s, so the first node to rejoin dropped neighbours that had not yet been able to.
+  Doubt now runs only from when the reader itself is back in touch.
 
 **Left.** The store's idle cost still grows with the number of nodes, though not with requests. Most of it is probably
 the polls; a published "something changed" would let them be rarer.

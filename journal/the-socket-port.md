@@ -33,3 +33,4 @@ processes of every role.
 |---|---|---|---|---|---|
 | 1 | 12,787 | 12,722 | 65 | 10,090 | 0 |
 | 2 | 12,787 | 12,675 | 112 | 11,261 | 0 |
+| 3, with TLS, on an overloaded machine | 12,787 | 12,568 | 219 | 9,858 | 0 |

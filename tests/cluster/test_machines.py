@@ -28,7 +28,7 @@ def free_base_port(count: int = 60) -> int:
         return base
 
 
-def test_two_machines_make_one_cluster_that_a_node_can_join_by_hand(start_cluster, tmp_path):
+def test_two_machines_make_one_cluster_that_outlives_a_crash_and_a_node_can_join(start_cluster, tmp_path):
     (tmp_path / "secret").write_text("a secret that both machines hold")
     shared = [f"--secret-file={tmp_path / 'secret'}", f"--tls={tls_from(tmp_path / 'tls', []).directory}"]
     options = [*shared, "--machines=127.0.0.1,localhost", f"--base-port={free_base_port()}"]
@@ -40,6 +40,13 @@ def test_two_machines_make_one_cluster_that_a_node_can_join_by_hand(start_cluste
     assert first.nodes() == second.nodes()
     assert {(node.region, node.machine) for node in first.nodes()} == {("us-east", 0), ("eu-west", 1)}
     assert set(first.cpu_s()) == {node.name for node in first.nodes()}
+
+    urls = [node.url for node in first.nodes()]
+    first.process.kill()
+    first.process.wait()
+    first = start_cluster(small_fleet(2), first.state, options=[*options, "--machine=0"])
+    assert [node.url for node in first.nodes()] == urls
+    eventually(lambda: first.nodes() == second.nodes())
 
     far = named(first, "eu-west-scheduler-0")
     with pytest.raises((URLError, ConnectionError)):

@@ -40,6 +40,14 @@ def test_an_expiry_is_not_believed_while_the_member_still_talks_to_us():
     assert members_after(view, 200 + DOUBT_S) == []
 
 
+def test_time_in_which_nobody_could_rejoin_does_not_count_against_them():
+    view = roll()
+    view.expired("pod", 100)
+    view.back_in_touch(108)  # An election took this long.
+    assert members_after(view, 108) == [POD]
+    assert members_after(view, 109 + DOUBT_S) == []
+
+
 def test_a_handshake_outranks_a_store_that_is_behind():
     view, restarted = roll(heard_at_s=109), replace(POD, incarnation=6)
     view.met(restarted)

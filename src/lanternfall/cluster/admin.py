@@ -90,10 +90,11 @@ class _Resolver(AbstractResolver):
 
 
 class AdminClient:
-    def __init__(self, setup: Setup) -> None:
+    def __init__(self, setup: Setup, *, may_use_threads: bool = True) -> None:
+        resolver = None if may_use_threads else _Resolver()
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(
-                ssl=setup.tls.dialling if setup.tls else True, resolver=_Resolver(), ttl_dns_cache=60, limit=0
+                ssl=setup.tls.dialling if setup.tls else True, resolver=resolver, ttl_dns_cache=600, limit=0
             ),
             headers={"Authorization": f"Bearer {setup.operator_key}"},
             timeout=aiohttp.ClientTimeout(total=_CALL_S),

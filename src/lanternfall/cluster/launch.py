@@ -4,6 +4,7 @@ import asyncio
 import fcntl
 import os
 import shutil
+import socket
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
@@ -51,6 +52,10 @@ def up(
     allow_many_files()
     _lock(state / "up.lock", f"another cluster is running in {state}; choose another --state")
     (state / ROSTER_FILE).unlink(missing_ok=True)
+    try:
+        socket.gethostbyname(hosts[machine])  # Only this one: the others may not exist yet.
+    except (OSError, UnicodeError):
+        raise InputError(f"--machines: no host is named {hosts[machine]}") from None
     ports = FreePorts(bind_host_for(hosts[machine])) if base_port is None else CountedPorts(base_port)
     layout = lay_out(fleet, hosts, ports.take)
     if isinstance(ports, CountedPorts):
@@ -92,6 +97,8 @@ def node(
     """Runs one core in this process until SIGTERM. The layout comes from the store."""
     allow_many_files()
     _lock(state / f"{name}.lock", f"a node named {name} is running in {state}; choose another --name")
+    (state / "logs").mkdir(exist_ok=True)
+    log_to(state / "logs" / f"{name}.log", name)
     invitation = _invitation(stores, secret, tls, state / f"{name}.invitation")
     layout = replace(invitation.layout, hosts=(*invitation.layout.hosts, host))
     if region not in layout.fleet.region_named:

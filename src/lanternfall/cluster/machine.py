@@ -6,6 +6,7 @@ lists the whole cluster, and none but the world's events depends on the first be
 
 import asyncio
 import logging
+import math
 import os
 import signal
 import sys
@@ -119,10 +120,17 @@ class Machine:
     async def _until_ready(self) -> None:
         """Stores do not report: the nodes that join through them are the proof."""
         children, logs = self._supervisor.children, self._setup.state / "logs"
+        complain_at_s = monotonic() + _AWAIT_OTHERS_S
         while not all(child.ready or child.spec.role == "store" for child in children.values()):
             for name, child in children.items():
                 if child.failure:
                     raise InputError(f"{name} could not start: {child.failure} (see {logs})")
+            if monotonic() > complain_at_s:
+                complain_at_s = math.inf
+                print(
+                    f"Still waiting for most of the store's nodes to be reachable; see {logs}",
+                    file=sys.stderr,
+                )
             await asyncio.sleep(0.02)
 
     async def _stop(self) -> None:
@@ -172,7 +180,7 @@ class Machine:
 
     async def _keep_reporting(self) -> None:
         setup, reply_type = self._setup, dict[int, list[NodeEntry]]
-        async with aclosing(AdminClient(setup)) as client:
+        async with aclosing(AdminClient(setup, may_use_threads=False)) as client:
             while True:
                 with suppress(Unreachable):
                     report = _Report(setup.machine, self._supervisor.entries())

@@ -59,8 +59,11 @@ class Membership:
             try:
                 await self._catch_up()
                 if not self._joined_revision:
+                    self.in_touch = False
                     self._joined_revision = await self._write(self._me, "joined")
-                self.in_touch = True
+                if not self.in_touch:
+                    self.in_touch = True
+                    self._roll.back_in_touch(monotonic())
                 self._roll.settle(monotonic())
             except StoreAway:
                 self.in_touch = False

@@ -18,6 +18,7 @@ class Roll:
         self.changes = 0
         self._me, self._heard_at_s = me, heard_at_s
         self._doubts: dict[str, tuple[Member | None, float]] = {}  # What the store says instead, since when.
+        self._in_touch_since_s = 0.0
 
     def met(self, member: Member) -> None:
         """It proved itself in a handshake."""
@@ -46,10 +47,14 @@ class Roll:
         for name in self.members.keys() - names - self._doubts.keys():
             self.expired(name, now_s + 2 * DOUBT_S)
 
+    def back_in_touch(self, now_s: float) -> None:
+        """Doubts start afresh: until now those whom they concern could not have rejoined either."""
+        self._in_touch_since_s = now_s
+
     def settle(self, now_s: float) -> None:
         """Call only while in touch with the store."""
         for name, (instead, since_s) in list(self._doubts.items()):
-            if now_s - max(since_s, self._heard_at_s(self.members[name])) > DOUBT_S:
+            if now_s - max(since_s, self._in_touch_since_s, self._heard_at_s(self.members[name])) > DOUBT_S:
                 self._set(name, instead)
 
     def _set(self, name: str, member: Member | None) -> None:
