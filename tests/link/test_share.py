@@ -23,7 +23,7 @@ def filler(size_bytes):
 
 
 def storm(seed, reserved_gbps, seconds=90):
-    """Floods a link that is faster than its share, while nodes freeze and die and the store comes and goes."""
+    """Floods a link faster than its share, while nodes freeze and die and the store comes and goes."""
     rig, rng = Rig(two_regions(4 * reserved_gbps, reserved_gbps), seed), Random(seed)
     cluster = rig.cluster
     rig.network.mischief = Mischief(rng, lost=0.002, late=0.01, repeated=0.02, most_late_s=0.3)

@@ -1,4 +1,4 @@
-"""A fleet in which cache has reason to cross a link: `herding`'s, with one of everything and a small cache."""
+"""A fleet in which cache has reason to cross a link: `herding`'s, with one of everything."""
 
 import json
 

@@ -1,4 +1,4 @@
-"""On a running cluster, the planner picks each transport where it is best, and streaming pays as it predicts."""
+"""On a running cluster, the planner picks each transport where it is best, and streaming pays."""
 
 import json
 import time
@@ -32,7 +32,7 @@ def await_capacity(cluster, least_gbps, most_gbps):
 
 
 def serve(cluster, prompt, tier="flex"):
-    """Checks the reply. Returns the ledger's record, how long it took, and what the link carried meanwhile."""
+    """Checks the reply. Returns the ledger's record, how long it took, and what the link carried."""
 
     def carried_bytes():
         return next(link.carried_bytes for link in cluster.links() if link.source == SENDER)

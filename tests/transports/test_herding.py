@@ -1,4 +1,4 @@
-"""The link falls from 10 Gb/s to 400 Mb/s under thirty schedulers. `lanternfall herding --live` runs it for real."""
+"""The link falls from 10 Gb/s to 400 Mb/s under thirty schedulers."""
 
 import pytest
 

@@ -1,4 +1,4 @@
-"""Cache spoiled on its way makes wrong tokens, which the checker sees, unless the pod verifies what it gets."""
+"""Cache spoiled on its way makes wrong tokens, which the checker sees, unless the pod verifies it."""
 
 import json
 import subprocess

@@ -15,7 +15,7 @@ def herding(
     seed: o.Seed = 0,
     json: o.Json = None,
 ) -> None:
-    """Run the `herding` workload, and time the response to its failing link. Undefended: --policy blind-gate."""
+    """Time the response to the `herding` workload's failing link. Undefended: --policy blind-gate."""
     from msgspec.structs import asdict
 
     from lanternfall.bench.herding.live import watch_live

@@ -1,4 +1,4 @@
-"""Decides when to probe a link that cache is not already measuring. Probes cost egress, so mostly they are tiny.
+"""Decides when to probe a link that cache is not measuring. Probes cost egress, so most are tiny.
 
 A tiny probe goes often, and only shows whether the link has collapsed. A full one, the size of a slice, gives
 the capacity. It goes rarely, or when there is cause for doubt. Together they take under 1% of an idle link,

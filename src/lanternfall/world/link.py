@@ -53,7 +53,7 @@ class EmulatedLink:
         call_at: Callable[[float, Callable[[], None]], Any],
         deliver_at: Callable[..., None],
     ) -> None:
-        """`deliver_at(at_s, *item)` is called for each item, in its queue's order and usually ahead of time."""
+        """`deliver_at(at_s, *item)` is called for each item, in its queue's order, ahead of time."""
         self.meter = Meter(link.reserved_bytes_per_s)
         self.carried_bytes = 0
         self._link, self._delay_s = link, link.delay_s

@@ -1,4 +1,4 @@
-"""Ways of moving cache worse than we do: to measure what a defence buys, and to show that a checker can fail."""
+"""Worse ways to move cache: to measure what a defence buys, and to show that a checker can fail."""
 
 import dataclasses
 from collections.abc import Callable
