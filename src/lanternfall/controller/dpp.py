@@ -31,7 +31,7 @@ _PRIOR_S = 7200.0  # The stated preemption rate counts as much as this long of w
 class Tuning:
     """Times are in horizons: a boot and a slot, the time that an order takes to have effect."""
 
-    usable: float = 0.92  # The share of lanes that the planner can fill before requests miss.
+    usable: float = 0.96  # The share of lanes that the planner can fill before requests miss.
     noise: float = 0.02  # Of demand about its forecast.
     miss_weight: float = 30.0  # At V = 1 and with no debt, a missed request costs this many served ones.
     local_weight: float = 1.0  # At V = 1, forwarding a share s of a region's work must save s of its rent.

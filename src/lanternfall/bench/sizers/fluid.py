@@ -28,13 +28,13 @@ _NOTICE_DRAIN_S = 30.0
 
 @dataclass(frozen=True)
 class Serving:
-    pod_s_per_request: float = 0.0165  # With the starting fleet's cache, warm.
+    pod_s_per_request: float = 0.019  # With the starting fleet's cache, warm.
     decode_share: float = 0.3
     cache_elasticity: float = 0.15  # Work per request goes as the warm fleet's size to the minus this.
     warming_s: float = 150.0
-    usable: float = 0.92  # The share of lanes in use at which requests begin to miss,
+    usable: float = 0.96  # The share of lanes in use at which requests begin to miss,
     softness: float = 0.01  # and how gradually.
-    forwarding_waste: float = 0.1  # Extra work, as a share of what is forwarded.
+    forwarding_waste: float = 0.2  # Extra work, as a share of what is forwarded.
 
 
 @dataclass

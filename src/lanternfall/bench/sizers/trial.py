@@ -5,6 +5,7 @@ import math
 from functools import cache
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from lanternfall.bench.options import Options, prepare, setting_of
 from lanternfall.bench.score import HELD_IN_EACH_PART, HELD_OVERALL, Result, Tally
@@ -75,7 +76,7 @@ def simulated_trial(variant: str, options: Options) -> Trial:
 def fluid_trial(variant: str, options: Options) -> Trial:
     scenario = prepare(options)
     setting = setting_of(options, scenario.fleet)
-    model = FluidFleet(scenario.fleet, _bursty(setting), controller_of(variant), options.seed)
+    model = FluidFleet(replace(scenario.fleet, controllers=1), _bursty(setting), controller_of(variant), options.seed)
     clock, first = model.cluster.clock, int(setting.warmup_s)
     for event in scenario.events:
         if isinstance(event, MarketEvent):
