@@ -21,7 +21,7 @@ from lanternfall.model.fleet import Fleet
 _ALLOWED_MISSES = 0.005  # Half of what a held load may miss.
 _MOST_MISSES = 0.03  # One slot's charge is capped, so that one outage is not paid for all day.
 _MOST_DEBT = 10.0
-_MOST_QUEUE_SLOTS = 2.0
+_MOST_QUEUE_SLOTS = 0.5
 _REACTION_S = 5.0  # From a notice to its replacement's order, and from a boot to the first request.
 _NOTICE_DRAIN_S = 30.0  # A pod works through its notice until this much is left.
 _PRIOR_S = 7200.0  # The stated preemption rate counts as much as this long of watching.
@@ -73,7 +73,8 @@ class DriftPlusPenalty:
         in_stock = np.array([region.spot_in_stock for region in regions])
         high = np.concatenate([np.where(in_stock, self._most, rented[: len(regions)]), self._most])
         # Until demand has been watched for a horizon, its absence proves nothing.
-        low = rented * (kept.watched_s < self._horizon_s)
+        # And a boot that is half paid for is seen through, so that a passing signal cannot undo an order.
+        low = rented * ((kept.watched_s < self._horizon_s) | (serving < rented))
         kept.watched_s += view.elapsed_s
         wanted = minimise(later, low, high, self._fewest, self._most)
         now = replace(later, start=serving, retire_cost=np.zeros_like(rented))

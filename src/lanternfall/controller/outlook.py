@@ -21,6 +21,7 @@ class Outlook(Struct):
     load_pods: float = 0.0  # Smoothed alike, so that the ratio of these two is the work per request.
     accepted_per_s: float = 0.0
     pod_s_per_request: float = 0.0
+    unsettled_s: float = 0.0
 
     def observe(self, view: View, smoothing_s: float, slot_s: float) -> None:
         """Holt's linear method, for uneven steps."""
@@ -35,6 +36,10 @@ class Outlook(Struct):
             else:
                 self.level_per_s[name] = expected + gain * (rate - expected)
                 self.slope_per_s2[name] = slope + gain * (rate - expected) / (3 * smoothing_s)
+        lost = any(region.preempted_pods for region in view.regions.values())
+        self.unsettled_s = smoothing_s / 2 if lost else max(self.unsettled_s - elapsed_s, 0.0)
+        if self.unsettled_s and self.pod_s_per_request:
+            return  # Recovering the lost pods' streams is work, but will be over before a new pod could help.
         traffic = [region.traffic for region in view.regions.values()]
         accepted = sum(max(t.offered_per_s - t.refused_per_s, 0.0) for t in traffic)
         self.load_pods += gain * (sum(t.load_pods for t in traffic) - self.load_pods)

@@ -13,6 +13,7 @@ from lanternfall.pod.shares import ROW_BYTES
 from lanternfall.pod.streams import Streams
 
 _DRAIN_TAKES_S = 30.0  # Ample: streams move in seconds, and no prefill is promised later than this.
+_MOVING_TAKES_S = 12.0
 
 
 class Pod(Rack):
@@ -91,6 +92,9 @@ class Pod(Rack):
         # A long notice covers the replacement's boot, so most of it is worth working through.
         works_for_s = max(drain.within_s - _DRAIN_TAKES_S, 0.0) if drain.term == 0 else 0.0
         self.port.call_at(self.port.now_s() + works_for_s, self._close)
+        # Most streams end within a notice. Moving them sooner would only load pods that are already short.
+        keeps_for_s = max(drain.within_s - _MOVING_TAKES_S, 0.0) if drain.term == 0 else 0.0
+        self.moves_from_s = min(self.moves_from_s, self.port.now_s() + keeps_for_s)
 
     def _close(self) -> None:
         self.open = False
@@ -100,5 +104,6 @@ class Pod(Rack):
         self._refitting = False
         if self._next_role:
             self.role, self._next_role, self.open = self._next_role, None, True
+            self.moves_from_s = float("inf")
             self.lanes.refit(self.profile)
             self.memory.refit(self.profile, self.port.now_s())

@@ -176,7 +176,7 @@ class Streams:
         fill = self._lanes.decode_fill()
         if self._lanes.too_slow:
             count = _MOVES_PER_TICK
-        elif not self._rack.open:
+        elif now_s >= self._rack.moves_from_s:
             ticks = (self._rack.empty_by_s - now_s) / self._interval_s() / 2  # Half, so that a try may fail.
             count = max(int(len(self._by_slot) / max(ticks, 1)), _GENTLE_MOVES_PER_TICK)
         elif fill > _OVERFULL:
