@@ -76,7 +76,9 @@ def simulated_trial(variant: str, options: Options) -> Trial:
 def fluid_trial(variant: str, options: Options) -> Trial:
     scenario = prepare(options)
     setting = setting_of(options, scenario.fleet)
-    model = FluidFleet(replace(scenario.fleet, controllers=1), _bursty(setting), controller_of(variant), options.seed)
+    model = FluidFleet(
+        replace(scenario.fleet, controllers=1), _bursty(setting), controller_of(variant), options.seed
+    )
     clock, first = model.cluster.clock, int(setting.warmup_s)
     for event in scenario.events:
         if isinstance(event, MarketEvent):
