@@ -1,0 +1,39 @@
+import pytest
+
+from lanternfall.model.errors import InputError
+from lanternfall.model.fleets import BUILT_IN, load_fleet
+
+LAPTOP = BUILT_IN["laptop"].read_text()
+
+MISTAKES = {
+    "not TOML": ('name = "laptop"', "name = ", "line 3"),
+    "a misspelt key": ("decode_pods = 2", "decode_pod = 2", "unknown field `decode_pod`"),
+    "a negative count": ("schedulers = 2", "schedulers = -1", r"regions\[0\].schedulers"),
+    "a region twice": ('name = "eu-west"', 'name = "us-east"', "lists us-east twice"),
+    "a link to nowhere": ('to = "eu-west"', 'to = "mars"', r"links\[0\]` must join two"),
+    "a missing link": ('{ from = "us-east", to = "eu-west"', "#", "none from us-east to eu-west"),
+    "an unknown profile": ('cloud = "aws"', 'cloud = "aws"\ndecode_profile = "big"', "names no profile: big"),
+    "a quota below the start": ('cloud = "aws"', 'cloud = "aws"\nmax_pods = 1', "max_pods` is below"),
+    "an even store": ('name = "laptop"', 'name = "laptop"\nstores = 2', "must be odd"),
+}
+
+
+@pytest.mark.parametrize(("right", "wrong", "complaint"), MISTAKES.values(), ids=MISTAKES)
+def test_a_mistake_is_named(right, wrong, complaint, tmp_path):
+    path = tmp_path / "fleet.toml"
+    path.write_text(LAPTOP.replace(right, wrong, 1))
+    with pytest.raises(InputError, match=complaint):
+        load_fleet(str(path))
+
+
+def test_an_unknown_fleet_lists_the_known_ones():
+    with pytest.raises(InputError, match="laptop"):
+        load_fleet("no-such-fleet")
+
+
+def test_scaling_shrinks_pods_and_schedulers_but_not_links():
+    whole, tenth = load_fleet("lanternfall"), load_fleet("lanternfall", 0.1)
+    assert [sum(region.pods for region in fleet.regions) for fleet in (whole, tenth)] == [480, 48]
+    assert sum(region.schedulers for region in whole.regions) >= 30
+    assert all(region.decode_pods and region.schedulers >= 2 for region in tenth.regions)
+    assert tenth.links == whole.links

@@ -1,0 +1,101 @@
+"""The engine's times, against the cost model's formulas written out again."""
+
+from random import Random
+
+from pytest import approx
+
+from lanternfall.model.cost import Profile
+from lanternfall.model.node import Member
+from lanternfall.pod.lanes import Lanes
+from lanternfall.pod.prefill_queue import Prefill, PrefillQueue
+from lanternfall.sim.clock import Clock
+from lanternfall.sim.host import Host
+
+A, B, C, D, E, F = (ms / 1000 for ms in (20.47, 0.07696, 1.701e-6, 23.36, 0.06814, 1.668e-5))
+
+
+def work(new, cached=0):
+    return B * new + C * new * (cached + new / 2)
+
+
+class Engine:
+    def __init__(self, lanes):
+        self.clock, self.done_s = Clock(), {}
+        self.port = Host(Member("pod", "decode", "here", 1), self.clock, None, Random(0))
+        self.lanes = Lanes(self.port, Profile(lanes=lanes), PrefillQueue())
+
+    def prefill(self, name, new, cached=0, due_in_s=100.0):
+        def on_done():
+            self.done_s[name] = self.clock.now_s
+
+        task = Prefill(cached, cached + new, work(new, cached), self.port.now_s() + due_in_s, on_done)
+        self.lanes.enqueue(task)
+        return task
+
+    def run(self):
+        self.clock.run_until(100)
+        return self.done_s
+
+
+def test_a_prefill_on_an_idle_lane_takes_a_plus_its_work():
+    engine = Engine(18)
+    engine.prefill("cold", 6000)
+    engine.prefill("warm", 1000, cached=5000)
+    assert engine.run() == approx({"cold": A + work(6000), "warm": A + work(1000, 5000)})
+
+
+def test_a_long_prompt_pays_a_for_each_chunk_and_never_uses_two_lanes_at_once():
+    engine = Engine(18)
+    engine.prefill("long", 100_000)
+    chunks = (engine.run()["long"] - work(100_000)) / A
+    assert chunks == approx(round(chunks))
+    assert 1 <= chunks < 20
+
+
+def test_decode_steps_at_the_pace_of_the_fullest_lane():
+    engine = Engine(2)
+    engine.lanes.add_decode(201, 201 * 3000)
+    engine.clock.run_until(10)
+    assert engine.lanes.steps() == approx(10 / (D + E * 101 + F * 101 * 3000))
+
+
+def test_a_lane_that_prefills_leaves_its_streams_to_the_others():
+    engine = Engine(2)
+    engine.lanes.add_decode(100, 300_000)
+    engine.prefill("new", 1000)
+    assert engine.lanes.step_s == approx(D + E * 100 + F * 300_000)
+    assert engine.run() == approx({"new": A + work(1000)})
+
+
+def test_on_a_lane_that_decodes_a_prefill_delays_the_streams_by_its_work():
+    engine = Engine(1)
+    engine.lanes.add_decode(10, 30_000)
+    engine.prefill("rider", 3000)
+    assert engine.run()["rider"] > work(3000) + D
+    assert engine.lanes.steps() == approx((100 - work(3000)) / (D + E * 10 + F * 30_000))
+
+
+def test_the_prompt_with_least_slack_goes_next():
+    engine = Engine(1)
+    engine.prefill("running", 2000)
+    engine.prefill("patient", 2000)
+    engine.prefill("hurried", 2000, due_in_s=0.5)
+    assert list(engine.run()) == ["running", "hurried", "patient"]
+
+
+def test_a_slowdown_stretches_what_is_left_and_is_then_measured():
+    engine = Engine(18)
+    engine.prefill("caught", 6000)
+    engine.clock.run_until(0.2)
+    engine.lanes.set_slowdown(3)
+    assert engine.lanes.pace == 1
+    assert engine.run() == approx({"caught": 0.2 + 3 * (A + work(6000) - 0.2)})
+    assert engine.lanes.pace > 1
+
+
+def test_a_cancelled_prefill_never_finishes():
+    engine = Engine(1)
+    engine.lanes.cancel(engine.prefill("cancelled", 50_000))
+    engine.prefill("next", 100)
+    assert list(engine.run()) == ["next"]
+    assert engine.done_s["next"] < 0.5

@@ -1,0 +1,75 @@
+"""A small simulated cluster for stories about the cores. Its clients check every token."""
+
+from itertools import permutations
+from random import Random
+
+from lanternfall.bench.campaign.audit import leftovers
+from lanternfall.bench.campaign.stage import Stage
+from lanternfall.bench.campaign.traffic import Ask, words
+from lanternfall.bench.policies import cores_for
+from lanternfall.model.blocks import BLOCK_TOKENS
+from lanternfall.model.cost import Profile
+from lanternfall.model.fleet import Fleet, Link, Region, Tenant
+
+
+def text(tokens, seed=0):
+    return words(Random(seed), tokens)
+
+
+def memory_of(blocks):
+    return blocks * BLOCK_TOKENS * Profile().kv_bytes_per_token
+
+
+class Rig(Stage):
+    def __init__(self, *, decode=2, prefill=0, schedulers=1, regions=1, policy="lanternfall", **profile):
+        names = [f"r{n}" for n in range(regions)]
+        pods = {"prefill_pods": prefill, "decode_pods": decode, "schedulers": schedulers}
+        fleet = Fleet(
+            name="rig",
+            regions=tuple(Region(name=name, cloud="any", **pods) for name in names),
+            links=tuple(
+                Link(source=a, target=b, reserved_gbps=10, rtt_ms=40) for a, b in permutations(names, 2)
+            ),
+            profiles={"default": Profile(**profile)},
+            tenants=(Tenant(name="large"), Tenant(name="small")),
+            controllers=0,
+        )
+        self.tamper = lambda sender, to, message: message  # May change a message, or lose it by giving None.
+        super().__init__(fleet, cores_for(policy))
+        self.run_for(2.5)
+
+    def send(self, sender, to, message):
+        if (message := self.tamper(sender.me.name, to, message)) is not None:
+            super().send(sender, to, message)
+
+    def lose_next(self, kind):
+        def tamper(sender, to, message):
+            if not isinstance(message, kind):
+                return message
+            self.tamper = lambda sender, to, message: message
+            return None
+
+        self.tamper = tamper
+
+    def ask(self, prompt, max_tokens=20, *, region="r0", tenant="large", **more):
+        prompt = text(prompt, self.clients.seen["requests"] + 1000) if isinstance(prompt, int) else prompt
+        return self.clients.send(Ask(0.0, region, tenant, prompt, max_tokens, **more))
+
+    def finish(self):
+        while self.clients.open:
+            self.run_for(0.1)
+        assert self.clients.breaches == []
+        assert self.world.limit_violations == 0
+
+    def held(self):
+        hosts = [host for host in self.cluster.hosts.values() if host.alive]
+        return {host.me.name: held for host in hosts if (held := leftovers(host.node))}
+
+
+def pod_of(client):
+    return client.placements[-1].decode_pod
+
+
+def stall_s(client):
+    times = client.deliveries_s
+    return max(later - earlier for earlier, later in zip(times, times[1:], strict=False))

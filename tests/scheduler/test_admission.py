@@ -1,0 +1,97 @@
+import numpy as np
+import pytest
+
+from lanternfall.model.messages.status import Status
+from lanternfall.world.events import Evict, Preempt
+from tests.scheduler.rig import Rig, memory_of, pod_of, text
+
+
+def test_a_second_turn_finds_the_first_turn_and_its_reply_cached():
+    rig = Rig(prefill=1)
+    first = rig.ask(text(1000), 300)
+    rig.finish()
+    rig.run_for(0.5)
+    second = rig.ask(np.concatenate([text(1000), np.array(first.tokens, np.uint32), text(10, 1)]))
+    rig.finish()
+    assert second.placements[0].cached_tokens == 1280
+
+
+def test_requests_that_share_a_cold_prefix_compute_it_once():
+    rig = Rig(decode=1)
+    clients = [rig.ask(np.concatenate([text(6400), text(20, n)])) for n in range(1, 9)]
+    rig.finish()
+    assert [client.placements[0].cached_tokens for client in clients] == [0] + [6400] * 7
+
+
+def test_a_hit_that_is_gone_costs_one_more_offer():
+    rig = Rig()
+    rig.ask(text(4000))
+    rig.finish()
+    rig.run_for(0.5)
+    rig.tamper = lambda sender, to, message: None if isinstance(message, Status) else message
+    rig.faults.apply(Evict(fraction=1.0))
+    client = rig.ask(text(4000))
+    rig.run_for(0.1)
+    assert (client.placements[0].offers, client.placements[0].cached_tokens) == (2, 0)
+
+
+@pytest.mark.parametrize("after_s", [0.0001, 0.1, 2.0], ids=["unanswered", "in prefill", "decoding"])
+def test_a_disconnect_frees_memory_at_once(after_s):
+    rig = Rig(prefill=1)
+    rig.ask(8000, 1000, cancels_after_s=after_s)
+    rig.run_for(after_s + 0.01)
+    assert [pod.memory.held_fraction for _, pod in rig.world.pods()] == [0, 0, 0]
+    assert rig.schedulers()[0].open_streams == 0
+
+
+@pytest.mark.parametrize("deadline_s", [0.5, 4.9, 5.1, 20])
+@pytest.mark.parametrize("pod_is_frozen", [False, True])
+def test_the_deadline_error_comes_before_the_deadline(deadline_s, pod_is_frozen):
+    rig = Rig(decode=1)
+    client = rig.ask(100, 2000, deadline_s=deadline_s)
+    rig.run_for(0.2)
+    if pod_is_frozen:
+        rig.cluster.hosts[pod_of(client)].pause()
+    rig.finish()
+    assert client.outcome == "deadline_exceeded"
+    assert 0.8 * deadline_s < client.ended_s - client.sent_s < deadline_s
+
+
+def test_a_full_fleet_refuses_as_busy_and_finishes_what_it_accepted():
+    rig = Rig(decode=1, memory_bytes=memory_of(40))
+    clients = [rig.ask(1000, 200) for _ in range(10)]
+    rig.finish()
+    assert {(client.accepted, client.outcome) for client in clients} == {(True, "length"), (False, "busy")}
+
+
+def test_with_no_pod_at_all_the_refusal_says_so():
+    rig = Rig()
+    rig.faults.apply(Preempt(fraction=1.0))
+    rig.run_for(2)
+    client = rig.ask(100)
+    rig.finish()
+    assert client.outcome == "no_pods"
+
+
+def test_replies_that_outgrow_memory_together_all_finish_within_it():
+    rig = Rig(decode=1, memory_bytes=memory_of(16), decode_d_ms=5)
+    clients = [rig.ask(10, 1000) for _ in range(6)]
+    rig.finish()
+    assert {client.outcome for client in clients} == {"length"}
+
+
+def test_a_small_tenant_is_served_while_a_large_one_floods_the_fleet():
+    rig = Rig(decode=1, lanes=2)
+    small, large = [], []
+    for tick in range(300):  # The large one asks for four times what the pod can prefill.
+        large += [rig.ask(2000, 2) for _ in range(2)]
+        if tick % 10 == 0:
+            small.append(rig.ask(2000, 2, tenant="small"))
+        rig.run_for(0.04)
+    rig.finish()
+
+    def served(clients):
+        return np.mean([client.accepted for client in clients[len(clients) // 3 :]])
+
+    assert served(small) >= 0.95
+    assert 0.1 < served(large) < 0.3

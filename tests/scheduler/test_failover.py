@@ -1,0 +1,182 @@
+import pytest
+
+from lanternfall.model.messages.serving import Blocks, Cancel, Granted, Offer, TokenFrame
+from lanternfall.world.events import Kill, Partition, Pause, Preempt
+from tests.scheduler.rig import Rig, pod_of, stall_s, text
+
+LOSSES = {
+    "killed": (lambda rig, pod: rig.cluster.kill(pod), 0.4),
+    "vanished": (lambda rig, pod: rig.cluster.kill(pod, silently=True), 1.6),
+    "frozen": (lambda rig, pod: rig.cluster.hosts[pod].pause(), 1.6),
+    "a thousand times slower": (lambda rig, pod: rig.pod(pod).set_slowdown(1000), 1.6),
+}
+
+
+@pytest.mark.parametrize(("lose", "longest_stall_s"), LOSSES.values(), ids=LOSSES)
+def test_a_stream_outlives_its_pod(lose, longest_stall_s):
+    rig = Rig()
+    client = rig.ask(500, 100)
+    rig.run_for(1)
+    first = pod_of(client)
+    lose(rig, first)
+    rig.finish()
+    assert (client.outcome, pod_of(client) != first) == ("length", True)
+    assert stall_s(client) < longest_stall_s
+
+
+@pytest.mark.parametrize("role", ["prefill_pod", "decode_pod"])
+@pytest.mark.parametrize("after_s", [0.002, 0.3, 0.68, 0.75])
+def test_either_pod_may_vanish_at_any_point_of_a_prefill(role, after_s):
+    rig = Rig(prefill=2, lanes=1)
+    for _ in range(4):
+        rig.ask(10, 200)  # With these decoding, prefill is better done on a prefill pod.
+    rig.run_for(0.5)
+    client = rig.ask(8000)
+    rig.run_for(after_s)
+    assert client.placements[0].prefill_pod != client.placements[0].decode_pod
+    rig.cluster.kill(getattr(client.placements[0], role), silently=True)
+    rig.finish()
+    rig.run_for(10)
+    assert (client.outcome, rig.held()) == ("length", {})
+
+
+def test_the_pod_that_takes_over_may_be_lost_in_turn():
+    rig = Rig(decode=3)
+    client = rig.ask(5000, 100)
+    rig.run_for(1)
+    for _ in range(2):
+        rig.cluster.kill(pod_of(client))
+        rig.run_for(0.1)  # Granted, and still recomputing.
+    rig.finish()
+    assert len({placement.decode_pod for placement in client.placements}) == 3
+
+
+def test_a_frozen_pod_that_wakes_repeats_nothing_and_lets_go():
+    rig = Rig()
+    client = rig.ask(500, 300)
+    rig.run_for(1)
+    frozen = rig.cluster.hosts[pod_of(client)]
+    frozen.pause()
+    rig.run_for(3)
+    frozen.wake()
+    rig.run_for(0.2)
+    assert frozen.node.jobs_now == 0
+    rig.finish()
+
+
+def test_recovery_uses_the_cache_that_survived():
+    rig = Rig(prefill=1, lanes=1)
+    for _ in range(4):
+        rig.ask(10, 200)
+    rig.run_for(0.5)
+    client = rig.ask(text(8000), 100)
+    rig.run_for(2)
+    rig.cluster.kill(pod_of(client))
+    rig.finish()
+    assert client.placements[-1].cached_tokens >= 8000 - 128
+
+
+def test_a_silently_slowed_pod_hands_its_streams_over_without_a_stall():
+    rig = Rig()
+    client = rig.ask(3000, 400)
+    rig.run_for(1)
+    slow = pod_of(client)
+    rig.pod(slow).set_slowdown(4)
+    rig.run_for(2)
+    assert pod_of(client) != slow
+    rig.finish()
+    assert client.placements[-1].recomputed_tokens == 0
+    assert stall_s(client) < 0.25
+
+
+def test_with_notice_streams_move_with_their_cache_before_the_pod_goes():
+    rig = Rig()
+    clients = [rig.ask(1000, 600) for _ in range(12)]
+    rig.run_for(1)
+    (doomed,) = rig.faults.apply(Preempt(role="decode", pick="busiest", notice_s=3))
+    rig.run_for(2)
+    assert rig.pod(doomed).jobs_now == 0
+    rig.finish()
+    assert rig.schedulers()[0].tally.failovers == 0
+    assert max(stall_s(client) for client in clients) <= 0.25
+
+
+@pytest.mark.parametrize("kind", [Offer, Granted, Blocks, TokenFrame])
+def test_a_lost_message_costs_only_time(kind):
+    rig = Rig(prefill=1, decode=1, lanes=1)
+    rig.ask(10, 200)
+    rig.run_for(0.5)
+    rig.lose_next(kind)
+    client = rig.ask(3000, flex=True)
+    rig.finish()
+    rig.run_for(30)
+    assert (client.outcome, rig.held()) == ("length", {})
+
+
+def test_an_offer_that_nobody_answers_expires_soon_however_late_it_is_due():
+    """Campaign seed 644: a late offer, whose cancel had passed it, held memory for 100 s."""
+    rig = Rig(prefill=1, decode=1, lanes=1)
+    rig.ask(10, 100)
+    rig.run_for(0.5)
+    rig.tamper = lambda sender, to, message: (
+        None if isinstance(message, Granted | Cancel | Blocks) else message
+    )
+    rig.ask(3000, flex=True, cancels_after_s=0.1)
+    rig.run_for(0.2)
+    assert rig.pod("r0-pod-1").jobs.by_attempt
+    rig.run_for(4.5)
+    assert not rig.pod("r0-pod-1").jobs.by_attempt
+
+
+def test_an_accepted_stream_waits_for_a_pod_when_there_is_none():
+    rig = Rig(decode=1)
+    client = rig.ask(500, 100)
+    rig.run_for(1)
+    rig.faults.apply(Kill(role="decode", for_s=10))
+    rig.finish()
+    assert client.outcome == "length"
+
+
+def test_a_region_that_loses_every_pod_recovers_in_another():
+    rig = Rig(regions=2)
+    client = rig.ask(500, 100)
+    rig.run_for(1)
+    rig.faults.apply(Preempt(region="r0", fraction=1.0))
+    rig.finish()
+    assert pod_of(client).startswith("r1")
+
+
+@pytest.mark.parametrize("event", [Kill(role="scheduler"), Pause(role="scheduler", for_s=20)])
+def test_a_resume_claims_the_running_stream_rather_than_starting_again(event):
+    rig = Rig(schedulers=2)
+    clients = [rig.ask(500, 300) for _ in range(8)]
+    rig.run_for(1)
+    offers = rig.sent["Offer"]
+    rig.faults.apply(event)
+    rig.finish()
+    assert rig.clients.seen["resumes"] > 0
+    assert rig.sent["Offer"] == offers
+    assert {client.outcome for client in clients} == {"length"}
+
+
+def test_a_resume_that_does_not_match_is_an_error_and_no_token():
+    rig = Rig()
+    client = rig.ask(500, 300)
+    rig.run_for(2)
+    client.tokens[0] ^= 1
+    rig.clients.reconnect(client)
+    tokens = list(client.tokens)
+    rig.run_for(1)
+    assert (client.outcome, client.tokens, rig.held()) == ("resume_mismatch", tokens, {})
+
+
+def test_a_pod_lets_go_of_streams_whose_scheduler_is_cut_off():
+    rig = Rig(regions=2, decode=1)
+    rig.faults.apply(Preempt(region="r0"))
+    rig.run_for(2)
+    rig.ask(500, 2000)
+    rig.run_for(1)
+    rig.faults.apply(Partition(regions=("r0",), for_s=12))
+    rig.run_for(11)
+    assert rig.pod("r1-pod-0").jobs_now == 0
+    rig.finish()
