@@ -94,7 +94,9 @@ def event(step, speech, call):
 
     if step.isdigit():
         tokens = [int(call.reply[int(step)])]
-        return f": \nid: after-{step}\n" + data(delta={"content": speech.text_of(tokens)}, token_ids=tokens)
+        return f": \nid: after-{step}\n" + data(
+            delta={"content": speech.text_of(tokens).decode()}, token_ids=tokens
+        )
     if step == "done":
         return data(finish_reason="stop") + "data: [DONE]\n\n"
     if step == "babble":

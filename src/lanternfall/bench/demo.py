@@ -66,9 +66,9 @@ class _Demo:
                     tasks.create_task(self._talk(chat, n))
                 await self._break_things()
                 self._over = True
-        result, figures = summarise([load.result()])
+        result, _ = summarise([load.result()])
         self._console.rule("The score of the background load")
-        show_result(result, figures)
+        show_result(result, {})
         return result.kept_promises and not self.wrong_chats
 
     async def _break_things(self) -> None:

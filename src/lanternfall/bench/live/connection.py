@@ -1,7 +1,8 @@
 """A keep-alive HTTP connection that reads server-sent events into an `Attempt`, and does no more.
 
 A reply comes in some sixty writes, so this is the load generator's inner loop. It has no task, future or
-stream object: bytes go from the event loop to the parser to a list.
+stream object. While a reply streams, each read is only noted with its time, and all are parsed together at the
+end, when the code and the data stay in the processor's cache.
 """
 
 import asyncio
@@ -46,6 +47,7 @@ class _Chunk(Struct, gc=False):
     error: _Error | None = None
 
 
+_LAST_CHUNK = b"0\r\n\r\n"
 _decode_chunk = msgspec.json.Decoder(_Chunk).decode
 
 
@@ -69,6 +71,8 @@ class Connection(asyncio.Protocol):
         self._transcript = Transcript()
         self._attempt = Attempt("", 0.0)
         self._then: Callable[[], None] | None = None
+        self._reads: list[tuple[float, bytes]] = []
+        self._read_s = 0.0  # When the bytes that are being parsed came.
         self._unread = b""
         self._streaming = False
 
@@ -81,6 +85,7 @@ class Connection(asyncio.Protocol):
     def abort(self) -> None:
         self.open = False
         self._transport.abort()
+        self._parse()
         self._finish()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
@@ -88,13 +93,21 @@ class Connection(asyncio.Protocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.open = False
+        self._parse()
         self._finish()
         del self._parser  # It refers back to us, and the cycle collector is off.
 
     def data_received(self, data: bytes) -> None:
-        self.heard_s = monotonic()
+        self.heard_s = now_s = monotonic()
+        self._reads.append((now_s, data))
+        if not self._streaming or data.endswith(_LAST_CHUNK) or len(data) < len(_LAST_CHUNK):
+            self._parse()
+
+    def _parse(self) -> None:
+        reads, self._reads = self._reads, []
         try:
-            self._parser.feed_data(data)
+            for self._read_s, data in reads:
+                self._parser.feed_data(data)
         except HttpParserError:  # Which also wraps whatever a callback below raises.
             self._transcript.garbled = True
             self.abort()
@@ -141,13 +154,13 @@ class Connection(asyncio.Protocol):
     def _on_data(self, data: bytes) -> None:
         attempt = self._attempt
         if len(data) < 8 and data.strip() == b"[DONE]":
-            attempt.done, attempt.ended_s = True, self.heard_s
+            attempt.done, attempt.ended_s = True, self._read_s
             return
         chunk = _decode_chunk(data)
         for choice in chunk.choices:
             if tokens := choice.token_ids:
                 attempt.tokens += tokens
-                attempt.deliveries.append((self.heard_s, len(tokens)))
+                attempt.deliveries.append((self._read_s, len(tokens)))
             if choice.delta.content:
                 self._transcript.texts.append(choice.delta.content)
             if choice.finish_reason:
@@ -155,7 +168,7 @@ class Connection(asyncio.Protocol):
         if chunk.usage:
             self._transcript.cached_tokens = chunk.usage.prompt_tokens_details.cached_tokens
         if chunk.error:
-            attempt.error, attempt.ended_s = str(chunk.error.code), self.heard_s
+            attempt.error, attempt.ended_s = str(chunk.error.code), self._read_s
 
     def _finish(self) -> None:
         then, self._then = self._then, None

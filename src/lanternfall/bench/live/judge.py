@@ -43,7 +43,9 @@ class Judge:
         for attempt in transcript.attempts:
             tokens += attempt.tokens
             deliveries += attempt.deliveries
-        text_agrees = "".join(transcript.texts) == self._speech.text_of(tokens) and not transcript.garbled
+        text_agrees = (
+            "".join(transcript.texts).encode() == self._speech.text_of(tokens) and not transcript.garbled
+        )
         exact_so_far = text_agrees and tokens == call.reply[: len(tokens)].tolist()
         timing = self._time(client, deliveries)
         verdict = (_failure(client, len(tokens)) or timing) if exact_so_far else "wrong"

@@ -30,7 +30,7 @@ from lanternfall.bench.options import Options, prepare
 from lanternfall.bench.report import ShowProgress, write_file
 from lanternfall.bench.score import Tally
 from lanternfall.bench.workloads.scenario import Scenario, Shard
-from lanternfall.cluster.handle import Cluster
+from lanternfall.cluster.handle import Cluster, ClusterError
 from lanternfall.model.errors import InputError
 from lanternfall.model.fleet import Fleet
 from lanternfall.model.fleets import load_fleet
@@ -69,6 +69,10 @@ def own_cluster(options: Options, state: Path | None = None) -> Iterator[Target]
 def running_cluster(options: Options, path: Path) -> Iterator[Target]:
     """Its own fleet, policy and sizer hold, and all requests come from the tenant of its one key."""
     cluster = Cluster.attach(path)
+    try:
+        cluster.violations()
+    except ClusterError as error:
+        raise InputError(f"cluster {path} is not running: {error}") from None
     scenario = prepare(options, cluster.fleet)
     if scenario.fleet.regions != cluster.fleet.regions:
         raise InputError(f"workload {options.workload} brings its own fleet, so it cannot use --cluster")

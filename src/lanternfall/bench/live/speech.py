@@ -40,21 +40,21 @@ class Speech:
     def __init__(self, fleet: Fleet, frames: list[bytes], *, exact: bool) -> None:
         tokenizer = load_tokenizer(fleet.tokenizer)
         alphabet = tokenizer.alphabet
-        self._texts = np.full(int(alphabet[-1]) + 1, "", object)
-        self._texts[alphabet] = [tokenizer.texts[token] for token in alphabet.tolist()]
-        words = alphabet[[len(text) == _WORD_BYTES for text in self._texts[alphabet]]]
+        texts = np.array([tokenizer.texts[token].encode() for token in alphabet.tolist()])
+        self._texts = np.zeros(int(alphabet[-1]) + 2, texts.dtype)  # By id, padded with zero bytes.
+        self._texts[alphabet] = texts
+        words = alphabet[np.strings.str_len(texts) == _WORD_BYTES]
         self.composer = Composer(Dialect(alphabet, words, *frames), exact=exact)
-        spelling = np.zeros(len(self._texts), np.uint32)
-        spelling[words] = np.frombuffer("".join(self._texts[words]).encode(), np.uint32)
+        spelling = self._texts.astype(f"S{_WORD_BYTES}").view(np.uint32)
         self._corpus = spelling[self.composer.corpus].data
         self._opening = (
             b'{"model":%s,"stream":true,"stream_options":{"include_usage":true},"return_token_ids":true,'
             % json.dumps(fleet.model).encode()
         )
 
-    def text_of(self, tokens: ArrayLike) -> str:
-        """Of ids in the alphabet. Any other is given some wrong text."""
-        return "".join(self._texts.take(np.asarray(tokens, np.intp), mode="clip").tolist())
+    def text_of(self, tokens: ArrayLike) -> bytes:
+        """Of ids in the alphabet. Any other has none."""
+        return self._texts.take(np.asarray(tokens, np.intp), mode="clip").tobytes().translate(None, b"\0")
 
     def body(self, call: Call) -> bytes:
         """JSON, in which nothing needs escaping."""
@@ -67,6 +67,6 @@ class Speech:
             parts += [b'{"role":"system","content":"', *cut(self._corpus, call.arrival.context), b'"},']
         for message, reply in call.history:
             parts += [b'{"role":"user","content":"', *cut(self._corpus, message), b'"},']
-            parts += [b'{"role":"assistant","content":"', self.text_of(reply).encode(), b'"},']
+            parts += [b'{"role":"assistant","content":"', self.text_of(reply), b'"},']
         parts += [b'{"role":"user","content":"', *cut(self._corpus, call.message), b'"}]}']
         return b"".join(parts)
