@@ -63,6 +63,7 @@ def show_result(result: Result, costs: Mapping[str, Any]) -> None:
         if (w := r.watched)
         else "",
         "prefix hits": f"{r.prefix_hit_ratio:.1%}",
+        "gone hits": f"{r.gone_hits:,} requests started on one" if r.gone_hits else "",
         "transports": _listed(r.transports, ","),
         "lane time": _listed(r.lane_time, ".1%"),
         "a million good": dollars,

@@ -44,6 +44,7 @@ class Tally(Struct):
     watched: int = 0
     prompt_tokens: int = 0
     cached_tokens: int = 0
+    gone_hits: int = 0
     verdicts: dict[str, int] = {}  # except for these two.
     resumes: int = 0
 
@@ -75,6 +76,7 @@ class Tally(Struct):
             add_counts(getattr(self, name), getattr(other, name).items())
         self.prompt_tokens += other.prompt_tokens
         self.cached_tokens += other.cached_tokens
+        self.gone_hits += other.gone_hits
         self.resumes += other.resumes
         self.watched += other.watched
 
@@ -127,6 +129,7 @@ class Result(Struct, kw_only=True):
     good_by_band: dict[str, float]
     lane_time: dict[str, float]
     watched: Watched | None = None
+    gone_hits: int | None = None  # Requests that started with less cached than planned. Simulated runs only.
 
     @property
     def kept_promises(self) -> bool:
@@ -183,6 +186,7 @@ def score(
         good_by_band=by_band,
         lane_time=books.lane_time,
         watched=_watched(tally) if tally.watched else None,
+        gone_hits=tally.gone_hits if runtime == "simulated" else None,
     )
 
 

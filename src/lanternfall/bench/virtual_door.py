@@ -110,6 +110,8 @@ class VirtualDoor:
             self._tally.count_plan(
                 call.arrival.at_s, placement.transport, call.prompt_tokens, placement.cached_tokens
             )
+            if call.arrival.at_s >= self._tally.measure_from_s:
+                self._tally.gone_hits += placement.cached_tokens < placement.expected_tokens
 
     def deliver(self, rows: Rows) -> None:
         self._streams.deliver(self._stream_in_slot.take(rows[:, SLOT]), rows, self._clock.now_s)

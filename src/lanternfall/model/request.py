@@ -63,6 +63,7 @@ class Placement(Struct, frozen=True, gc=False):
     reason: str
     offers: int  # How many offers this request has taken so far.
     alternatives: tuple[Alternative, ...] = ()
+    expected_tokens: int = 0  # What the plan believed `cached_tokens` would be, at least.
 
 
 class Refusal(Enum):

@@ -69,4 +69,5 @@ def placement_of(trial: Trial, granted: Granted, offers: int) -> Placement:
         plan.reason,
         offers,
         plan.alternatives,
+        max(prefill.expected_blocks, plan.route[-1].expected_blocks) * BLOCK_TOKENS,
     )

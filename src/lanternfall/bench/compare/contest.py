@@ -66,7 +66,7 @@ class Contest:
 
     def forget(self, policy: str) -> None:
         """Kept runs know nothing of the code that made them, so a changed policy must be forgotten."""
-        for path in (self._folder / "runs" / policy).glob("*.json"):
+        for path in (self._folder / "runs" / policy).rglob("*.json"):
             path.unlink()
 
     def run(self, cases: Sequence[Options], policies: Sequence[str], seeds: Sequence[int]) -> list[Race]:
@@ -97,7 +97,7 @@ class Contest:
 
             def meet(entry: Entry) -> None:
                 options = [replace(each, policy=entry.policy) for each in runs]
-                entry.at_best_baseline = _side_by_side(partial(self._probe, pool), options)
+                entry.at_best_baseline = _side_by_side(partial(self._whole_probe, pool), options)
 
             _side_by_side(meet, [e for e in race.entries if e is best or not is_baseline(e.policy)])
         return race
@@ -106,6 +106,15 @@ class Contest:
         run = self._kept(pool, Probe, f"runs/{options.policy}", probe, options)
         self._on_run(run)
         return run
+
+    def _whole_probe(self, pool: Executor, options: Options) -> Probe:
+        """Runs to the end even if the load is not held."""
+        run = self._probe(pool, options)
+        if run.result:
+            return run
+        return self._kept(
+            pool, Probe, f"runs/{options.policy}/whole", partial(probe, may_stop=False), options
+        )
 
     def _kept(
         self, pool: Executor, kind: type[Kept], shelf: str, make: Callable[[Options], Kept], options: Options

@@ -51,7 +51,7 @@ class _Hopeless(Exception):
         self.missed_share = missed_share
 
 
-def probe(options: Options) -> Probe:
+def probe(options: Options, *, may_stop: bool = True) -> Probe:
     started_s, scenario, from_s = time.process_time(), prepare(options), options.measure_from_s
     profile, tally, times_s, needed_s = scenario.fleet.default_profile, _Timing(from_s), [], 0.0
     for arrival, tokens, hit, _ in ideal_requests(scenario):
@@ -71,7 +71,7 @@ def probe(options: Options) -> Probe:
             raise _Hopeless(tally.missed_warming / sent)
 
     try:
-        result = Simulation(options, scenario=scenario, tally=tally).run(watch)
+        result = Simulation(options, scenario=scenario, tally=tally).run(watch if may_stop else None)
     except _Hopeless as stop:
         return Probe(options, stop.missed_share, time.process_time() - started_s)
     lane_s = sum(region.pods for region in scenario.fleet.regions) * profile.lanes * result.seconds

@@ -36,7 +36,8 @@ def search(run: Callable[[float], Probe], first_load: float) -> list[Probe]:
         if held is not None and failed is not None:
             if failed - held == 1:
                 break
-            rung = (held + failed) // 2
+            guess = rung + rung_of(_change(last))
+            rung = guess if last.held and held + 1 < guess < failed else (held + failed) // 2
         else:  # Bolder with each run that fails to bracket it.
             rungs = max(abs(rung_of(_change(last))), 2 ** (len(probes) - 1))
             rung += rungs if last.held else -rungs

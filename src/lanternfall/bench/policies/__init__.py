@@ -5,9 +5,12 @@ from functools import partial
 from lanternfall.bench.policies.baselines import RULES, cores_of, rule_of
 from lanternfall.bench.policies.breakages import BREAKAGES
 from lanternfall.bench.policies.crowding import with_crowding
+from lanternfall.bench.policies.directories import DIRECTORY_POLICIES
 from lanternfall.bench.policies.placement_first import PlacementFirst
+from lanternfall.bench.policies.staleness import with_lag
 from lanternfall.bench.policies.transfers import TRANSFER_POLICIES
 from lanternfall.bench.workloads.preemption import CROWD
+from lanternfall.bench.workloads.stale_directory import LAG
 from lanternfall.model.errors import InputError
 from lanternfall.runtime.cores import Cores
 from lanternfall.scheduler.core import Scheduler
@@ -16,6 +19,7 @@ POLICIES: dict[str, Cores] = {
     "lanternfall": Cores(),
     **{name: cores_of(rule) for name, rule in RULES.items()},
     "placement-first": Cores(scheduler=partial(Scheduler, planner=PlacementFirst)),
+    **DIRECTORY_POLICIES,
     **TRANSFER_POLICIES,
     **BREAKAGES,
 }
@@ -25,6 +29,8 @@ def cores_for(policy: str) -> Cores:
     """A name may end with a scenario's staging, as `Scenario.staged` gives it."""
     if policy.endswith(f"+{CROWD}"):
         return with_crowding(cores_for(policy.removesuffix(f"+{CROWD}")))
+    if policy.endswith(f"+{LAG}"):
+        return with_lag(cores_for(policy.removesuffix(f"+{LAG}")))
     if "," in policy and is_baseline(policy):
         return cores_of(rule_of(policy))
     if policy not in POLICIES:

@@ -22,6 +22,7 @@ from lanternfall.scheduler.plan import Need, Plan, Planner
 from lanternfall.scheduler.view import FleetView, PodView, RegionView
 
 _MOST_FILL = 0.97
+_IDLE_WAIT_S = 0.02
 _SMOOTHING = 0.2
 _DECODE_TOKENS = 1000  # A reply's lane time, as prefill tokens.
 _TOKENS_PER_RTT_S = 2000  # What a saving abroad must be, for each second of round trip.
@@ -119,7 +120,10 @@ class Router(Planner):
             return pod.wait_s + pod.profile.prefill_s(tokens - cached, cached) + FIRST_STEP_S + region.rtt_s
 
         def can_prefill(pod: PodView) -> bool:
-            is_soon = pod.wait_s <= rule.most_wait_s and takes_s(pod) <= need.budget_s
+            most_wait_s = rule.most_wait_s + rule.patience * pod.profile.work_s(cached_at(pod), 0)
+            if need.urgency is Urgency.THRIFTY:  # Late work that queued would make all the rest late too.
+                most_wait_s = _IDLE_WAIT_S
+            is_soon = pod.wait_s <= most_wait_s and takes_s(pod) <= need.budget_s
             return (is_soon or need.urgency <= Urgency.MOVE) and self._has_room(need, pod)
 
         decode: PodView | None = None

@@ -25,8 +25,9 @@ class Rule:
     """The settings that all share. Their use is in `Router`."""
 
     prefill_share: float = 0.0  # Of a region's pods. With none, each pod prefills its own requests.
-    most_wait_s: float = 0.3  # A pod with a longer queue is passed over, and refuses at `refuse_wait_s`.
-    refuse_wait_s: float = 0.3
+    most_wait_s: float = 0.15  # A pod with a longer queue is passed over,
+    patience: float = 2.0  # unless the extra wait is under this many times what its cache saves.
+    refuse_wait_s: float = 5.0  # The bound on a pod's own queue.
     overflow_from: float = 0.6  # The occupancy above which a region's lanes start to look dear,
     overflow_slope: float = 4.0  # and how fast.
     local_tokens: float = 0.0  # A prefill shorter than this stays on the decode pod.

@@ -15,6 +15,7 @@ from lanternfall.bench.workloads.others import (
 from lanternfall.bench.workloads.peak import peak
 from lanternfall.bench.workloads.preemption import preemption, preemption_with_notice
 from lanternfall.bench.workloads.scenario import Scenario, Setting
+from lanternfall.bench.workloads.stale_directory import stale_directory
 
 WORKLOADS: dict[str, Callable[[Setting], Scenario]] = {
     "peak": peak,
@@ -26,6 +27,7 @@ WORKLOADS: dict[str, Callable[[Setting], Scenario]] = {
     "flex-batch": flex_batch,
     "light": light,
     "herding": herding,
+    "stale-directory": stale_directory,
     "preemption": preemption,
     "preemption-with-notice": preemption_with_notice,
 }
