@@ -34,3 +34,4 @@ processes of every role.
 | 1 | 12,787 | 12,722 | 65 | 10,090 | 0 |
 | 2 | 12,787 | 12,675 | 112 | 11,261 | 0 |
 | 3, with TLS, on an overloaded machine | 12,787 | 12,568 | 219 | 9,858 | 0 |
+| 4, after the last fixes, on a busy machine | 12,787 | 12,228 | 559 | 9,507 | 0 |
