@@ -30,8 +30,9 @@ class _CrowdingPlanner(Planner):
             self._doomed = doomed
         if need.request.tenant != CROWD:
             return self._usual.plan(replace(need, avoid=need.avoid | {doomed.name}))
-        prefills = [pod.name for pod in self._region.pods if not pod.load.decodes]
-        prefills = sorted(set(prefills) - need.avoid)
+        others = [pod for pod in self._region.pods if pod is not doomed and pod.name not in need.avoid]
+        prefills = [pod.name for pod in others if not pod.load.decodes] or [pod.name for pod in others]
+        prefills.sort()
         if not prefills or doomed.name in need.avoid:
             return None
         prefill = prefills[int.from_bytes(need.hashes[:HASH_BYTES], "little") % len(prefills)]
@@ -48,4 +49,5 @@ def with_crowding(cores: Cores) -> Cores:
         scheduler.placer.planner = _CrowdingPlanner(scheduler.placer.planner)
         return scheduler
 
-    return replace(cores, scheduler=build)
+    # With a split of its own, the controller does not give the pod another role while it stands empty.
+    return replace(cores, scheduler=build, split=cores.arranged)

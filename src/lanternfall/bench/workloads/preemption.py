@@ -6,6 +6,7 @@ goes, so that some caches are only partly there. The result's stall figures are 
 """
 
 from collections.abc import Iterator
+from dataclasses import replace
 from functools import partial
 from heapq import merge
 from itertools import islice
@@ -14,6 +15,7 @@ from lanternfall.bench.workloads.chat import conversations
 from lanternfall.bench.workloads.peak import REQUESTS_PER_S, chat_mix
 from lanternfall.bench.workloads.scenario import KEY_BITS, TENANT_SHARES, Arrival, Scenario, Setting, Shard
 from lanternfall.bench.workloads.weather import skewed_rates, wandering_links
+from lanternfall.model.cost import TOKEN_INTERVAL_S
 from lanternfall.world.events import Preempt
 
 CROWD = "crowd"  # The tenant, and the staging that places its streams.
@@ -23,23 +25,26 @@ STRAGGLERS = 20
 _BACKGROUND_SHARE = 0.8
 _GATHERS_S, _SETTLES_S, _STRAGGLES_S = 10.0, 3.0, 0.6
 _PREFIXES, _PREFIX_TOKENS = 30, 2500
-_REPLY_TOKENS = 700  # Even on an empty pod they outlast the gathering.
+_REPLY_TOKENS = 700  # Even on an empty pod they outlast the gathering. A notice adds to it.
+_RECOVERS_S = 4.0
 
 
 def preemption(setting: Setting, notice_s: float = 0.0) -> Scenario:
-    """The crowd starts to gather when the warm-up ends. The run lasts at least until the pod is told to go."""
+    """The crowd starts to gather when the warm-up ends. The run lasts at least until the pod has gone."""
+    setting = replace(setting, seconds=max(setting.seconds, _GATHERS_S + _SETTLES_S + notice_s + _RECOVERS_S))
+    reply_tokens = _REPLY_TOKENS + round(notice_s / TOKEN_INTERVAL_S)
     home, strikes_s = setting.fleet.regions[0].name, setting.warmup_s + _GATHERS_S + _SETTLES_S
     strike = Preempt(at_s=strikes_s, region=home, role="decode", pick="busiest", notice_s=notice_s)
 
     def arrivals(shard: Shard) -> Iterator[Arrival]:
         rates = skewed_rates(setting, _BACKGROUND_SHARE * REQUESTS_PER_S)
-        crowd = islice(_crowd(setting, home, strikes_s), shard.number, None, shard.of)
+        crowd = islice(_crowd(setting, home, strikes_s, reply_tokens), shard.number, None, shard.of)
         background = conversations(chat_mix(setting), rates, setting, shard)
         return iter(merge(background, crowd, key=lambda arrival: arrival.at_s))
 
     return Scenario(
         setting.fleet,
-        max(setting.duration_s, strikes_s),
+        setting.duration_s,
         arrivals,
         [*wandering_links(setting), strike],
         tenants=(*TENANT_SHARES, CROWD),
@@ -50,7 +55,7 @@ def preemption(setting: Setting, notice_s: float = 0.0) -> Scenario:
 preemption_with_notice = partial(preemption, notice_s=30.0)
 
 
-def _crowd(setting: Setting, home: str, strikes_s: float) -> Iterator[Arrival]:
+def _crowd(setting: Setting, home: str, strikes_s: float, reply_tokens: int) -> Iterator[Arrival]:
     """They are `flex`, so that a busy pod queues them rather than refusing them."""
     rng = setting.rng("crowd")
     prefixes = [((rng.getrandbits(KEY_BITS), _PREFIX_TOKENS),) for _ in range(_PREFIXES)]
@@ -58,6 +63,4 @@ def _crowd(setting: Setting, home: str, strikes_s: float) -> Iterator[Arrival]:
     straggling = [(strikes_s - _STRAGGLES_S * (1 - n / STRAGGLERS), 6000) for n in range(STRAGGLERS)]
     for at_s, mean_tokens in gathering + straggling:
         message = ((rng.getrandbits(KEY_BITS), int(mean_tokens * rng.uniform(0.2, 1.8))),)
-        yield Arrival(
-            at_s, home, CROWD, rng.choice(prefixes), message, _REPLY_TOKENS, flex=True, watched=True
-        )
+        yield Arrival(at_s, home, CROWD, rng.choice(prefixes), message, reply_tokens, flex=True, watched=True)
