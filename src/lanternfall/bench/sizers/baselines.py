@@ -26,10 +26,10 @@ class Threshold:
     """Kubernetes' horizontal pod autoscaler, on lane utilisation."""
 
     fleet: Fleet
-    target: float = 0.75
-    cool_down_s: float = 120.0  # Shrinks only to the largest size recommended in this time.
+    target: float = 0.8
+    cool_down_s: float = 90.0  # Shrinks only to the largest size recommended in this time.
     tolerance: float = 0.1
-    steering: float = 0.0
+    steering: float = 0.7
 
     def decide(self, view: View, memory: bytes) -> tuple[Plan, bytes]:
         kept, pods = recall(memory, _Recommendations), {}
@@ -60,11 +60,12 @@ class Forecast:
     """
 
     fleet: Fleet
-    target: float = 0.8
-    interval_s: float = 60.0
+    floor_share: float = 0.5  # Of the region's own forecast. The rest may be forwarded, or found by steps.
+    interval_s: float = 120.0
     smoothing_s: float = 70.0
-    step_up_at: float = 0.92
-    steering: float = 0.0
+    step_up_at: float = 0.88
+    step_down_at: float = 0.8  # Of the pods that would remain.
+    steering: float = 0.5
 
     def decide(self, view: View, memory: bytes) -> tuple[Plan, bytes]:
         kept, pods = recall(memory, _Floors), {}
@@ -75,12 +76,12 @@ class Forecast:
             for name in view.regions:
                 ahead = (0.0, self.fleet.boot_s + self.interval_s)
                 demand = max(kept.outlook.demand_pods(name, ahead_s) for ahead_s in ahead)
-                kept.pods[name] = math.ceil(demand / self.target)
+                kept.pods[name] = math.ceil(demand * self.floor_share)
         for name, region in view.regions.items():
             count, load = region.rented.pods + region.preempted_pods, region.traffic.load_pods
             if load > self.step_up_at * count:
                 count += 1
-            elif load < self.target * (count - 1) and not region.booting.pods:
+            elif load < self.step_down_at * (count - 1) and not region.booting.pods:
                 count -= 1
             pods[name] = max(count, kept.pods.get(name, self.fleet.region_named[name].pods))
         return _plan(self.fleet, view, pods, self.steering), msgspec.json.encode(kept)
