@@ -2,7 +2,7 @@ PYTHON ?= python3
 BIN := .venv/bin
 UV := .tools/bin/uv
 
-.PHONY: setup demo lint test lock
+.PHONY: setup demo bench lint test lock
 
 setup: .venv/installed
 
@@ -18,6 +18,11 @@ $(UV):
 
 demo: setup
 	$(BIN)/lanternfall demo
+
+# Later versions are timed against journal/baseline.md with this, so its workload and scoring stay as they are.
+bench: setup
+	$(BIN)/lanternfall bench --fleet lanternfall --scale 0.05 --workload peak --load 0.7 \
+		--warmup 30 --seconds 90 --seed 1
 
 lint: setup
 	$(BIN)/ruff format --check .

@@ -4,24 +4,31 @@ A fleet turns over hundreds of thousands of blocks a second, far more than a sch
 few *keys* of each extent are announced: its first block, its last, and every eighth by position. The deepest
 key that a prompt shares with a pod then understates the hit by little, and never overstates it.
 
-Another region hears only of what its own clients used.
+Another region hears all that of what its own clients used. Of the rest it hears every sixteenth block, which
+is enough to find a long document that would cost seconds to compute again.
 """
 
 from collections import defaultdict
 
 from lanternfall.model.blocks import HASH_BYTES
+from lanternfall.model.fleet import Fleet
 from lanternfall.model.messages.status import KeyChanges
 from lanternfall.pod.extent import Extent
 
 KEY_SPACING_BLOCKS = 8
+_FAR_SPACING_BLOCKS = 16
+_FAR_SPACING_PODS = 500  # A larger fleet spaces them wider, so that no scheduler hears more.
 # A directory has room for only a few holders of one key, so those that use it say so again.
 _REPEAT_AFTER_S = 5.0
 
 
 class Announcer:
-    def __init__(self, pod: str, home: str, regions: list[str]) -> None:
-        self._pod, self._regions = pod, regions
-        self._bit = {region: 1 << index for index, region in enumerate(regions)}
+    def __init__(self, pod: str, home: str, fleet: Fleet) -> None:
+        self._pod = pod
+        self._bit = {region: 1 << index for index, region in enumerate(fleet.region_named)}
+        self._everyone = sum(self._bit.values())
+        pods = sum(region.pods for region in fleet.regions)
+        self._far_spacing = _FAR_SPACING_BLOCKS * (1 + pods // _FAR_SPACING_PODS)
         self.home_bit = self._bit[home]
         # By audience, as a set of bits, so that a change is recorded once however many will hear of it.
         self._added: defaultdict[int, list[bytes]] = defaultdict(list)
@@ -29,13 +36,14 @@ class Announcer:
 
     def keys_in(self, hashes: bytes, start: int) -> bytes:
         """The keys of a run of blocks whose first is at position `start`."""
-        spaced = memoryview(hashes).cast("Q")[(-start - 1) % KEY_SPACING_BLOCKS :: KEY_SPACING_BLOCKS]
-        return hashes[:HASH_BYTES] + spaced.tobytes() + hashes[-HASH_BYTES:]
+        return hashes[:HASH_BYTES] + _every(KEY_SPACING_BLOCKS, hashes, start) + hashes[-HASH_BYTES:]
 
     def audience_for(self, client_region: str) -> int:
         return self.home_bit | self._bit.get(client_region, 0)
 
     def announce(self, extent: Extent, audience: int, now_s: float) -> None:
+        if not extent.audience:
+            self._tell_the_rest(self._added, extent, audience)
         if now_s - extent.announced_s > _REPEAT_AFTER_S and extent.children > 1:
             extent.announced_s = now_s
         else:
@@ -58,7 +66,12 @@ class Announcer:
     def withdraw(self, extent: Extent) -> None:
         if extent.audience:
             self._removed[extent.audience].append(self.keys_in(extent.hashes, extent.start))
+            self._tell_the_rest(self._removed, extent, extent.audience)
             extent.audience = 0
+
+    def _tell_the_rest(self, changes: dict[int, list[bytes]], extent: Extent, audience: int) -> None:
+        if extent.start // self._far_spacing != extent.end // self._far_spacing:
+            changes[self._everyone & ~audience].append(_every(self._far_spacing, extent.hashes, extent.start))
 
     def take_changes(self) -> list[KeyChanges]:
         changes = []
@@ -69,6 +82,10 @@ class Announcer:
         self._added.clear()
         self._removed.clear()
         return changes
+
+
+def _every(spacing: int, hashes: bytes, start: int) -> bytes:
+    return memoryview(hashes).cast("Q")[(-start - 1) % spacing :: spacing].tobytes()
 
 
 def _heard_by(bit: int, keys: dict[int, list[bytes]]) -> bytes:

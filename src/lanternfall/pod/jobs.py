@@ -37,6 +37,7 @@ from lanternfall.pod.streams import Streams
 _EXPIRY_GRACE_S = 2.0  # A hold outlasts its scheduler's patience by this much.
 # One pod may be both an attempt's decode pod and its source, so a source's job is named with this bit added.
 _SOURCE_BIT = 1 << 31
+_MOST_COUNTED_S = 0.5  # One huge prompt that was declined does not make a pod look overrun.
 
 
 class Jobs:
@@ -128,6 +129,8 @@ class Jobs:
         shortage = self._admission.shortage(job)
         if shortage is not None:
             job.decode_load_s = 0.0
+            if job.task and shortage is Shortage.PREFILL and offer.urgency is Urgency.NEW:
+                self._rack.turned_away_s += min(job.task.work_s, _MOST_COUNTED_S)
             return shortage
         self._lanes.promised_s += job.decode_load_s
         if job.task:

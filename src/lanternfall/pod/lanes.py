@@ -18,6 +18,9 @@ from lanternfall.pod.prefill_queue import Prefill, PrefillQueue
 
 _MIN_RIDE_S = 0.002  # A riding prefill gets at least this much of each step, so that it ends.
 _RIDE_STEPS = 4
+_SMALL_BATCH_S = 0.15
+_MOST_LEAD_S, _MOST_LAG_S = 0.01, 0.5  # A stream that joins later has no share in the lead.
+_MOST_SQUEEZE = 1.15
 _PACE_WEIGHT = 0.3
 _PACE_MEMORY_S = 5.0
 
@@ -44,6 +47,7 @@ class Lanes:
         self._room_s = profile.decode_room_s()
         self._load_s = 0.0
         self._ride_s = 0.0  # What a riding prefill adds to each step.
+        self._lead_s = 0.0  # How far recent steps are ahead of the target pace.
         self._steps, self._steps_at_s = 0.0, port.now_s()
         self._paced_at_s = port.now_s()
 
@@ -53,6 +57,8 @@ class Lanes:
         now_s = self.port.now_s()
         elapsed_s, self._steps_at_s = now_s - self._steps_at_s, now_s
         self._steps += elapsed_s / self.step_s
+        lead_s = self._lead_s + elapsed_s * (STEP_TARGET_S / self.step_s - 1)
+        self._lead_s = min(max(lead_s, -_MOST_LAG_S), _MOST_LEAD_S)
         self.decode_lane_s += elapsed_s * min(self._load_s / self._room_s, self.profile.lanes)
         return self._steps
 
@@ -102,7 +108,7 @@ class Lanes:
     def quote(self, task: Prefill) -> tuple[float, bool]:
         """When it would finish, and whether everything else would still be on time."""
         lanes = self.prefill_lanes()
-        return self.queue.play(task, self.free_at_s(lanes), *self._terms(lanes))
+        return self.queue.play(task, self.free_at_s(lanes), *self._terms(lanes), self._batch_s(lanes))
 
     def alone_s(self, task: Prefill) -> float:
         """How long it would take with no wait."""
@@ -148,18 +154,24 @@ class Lanes:
         """Starts what can start, and sets the step for the lanes that are left."""
         if self.queue.tasks:
             self.steps()
-            lanes = self.profile.lanes - math.ceil(self._load_s / self._room_s)
+            lanes = self.profile.lanes - self._decode_lanes()
             while len(self.running) < lanes and not self._ride_s and self._start_prefill(lanes):
                 pass
             if lanes <= 0 and not self.running:
                 self._start_ride()
         self.step_s = self._modelled_step_s() * self._slowdown
 
+    def _decode_lanes(self) -> int:
+        """Decode needs a fraction of a lane, so it takes one fewer when it is ahead and one more when behind."""
+        needed = self._load_s / self._room_s
+        may_lend = self._lead_s > 0 and needed <= math.floor(needed) * _MOST_SQUEEZE
+        return math.floor(needed) if may_lend else math.ceil(needed)
+
     def _start_prefill(self, lanes: int) -> bool:
         """One iteration pays `a` once, so prefills share one when they would otherwise have to wait."""
         fixed_s = self.profile.prefill_a_ms / 1000
         chunk_s = self._chunk_s(lanes)
-        batch_s = min(chunk_s, 2 * self.queue.work_s / lanes) if len(self.running) + 1 == lanes else 0.0
+        batch_s = self._batch_s(lanes) if len(self.running) + 1 == lanes else 0.0
         tasks: list[Prefill] = []
         work_s, room_s, now_s = 0.0, 0.0, self._steps_at_s
         for task in self.queue.tasks:
@@ -247,6 +259,12 @@ class Lanes:
             return fixed_s * self.pace, (1 + fixed_s / self._chunk_s(lanes)) * self.pace
         ride_s = self._ride_room_s(self.promised_s)
         return self.step_s, (self._modelled_step_s() - self._ride_s + ride_s) / ride_s * self.pace
+
+    def _batch_s(self, lanes: int) -> float:
+        """The most work that prefills may share. Sharing delays the first, so it grows only with the queue."""
+        if not lanes:
+            return 0.0
+        return min(max(2 * self.queue.work_s / lanes, _SMALL_BATCH_S), self._chunk_s(lanes))
 
     @staticmethod
     def _chunk_s(lanes: int) -> float:

@@ -7,7 +7,7 @@ without making short ones late. A newcomer is admitted by playing the queue forw
 from bisect import bisect_right
 from collections.abc import Callable
 from dataclasses import dataclass
-from heapq import heapify, heapreplace
+from heapq import heapify, heappop, heappushpop
 from operator import attrgetter
 
 _start_by = attrgetter("start_by_s")
@@ -49,23 +49,27 @@ class PrefillQueue:
         self.tasks.remove(task)
 
     def play(
-        self, task: Prefill, free_at_s: list[float], fixed_s: float, stretch: float
+        self, task: Prefill, free_at_s: list[float], fixed_s: float, stretch: float, batch_s: float
     ) -> tuple[float, bool]:
         """When `task` would finish, and whether those behind it would still be on time.
 
-        Each task takes `fixed_s + stretch * work` on the lane that is free first. Batching is left out, and
-        is the margin.
+        An iteration takes `fixed_s + stretch * work` on the lane that is free first. As on the real lanes, a
+        task that would have to wait joins the iteration before it, if that stays short and on time.
         """
         heapify(free_at_s)
-        duration_s = fixed_s + stretch * task.work_s
-        place = bisect_right(self.tasks, self.order_of(task, duration_s), key=_start_by)
-        for ahead in self.tasks[:place]:
-            heapreplace(free_at_s, free_at_s[0] + fixed_s + stretch * ahead.work_s)
-        finish_s = free_at_s[0] + duration_s
-        heapreplace(free_at_s, finish_s)
-        for behind in self.tasks[place:]:
-            end_s = free_at_s[0] + fixed_s + stretch * behind.work_s
-            if end_s > behind.due_s:
+        place = bisect_right(self.tasks, self.order_of(task, fixed_s + stretch * task.work_s), key=_start_by)
+        finish_s = end_s = latest_s = 0.0
+        start_s = heappop(free_at_s)
+        for index, each in enumerate([*self.tasks[:place], task, *self.tasks[place:]]):
+            took_s = stretch * each.work_s
+            must_wait = not free_at_s or free_at_s[0] > start_s
+            if index and must_wait and end_s + took_s <= latest_s and end_s + took_s <= each.due_s:
+                end_s, latest_s = end_s + took_s, min(latest_s, each.due_s)
+            else:
+                start_s = heappushpop(free_at_s, end_s) if index else start_s
+                end_s, latest_s = start_s + fixed_s + took_s, min(start_s + fixed_s + batch_s, each.due_s)
+            if index == place:
+                finish_s = end_s
+            elif index > place and end_s > each.due_s:
                 return finish_s, False
-            heapreplace(free_at_s, end_s)
         return finish_s, True

@@ -22,8 +22,9 @@ class Rack(Node):
         self.role: PodRole = "prefill" if port.me.role == "prefill" else "decode"
         self.open = True  # To new work.
         self.empty_by_s = 0.0  # While it is not open: when its streams must have gone.
+        self.turned_away_s = 0.0  # Prefill work declined since the last report.
         self.moves_from_s = float("inf")  # From then on, a draining pod hands its streams to others.
-        self.announcer = self.announcer_kind(port.me.name, port.me.region, list(charter.fleet.region_named))
+        self.announcer = self.announcer_kind(port.me.name, port.me.region, charter.fleet)
         self.memory = Memory(self.profile, retention, self.announcer)
         self.lanes = self.lanes_kind(port, self.profile, queue)
 

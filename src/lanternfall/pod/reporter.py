@@ -9,6 +9,7 @@ from lanternfall.pod.rack import Rack
 
 STATUS_INTERVAL_S = 0.2
 USAGE_INTERVAL_S = 1.0
+_SMOOTHING = 0.2
 _ALL_KEYS_FRESH_S = 1.0  # Listing them takes milliseconds, and schedulers that start together ask together.
 
 
@@ -17,6 +18,7 @@ class Reporter:
         self._rack, self._port = rack, rack.port
         self._started_s = rack.port.now_s()
         self._number = 0
+        self._turned_away = 0.0
         self._schedulers: list[str] = []
         self._controllers: list[str] = []
         self._members: Mapping[str, Member] = {}
@@ -26,6 +28,9 @@ class Reporter:
     def send_status(self) -> None:
         self._look_up_listeners()
         self._number += 1
+        share = self._rack.turned_away_s / STATUS_INTERVAL_S / self._rack.profile.lanes
+        self._turned_away += _SMOOTHING * (share - self._turned_away)
+        self._rack.turned_away_s = 0.0
         self._port.broadcast(
             self._schedulers, Status(self._number, self.load(), self._rack.announcer.take_changes())
         )
@@ -49,6 +54,7 @@ class Reporter:
             queued_tokens=sum([task.end_tokens - task.done_tokens for task in lanes.queue.tasks]),
             streams=lanes.streams,
             context_tokens=lanes.context_tokens,
+            turned_away=self._turned_away,
         )
 
     def send_usage(self, usage: Usage) -> None:

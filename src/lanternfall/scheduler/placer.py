@@ -102,6 +102,7 @@ class Placer:
         return Urgency.THRIFTY if is_thrifty else Urgency.NEW, due_s
 
     def _offer(self, stream: Stream, urgency: Urgency, due_s: float, now_s: float) -> bool:
+        """False if there was no plan, and the stream is still waiting for one."""
         request = stream.request
         so_far = self._outlet.log.read(stream.slot) if stream.accepted else b""
         hashes = (
@@ -113,9 +114,12 @@ class Placer:
         reusable = hashes[: reusable_blocks(length) * HASH_BYTES]
         output_tokens = self._tally.expected_output_tokens(request)
         need = Need(request, length, reusable, due_s - now_s, urgency, stream.avoid, output_tokens)
+        need.is_first = urgency is Urgency.NEW and not (stream.offers or stream.waits or request.flex)
         plan = self._plan(stream, need)
         if plan is None:
-            return False
+            if need.turned_away:
+                self.refuse(stream)
+            return need.turned_away
         if urgency <= Urgency.MOVE:
             due_s = now_s + plan.predicted_s + _ANSWER_S / 2
         trial = stream.trial = Trial(self._next_attempt(stream), plan, urgency, length, due_s)

@@ -17,6 +17,8 @@ class Need:
     urgency: Urgency
     avoid: set[str]  # Pods that have declined or failed it.
     expected_output_tokens: float  # From recent replies; never from the request's simulated length.
+    is_first: bool = False  # The first try for a new request that must be good.
+    turned_away: bool = False  # Set by a planner that wants it refused, with no further tries.
 
 
 @dataclass(slots=True)

@@ -20,6 +20,7 @@ from lanternfall.model.messages.serving import Leg, Urgency
 from lanternfall.model.request import Alternative
 from lanternfall.scheduler.options import FIRST_STEP_S, NO_CROSSING, Option, PrefillOption, crossing
 from lanternfall.scheduler.plan import Need, Plan, Planner
+from lanternfall.scheduler.triage import Triage
 from lanternfall.scheduler.view import FleetView, PodView, RegionView
 
 # In lane seconds, so that they follow the fleet's own prices.
@@ -58,6 +59,7 @@ class JointPlanner(Planner):
     def __init__(self, view: FleetView, rng: Random) -> None:
         super().__init__(view, rng)
         profile = view.fleet.default_profile
+        self._triage = Triage(profile)
         self._lane_usd_per_s = profile.spot_usd_per_hour / 3600 / profile.lanes
         self._block_usd = profile.work_s(BLOCK_TOKENS, 0) * self._lane_usd_per_s  # To recompute one.
         block_gb = profile.kv_bytes_per_token * BLOCK_TOKENS / 1e9
@@ -80,6 +82,12 @@ class JointPlanner(Planner):
         if not options:
             return None
         options.sort(key=attrgetter("cost_usd"))
+        best = options[0].prefill
+        if need.is_first and self._triage.turns_away(
+            need.context_tokens, best.work_s, best.pod.region.occupancy
+        ):
+            need.turned_away = True
+            return None
         return self._adopt(need, options)
 
     def _some(self, pods: list[PodView]) -> list[PodView]:

@@ -18,10 +18,13 @@ from lanternfall.scheduler.directory import POD_BITS, Directory
 
 _FREE_OCCUPANCY = 0.55  # Below this nobody waits, so there is nothing to price.
 _REGION_SLOPE = 2.0
-_POD_SLOPE = 0.7
+_POD_SLOPE = 1.5
 _QUEUE_SCALE_S = 0.5  # A queue this long on every lane weighs as much as every lane being busy.
+# A pod's queue stops growing once it declines, so the queue alone cannot tell full from overrun.
+_TURNED_AWAY_WEIGHT = 10.0
+_MOST_OCCUPANCY = 3.0  # One pod counts for no more than this in its region's mean.
 _SMOOTHING = 0.25
-_KEYS_PER_BLOCK = 0.3
+_KEYS_PER_BLOCK = 0.6  # Of one region, with what it hears of the others.
 
 
 @dataclass(slots=True, eq=False)
@@ -126,6 +129,7 @@ class FleetView:
         pod.occupancy = (
             min(load.decode_fill, 1.5) + load.busy_lanes / pod.profile.lanes + queue_s / _QUEUE_SCALE_S
         )
+        pod.occupancy += _TURNED_AWAY_WEIGHT * load.turned_away
         pod.wait_s = load.next_lane_s + queue_s
         return pod
 
@@ -142,7 +146,7 @@ class FleetView:
         region.light_decoders = _lightest(decoders, "decode_usd_per_s")
         if not usable:
             return
-        occupancy = sum([min(pod.occupancy, 2.0) for pod in usable]) / len(usable)
+        occupancy = sum([min(pod.occupancy, _MOST_OCCUPANCY) for pod in usable]) / len(usable)
         if decoders:  # A region whose decode lanes are full is full, however idle its prefill pods.
             occupancy = max(
                 occupancy, 3 * sum([min(pod.decode_fill, 1.0) for pod in decoders]) / len(decoders) - 1.8
