@@ -42,6 +42,9 @@ def bench(
     processes: Annotated[int | None, _live("Load generators. By default, enough for the rate.")] = None,
     shard: Annotated[str, _live("I/N: send the I-th of N shares, counting from 0. See `merge`.")] = "0/1",
     start_at: Annotated[float | None, _live("The Unix time at which all shards start.")] = None,
+    beside_schedulers: Annotated[
+        bool, _live("Shard I runs on the cluster's machine I, and loads that machine's schedulers.")
+    ] = False,
 ) -> None:
     """Run a workload against real processes over HTTP, check every token, and score it."""
     import asyncio
@@ -63,7 +66,8 @@ def bench(
         running_cluster(options, cluster) if cluster else own_cluster(options, state) as target,
         progress(target.scenario.duration_s, options.measure_from_s) as show,
     ):
-        part = asyncio.run(LiveRun(options, target, share, start_at, processes, history).run(show))
+        run = LiveRun(options, target, share, start_at, processes, history, beside_schedulers)
+        part = asyncio.run(run.run(show))
     _conclude([part], json, {"part": part} if share.of > 1 else {})
 
 

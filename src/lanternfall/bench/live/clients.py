@@ -49,16 +49,18 @@ class Clients:
         self,
         fleet: Fleet,
         schedulers: list[tuple[str, str]],
+        nearby: list[str],
         keys: dict[str, str],
         tls: ssl.SSLContext | None,
         rng: Random,
         on_end: Callable[[Client], None],
     ) -> None:
-        """`schedulers` are URLs with their regions, and `keys` are by tenant."""
+        """`schedulers` are URLs with their regions, `nearby` are those to prefer, and `keys` are by tenant."""
         self.open = 0
         self._tls, self._rng, self._on_end = tls, rng, on_end
         self._loop = asyncio.get_running_loop()
         known = [_Scheduler(url, region) for url, region in schedulers]
+        self._nearby = [scheduler for scheduler in known if scheduler.url in nearby]
         self._nearest_first = {
             home: sorted(known, key=lambda scheduler: fleet.rtt_s(home, scheduler.region))
             for home in fleet.region_named
@@ -90,6 +92,8 @@ class Clients:
         task.add_done_callback(self._dialling.discard)
 
     def _choose(self, home: str, now_s: float) -> _Scheduler:
+        if nearby := [scheduler for scheduler in self._nearby if scheduler.avoid_until_s <= now_s]:
+            return self._rng.choice(nearby)
         known = self._nearest_first[home]
         trusted = [scheduler for scheduler in known if scheduler.avoid_until_s <= now_s]
         return self._rng.choice([s for s in trusted if s.region == trusted[0].region] or known)

@@ -42,6 +42,8 @@ class Brief(Struct, kw_only=True):
     frames: list[bytes]
     schedulers: list[tuple[str, str]]  # URL and region.
     keys: dict[str, str]  # By tenant.
+    region: str | None = None  # If given, only that region's requests are sent,
+    nearby: list[str] = []  # and to these schedulers while any of them answers.
     ca_file: str | None = None  # Who signs the schedulers' certificates, if not a public authority.
     history: str | None = None
 
@@ -58,7 +60,8 @@ class Generator:
         self._speech = Speech(scenario.fleet, brief.frames, exact=scenario.exact)
         history = files.enter_context(open(brief.history, "wb")) if brief.history else None  # noqa: SIM115
         self._judge = Judge(self._speech, self._fleet.default_profile, brief.options.measure_from_s, history)
-        self._calls = self._speech.composer.calls(scenario.arrivals(brief.shard))
+        arrivals = (each for each in scenario.arrivals(brief.shard) if brief.region in (None, each.region))
+        self._calls = self._speech.composer.calls(arrivals)
         self._ready: deque[Call] = deque()
         self._composed_all = False
         while self._compose_towards(_AHEAD_S):
@@ -68,7 +71,7 @@ class Generator:
         brief, judge = self._brief, self._judge
         tls = ssl.create_default_context(cafile=brief.ca_file) if brief.ca_file else None
         rng = Random(repr((brief.options.seed, brief.shard)))
-        clients = Clients(self._fleet, brief.schedulers, brief.keys, tls, rng, judge.judge)
+        clients = Clients(self._fleet, brief.schedulers, brief.nearby, brief.keys, tls, rng, judge.judge)
         start_s = tell_at_s = monotonic() + start_unix_s - time.time()
         cpu_before_s = time.process_time()
         while self._ready or clients.open or not self._composed_all:

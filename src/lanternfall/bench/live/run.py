@@ -89,6 +89,7 @@ class LiveRun:
     start_unix_s: float | None = None  # The same for every shard. By default, as soon as all is ready.
     processes: int | None = None
     history: Path | None = None
+    beside_schedulers: bool = False  # Whether shard N is on the cluster's machine N, and loads only that.
 
     async def run(self, show: ShowProgress) -> Part:
         scenario, measure_from_s = self.target.scenario, self.options.measure_from_s
@@ -129,7 +130,8 @@ class LiveRun:
         )
 
     def _briefs(self, scratch: Path) -> list[Brief]:
-        target, processes = self.target, self.processes or self._enough_processes()
+        target, share = self.target, self._share()
+        processes = self.processes or self._enough_processes(share)
         schedulers = [(node.url, node.region) for node in target.cluster.nodes("scheduler")]
         frames = template_frames(target.scenario.fleet)
         if self.history:
@@ -141,7 +143,9 @@ class LiveRun:
                 options=self.options,
                 fleet=target.fleet,
                 # Within this machine's shard, whatever number of processes the other machines have.
-                shard=Shard(self.shard.number + n * self.shard.of, processes * self.shard.of),
+                shard=Shard(share.shard.number + n * share.shard.of, processes * share.shard.of),
+                region=share.region,
+                nearby=share.urls,
                 frames=frames,
                 schedulers=schedulers,
                 keys=target.keys,
@@ -151,11 +155,26 @@ class LiveRun:
             for n in range(processes)
         ]
 
-    def _enough_processes(self) -> int:
+    def _share(self) -> "_Share":
+        if not self.beside_schedulers:
+            return _Share(self.shard, None, [])
+        schedulers = self.target.cluster.nodes("scheduler")
+        here = [node for node in schedulers if node.machine == self.shard.number]
+        if len({node.region for node in here}) != 1 or len({n.machine for n in schedulers}) != self.shard.of:
+            raise InputError(
+                "--beside-schedulers needs a shard for each machine, and one region's schedulers on each"
+            )
+        machines = sorted({node.machine for node in schedulers if node.region == here[0].region})
+        shard = Shard(machines.index(self.shard.number), len(machines))
+        return _Share(shard, here[0].region, [node.url for node in here])
+
+    def _enough_processes(self, share: "_Share") -> int:
         scenario = self.target.scenario
         sample_s = min(scenario.duration_s, 10)
-        sample = takewhile(lambda arrival: arrival.at_s <= sample_s, scenario.arrivals(self.shard))
-        wanted = math.ceil(sum(1 for _ in sample) / sample_s / _REQUESTS_PER_S_A_PROCESS)
+        sample = takewhile(lambda arrival: arrival.at_s <= sample_s, scenario.arrivals(share.shard))
+        wanted = math.ceil(
+            sum(share.region in (None, each.region) for each in sample) / sample_s / _REQUESTS_PER_S_A_PROCESS
+        )
         return max(min(wanted, os.cpu_count() or 1), 1)
 
     def _join_histories(self, path: Path, scratch: Path, violations: int) -> None:
@@ -165,6 +184,15 @@ class LiveRun:
                     shutil.copyfileobj(lines, whole)
             if self.shard.number == 0:
                 whole.write(line_of(Limits(violations)))
+
+
+@dataclass(frozen=True)
+class _Share:
+    """The requests that one machine sends, and where it prefers to send them."""
+
+    shard: Shard
+    region: str | None
+    urls: list[str]
 
 
 class _Generator:
