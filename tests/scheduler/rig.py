@@ -6,10 +6,10 @@ from random import Random
 from lanternfall.bench.campaign.audit import leftovers
 from lanternfall.bench.campaign.stage import Stage
 from lanternfall.bench.campaign.traffic import Ask, words
-from lanternfall.bench.policies import cores_for
 from lanternfall.model.blocks import BLOCK_TOKENS
 from lanternfall.model.cost import Profile
 from lanternfall.model.fleet import Fleet, Link, Region, Tenant
+from lanternfall.runtime.cores import Cores
 
 
 def text(tokens, seed=0):
@@ -21,21 +21,21 @@ def memory_of(blocks):
 
 
 class Rig(Stage):
-    def __init__(self, *, decode=2, prefill=0, schedulers=1, regions=1, policy="lanternfall", **profile):
+    def __init__(self, *, decode=2, prefill=0, schedulers=1, regions=1, rtt_ms=40, **profile):
         names = [f"r{n}" for n in range(regions)]
         pods = {"prefill_pods": prefill, "decode_pods": decode, "schedulers": schedulers}
         fleet = Fleet(
             name="rig",
             regions=tuple(Region(name=name, cloud="any", **pods) for name in names),
             links=tuple(
-                Link(source=a, target=b, reserved_gbps=10, rtt_ms=40) for a, b in permutations(names, 2)
+                Link(source=a, target=b, reserved_gbps=10, rtt_ms=rtt_ms) for a, b in permutations(names, 2)
             ),
             profiles={"default": Profile(**profile)},
             tenants=(Tenant(name="large"), Tenant(name="small")),
             controllers=0,
         )
         self.tamper = lambda sender, to, message: message  # May change a message, or lose it by giving None.
-        super().__init__(fleet, cores_for(policy))
+        super().__init__(fleet, Cores())
         self.run_for(2.5)
 
     def send(self, sender, to, message):

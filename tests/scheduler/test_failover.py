@@ -2,7 +2,7 @@ import pytest
 
 from lanternfall.model.messages.serving import Blocks, Cancel, Granted, Offer, TokenFrame
 from lanternfall.world.events import Kill, Partition, Pause, Preempt
-from tests.scheduler.rig import Rig, pod_of, stall_s, text
+from tests.scheduler.rig import Rig, memory_of, pod_of, stall_s, text
 
 LOSSES = {
     "killed": (lambda rig, pod: rig.cluster.kill(pod), 0.4),
@@ -101,6 +101,17 @@ def test_with_notice_streams_move_with_their_cache_before_the_pod_goes():
     assert max(stall_s(client) for client in clients) <= 0.25
 
 
+def test_a_stream_that_is_out_of_memory_moves_though_its_scheduler_is_far():
+    rig = Rig(regions=2, rtt_ms=150, memory_bytes=memory_of(16))
+    rig.faults.apply(Preempt(region="r0", fraction=1.0))
+    rig.faults.apply(Kill(region="r1", role="decode", for_s=4))  # So that all start on the other.
+    rig.run_for(2)
+    clients = [rig.ask(10, 700, flex=True) for _ in range(4)]
+    rig.finish()
+    assert len({pod_of(client) for client in clients}) == 2
+    assert rig.schedulers()[0].tally.failovers == 0
+
+
 @pytest.mark.parametrize("kind", [Offer, Granted, Blocks, TokenFrame])
 def test_a_lost_message_costs_only_time(kind):
     rig = Rig(prefill=1, decode=1, lanes=1)
@@ -126,6 +137,16 @@ def test_an_offer_that_nobody_answers_expires_soon_however_late_it_is_due():
     assert rig.pod("r0-pod-1").jobs.by_attempt
     rig.run_for(4.5)
     assert not rig.pod("r0-pod-1").jobs.by_attempt
+
+
+def test_a_reply_that_fills_the_context_window_survives_failover():
+    rig = Rig()
+    client = rig.ask(127_950, 50)
+    while len(client.tokens) < 45:
+        rig.run_for(0.01)
+    rig.cluster.kill(pod_of(client))
+    rig.finish()
+    assert (client.outcome, len(client.placements)) == ("length", 2)
 
 
 def test_an_accepted_stream_waits_for_a_pod_when_there_is_none():

@@ -5,6 +5,7 @@ scheduler can have them through another.
 """
 
 from collections import OrderedDict, defaultdict
+from collections.abc import Iterable
 from itertools import islice
 
 import numpy as np
@@ -41,7 +42,7 @@ class Streams:
         self._replies = Replies(rack)
         self._by_slot: dict[int, Stream] = {}
         self._by_request: dict[str, Stream] = {}
-        self._lingering: OrderedDict[str, tuple[float, bytes, int]] = OrderedDict()  # Until, tokens, end.
+        self.lingering: OrderedDict[str, tuple[float, bytes, int]] = OrderedDict()  # Until, tokens, end.
         self._ticking = False
         rack.handlers[Attach] = self._on_attach
 
@@ -109,8 +110,8 @@ class Streams:
 
     def expire(self) -> None:
         now_s = self._port.now_s()
-        while self._lingering and next(iter(self._lingering.values()))[0] < now_s:
-            self._lingering.popitem(last=False)
+        while self.lingering and next(iter(self.lingering.values()))[0] < now_s:
+            self.lingering.popitem(last=False)
         gone = self._owners.take_silent()
         for stream in [s for s in self.by_attempt.values() if s.deadline_s < now_s or s.scheduler in gone]:
             self._port.send(stream.scheduler, Declined(stream.attempt, self._port.me.name, Shortage.BROKEN))
@@ -147,7 +148,8 @@ class Streams:
         self._owners.send_frames(owners, rows)
         self._lanes.add_decode(0, int(rows[:, COUNT].sum(dtype=np.int64)))
         ended = rows[:, END].nonzero()[0]
-        self._ask_to_move([self._by_slot[slot] for slot in starved] or self._surplus(now_s), now_s)
+        self._ask_to_move((self._by_slot[slot] for slot in starved), len(starved), now_s)
+        self._ask_to_move(self._by_slot.values(), self._surplus(now_s), now_s)
         for slot, end in zip(slots[ended].tolist(), rows[ended, END].tolist(), strict=True):
             self._stop(self._by_slot[slot], self._batch.log.read(slot), end)
         self._lanes.time_steps()
@@ -171,25 +173,23 @@ class Streams:
         self._batch.set_room(slot, hold.end_block * BLOCK_TOKENS)
         return True
 
-    def _surplus(self, now_s: float) -> list[Stream]:
-        """Streams that this pod cannot keep on time, or cannot keep at all."""
-        fill = self._lanes.decode_fill()
+    def _surplus(self, now_s: float) -> int:
+        """How many streams to be rid of this tick, of those that this pod cannot keep on time, or at all."""
         if self._lanes.too_slow:
-            count = _MOVES_PER_TICK
-        elif now_s >= self._rack.moves_from_s:
+            return _MOVES_PER_TICK
+        if now_s >= self._rack.moves_from_s:
             ticks = (self._rack.empty_by_s - now_s) / self._interval_s() / 2  # Half, so that a try may fail.
-            count = max(int(len(self._by_slot) / max(ticks, 1)), _GENTLE_MOVES_PER_TICK)
-        elif fill > _OVERFULL:
-            count = min(int(len(self._by_slot) * (1 - 1 / fill) / 4) + 1, _MOVES_PER_TICK)
-        else:
-            return []
-        return list(
-            islice((s for s in self._by_slot.values() if now_s - s.asked_to_move_s > _ASK_AGAIN_S), count)
-        )
+            return max(int(len(self._by_slot) / max(ticks, 1)), _GENTLE_MOVES_PER_TICK)
+        if (fill := self._lanes.decode_fill()) > _OVERFULL:
+            return min(int(len(self._by_slot) * (1 - 1 / fill) / 4) + 1, _MOVES_PER_TICK)
+        return 0
 
-    def _ask_to_move(self, streams: list[Stream], now_s: float) -> None:
+    def _ask_to_move(self, streams: Iterable[Stream], count: int, now_s: float) -> None:
+        """Asking again gives up the last try, so each try is left time to cross a link and come back."""
+        if not count:
+            return
         attempts = defaultdict(list)
-        for stream in streams:
+        for stream in islice((s for s in streams if now_s - s.asked_to_move_s > _ASK_AGAIN_S), count):
             stream.asked_to_move_s = now_s
             attempts[stream.scheduler].append(stream.attempt)
         for scheduler, own_attempts in attempts.items():
@@ -203,8 +203,8 @@ class Streams:
         del self.by_attempt[stream.attempt]
         if self._by_request.get(request_id) is stream:
             del self._by_request[request_id]
-        self._lingering.pop(request_id, None)
-        self._lingering[request_id] = now_s + _LINGER_S, reply, end
+        self.lingering.pop(request_id, None)
+        self.lingering[request_id] = now_s + _LINGER_S, reply, end
         self._lanes.add_decode(-1, -self.context_of(stream))
         if stream.slot >= 0:
             del self._by_slot[stream.slot]
@@ -224,7 +224,7 @@ class Streams:
         if stream:
             reply, end = self._reply_of(stream), GOES_ON
         else:
-            _, reply, end = self._lingering.get(attach.request_id, (0.0, b"", GOES_ON))
+            _, reply, end = self.lingering.get(attach.request_id, (0.0, b"", GOES_ON))
         position = min(attach.position, len(reply) // TOKEN_BYTES)
         running = stream is not None and stream.attempt == attach.attempt
         self._port.send(

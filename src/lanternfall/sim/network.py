@@ -90,6 +90,10 @@ class Network:
             receiver.node.on_message(sender.me.name, message)
         elif receiver.alive:
             receiver.run(receiver.node.on_message, (sender.me.name, message))
+        elif (
+            self.mischief and (heir := self.hosts.get(receiver.me.name)) and heir.alive and heir.node.members
+        ):
+            self._arrive(sender, heir, message)  # So late that it reaches the next incarnation.
         else:
             self.reset(receiver, sender)
 

@@ -15,6 +15,7 @@ from lanternfall.bench.campaign.stage import Stage
 from lanternfall.bench.campaign.storm import Storm
 from lanternfall.bench.campaign.traffic import draw_traffic
 from lanternfall.bench.policies import cores_for
+from lanternfall.pod.reporter import USAGE_INTERVAL_S
 
 _READY_S = 1.5
 _STORM_S = 6.0
@@ -64,6 +65,7 @@ def _settle(stage: Stage, storm: Storm) -> list[str]:
     stage.run_for(wait_s)
     while (held := _held(stage)) and stage.clock.now_s < ends_s:
         stage.run_for(wait_s := 1.5 * wait_s)
+    held += _lingering(stage)
     over = stage.world.limit_violations
     return stage.clients.breaches + held + [f"over: a memory or link limit, {over} times"] * bool(over)
 
@@ -71,6 +73,16 @@ def _settle(stage: Stage, storm: Storm) -> list[str]:
 def _held(stage: Stage) -> list[str]:
     hosts = [host for host in stage.cluster.hosts.values() if host.alive]
     return [f"leaked: {host.me.name} holds {held}" for host in hosts if (held := leftovers(host.node))]
+
+
+def _lingering(stage: Stage) -> list[str]:
+    """Pods keep replies for a while, for resumes. Their clocks are put forward rather than waited for."""
+    for host, _ in stage.world.pods():
+        host.skew_s += _DRAINS_WITHIN_S
+    stage.run_for(USAGE_INTERVAL_S)
+    return [
+        f"leaked: {host.me.name} keeps replies" for host, pod in stage.world.pods() if pod.streams.lingering
+    ]
 
 
 @contextmanager
