@@ -81,7 +81,7 @@ async def test_verdict(speech, scripts, verdict):
     await web.TCPSite(runner, "127.0.0.1", 0).start()
     schedulers = [(f"http://127.0.0.1:{runner.addresses[0][1]}", "us-east")]
     judge, ended = Judge(speech, FLEET.default_profile, 0, None), asyncio.Queue()
-    clients = Clients(FLEET, schedulers, {"tenant": "key"}, None, Random(0), ended.put_nowait)
+    clients = Clients(FLEET, schedulers, [], {"tenant": "key"}, None, Random(0), ended.put_nowait)
     clients.send(call, speech.body(call), monotonic())
     judge.judge(await ended.get())
     await runner.cleanup()
