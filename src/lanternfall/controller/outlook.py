@@ -44,7 +44,8 @@ class Outlook(Struct):
         accepted = sum(max(t.offered_per_s - t.refused_per_s, 0.0) for t in traffic)
         self.load_pods += gain * (sum(t.load_pods for t in traffic) - self.load_pods)
         self.accepted_per_s += gain * (accepted - self.accepted_per_s)
-        if accepted * slot_s >= 1:  # A pod that finishes old streams says nothing about new requests.
+        # A pod that finishes old streams says nothing about new requests.
+        if accepted * slot_s >= 1 and self.accepted_per_s:
             self.pod_s_per_request = self.load_pods / self.accepted_per_s
 
     def demand_pods(self, region: str, ahead_s: float = 0.0) -> float:

@@ -18,8 +18,9 @@ from lanternfall.model.messages.cloud import Order, PodRole
 # Decode pods, as multiples of those that decode would fill.
 _FEWEST_DECODE, _USUAL_DECODE, _MOST_DECODE = 1.2, 1.5, 3.0
 _FULL = 0.9  # Roles are planned for a region at least this busy, since others may forward to it at any time.
-_BUSY = 0.5  # Below this the split does not matter, and the measured mix means little.
-_TURNING_FRACTION = 0.05  # Of a region's pods at once, or one: a turning pod serves nothing.
+_BUSY = 0.5  # Below this the split matters only if decode is tight.
+_TELLING = 0.1  # Below this the measured mix means little.
+_TURNING_FRACTION = 0.05  # Of a region's pods at once, or half of those it can spare: they serve nothing.
 
 
 class Steps:
@@ -44,11 +45,10 @@ class Steps:
             self._turn(region, pods, traffic)
 
     def _decode_pods(self, region: Region, pods: int, traffic: Traffic, margin: float) -> int:
-        if self._change_roles and traffic.load_pods > 0 and traffic.load_pods >= _BUSY * pods / 2:
+        decode_pods = math.ceil(pods * region.decode_pods / max(region.pods, 1) - 1e-9)
+        if self._change_roles and traffic.load_pods > _TELLING * pods:
             share = traffic.decode_load_pods / traffic.load_pods
             decode_pods = math.ceil(margin * share * _FULL * pods)
-        else:
-            decode_pods = math.ceil(pods * region.decode_pods / max(region.pods, 1) - 1e-9)
         least = max(region.min_decode_pods, min(region.decode_pods, 1))  # A region may be for prefill only.
         return min(max(min(decode_pods, pods - region.min_prefill_pods), least), pods)
 
@@ -80,20 +80,22 @@ class Steps:
         serving = [pod for pod in pods if pod.phase == "serving"]
         decode_pods = _count(serving, "decode")
         busy = self._change_roles and traffic.load_pods >= _BUSY * len(serving)
+        # When decode is what runs short, the region as a whole may look idle.
+        tight = self._change_roles and _FEWEST_DECODE * traffic.decode_load_pods > decode_pods
+        fewest = self._decode_pods(region, len(serving), traffic, _FEWEST_DECODE)
+        most = max(self._decode_pods(region, len(serving), traffic, _MOST_DECODE), 2)
         role: PodRole
-        if (
-            busy
-            and (short := self._decode_pods(region, len(serving), traffic, _FEWEST_DECODE) - decode_pods) > 0
-        ):
-            role, count = "decode", short
-        elif busy and decode_pods > max(self._decode_pods(region, len(serving), traffic, _MOST_DECODE), 2):
+        if (busy or tight) and decode_pods < fewest:
+            role, count = "decode", fewest - decode_pods
+        elif busy and decode_pods > most:
             role, count = "prefill", 1
         elif self._change_roles and region.decode_pods and not decode_pods:  # It could serve nothing alone.
             role, count = "decode", 1
         else:
             return
         turning = sum(pod.order.name in self.intents.turn for pod in pods)
-        count = min(count, math.ceil(_TURNING_FRACTION * len(pods)) - turning)
+        at_once = max(math.ceil(_TURNING_FRACTION * len(pods)), int(len(serving) - traffic.load_pods) // 2)
+        count = min(count, at_once - turning)
         others = [p for p in serving if p.role != role and p.usage and p.order.name not in self.intents.turn]
         for pod in sorted(others, key=_memory_used)[: max(count, 0)]:
             self.intents = replace(self.intents, turn={**self.intents.turn, pod.order.name: role})
