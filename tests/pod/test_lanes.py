@@ -24,11 +24,12 @@ class Engine:
         self.port = Host(Member("pod", "decode", "here", 1), self.clock, None, Random(0))
         self.lanes = Lanes(self.port, Profile(lanes=lanes), PrefillQueue())
 
-    def prefill(self, name, new, cached=0, due_in_s=100.0):
+    def prefill(self, name, new, cached=0, due_in_s=100.0, urgent=False):
         def on_done():
             self.done_s[name] = self.clock.now_s
 
         task = Prefill(cached, cached + new, work(new, cached), self.port.now_s() + due_in_s, on_done)
+        task.urgent = urgent
         self.lanes.enqueue(task)
         return task
 
@@ -75,12 +76,13 @@ def test_on_a_lane_that_decodes_a_prefill_delays_the_streams_by_its_work():
     assert engine.lanes.steps() == approx((100 - work(3000)) / (D + E * 10 + F * 30_000))
 
 
-def test_the_prompt_with_least_slack_goes_next():
+def test_a_recovery_goes_next_and_then_the_prompt_with_least_slack():
     engine = Engine(1)
     engine.prefill("running", 2000)
     engine.prefill("patient", 2000)
     engine.prefill("hurried", 2000, due_in_s=0.5)
-    assert list(engine.run()) == ["running", "hurried", "patient"]
+    engine.prefill("recovery", 2000, urgent=True)
+    assert list(engine.run()) == ["running", "recovery", "hurried", "patient"]
 
 
 def test_a_slowdown_stretches_what_is_left_and_is_then_measured():
