@@ -59,5 +59,7 @@ So the number of deliveries is what decides CPU. The next saving is in fewer, fu
 - **Closing is not just `close()`.** We half-closed only after a malformed request. More than ten minutes into the first run
   of a million, the fuzzer's client died on a reset connection; our reading is that it had sent more after a request that
   asked to close. A reset can destroy an answer that is still in flight, so every close is now a half-close.
+  The same seed then ran its million in 18 minutes, in 248 MB, with no crash, hang or `500` (330,263 were served, and
+  542,986 got `400`). That was against a stand-in core with no store; the real core gets only 1,000 in `make test`.
 - **Dropping a slow reader** was the plan. Keeping its tokens as bare ids costs at most 512 KB, needed no more code than stop
   strings already did, and loses nobody.
