@@ -6,6 +6,7 @@ from hypothesis.stateful import RuleBasedStateMachine, invariant, precondition, 
 
 from lanternfall.model.blocks import PrefixHasher
 from lanternfall.model.cost import Profile
+from lanternfall.model.fleets import load_fleet
 from lanternfall.pod import shares
 from lanternfall.pod.announcer import Announcer
 from lanternfall.pod.memory import Memory
@@ -14,11 +15,12 @@ from tests.scheduler.rig import memory_of
 
 CAPACITY_BLOCKS = 12
 PROFILE = Profile(memory_bytes=memory_of(CAPACITY_BLOCKS))
+FLEET = load_fleet("laptop")
 HASHER = PrefixHasher(b"")
 
 
 def empty_memory():
-    return Memory(PROFILE, LearnedRetention(PROFILE), Announcer("pod", "home", ["home"]))
+    return Memory(PROFILE, LearnedRetention(PROFILE), Announcer("pod", "us-east", FLEET))
 
 
 def context(blocks):

@@ -1,6 +1,6 @@
 """A small simulated cluster for stories about the cores. Its clients check every token."""
 
-from itertools import permutations
+from itertools import pairwise, permutations
 from random import Random
 
 from lanternfall.bench.campaign.audit import leftovers
@@ -71,5 +71,4 @@ def pod_of(client):
 
 
 def stall_s(client):
-    times = client.deliveries_s
-    return max(later - earlier for earlier, later in zip(times, times[1:], strict=False))
+    return max(later - earlier for earlier, later in pairwise(client.deliveries_s))
