@@ -32,7 +32,7 @@ def up(
     state: State = _DEFAULT_STATE,
     policy: Policy = "lanternfall",
     sizer: Sizer = "dpp",
-    schedulers: Annotated[int | None, Option(min=1, max=256, help="In each region.")] = None,
+    schedulers: Annotated[str, Option(metavar="N[,N...]", help="In every region, or in each in turn.")] = "",
     tokenizer: Annotated[Path | None, Option(metavar="FILE", help="A tokenizer.json.")] = None,
     tls: TlsDirectory = None,
     machines: Annotated[str, Option(metavar="HOST,...", help="Every machine of the cluster.")] = "127.0.0.1",
@@ -53,7 +53,13 @@ def up(
 
     chosen, hosts = load_fleet(fleet, scale), [host.strip() for host in machines.split(",")]
     if schedulers:
-        chosen = replace(chosen, regions=tuple(replace(r, schedulers=schedulers) for r in chosen.regions))
+        counts = schedulers.split(",") if "," in schedulers else [schedulers] * len(chosen.regions)
+        if len(counts) != len(chosen.regions) or not all(re.fullmatch("[0-9]{1,2}", n) for n in counts):
+            raise InputError(
+                f"--schedulers must be one number under 100, or one for each region, not {schedulers}"
+            )
+        sized = (replace(r, schedulers=int(n)) for r, n in zip(chosen.regions, counts, strict=True))
+        chosen = replace(chosen, regions=tuple(sized))
         if problem := next(problems(chosen), None):
             raise InputError(f"--schedulers {schedulers}: {problem}")
     if tokenizer:

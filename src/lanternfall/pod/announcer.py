@@ -4,7 +4,7 @@ A fleet turns over hundreds of thousands of blocks a second, far more than a sch
 few *keys* of each extent are announced: its first block, its last, and every eighth by position. The deepest
 key that a prompt shares with a pod then understates the hit by little, and never overstates it.
 
-Another region hears all that of what its own clients used. Of the rest it hears every sixteenth block, which
+Another region hears all that of what its own clients used. Of the rest it hears one block in 32, which
 is enough to find a long document that would cost seconds to compute again.
 """
 
@@ -16,8 +16,8 @@ from lanternfall.model.messages.status import KeyChanges
 from lanternfall.pod.extent import Extent
 
 KEY_SPACING_BLOCKS = 8
-_FAR_SPACING_BLOCKS = 16
-_FAR_SPACING_PODS = 500  # A larger fleet spaces them wider, so that no scheduler hears more.
+_FAR_SPACING_BLOCKS = 32
+_FAR_SPACING_PODS = 1000  # A larger fleet spaces them wider, so that no scheduler hears more.
 # A directory has room for only a few holders of one key, so those that use it say so again.
 _REPEAT_AFTER_S = 5.0
 
