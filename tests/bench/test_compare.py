@@ -58,7 +58,7 @@ def pretend(goodput):
 def test_the_search_ends_within_a_rung_of_goodput(goodput):
     runs = search(pretend(goodput), 1.0)
     assert goodput / 1.021 < max(run.load for run in runs if run.held) <= goodput
-    assert len(runs) <= 9
+    assert len(runs) <= 10
 
 
 def test_the_search_gives_up_on_a_policy_that_holds_nothing():

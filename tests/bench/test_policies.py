@@ -68,8 +68,8 @@ CHOICES = {
     "dynamo's hit is outweighed by more": ("dynamo,overlap_weight=1", (6000, 7), False),
     "llm-d's prefix score beats its queue score": ("llm-d,prefix_weight=3", (7000, 5), True),
     "llm-d's queue score beats a smaller prefix": ("llm-d,prefix_weight=3", (6000, 5), False),
-    "mooncake fetches to the idle pod": ("mooncake,request_s=0.002", (9000, 30), False),
-    "mooncake stays if the wait is less than the fetch": ("mooncake,request_s=0.002", (9000, 1), True),
+    "mooncake fetches to the idle pod": ("mooncake,fetch_weight=1", (9000, 30), False),
+    "mooncake stays if the wait is less than the fetch": ("mooncake,fetch_weight=1", (9000, 1), True),
     "skywalker prefers light load below half": ("skywalker,least_match=0.5", (4000, 1), False),
 }
 

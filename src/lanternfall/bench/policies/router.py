@@ -22,7 +22,6 @@ from lanternfall.scheduler.plan import Need, Plan, Planner
 from lanternfall.scheduler.view import FleetView, PodView, RegionView
 
 _MOST_FILL = 0.97
-_IDLE_WAIT_S = 0.02
 _SMOOTHING = 0.2
 _DECODE_TOKENS = 1000  # A reply's lane time, as prefill tokens.
 _TOKENS_PER_RTT_S = 2000  # What a saving abroad must be, for each second of round trip.
@@ -57,6 +56,11 @@ class Router(Planner):
         self._turn = rng.randrange(1000)
 
     def plan(self, need: Need) -> Plan | None:
+        limit_s = self.view.fleet.default_profile.first_token_limit_s(need.context_tokens)
+        if need.urgency is Urgency.THRIFTY and need.budget_s > limit_s and not need.request.flex:
+            return (
+                None  # It is being given longer since it cannot be good. Shedding it keeps the rest on time.
+            )
         hits: dict[PodView, int] = {}
         deepest: dict[RegionView, PodView] = {}
         for number, blocks in self.view.directory.holders(need.hashes).items():  # Deepest first.
@@ -121,8 +125,6 @@ class Router(Planner):
 
         def can_prefill(pod: PodView) -> bool:
             most_wait_s = rule.most_wait_s + rule.patience * pod.profile.work_s(cached_at(pod), 0)
-            if need.urgency is Urgency.THRIFTY:  # Late work that queued would make all the rest late too.
-                most_wait_s = _IDLE_WAIT_S
             is_soon = pod.wait_s <= most_wait_s and takes_s(pod) <= need.budget_s
             return (is_soon or need.urgency <= Urgency.MOVE) and self._has_room(need, pod)
 

@@ -25,7 +25,7 @@ class Rule:
     """The settings that all share. Their use is in `Router`."""
 
     prefill_share: float = 0.0  # Of a region's pods. With none, each pod prefills its own requests.
-    most_wait_s: float = 0.15  # A pod with a longer queue is passed over,
+    most_wait_s: float = 0.1  # A pod with a longer queue is passed over,
     patience: float = 2.0  # unless the extra wait is under this many times what its cache saves.
     refuse_wait_s: float = 5.0  # The bound on a pod's own queue.
     overflow_from: float = 0.6  # The occupancy above which a region's lanes start to look dear,
@@ -57,7 +57,7 @@ class RoundRobin(Rule):
 class Smg(Rule):
     """The SGLang gateway's `cache_aware`, fed by events: follow the prefix until load is skewed."""
 
-    balance_requests: float = 12.0  # 64
+    balance_requests: float = 64.0
     balance_ratio: float = 1.5
     least_match: float = 0.1  # 0.3
 
@@ -73,8 +73,8 @@ class Smg(Rule):
 class Dynamo(Rule):
     """The least weighted sum of this prefill, the pod's active prefills and its active decodes."""
 
-    overlap_weight: float = 16.0  # 1
-    decode_weight: float = 0.003  # 1
+    overlap_weight: float = 128.0  # 1
+    decode_weight: float = 0.02  # 1
 
     def choose(self, candidates: list[Candidate], tokens: int) -> Candidate:
         def cost(each: Candidate) -> float:
@@ -88,7 +88,7 @@ class Dynamo(Rule):
 class LlmD(Rule):
     """The highest weighted sum of prefix, queue and memory scores."""
 
-    prefix_weight: float = 12.0  # 3
+    prefix_weight: float = 40.0  # 3
     queue_weight: float = 2.0
     memory_weight: float = 2.0
 
@@ -114,8 +114,8 @@ class LlmD(Rule):
 class Mooncake(Rule):
     """The soonest predicted first token, where a pod may fetch the best prefix from any pod of its region."""
 
-    prefill_share: float = 0.75
     fetch_ratio: float = 1.1  # The paper's threshold, whose value it does not give.
+    fetch_weight: float = 400.0  # 1. On so fast a fabric, a fetch costs mainly the memory for a second copy.
     request_s: float = 0.002  # The wait expected from each request already there.
 
     def choose(self, candidates: list[Candidate], tokens: int) -> Candidate:
@@ -126,7 +126,7 @@ class Mooncake(Rule):
             cached = best if self.fetches(each.hit_tokens, best) else each.hit_tokens
             fetch_s = (cached - each.hit_tokens) * profile.kv_bytes_per_token / profile.fabric_bytes_per_s
             wait_s = pod.wait_s + self.request_s * each.requests
-            return fetch_s + wait_s + profile.work_s(tokens - cached, cached)
+            return self.fetch_weight * fetch_s + wait_s + profile.work_s(tokens - cached, cached)
 
         return min(candidates, key=first_token_s)
 
@@ -138,7 +138,6 @@ class Mooncake(Rule):
 class SkyWalker(Rule):
     """The longest match among pods where nothing waits; with none, another region."""
 
-    most_wait_s: float = 0.1  # 0
     least_match: float = 0.1  # 0.5
 
     def choose(self, candidates: list[Candidate], tokens: int) -> Candidate:
