@@ -46,6 +46,23 @@ by side against one cluster (`peak`, scale 0.05, about 200 requests/s each), one
 We expected the sleeps to halve it. They gave a tenth and blurred the timing, so only the last change was kept.
 Two fifths of what remains is in waking up and reading. At this cost 2,500 requests/s take about 4.4 cores.
 
+## The generator once failed the system
+
+Live `peak`, scale 0.05, load 0.5, 20 s of warm-up and 60 s measured, was twice not held. We blamed the busy
+machine, but an idle probe beside the second run never stalled for more than 26 ms, and no step of composing
+took over 11 ms. Our best explanation is that composing a batch ran a generator flat out, in a process that was
+already nearly half busy and had to share its core. It now composes a third of the time, ten seconds ahead, and
+takes 220 requests/s rather than 350. We changed those together, so we do not know which one mattered.
+
+| | Seed | Good | p99 gap, ms | p99 lag, ms | Load average at the end |
+|---|---|---|---|---|---|
+| Before | 0 | 99.93% | 300 | 115 | 38 |
+| Before | 0 | 97.06% | 412 | 541 | 34 |
+| After | 0 | 100% | 225 | 10 | 31 |
+| After | 1 | 100% | 215 | 7 | 28 |
+
+The system delivers every 200 ms, so only 50 ms of the allowed gap is left for all the jitter of a machine.
+
 ## A check on the checkers
 
 Replaying Mooncake's conversation trace, fast enough for nothing to expire, hit 37.3% simulated and 37.1% live.

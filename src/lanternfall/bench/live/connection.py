@@ -1,7 +1,7 @@
 """A keep-alive HTTP connection that reads server-sent events into an `Attempt`, and does no more.
 
 A reply comes in some sixty writes, so this is the load generator's inner loop. It has no task, future or
-stream object. While a reply streams, each read is only noted with its time, and all are parsed together at the
+stream object. While a reply streams, each read is only noted with its time. All are parsed together at the
 end, when the code and the data stay in the processor's cache.
 """
 

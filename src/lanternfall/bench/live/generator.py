@@ -31,8 +31,8 @@ from lanternfall.bench.score import Tally, record
 from lanternfall.bench.workloads.scenario import Shard
 from lanternfall.model.fleet import Fleet
 
-_AHEAD_S = 3.0  # Requests are composed this long before they are due, in the pauses between sends.
-_COMPOSING_S = 0.001
+_AHEAD_S = 10.0  # Requests are composed this long before they are due, in the pauses between sends.
+_COMPOSING_S = 0.001  # At a time, and then twice that off, so that the process is never flat out.
 
 
 class Brief(Struct, kw_only=True):
@@ -84,7 +84,7 @@ class Generator:
                 tell(Report(judge.tally.verdicts))
             busy = self._compose_towards(monotonic() - start_s + _AHEAD_S)
             next_s = min(start_s + self._ready[0].arrival.at_s, tell_at_s) if self._ready else tell_at_s
-            await asyncio.sleep(0 if busy else max(next_s - monotonic(), 0.001))
+            await asyncio.sleep(2 * _COMPOSING_S if busy else max(next_s - monotonic(), 0.001))
         judge.effort.cpu_s = time.process_time() - cpu_before_s
         return judge.tally, judge.effort
 

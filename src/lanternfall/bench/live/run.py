@@ -35,7 +35,7 @@ from lanternfall.model.errors import InputError
 from lanternfall.model.fleet import Fleet
 from lanternfall.model.fleets import load_fleet
 
-_REQUESTS_PER_S_A_PROCESS = 350  # About a third of a core, so that the generator's own queueing stays small.
+_REQUESTS_PER_S_A_PROCESS = 220  # About a third of a core, so that the generator's own queueing stays small.
 _LONGEST_REPORT_BYTES = 2**26
 
 

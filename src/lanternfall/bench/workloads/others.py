@@ -104,7 +104,7 @@ def flex_batch(setting: Setting) -> Scenario:
 
 
 def light(setting: Setting) -> Scenario:
-    """`peak`'s prompts at a thirtieth of its rate, with short replies and calm links: for trying things out."""
+    """`peak`'s prompts at a thirtieth of its rate, with short replies and calm links: for a first try."""
     mix = replace(chat_mix(setting), reply_tokens=LogNormal(80, 0.6, 4, 150))
     arrivals = partial(conversations, mix, skewed_rates(setting, REQUESTS_PER_S / 30), setting)
     return Scenario(setting.fleet, setting.duration_s, arrivals)
