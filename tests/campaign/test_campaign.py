@@ -6,7 +6,7 @@ from typer.testing import CliRunner
 from lanternfall.bench.campaign import run
 from lanternfall.bench.campaign.run import run_seed
 from lanternfall.cli.main import app
-from lanternfall.pod.streams import Streams
+from lanternfall.pod import streams
 
 RARE_PATHS = (
     "resumes",
@@ -57,12 +57,17 @@ def test_a_planted_bug_is_caught(policy, check):
     assert any(breach.startswith(check) for seed in range(100) for breach in run_seed(seed, policy).breaches)
 
 
+def test_replies_that_are_kept_for_ever_are_caught(monkeypatch):
+    monkeypatch.setattr(streams, "_LINGER_S", float("inf"))
+    assert "keeps replies" in run_seed(0).breaches[0]
+
+
 def test_a_hang_is_caught(monkeypatch):
     def spin(self):
         while True:
             pass
 
-    monkeypatch.setattr(Streams, "expire", spin)
+    monkeypatch.setattr(streams.Streams, "expire", spin)
     monkeypatch.setattr(run, "_HUNG_CPU_S", 0.3)
     assert "hung" in run_seed(0).breaches[0]
 

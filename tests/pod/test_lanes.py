@@ -95,6 +95,18 @@ def test_a_slowdown_stretches_what_is_left_and_is_then_measured():
     assert engine.lanes.pace > 1
 
 
+def test_a_slowdown_does_not_reach_back_to_work_that_ended_during_a_pause():
+    """Campaign seed 20272: the pod measured a negative pace, which no scheduler would decode."""
+    engine = Engine(18)
+    engine.prefill("ended", 1000)
+    engine.port.pause()
+    engine.clock.run_until(1)
+    engine.lanes.set_slowdown(1000)
+    engine.port.wake()
+    engine.run()
+    assert engine.lanes.pace == approx(1)
+
+
 def test_a_cancelled_prefill_never_finishes():
     engine = Engine(1)
     engine.lanes.cancel(engine.prefill("cancelled", 50_000))

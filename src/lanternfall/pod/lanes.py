@@ -141,7 +141,7 @@ class Lanes:
     def set_slowdown(self, factor: float) -> None:
         self.steps()
         now_s = self.port.now_s()
-        for iteration in self.running:
+        for iteration in [each for each in self.running if each.ends_s > now_s]:  # The rest ended in a pause.
             iteration.ends_s = now_s + (iteration.ends_s - now_s) * factor / self._slowdown
             self.port.call_at(iteration.ends_s, self._finish, iteration, iteration.ends_s)
         self._slowdown = factor

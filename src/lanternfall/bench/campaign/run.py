@@ -12,7 +12,7 @@ from lanternfall.bench.campaign.audit import leftovers
 from lanternfall.bench.campaign.fleets import draw_fleet
 from lanternfall.bench.campaign.hostile import HostileStage
 from lanternfall.bench.campaign.stage import Stage
-from lanternfall.bench.campaign.storm import Storm
+from lanternfall.bench.campaign.storm import MOST_LATE_S, Storm
 from lanternfall.bench.campaign.traffic import draw_traffic
 from lanternfall.bench.policies import cores_for
 from lanternfall.pod.reporter import USAGE_INTERVAL_S
@@ -58,7 +58,8 @@ def run_seed(seed: int, policy: str = "lanternfall", *, hostile: bool = False) -
 
 def _settle(stage: Stage, storm: Storm) -> list[str]:
     storm.heal()
-    while stage.clients.open:
+    quiet_s = stage.clock.now_s + MOST_LATE_S  # Until then, an offer that was held up may still take a hold.
+    while stage.clients.open or stage.clock.now_s < quiet_s:
         stage.run_for(0.25)
         storm.heal()
     ends_s, wait_s = stage.clock.now_s + _DRAINS_WITHIN_S, 0.25
@@ -77,11 +78,16 @@ def _held(stage: Stage) -> list[str]:
 
 def _lingering(stage: Stage) -> list[str]:
     """Pods keep replies for a while, for resumes. Their clocks are put forward rather than waited for."""
-    for host, _ in stage.world.pods():
+    kept = [
+        (host, pod.streams.lingering, set(pod.streams.lingering.items())) for host, pod in stage.world.pods()
+    ]
+    for host, _, _ in kept:
         host.skew_s += _DRAINS_WITHIN_S
     stage.run_for(USAGE_INTERVAL_S)
     return [
-        f"leaked: {host.me.name} keeps replies" for host, pod in stage.world.pods() if pod.streams.lingering
+        f"leaked: {host.me.name} keeps replies"
+        for host, now, then in kept
+        if host.alive and then & now.items()
     ]
 
 

@@ -14,6 +14,8 @@ from lanternfall.model.node import Role
 from lanternfall.sim.network import Mischief
 from lanternfall.world.events import Evict, Kill, Partition, Pause, Preempt, SetLink, SetPrice, Slow, Wipe
 
+MOST_LATE_S = 3.0
+
 _ROLES: tuple[Role, ...] = (
     *("decode", "decode", "decode", "prefill", "prefill", "scheduler", "scheduler"),
     *("link", "controller", "store", "world"),
@@ -106,6 +108,6 @@ class Storm:
         """Until the next of its kind, or the end of the storm."""
         rng = self._rng
         lost, late, repeated = (rng.choice((0, 0.02, 0.2)) for _ in range(3))
-        most_late_s = rng.choice((0.01, 0.3, 3.0))
+        most_late_s = rng.choice((0.01, 0.3, MOST_LATE_S))
         self._stage.network.mischief = Mischief(Random(rng.random()), lost, late, repeated, most_late_s)
         return f"messages {lost=} {late=} {repeated=} {most_late_s=}"
