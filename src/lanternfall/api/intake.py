@@ -40,6 +40,7 @@ class Order:
     streamed: bool
     with_token_ids: bool
     with_usage: bool
+    traceparent: bytes
 
 
 class Intake:
@@ -91,7 +92,10 @@ class Intake:
             resume=resume,
         )
         wishes = options.stream, options.return_token_ids, bool(options.stream_options.include_usage)
-        return Order(request, account, ticket, bookmark, fingerprint, options.stops, chat, *wishes)
+        traceparent = http.headers.get(b"traceparent", b"")
+        return Order(
+            request, account, ticket, bookmark, fingerprint, options.stops, chat, *wishes, traceparent
+        )
 
     def preview(self, http: HttpRequest) -> bytes:
         """The answer to `/tokenize`."""

@@ -29,6 +29,8 @@ from lanternfall.api.metrics import Metrics
 from lanternfall.api.shapes import to_json
 from lanternfall.api.streams import SWEEP_S, Streams
 from lanternfall.api.tokenizer import load_tokenizer
+from lanternfall.api.witness.collector import collector_from
+from lanternfall.api.witness.core import Witness
 from lanternfall.model.cost import MAX_CONTEXT_TOKENS
 from lanternfall.runtime import store
 
@@ -55,7 +57,8 @@ class FrontDoor:
         archive = Archive(connection, fleet)
         self._writer = Writer(archive, disk / "ledger", self._metrics)
         name, parts = scheduler.port.me.name, (tokenizer, self._notary, self._writer, self._metrics)
-        self.streams = scheduler.door = Streams(scheduler, name, fleet.model, *parts)
+        self._witness = Witness(scheduler.port.me, fleet.model, self._metrics, collector_from())
+        self.streams = scheduler.door = Streams(scheduler, name, fleet.model, *parts, self._witness)
         self._reader = Reader(scheduler, archive, self.streams)
         self.listener = Listener(self._handle, self._metrics.count_response, _connection_limit())
         self._metrics.connections.set_function(lambda: len(self.listener.connections))
@@ -86,7 +89,8 @@ class FrontDoor:
         loop = asyncio.get_running_loop()
         accept = partial(Connection, self.listener)
         self._server = await loop.create_server(accept, host, port, ssl=ssl, backlog=4096, reuse_address=True)
-        duties = (self._keep_sweeping, self._writer.keep_shipping, self._writer.keep_safe)
+        duties = [self._keep_sweeping, self._writer.keep_shipping, self._writer.keep_safe]
+        duties += [self._witness.keep_logging, self._witness.keep_exporting]
         self._duties = [loop.create_task(_for_ever(duty)) for duty in duties]
         return f"{'https' if ssl else 'http'}://{host}:{self._server.sockets[0].getsockname()[1]}"
 
@@ -102,7 +106,8 @@ class FrontDoor:
             task.cancel()
         for connection in list(listener.connections):
             connection.transport.close()  # After what has been written.
-        await asyncio.gather(self._writer.close(_FAREWELL_S), _until(lambda: not listener.connections, 1.0))
+        farewells = self._writer.close(_FAREWELL_S), self._witness.close(1.0)
+        await asyncio.gather(*farewells, _until(lambda: not listener.connections, 1.0))
         for connection in list(listener.connections):
             connection.transport.abort()
 

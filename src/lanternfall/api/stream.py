@@ -36,7 +36,7 @@ class Stream:
         self.deadline_s = order.request.deadline_s
         self.slot: int | None = None
         self.accepted = self.closed = self.direct = False
-        self.first_token_s = self.written_s = 0.0
+        self.accepted_s = self.first_token_s = self.written_s = 0.0
         self.pattern = self.key = b""
         self.with_token_ids = order.with_token_ids
         mark = order.bookmark
@@ -46,6 +46,7 @@ class Stream:
         self._shape = Shape(order, streams.model)
         self._matcher = StopMatcher(order.stops, streams.tokenizer.texts) if order.stops else None
         self._backlog = array("I")
+        self.plans: list[tuple[float, Placement]] = []  # Each with the time that it took over.
         self._placement: Placement | None = None
 
     @property
@@ -56,13 +57,14 @@ class Stream:
         if not self.accepted and not self.order.bookmark:
             self.cached_tokens = min(placement.cached_tokens, self.prompt_tokens)
         self._placement = placement
+        self.plans.append((time.monotonic(), placement))
         if self.accepted:
             self._streams.ledger.write(self.record("moved", placement=placement))
             self._sign_for(placement.decode_pod)
 
     def accept(self) -> None:
         order, mark, plan = self.order, self.order.bookmark, self._placement
-        self.accepted = True
+        self.accepted, self.accepted_s = True, time.monotonic()
         self._streams.ledger.write(self.record("resumed" if mark else "accepted", placement=plan))
         if order.streamed:
             stem = self._sign_for(plan.decode_pod if plan else mark.decode_pod if mark else "")

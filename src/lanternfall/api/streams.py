@@ -20,6 +20,7 @@ from lanternfall.api.metrics import Metrics
 from lanternfall.api.shapes import KEEP_ALIVE, Spelling
 from lanternfall.api.stream import Stream
 from lanternfall.api.tokenizer import Tokenizer
+from lanternfall.api.witness.core import Witness
 from lanternfall.model.blocks import TOKEN_BYTES
 from lanternfall.model.request import Desk, Ending, Placement, Refusal, Request
 from lanternfall.model.token_rows import (
@@ -50,6 +51,7 @@ class Streams:
         notary: Notary,
         ledger: Writer,
         metrics: Metrics,
+        witness: Witness,
     ) -> None:
         self.name, self.model, self.tokenizer, self.notary, self.ledger = (
             name,
@@ -60,7 +62,7 @@ class Streams:
         )
         self.spelling = Spelling(tokenizer.texts)
         self.open: set[Stream] = set()
-        self._desk, self._metrics = desk, metrics
+        self._desk, self._metrics, self._witness = desk, metrics, witness
         self._slots: dict[int, Stream] = {}
         self._legs: dict[str, list[Stream]] = {}
         metrics.running.set_function(lambda: sum(stream.accepted for stream in self.open))
@@ -97,6 +99,7 @@ class Streams:
             del self._legs[request.id]
         stream.order.account.open_streams -= 1
         request.client = None
+        self._witness.note(stream, event, reason)
         if not stream.accepted:
             return
         self.ledger.write(stream.record(event, reason))
@@ -138,10 +141,11 @@ class Streams:
         stream.accept()
         if not request.resume:
             metrics = self._metrics
-            metrics.queue_s.observe(time.monotonic() - request.arrived_s)
+            metrics.queue_s.observe(stream.accepted_s - request.arrived_s)
             metrics.prompt_tokens.inc(stream.prompt_tokens)
             metrics.cache_queries.inc(stream.prompt_tokens)
             metrics.cache_hits.inc(stream.cached_tokens)
+            metrics.transports[stream.plans[-1][1].transport] += 1
 
     def placed(self, request: Request, placement: Placement) -> None:
         if stream := request.client:

@@ -13,6 +13,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from lanternfall.api.tokenizer import load_tokenizer
+from lanternfall.api.witness.collector import collector_from
 from lanternfall.cluster.children import Line, allow_many_files
 from lanternfall.cluster.layout import Spec, lay_out
 from lanternfall.cluster.machine import Machine
@@ -50,6 +51,7 @@ def up(
 ) -> None:
     """Returns when told to stop, and every node has."""
     allow_many_files()
+    collector_from()  # A bad setting is refused once, here, and not by each scheduler.
     _lock(state / "up.lock", f"another cluster is running in {state}; choose another --state")
     (state / ROSTER_FILE).unlink(missing_ok=True)
     try:

@@ -23,6 +23,7 @@ from lanternfall.cluster.world import World
 from lanternfall.link.gate import Gate
 from lanternfall.model.node import POD_ROLES, Node, starting_nodes
 from lanternfall.pod.core import Pod
+from lanternfall.runtime.core_metrics import CoreMetrics
 from lanternfall.runtime.logs import log_to
 from lanternfall.runtime.metrics import StationMetrics
 from lanternfall.runtime.station import Station, quieten_collector
@@ -72,6 +73,7 @@ async def _run(setup: Setup, spec: Spec, line: Line) -> None:
 async def _run_scheduler(setup: Setup, station: Station, line: Line, stopping: Stopping) -> None:
     scheduler = setup.cores.scheduler(station.port, setup.charter)
     site = station.site
+    REGISTRY.register(CoreMetrics(scheduler))
     door = FrontDoor(scheduler, station.connection, site.disk)
     async with station.running(scheduler):
         await door.start(site.bind_host, site.http_port, site.tls.for_http if site.tls else None)
@@ -95,6 +97,7 @@ async def _run_behind_admin_door(setup: Setup, station: Station, line: Line, sto
         node, duties = world.desk, [world.run()]
     else:
         node = setup.cores.for_role(me.role)(station.port, setup.charter)
+    REGISTRY.register(CoreMetrics(node))
     if me.role in POD_ROLES:
         duties = [PodKeeper(setup, cast(Pod, node), door, line).run()]
     async with station.running(node), door.open(station.site.http_port), _meanwhile(*duties):

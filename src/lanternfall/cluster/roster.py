@@ -6,10 +6,11 @@ import msgspec
 from msgspec import Struct
 
 from lanternfall.model.fleet import Fleet
-from lanternfall.model.node import Role
+from lanternfall.model.node import POD_ROLES, Role
 from lanternfall.runtime.files import read_if_present, write_atomically
 
 ROSTER_FILE = "cluster.json"
+TARGETS_FILE = "targets.json"  # For Prometheus's `file_sd_configs`.
 
 
 class NodeEntry(Struct, frozen=True):
@@ -22,6 +23,13 @@ class NodeEntry(Struct, frozen=True):
     running: bool = (
         True  # False while a fault holds it down, or its machine is silent; `pid` is then its last.
     )
+
+    def as_target(self) -> dict[str, object]:
+        """A pod's role is left to its own metrics, so that a change does not start new series."""
+        scheme, _, address = self.url.partition("://")
+        role = "pod" if self.role in POD_ROLES else self.role
+        labels = {"__scheme__": scheme, "instance": self.name, "role": role, "region": self.region}
+        return {"targets": [address], "labels": labels}
 
 
 class Roster(Struct, frozen=True):
@@ -36,6 +44,7 @@ class Roster(Struct, frozen=True):
     fleet: Fleet
 
     def write(self, state: Path) -> None:
+        write_atomically(state / TARGETS_FILE, msgspec.json.encode([node.as_target() for node in self.nodes]))
         write_atomically(state / ROSTER_FILE, msgspec.json.format(msgspec.json.encode(self)) + b"\n")
 
 

@@ -1,6 +1,7 @@
 """What every process on one machine is told, and where it keeps its files.
 
 STATE/cluster.json    who is running, for clients and operators
+STATE/targets.json    the same, for Prometheus
 STATE/secret          what all keys are derived from
 STATE/disks/NAME/     each node's own disk, which a `wipe` erases
 STATE/logs/NAME.log

@@ -7,6 +7,9 @@ from prometheus_client.registry import Collector
 
 from lanternfall.runtime.station import Station
 
+# An alert on an increase cannot see the first one unless the series began at 0.
+_WATCHED_TROUBLES = ("core_error", "full_queue", "protocol_error")
+
 
 class StationMetrics(Collector):
     def __init__(self, station: Station) -> None:
@@ -25,7 +28,7 @@ class StationMetrics(Collector):
         troubles = CounterMetricFamily(
             "lanternfall_node_troubles", "Dropped messages and connections, and bugs.", labels=["kind"]
         )
-        for kind, count in port.troubles.items():
-            troubles.add_metric([kind], count)
+        for kind in sorted({*_WATCHED_TROUBLES, *port.troubles}):
+            troubles.add_metric([kind], port.troubles[kind])
         troubles.add_metric(["over_link_share"], sum(pacer.dropped for pacer in port.pacers.values()))
         yield troubles

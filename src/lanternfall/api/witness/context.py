@@ -1,0 +1,38 @@
+"""Which trace a request belongs to, and whether it is sampled.
+
+A caller's `traceparent` decides both. Otherwise both follow from the request's id, so every scheduler that a
+stream is resumed at comes to the same answer without being told.
+"""
+
+import re
+from hashlib import blake2s
+from typing import NamedTuple
+from zlib import crc32
+
+# W3C Trace Context. A later version may add fields, and ids of all zeros mean nothing.
+_TRACEPARENT = re.compile(
+    rb"(?!ff)(?P<version>[0-9a-f]{2})-(?!0{32})(?P<trace>[0-9a-f]{32})-(?!0{16})(?P<parent>[0-9a-f]{16})"
+    rb"-(?P<flags>[0-9a-f]{2})(?P<more>-.*)?"
+)
+
+
+class Context(NamedTuple):
+    trace_id: bytes
+    parent_id: bytes  # Empty if the trace starts here.
+
+
+def is_sampled(request_id: str, traceparent: bytes, ratio: float) -> bool:
+    if traceparent and (header := _read(traceparent)):
+        return bool(int(header["flags"], 16) & 1)
+    return crc32(request_id.encode()) < ratio * 2**32
+
+
+def context_of(request_id: str, traceparent: bytes) -> Context:
+    if header := _read(traceparent):
+        return Context(bytes.fromhex(header["trace"].decode()), bytes.fromhex(header["parent"].decode()))
+    return Context(blake2s(request_id.encode(), digest_size=16).digest(), b"")
+
+
+def _read(traceparent: bytes) -> re.Match[bytes] | None:
+    header = _TRACEPARENT.fullmatch(traceparent.strip())
+    return None if header and header["version"] == b"00" and header["more"] else header

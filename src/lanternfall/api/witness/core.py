@@ -1,0 +1,130 @@
+"""Chooses the requests to tell of, and tells of them later.
+
+Each queue is emptied at most once a second, so its bound is also a rate. That matters most when every request
+fails or every caller asks for a trace, which is when a scheduler has least time to spare.
+"""
+
+import asyncio
+import logging
+import time
+from typing import TYPE_CHECKING
+
+import aiohttp
+
+from lanternfall.api.ledger.records import Event
+from lanternfall.api.metrics import Metrics
+from lanternfall.api.witness.collector import Collector
+from lanternfall.api.witness.context import context_of, is_sampled
+from lanternfall.api.witness.spans import spans_of
+from lanternfall.api.witness.visit import Visit
+from lanternfall.model.node import Member
+
+if TYPE_CHECKING:
+    from lanternfall.api.stream import Stream
+
+log = logging.getLogger("lanternfall.requests")
+
+TELL_S = 1.0
+MOST_LINES, MOST_TRACES = 50, 25
+_MOST_TRACEPARENT_BYTES = 256
+
+
+class Witness:
+    def __init__(self, me: Member, model: str, metrics: Metrics, collector: Collector | None) -> None:
+        self._me, self._model, self._metrics, self._collector = me, model, metrics, collector
+        self._to_log: list[Visit] = []
+        self._to_trace: list[Visit] = []
+
+    def note(self, stream: "Stream", event: Event, reason: str) -> None:
+        """The only part that is on the request path."""
+        order, collector = stream.order, self._collector
+        traced = collector is not None and is_sampled(order.ticket.id, order.traceparent, collector.ratio)
+        if not traced and event == "completed" and not stream.leg and len(stream.plans) < 2:
+            return
+        visit = _visit(stream, event, reason)
+        if len(self._to_log) < MOST_LINES:
+            self._to_log.append(visit)
+        else:
+            self._metrics.dropped_lines.inc()
+        if traced and len(self._to_trace) < MOST_TRACES:
+            self._to_trace.append(visit)
+        elif traced:
+            self._metrics.skipped_traces.inc()
+
+    async def keep_logging(self) -> None:
+        while True:
+            await asyncio.sleep(TELL_S)
+            self.write_lines()
+
+    def write_lines(self) -> None:
+        visits, self._to_log = self._to_log, []
+        for visit in visits:
+            log.log(
+                logging.WARNING if visit.status == "failed" else logging.INFO, "request", extra=_line(visit)
+            )
+
+    async def keep_exporting(self) -> None:
+        async with aiohttp.ClientSession() as session:
+            while True:
+                await asyncio.sleep(TELL_S)
+                await self._export(session)
+
+    async def close(self, within_s: float) -> None:
+        """Tells of the streams that a drain has just ended."""
+        self.write_lines()
+        async with aiohttp.ClientSession() as session:
+            exporting = asyncio.create_task(self._export(session))
+            await asyncio.wait([exporting], timeout=within_s)
+            exporting.cancel()
+
+    async def _export(self, session: aiohttp.ClientSession) -> None:
+        visits, self._to_trace = self._to_trace, []
+        if not (visits and self._collector):
+            return
+        spans, epoch_s = [], time.time() - time.monotonic()
+        for visit in visits:
+            spans += spans_of(visit, self._model, epoch_s)
+            await asyncio.sleep(0)  # Tokens go first.
+        taken = await self._collector.post(session, self._me, spans)
+        (self._metrics.exported_traces if taken else self._metrics.lost_traces).inc(len(visits))
+
+
+def _visit(stream: "Stream", event: Event, reason: str) -> Visit:
+    order = stream.order
+    return Visit(
+        request_id=order.ticket.id,
+        tenant=order.account.name,
+        traceparent=order.traceparent[:_MOST_TRACEPARENT_BYTES],
+        chat=order.chat,
+        leg=stream.leg,
+        event=event,
+        reason=reason,
+        prompt_tokens=stream.prompt_tokens,
+        cached_tokens=stream.cached_tokens,
+        completion_tokens=stream.position,
+        arrived_s=order.request.arrived_s,
+        accepted_s=stream.accepted_s,
+        first_token_s=stream.first_token_s,
+        ended_s=time.monotonic(),
+        plans=stream.plans,
+    )
+
+
+def _line(visit: Visit) -> dict[str, object]:
+    def since_arrival_ms(at_s: float) -> int | None:
+        return round((at_s - visit.arrived_s) * 1000) if at_s else None
+
+    return {
+        "request_id": visit.request_id,
+        "trace_id": context_of(visit.request_id, visit.traceparent).trace_id.hex(),
+        "tenant": visit.tenant,
+        "status": visit.status,
+        "reason": visit.reason,
+        "leg": visit.leg,
+        "decode_pods": [plan.decode_pod for _, plan in visit.plans],
+        "prompt_tokens": visit.prompt_tokens,
+        "cached_tokens": visit.cached_tokens,
+        "completion_tokens": visit.completion_tokens,
+        "first_token_ms": since_arrival_ms(visit.first_token_s),
+        "duration_ms": since_arrival_ms(visit.ended_s),
+    }
