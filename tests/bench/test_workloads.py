@@ -66,7 +66,7 @@ def test_a_next_turn_waits_for_the_reply_and_contains_it():
 @pytest.mark.parametrize("workload", WORKLOADS)
 def test_every_workload_expects_the_reference_reply(workload):
     composer = Composer(STAND_IN)
-    arrivals = list(islice(peak(workload=workload, load=0.05, seconds=120).arrivals(Shard()), 400))
+    arrivals = list(islice(peak(workload=workload, load=0.05, seconds=400).arrivals(Shard()), 400))
     assert len(arrivals) > 20 and all(a.at_s <= b.at_s for a, b in pairwise(arrivals))
     for call in filter(None, composer.calls(arrivals)):
         prompt = np.frombuffer(composer.prompt(call), np.uint32)
