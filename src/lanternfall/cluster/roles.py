@@ -6,7 +6,7 @@ import signal
 from collections.abc import AsyncIterator, Coroutine
 from contextlib import asynccontextmanager
 from time import monotonic
-from typing import Any, cast
+from typing import Any
 
 import uvloop
 from prometheus_client import REGISTRY
@@ -15,14 +15,14 @@ from lanternfall.api.server import FrontDoor
 from lanternfall.cluster.admin import AdminDoor
 from lanternfall.cluster.children import HURRY, Line
 from lanternfall.cluster.layout import Spec
-from lanternfall.cluster.pod_keeper import PodKeeper
+from lanternfall.cluster.pod_kinds import build_pod
 from lanternfall.cluster.setup import Setup
 from lanternfall.cluster.store_server import become_store
 from lanternfall.cluster.wire import Wire
 from lanternfall.cluster.world import World
+from lanternfall.engines.pod import EnginePod
 from lanternfall.link.gate import Gate
 from lanternfall.model.node import POD_ROLES, Node, starting_nodes
-from lanternfall.pod.core import Pod
 from lanternfall.runtime.core_metrics import CoreMetrics
 from lanternfall.runtime.logs import log_to
 from lanternfall.runtime.metrics import StationMetrics
@@ -87,6 +87,8 @@ async def _run_behind_admin_door(setup: Setup, station: Station, line: Line, sto
         facts: dict[str, Any] = {"incarnation": me.incarnation, "members": members}
         if isinstance(node, Gate):
             facts["capacity_bytes_per_s"] = {s.to_region: s.capacity_bytes_per_s for s in node.states()}
+        if isinstance(node, EnginePod):
+            facts["open"] = node.is_open
         return facts | {"store": station.membership.in_touch}
 
     me, door = station.port.me, AdminDoor(setup, health)
@@ -95,11 +97,11 @@ async def _run_behind_admin_door(setup: Setup, station: Station, line: Line, sto
     if me.role == "world":
         world = World(setup, station, door)
         node, duties = world.desk, [world.run()]
+    elif me.role in POD_ROLES:
+        node, *duties = build_pod(setup, station.port, door, line)
     else:
         node = setup.cores.for_role(me.role)(station.port, setup.charter)
     REGISTRY.register(CoreMetrics(node))
-    if me.role in POD_ROLES:
-        duties = [PodKeeper(setup, cast(Pod, node), door, line).run()]
     async with station.running(node), door.open(station.site.http_port), _meanwhile(*duties):
         quieten_collector()
         await stopping

@@ -13,6 +13,7 @@ BYTES_PER_S_PER_GBPS = 125_000_000
 DEFAULT_PROFILE = "default"
 
 Name = Annotated[str, Meta(pattern=r"^[a-z0-9][a-z0-9-]{0,31}$")]
+Url = Annotated[str, Meta(pattern=r"^https?://\S+$")]
 Size = Annotated[int, Meta(ge=0)]
 
 
@@ -31,6 +32,8 @@ class Region(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     spot_price_factor: Positive = 1.0  # The base spot price here, as a multiple of the profile's.
     preemption_notice_s: NotNegative = 30.0
     utc_offset_h: float = 0.0
+    engines: tuple[Url, ...] = ()  # A vLLM server for each pod, prefill pods first. Else they are simulated.
+    engines_hand_off: bool = False  # Whether they can pass cache to each other, with `kv_transfer_params`.
 
     @property
     def pods(self) -> int:
@@ -97,6 +100,7 @@ class Fleet(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True, dict=
     boot_s: NotNegative = 120.0
     role_change_s: NotNegative = 10.0
     sizing: Sizing = Sizing()
+    pod_doors: bool = False  # Whether simulated pods also serve vLLM's HTTP dialect, for other routers.
     cache_shrink: Count = 1000  # Cache crosses a link as this many times fewer real bytes than it is charged.
     scale: Positive = 1.0  # What this fleet has been scaled by. Built-in workloads scale their rates with it.
 

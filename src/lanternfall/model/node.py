@@ -133,6 +133,11 @@ def starting_nodes(fleet: Fleet) -> list[tuple[str, Role, str]]:
     return nodes
 
 
+def engine_urls(fleet: Fleet) -> dict[str, str]:
+    """By the name of the pod that wraps each."""
+    return {f"{place.name}-pod-{n}": url for place in fleet.regions for n, url in enumerate(place.engines)}
+
+
 def store_regions(fleet: Fleet) -> list[str]:
     """Where each store node stands."""
     return [fleet.regions[n % len(fleet.regions)].name for n in range(fleet.stores)]

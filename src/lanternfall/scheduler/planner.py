@@ -189,7 +189,7 @@ class JointPlanner(Planner):
     def _join(self, need: Need, held: Holdings, prefill: PrefillOption, decode: PodView) -> Option | None:
         pod, profile, length = prefill.pod, decode.profile, need.context_tokens
         decode_blocks, handoff, usd = held.blocks.get(decode, 0), NO_CROSSING, prefill.usd
-        if decode is not pod:
+        if decode is not pod and not _hands_off(pod, decode):
             is_far = pod.region is not decode.region
             moved_tokens = length - decode_blocks * BLOCK_TOKENS
             if not _can_move(pod, decode) or (
@@ -253,6 +253,11 @@ class JointPlanner(Planner):
 
 def _can_move(sender: PodView, receiver: PodView) -> bool:
     return sender.load.transfers and receiver.load.transfers
+
+
+def _hands_off(sender: PodView, receiver: PodView) -> bool:
+    """Real engines do it among themselves, whole, at a cost that the planner does not model."""
+    return sender.load.hands_off and receiver.load.hands_off and sender.region is receiver.region
 
 
 def _reason(options: list[Option], home: RegionView) -> str:

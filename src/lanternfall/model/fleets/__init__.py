@@ -58,10 +58,21 @@ def problems(fleet: Fleet) -> Iterator[str]:
     for key in ("decode_pods", "schedulers"):
         if not any(getattr(region, key) for region in fleet.regions):
             yield f"`regions` has no `{key}` anywhere"
+    if any(region.engines for region in fleet.regions):
+        yield from _engine_problems(fleet)
     if not fleet.tenants:
         yield "`tenants` is empty"
     if fleet.stores % 2 == 0:
         yield "`stores` must be odd, so that a majority exists"
+
+
+def _engine_problems(fleet: Fleet) -> Iterator[str]:
+    """A simulated pod among real ones would answer with another model's tokens."""
+    for index, region in enumerate(fleet.regions):
+        if len(region.engines) != region.pods:
+            yield f"`regions[{index}].engines` must list a server for each of its {region.pods} pods"
+    if fleet.controllers:
+        yield "`controllers` must be 0 with `engines`, since the emulated cloud cannot start a real engine"
 
 
 def _narrow_links(fleet: Fleet) -> Iterator[str]:

@@ -1,0 +1,1 @@
+"""Other people's routers, engines and clients, run beside ours. None of them is a dependency."""

@@ -1,0 +1,37 @@
+"""What a pod's process holds: a simulated engine, perhaps behind vLLM's dialect, or a wrapper for a real one."""
+
+from collections.abc import Coroutine
+from typing import cast
+
+from lanternfall.cluster.admin import AdminDoor
+from lanternfall.cluster.children import Line
+from lanternfall.cluster.pod_keeper import PodKeeper
+from lanternfall.cluster.setup import Setup
+from lanternfall.engines.door import PodDoor
+from lanternfall.engines.local_desk import LocalDesk
+from lanternfall.engines.pod import EnginePod
+from lanternfall.model.messages.cloud import CLOUD_NODE
+from lanternfall.model.messages.control import Drain
+from lanternfall.model.node import Node, Port, engine_urls
+from lanternfall.pod.core import Pod
+
+
+def build_pod(
+    setup: Setup, port: Port, door: AdminDoor, line: Line
+) -> tuple[Node, Coroutine[None, None, None]]:
+    """The core, and the duty that must run beside it."""
+    charter = setup.charter
+    node: Node
+    if url := engine_urls(charter.fleet).get(port.me.name):
+        node = EnginePod(port, charter, url)
+    elif charter.fleet.pod_doors:
+        desk = LocalDesk(port, charter, setup.cores.pod)
+        door.app.add_routes(PodDoor(desk).routes())
+        node = desk.pod
+    else:
+        node = setup.cores.pod(port, charter)
+    if not isinstance(node, EnginePod):
+        return node, PodKeeper(setup, cast(Pod, node), door, line).run()
+    door.offer("notice", lambda notice: node.on_message(CLOUD_NODE, notice), Drain)
+    door.offer("jobs", lambda: node.jobs_now)
+    return node, node.watch_engine()

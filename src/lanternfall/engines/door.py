@@ -1,0 +1,187 @@
+"""Makes a simulated pod look like a vLLM server, so that other people's routers can drive it.
+
+It takes what a scheduler's door takes, and answers as vLLM does: no event ids, so no resume and no failover.
+Each event carries one of the pod's deliveries, so a router relays as many events as our schedulers write.
+
+Prefill and decode part as with vLLM's NIXL connector. An unstreamed reply of one token carries
+`kv_transfer_params`, and the pod that is sent those with the same prompt fetches its cache from this one.
+"""
+
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import aclosing, suppress
+from functools import partial
+from typing import Any
+
+import msgspec
+from aiohttp import web
+from msgspec import Struct
+
+from lanternfall.api import errors
+from lanternfall.api.errors import ApiError, invalid
+from lanternfall.api.http import HttpRequest
+from lanternfall.api.ids import Notary
+from lanternfall.api.intake import Intake, Order
+from lanternfall.api.keys import Keyring
+from lanternfall.api.shapes import DONE, to_json, usage
+from lanternfall.api.tokenizer import load_tokenizer
+from lanternfall.engines.local_desk import LocalDesk, Progress, Unserved
+from lanternfall.model.blocks import TOKEN_BYTES
+from lanternfall.model.cost import MAX_CONTEXT_TOKENS
+from lanternfall.model.token_rows import AT_LENGTH, STOPPED
+
+_MOST_REQUESTS = 10_000
+_REASONS = {STOPPED: "stop", AT_LENGTH: "length"}
+_GAVE_UP = ApiError(503, "pod_unavailable", "This pod is full, is closed, or had to stop the request.")
+
+Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
+
+
+class Handoff(Struct):
+    """`kv_transfer_params`. Routers pass it from the prefill's reply to the decode's request unread."""
+
+    do_remote_prefill: bool | None = None
+    do_remote_decode: bool | None = None
+    remote_engine_id: str | None = None
+    remote_cached_tokens: int | None = None  # Our addition, so that `usage` shows the prefill's real hit.
+
+
+class _WithHandoff(Struct):
+    kv_transfer_params: Handoff | None = None
+
+
+class PodDoor:
+    def __init__(self, desk: LocalDesk) -> None:
+        """Takes a second or two, to load the tokenizer."""
+        charter = desk.pod.charter
+        self._desk, self._model = desk, charter.fleet.model
+        self._tokenizer, self._keyring = load_tokenizer(charter.fleet.tokenizer), Keyring(charter.fleet)
+        self._intake = Intake(charter, self._tokenizer, Notary(charter.secret))
+        self._open = 0
+
+    def routes(self) -> list[web.RouteDef]:
+        return [
+            web.post("/v1/chat/completions", _with_errors(partial(self._complete, chat=True))),
+            web.post("/v1/completions", _with_errors(partial(self._complete, chat=False))),
+            web.post("/tokenize", _with_errors(self._tokenize)),
+            web.get("/v1/models", self._list_models),
+        ]
+
+    async def _list_models(self, _: web.Request) -> web.Response:
+        # Routers choose their dialect by the owner.
+        model = {
+            "id": self._model,
+            "object": "model",
+            "owned_by": "vllm",
+            "max_model_len": MAX_CONTEXT_TOKENS,
+        }
+        return _json(to_json({"object": "list", "data": [model]}))
+
+    async def _tokenize(self, http: web.Request) -> web.Response:
+        return _json(self._intake.preview(HttpRequest(time.monotonic(), body=bytearray(await http.read()))))
+
+    async def _complete(self, http: web.Request, chat: bool) -> web.StreamResponse:
+        account = self._keyring.account_for(http.headers.get("Authorization", "").encode(errors="replace"))
+        asked = HttpRequest(time.monotonic(), body=bytearray(await http.read()))
+        order, handoff = self._intake.order(asked, account, chat), _read_handoff(asked.body)
+        if order.stops:
+            raise invalid("stop", "is not supported at a pod's own door", "unsupported_parameter")
+        if self._open >= _MOST_REQUESTS:
+            return _refusal(errors.BUSY)
+        source = handoff.remote_engine_id if handoff.do_remote_prefill else None
+        answer = self._stream if order.streamed else self._answer_whole
+        self._open += 1
+        try:
+            async with aclosing(self._desk.serve(order.request, source)) as reply:
+                return await answer(http, order, handoff, reply)
+        except Unserved:
+            return _refusal(_GAVE_UP)
+        finally:
+            self._open -= 1
+
+    async def _answer_whole(
+        self, _: web.Request, order: Order, handoff: Handoff, reply: AsyncIterator[Progress]
+    ) -> web.Response:
+        steps = [progress async for progress in reply]
+        whole = steps[-1]._replace(tokens=[token for step in steps for token in step.tokens])
+        used = _usage(order, handoff, whole, len(whole.tokens))
+        offered = Handoff(True, False, self._desk.pod.port.me.name, whole.cached_tokens)
+        prefills_only = order.request.max_tokens == 1
+        more = {"usage": used, "kv_transfer_params": offered if prefills_only else None}
+        return _json(to_json(self._body(order, [self._choice(order, whole)]) | more))
+
+    async def _stream(
+        self, http: web.Request, order: Order, handoff: Handoff, reply: AsyncIterator[Progress]
+    ) -> web.StreamResponse:
+        progress, made = await anext(reply), 0
+        response = web.StreamResponse(headers={"Content-Type": "text/event-stream"})
+        with suppress(ConnectionError):
+            await response.prepare(http)
+            try:
+                async for progress in reply:
+                    if progress.tokens:
+                        choice = self._choice(order, progress, is_first=not made)
+                        made += len(progress.tokens)
+                        await response.write(_event(self._body(order, [choice])))
+                used = {"usage": _usage(order, handoff, progress, made)}
+                last = _event(self._body(order, []) | used) if order.with_usage else b""
+            except Unserved:
+                last = b"data: %b\n\n" % _GAVE_UP.body
+            await response.write_eof(last + DONE)
+        return response
+
+    def _body(self, order: Order, choices: list[dict[str, Any]]) -> dict[str, Any]:
+        chat_kind = "chat.completion.chunk" if order.streamed else "chat.completion"
+        return {
+            "id": order.ticket.id,
+            "object": chat_kind if order.chat else "text_completion",
+            "created": order.ticket.arrived_ms // 1000,
+            "model": self._model,
+            "choices": choices,
+        }
+
+    def _choice(self, order: Order, progress: Progress, is_first: bool = True) -> dict[str, Any]:
+        text = self._tokenizer.decode(progress.tokens)
+        choice: dict[str, Any] = {"index": 0, "finish_reason": _REASONS.get(progress.end)}
+        if order.chat:
+            role = {"role": "assistant"} if is_first else {}
+            choice["delta" if order.streamed else "message"] = role | {"content": text}
+        else:
+            choice["text"] = text
+        if order.with_token_ids:
+            choice["token_ids"] = progress.tokens
+        return choice
+
+
+def _read_handoff(body: bytearray) -> Handoff:
+    try:
+        return msgspec.json.decode(body, type=_WithHandoff).kv_transfer_params or Handoff()
+    except msgspec.ValidationError as error:
+        raise invalid("kv_transfer_params", f"is not valid: {error}") from None
+
+
+def _usage(order: Order, handoff: Handoff, last: Progress, made: int) -> dict[str, Any]:
+    hit_tokens = last.cached_tokens if handoff.remote_cached_tokens is None else handoff.remote_cached_tokens
+    return usage(len(order.request.tokens) // TOKEN_BYTES, min(hit_tokens, last.cached_tokens), made)
+
+
+def _with_errors(handle: Handler) -> Handler:
+    async def handle_or_refuse(http: web.Request) -> web.StreamResponse:
+        try:
+            return await handle(http)
+        except ApiError as error:
+            return _refusal(error)
+
+    return handle_or_refuse
+
+
+def _event(body: dict[str, Any]) -> bytes:
+    return b"data: %b\n\n" % to_json(body)
+
+
+def _refusal(error: ApiError) -> web.Response:
+    return _json(error.body, error.status)
+
+
+def _json(body: bytes, status: int = 200) -> web.Response:
+    return web.Response(body=body, status=status, content_type="application/json")

@@ -1,0 +1,199 @@
+"""Turns offers into calls to a real engine.
+
+Two routes are possible. The engine does everything; or, if the engines can hand cache over, one prefills and
+another decodes:
+
+    scheduler ─ Offer ─▶ decode pod ─ Offer ─▶ prefill pod ─ one token, please ─▶ its engine
+                         decode pod ◀ Prefilled ─ prefill pod
+    scheduler ◀ tokens ─ decode pod ─ the prompt and kv_transfer_params ─▶ its engine, which fetches the cache
+
+An errand leaves through `_close` alone, which hangs up on the engine, and expires if nothing else closes it.
+"""
+
+import asyncio
+import logging
+from array import array
+from collections.abc import Callable
+from contextlib import aclosing
+from typing import Any
+
+from msgspec import Raw
+from msgspec.structs import replace
+
+from lanternfall.engines.client import Engine, EngineAway, EngineError
+from lanternfall.engines.mirror import Mirror
+from lanternfall.engines.outflow import Outflow
+from lanternfall.engines.work import Errand, Work
+from lanternfall.model.blocks import BLOCK_TOKENS, TOKEN_BYTES, PrefixHasher, blocks_for, reusable_blocks
+from lanternfall.model.messages.engines import Prefilled
+from lanternfall.model.messages.serving import Cancel, Declined, Granted, Offer, Shortage
+from lanternfall.model.node import Node
+from lanternfall.model.token_rows import AT_LENGTH, GOES_ON
+from lanternfall.pod.scrutiny import is_whole
+
+log = logging.getLogger(__name__)
+
+_BLOCK_BYTES = BLOCK_TOKENS * TOKEN_BYTES
+_EXPIRY_GRACE_S = 2.0
+
+
+class Errands:
+    def __init__(self, pod: Node, engine: Engine, mirror: Mirror, on_engine_away: Callable[[], None]) -> None:
+        self._pod, self._port, self._engine, self._mirror = pod, pod.port, engine, mirror
+        self._profile = pod.charter.fleet.profile_of(pod.port.me.region, pod.port.me.role)
+        self._hasher, self._on_engine_away = PrefixHasher(pod.charter.secret), on_engine_away
+        self.open = False
+        self.work = Work(self._profile)
+        self.outflow = Outflow(pod, self.work)
+        pod.handlers |= {
+            Offer: self._on_offer,
+            Granted: self._on_granted,
+            Prefilled: self._on_prefilled,
+            Declined: self._on_declined,
+            Cancel: self._on_cancel,
+        }
+
+    def expire(self) -> None:
+        now_s, gone = self._port.now_s(), self.outflow.take_silent()
+        for errand in [e for e in self.work.by_attempt.values() if e.expires_s < now_s or e.asker in gone]:
+            self._fail(errand)
+
+    def on_peer_down(self, name: str) -> None:
+        """A reply outlives its scheduler for a while, since its client may come back through another."""
+        for errand in list(self.work.by_attempt.values()):
+            if name == errand.supplier or (name == errand.asker and not errand.offer.reply):
+                self._fail(errand, blame=name)
+
+    def _on_offer(self, asker: str, offer: Offer) -> None:
+        if offer.attempt in self.work.by_attempt or not is_whole(offer):
+            return
+        length, computes = offer.context_tokens, offer.route[0].computes
+        cached = self._mirror.prefix(offer.hashes)[: reusable_blocks(length) * _BLOCK_BYTES]
+        cached_tokens = len(cached) // TOKEN_BYTES
+        prefill_s = self._profile.prefill_s(length - cached_tokens, cached_tokens) if computes else 0.0
+        if (shortage := self._shortage(offer, cached_tokens, prefill_s)) is not None:
+            self._port.send(
+                asker, Declined(offer.attempt, self._port.me.name, shortage, cached_tokens // BLOCK_TOKENS)
+            )
+            return
+        ready_in_s = self.work.quote_s(prefill_s)
+        wait_s = max(offer.due_in_s, 1.5 * ready_in_s) + offer.patience_s + _EXPIRY_GRACE_S
+        errand = Errand(offer, asker, offer.attempt, self._port.now_s() + wait_s, prefill_s)
+        errand.reply = offer.reply.so_far if offer.reply else b""
+        errand.sent_bytes = len(errand.reply)
+        self.work.by_attempt[offer.attempt] = errand
+        if computes:
+            grant = Granted(offer.attempt, ready_in_s, blocks_for(length), cached_tokens, cached_tokens)
+            self._port.send(asker, grant)
+        else:
+            errand.supplier = offer.route[1].pod
+            self._port.send(errand.supplier, replace(offer, route=offer.route[1:], reply=None))
+        omitted = cached[: offer.first_block * _BLOCK_BYTES]
+        errand.task = asyncio.create_task(self._run(errand, omitted, ready_in_s))
+
+    def _shortage(self, offer: Offer, cached_tokens: int, prefill_s: float) -> Shortage | None:
+        computes = [leg.computes for leg in offer.route]
+        if not self.open or computes not in ([True], [False, True]):
+            return Shortage.CLOSED
+        if computes[0] and cached_tokens < offer.first_block * BLOCK_TOKENS:
+            return Shortage.STALE
+        if offer.context_tokens >= self._engine.window_tokens:
+            return Shortage.MEMORY
+        return self.work.shortage(offer, prefill_s)
+
+    async def _run(self, errand: Errand, omitted: bytes, quoted_s: float) -> None:
+        offer, started_s, options = errand.offer, self._port.now_s(), dict[str, Any]()
+
+        def note_prefilled() -> None:
+            if errand.prefill_s:
+                self.work.note_prefill(quoted_s, self._port.now_s() - started_s)
+                errand.prefill_s = 0.0
+
+        if errand.supplier:
+            prefilled = await errand.prefilled
+            omitted, options["kv_transfer_params"] = prefilled.omitted, Raw(prefilled.transfer_params)
+        prompt = omitted + offer.tokens
+        self._remember(offer, prompt)  # At once, so that requests which share it come here too.
+        try:
+            if offer.reply:
+                await self._decode(errand, prompt, options, note_prefilled)
+                self._remember(offer, prompt + errand.reply[len(offer.reply.so_far) :])
+            else:
+                params = await self._engine.prefill(prompt, offer.root)
+                note_prefilled()
+                self._port.send(errand.asker, Prefilled(errand.attempt, params, omitted))
+        except EngineError as error:
+            log.warning("the engine failed a request: %s", error)
+            if isinstance(error, EngineAway):
+                self._on_engine_away()
+            self._fail(errand)
+        self._close(errand)
+
+    async def _decode(
+        self, errand: Errand, prompt: bytes, options: dict[str, Any], note_prefilled: Callable[[], None]
+    ) -> None:
+        offer, reply, made = errand.offer, errand.offer.reply, errand.position
+        assert reply is not None
+        limit = min(reply.max_tokens, made + self._engine.window_tokens - offer.context_tokens)
+        options |= {"max_tokens": limit - made, "ignore_eos": reply.ignore_eos}
+        if reply.sim_output_tokens > made:  # Only a simulated pod's door reads it.
+            options["sim_output_tokens"] = reply.sim_output_tokens - made
+        errand.expires_s = self._port.now_s() + reply.deadline_in_s
+        async with aclosing(self._engine.generate(prompt, offer.root, options)) as runs:
+            async for tokens, end in runs:
+                if errand.end != GOES_ON:
+                    continue
+                is_first = errand.position == made and bool(tokens)
+                errand.reply += array("I", tokens[: limit - errand.position]).tobytes()
+                errand.end = AT_LENGTH if errand.position == limit else end
+                if is_first:
+                    note_prefilled()
+                if is_first or errand.end != GOES_ON:
+                    self.outflow.flush(errand)
+
+    def _remember(self, offer: Offer, tokens: bytes) -> None:
+        client = self._pod.members.get(offer.scheduler, self._port.me)
+        self._mirror.add(self._hasher.extend(offer.root, offer.hashes, tokens), tokens, client.region)
+
+    def _on_granted(self, sender: str, granted: Granted) -> None:
+        if errand := self._supplied_by(sender, granted.attempt):
+            errand.expires_s += 1.5 * granted.ready_in_s
+            self._port.send(errand.asker, replace(granted, reused_tokens=0))
+
+    def _on_prefilled(self, sender: str, prefilled: Prefilled) -> None:
+        errand = self._supplied_by(sender, prefilled.attempt)
+        if errand and len(prefilled.omitted) == errand.offer.first_block * _BLOCK_BYTES:
+            errand.supplier = None
+            errand.prefilled.set_result(prefilled)
+
+    def _on_declined(self, sender: str, declined: Declined) -> None:
+        if errand := self._supplied_by(sender, declined.attempt):
+            self._port.send(errand.asker, declined)
+            self._close(errand)
+
+    def _on_cancel(self, _: str, cancel: Cancel) -> None:
+        if errand := self.work.by_attempt.get(cancel.attempt):
+            self._close(errand)
+
+    def _supplied_by(self, sender: str, attempt: int) -> Errand | None:
+        errand = self.work.by_attempt.get(attempt)
+        return errand if errand and errand.supplier == sender else None
+
+    def _fail(self, errand: Errand, blame: str | None = None) -> None:
+        if errand.end == GOES_ON:
+            self.outflow.flush(errand)
+            self._port.send(
+                errand.asker, Declined(errand.attempt, blame or self._port.me.name, Shortage.BROKEN)
+            )
+        self._close(errand)
+
+    def _close(self, errand: Errand) -> None:
+        if self.work.by_attempt.get(errand.attempt) is not errand:
+            return
+        del self.work.by_attempt[errand.attempt]
+        if errand.supplier:
+            self._port.send(errand.supplier, Cancel(errand.offer.attempt))
+        if errand.task and errand.task is not asyncio.current_task():
+            errand.task.cancel()
+        errand.task = None
+        self.outflow.keep(errand)
