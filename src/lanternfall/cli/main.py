@@ -5,7 +5,7 @@ import sys
 
 import typer
 
-from lanternfall.cli import bench, campaign, check, compare, demo, frontier, links, reference, sim, up
+from lanternfall.cli import bench, campaign, check, compare, demo, frontier, links, peers, reference, sim, up
 from lanternfall.model.errors import InputError
 
 app = typer.Typer(
@@ -33,6 +33,7 @@ app.command()(demo.demo)
 app.command()(frontier.frontier)
 app.command()(links.herding)
 app.command()(links.transports)
+app.command()(peers.peers)
 app.command()(reference.reference)
 
 

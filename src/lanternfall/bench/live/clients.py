@@ -54,10 +54,11 @@ class Clients:
         tls: ssl.SSLContext | None,
         rng: Random,
         on_end: Callable[[Client], None],
+        silence_s: float = SILENCE_S,
     ) -> None:
         """`schedulers` are URLs with their regions, `nearby` are those to prefer, and `keys` are by tenant."""
         self.open = 0
-        self._tls, self._rng, self._on_end = tls, rng, on_end
+        self._tls, self._rng, self._on_end, self._silence_s = tls, rng, on_end, silence_s
         self._loop = asyncio.get_running_loop()
         known = [_Scheduler(url, region) for url, region in schedulers]
         self._nearby = [scheduler for scheduler in known if scheduler.url in nearby]
@@ -153,7 +154,7 @@ class Clients:
         self._loop.call_later(_WATCH_S, self._watch, now_s + _WATCH_S)
         if now_s - due_s > _WATCH_S:  # It is we who were deaf. Read what has come before blaming anyone.
             return
-        quiet_since_s = now_s - SILENCE_S
+        quiet_since_s = now_s - self._silence_s
         for connection, (client, scheduler) in [
             item
             for item in self._asking.items()
