@@ -23,7 +23,7 @@ import uvloop
 from msgspec import Struct
 
 from lanternfall.bench.compose import Call
-from lanternfall.bench.live.clients import Clients
+from lanternfall.bench.live.clients import Client, Clients
 from lanternfall.bench.live.judge import Effort, Judge
 from lanternfall.bench.live.speech import Speech
 from lanternfall.bench.options import Options, prepare
@@ -32,6 +32,7 @@ from lanternfall.bench.workloads.scenario import Shard
 from lanternfall.model.fleet import Fleet
 
 _AHEAD_S = 10.0  # Requests are composed this long before they are due, in the pauses between sends.
+_JUDGING_S = 0.005  # At a time. Judging thousands of replies that end together would stall all the others.
 _COMPOSING_S = 0.001  # At a time, and then twice that off, so that the process is never flat out.
 
 
@@ -71,10 +72,11 @@ class Generator:
         brief, judge = self._brief, self._judge
         tls = ssl.create_default_context(cafile=brief.ca_file) if brief.ca_file else None
         rng = Random(repr((brief.options.seed, brief.shard)))
-        clients = Clients(self._fleet, brief.schedulers, brief.nearby, brief.keys, tls, rng, judge.judge)
+        ended: deque[Client] = deque()
+        clients = Clients(self._fleet, brief.schedulers, brief.nearby, brief.keys, tls, rng, ended.append)
         start_s = tell_at_s = monotonic() + start_unix_s - time.time()
         cpu_before_s = time.process_time()
-        while self._ready or clients.open or not self._composed_all:
+        while self._ready or clients.open or ended or not self._composed_all:
             while self._ready and (due_s := start_s + self._ready[0].arrival.at_s) <= monotonic():
                 call = self._ready.popleft()
                 clients.send(call, self._speech.body(call), due_s)
@@ -82,7 +84,10 @@ class Generator:
             if monotonic() >= tell_at_s:
                 tell_at_s = monotonic() + 1
                 tell(Report(judge.tally.verdicts))
-            busy = self._compose_towards(monotonic() - start_s + _AHEAD_S)
+            stop_s = monotonic() + _JUDGING_S
+            while ended and monotonic() < stop_s:
+                judge.judge(ended.popleft())
+            busy = self._compose_towards(monotonic() - start_s + _AHEAD_S) or ended
             next_s = min(start_s + self._ready[0].arrival.at_s, tell_at_s) if self._ready else tell_at_s
             await asyncio.sleep(2 * _COMPOSING_S if busy else max(next_s - monotonic(), 0.001))
         judge.effort.cpu_s = time.process_time() - cpu_before_s
