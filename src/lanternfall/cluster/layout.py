@@ -94,9 +94,10 @@ class Layout(Struct, frozen=True, dict=True):
 def lay_out(fleet: Fleet, hosts: Sequence[str], next_port: Callable[[], int]) -> Layout:
     """Each region has machines of its own if there are enough, and deals its nodes round them."""
     dealt: Counter[str] = Counter()
+    machines_of = {region: _machines_of(region, fleet, len(hosts)) for region in fleet.region_named}
 
     def place(name: str, role: Role, region: str, far_region: str | None = None) -> Spec:
-        machines = _machines_of(region, fleet, len(hosts))
+        machines = machines_of[region]
         machine = machines[dealt[region] % len(machines)]
         dealt[region] += 1
         route_port = next_port() if role == "store" else 0
@@ -121,6 +122,11 @@ def lay_out(fleet: Fleet, hosts: Sequence[str], next_port: Callable[[], int]) ->
     return Layout(fleet, tuple(hosts), supervisor_ports, (*cores, *stores, world, *wires), forwards)
 
 
-def _machines_of(region: str, fleet: Fleet, machines: int) -> range:
-    index, regions = list(fleet.region_named).index(region), len(fleet.regions)
-    return range(index % machines, machines, regions)
+def _machines_of(region: str, fleet: Fleet, machines: int) -> list[int]:
+    """After one each, regions get machines in proportion to their schedulers, which take most of the CPU."""
+    owners = list(fleet.regions)
+    if machines <= len(owners):
+        return [list(fleet.region_named).index(region) % machines]
+    while len(owners) < machines:
+        owners.append(max(fleet.regions, key=lambda each: each.schedulers / (owners.count(each) + 1)))
+    return [machine for machine, owner in enumerate(owners) if owner.name == region]

@@ -24,6 +24,7 @@ from lanternfall.scheduler.tally import Tally
 from lanternfall.scheduler.view import FleetView
 
 _WATCH_INTERVAL_S = 0.1
+_LAG_DECAY = 0.98  # At each watch.
 _GATHER_S = 0.004  # Frames that arrive this close together are checked as one table.
 _REWIND_AT_MOST_EVERY_S = 0.4
 _MOST_DEADLINE_MARGIN_S = 1.0  # The error must reach the client before its deadline.
@@ -179,6 +180,7 @@ class Scheduler(Node):
     def _watch(self) -> None:
         now_s = self.port.now_s()
         stood_still_s, self._watched_s = now_s - self._watched_s - _WATCH_INTERVAL_S, now_s
+        self.placer.lag_s = max(min(stood_still_s, _WATCH_INTERVAL_S), self.placer.lag_s * _LAG_DECAY)
         if stood_still_s > _WATCH_INTERVAL_S:  # The frames are probably waiting to be read.
             self.outlet.extend_all(stood_still_s)
         for stream in self.outlet.out_of_time(now_s):

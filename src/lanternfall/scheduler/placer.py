@@ -26,7 +26,10 @@ _MOST_PATIENCE_S = 16.0
 _MOST_QUEUED_S = 20.0  # Work that can wait still has a due time, so that a lost attempt is noticed.
 _SETTLING_S = 2.0  # A scheduler this young may simply not have heard of its pods yet.
 # The first token must beat its limit by enough for later ones to wait for their frames.
-_DELIVERY_MARGIN_S = DELIVERY_INTERVAL_S + 0.02
+_DELIVERY_MARGIN_S = DELIVERY_INTERVAL_S + 0.03
+# A full pod starts each prefill at the last moment, so time lost in a busy scheduler must be set aside too.
+_LAGS_ON_THE_WAY = 2
+_MOST_LAG_MARGIN_S = 0.12
 
 
 class Placer:
@@ -36,6 +39,7 @@ class Placer:
         self._outlet, self._tally = outlet, tally
         self._hasher = PrefixHasher(node.charter.secret)
         self._serial = node.port.rng.randrange(1, 2**31)
+        self.lag_s = 0.0  # The longest that this process has lately kept an event waiting.
         self.started_s = node.port.now_s()
         node.handlers |= {Granted: self._on_granted, Declined: self._on_declined, Move: self._on_move}
 
@@ -97,7 +101,8 @@ class Placer:
             longest_s = _MOST_QUEUED_S + stream.limit_s - request.arrived_s
             due_s = now_s + min(max(left_s - reply_s, left_s / 2) * 0.8, longest_s)
         else:
-            due_s = min(stream.limit_s - _DELIVERY_MARGIN_S, request.deadline_s)
+            lag_margin_s = min(_LAGS_ON_THE_WAY * self.lag_s, _MOST_LAG_MARGIN_S)
+            due_s = min(stream.limit_s - _DELIVERY_MARGIN_S - lag_margin_s, request.deadline_s)
         is_thrifty = stream.gave_up_on_good or request.tenant in self.fairness.over_share
         return Urgency.THRIFTY if is_thrifty else Urgency.NEW, due_s
 
