@@ -25,7 +25,7 @@ RULES: dict[str, Rule] = {
 def cores_of(rule: Rule) -> Cores:
     return Cores(
         scheduler=partial(Scheduler, planner=partial(Router, rule=rule)),
-        pod=stock_pod(rule.refuse_wait_s, mixed_steps=bool(rule.mixed_steps)),
+        pod=stock_pod(rule),
         split=partial(split, rule.prefill_share),
     )
 

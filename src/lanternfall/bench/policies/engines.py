@@ -5,6 +5,7 @@ turns work away only when memory, its decode batch or its waiting queue is full,
 """
 
 from lanternfall.bench.policies.exact_index import EveryBlock
+from lanternfall.bench.policies.rules import Rule
 from lanternfall.model.cost import STEP_TARGET_S
 from lanternfall.pod.admission import Admission
 from lanternfall.pod.core import Pod
@@ -21,6 +22,14 @@ class FirstCome(PrefillQueue):
         """A prefill keeps its place from chunk to chunk. Recoveries go first here too."""
         self._arrivals += 1
         return task.start_by_s or self._arrivals - (1e12 if task.urgent else 0.0)
+
+
+class TakingTurns(FirstCome):
+    """vLLM's concurrent partial prefills: after each chunk, a long prompt lets those that are waiting go."""
+
+    def add(self, task: Prefill, duration_s: float) -> None:
+        task.start_by_s = 0.0
+        super().add(task, duration_s)
 
 
 class MixedLanes(Lanes):
@@ -77,17 +86,19 @@ class MixedLanes(Lanes):
         return plain_s * self.pace, (1 + plain_s / self.chunk_s) * self.pace
 
 
-def stock_pod(most_wait_s: float, *, mixed_steps: bool) -> type[Pod]:
-    """`most_wait_s` bounds the waiting queue."""
-
+def stock_pod(rule: Rule) -> type[Pod]:
     class QueueBound(Admission):
         def can_prefill(self, job: Job) -> bool:
             assert job.task is not None
-            super().can_prefill(job)  # For its quote. Its verdict needs deadlines.
-            return job.task.urgent or job.answer.ready_in_s - self.lanes.alone_s(job.task) <= most_wait_s
+            super().can_prefill(job)  # For its quote alone.
+            wait_s = job.answer.ready_in_s - self.lanes.alone_s(job.task)
+            saved_s = self.lanes.profile.work_s(job.task.done_tokens, 0)
+            is_late = rule.refuses_late and job.ready_s > job.task.due_s
+            return job.task.urgent or (wait_s <= rule.refuse_wait_s + rule.patience * saved_s and not is_late)
 
     class StockPod(Pod):
-        retention_kind, queue_kind, admission_kind = Retention, FirstCome, QueueBound
-        announcer_kind, lanes_kind = EveryBlock, MixedLanes if mixed_steps else Lanes
+        retention_kind, admission_kind = Retention, QueueBound
+        queue_kind = TakingTurns if rule.takes_turns else FirstCome
+        announcer_kind, lanes_kind = EveryBlock, MixedLanes if rule.mixed_steps else Lanes
 
     return StockPod
