@@ -94,7 +94,7 @@ def test_the_allowances_and_the_leased_part_never_add_up_to_more_than_the_share(
     for link in fleet.links:
         shares, region = Shares(fleet, link), fleet.region_named[link.source]
         senders = {"scheduler": region.schedulers, "decode": region.quota_pods, "link": region.gates}
-        senders |= {"controller": fleet.controllers, "world": 1}
+        senders |= {"controller": fleet.controllers, "world": 1, "guest": region.guests}
         fixed = sum(count * shares.allowance(role).bytes_per_s for role, count in senders.items())
         assert fixed + shares.leased_bytes_per_s < link.reserved_bytes_per_s
         assert shares.allowance("scheduler").burst_bytes > LONGEST_PROMPT_BYTES

@@ -52,5 +52,20 @@ def test_a_node_that_has_taken_over_an_address_is_not_taken_for_the_old_one():
 def test_another_version_is_named(monkeypatch):
     hello = Handshake(b"the key", ANN, "bob").opening()
     monkeypatch.setattr(handshake, "VERSION", handshake.VERSION + 1)
+    monkeypatch.setattr(handshake, "OLDEST_VERSION", handshake.VERSION)
     with pytest.raises(ProtocolError, match="version"):
         tell(Handshake(b"the key", BOB), hello)
+    too_new = Handshake(b"the key", ANN, "bob").opening()
+    monkeypatch.undo()
+    with pytest.raises(ProtocolError, match="version"):
+        tell(Handshake(b"the key", BOB), too_new)
+
+
+def test_a_release_that_still_speaks_the_old_version_is_let_in(monkeypatch):
+    monkeypatch.setattr(handshake, "VERSION", handshake.VERSION + 1)
+    newer = Handshake(b"the key", ANN, "bob")
+    hello = newer.opening()
+    monkeypatch.undo()
+    older = Handshake(b"the key", BOB)
+    tell(older, tell(newer, tell(older, hello)))
+    assert (newer.peer, older.peer) == (BOB, ANN)

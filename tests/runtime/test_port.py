@@ -151,6 +151,16 @@ async def test_a_malformed_frame_drops_that_connection_only():
 
 
 @on_uvloop
+async def test_a_kind_of_message_from_a_later_release_is_skipped():
+    bob = await start(member("bob"))
+    ann = await start(member("ann"), bob.port.me)
+    ann.port.send("bob", ("KindOfTheFuture", 1, 2))
+    ann.port.send("bob", ("Drain", 1, 0, None, "a field of the future"))
+    await until(lambda: bob.heard)
+    assert (bob.heard, bob.port.troubles, ann.down) == ([("ann", Drain(1, 0))], {"unknown_kind": 1}, [])
+
+
+@on_uvloop
 async def test_noise_before_or_after_the_handshake_never_reaches_the_event_loop():
     escaped, rng = [], Random(1)
     asyncio.get_running_loop().set_exception_handler(lambda loop, context: escaped.append(context))

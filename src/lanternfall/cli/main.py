@@ -5,7 +5,20 @@ import sys
 
 import typer
 
-from lanternfall.cli import bench, campaign, check, compare, demo, frontier, links, peers, reference, sim, up
+from lanternfall.cli import (
+    bench,
+    campaign,
+    check,
+    compare,
+    demo,
+    deploy,
+    frontier,
+    links,
+    peers,
+    reference,
+    sim,
+    up,
+)
 from lanternfall.model.errors import InputError
 
 app = typer.Typer(
@@ -23,6 +36,8 @@ def _group() -> None:
 
 app.command()(up.up)
 app.command()(up.node)
+app.command()(deploy.publish)
+app.command()(deploy.keys)
 app.command()(sim.sim)
 app.command()(bench.bench)
 app.command()(bench.merge)

@@ -17,6 +17,10 @@ if TYPE_CHECKING:
 State = Annotated[Path, Option(metavar="DIR", help="Where disks, logs and cluster.json go.")]
 Policy = Annotated[str, Option(help="How requests are placed.")]
 Sizer = Annotated[str, Option(help="How pools are sized.")]
+Stores = Annotated[
+    str,
+    Option(metavar="HOST:PORT,...", help="Your NATS servers, nearest first, or `stores` from cluster.json."),
+]
 TlsDirectory = Annotated[
     Path | None,
     Option(metavar="DIR", help="Use TLS on every hop, with DIR's ca.pem, cert.pem and key.pem."),
@@ -94,7 +98,7 @@ def up(
 
 def node(
     role: Annotated[str, Argument(help="scheduler, prefill, decode, link or controller.")],
-    store: Annotated[str, Option(metavar="HOST:PORT,...", help="From `stores` in cluster.json.")],
+    store: Stores,
     region: Annotated[str, Option(help="Where this node stands.")],
     secret_file: Annotated[Path, Option(metavar="FILE", help="The cluster's.")] = _DEFAULT_STATE / "secret",
     name: Annotated[str | None, Option(help="By default REGION-ROLE-HOSTNAME.")] = None,
@@ -105,6 +109,13 @@ def node(
     policy: Policy = "lanternfall",
     sizer: Sizer = "dpp",
     tls: TlsDirectory = None,
+    kubernetes: Annotated[
+        Path | None, Option(metavar="FILE", help="For a controller: where each region's pods are rented.")
+    ] = None,
+    rented: Annotated[
+        bool, Option("--rented", help="For a pod that such a controller made, within its quota.")
+    ] = False,
+    log_to_stdout: Annotated[bool, Option("--log-to-stdout", help="As well as to its file.")] = False,
 ) -> None:
     """Add one node to a running cluster, until interrupted."""
     from lanternfall.cluster import launch
@@ -116,8 +127,13 @@ def node(
         raise InputError(
             f"ROLE must be one of {', '.join(roles)}; `up --machines` places stores and the world"
         )
-    if not all(re.fullmatch(r"[\w.-]+:\d{1,5}", address) for address in store.split(",")):
-        raise InputError(f"--store must be HOST:PORT, or several with commas between, not {store}")
+    if kubernetes and role != "controller":
+        raise InputError("--kubernetes is for a controller")
+
+    def announce(url: str) -> None:
+        if not log_to_stdout:
+            print(f"{name} is at {url}. Ctrl-C stops.", flush=True)
+
     name = name or f"{region}-{role}-{socket.gethostname().partition('.')[0].lower()}"
     if not re.fullmatch(r"\w[\w-]{0,99}", name):
         raise InputError(f"--name may have letters, digits and hyphens, not {name}")
@@ -125,23 +141,36 @@ def node(
         roles[role],
         name,
         region,
-        _cores(policy, sizer),
+        _cores(policy, sizer, kubernetes),
         make_state_directory(state),
-        stores=store.split(","),
+        stores=store_addresses(store),
         secret=read_secret(secret_file),
         host=host,
         port=port,
         http_port=http_port,
         tls=Tls(tls) if tls else None,
-        on_starting=lambda url: print(f"{name} is at {url}. Ctrl-C stops.", flush=True),
+        rented=rented,
+        log_to_stdout=log_to_stdout,
+        on_starting=announce,
     )
 
 
-def _cores(policy: str, sizer: str) -> "Cores":
+def store_addresses(option: str) -> list[str]:
+    if not all(re.fullmatch(r"[\w.-]+:\d{1,5}", address) for address in option.split(",")):
+        raise InputError(f"--store must be HOST:PORT, or several with commas between, not {option}")
+    return option.split(",")
+
+
+def _cores(policy: str, sizer: str, kubernetes: Path | None = None) -> "Cores":
     from dataclasses import replace
+    from functools import partial
 
     from lanternfall.bench.policies import cores_for
     from lanternfall.bench.sizers import controller_for
+    from lanternfall.controller.provider import EmulatedProvider
+    from lanternfall.runtime.kubernetes.api import read_places
+    from lanternfall.runtime.kubernetes.provider import KubernetesProvider
 
     cores = cores_for(policy)
-    return replace(cores, controller=controller_for(sizer, change_roles=not cores.split))
+    provider = partial(KubernetesProvider, read_places(kubernetes)) if kubernetes else EmulatedProvider
+    return replace(cores, controller=controller_for(sizer, change_roles=not cores.split, provider=provider))

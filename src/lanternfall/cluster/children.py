@@ -26,7 +26,7 @@ from lanternfall.model.errors import InputError
 
 log = logging.getLogger(__name__)
 
-HURRY = signal.SIGUSR1  # As SIGTERM, but the whole machine is stopping, so a scheduler drains only briefly.
+HURRY = signal.SIGUSR1  # As SIGTERM, but the whole machine is stopping, so there is nowhere to drain to.
 
 _PR_SET_PDEATHSIG = 1
 _LINE_FD = 3

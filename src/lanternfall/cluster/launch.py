@@ -15,25 +15,22 @@ from msgspec.structs import replace
 from lanternfall.api.tokenizer import load_tokenizer
 from lanternfall.api.witness.collector import collector_from
 from lanternfall.cluster.children import Line, allow_many_files
-from lanternfall.cluster.layout import Spec, lay_out
+from lanternfall.cluster.invitation import fetch
+from lanternfall.cluster.layout import Layout, Spec, lay_out
 from lanternfall.cluster.machine import Machine
 from lanternfall.cluster.ports import CountedPorts, FreePorts
-from lanternfall.cluster.roles import run_node
+from lanternfall.cluster.roles import run_core
 from lanternfall.cluster.roster import ROSTER_FILE, Roster
 from lanternfall.cluster.setup import Setup, bind_host_for, own_secret
-from lanternfall.cluster.world import INVITATION_KEY, Invitation
 from lanternfall.model.errors import InputError
 from lanternfall.model.fleet import Fleet
-from lanternfall.model.node import Role
+from lanternfall.model.node import POD_ROLES, Role, starting_nodes
 from lanternfall.runtime.cores import Cores
 from lanternfall.runtime.files import read_if_present, write_atomically
 from lanternfall.runtime.logs import log_to
-from lanternfall.runtime.station import CONTROL_TABLE
-from lanternfall.runtime.store import Connection, StoreAway, Table
 from lanternfall.runtime.tls import Tls
 
 ROLES_STARTED_ALONE: tuple[Role, ...] = ("scheduler", "prefill", "decode", "link", "controller")
-_AWAIT_STORE_S = 10.0
 
 
 def up(
@@ -94,55 +91,53 @@ def node(
     port: int,
     http_port: int,
     tls: Tls | None,
+    rented: bool,
+    log_to_stdout: bool,
     on_starting: Callable[[str], None],
 ) -> None:
     """Runs one core in this process until SIGTERM. The layout comes from the store."""
     allow_many_files()
     _lock(state / f"{name}.lock", f"a node named {name} is running in {state}; choose another --name")
     (state / "logs").mkdir(exist_ok=True)
-    log_to(state / "logs" / f"{name}.log", name)
-    invitation = _invitation(stores, secret, tls, state / f"{name}.invitation")
+    log_to(state / "logs" / f"{name}.log", name, and_stdout=log_to_stdout)
+    invitation = fetch(stores, secret, tls, state / f"{name}.invitation")
     layout = replace(invitation.layout, hosts=(*invitation.layout.hosts, host))
-    if region not in layout.fleet.region_named:
-        raise InputError(f"--region must be one of {', '.join(layout.fleet.region_named)}, not {region}")
-    if any(spec.name == name for spec in layout.nodes):
-        raise InputError(f"--name {name} is one of the fleet's own nodes")
+    is_guest = _is_guest(layout, name, role, region, rented)
     machine, free = len(layout.hosts) - 1, FreePorts(bind_host_for(host))
     spec = Spec(name, role, region, machine, port or free.take(), http_port or free.take())
-    setup = Setup(layout, secret, np.frombuffer(invitation.alphabet, np.uint32), cores, state, machine, tls)
+    alphabet = np.frombuffer(invitation.alphabet, np.uint32)
+    setup = Setup(
+        layout, secret, alphabet, cores, state, machine, tls, outside_stores=stores, is_guest=is_guest
+    )
     on_starting(setup.url_of(spec))
     try:
-        run_node(setup, spec, Line())
-    except* OSError as errors:
+        run_core(setup, spec, Line())
+    except* (OSError, InputError) as errors:
         raise InputError(f"{name} could not run: {errors.exceptions[0]}") from None
 
 
-def _invitation(stores: Sequence[str], secret: bytes, tls: Tls | None, copy: Path) -> Invitation:
-    """From the store if it answers, or else as it was last time."""
-
-    async def fetch() -> bytes | None:
-        connection = Connection(stores, secret, 1, tls)
-        keeping = asyncio.create_task(connection.keep())
-        try:
-            async with asyncio.timeout(_AWAIT_STORE_S if saved is None else 1.0):
-                while True:
-                    try:
-                        if value := (await Table(connection, CONTROL_TABLE).get(INVITATION_KEY)).value:
-                            return value
-                    except StoreAway:
-                        pass
-                    await asyncio.sleep(0.1)
-        except TimeoutError:
-            return saved
-        finally:
-            keeping.cancel()
-
-    saved = read_if_present(copy)
-    content = asyncio.run(fetch())
-    if content is None:
-        raise InputError(f"--store {','.join(stores)}: no store there answers to this secret")
-    write_atomically(copy, content, durably=True)
-    return msgspec.msgpack.decode(content, type=Invitation)
+def _is_guest(layout: Layout, name: str, role: Role, region: str, rented: bool) -> bool:
+    """Whether it needs a seat. The links' shares have a part for each of the fleet's own names already."""
+    fleet = layout.fleet
+    if region not in fleet.region_named:
+        raise InputError(f"--region must be one of {', '.join(fleet.region_named)}, not {region}")
+    if any(spec.name == name for spec in layout.nodes):
+        raise InputError(f"--name {name} is one of the fleet's own nodes")
+    if rented and (layout.nodes or role not in POD_ROLES):
+        raise InputError("--rented is for the pods that a controller makes in Kubernetes")
+    own = starting_nodes(fleet)
+    # Every region's shares allow for every controller, so those may stand anywhere.
+    if (
+        rented
+        or (name, role, region) in own
+        or any((name, role) == (n, r) == (n, "controller") for n, r, _ in own)
+    ):
+        return False
+    if fleet.links and not fleet.region_named[region].guests:
+        raise InputError(
+            f"the links' shares have no part for {name}: give {region} some `guests` in the fleet file"
+        )
+    return bool(fleet.links)
 
 
 def _lock(path: Path, if_taken: str) -> None:

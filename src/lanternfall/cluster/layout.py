@@ -64,7 +64,7 @@ class Layout(Struct, frozen=True, dict=True):
         return next(wire for wire in self.wires if {wire.region, wire.far_region} == {one, other})
 
     def via(self, region: str) -> dict[str, str]:
-        others = self.fleet.region_named.keys() - {region}
+        others = self.fleet.region_named.keys() - {region} if self.wires else set()
         return {other: self.address(self.wire_between(region, other)) for other in others}
 
     def way_to_store(self, region: str, store: Spec, port: int) -> str:

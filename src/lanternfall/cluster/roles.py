@@ -22,6 +22,8 @@ from lanternfall.cluster.wire import Wire
 from lanternfall.cluster.world import World
 from lanternfall.engines.pod import EnginePod
 from lanternfall.link.gate import Gate
+from lanternfall.model.messages.cloud import CLOUD_NODE
+from lanternfall.model.messages.control import Drain
 from lanternfall.model.node import POD_ROLES, Node, starting_nodes
 from lanternfall.runtime.core_metrics import CoreMetrics
 from lanternfall.runtime.logs import log_to
@@ -30,8 +32,9 @@ from lanternfall.runtime.station import Station, quieten_collector
 
 log = logging.getLogger(__name__)
 
-# Each signal that stops a node, and how long a scheduler's streams then have to finish.
+# Each signal that stops a node, and how long its streams then have to finish or move.
 _DRAIN_S = {signal.SIGTERM: 15.0, signal.SIGINT: 2.0, HURRY: 2.0}
+_MOVES_S, _LAST_FRAMES_S = 8.0, 0.3  # What is left of a pod's time is for the moves that need a second try.
 _AWAIT_PEERS_S = 5.0  # After joining. Some may never come, if this machine starts long after the rest.
 
 Stopping = asyncio.Future[float]
@@ -41,6 +44,10 @@ def run_node(setup: Setup, spec: Spec, line: Line) -> None:
     if spec.role == "store":
         become_store(setup, spec)
     log_to(setup.directory("logs") / f"{spec.name}.log", spec.name)
+    run_core(setup, spec, line)
+
+
+def run_core(setup: Setup, spec: Spec, line: Line) -> None:
     uvloop.run(_run(setup, spec, line))
 
 
@@ -64,6 +71,10 @@ async def _run(setup: Setup, spec: Spec, line: Line) -> None:
         return
     station = Station(setup.site(spec), setup.charter)
     REGISTRY.register(StationMetrics(station))
+    seating: asyncio.Future[Any] = asyncio.ensure_future(station.take_seat())
+    await asyncio.wait([seating, stopping], return_when=asyncio.FIRST_COMPLETED)
+    if stopping.done():
+        return
     run = _run_scheduler if spec.role == "scheduler" else _run_behind_admin_door
     async with _meanwhile(_report_ready(station, line)):
         await run(setup, station, line, stopping)
@@ -104,7 +115,19 @@ async def _run_behind_admin_door(setup: Setup, station: Station, line: Line, sto
     REGISTRY.register(CoreMetrics(node))
     async with station.running(node), door.open(station.site.http_port), _meanwhile(*duties):
         quieten_collector()
-        await stopping
+        within_s = await stopping
+        if isinstance(node, Pod) and within_s > _MOVES_S:
+            await _hand_over(node, within_s)
+
+
+async def _hand_over(pod: Pod, within_s: float) -> None:
+    """As on a preemption notice too short to work through: it closes, and asks for its streams to be moved."""
+    give_up_at_s = monotonic() + within_s - _LAST_FRAMES_S
+    pod.on_message(CLOUD_NODE, Drain(term=0, within_s=min(within_s, _MOVES_S)))
+    while pod.jobs_now and monotonic() < give_up_at_s:
+        await asyncio.sleep(0.05)
+    log.info("drained", extra={"jobs_left": pod.jobs_now})
+    await asyncio.sleep(_LAST_FRAMES_S)
 
 
 async def _report_ready(station: Station, line: Line) -> None:

@@ -12,6 +12,7 @@ STATE/world/          the state of the emulated world, which is new at each `up`
 import hashlib
 import ipaddress
 import secrets
+from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
@@ -42,6 +43,8 @@ class Setup:
     state: Path
     machine: int
     tls: Tls | None = None
+    outside_stores: Sequence[str] = ()  # For a layout that has none of its own.
+    is_guest: bool = False
 
     @cached_property
     def charter(self) -> Charter:
@@ -82,9 +85,10 @@ class Setup:
             self.bind_host,
             spec.http_port,
             self.directory("disks", spec.name),
-            layout.stores_from(region),
+            layout.stores_from(region) or self.outside_stores,
             layout.via(region),
             self.tls,
+            self.is_guest,
         )
 
 

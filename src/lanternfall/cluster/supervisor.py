@@ -21,6 +21,7 @@ from lanternfall.cluster.children import HURRY, Line, fork
 from lanternfall.cluster.layout import Spec
 from lanternfall.cluster.roster import NodeEntry, Usage, read_tally
 from lanternfall.cluster.setup import Setup
+from lanternfall.model.node import POD_ROLES
 
 log = logging.getLogger(__name__)
 
@@ -111,7 +112,7 @@ class Supervisor:
         children = list(children)
         for child in children:
             child.wanted = False
-            child.signal(HURRY if child.spec.role == "scheduler" else signal.SIGTERM)
+            child.signal(HURRY if child.spec.role in ("scheduler", *POD_ROLES) else signal.SIGTERM)
             child.signal(signal.SIGCONT)
         exits = [asyncio.create_task(child.exited.wait()) for child in children if child.line]
         if exits:

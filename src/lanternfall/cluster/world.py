@@ -15,7 +15,7 @@ from msgspec import Struct
 
 from lanternfall.cluster.admin import AdminClient, AdminDoor, Unreachable
 from lanternfall.cluster.faults import Faults
-from lanternfall.cluster.layout import Layout
+from lanternfall.cluster.invitation import INVITATION_KEY, Invitation
 from lanternfall.cluster.setup import Setup
 from lanternfall.cluster.status_page import status_page
 from lanternfall.model.messages.cloud import PodRole
@@ -27,17 +27,9 @@ from lanternfall.world.cloud import Cloud
 from lanternfall.world.cloud_desk import CloudDesk
 from lanternfall.world.events import Event
 
-INVITATION_KEY = "invitation"
 _TICK_S = 0.25
 _REMIND_S = 1.0
 _INVITE_S = 30.0
-
-
-class Invitation(Struct):
-    """Kept in the store: all that a node started by hand needs, besides the secret."""
-
-    layout: Layout
-    alphabet: bytes
 
 
 class PodOrder(Struct, frozen=True):

@@ -10,6 +10,7 @@ from collections import deque
 from collections.abc import Callable
 from typing import Any
 
+from lanternfall.link.seat import Seat
 from lanternfall.model.fleet import Fleet
 from lanternfall.model.node import Port
 from lanternfall.model.shares import Shares
@@ -21,12 +22,21 @@ _LEAST_WAIT_S = 0.001
 
 
 class Pacer:
-    def __init__(self, port: Port, fleet: Fleet, to_region: str, transmit: Callable[..., None]) -> None:
-        allowance = Shares(fleet, fleet.link_between[port.me.region, to_region]).allowance(port.me.role)
+    def __init__(
+        self,
+        port: Port,
+        fleet: Fleet,
+        to_region: str,
+        transmit: Callable[..., None],
+        seat: Seat | None = None,
+    ) -> None:
+        """A guest has a `seat`, and sends nothing while that is not held."""
+        shares = Shares(fleet, fleet.link_between[port.me.region, to_region])
+        allowance = shares.allowance("guest" if seat else port.me.role)
         self.burst_bytes = allowance.burst_bytes
         self.bytes_per_s = (allowance.bytes_per_s - 2 * allowance.burst_bytes) / _RATE_MARGIN
         self.dropped = 0
-        self._port, self._transmit = port, transmit
+        self._port, self._transmit, self._seat = port, transmit, seat
         self._credit_bytes = 0.0
         self._credited_at_s = port.now_s()
         self._queue: deque[tuple[int, tuple[Any, ...]]] = deque()
@@ -50,6 +60,9 @@ class Pacer:
         credit_bytes = self._credit_bytes + (now_s - self._credited_at_s) * self.bytes_per_s
         if credit_bytes > self.burst_bytes:
             credit_bytes = self.burst_bytes
+        if self._seat and not self._seat.is_held():
+            self._credit_bytes, self._credited_at_s = 0.0, now_s
+            return False
         enough = credit_bytes >= size_bytes
         self._credit_bytes = credit_bytes - size_bytes if enough else credit_bytes
         self._credited_at_s = now_s

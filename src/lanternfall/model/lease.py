@@ -5,6 +5,8 @@ after it has watched one revision stand for longer than a term, counted from whe
 which is later. So the terms cannot overlap, however stale a read or long a pause.
 """
 
+from collections.abc import Callable
+
 from lanternfall.model.node import Entry, Port
 
 _RATE_MARGIN = 1.05  # Clocks may differ this much on the length of a second.
@@ -12,9 +14,19 @@ _POLLS_PER_TERM = 6
 
 
 class Lease:
-    def __init__(self, port: Port, key: str, term_s: float, handover_s: float = 0.0) -> None:
-        """A new owner waits `handover_s` beyond the old term, for whatever the old owner granted to lapse."""
-        self._port, self._key, self._term_s = port, key, term_s
+    def __init__(
+        self,
+        port: Port,
+        key: str,
+        term_s: float,
+        handover_s: float = 0.0,
+        wanted: Callable[[], bool] = lambda: True,
+    ) -> None:
+        """A new owner waits `handover_s` beyond the old term, for whatever the old owner granted to lapse.
+
+        While it is not `wanted`, the lease is watched, but neither taken nor renewed.
+        """
+        self._port, self._key, self._term_s, self._wanted = port, key, term_s, wanted
         self._takeover_s = term_s * _RATE_MARGIN + handover_s
         self._claim = f"{port.me.name} {port.me.incarnation}".encode()
         self._seen: Entry | None = None
@@ -44,6 +56,9 @@ class Lease:
 
     def _write(self, revision: int) -> None:
         sent_at_s = self._port.now_s()
+        if not self._wanted():
+            self._port.call_at(sent_at_s + self._term_s / _POLLS_PER_TERM, self.start)
+            return
 
         def on_written(new_revision: int | None) -> None:
             next_s = sent_at_s + self._term_s / _POLLS_PER_TERM

@@ -26,9 +26,10 @@ _KINDS = {
     "scheduler": _Kind(600_000, 45),  # The longest prompt is 512 KB.
     "pod": _Kind(128_000, 40),
     "control": _Kind(32_000, 2),  # Gates, controllers and the cloud.
+    "guest": _Kind(600_000, 10),  # Started by hand, in any role. It sends only while it holds a seat.
     "store": _Kind(300_000, 13),  # The store and its clients. Set aside, since we cannot pace it.
 }
-_KIND_OF_ROLE = {"scheduler": "scheduler", "prefill": "pod", "decode": "pod"}
+_KIND_OF_ROLE = {"scheduler": "scheduler", "prefill": "pod", "decode": "pod", "guest": "guest"}
 
 
 @dataclass(frozen=True)
@@ -44,6 +45,7 @@ class Shares:
             "scheduler": region.schedulers,
             "pod": region.quota_pods,
             "control": region.gates + fleet.controllers + 1,
+            "guest": region.guests,
             "store": 1,
         }
         share = link.reserved_bytes_per_s

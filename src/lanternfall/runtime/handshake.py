@@ -17,7 +17,9 @@ from msgspec import Struct
 from lanternfall.model.node import Member
 from lanternfall.runtime.frames import ProtocolError, frame
 
-VERSION = 1
+# Adding a kind of message, or a field with a default at the end of one, leaves both of these alone. Any other
+# change raises VERSION, and OLDEST_VERSION follows a release later, so that neighbours can always be mixed.
+VERSION, OLDEST_VERSION = 1, 1
 MAX_GREETING_BYTES = 1024
 
 
@@ -26,6 +28,7 @@ class _Hello(Struct):
     sender: Member
     to: str
     nonce: bytes
+    oldest_version: int = 1
 
 
 class Handshake:
@@ -52,7 +55,7 @@ class Handshake:
         return frame(self._proof(of_caller=True)) if calling else b""
 
     def _greet(self, to: str) -> bytes:
-        self._mine = msgspec.msgpack.encode(_Hello(VERSION, self._me, to, os.urandom(16)))
+        self._mine = msgspec.msgpack.encode(_Hello(VERSION, self._me, to, os.urandom(16), OLDEST_VERSION))
         return frame(self._mine)
 
     def _check(self, body: bytes) -> Member:
@@ -60,7 +63,7 @@ class Handshake:
             hello = msgspec.msgpack.decode(body, type=_Hello)
         except (ValueError, RecursionError):
             raise ProtocolError("not a greeting") from None
-        if hello.version != VERSION:
+        if hello.version < OLDEST_VERSION or hello.oldest_version > VERSION:
             raise ProtocolError(f"the peer speaks version {hello.version}, and this node {VERSION}")
         if hello.to != self._me.name or self._calling not in (None, hello.sender.name):
             raise ProtocolError("another node has that address now")

@@ -7,6 +7,7 @@ message must not end every stream on the node.
 
 import asyncio
 import logging
+import re
 import time
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
@@ -16,6 +17,7 @@ from typing import Any, Union
 import msgspec
 
 from lanternfall.link.pacer import Pacer
+from lanternfall.link.seat import Seat
 from lanternfall.model.messages import Bulk, Message, all_kinds
 from lanternfall.model.node import Charter, Member, Node, Store
 from lanternfall.runtime.channels import HANDSHAKE_S, Channel
@@ -31,6 +33,7 @@ log = logging.getLogger(__name__)
 
 _MAX_STRANGERS = 1024  # Connections that have not yet proved themselves. The oldest makes way.
 _DIAL_ROUND_TRIPS, _DIAL_SLACK_S = 3, 0.2
+_UNKNOWN_TAG = re.compile(r"Invalid value '\w+' - at `\$\[0\]`")
 
 
 class SocketPort:
@@ -42,6 +45,7 @@ class SocketPort:
         known: Iterable[Member] = (),
         via: Mapping[str, str] | None = None,
         tls: Tls | None = None,
+        is_guest: bool = False,
     ) -> None:
         self.me, self.store, self.rng = me, store, Random()
         self.roll = Roll(me, known, self._heard_at_s)
@@ -59,7 +63,10 @@ class SocketPort:
         self._outboxes: dict[str, Outbox] = {}
         self._bulk_outboxes: dict[str, Outbox] = {}  # Apart, so that tokens never wait behind cache.
         far_regions = self._fleet.region_named.keys() - {me.region}
-        self.pacers = {region: Pacer(self, self._fleet, region, self._post) for region in far_regions}
+        self.seat = Seat(self, self._fleet) if is_guest else None
+        self.pacers = {
+            region: Pacer(self, self._fleet, region, self._post, self.seat) for region in far_regions
+        }
         self._unflushed: list[Outbox] = []
         self._strangers: dict[Channel, None] = {}
         self._callers: dict[str, set[Channel]] = {}
@@ -218,6 +225,9 @@ class SocketPort:
         try:
             message = self._decode(body)
         except (ValueError, RecursionError) as error:
+            if _is_of_a_newer_kind(error):
+                self.troubles["unknown_kind"] += 1
+                return
             raise ProtocolError(f"a malformed message ({type(error).__name__})") from None
         self.received_messages += 1
         try:
@@ -258,3 +268,8 @@ class SocketPort:
     def _on_core_error(self) -> None:
         self.troubles["core_error"] += 1
         log.exception("the core raised an exception")
+
+
+def _is_of_a_newer_kind(error: Exception) -> bool:
+    """A later release may add kinds of message. To this one they are as if lost, which any message may be."""
+    return isinstance(error, msgspec.ValidationError) and bool(_UNKNOWN_TAG.fullmatch(str(error)))

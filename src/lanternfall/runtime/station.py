@@ -43,6 +43,7 @@ class Site:
     stores: Sequence[str]  # Nearest first.
     via: Mapping[str, str] = field(default_factory=dict)  # By region: the relay to go through, if any.
     tls: Tls | None = None
+    is_guest: bool = False  # The fleet file has no part of the links' shares for this node by name.
 
 
 class Station:
@@ -57,9 +58,23 @@ class Station:
         me = Member(site.name, site.role, site.region, incarnation, site.address)
         self.connection = Connection(site.stores, charter.secret, charter.fleet.stores, site.tls)
         self.control = Table(self.connection, CONTROL_TABLE)
-        self.port = SocketPort(me, charter, NatsStore(self.control), known, site.via, site.tls)
+        self.port = SocketPort(me, charter, NatsStore(self.control), known, site.via, site.tls, site.is_guest)
         members = Table(self.connection, MEMBERS_TABLE)
         self.membership = Membership(me, members, self.port.roll, self.port.spread_news)
+
+    async def take_seat(self) -> None:
+        """A guest waits here for its seat. Joining without one would draw work that it could not answer."""
+        if (seat := self.port.seat) is None:
+            return
+        log.info("waiting for a guest's seat")
+        seat.start()
+        keeping = asyncio.create_task(self.connection.keep())
+        try:
+            while not seat.is_held():
+                await asyncio.sleep(0.05)
+        finally:
+            keeping.cancel()
+            await asyncio.wait([keeping])
 
     @asynccontextmanager
     async def running(self, node: Node) -> AsyncIterator[None]:

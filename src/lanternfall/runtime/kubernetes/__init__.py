@@ -1,0 +1,1 @@
+"""Rents pods from Kubernetes: one cluster, or one namespace, for each region."""
