@@ -8,6 +8,7 @@ import tokenizers
 from hypothesis import given
 from hypothesis import strategies as st
 
+from lanternfall.api.characters import Characters
 from lanternfall.api.stops import StopMatcher
 from lanternfall.api.template import ChatTemplate
 from lanternfall.api.tokenizer import Tokenizer
@@ -100,11 +101,11 @@ def test_stops_match_as_if_token_by_token_whatever_the_batches_and_resumes(batch
         if found := [text.find(stop) for stop in stops if stop in text]:
             text = text[: min(found)]
             break
-    matcher, released, fed = StopMatcher(stops, PIECES), [], []
+    matcher, released, fed = StopMatcher(stops, Characters(PIECES, {})), [], []
     for number, batch in enumerate(batches):
         fed += batch
         if forgetful:  # A new matcher, which is given only what the client does not have.
-            matcher, batch = StopMatcher(stops, PIECES), fed[len(released) :]
+            matcher, batch = StopMatcher(stops, Characters(PIECES, {})), fed[len(released) :]
         released += matcher.release(batch, last=number == len(batches) - 1)
         if matcher.cut_characters:
             break

@@ -4,12 +4,12 @@ A stream's events differ only in their id and their tokens, so the rest is rende
 and each token's JSON is rendered once for the whole process.
 """
 
-from collections.abc import Sequence
 from typing import Any
 
 import msgspec
 import numpy as np
 
+from lanternfall.api.characters import Characters
 from lanternfall.api.intake import Order
 from lanternfall.model.reference import Tokens
 
@@ -23,9 +23,16 @@ to_json = msgspec.json.encode
 class Spelling:
     """Tokens as pieces of JSON."""
 
-    def __init__(self, texts: Sequence[str]) -> None:
+    def __init__(self, characters: Characters) -> None:
+        texts = characters.texts
+        self._is_fragment = np.zeros(len(texts), bool)
+        self._is_fragment[list(characters.fragments)] = True
         self._texts = np.array([to_json(text)[1:-1] for text in texts], object)
         self._numbers = np.array([b"%d" % token for token in range(len(texts))], object)
+
+    def is_plain(self, tokens: Tokens) -> bool:
+        """Whether each holds whole characters. If not, the texts that `of` gives are of no use."""
+        return not self._is_fragment.take(tokens).any()
 
     def of(self, tokens: Tokens) -> tuple[list[bytes], list[bytes]]:
         """The escaped text of each, and its id."""

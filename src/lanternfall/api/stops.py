@@ -6,26 +6,28 @@ is the same however the tokens are batched.
 """
 
 from bisect import bisect_left, bisect_right
-from collections.abc import Sequence
 from itertools import accumulate
+
+from lanternfall.api.characters import Characters
 
 
 class StopMatcher:
-    def __init__(self, stops: list[str], texts: Sequence[str]) -> None:
-        self._stops, self._texts = stops, texts
+    def __init__(self, stops: list[str], characters: Characters) -> None:
+        self._stops, self._characters = stops, characters
         self._held: list[int] = []
         self.cut_characters = 0  # Once a stop has matched: how much of the released text is not to be shown.
 
     def release(self, tokens: list[int], last: bool) -> list[int]:
         """The tokens that can now be sent. After a match, they run to the one that completed it."""
         held = self._held + tokens
-        pieces = [self._texts[token] for token in held]
+        pieces = self._characters.pieces(held)
         text, ends = "".join(pieces), list(accumulate(map(len, pieces)))
         if found := [(at, at + len(stop)) for stop in self._stops if (at := text.find(stop)) >= 0]:
             final = bisect_left(ends, min(end for _, end in found))
             self.cut_characters = ends[final] - min(at for at, end in found if end <= ends[final])
             return held[: final + 1]
-        clear = len(held) if last else bisect_right(ends, min(_opening(text, stop) for stop in self._stops))
+        clear = bisect_right(ends, min(_opening(text, stop) for stop in self._stops))
+        clear = len(held) if last else self._characters.whole(held[:clear])
         self._held = held[clear:]
         return held[:clear]
 

@@ -1,8 +1,8 @@
 """One reply on one connection, from submission to its last byte.
 
 Most tokens never pass through here: while a stream is `direct`, `Streams.deliver` writes them itself. All the
-rest (an ending, stop strings, a reply that is not streamed, a slow reader) goes by way of a backlog of bare
-token ids, four bytes each. So a slow reader holds up no pod, costs little, and still gets its whole reply.
+rest (an ending, stop strings, part of a character, a reply that is not streamed, a slow reader) goes by way of
+a backlog of bare token ids, four bytes each. So a slow reader holds up no pod, and still gets its whole reply.
 """
 
 import time
@@ -44,7 +44,8 @@ class Stream:
         self.leg, self.cached_tokens = (mark.leg + 1, mark.cached_tokens) if mark else (0, 0)
         self._streams = streams
         self._shape = Shape(order, streams.model)
-        self._matcher = StopMatcher(order.stops, streams.tokenizer.texts) if order.stops else None
+        self._characters = streams.tokenizer.characters
+        self._matcher = StopMatcher(order.stops, self._characters) if order.stops else None
         self._backlog = array("I")
         self.plans: list[tuple[float, Placement]] = []  # Each with the time that it took over.
         self._placement: Placement | None = None
@@ -105,13 +106,15 @@ class Stream:
                 self._answer_whole()
             return
         while len(self._backlog) >= 2 * _EVENT_TOKENS and not connection.congested:
-            connection.send(self._event(_EVENT_TOKENS, GOES_ON))
+            count = self._characters.whole(self._backlog[:_EVENT_TOKENS])
+            connection.send(self._event(count or _EVENT_TOKENS, GOES_ON))
         if not connection.congested:
             if self.end:
                 self._finish_events()
-            elif self._backlog:
-                connection.send(self._event(len(self._backlog), GOES_ON))
-        self.direct = connection.chunked and not (connection.congested or self._matcher or self.end)
+            elif count := self._characters.whole(self._backlog):
+                connection.send(self._event(count, GOES_ON))
+        is_held_up = connection.congested or self._matcher or self._backlog
+        self.direct = connection.chunked and not (is_held_up or self.end)
 
     def on_disconnect(self) -> None:
         self._streams.withdraw(self)
@@ -169,7 +172,9 @@ class Stream:
         self.position, self.crc = self.position + count, crc32(tokens, self.crc)
         texts, numbers = self._streams.spelling.of(np.frombuffer(tokens, np.uint32))
         if end and self._matcher and (cut := self._matcher.cut_characters):
-            texts = [to_json(self._streams.tokenizer.decode(tokens.tolist())[:-cut])[1:-1]]
+            texts = [to_json("".join(self._characters.pieces(tokens))[:-cut])[1:-1]]
+        elif not self._characters.are_plain(tokens):
+            texts = [to_json(self._characters.text(tokens))[1:-1]]
         return b"".join(texts), b",".join(numbers)
 
     def _mark(self, end: int) -> bytes:

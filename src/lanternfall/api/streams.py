@@ -60,7 +60,7 @@ class Streams:
             notary,
             ledger,
         )
-        self.spelling = Spelling(tokenizer.texts)
+        self.spelling = Spelling(tokenizer.characters)
         self.open: set[Stream] = set()
         self._desk, self._metrics, self._witness = desk, metrics, witness
         self._slots: dict[int, Stream] = {}
@@ -155,6 +155,7 @@ class Streams:
         counts = rows[:, COUNT]
         tokens = rows[:, TOKENS:][counts[:, None] > _COLUMNS]
         packed, (texts, numbers) = tokens.tobytes(), self.spelling.of(tokens)
+        is_plain = self.spelling.is_plain(tokens)
         now_s, stream_at, stop = time.monotonic(), self._slots.get, 0
         for slot, count, end in zip(
             rows[:, SLOT].tolist(), counts.tolist(), rows[:, END].tolist(), strict=True
@@ -165,7 +166,7 @@ class Streams:
                 continue
             if not stream.first_token_s:
                 self._first_token(stream, now_s)
-            if end or not stream.direct:
+            if end or not (stream.direct and is_plain):
                 stream.take(tokens[start:stop].tolist(), end)
                 continue
             position = stream.position = stream.position + count

@@ -17,6 +17,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
+from lanternfall.api.characters import Characters
 from lanternfall.model.blocks import TOKEN_BYTES
 from lanternfall.model.errors import InputError
 from lanternfall.model.reference import Tokens
@@ -26,6 +27,8 @@ Encode = Callable[[list[str], bool], list[bytes]]  # Texts, and whether to treat
 # A scheduler is one core's worth of work. Thread pools only add spinning.
 _ONE_THREAD = {"RAYON_NUM_THREADS": "1", "FASTOKENS_BPE_THREADS": "1"}
 _ALPHABET_PIECE = re.compile("[Ġ▁ ][a-z]{3,}")  # Vocabularies spell a space in one of these ways.
+
+_LONE_BYTE = re.compile("<0x([0-9A-F]{2})>")
 
 
 class Tokenizer:
@@ -45,12 +48,13 @@ class Tokenizer:
     @cached_property
     def texts(self) -> list[str]:
         """The text of each id. A token that holds part of a character has U+FFFD in its place."""
-        spec = self._read()
-        byte_level = b'"ByteLevel"' in msgspec.json.encode([spec.get("decoder"), spec.get("pre_tokenizer")])
-        spell = _from_byte_level if byte_level else _from_metaspace
-        known = {token: spell(piece) for token, piece in _pieces(spec).items()}
-        known |= {added["id"]: added["content"] for added in spec.get("added_tokens") or ()}
-        return [known.get(token, "") for token in range(max(known) + 1)]
+        return self._spelling[0]
+
+    @cached_property
+    def characters(self) -> Characters:
+        """How a reply is spelled. As in vLLM, control tokens such as its end have no text."""
+        texts, fragments, controls = self._spelling
+        return Characters(["" if token in controls else text for token, text in enumerate(texts)], fragments)
 
     @property
     def vocabulary_size(self) -> int:
@@ -66,6 +70,17 @@ class Tokenizer:
 
     def decode(self, tokens: Tokens | list[int]) -> str:
         return "".join(map(self.texts.__getitem__, tokens))
+
+    @cached_property
+    def _spelling(self) -> tuple[list[str], dict[int, bytes], set[int]]:
+        spec = self._read()
+        byte_level = b'"ByteLevel"' in msgspec.json.encode([spec.get("decoder"), spec.get("pre_tokenizer")])
+        spell, added = _from_byte_level if byte_level else _from_metaspace, spec.get("added_tokens") or ()
+        known = {token: spell(piece) for token, piece in _pieces(spec).items()}
+        known |= {each["id"]: each["content"].encode() for each in added}
+        texts = [known.get(token, b"").decode(errors="replace") for token in range(max(known) + 1)]
+        fragments = {token: known[token] for token, text in enumerate(texts) if "\ufffd" in text}
+        return texts, fragments, {each["id"] for each in added if each.get("special")}
 
     @cached_property
     def _encode(self) -> Encode:
@@ -140,9 +155,11 @@ def _pieces(spec: dict[str, Any]) -> dict[int, str]:
 _UNPRINTABLE_BYTES = dict(enumerate([*range(33), *range(127, 161), 173], start=256))
 
 
-def _from_byte_level(piece: str) -> str:
-    return piece.translate(_UNPRINTABLE_BYTES).encode("latin-1", "replace").decode(errors="replace")
+def _from_byte_level(piece: str) -> bytes:
+    return piece.translate(_UNPRINTABLE_BYTES).encode("latin-1", "replace")
 
 
-def _from_metaspace(piece: str) -> str:
-    return piece.replace("▁", " ")
+def _from_metaspace(piece: str) -> bytes:
+    if lone_byte := _LONE_BYTE.fullmatch(piece):
+        return bytes.fromhex(lone_byte[1])
+    return piece.replace("▁", " ").encode()

@@ -116,6 +116,7 @@ def node(
         bool, Option("--rented", help="For a pod that such a controller made, within its quota.")
     ] = False,
     log_to_stdout: Annotated[bool, Option("--log-to-stdout", help="As well as to its file.")] = False,
+    engine: Annotated[str | None, Option(metavar="URL", help="The vLLM server that a pod wraps.")] = None,
 ) -> None:
     """Add one node to a running cluster, until interrupted."""
     from lanternfall.cluster import launch
@@ -149,6 +150,7 @@ def node(
         port=port,
         http_port=http_port,
         tls=Tls(tls) if tls else None,
+        engine=engine,
         rented=rented,
         log_to_stdout=log_to_stdout,
         on_starting=announce,

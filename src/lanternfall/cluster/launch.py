@@ -1,11 +1,13 @@
 """Turns what the user asked for into a `Setup`, and runs it: a machine's share of a fleet, or one node."""
 
 import asyncio
+import dataclasses
 import fcntl
 import os
 import shutil
 import socket
 from collections.abc import Callable, Sequence
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -22,9 +24,10 @@ from lanternfall.cluster.ports import CountedPorts, FreePorts
 from lanternfall.cluster.roles import run_core
 from lanternfall.cluster.roster import ROSTER_FILE, Roster
 from lanternfall.cluster.setup import Setup, bind_host_for, own_secret
+from lanternfall.engines.pod import EnginePod
 from lanternfall.model.errors import InputError
 from lanternfall.model.fleet import Fleet
-from lanternfall.model.node import POD_ROLES, Role, starting_nodes
+from lanternfall.model.node import POD_ROLES, Role, engine_urls, starting_nodes
 from lanternfall.runtime.cores import Cores
 from lanternfall.runtime.files import read_if_present, write_atomically
 from lanternfall.runtime.logs import log_to
@@ -93,6 +96,7 @@ def node(
     tls: Tls | None,
     rented: bool,
     log_to_stdout: bool,
+    engine: str | None,
     on_starting: Callable[[str], None],
 ) -> None:
     """Runs one core in this process until SIGTERM. The layout comes from the store."""
@@ -103,6 +107,10 @@ def node(
     invitation = fetch(stores, secret, tls, state / f"{name}.invitation")
     layout = replace(invitation.layout, hosts=(*invitation.layout.hosts, host))
     is_guest = _is_guest(layout, name, role, region, rented)
+    if bool(engine) != (is_guest and role in POD_ROLES and bool(engine_urls(layout.fleet))):
+        raise InputError("--engine is for a pod that is added to a fleet with `engines`, which must have it")
+    if engine:
+        cores = dataclasses.replace(cores, pod=partial(EnginePod, url=engine))
     machine, free = len(layout.hosts) - 1, FreePorts(bind_host_for(host))
     spec = Spec(name, role, region, machine, port or free.take(), http_port or free.take())
     alphabet = np.frombuffer(invitation.alphabet, np.uint32)

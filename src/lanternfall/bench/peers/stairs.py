@@ -23,7 +23,7 @@ from lanternfall.bench.workloads.shapes import LogNormal
 from lanternfall.model.fleet import Fleet
 
 # Seconds, and the load. The first is the warm-up, and the second is where CPU and memory are read.
-STEPS = ((20, 0.5), (15, 0.5), (10, 0.6), (10, 0.7), (10, 0.8), (10, 0.9), (10, 1.0), (10, 1.1), (10, 1.2))
+STEPS = ((15, 0.3), (15, 0.3), *((10, tenths / 10) for tenths in range(4, 11)))
 _ENDS_S = [sum(seconds for seconds, _ in STEPS[: number + 1]) for number in range(len(STEPS))]
 _PATIENCE_S = 30.0  # Only our schedulers send keep-alives, so silence must not count against the others.
 

@@ -1,0 +1,36 @@
+import pytest
+from msgspec.structs import replace
+
+from lanternfall.engines.mirror import Mirror
+from lanternfall.model.blocks import PrefixHasher
+from lanternfall.model.cost import Profile
+from lanternfall.model.fleets import problems
+from tests.engines.rig import wrapping
+
+BLOCK_BYTES = 512
+
+
+def blocks(*fillers: bytes) -> tuple[bytes, bytes]:
+    tokens = b"".join(filler * BLOCK_BYTES for filler in fillers)
+    return PrefixHasher(b"secret").chain(b"root", tokens), tokens
+
+
+def test_a_full_mirror_forgets_a_prompts_end_first_and_tells_those_who_had_heard():
+    mirror, (hashes, tokens) = Mirror("pod", "home", capacity_blocks=3), blocks(b"a", b"b")
+    mirror.add(hashes, tokens, "far")
+    assert {change.audience for change in mirror.take_changes()} == {"home", "far"}
+    mirror.add(*blocks(b"c", b"d"), "home")
+    assert mirror.prefix(hashes) == tokens[:BLOCK_BYTES]
+    changes = {change.audience: (len(change.added), change.removed) for change in mirror.take_changes()}
+    assert changes == {"home": (16, hashes[8:]), "far": (0, hashes[8:])}
+
+
+@pytest.mark.parametrize(
+    ("region", "fleet", "complaint"),
+    [({"decode_pods": 2}, {}, "a server for each"), ({}, {"controllers": 1}, "`controllers` must be 0")],
+)
+def test_no_simulated_pod_may_join_real_ones(region, fleet, complaint):
+    sound = wrapping(["http://engine:8000"], Profile())
+    assert not list(problems(sound))
+    unsound = replace(sound, regions=(replace(sound.regions[0], **region),), **fleet)
+    assert complaint in next(problems(unsound))

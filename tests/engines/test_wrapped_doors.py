@@ -1,0 +1,106 @@
+"""Each half of vLLM's dialect tests the other: one cluster's pod doors are another cluster's engines."""
+
+import json
+import os
+import signal
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from urllib.error import HTTPError
+
+import pytest
+from msgspec.structs import replace
+
+from lanternfall.api.tokenizer import load_tokenizer
+from lanternfall.bench.peers.stands import one_region
+from lanternfall.cluster.handle import Cluster
+from lanternfall.engines.client import KEY_VARIABLE
+from lanternfall.model import reference
+from lanternfall.model.cost import Profile
+from tests.cluster.live import eventually, fetch, named
+from tests.engines.rig import Reply, ask, await_engines, plan_of, wrapping
+
+pytestmark = pytest.mark.live
+
+
+@pytest.fixture(scope="module")
+def doors() -> Iterator[Cluster]:
+    with Cluster.start(replace(one_region(1, 2, Profile()), pod_doors=True)) as running:
+        yield running
+
+
+@pytest.fixture
+def wrap(doors, start_cluster, monkeypatch):
+    def start(prefill_pods: int) -> Cluster:
+        monkeypatch.setenv(KEY_VARIABLE, doors.api_key)
+        pods = doors.nodes("prefill")[:prefill_pods] + doors.nodes("decode")
+        cluster = start_cluster(wrapping([pod.url for pod in pods], Profile(), prefill_pods))
+        await_engines(cluster)
+        return cluster
+
+    return start
+
+
+def prompt_from(first: int, length: int = 3000) -> list[int]:
+    return list(range(first, first + length))
+
+
+def expected(prompt: list[int], count: int) -> list[int]:
+    return reference.reply(prompt, load_tokenizer().alphabet, count, ignore_eos=True)[0]
+
+
+def test_a_decode_door_fetches_the_cache_that_a_prefill_door_made(doors):
+    prefill, decode, prompt = doors.nodes("prefill")[0], doors.nodes("decode")[0], prompt_from(1000)
+    body = {"prompt": prompt, "max_tokens": 1, "return_token_ids": True}
+    first = json.loads(fetch(doors, f"{prefill.url}/v1/completions", body))
+    assert first["choices"][0]["token_ids"] == expected(prompt, 1)
+    before_s = doors.pod_usage()[decode.name].prefill_lane_s
+    reply = ask(decode.url, doors.api_key, prompt, 20, kv_transfer_params=first["kv_transfer_params"])
+    assert (reply.tokens, reply.finish_reason, reply.cached_tokens) == (expected(prompt, 20), "length", 0)
+    assert doors.pod_usage()[decode.name].prefill_lane_s - before_s < Profile().prefill_s(len(prompt)) / 4
+    assert ask(decode.url, doors.api_key, prompt, 2).cached_tokens == 2944
+
+
+def test_a_door_wants_a_key_and_a_prefill_pod_does_not_decode(doors):
+    for role, key, status in (("decode", "wrong", 401), ("prefill", doors.api_key, 503)):
+        with pytest.raises(HTTPError) as refusal:
+            ask(doors.nodes(role)[0].url, key, [1, 2, 3], 5)
+        assert refusal.value.code == status
+
+
+def test_wrapped_engines_hand_cache_over(wrap):
+    cluster = wrap(prefill_pods=1)
+    url, prompts = cluster.nodes("scheduler")[0].url, [prompt_from(5000 + n, 20_000) for n in range(8)]
+
+    def ask_twice(prompt: list[int]) -> list[dict]:
+        """The second offer leaves out the prefix, which then only the prefill pod has."""
+        plans = []
+        for asked in (prompt, prompt + prompt[:4000]):
+            reply = eventually(lambda asked=asked: ask(url, cluster.api_key, asked, 12))
+            assert reply.tokens == expected(asked, 12)
+            plans.append(plan_of(cluster, reply) | {"hit": reply.cached_tokens})
+        return plans
+
+    with ThreadPoolExecutor(len(prompts)) as threads:
+        plans = [plan for both in threads.map(ask_twice, prompts) for plan in both]
+    apart = [plan for plan in plans if plan["prefill_pod"] != plan["decode_pod"]]
+    assert {plan["transport"] for plan in apart} <= {"ship", "reuse"}
+    assert {plan["hit"] > 0 for plan in apart} == {False, True}
+
+
+def test_a_stream_outlives_its_engine_and_then_its_scheduler(doors, wrap):
+    cluster = wrap(prefill_pods=0)
+    (first, second), key, prompt = cluster.nodes("scheduler"), cluster.api_key, prompt_from(9000)
+    opening = eventually(lambda: ask(first.url, key, prompt, 4))
+    time.sleep(1)  # For the pod's report.
+    prompt, reply = prompt + opening.tokens + prompt[:300], Reply()
+    events = reply.follow(first.url, key, prompt, 200)
+    next(count for count in events if count >= 10)
+    pod = plan_of(cluster, reply)["decode_pod"]
+    assert pod == plan_of(cluster, opening)["decode_pod"]
+
+    os.kill(doors.nodes("decode")[int(pod[-1])].pid, signal.SIGKILL)
+    next(count for count in events if count >= 80)
+    os.kill(named(cluster, first.name).pid, signal.SIGKILL)
+    list(reply.follow(second.url, key, prompt, 200))
+    assert (reply.tokens, reply.finish_reason, reply.cached_tokens) == (expected(prompt, 200), "length", 2944)
