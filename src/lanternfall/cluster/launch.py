@@ -107,7 +107,8 @@ def node(
     invitation = fetch(stores, secret, tls, state / f"{name}.invitation")
     layout = replace(invitation.layout, hosts=(*invitation.layout.hosts, host))
     is_guest = _is_guest(layout, name, role, region, rented)
-    if bool(engine) != (is_guest and role in POD_ROLES and bool(engine_urls(layout.fleet))):
+    listed = engine_urls(layout.fleet)
+    if bool(engine) != (role in POD_ROLES and bool(listed) and name not in listed):
         raise InputError("--engine is for a pod that is added to a fleet with `engines`, which must have it")
     if engine:
         cores = dataclasses.replace(cores, pod=partial(EnginePod, url=engine))

@@ -25,6 +25,7 @@ from lanternfall.link.gate import Gate
 from lanternfall.model.messages.cloud import CLOUD_NODE
 from lanternfall.model.messages.control import Drain
 from lanternfall.model.node import POD_ROLES, Node, starting_nodes
+from lanternfall.pod.core import Pod
 from lanternfall.runtime.core_metrics import CoreMetrics
 from lanternfall.runtime.logs import log_to
 from lanternfall.runtime.metrics import StationMetrics
