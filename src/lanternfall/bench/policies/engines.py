@@ -93,8 +93,7 @@ def stock_pod(rule: Rule) -> type[Pod]:
             super().can_prefill(job)  # For its quote alone.
             wait_s = job.answer.ready_in_s - self.lanes.alone_s(job.task)
             saved_s = self.lanes.profile.work_s(job.task.done_tokens, 0)
-            is_late = rule.refuses_late and job.ready_s > job.task.due_s
-            return job.task.urgent or (wait_s <= rule.refuse_wait_s + rule.patience * saved_s and not is_late)
+            return job.task.urgent or wait_s <= rule.refuse_wait_s + rule.patience * saved_s
 
     class StockPod(Pod):
         retention_kind, admission_kind = Retention, QueueBound

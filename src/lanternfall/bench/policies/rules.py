@@ -29,9 +29,8 @@ class Rule:
     patience: float = 2.0  # unless the extra wait is under this many times what its cache saves.
     refuse_wait_s: float = 0.5  # The same two, as the pod applies them to its true queue.
     takes_turns: float = 1.0  # 1 for `TakingTurns`, 0 for `FirstCome`.
-    refuses_late: float = 0.0  # 1 if a pod also refuses what would be late.
     overflow_from: float = 0.6  # The occupancy above which a region's lanes start to look dear,
-    overflow_slope: float = 0.5  # and how fast.
+    overflow_slope: float = 0.0  # and how fast.
     local_tokens: float = 0.0  # A prefill shorter than this stays on the decode pod.
     mixed_steps: float = 0.0  # 1 for `MixedLanes`.
 
