@@ -55,6 +55,17 @@ def test_too_long_a_prompt_is_cut_and_counted(replay):
     assert (scenario.truncated, calls[1].prompt_tokens, calls[1].max_tokens) == (1, 127_995, 5)
 
 
+def test_a_reply_that_is_cut_is_counted_too(replay):
+    scenario, _ = replay({"input_length": 10, "output_length": 130_000})
+    assert scenario.truncated == 1
+
+
+def test_a_trace_stamped_with_unix_times_starts_at_once_but_a_short_lead_is_kept(replay):
+    _, arrivals = replay({"timestamp": 1.7e12 + 500}, {"timestamp": 1.7e12})
+    assert [arrival.at_s for arrival in arrivals] == [0, 0.5]
+    assert replay({"timestamp": 30_000})[1][0].at_s == 30
+
+
 def test_azure_csv(replay):
     header = "TIMESTAMP,ContextTokens,GeneratedTokens"
     _, arrivals = replay(header, "2023-11-16 18:15:46.6805900,374,44", "2023-11-16 18:15:50.9951690,396,109")

@@ -53,21 +53,52 @@ def storm(seed, reserved_gbps, seconds=90):
             cluster.add("a-scheduler-0", "scheduler", "a", Node)
         rig.run(0.2)
         assert len(rig.owners()) <= 1
+    salvo(rig, reserved_gbps)
     return rig.link.reading()
 
 
-@pytest.mark.parametrize(("seed", "reserved_gbps"), [(0, 0.15), (1, 0.4), (2, 1), (3, 20)])
-def test_the_share_holds_through_pauses_failover_and_store_loss(seed, reserved_gbps):
+def salvo(rig, reserved_gbps):
+    """Senders that flood never save up a burst. So they all rest, and then spend theirs at once, beside cache."""
+    fleet = rig.cluster.charter.fleet
+    rig.run(6)
+    for pod in range(8):
+        rig.send(reserved_gbps * GB / 32, pod=pod)
+    rig.run(0.5)
+    for host in rig.cluster.hosts.values():
+        if host.me.region == "a" and host.me.role != "link":
+            allowance = Shares(fleet, fleet.links[0]).allowance(host.me.role)
+            message = filler(int(allowance.burst_bytes / 20))
+            for _ in range(int(20 * allowance.bytes_per_s / allowance.burst_bytes)):
+                host.send("b-pod-1", message)
+    rig.run(2)
+
+
+# On the narrowest link the gate and every pacer together can reach only 53% of the share, so 60% cannot be asked.
+@pytest.mark.parametrize(
+    ("seed", "reserved_gbps", "least_peak"), [(0, 0.15, 0.5), (1, 0.4, 0.6), (2, 1, 0.6), (3, 20, 0.6)]
+)
+def test_the_share_holds_through_pauses_failover_and_store_loss(seed, reserved_gbps, least_peak):
     reading = storm(seed, reserved_gbps)
     assert reading.violations == 0
-    # The storm must really have pressed on the limit. On a narrow link, half the share is fixed allowances.
+    # The storm must really have pressed on the limit, and on the leased part of it.
     fleet = two_regions(1, reserved_gbps)
+    assert reading.peak_bytes_per_s > least_peak * fleet.links[0].reserved_bytes_per_s
     assert reading.peak_bytes_per_s > 0.75 * Shares(fleet, fleet.links[0]).leased_bytes_per_s
 
 
 def test_the_meter_catches_a_gate_that_does_not_pace(monkeypatch):
     monkeypatch.setattr(Pace, "take", lambda *_: None)
     assert storm(1, 0.4, seconds=10).violations
+
+
+def test_the_meter_catches_a_gate_that_paces_to_the_whole_share(monkeypatch):
+    def to_the_whole_share(self, fleet, link, now_s):
+        rightly(self, fleet, link, now_s)
+        self._most_bytes_per_s, self._framing_bytes = link.reserved_bytes_per_s, 0
+
+    rightly = Pace.__init__
+    monkeypatch.setattr(Pace, "__init__", to_the_whole_share)
+    assert storm(2, 1).violations
 
 
 def test_the_meter_catches_senders_that_skip_their_pacers(monkeypatch):

@@ -27,6 +27,7 @@ from lanternfall.model.reference import MASK, mix
 from lanternfall.world.events import Event, Partition, SetBootFailures, SetLink
 
 _BLOCK_TOKENS = 512
+_LONGEST_LEAD_MS = 3_600_000  # A trace that starts later holds clock times, or was cut from a longer one.
 _AZURE_COLUMNS = ["TIMESTAMP", "ContextTokens", "GeneratedTokens"]
 
 
@@ -52,7 +53,10 @@ def replay(
     homes: dict[object, str] = {}
     tenants: dict[object, str] = {}
     arrivals, truncated = [], 0
-    for number, line in _read_trace(path):
+    lines = list(_read_trace(path))
+    first_ms = min((line.timestamp for _, line in lines), default=0)
+    origin_ms = first_ms if first_ms > _LONGEST_LEAD_MS else 0
+    for number, line in lines:
         if line.region is not None and line.region not in regions:
             raise InputError(f"{path}, line {number}: `region` {line.region} is not in fleet {fleet.name}")
         # Many conversations share a first block, the system prompt. Few share two.
@@ -63,7 +67,7 @@ def replay(
         reply_tokens = min(max(line.output_length, 1), MAX_CONTEXT_TOKENS - _BLOCK_TOKENS)
         prompt_tokens = min(line.input_length, MAX_CONTEXT_TOKENS - reply_tokens)
         arrival = Arrival(
-            at_s=(line.timestamp / 1000 + rng.random() * smear_s) / speedup,
+            at_s=((line.timestamp - origin_ms) / 1000 + rng.random() * smear_s) / speedup,
             region=line.region or home,
             tenant=tenants.setdefault(line.tenant, f"tenant-{len(tenants)}"),
             context=(),
@@ -74,7 +78,7 @@ def replay(
         )
         if arrival.at_s < until_s:
             arrivals.append(arrival)
-            truncated += prompt_tokens < line.input_length
+            truncated += prompt_tokens < line.input_length or reply_tokens < line.output_length
     if not arrivals:
         raise InputError(f"{path}: the trace has no requests to replay")
     arrivals.sort(key=lambda arrival: arrival.at_s)

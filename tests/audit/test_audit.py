@@ -1,0 +1,110 @@
+"""The outside audit passes an honest record, names each spoiled one, and passes a real cluster under faults."""
+
+import subprocess
+import sys
+from dataclasses import replace
+from pathlib import Path
+
+import pytest
+
+from tools.audit import judge, outcomes, streams
+from tools.audit.faults import BLACKOUT
+from tools.audit.oracle import Oracle, state_of
+from tools.audit.record import Attempt, Bookmark, Chunk, Exchange, Fault, Lookup, Reading, Record
+
+ORACLE = Oracle({token: f" w{token}" for token in range(1000, 5096)})
+ROOT = Path(__file__).parents[2]
+
+
+def honest():
+    """Four tokens, cut off after two and resumed elsewhere, with a deadline at 40 s."""
+    body = {"stream": True, "max_tokens": 4}
+    reply = ORACLE.reply([1, 2, 3], body)
+    usage = {"prompt_tokens": 3, "completion_tokens": 4, "prompt_tokens_details": {"cached_tokens": 0}}
+    first = Attempt("a", 0, status=200, request_id="r", closed="left", closed_s=2)
+    first.chunks = [Chunk(0, "0", [], ""), Chunk(1, "2", reply.tokens[:2], reply.text[:12])]
+    second = Attempt("b", 2, Bookmark("2", 2, 12), 200, request_id="r", closed="cleanly", closed_s=3)
+    second.chunks = [Chunk(3, "4", reply.tokens[2:], reply.text[12:])]
+    second.finish_reason, second.done, second.usage = "length", True, usage
+    outcome = {"status": "completed", "final": True, "usage": usage, "error": None, "transport": "reuse"}
+    outcome |= {"prefill_pod": "p", "decode_pod": "d", "reason": "cheapest"}
+    lookups = [Lookup(at_s, "a", 200, dict(outcome)) for at_s in (4, 71)]
+    exchange = Exchange("steady", "/v1/completions", body, 3, reply, 40, [first, second], lookups)
+    return Record(0, 80, True, [exchange], pulses={name: [n / 4 for n in range(320)] for name in "ab"})
+
+
+def broken(record):
+    found = judge.findings(record).items()
+    return {
+        promise for promise, lines in found if any(not line.startswith(streams.EXCUSED) for line in lines)
+    }
+
+
+def test_the_oracle_gives_the_published_examples():
+    assert (state_of([1, 2, 3]), state_of(range(6000))) == (0xEDBE5CA3654F5804, 0x5E15ABE91F93436D)
+    assert ORACLE.reply([1, 2, 3], {"max_tokens": 6}).tokens == [1074, 2312, 3022, 2468, 4246, 2870]
+
+
+def test_the_audit_imports_nothing_of_the_system():
+    script = "import sys, tools.audit.judge, tools.audit.probes; sys.exit('lanternfall' in sys.modules)"
+    subprocess.run([sys.executable, "-c", script], cwd=ROOT, check=True)
+
+
+def test_an_honest_record_passes():
+    assert not broken(honest())
+
+
+SPOILED_ATTEMPTS = {
+    "a short reply": (streams.exact, 1, {"chunks": []}),
+    "a token repeated by a resume": (streams.exact, 1, {"after": Bookmark("3", 3, 18)}),
+    "another finish reason": (streams.exact, 1, {"finish_reason": "stop"}),
+    "a wrong token in a broken stream": (streams.unchanged, 0, {"chunks": [Chunk(1, "1", [9], " w1074")]}),
+    "a late ending": (streams.ends_in_time, 1, {"closed_s": 40.1}),
+    "no ending": (streams.ends_in_time, 1, {"done": False, "closed": "broken"}),
+    "a clean close with no ending": (streams.never_closes_quietly, 0, {"closed": "cleanly"}),
+    "shortage after the 200": (streams.refuses_at_the_door, 1, {"error": {"code": "no_capacity"}}),
+    "no Retry-After": (streams.refuses_at_the_door, 0, {"status": 429}),
+    "a refused resume": (streams.resumes_anywhere, 1, {"status": 429}),
+    "a resume under a new id": (streams.resumes_anywhere, 1, {"request_id": "other"}),
+    "no keep-alive": (streams.keeps_alive, 0, {"silences": [(0.5, 1.7)]}),
+}
+
+
+@pytest.mark.parametrize(("check", "number", "changes"), SPOILED_ATTEMPTS.values(), ids=SPOILED_ATTEMPTS)
+def test_a_spoiled_stream_is_named(check, number, changes):
+    record = honest()
+    attempts = record.exchanges[0].attempts
+    attempts[number] = replace(attempts[number], **changes)
+    assert check.__doc__ in broken(record)
+
+
+SPOILED_OUTCOMES = {
+    "not final in time": (outcomes.is_known, 1, {"final": False}),
+    "changed after it was final": (outcomes.is_settled, 1, {"status": "failed"}),
+    "not what the client saw": (outcomes.is_true, 0, {"status": "cancelled"}),
+    "counted twice": (outcomes.is_true, 0, {"usage": {"prompt_tokens": 3, "completion_tokens": 6}}),
+}
+
+
+@pytest.mark.parametrize(("check", "number", "changes"), SPOILED_OUTCOMES.values(), ids=SPOILED_OUTCOMES)
+def test_a_spoiled_outcome_is_named(check, number, changes):
+    record = honest()
+    record.exchanges[0].lookups[number].body |= changes
+    assert check.__doc__ in broken(record)
+
+
+def test_an_excess_a_leak_and_an_idle_blackout_are_named():
+    record = honest()
+    record.excesses.append("a wire's meter read 1")
+    record.memory = [Reading(at_s, "a", "scheduler", 0, 200 + at_s / 30) for at_s in range(0, 900, 5)]
+    record.faults.append(Fault(BLACKOUT, 10, 70, []))
+    checks = judge.within_limits, judge.memory_is_flat, judge.serves_without_a_store
+    assert broken(record) == {check.__doc__ for check in checks}
+
+
+@pytest.mark.live
+def test_a_real_cluster_keeps_its_promises_under_a_fault_every_three_seconds(tmp_path):
+    options = ["--seconds", "20", "--fault-every", "3", "--rate", "6", "--deadline", "15", "--burst", "0"]
+    command = [sys.executable, "-m", "tools.audit", *options, "--out", tmp_path]
+    audit = subprocess.run(command, cwd=ROOT, capture_output=True, text=True)
+    assert audit.returncode == 0, audit.stdout + audit.stderr

@@ -1,0 +1,108 @@
+"""Holds a record against every promise, and says so in a report that ends with the verdict."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from statistics import median
+
+from tools.audit import outcomes, streams
+from tools.audit.faults import BLACKOUT
+from tools.audit.record import Exchange, Reading, Record
+from tools.audit.streams import EXCUSED
+
+SETTLED_S = 300  # Of a process's life. Until then its caches are filling.
+MOST_GROWTH_MB_PER_MINUTE = 1
+
+
+def within_limits(record: Record) -> Iterator[str]:
+    """5. No pod reports more memory than it has, and no link's meter a second over its share."""
+    yield from dict.fromkeys(record.excesses)
+
+
+def serves_without_a_store(record: Record) -> Iterator[str]:
+    """With every store and controller down, most requests are still served."""
+    for fault in (fault for fault in record.faults if fault.what == BLACKOUT):
+        sent = [e for e in record.exchanges if fault.from_s < e.attempts[0].sent_s < fault.until_s]
+        served = sum(any(made.completed for made in exchange.attempts) for exchange in sent)
+        if served * 2 <= len(sent):
+            yield f"only {served} of {len(sent)} completed"
+
+
+def memory_is_flat(record: Record) -> Iterator[str]:
+    """No process that has lived ten minutes still grows by a megabyte a minute."""
+    for life in lives(record):
+        if life[-1].at_s - life[0].at_s > 2 * SETTLED_S and growth(life) > MOST_GROWTH_MB_PER_MINUTE:
+            yield f"{life[0].name} grows by {growth(life):.1f} MB a minute, to {life[-1].resident_mb:.0f} MB"
+
+
+def lives(record: Record) -> list[list[Reading]]:
+    found = defaultdict(list)
+    for reading in record.memory:
+        found[reading.name, reading.born].append(reading)
+    return list(found.values())
+
+
+def growth(life: list[Reading]) -> float:
+    """In MB a minute, from the third quarter of a life to the fourth."""
+    third, fourth = life[len(life) // 2 : len(life) * 3 // 4 + 1], life[len(life) * 3 // 4 :]
+    grown_mb = median(r.resident_mb for r in fourth) - median(r.resident_mb for r in third)
+    return grown_mb * 60 / max(1, median(r.at_s for r in fourth) - median(r.at_s for r in third))
+
+
+def findings(record: Record) -> dict[str, list[str]]:
+    """Each promise, in its check's own words, with its breaches."""
+    found = {}
+    for check in (*streams.CHECKS, *outcomes.CHECKS):
+        found[str(check.__doc__)] = [
+            f"{line} [{label(record, exchange)}]"
+            for exchange in record.exchanges
+            for line in check(record, exchange)
+        ]
+    for overall in (within_limits, serves_without_a_store, memory_is_flat):
+        found[str(overall.__doc__)] = list(overall(record))
+    return found | {probe: [complaint] if complaint else [] for probe, complaint in record.probes.items()}
+
+
+def label(record: Record, exchange: Exchange) -> str:
+    first = exchange.attempts[0]
+    return f"{exchange.manner}, sent at {first.sent_s - record.from_s:.1f} s, {first.request_id}"
+
+
+def fate(exchange: Exchange) -> str:
+    if not exchange.accepted:
+        return str(exchange.attempts[0].status or "unanswered")
+    if ending := exchange.ending:
+        return ending.error["code"] if ending.error else "completed"
+    return "no ending"
+
+
+def report(record: Record) -> bool:
+    attempts = [made for exchange in record.exchanges for made in exchange.attempts]
+    resumes = sum(bool(made.after) and made.status == 200 for made in attempts)
+    print(f"\n{len(record.exchanges)} requests, {resumes} resumes and {len(record.faults)} faults", end=" ")
+    print(f"in {record.until_s - record.from_s:.0f} s. Meters read: {record.meters_read}")
+    for manner in sorted({exchange.manner for exchange in record.exchanges}):
+        print(
+            f"  {manner:11}",
+            dict(Counter(fate(e) for e in record.exchanges if e.manner == manner).most_common()),
+        )
+    print("Memory of each role's longest-lived process:")
+    for role, life in sorted({life[0].role: life for life in sorted(lives(record), key=len)}.items()):
+        sizes = " -> ".join(f"{life[(len(life) - 1) * quarter // 4].resident_mb:.0f}" for quarter in range(5))
+        print(
+            f"  {role:11} {sizes} MB over {life[-1].at_s - life[0].at_s:.0f} s, then {growth(life):+.2f} a minute"
+        )
+    broken = 0
+    for promise, lines in findings(record).items():
+        excused = [line for line in lines if line.startswith(EXCUSED)]
+        breaches = [line for line in lines if not line.startswith(EXCUSED)]
+        broken += bool(breaches)
+        print("BROKEN" if breaches else "kept  ", promise)
+        for kind in filter(None, (breaches, excused)):
+            print(*(f"         {line}" for line in kind[:4]), f"         ({len(kind)} in all)", sep="\n")
+    if not any(fate(exchange) == "completed" for exchange in record.exchanges):
+        print("VERDICT: FAIL. Nothing completed, so nothing was shown.")
+        return False
+    print(
+        f"VERDICT: FAIL. Promises broken: {broken}." if broken else "VERDICT: PASS. Every promise was kept."
+    )
+    return not broken

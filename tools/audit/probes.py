@@ -1,0 +1,93 @@
+"""Promises that ordinary traffic does not touch, tried once on a calm cluster. Each gives its complaint, if any."""
+
+import asyncio
+import json
+import subprocess
+from collections.abc import Awaitable, Callable
+
+from tools.audit import client
+from tools.audit.record import Bookmark, Exchange, Json
+from tools.audit.site import COMMAND
+from tools.audit.traffic import Traffic
+from tools.audit.watch import leftovers
+
+PATH = "/v1/completions"
+
+
+def long_reply(traffic: Traffic) -> Exchange:
+    body = traffic.options("quitting") | {"prompt": [1, 2, 3], "max_tokens": 5000}
+    return Exchange("quitting", PATH, body, 3, traffic.oracle.reply([1, 2, 3], body), 600)
+
+
+async def alphabet(traffic: Traffic) -> str | None:
+    """`reference --alphabet` lists the vocabulary's plain words, and they tokenise back to themselves."""
+    site, oracle = traffic.site, traffic.oracle
+    printed = await asyncio.to_thread(subprocess.check_output, [COMMAND, "reference", "--alphabet"])
+    if not site.listing["fleet"]["tokenizer"] and json.loads(printed) != oracle.alphabet:
+        return "it printed another list"
+    url = traffic.pick(set())["url"] + "/tokenize"
+    status, text = await site.fetch(url, {"prompt": oracle.spell(oracle.alphabet)}, within_s=30)
+    return None if status == 200 and json.loads(text)["tokens"] == oracle.alphabet else "/tokenize differs"
+
+
+async def bad_input(traffic: Traffic) -> str | None:
+    """Bad input gets a 4xx in OpenAI's shape, naming the field."""
+    site, url = traffic.site, traffic.pick(set())["url"] + PATH
+    good = {"model": site.listing["fleet"]["model"], "prompt": "Hello", "max_tokens": 1}
+    fields: list[Json] = [
+        *({"max_tokens": value} for value in (0, -1, "x", 1.5, 128_000)),
+        *({"prompt": value} for value in ([], [-1], [2**40], 7, None, [5] * 128_001)),
+        *({"stop": value} for value in (["x"] * 17, "x" * 257, 3)),
+        *(
+            {name: "x"}
+            for name in ("model", "stream", "n", "ignore_eos", "sim_output_tokens", "service_tier")
+        ),
+    ]
+    headers = [*({"X-Deadline-Ms": value} for value in ("0", "-5", "soon", "nan")), {"Last-Event-ID": "x"}]
+    for field, header in [*((field, {}) for field in fields), *(({}, header) for header in headers)]:
+        status, text = await site.fetch(url, good | field, site.key | header)
+        name = next(iter(field or header))
+        if status not in (400, 404) or not str(json.loads(text)["error"]["param"]).startswith(name):
+            return f"a bad {name} got {status}: {text}"
+    return None
+
+
+async def locks(traffic: Traffic) -> str | None:
+    """The API needs a key, and faults need the operator's."""
+    site, url = traffic.site, traffic.pick(set())["url"]
+    event = site.listing["world"] + "/admin/event", {"event": "evict", "fraction": 0.01}
+    doors = [(url + PATH, {"prompt": "x"}), (url + "/v1/models", None), (url + "/v1/requests/x", None), event]
+    tries = [(*door, key) for door in doors for key in ({}, {"Authorization": "Bearer wrong"})]
+    for door, body, key in [*tries, (*event, site.key)]:
+        if (status := (await site.fetch(door, body, key))[0]) not in (401, 403):
+            return f"{door} answered {status}"
+    return None
+
+
+async def forged_ids(traffic: Traffic) -> str | None:
+    """An event id that was altered, or is used for another prompt, is refused."""
+    site, exchange = traffic.site, long_reply(traffic)
+    real = client.bookmarks(await client.attempt(site, exchange, traffic.pick(set()), None, 3))[-1].id
+    forged = [real[:at] + ("1" if real[at] != "1" else "2") + real[at + 1 :] for at in range(len(real))]
+    for event_id, prompt in [*((event_id, [1, 2, 3]) for event_id in forged), (real, [1, 2, 4])]:
+        exchange.body["prompt"] = prompt
+        made = await client.attempt(site, exchange, traffic.pick(set()), Bookmark(event_id, 0, 0), 2)
+        if made.status == 200 and not made.error:
+            return f"{event_id} was taken for {real}, with prompt {prompt}"
+    return None
+
+
+async def disconnects(traffic: Traffic) -> str | None:
+    """Hanging up frees the request's work and memory, long before its reply would have ended."""
+    site, schedulers = traffic.site, traffic.site.nodes("scheduler") * 3
+    await asyncio.gather(*(client.attempt(site, long_reply(traffic), node, None, 3) for node in schedulers))
+    return await leftovers(site, within_s=5)
+
+
+PROBES: tuple[Callable[[Traffic], Awaitable[str | None]], ...] = (
+    alphabet,
+    bad_input,
+    locks,
+    forged_ids,
+    disconnects,
+)

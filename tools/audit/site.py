@@ -1,0 +1,67 @@
+"""The cluster as a stranger knows it: whatever `cluster.json` says now, and HTTP."""
+
+import json
+import ssl
+import subprocess
+import sys
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import Any
+
+import aiohttp
+
+from tools.audit.record import Json
+
+COMMAND = str(Path(sys.executable).with_name("lanternfall"))
+NETWORK_ERRORS = (aiohttp.ClientError, OSError, TimeoutError)
+
+
+class Site:
+    def __init__(self, file: Path) -> None:
+        self.file = file
+        self.listing: Json = json.loads(file.read_bytes())
+        ca_file = self.listing.get("ca_file")
+        trust = ssl.create_default_context(cafile=ca_file) if ca_file else True
+        self.http = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(limit=0, force_close=True, ssl=trust),
+            timeout=aiohttp.ClientTimeout(),
+        )
+        self.key = {"Authorization": "Bearer " + self.listing["api_key"]}
+
+    def refresh(self) -> None:
+        with suppress(FileNotFoundError):  # It is absent while this machine's `up` is down.
+            self.listing = json.loads(self.file.read_bytes())
+
+    def nodes(self, *roles: str) -> list[Json]:
+        return [node for node in self.listing["nodes"] if not roles or node["role"] in roles]
+
+    async def fetch(
+        self, url: str, body: Any = None, headers: dict[str, str] | None = None, within_s: float = 5
+    ) -> tuple[int | None, str]:
+        """GET, or POST if there is a body. The status is None if no whole answer came."""
+        timeout = aiohttp.ClientTimeout(total=within_s)
+        method = "GET" if body is None else "POST"
+        try:
+            async with self.http.request(method, url, json=body, headers=headers, timeout=timeout) as answer:
+                return answer.status, await answer.text()
+        except NETWORK_ERRORS:
+            return None, ""
+
+
+@contextmanager
+def running(state: Path, options: list[str]) -> Iterator[Path]:
+    """Runs `lanternfall up`, and gives its cluster.json."""
+    file = state / "cluster.json"
+    up = subprocess.Popen([COMMAND, "up", "--state", str(state), *options], stdout=subprocess.DEVNULL)
+    try:
+        give_up_s = time.monotonic() + 180
+        while not file.exists():
+            if up.poll() is not None or time.monotonic() > give_up_s:
+                raise SystemExit("The cluster did not start.")
+            time.sleep(0.2)
+        yield file
+    finally:
+        up.terminate()
+        up.wait(60)

@@ -1,0 +1,136 @@
+"""What is promised to each client about its own reply. Each check yields one line for each breach.
+
+A line that begins with `EXCUSED` is a case that the documents name as a limit. It is shown, but breaks nothing.
+"""
+
+from bisect import bisect_left, bisect_right
+from collections.abc import Iterator
+from itertools import pairwise
+
+from tools.audit.client import bookmarks
+from tools.audit.record import Attempt, Exchange, Record
+
+EXCUSED = "(a documented limit) "
+
+
+def awake(record: Record, scheduler: str, from_s: float, until_s: float) -> bool:
+    """Whether it kept answering /health, about four times a second, for all that time."""
+    if any(scheduler in fault.victims and from_s - 0.1 <= fault.from_s <= until_s for fault in record.faults):
+        return False  # A restart can fall between two pulses.
+    pulses = record.pulses.get(scheduler, [])
+    during = pulses[bisect_left(pulses, from_s) : bisect_right(pulses, until_s)]
+    return all(later - earlier < 0.6 for earlier, later in pairwise([from_s, *during, until_s]))
+
+
+def delivered(made: Attempt) -> tuple[slice, list[int], slice, str]:
+    """The tokens and text of one attempt, each after the place in the whole reply where it belongs."""
+    tokens = [token for chunk in made.chunks for token in chunk.tokens]
+    text = "".join(chunk.text for chunk in made.chunks)
+    token_at, text_at = (made.after.tokens, made.after.characters) if made.after else (0, 0)
+    return slice(token_at, token_at + len(tokens)), tokens, slice(text_at, text_at + len(text)), text
+
+
+def exact(record: Record, exchange: Exchange) -> Iterator[str]:
+    """1. A completed reply is the reference's, with its finish reason, stop strings and usage."""
+    reply = exchange.expected
+    for made in (made for made in exchange.attempts if made.completed):
+        span, tokens, text_span, text = delivered(made)
+        if tokens != reply.tokens[span.start :] or text != reply.text[text_span.start :]:
+            yield f"completed with tokens {span.start} to {span.stop}, unlike the {len(reply.tokens)} expected"
+        if made.finish_reason not in reply.finish_reasons:
+            yield f"finished with {made.finish_reason}, not {reply.finish_reasons}"
+        usage = made.usage or {}
+        counts = usage.get("prompt_tokens"), usage.get("completion_tokens")
+        cached = usage.get("prompt_tokens_details", {}).get("cached_tokens", -1)
+        if counts != (exchange.prompt_tokens, len(reply.tokens)) or not 0 <= cached <= exchange.prompt_tokens:
+            yield f"usage is {usage}, for {exchange.prompt_tokens} + {len(reply.tokens)} tokens"
+
+
+def unchanged(record: Record, exchange: Exchange) -> Iterator[str]:
+    """2. Whatever is delivered, even in a stream that breaks or is resumed from an old id, is the reference's."""
+    for made in exchange.attempts:
+        span, tokens, text_span, text = delivered(made)
+        if tokens != exchange.expected.tokens[span] or text != exchange.expected.text[text_span]:
+            yield f"{made.scheduler} delivered something else in tokens {span.start} to {span.stop}"
+
+
+def ends_in_time(record: Record, exchange: Exchange) -> Iterator[str]:
+    """3. An accepted request ends, in completion or an explicit error, before its deadline."""
+    if not exchange.accepted or exchange.manner in ("quitting", "unstreamed"):
+        return
+    last = exchange.ending or exchange.attempts[-1]
+    if last.ended and last.closed_s <= exchange.deadline_s:
+        return
+    troubled = any(
+        not awake(record, made.scheduler, made.sent_s, made.closed_s + 0.6)
+        for made in exchange.attempts
+        if made.closed_s > exchange.deadline_s - 1 or made is last
+    )
+    could_resume = exchange.manner != "plain" and bookmarks(exchange.attempts[0])
+    if (
+        not could_resume
+        and not last.ended
+        and (troubled or not record.faults_known)
+        and last.closed != "cleanly"
+    ):
+        return  # It saw its scheduler fail, which is all that it can be told.
+    how = f"ended {last.closed_s - exchange.deadline_s:.2f} s late" if last.ended else "never ended"
+    yield EXCUSED * troubled + f"{how}, at {last.scheduler}"
+
+
+def never_closes_quietly(record: Record, exchange: Exchange) -> Iterator[str]:
+    """A stream never closes cleanly without [DONE] after a finish reason, or an error."""
+    for made in exchange.attempts:
+        if made.status == 200 and made.closed == "cleanly" and not (made.completed or made.error):
+            yield f"{made.scheduler} closed it with no ending"
+
+
+def refuses_at_the_door(record: Record, exchange: Exchange) -> Iterator[str]:
+    """4. Shortage is a 429 or 503 with Retry-After, before the 200. After it, only time can run out."""
+    first = exchange.attempts[0]
+    if first.status in (429, 503):
+        if not (first.retry_after and float(first.retry_after) >= 0):
+            yield f"{first.status} with no Retry-After"
+    elif first.status not in (None, 200) and (first.status, exchange.manner) != (504, "unstreamed"):
+        yield f"good input got {first.status}: {first.error}"
+    allowed = (
+        ("scheduler_draining",) if exchange.manner == "burst" else ("scheduler_draining", "deadline_exceeded")
+    )
+    for made in exchange.attempts:
+        if made.status == 200 and made.error and made.error.get("code") not in allowed:
+            yield f"accepted, and then ended with {made.error}"
+
+
+def resumes_anywhere(record: Record, exchange: Exchange) -> Iterator[str]:
+    """Tokens come with ids, any id resumes at any scheduler under the same request id, and never gets 429."""
+    for made in exchange.attempts:
+        if made.status and not made.request_id:
+            yield "a response has no X-Request-Id"
+        if made.after and made.status not in (None, 200, 503):
+            yield f"a resume got {made.status}: {made.error}"
+        if made.after and made.status == 200 and made.request_id != exchange.attempts[0].request_id:
+            yield f"it was resumed as {made.request_id}"
+        if exchange.body.get("stream") and any((c.tokens or c.text) and not c.id for c in made.chunks):
+            yield "an event carries part of the reply, but no id"
+    for opening in exchange.attempts[0].chunks[:1] if exchange.body.get("stream") else ():
+        if opening.tokens or not opening.id:
+            yield "no empty chunk with an id follows the 200"
+
+
+def keeps_alive(record: Record, exchange: Exchange) -> Iterator[str]:
+    """A scheduler that is running says something on each stream every second."""
+    for made in exchange.attempts:
+        for from_s, until_s in made.silences:
+            if awake(record, made.scheduler, from_s, until_s):
+                yield f"{made.scheduler} was silent for {until_s - from_s:.2f} s while it answered /health"
+
+
+CHECKS = (
+    exact,
+    unchanged,
+    ends_in_time,
+    never_closes_quietly,
+    refuses_at_the_door,
+    resumes_anywhere,
+    keeps_alive,
+)
