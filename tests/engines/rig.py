@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from msgspec.structs import replace
+from prometheus_client.parser import text_string_to_metric_families
 
 from lanternfall.bench.peers.stands import one_region
 from lanternfall.cluster.handle import Cluster
@@ -70,3 +71,10 @@ def ask(url: str, key: str, prompt: list[int], max_tokens: int, **more: Any) -> 
 def plan_of(cluster: Cluster, reply: Reply, scheduler: int = 0) -> dict[str, Any]:
     url = f"{cluster.nodes('scheduler')[scheduler].url}/v1/requests/{reply.id}"
     return eventually(lambda: json.loads(fetch(cluster, url)))
+
+
+def counted(urls: Sequence[str], name: str) -> float:
+    """A metric, summed over those servers."""
+    pages = [urllib.request.urlopen(f"{url}/metrics").read().decode() for url in urls]
+    families = [family for page in pages for family in text_string_to_metric_families(page)]
+    return sum(sample.value for family in families for sample in family.samples if sample.name == name)

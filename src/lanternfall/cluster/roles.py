@@ -117,11 +117,11 @@ async def _run_behind_admin_door(setup: Setup, station: Station, line: Line, sto
     async with station.running(node), door.open(station.site.http_port), _meanwhile(*duties):
         quieten_collector()
         within_s = await stopping
-        if isinstance(node, Pod) and within_s > _MOVES_S:
+        if isinstance(node, Pod | EnginePod) and within_s > _MOVES_S:
             await _hand_over(node, within_s)
 
 
-async def _hand_over(pod: Pod, within_s: float) -> None:
+async def _hand_over(pod: Pod | EnginePod, within_s: float) -> None:
     """As on a preemption notice too short to work through: it closes, and asks for its streams to be moved."""
     give_up_at_s = monotonic() + within_s - _LAST_FRAMES_S
     pod.on_message(CLOUD_NODE, Drain(term=0, within_s=min(within_s, _MOVES_S)))

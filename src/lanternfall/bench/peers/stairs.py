@@ -23,7 +23,8 @@ from lanternfall.bench.workloads.shapes import LogNormal
 from lanternfall.model.fleet import Fleet
 
 # Seconds, and the load. The first is the warm-up, and the second is where CPU and memory are read.
-STEPS = ((15, 0.3), (15, 0.3), *((10, tenths / 10) for tenths in range(4, 11)))
+# Follow-ups lag behind new conversations, so a step's real rate is less than its load would give.
+STEPS = ((15, 0.35), (15, 0.35), *((10, percent / 100) for percent in range(50, 171, 15)))
 _ENDS_S = [sum(seconds for seconds, _ in STEPS[: number + 1]) for number in range(len(STEPS))]
 _PATIENCE_S = 30.0  # Only our schedulers send keep-alives, so silence must not count against the others.
 
@@ -69,7 +70,7 @@ async def climb(stand: Stand, fleet: Fleet, seed: int) -> dict[str, float]:
         "peak_tokens_per_event": effort.tokens / max(effort.writes, 1),
         "rss_mb": rss_mb,
         "wrong_or_lost": sum(result.wrong + result.lost for result in results),
-    } | {f"good_share_at_{s[1]}": r.good / r.offered for s, r in zip(STEPS[1:], results, strict=True)}
+    } | {f"good_share_at_{result.offered_per_s:.1f}": result.good / result.offered for result in results}
 
 
 def _highest_held(results: list[Result]) -> float:

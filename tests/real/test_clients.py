@@ -1,0 +1,76 @@
+"""aiperf and guidellm, as installed, against a cluster. What they measure must be what the cluster measured."""
+
+import gzip
+import json
+import os
+import shutil
+import subprocess
+from itertools import islice
+from pathlib import Path
+
+import pytest
+
+from lanternfall.bench.peers.processes import program
+from lanternfall.cluster.handle import Cluster
+from tests.engines.rig import counted
+
+TRACE = Path(os.environ.get("MOONCAKE_TRACE", "../shared/data/traces/mooncake_conversation.jsonl.gz"))
+REQUESTS = 200
+
+
+def run(command: list[str], folder: Path) -> None:
+    env = os.environ | {"HF_HUB_OFFLINE": "1", "HF_HOME": str(folder)}
+    done = subprocess.run(command, cwd=folder, env=env, capture_output=True, text=True, timeout=280)
+    assert done.returncode == 0, (done.stdout + done.stderr)[-2000:]
+
+
+def assert_agree(cluster: Cluster, first_token_ms: float, whole_ms: float, token_ms: float) -> None:
+    """A client also sees the network and its own delays, so it may read a little more."""
+    urls = [node.url for node in cluster.nodes("scheduler")]
+    theirs = {
+        "vllm:time_to_first_token_seconds": (first_token_ms, 25),
+        "vllm:e2e_request_latency_seconds": (whole_ms, 25),
+        "vllm:request_time_per_output_token_seconds": (token_ms, 0),
+    }
+    for name, (their_ms, slack_ms) in theirs.items():
+        assert counted(urls, f"{name}_count") >= 0.95 * REQUESTS  # A reply of one token has no pace.
+        our_ms = 1000 * counted(urls, f"{name}_sum") / counted(urls, f"{name}_count")
+        print(f"\nmean {name}: theirs {their_ms:.1f} ms, ours {our_ms:.1f} ms", end="")
+        assert their_ms == pytest.approx(our_ms, abs=0.03 * our_ms + slack_ms)
+
+
+@pytest.mark.skipif(not TRACE.exists(), reason="set MOONCAKE_TRACE to Mooncake's conversation trace, gzipped")
+def test_aiperf_replays_the_mooncake_trace(tools, model, start_cluster, tmp_path):
+    with gzip.open(TRACE, "rt") as lines:
+        (tmp_path / "trace.jsonl").write_text("".join(islice(lines, REQUESTS)))
+    # For a trace it takes a tokenizer only by name, so ours poses as a download.
+    cached, revision = tmp_path / "hub/models--local--tiny", "0" * 40
+    shutil.copytree(model, cached / "snapshots" / revision)
+    (cached / "refs").mkdir()
+    (cached / "refs/main").write_text(revision)
+    cluster = start_cluster()
+    command = [program(tools, "aiperf", "aiperf"), "profile", "--model=lanternfall", "--tokenizer=local/tiny"]
+    command += [f"--url={cluster.nodes('scheduler')[0].url}", f"--api-key={cluster.api_key}"]
+    command += ["--endpoint-type=chat", "--streaming", "--extra-inputs=ignore_eos:true", "--fixed-schedule"]
+    command += ["--input-file=trace.jsonl", "--custom-dataset-type=mooncake_trace", "--artifact-dir=out"]
+    command += ["--ui-type=none", "--no-gpu-telemetry", "--no-server-metrics", "--workers-max=2"]
+    run(command, tmp_path)
+    report = json.loads((tmp_path / "out/profile_export_aiperf.json").read_text())
+    assert report["request_count"]["avg"] == REQUESTS
+    names = "time_to_first_token", "request_latency", "inter_token_latency"
+    assert_agree(cluster, *(report[name]["avg"] for name in names))
+
+
+def test_guidellm_runs_at_a_constant_rate(tools, model, start_cluster, tmp_path):
+    cluster = start_cluster()
+    backend = f"target={cluster.nodes('scheduler')[0].url},model=lanternfall,api_key={cluster.api_key}"
+    command = [program(tools, "guidellm", "guidellm"), "run", f"--backend=kind=openai_http,{backend}"]
+    command += [f"--tokenizer=kind=huggingface_auto,model={model}", "--profile=kind=constant,rate=10"]
+    command += ["--data=kind=synthetic_text,prompt_tokens=4000,output_tokens=100", "--disable-progress"]
+    command += [f"--constraint=kind=max_requests,count={REQUESTS}", "--output=kind=json,path=out.json"]
+    run(command, tmp_path)
+    report = json.loads((tmp_path / "out.json").read_text())["benchmarks"][0]["metrics"]
+    assert report["request_totals"]["successful"] == REQUESTS
+    names = "time_to_first_token_ms", "request_latency", "inter_token_latency_ms"
+    first_token_ms, whole_s, token_ms = (report[name]["successful"]["mean"] for name in names)
+    assert_agree(cluster, first_token_ms, 1000 * whole_s, token_ms)
