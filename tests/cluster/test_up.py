@@ -29,7 +29,7 @@ def test_every_node_is_its_own_process_on_loopback_and_answers_at_its_url(cluste
     roles = {"scheduler", "prefill", "decode", "link", "controller", "store", "world"}
     assert {node["role"] for node in roster["nodes"]} == roles
     assert len({node["pid"] for node in roster["nodes"]}) == len(roster["nodes"])
-    assert b"us-east-scheduler-0" in fetch(cluster, roster["dashboard"])
+    assert b"<title>Lanternfall" in fetch(cluster, roster["dashboard"])
     for node in roster["nodes"]:
         fetch(cluster, f"{node['url']}/health")
         assert b"# TYPE" in fetch(cluster, f"{node['url']}/metrics")

@@ -14,6 +14,7 @@ from prometheus_client import (
 )
 from prometheus_client.core import CounterMetricFamily, Metric
 from prometheus_client.registry import Collector
+from prometheus_client.samples import Sample
 
 from lanternfall.model.request import Transport
 
@@ -79,6 +80,14 @@ class Metrics(Collector):
     def count_response(self, status: int) -> None:
         self._responses.labels(status).inc()
 
+    def endings(self) -> tuple[float, float]:
+        """How many accepted requests have completed, and how many have not."""
+        completed, stopped = (_samples(counter, "_total") for counter in (self._completed, self._stopped))
+        return sum(sample.value for sample in completed), sum(sample.value for sample in stopped)
+
+    def first_token_buckets(self) -> dict[str, float]:
+        return {sample.labels["le"]: sample.value for sample in _samples(self.first_token_s, "_bucket")}
+
     def collect(self) -> Iterator[Metric]:
         for metric in self._registry.collect():
             yield metric
@@ -99,3 +108,9 @@ def _for_open_telemetry(metric: Metric, name: str) -> Metric:
         labels = {"gen_ai_request_model" if k == "model_name" else k: v for k, v in sample.labels.items()}
         copy.add_sample(sample.name.replace(metric.name, name), labels, sample.value)
     return copy
+
+
+def _samples(metric: Counter | Histogram, suffix: str) -> list[Sample]:
+    return [
+        sample for family in metric.collect() for sample in family.samples if sample.name.endswith(suffix)
+    ]

@@ -1,6 +1,7 @@
 """The front door of one scheduler: its routes, and its life from listening to drained."""
 
 import asyncio
+import hmac
 import logging
 import resource
 import time
@@ -13,11 +14,13 @@ from pathlib import Path
 from ssl import SSLContext
 from typing import TYPE_CHECKING
 
+import msgspec
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
 
 from lanternfall.api import errors
 from lanternfall.api.errands import Errands
 from lanternfall.api.errors import ApiError
+from lanternfall.api.glance import GlanceAsk, glance
 from lanternfall.api.http import Connection, HttpRequest, Listener
 from lanternfall.api.ids import Notary
 from lanternfall.api.intake import Intake
@@ -33,6 +36,7 @@ from lanternfall.api.witness.collector import collector_from
 from lanternfall.api.witness.core import Witness
 from lanternfall.model.cost import MAX_CONTEXT_TOKENS
 from lanternfall.runtime import store
+from lanternfall.runtime.keys import key_for
 
 if TYPE_CHECKING:
     from lanternfall.scheduler.core import Scheduler
@@ -53,12 +57,15 @@ class FrontDoor:
         charter, fleet = scheduler.charter, scheduler.charter.fleet
         tokenizer, self._notary = load_tokenizer(fleet.tokenizer), Notary(charter.secret)
         self._keyring, self._metrics = Keyring(fleet), Metrics(fleet.model)
+        self._operator = f"Bearer {key_for('operator', charter.secret)}".encode()
+        self._tenants = [tenant.name for tenant in fleet.tenants]
         self._intake = Intake(charter, tokenizer, self._notary)
         archive = Archive(connection, fleet)
         self._writer = Writer(archive, disk / "ledger", self._metrics)
         name, parts = scheduler.port.me.name, (tokenizer, self._notary, self._writer, self._metrics)
         self._witness = Witness(scheduler.port.me, fleet.model, self._metrics, collector_from())
         self.streams = scheduler.door = Streams(scheduler, name, fleet.model, *parts, self._witness)
+        self._glance = partial(glance, scheduler, self._metrics, self._writer)
         self._reader = Reader(scheduler, archive, self.streams)
         self.listener = Listener(self._handle, self._metrics.count_response, _connection_limit())
         self._metrics.connections.set_function(lambda: len(self.listener.connections))
@@ -82,6 +89,7 @@ class FrontDoor:
             b"/tokenize": (b"POST", self._tokenize),
             b"/health": (b"GET", self._health),
             b"/metrics": (b"GET", self._show_metrics),
+            b"/admin/glance": (b"POST", self._show_glance),
         }
 
     async def start(self, host: str, port: int, ssl: SSLContext | None = None) -> str:
@@ -135,6 +143,9 @@ class FrontDoor:
     def _account(self, http: HttpRequest) -> Account:
         return self._keyring.account_for(http.headers.get(b"authorization", b""))
 
+    def _is_operator(self, http: HttpRequest) -> bool:
+        return hmac.compare_digest(http.headers.get(b"authorization", b""), self._operator)
+
     def _complete(self, connection: Connection, http: HttpRequest, chat: bool) -> None:
         account = self._account(http)
         if not http.headers.get(b"last-event-id"):
@@ -160,9 +171,19 @@ class FrontDoor:
     def _show_metrics(self, connection: Connection, http: HttpRequest) -> None:
         connection.respond(200, self._metrics.render(), content_type=CONTENT_TYPE_PLAIN_0_0_4.encode())
 
+    def _show_glance(self, connection: Connection, http: HttpRequest) -> None:
+        if not self._is_operator(http):
+            raise ApiError(401, "invalid_api_key", "This needs the operator's key.")
+        try:
+            ask = msgspec.json.decode(http.body, type=GlanceAsk)
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            raise ApiError(400, "invalid_json", str(error)) from None
+        connection.respond(200, msgspec.json.encode(self._glance(ask)))
+
     def _show_request(self, connection: Connection, http: HttpRequest) -> None:
         request_id = http.target.removeprefix(b"/v1/requests/").decode(errors="replace")
-        ticket = self._notary.read_ticket(self._account(http).name, request_id)
+        tenants = self._tenants if self._is_operator(http) else [self._account(http).name]
+        ticket = next(filter(None, (self._notary.read_ticket(name, request_id) for name in tenants)), None)
         if ticket is None:
             raise replace(NOT_FOUND)
 

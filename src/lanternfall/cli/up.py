@@ -2,6 +2,7 @@
 
 import re
 import socket
+import sys
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -53,6 +54,7 @@ def up(
     from lanternfall.cluster import launch
     from lanternfall.cluster.certificates import tls_from
     from lanternfall.cluster.setup import make_state_directory, read_secret
+    from lanternfall.dashboard.server import run_dashboard
     from lanternfall.model.fleets import load_fleet, problems
 
     chosen, hosts = load_fleet(fleet, scale), [host.strip() for host in machines.split(",")]
@@ -78,7 +80,9 @@ def up(
     def announce(roster: "Roster") -> None:
         scheduler = next((node.url for node in roster.nodes if node.role == "scheduler"), "a scheduler")
         print(f"Serving {chosen.name}: {len(roster.nodes)} processes in {len(chosen.regions)} regions.")
-        print(f"  API        {scheduler}/v1\n  Dashboard  {roster.dashboard}")
+        # The link holds a key, which is for a person to click and not for a log to keep.
+        dashboard = roster.dashboard if sys.stdout.isatty() else roster.dashboard.partition("#")[0]
+        print(f"  API        {scheduler}/v1\n  Dashboard  {dashboard}")
         print(f"  Keys and every node's address are in {state / 'cluster.json'}. Ctrl-C stops.", flush=True)
 
     cores = _cores(policy, sizer)
@@ -91,6 +95,7 @@ def up(
         base_port=base_port or (_DEFAULT_BASE_PORT if len(hosts) > 1 else None),
         secret=read_secret(secret_file) if secret_file else None,
         tls=tls_from(tls, hosts) if tls else None,
+        run_dashboard=run_dashboard,
         on_serving=announce,
         until_stdin_closes=until_stdin_closes,
     )

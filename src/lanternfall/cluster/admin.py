@@ -17,6 +17,7 @@ from aiohttp import web
 from aiohttp.abc import AbstractResolver, ResolveResult
 from prometheus_client import CONTENT_TYPE_LATEST, REGISTRY, CollectorRegistry, generate_latest
 
+from lanternfall.cluster.roster import Roster
 from lanternfall.cluster.setup import Setup
 from lanternfall.model.errors import InputError
 
@@ -90,7 +91,7 @@ class _Resolver(AbstractResolver):
 
 
 class AdminClient:
-    def __init__(self, setup: Setup, *, may_use_threads: bool = True) -> None:
+    def __init__(self, setup: Setup | Roster, *, may_use_threads: bool = True) -> None:
         resolver = None if may_use_threads else _Resolver()
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(

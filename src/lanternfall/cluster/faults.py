@@ -11,10 +11,13 @@ from itertools import groupby
 from random import Random
 from time import monotonic
 
+from msgspec import Struct
+
 from lanternfall.cluster.admin import AdminClient, Unreachable
 from lanternfall.cluster.roster import ROSTER_FILE, NodeEntry, read_roster
 from lanternfall.cluster.setup import Setup
 from lanternfall.cluster.supervisor import Fault
+from lanternfall.model.cost import NotNegative
 from lanternfall.model.errors import InputError
 from lanternfall.model.messages.cloud import CLOUD_NODE
 from lanternfall.model.node import POD_ROLES
@@ -38,6 +41,13 @@ log = logging.getLogger(__name__)
 _PATIENCE_S = 1.0  # The caller waits this long for an event to be done, and is then answered anyway.
 _RETRY_S, _GIVE_UP_S = 0.2, 30.0
 _MAX_DELIVERIES = 10_000
+
+
+class Notice(Struct, frozen=True):
+    """Takes back one pod, by name."""
+
+    pod: str
+    notice_s: NotNegative = 0.0
 
 
 class Faults:
@@ -82,6 +92,13 @@ class Faults:
         if started := self._deliveries - earlier:
             await asyncio.wait(started, timeout=_PATIENCE_S)
         return [node.name for node in victims]
+
+    def preempt(self, notice: Notice) -> None:
+        if all(instance.order.name != notice.pod for instance in self._cloud.listing().instances):
+            raise InputError(f"no pod named {notice.pod} is rented")
+        log.info("event", extra={"event": notice})
+        self._cloud.preempt([notice.pod], notice.notice_s)
+        self._preempted.add(notice.pod)
 
     def deliver(self, url: str, name: str, body: object) -> None:
         async def keep_trying() -> None:

@@ -120,6 +120,18 @@ class Cluster:
         names: list[str] = self._call(self._roster.world, "event", event, list[str])
         return names
 
+    def drain(self, name: str, within_s: float = 30.0) -> NodeEntry:
+        """Begins to. A pod is given up after `within_s`; any other node stops cleanly and is started again."""
+        node = next((node for node in self.nodes() if node.name == name), None)
+        if node is None:
+            raise InputError(f"no node is named {name}")
+        if node.role in POD_ROLES:
+            self._call(self._roster.world, "preempt", {"pod": name, "notice_s": within_s})
+        else:
+            fault = {"act": "drain", "names": [name], "for_s": 0}
+            self._call(self._roster.supervisors[node.machine], "fault", fault)
+        return node
+
     def seed_faults(self, seed: int) -> None:
         self._call(self._roster.world, "seed", seed)
 
@@ -139,7 +151,7 @@ class Cluster:
         return Bill(sum(self._call(self._roster.world, "bill").values()), egress_usd)
 
     def links(self) -> list[Reading]:
-        wires = [node for node in self.nodes("world") if node.url != self._roster.world]
+        wires = [node for node in self.nodes() if node.is_wire]
         return [
             reading for wire in wires for reading in self._call(wire.url, "readings", None, list[Reading])
         ]

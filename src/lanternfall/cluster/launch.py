@@ -19,7 +19,7 @@ from lanternfall.api.witness.collector import collector_from
 from lanternfall.cluster.children import Line, allow_many_files
 from lanternfall.cluster.invitation import fetch
 from lanternfall.cluster.layout import Layout, Spec, lay_out
-from lanternfall.cluster.machine import Machine
+from lanternfall.cluster.machine import Machine, RunDashboard
 from lanternfall.cluster.ports import CountedPorts, FreePorts
 from lanternfall.cluster.roles import run_core
 from lanternfall.cluster.roster import ROSTER_FILE, Roster
@@ -46,6 +46,7 @@ def up(
     base_port: int | None,
     secret: bytes | None,
     tls: Tls | None,
+    run_dashboard: RunDashboard,
     on_serving: Callable[[Roster], None],
     until_stdin_closes: bool,
 ) -> None:
@@ -75,7 +76,7 @@ def up(
     log_to(setup.directory("logs") / "supervisor.log", "supervisor")
 
     async def run() -> None:
-        await Machine(setup, ports).run(on_serving, until_stdin_closes)
+        await Machine(setup, ports, run_dashboard).run(on_serving, until_stdin_closes)
 
     asyncio.run(run())  # Not uvloop, whose state does not survive a fork.
     unfinished_run.unlink()

@@ -16,6 +16,8 @@ from lanternfall.model.fleet import Fleet
 from lanternfall.model.messages.cloud import CLOUD_NODE
 from lanternfall.model.node import Role, starting_nodes, store_regions
 
+DASHBOARD_NODE = "dashboard"
+
 
 class Spec(Struct, frozen=True):
     """One process."""
@@ -56,6 +58,10 @@ class Layout(Struct, frozen=True, dict=True):
     @cached_property
     def world(self) -> Spec:
         return next(spec for spec in self.nodes if spec.name == CLOUD_NODE)
+
+    @cached_property
+    def dashboard(self) -> Spec:
+        return next(spec for spec in self.nodes if spec.name == DASHBOARD_NODE)
 
     def address(self, spec: Spec, port: int | None = None) -> str:
         return f"{self.hosts[spec.machine]}:{port or spec.port}"
@@ -119,7 +125,10 @@ def lay_out(fleet: Fleet, hosts: Sequence[str], next_port: Callable[[], int]) ->
             for port in (store.port, store.route_port)
         ]
     cores = [place(*node) for node in starting_nodes(fleet)]
-    return Layout(fleet, tuple(hosts), supervisor_ports, (*cores, *stores, world, *wires), forwards)
+    dashboard = Spec(DASHBOARD_NODE, "world", world.region, world.machine, next_port(), next_port())
+    return Layout(
+        fleet, tuple(hosts), supervisor_ports, (*cores, *stores, world, *wires, dashboard), forwards
+    )
 
 
 def _machines_of(region: str, fleet: Fleet, machines: int) -> list[int]:

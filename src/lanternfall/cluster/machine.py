@@ -20,7 +20,8 @@ from msgspec.structs import replace
 
 from lanternfall.api.tokenizer import load_tokenizer
 from lanternfall.cluster.admin import AdminClient, AdminDoor, Unreachable
-from lanternfall.cluster.layout import Spec
+from lanternfall.cluster.children import Line
+from lanternfall.cluster.layout import DASHBOARD_NODE, Spec
 from lanternfall.cluster.ports import CountedPorts, FreePorts
 from lanternfall.cluster.roles import run_node
 from lanternfall.cluster.roster import ROSTER_FILE, NodeEntry, Roster
@@ -40,6 +41,8 @@ _REPORT_S, _LOST_S = 1.0, 5.0
 _AWAIT_OTHERS_S = 30.0  # Then the roster is written without the machines that are missing.
 _SETTLE_S = 0.5  # Once all know of each other, for pods to introduce themselves to schedulers.
 
+RunDashboard = Callable[[Setup, Line], None]  # Passed down, since the dashboard is built on this package.
+
 
 class _Report(Struct):
     machine: int
@@ -47,9 +50,15 @@ class _Report(Struct):
 
 
 class Machine:
-    def __init__(self, setup: Setup, ports: FreePorts | CountedPorts) -> None:
+    def __init__(self, setup: Setup, ports: FreePorts | CountedPorts, run_dashboard: RunDashboard) -> None:
+        def run(setup: Setup, spec: Spec, line: Line) -> None:
+            if spec.name == DASHBOARD_NODE:
+                run_dashboard(setup, line)
+            else:
+                run_node(setup, spec, line)
+
         self._setup, self._ports = setup, ports
-        self._supervisor = Supervisor(setup, run_node, self._write_roster_soon)
+        self._supervisor = Supervisor(setup, run, self._write_roster_soon)
         self._elsewhere: dict[int, list[NodeEntry]] = {}  # By machine.
         self._ready = self._roster_due = self._stopping = False
         self._reported_at_s: dict[int, float] = {}
@@ -121,8 +130,9 @@ class Machine:
         """Stores do not report: the nodes that join through them are the proof."""
         children, logs = self._supervisor.children, self._setup.state / "logs"
         complain_at_s = monotonic() + _AWAIT_OTHERS_S
-        while not all(child.ready or child.spec.role == "store" for child in children.values()):
-            for name, child in children.items():
+        needed = {n: c for n, c in children.items() if n != DASHBOARD_NODE}  # Serving never waits for a page.
+        while not all(child.ready or child.spec.role == "store" for child in needed.values()):
+            for name, child in needed.items():
                 if child.failure:
                     raise InputError(f"{name} could not start: {child.failure} (see {logs})")
             if monotonic() > complain_at_s:
@@ -207,7 +217,7 @@ class Machine:
         world = setup.url_of(layout.world)
         roster = Roster(
             api_key=key_for("api", setup.secret),
-            dashboard=f"{world}/",
+            dashboard=f"{setup.url_of(layout.dashboard)}/#key={key_for('dashboard', setup.secret)}",
             nodes=[node for _, nodes in sorted(by_machine.items()) for node in nodes],
             operator_key=setup.operator_key,
             world=world,

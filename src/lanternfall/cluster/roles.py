@@ -20,6 +20,7 @@ from lanternfall.cluster.setup import Setup
 from lanternfall.cluster.store_server import become_store
 from lanternfall.cluster.wire import Wire
 from lanternfall.cluster.world import World
+from lanternfall.controller.core import Controller
 from lanternfall.engines.pod import EnginePod
 from lanternfall.link.gate import Gate
 from lanternfall.model.messages.cloud import CLOUD_NODE
@@ -114,6 +115,8 @@ async def _run_behind_admin_door(setup: Setup, station: Station, line: Line, sto
     else:
         node = setup.cores.for_role(me.role)(station.port, setup.charter)
     REGISTRY.register(CoreMetrics(node))
+    if isinstance(node, Controller):
+        door.offer("snapshot", node.snapshot)
     async with station.running(node), door.open(station.site.http_port), _meanwhile(*duties):
         quieten_collector()
         within_s = await stopping

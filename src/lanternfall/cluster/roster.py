@@ -8,6 +8,7 @@ from msgspec import Struct
 from lanternfall.model.fleet import Fleet
 from lanternfall.model.node import POD_ROLES, Role
 from lanternfall.runtime.files import read_if_present, write_atomically
+from lanternfall.runtime.tls import Tls
 
 ROSTER_FILE = "cluster.json"
 TARGETS_FILE = "targets.json"  # For Prometheus's `file_sd_configs`.
@@ -31,6 +32,10 @@ class NodeEntry(Struct, frozen=True):
         labels = {"__scheme__": scheme, "instance": self.name, "role": role, "region": self.region}
         return {"targets": [address], "labels": labels}
 
+    @property
+    def is_wire(self) -> bool:
+        return self.role == "world" and self.name.startswith("wire-")
+
 
 class Roster(Struct, frozen=True):
     api_key: str
@@ -42,6 +47,10 @@ class Roster(Struct, frozen=True):
     stores: list[str]  # Addresses, for `lanternfall node`.
     ca_file: str | None
     fleet: Fleet
+
+    @property
+    def tls(self) -> Tls | None:
+        return Tls(Path(self.ca_file).parent) if self.ca_file else None
 
     def write(self, state: Path) -> None:
         write_atomically(state / TARGETS_FILE, msgspec.json.encode([node.as_target() for node in self.nodes]))

@@ -29,7 +29,7 @@ _AFTER_FAILURE_S = 1.0  # A node that was killed restarts at once; one that fail
 
 
 class Fault(Struct, frozen=True):
-    act: Literal["kill", "pause", "wipe"]
+    act: Literal["kill", "pause", "wipe", "drain"]  # The last asks where the first insists.
     names: list[str]
     for_s: float
 
@@ -92,7 +92,7 @@ class Supervisor:
             else:
                 child.down_until_s = max(child.down_until_s, until_s)
                 child.wipe |= fault.act == "wipe"
-                child.signal(signal.SIGKILL)
+                child.signal(signal.SIGTERM if fault.act == "drain" else signal.SIGKILL)
 
     def usage(self) -> Usage:
         usage = Usage(dict(self._spent_cpu_s), {}, {})

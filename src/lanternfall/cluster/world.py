@@ -10,14 +10,12 @@ from contextlib import aclosing, suppress
 from random import Random
 
 import msgspec
-from aiohttp import web
 from msgspec import Struct
 
 from lanternfall.cluster.admin import AdminClient, AdminDoor, Unreachable
-from lanternfall.cluster.faults import Faults
+from lanternfall.cluster.faults import Faults, Notice
 from lanternfall.cluster.invitation import INVITATION_KEY, Invitation
 from lanternfall.cluster.setup import Setup
-from lanternfall.cluster.status_page import status_page
 from lanternfall.model.messages.cloud import PodRole
 from lanternfall.model.messages.control import Drain
 from lanternfall.runtime.files import read_if_present, write_atomically
@@ -64,7 +62,8 @@ class World:
         door.offer("event", self._faults.apply, Event)
         door.offer("seed", self._faults.rng.seed, int)
         door.offer("bill", self._cloud.bill_usd)
-        door.app.router.add_get("/", self._show_status)
+        door.offer("listing", self._cloud.listing)
+        door.offer("preempt", self._faults.preempt, Notice)
 
     async def run(self) -> None:
         async with aclosing(self._client), asyncio.TaskGroup() as group:
@@ -113,7 +112,3 @@ class World:
                 await asyncio.sleep(_INVITE_S)  # The store may lose every disk, and the invitation with them.
             except StoreAway:
                 await asyncio.sleep(_TICK_S)
-
-    async def _show_status(self, request: web.Request) -> web.Response:
-        page = status_page(self._setup.layout.fleet, self._faults.nodes(), self._cloud.bill_usd())
-        return web.Response(text=page, content_type="text/html")

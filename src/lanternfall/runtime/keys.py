@@ -6,7 +6,7 @@ Each is a keyed hash of its purpose: one that leaks reveals neither the secret n
 import hmac
 from typing import Literal
 
-Purpose = Literal["api", "operator", "peers", "store-client", "store-route"]
+Purpose = Literal["api", "operator", "dashboard", "peers", "store-client", "store-route"]
 
 
 def key_for(purpose: Purpose, secret: bytes) -> str:

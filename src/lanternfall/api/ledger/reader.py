@@ -150,8 +150,9 @@ def _is_overdue(ticket: Ticket) -> bool:
 
 
 def _view(ticket: Ticket, records: list[Record], outcome: Record, is_final: bool) -> dict[str, Any]:
-    placed = [record for record in records if record.placement]
-    plan = max(placed, key=lambda record: (record.leg, record.at_ms)).placement if placed else None
+    in_order = sorted(dict.fromkeys(records), key=lambda record: (record.leg, record.at_ms))
+    plans = [record.placement for record in in_order if record.placement]
+    plan = plans[-1] if plans else None
     return {
         "id": ticket.id,
         "object": "request",
@@ -167,5 +168,6 @@ def _view(ticket: Ticket, records: list[Record], outcome: Record, is_final: bool
             for name in ("prefill_pod", "decode_pod", "transport", "reason")
         },
         "plan": plan,
+        "earlier_plans": plans[:-1],
         "timeline": [{"event": "arrived", "at": ticket.arrived_ms / 1000}, *timeline(records, outcome)],
     }

@@ -1,0 +1,114 @@
+"""What a scheduler tells an operator: totals and beliefs that it keeps anyway, read only when asked for."""
+
+from itertools import islice
+from typing import TYPE_CHECKING
+
+from msgspec import Struct
+
+from lanternfall.api.ledger.records import Status, latest, unpack
+from lanternfall.api.ledger.writer import Writer
+from lanternfall.api.metrics import Metrics
+from lanternfall.model.messages.links import LinkState
+from lanternfall.model.request import Transport
+from lanternfall.scheduler.view import PodView
+
+if TYPE_CHECKING:
+    from lanternfall.scheduler.core import Scheduler
+
+_LISTED_REQUESTS = 6
+
+
+class GlanceAsk(Struct, frozen=True):
+    regions: list[str]  # Whose pods and links to describe.
+
+
+class PodGlance(Struct, frozen=True, array_like=True, gc=False):
+    name: str
+    decodes: bool
+    answering: bool
+    open: bool
+    busy_fraction: float  # Of its lanes. Above 1 when work is queued.
+    memory_fraction: float
+    streams: int
+
+
+class RegionGlance(Struct, frozen=True):
+    pods: list[PodGlance]
+    links: list[LinkState]  # Outbound.
+
+
+class RequestGlance(Struct, frozen=True, gc=False):
+    id: str
+    at_s: float
+    scheduler: str
+    status: Status
+    prompt_tokens: int
+    cached_tokens: int
+    transport: Transport | None
+    moved: bool  # To another pod or scheduler, after it was accepted.
+
+
+class Glance(Struct, frozen=True):
+    """All counts run from the scheduler's start."""
+
+    incarnation: int
+    uptime_s: float
+    streams: int
+    counts: dict[str, float]
+    transports: dict[Transport, float]
+    first_tokens: dict[str, float]  # How many came within each number of seconds.
+    regions: dict[str, RegionGlance]
+    requests: list[RequestGlance]
+
+
+def glance(scheduler: "Scheduler", metrics: Metrics, ledger: Writer, ask: GlanceAsk) -> Glance:
+    tally, view = scheduler.tally, scheduler.view
+    counts: dict[str, float] = {
+        "offered": tally.offered,
+        "refused": tally.refused,
+        "forwarded": tally.forwarded,
+        "failovers": tally.failovers,
+        "prompt_tokens": tally.prompt_tokens,
+        "cached_tokens": tally.cached_tokens,
+        "late": scheduler.outlet.late,
+        "output_tokens": scheduler.outlet.output_tokens,
+    }
+    counts["completed"], counts["unfinished"] = metrics.endings()
+    regions = {
+        name: RegionGlance(
+            [_pod(pod) for pod in view.pods.values() if pod.region is region], list(region.links.values())
+        )
+        for name, region in view.regions.items()
+        if name in ask.regions
+    }
+    return Glance(
+        scheduler.port.me.incarnation,
+        scheduler.port.now_s() - scheduler.placer.started_s,
+        scheduler.open_streams,
+        counts,
+        {**metrics.transports},
+        metrics.first_token_buckets(),
+        regions,
+        [_request(packed) for packed in islice(reversed(ledger.recent.values()), _LISTED_REQUESTS)],
+    )
+
+
+def _pod(pod: PodView) -> PodGlance:
+    load = pod.load
+    busy_fraction = load.decode_fill + load.busy_lanes / pod.profile.lanes
+    return PodGlance(pod.name, load.decodes, pod.up, load.open, busy_fraction, load.memory_fill, load.streams)
+
+
+def _request(packed: bytes) -> RequestGlance:
+    records = unpack(packed)
+    first, last = records[0], latest(records) or records[0]
+    return RequestGlance(
+        first.id,
+        first.at_ms / 1000,
+        first.scheduler,
+        last.status,
+        last.prompt_tokens,
+        last.cached_tokens,
+        next((record.placement.transport for record in records if record.placement), None),
+        any(record.event in ("moved", "resumed") for record in records),
+    )

@@ -1,0 +1,1 @@
+"""The operator's page, and the picture of a cluster that it and `lanternfall status` show."""

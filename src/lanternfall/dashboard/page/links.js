@@ -1,0 +1,72 @@
+// Every directed link twice: on a map, to see trouble at a glance, and in a matrix, to read it.
+
+import { draw, duration, html, number } from "./draw.js";
+
+const DEGRADED_SHARE = 0.1;
+const NARROW_SHARE = 0.5; // Of its usual capacity.
+const LEAST_FLOW_GBPS = 0.01;
+const MAP = { width: 340, height: 220, bow: 9 };
+
+const idOf = (link) => `${link.source} → ${link.target}`;
+
+/** By what the gate believes, since that is what plans are made from. */
+function toneOf({ estimated_gbps, usual_gbps, reserved_gbps }) {
+  if (estimated_gbps == null) return "dim";
+  if (estimated_gbps === 0) return "bad";
+  return estimated_gbps < NARROW_SHARE * Math.min(usual_gbps, reserved_gbps) ? "warn" : "";
+}
+
+const describe = (link) =>
+  `estimated ${number(link.estimated_gbps)}, truly ${number(link.true_gbps)}, reserved ${number(link.reserved_gbps)}, ` +
+  `using ${number(link.used_gbps)} Gb/s · backlog ${duration(link.backlog_s)}`;
+
+export function drawLinks({ regions, links }, picked) {
+  const chosen = links.find((link) => idOf(link) === picked) ?? links[0];
+  draw("map", map(regions, links, chosen));
+  draw("matrix", chosen ? matrix(regions, links, chosen) : html`<p class="empty">One region has no links.</p>`);
+  const button = (gbps, label, kind) => html`<button class="${kind}" data-gbps="${gbps}"
+    data-from="${chosen.source}" data-to="${chosen.target}">${label}</button>`;
+  draw("link-actions", chosen && html`<p><b>${idOf(chosen)}</b> <span class="dim">${describe(chosen)}</span></p>
+    ${button(DEGRADED_SHARE * chosen.usual_gbps, "Degrade to a tenth", "danger")}${button(0, "Cut", "danger")}
+    ${button(chosen.usual_gbps, "Restore")}`);
+}
+
+function matrix(regions, links, chosen) {
+  const named = new Map(links.map((link) => [idOf(link), link]));
+  const cell = (link) => {
+    if (!link) return html`<td>`;
+    const along = (gbps) => `${(100 * Math.min((gbps ?? 0) / link.reserved_gbps, 1)).toFixed(1)}%`;
+    return html`<td><button class="link ${link === chosen && "picked"}" data-link="${idOf(link)}" title="${idOf(link)}: ${describe(link)}">
+      <b class="${toneOf(link)}">${link.estimated_gbps === 0 ? "cut" : number(link.estimated_gbps)}</b>
+      <small>of ${Math.round(10 * link.reserved_gbps) / 10}</small>
+      <span class="gauge reserved"><i class="estimated" style="width:${along(link.estimated_gbps)}"></i><i class="used"
+        style="width:${along(link.used_gbps)}"></i>${link.true_gbps != null && html`<i class="truth" style="left:${along(link.true_gbps)}"></i>`}</span></button>`;
+  };
+  return html`<table style="--columns:${regions.length + 1}">
+    <thead><tr><th>from ↓ to →${regions.map(({ name }) => html`<th>${name}`)}</thead>
+    <tbody>${regions.map((from) => html`<tr><th>${from.name}
+      ${regions.map((to) => cell(named.get(idOf({ source: from.name, target: to.name }))))}`)}</tbody></table>`;
+}
+
+function map(regions, links, chosen) {
+  const { width, height, bow } = MAP;
+  const places = new Map(regions.map(({ name }, index) => {
+    const angle = 2 * Math.PI * (index / regions.length - 0.25);
+    const sag = regions.length === 3 ? 20 : 0; // A triangle's middle is above its centre.
+    return [name, [width / 2 + 0.42 * width * Math.cos(angle), height / 2 + sag + 0.41 * height * Math.sin(angle)]];
+  }));
+  const widest = Math.max(...links.map((link) => link.estimated_gbps ?? 0), 1);
+  const arc = (link) => {
+    const [[x1, y1], [x2, y2]] = [places.get(link.source), places.get(link.target)];
+    const bend = bow / Math.hypot(x2 - x1, y2 - y1); // To its own left, so the two directions part.
+    const d = `M${x1},${y1} Q${(x1 + x2) / 2 + bend * (y2 - y1)},${(y1 + y2) / 2 - bend * (x2 - x1)} ${x2},${y2}`;
+    const thickness = 1 + ((regions.length > 4 ? 2 : 4) * (link.estimated_gbps ?? 0)) / widest;
+    return html`<g><path d="${d}" stroke-width="${thickness.toFixed(1)}" data-link="${idOf(link)}"
+      class="${toneOf(link)} ${link === chosen && "picked"}"><title>${idOf(link)}: ${describe(link)}</title></path>
+      ${link.used_gbps > LEAST_FLOW_GBPS && html`<path class="flow" d="${d}" stroke-width="2"/>`}</g>`;
+  };
+  const place = ({ name, figures }) => html`<g transform="translate(${places.get(name).join(" ")})">
+    <rect x="-39" y="-17" width="78" height="34" rx="9"/><text y="-2">${name}</text>
+    <text y="10" class="dim">${number(figures.offered_per_s)} req/s</text></g>`;
+  return html`<svg viewBox="0 0 ${width} ${height}" role="img" aria-label="Regions and links">${links.map(arc)}${regions.map(place)}</svg>`;
+}

@@ -1,0 +1,147 @@
+// Polls the picture, keeps what the operator has picked, and turns clicks into orders.
+
+import { get, order, setKey, takeKeyFromLink, toast } from "./api.js";
+import { chat, converse, drawChat, markFault } from "./chat.js";
+import { byId, count, draw, html, number, sum } from "./draw.js";
+import { drawFigures } from "./figures.js";
+import { drawLinks } from "./links.js";
+import { drawController, drawPools } from "./pools.js";
+import { drawNoRequest, drawRequest, drawRequests } from "./requests.js";
+
+const POLL_MS = 1000;
+const KILLED_FOR_S = 5;
+const MOST_NAMED_DOWN = 3;
+
+const picked = { pod: null, link: null, request: null };
+let picture = null;
+let settled = null; // The request whose story has been drawn, and can no longer change.
+
+function redraw() {
+  drawChat();
+  if (!picture) return;
+  const { regions, figures, unlocked } = picture;
+  const pods = regions.flatMap((region) => region.pods);
+  draw("fleet", `${picture.fleet} fleet · ${count(regions.length, "region")} · ${count(pods.length, "pod")} ·
+    ${count(sum(regions.map((region) => region.schedulers)), "scheduler")}`);
+  drawHealth(new Set([...picture.down, ...pods.filter((pod) => pod.state === "silent").map((pod) => pod.name)]));
+  draw("origin", regions.map(({ name }) => html`<option value="${name}">from ${name}</option>`));
+  for (const fieldset of document.querySelectorAll(".keyed")) fieldset.disabled = !unlocked;
+  byId("unlock").hidden = unlocked;
+  byId("quiet").hidden = Boolean(picture.traffic || figures.offered_per_s || figures.streams || chat.id || !unlocked);
+  byId("traffic").checked = picture.traffic;
+  drawFigures(picture);
+  drawPools(picture, picked.pod, chat.pod);
+  drawLinks(picture, picked.link);
+  drawController(picture);
+  // The list holds still under the pointer, or nobody could hit a row of it.
+  if (!byId("requests").querySelector("tbody:hover")) drawRequests(picture, picked.request);
+}
+
+function drawHealth([...down]) {
+  const who = down.length > MOST_NAMED_DOWN ? count(down.length, "node") : down.join(", ");
+  draw("health", down.length
+    ? html`<span class="pill bad" title="${down.join("\n")}">● Not answering: ${who}</span>`
+    : html`<span class="pill good">● Healthy</span>`);
+}
+
+async function refreshPicture() {
+  try {
+    picture = await get("picture");
+  } catch (error) {
+    document.body.classList.add("stale");
+    draw("health", html`<span class="pill bad">● ${error.status ? error.message : "No answer from the dashboard's process"}</span>`);
+    if (error.status === 401) byId("unlock").hidden = false;
+    return;
+  }
+  document.body.classList.remove("stale");
+  redraw();
+}
+
+async function refreshRequests() {
+  const wanted = new Set([picked.request !== settled && picked.request, chat.stop && chat.id].filter(Boolean));
+  for (const id of wanted) {
+    try {
+      const story = await get(`requests/${encodeURIComponent(id)}`);
+      if (id === chat.id && chat.stop) chat.pod = story.decode_pod;
+      if (id !== picked.request) continue;
+      drawRequest(story);
+      if (story.final) settled = id;
+    } catch (error) {
+      if (id !== picked.request || error.status !== 400) continue; // It is asked for again.
+      drawNoRequest("No accepted request has that id.");
+      settled = id;
+    }
+  }
+  drawChat();
+}
+
+function pickRequest(id) {
+  picked.request = byId("request-id").value = id;
+  settled = null;
+  drawNoRequest("Looking it up…");
+  refreshRequests();
+}
+
+async function breakSomething(path, body, words) {
+  if (await order(path, body, words)) markFault(words);
+}
+
+// By the `data-` attribute of what was clicked.
+const CLICKS = {
+  pod: ({ pod }) => (picked.pod = pod),
+  link: ({ link }) => (picked.link = link),
+  request({ request }) {
+    pickRequest(request);
+    byId("request-card").scrollIntoView({ block: "nearest", behavior: "smooth" });
+  },
+  preempt: ({ preempt, notice }) =>
+    breakSomething("preempt", { pod: preempt, notice_s: +notice }, `${preempt} ${+notice ? "given notice" : "preempted"}`),
+  kill: ({ kill }) =>
+    breakSomething("event", { event: "kill", role: "scheduler", region: kill, fraction: 1, for_s: KILLED_FOR_S },
+      `${kill}'s schedulers killed`),
+  gbps: ({ from, to, gbps }) =>
+    breakSomething("event", { event: "link", from, to, gbps: +gbps }, `${from} → ${to} set to ${number(+gbps)} Gb/s`),
+};
+
+document.addEventListener("click", ({ target }) => {
+  for (const [name, act] of Object.entries(CLICKS)) {
+    const element = target.closest(`[data-${name}]`);
+    if (element && !element.matches(":disabled")) act(element.dataset);
+  }
+  if (target.id !== "traffic") redraw();
+});
+
+byId("traffic").addEventListener("change", ({ target: { checked } }) => {
+  picture.traffic = checked;
+  order("traffic", checked, checked ? "Background traffic is on, for 15 minutes" : "Background traffic is off");
+});
+
+const SUBMITS = {
+  chat: () => (chat.stop ? chat.stop() : converse((id) => (id ? pickRequest(id) : redraw()))),
+  find: () => byId("request-id").value.trim() && pickRequest(byId("request-id").value.trim()),
+  async unlock() {
+    setKey(byId("key").value);
+    byId("key").value = "";
+    await refreshPicture();
+    if (!picture?.unlocked) toast("That is not this cluster's operator key.", "bad");
+  },
+};
+
+document.addEventListener("submit", (event) => {
+  event.preventDefault();
+  SUBMITS[event.target.id]();
+});
+
+async function keepDoing(refresh) {
+  for (;;) {
+    if (!document.hidden) await refresh();
+    await new Promise((resolve) => setTimeout(resolve, POLL_MS));
+  }
+}
+
+takeKeyFromLink();
+addEventListener("hashchange", takeKeyFromLink);
+drawNoRequest("Send a chat message or pick a recent request, to see its timeline and the plans that lost.");
+drawChat();
+keepDoing(refreshPicture);
+keepDoing(refreshRequests);

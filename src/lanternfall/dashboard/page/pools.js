@@ -1,0 +1,80 @@
+// One row for each region and one square for each pod, and what the controller makes of them.
+
+import { count, dollars, draw, html, number, percent, sum, whole } from "./draw.js";
+
+// By the pods of the largest region: up to here each has a label, and then a large square, and then a small one.
+const MOST_LABELLED_PODS = 6;
+const MOST_LARGE_PODS = 30;
+const NOTICE_S = 30;
+
+export function drawPools({ regions }, picked, chatting) {
+  const pods = regions.flatMap((region) => region.pods);
+  const most = Math.max(...regions.map((region) => region.pods.length));
+  const size = most <= MOST_LABELLED_PODS ? "labelled" : most <= MOST_LARGE_PODS ? "large" : "small";
+  const label = (pod) => html`${pod.name.replace(/.*-(?=\w+-\d+$)/, "")}<small>${pod.state === "serving"
+    ? pod.role === "decode" ? count(pod.streams, "stream") : "prefill" : pod.state}</small>`;
+  const chosen = pods.find((pod) => pod.name === picked);
+  const square = (pod) => html`<button data-pod="${pod.name}" title="${pod.name}: ${describe(pod)}"
+    class="pod ${pod.role} ${pod.state} ${pod === chosen && "picked"} ${pod.name === chatting && "chatting"}"
+    style="--fill:${Math.ceil(100 * Math.min(pod.busy_fraction, 1))}%">${size === "labelled" && label(pod)}</button>`;
+  const row = ({ name, cloud, schedulers, figures, pods, ...prices }) => {
+    const serving = pods.filter((pod) => pod.state === "serving");
+    const busy = serving.length ? sum(serving.map((pod) => Math.min(pod.busy_fraction, 1))) / serving.length : null;
+    const byRole = ["prefill", "decode"].map((role) => pods.filter((pod) => pod.role === role));
+    return html`<tr>
+      <td><b>${name}</b><small>${cloud} · <span class="${!schedulers && "bad"}">${count(schedulers, "scheduler")}</span></small>
+      <td class="left"><div class="pods ${size}">${byRole.flat().map(square)}</div>
+      <td>${serving.length}<small>${percent(busy)} busy</small>
+      <td>${number(figures.offered_per_s)}<small class="${(figures.good_fraction ?? 1) < 0.95 && "bad"}">${percent(figures.good_fraction)} good</small>
+      <td>${dollars(prices.spot_usd_per_hour)}<small>${dollars(prices.on_demand_usd_per_hour)} on demand</small>`;
+  };
+  draw("pools", html`<table>
+    <thead><tr><th>Region<th class="left">Pods<th>Serving<th>Requests/s<th>Spot, a pod-hour</thead>
+    <tbody>${regions.map(row)}</tbody></table>`);
+  const button = (notice_s, label) => html`<button class="danger" data-preempt="${chosen?.name}"
+    data-notice="${notice_s}" ${!chosen && "disabled"}>${label}</button>`;
+  draw("pod-actions", html`
+    <p><b>${chosen?.name}</b> <span class="dim">${chosen ? describe(chosen) : "Pick a pod to look at it, or to take it away."}</span></p>
+    ${button(0, "Preempt now")}${button(NOTICE_S, `Preempt in ${NOTICE_S} s`)}`);
+}
+
+function describe(pod) {
+  const load = [`${percent(pod.busy_fraction)} busy`, count(pod.streams, "stream"), `${percent(pod.memory_fraction)} of memory held`];
+  const measured = pod.state === "serving" || pod.state === "leaving";
+  return [pod.role, pod.on_demand ? "on demand" : "spot", pod.state, ...(measured ? load : [])].join(" · ");
+}
+
+export function drawController({ controller }) {
+  draw("leader", controller?.leader && `as ${controller.leader} saw it at its last decision`);
+  if (!controller?.leader) {
+    draw("controller", html`<p class="empty">No controller has decided anything yet, or none answers. Serving does not need one.</p>`);
+    return;
+  }
+  const { gauges, regions, decisions } = controller;
+  const row = ([name, { traffic, rented, booting }]) => html`<tr><td>${name}
+    <td>${number(traffic.load_pods)}<td>${rented.spot}<td>${rented.on_demand}<td>${booting.spot + booting.on_demand}
+    <td>${number(gauges[`queue_pod_s/${name}`])}`;
+  const decision = ({ slot, actions, doubts }) => html`<li><span class="dim">slot ${slot}</span>
+    <span title="${actions.join("\n")}">${summarise(actions)}
+      <span class="warn">${doubts.length > 0 && `Not believed: ${doubts.join("; ")}`}</span>
+      ${!actions.length && !doubts.length && "Every input is believed again"}</span>`;
+  draw("controller", html`<table>
+    <thead><tr><th>Region<th title="How many pods the work would keep busy">Load, pods<th>Spot<th>On demand<th>Booting
+      <th title="Work that the region has been too small for">Queue, pod·s</thead>
+    <tbody>${Object.entries(regions).map(row)}</tbody></table>
+    ${"debt" in gauges && html`<p class="dim" title="The debt grows while requests are refused or late, and buys headroom">
+      Latency debt <b class="${gauges.debt > 0 && "warn"}">${number(gauges.debt)}</b> · demand forecast <b>${number(gauges.demand_pods)}</b> pods</p>`}
+    <h3>Decisions</h3>
+    <ol class="decisions">${decisions.length ? decisions.toReversed().map(decision) : html`<p class="dim">Nothing has needed changing.</p>`}</ol>`);
+}
+
+/** A large fleet orders dozens of pods at once, which only a count makes readable. */
+function summarise(actions) {
+  if (actions.length <= 2) return actions.join("; ");
+  const counts = new Map();
+  for (const action of actions) {
+    const kind = action.replace(/ (\S+)-(?:pod|prefill|decode)-\d+/, " # in $1");
+    counts.set(kind, (counts.get(kind) ?? 0) + 1);
+  }
+  return [...counts].map(([kind, many]) => kind.replace("#", whole(many))).join("; ");
+}

@@ -1,0 +1,52 @@
+// The latest requests, and one request's story: what happened when, the plan that won, and those that lost.
+
+import { count, dollars, draw, duration, html, percent, whole } from "./draw.js";
+
+const TONES = { completed: "good", failed: "bad", cancelled: "dim", moved: "warn", resumed: "warn" };
+
+export function drawRequests({ requests, unlocked }, picked) {
+  const row = (request) => html`<tr data-request="${request.id}" class="${request.id === picked && "picked"}">
+    <td><button>${new Date(1000 * request.at_s).toLocaleTimeString("en-GB")}</button>
+    <td class="left">${request.scheduler.replace(/-scheduler-.*/, "")}
+    <td>${whole(request.prompt_tokens)}<td>${percent(request.cached_tokens / request.prompt_tokens)}
+    <td class="left"><i class="${request.transport}"></i>${request.transport}
+    <td class="${TONES[request.status]}">${request.moved && html`<span class="warn">moved, </span>`}${request.status}`;
+  draw("requests", requests.length
+    ? html`<table><thead><tr><th>At<th class="left">From<th>Prompt<th>Hit<th class="left">Transport<th>Status</thead>
+        <tbody>${requests.map(row)}</tbody></table>`
+    : html`<p class="empty">${unlocked ? "None yet." : "Requests are shown only with the key."}</p>`);
+}
+
+export const drawNoRequest = (why) => draw("request", html`<p class="empty">${why}</p>`);
+
+export function drawRequest({ status, error, usage, plan, earlier_plans, timeline }) {
+  const step = (event) => html`<li><time>${duration(Math.max(event.at - timeline[0].at, 0))}</time>
+    <p class="${TONES[event.event]}"><b>${event.event.replace("_", " ")}</b> <span>${detail(event)}</span></p>`;
+  draw("request", html`
+    <p><span class="pill ${TONES[status]}">${status}${error && `: ${error}`}</span>
+      <span class="dim">${count(usage.prompt_tokens, "token")} in, ${whole(usage.prompt_tokens_details.cached_tokens)} cached ·
+      ${whole(usage.completion_tokens)} out</span></p>
+    <h3>Timeline</h3><ol class="timeline">${timeline.map(step)}</ol>${plan && [...earlier_plans, plan].map(choice)}`);
+}
+
+function detail({ event, scheduler, source_pod, decode_pod, reason }) {
+  const fetched = source_pod ? `, with a prefix from ${source_pod}` : "";
+  if (event === "moved") return `to ${decode_pod}${fetched}`;
+  if (event === "accepted") return `on ${decode_pod}${fetched}`;
+  if (event === "resumed") return `at ${scheduler}`;
+  return { length: "at its length limit", stop: "at a natural stop" }[reason] ?? reason;
+}
+
+function choice(won, index) {
+  const parts = [["reuse", won.reused_tokens, "held"], ["ship", won.moved_tokens, "moved"], ["recompute", won.recomputed_tokens, "computed"]];
+  const row = (plan) => html`<tr><td>${plan.prefill_pod !== plan.decode_pod && `${plan.prefill_pod} → `}${plan.decode_pod}
+      <span class="dim"><i class="${plan.transport}"></i>${plan.transport}</span>
+    <td>${duration(plan.predicted_s)}<td>${dollars(plan.cost_usd)}
+    <td>${plan === won ? html`<b class="good">won</b>` : won.cost_usd > 0 && `+${percent(Math.max(plan.cost_usd / won.cost_usd - 1, 0))}`}`;
+  return html`<h3>${index ? "The plan after it moved" : "The plan, and those that lost"}</h3><p>${won.reason[0]?.toUpperCase()}${won.reason.slice(1)}.</p>
+    <table class="plans"><thead><tr><th>Prefill → decode<th title="For the next token, as predicted">Wait
+      <th title="Lane time at congestion prices, egress and delay">Cost<th></thead>
+      <tbody>${[won, ...won.alternatives].map(row)}</tbody></table>
+    <div class="stack">${parts.map(([kind, tokens]) => tokens > 0 && html`<span class="${kind}" style="flex:${tokens}"></span>`)}</div>
+    <p class="legend">At the decode pod, tokens: ${parts.map(([kind, tokens, words]) => html`<span><i class="${kind}"></i>${whole(tokens)} ${words}</span>`)}</p>`;
+}

@@ -1,0 +1,179 @@
+"""One moment of a cluster, drawn from whichever of its processes answered. No I/O happens here.
+
+What nobody answered for is `None` or absent, never an old value: an operator must be able to tell.
+"""
+
+import re
+from collections import deque
+from dataclasses import dataclass, field
+from typing import Literal
+
+from msgspec import Struct
+
+from lanternfall.api.glance import Glance, PodGlance, RegionGlance, RequestGlance
+from lanternfall.cluster.roster import NodeEntry
+from lanternfall.controller.state import Snapshot
+from lanternfall.dashboard.rates import WINDOW_S, Figures, Window, figures
+from lanternfall.model.fleet import BYTES_PER_S_PER_GBPS, Fleet, Link, Region
+from lanternfall.model.messages.cloud import Instance, Listing
+from lanternfall.model.node import POD_ROLES
+from lanternfall.world.link import Reading
+
+_LISTED_REQUESTS = 12
+
+PodState = Literal["serving", "booting", "leaving", "silent"]
+
+
+@dataclass
+class Answers:
+    at_s: float
+    nodes: list[NodeEntry]
+    glances: dict[str, Glance] = field(default_factory=dict)  # By scheduler.
+    listing: Listing | None = None
+    pods_usd: float | None = None  # Since the start.
+    readings: list[Reading] = field(default_factory=list)
+    controller: Snapshot | None = None
+    silent: set[str] = field(default_factory=set)  # Asked, and did not answer.
+
+
+class Pod(Struct, frozen=True):
+    name: str
+    role: str
+    state: PodState
+    on_demand: bool
+    busy_fraction: float = 0.0
+    memory_fraction: float = 0.0
+    streams: int = 0
+
+
+class RegionPicture(Struct, frozen=True):
+    name: str
+    cloud: str
+    figures: Figures  # Of the requests that arrived here.
+    pods: list[Pod]
+    schedulers: int  # Answering.
+    spot_usd_per_hour: float | None
+    on_demand_usd_per_hour: float | None
+
+
+class LinkPicture(Struct, frozen=True):
+    source: str
+    target: str
+    reserved_gbps: float
+    usual_gbps: float  # The emulated capacity at the start.
+    estimated_gbps: float | None  # By the gate, which is told nothing and has to measure.
+    used_gbps: float | None  # For cache.
+    backlog_s: float | None
+    true_gbps: float | None  # 0 when cut.
+
+
+class Picture(Struct, frozen=True):
+    fleet: str
+    at_s: float
+    figures: Figures
+    spent_usd: float | None  # Pods and egress, since the start.
+    usd_per_hour: float | None
+    usd_per_million_good: float | None
+    regions: list[RegionPicture]
+    links: list[LinkPicture]
+    controller: Snapshot | None
+    down: list[str]
+    requests: list[RequestGlance]  # Newest first.
+
+
+class Painter:
+    def __init__(self, fleet: Fleet) -> None:
+        self._fleet = fleet
+        self._windows: dict[str, Window] = {}
+        self._egress_usd: dict[tuple[str, str], float] = {}  # A silent wire has not refunded anything.
+        self._spending: deque[tuple[float, float]] = deque()
+
+    def paint(self, answers: Answers) -> Picture:
+        for name, glance in answers.glances.items():
+            self._windows.setdefault(name, Window()).add(glance)
+        seen = _views_by_region(answers)
+        readings = {(reading.source, reading.target): reading for reading in answers.readings}
+        self._egress_usd |= {link: reading.egress_usd for link, reading in readings.items()}
+        overall = figures(self._windows[name] for name in answers.glances)
+        spent_usd, usd_per_s = self._spend(answers)
+        good_per_s = overall.good_per_s
+        requests = {request.id: request for glance in answers.glances.values() for request in glance.requests}
+        return Picture(
+            fleet=self._fleet.name,
+            at_s=answers.at_s,
+            figures=overall,
+            spent_usd=spent_usd,
+            usd_per_hour=usd_per_s and 3600 * usd_per_s,
+            usd_per_million_good=1e6 * usd_per_s / good_per_s if usd_per_s and good_per_s else None,
+            regions=[self._region(region, seen.get(region.name), answers) for region in self._fleet.regions],
+            links=[
+                _link(link, seen.get(link.source), readings.get((link.source, link.target)))
+                for link in self._fleet.links
+            ],
+            controller=answers.controller,
+            down=sorted(answers.silent | {node.name for node in answers.nodes if not node.running}),
+            requests=sorted(requests.values(), key=lambda request: -request.at_s)[:_LISTED_REQUESTS],
+        )
+
+    def _spend(self, answers: Answers) -> tuple[float | None, float | None]:
+        if answers.pods_usd is None:
+            return None, None
+        spending, usd = self._spending, answers.pods_usd + sum(self._egress_usd.values())
+        spending.append((answers.at_s, usd))
+        while len(spending) > 2 and answers.at_s - spending[1][0] >= WINDOW_S:
+            spending.popleft()
+        then_s, then_usd = spending[0]
+        return usd, (usd - then_usd) / (answers.at_s - then_s) if answers.at_s > then_s else None
+
+    def _region(self, region: Region, view: RegionGlance | None, answers: Answers) -> RegionPicture:
+        listing, here = answers.listing, [node for node in answers.nodes if node.region == region.name]
+        schedulers = [node.name for node in here if node.name in answers.glances]
+        heard = {pod.name: pod for pod in view.pods} if view else {}
+        instances = listing.instances if listing else []
+        rented = {each.order.name: each for each in instances if each.order.region == region.name}
+        # Schedulers remember a pod for a while after it has gone, and know of some that were started by hand.
+        names = {*rented, *(node.name for node in here if node.role in POD_ROLES)}
+        names |= {pod.name for pod in heard.values() if pod.answering}
+        pods = [_pod(name, rented.get(name), heard.get(name)) for name in sorted(names, key=_in_number_order)]
+        quote = listing.quotes.get(region.name) if listing else None
+        return RegionPicture(
+            region.name,
+            region.cloud,
+            figures(self._windows[name] for name in schedulers),
+            pods,
+            len(schedulers),
+            quote.spot_usd_per_hour if quote else None,
+            quote.on_demand_usd_per_hour if quote else None,
+        )
+
+
+def _views_by_region(answers: Answers) -> dict[str, RegionGlance]:
+    return {name: view for glance in answers.glances.values() for name, view in glance.regions.items()}
+
+
+def _pod(name: str, rented: Instance | None, heard: PodGlance | None) -> Pod:
+    on_demand = bool(rented and not rented.order.spot)
+    role = ("decode" if heard.decodes else "prefill") if heard else rented.order.role if rented else "decode"
+    if not (heard and heard.answering):
+        return Pod(name, role, "booting" if rented and rented.state == "booting" else "silent", on_demand)
+    state: PodState = "leaving" if not heard.open or (rented and rented.state == "noticed") else "serving"
+    loads = round(heard.busy_fraction, 3), round(heard.memory_fraction, 3)
+    return Pod(name, role, state, on_demand, *loads, heard.streams)
+
+
+def _link(link: Link, view: RegionGlance | None, reading: Reading | None) -> LinkPicture:
+    state = next((state for state in view.links if state.to_region == link.target), None) if view else None
+    return LinkPicture(
+        link.source,
+        link.target,
+        link.reserved_gbps,
+        link.emulated_gbps or link.reserved_gbps,
+        state.capacity_bytes_per_s / BYTES_PER_S_PER_GBPS if state else None,
+        state.used_bytes_per_s / BYTES_PER_S_PER_GBPS if state else None,
+        state.backlog_s if state else None,
+        (0.0 if reading.cut else reading.gbps) if reading else None,
+    )
+
+
+def _in_number_order(name: str) -> str:
+    return re.sub(r"\d+", lambda number: number[0].zfill(9), name)

@@ -1,0 +1,99 @@
+"""Turns schedulers' running totals into figures for the last few seconds.
+
+Each scheduler is differenced against itself, on its own clock. So one that restarts, or misses a poll, makes
+neither a spike nor a negative rate.
+"""
+
+import math
+from collections import Counter, deque
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, field
+from typing import TypeVar
+
+from msgspec import Struct
+
+from lanternfall.api.glance import Glance
+
+WINDOW_S = 10.0
+
+Key = TypeVar("Key", bound=str)
+
+
+class Figures(Struct, frozen=True):
+    """`None` where there was no request to measure."""
+
+    offered_per_s: float
+    good_per_s: float  # Completed, less those whose first token was late.
+    refused_per_s: float
+    failovers_per_s: float
+    output_tokens_per_s: float
+    good_fraction: float | None  # Of the requests that were settled, one way or the other.
+    forwarded_fraction: float | None
+    hit_ratio: float | None
+    ttft_p50_ms: float | None
+    ttft_p99_ms: float | None
+    transports: dict[str, float]  # Requests a second.
+    streams: int
+
+
+@dataclass
+class Window:
+    """One scheduler's glances, from just before the window to now."""
+
+    glances: deque[Glance] = field(default_factory=deque)
+
+    def add(self, glance: Glance) -> None:
+        if self.glances and self.glances[-1].incarnation != glance.incarnation:
+            self.glances.clear()
+        self.glances.append(glance)
+        while len(self.glances) > 2 and glance.uptime_s - self.glances[1].uptime_s >= WINDOW_S:
+            self.glances.popleft()
+
+
+def figures(windows: Iterable[Window]) -> Figures:
+    rate: Counter[str] = Counter()
+    transports: Counter[str] = Counter()
+    first_tokens: Counter[str] = Counter()
+    streams = 0
+    for window in windows:
+        old, new = window.glances[0], window.glances[-1]
+        streams += new.streams
+        if (span_s := new.uptime_s - old.uptime_s) > 0:
+            rate.update(_per_s(old.counts, new.counts, span_s))
+            transports.update(_per_s(old.transports, new.transports, span_s))
+            first_tokens.update(_per_s(old.first_tokens, new.first_tokens, span_s))
+    good_per_s = max(rate["completed"] - rate["late"], 0)
+    return Figures(
+        offered_per_s=rate["offered"],
+        good_per_s=good_per_s,
+        refused_per_s=rate["refused"],
+        failovers_per_s=rate["failovers"],
+        output_tokens_per_s=rate["output_tokens"],
+        good_fraction=_share(good_per_s, rate["completed"] + rate["unfinished"] + rate["refused"]),
+        forwarded_fraction=_share(rate["forwarded"], sum(transports.values())),
+        hit_ratio=_share(rate["cached_tokens"], rate["prompt_tokens"]),
+        ttft_p50_ms=quantile_ms(first_tokens, 0.5),
+        ttft_p99_ms=quantile_ms(first_tokens, 0.99),
+        transports=dict(transports),
+        streams=streams,
+    )
+
+
+def quantile_ms(within: Mapping[str, float], quantile: float) -> float | None:
+    """From cumulative buckets, by a straight line across the one that it falls in, as Prometheus does."""
+    wanted = quantile * max(within.values(), default=0)
+    low_s = below = 0.0
+    for high_s, count in sorted((float(bound), count) for bound, count in within.items()):
+        if count >= wanted > 0:
+            width_s = 0.0 if math.isinf(high_s) else high_s - low_s
+            return 1000 * (low_s + width_s * (wanted - below) / (count - below))
+        low_s, below = high_s, count
+    return None
+
+
+def _per_s(old: Mapping[Key, float], new: Mapping[Key, float], span_s: float) -> dict[str, float]:
+    return {key: (count - old.get(key, 0)) / span_s for key, count in new.items()}
+
+
+def _share(part: float, whole: float) -> float | None:
+    return min(part / whole, 1.0) if whole else None

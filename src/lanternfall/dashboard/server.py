@@ -1,0 +1,182 @@
+"""The dashboard's process. It is no member of the cluster, so nothing that serves can be waiting for it.
+
+The page holds no key. Its link carries one after the `#`, which browsers never send, and its script puts that in
+a header. There are no cookies, so another site cannot borrow the operator's authority. Without a key one sees
+totals, as at `/metrics`, and only under the cluster's own host names, which a rebound DNS name is not.
+"""
+
+import asyncio
+import hmac
+import logging
+import signal
+import time
+from collections import deque
+from collections.abc import Awaitable, Callable
+from contextlib import aclosing, suppress
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import uvloop
+from aiohttp import web
+from msgspec.structs import asdict, replace
+
+from lanternfall.cluster.admin import AdminDoor
+from lanternfall.cluster.children import Line
+from lanternfall.cluster.layout import DASHBOARD_NODE
+from lanternfall.cluster.roster import ROSTER_FILE
+from lanternfall.cluster.setup import LOOPBACK, Setup
+from lanternfall.dashboard.picture import Picture
+from lanternfall.dashboard.traffic import Traffic
+from lanternfall.dashboard.watch import NoAnswer, Watch
+from lanternfall.model.errors import InputError
+from lanternfall.runtime.keys import key_for
+from lanternfall.runtime.logs import log_to
+
+PAGE = Path(__file__).parent / "page"
+HISTORY_S = 180.0
+_WATCHED_POLL_S, _UNWATCHED_POLL_S = 1.0, 5.0
+_WATCHED_FOR_S = 30.0
+_HEADERS = {
+    "Content-Security-Policy": "default-src 'self'; style-src 'self' 'unsafe-inline'; frame-ancestors 'none'",
+    "X-Content-Type-Options": "nosniff",
+    "Referrer-Policy": "no-referrer",
+    "Cache-Control": "no-store",
+}
+
+Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
+
+
+def run_dashboard(setup: Setup, line: Line) -> None:
+    async def run() -> None:
+        line.exit_when_cut()
+        door = AdminDoor(setup)
+        polling = asyncio.create_task(Dashboard(setup, door.app).run())
+        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, polling.cancel)
+        async with door.open(setup.layout.dashboard.http_port):
+            with suppress(asyncio.CancelledError):
+                await polling
+
+    log_to(setup.directory("logs") / f"{DASHBOARD_NODE}.log", DASHBOARD_NODE)
+    logging.getLogger("httpx2").setLevel(logging.WARNING)
+    uvloop.run(run())
+
+
+class Dashboard:
+    _watch: Watch  # These two exist once there is a picture.
+    _traffic: Traffic
+
+    def __init__(self, setup: Setup, app: web.Application) -> None:
+        self._setup = setup
+        self._keys = [key.encode() for key in (key_for("dashboard", setup.secret), setup.operator_key)]
+        self._hosts = {host.lower() for host in (*setup.layout.hosts, LOOPBACK, "localhost")}
+        self._picture: Picture | None = None
+        self._history: deque[dict[str, Any]] = deque()
+        self._watched_s = float("-inf")
+        app.on_response_prepare.append(_add_headers)
+        app.add_routes(
+            [
+                web.get("/", _show_page),
+                web.static("/page", PAGE),
+                web.get("/api/picture", self._guarded(self._show_picture, needs_key=False)),
+                web.get("/api/requests/{id}", self._guarded(self._show_request)),
+                web.post("/api/{order:event|preempt}", self._guarded(self._tell_world)),
+                web.post("/api/traffic", self._guarded(self._switch_traffic)),
+                web.post("/api/chat", self._guarded(self._chat)),
+            ]
+        )
+
+    async def run(self) -> None:
+        path = self._setup.state / ROSTER_FILE
+        while not path.exists():
+            await asyncio.sleep(0.1)
+        self._watch = Watch(path)
+        self._traffic = Traffic(self._watch, self._setup.alphabet)
+        async with aclosing(self._watch), asyncio.TaskGroup() as group:
+            group.create_task(self._traffic.run())
+            while True:
+                started_s = time.monotonic()
+                with suppress(InputError):  # The roster goes just before this process does.
+                    self._keep(await self._watch.picture())
+                while time.monotonic() < started_s + self._poll_s():
+                    await asyncio.sleep(0.1)
+
+    def _poll_s(self) -> float:
+        return _WATCHED_POLL_S if time.monotonic() < self._watched_s + _WATCHED_FOR_S else _UNWATCHED_POLL_S
+
+    def _keep(self, picture: Picture) -> None:
+        self._picture = picture
+        self._history.append(history_point(picture))
+        while self._history[0]["at_s"] < picture.at_s - HISTORY_S:
+            self._history.popleft()
+
+    def _has_key(self, request: web.Request) -> bool:
+        offered = request.headers.get("Authorization", "").removeprefix("Bearer ").encode(errors="replace")
+        return any(hmac.compare_digest(offered, key) for key in self._keys)
+
+    def _guarded(self, handle: Handler, needs_key: bool = True) -> Handler:
+        async def guard(request: web.Request) -> web.StreamResponse:
+            host = request.host.lower().partition(":")[0]
+            if not self._has_key(request) and (needs_key or host not in self._hosts):
+                return _json({"error": "this needs the key in the dashboard's link"}, 401)
+            if self._picture is None:
+                return _json({"error": "the cluster is starting"}, 503)
+            try:
+                return await handle(request)
+            except (InputError, msgspec.DecodeError, UnicodeDecodeError) as error:
+                return _json({"error": str(error)}, 400)
+            except NoAnswer as error:
+                return _json({"error": str(error)}, 503)
+
+        return guard
+
+    async def _show_picture(self, request: web.Request) -> web.Response:
+        assert self._picture
+        self._watched_s, unlocked = time.monotonic(), self._has_key(request)
+        picture = self._picture if unlocked else replace(self._picture, requests=[])
+        extras = {"history": list(self._history), "traffic": self._traffic.on, "unlocked": unlocked}
+        return _json(asdict(picture) | extras)
+
+    async def _show_request(self, request: web.Request) -> web.Response:
+        return _json(await self._watch.look_up(request.match_info["id"]))
+
+    async def _tell_world(self, request: web.Request) -> web.Response:
+        await self._watch.tell_world(request.match_info["order"], await request.read())
+        return _json({})
+
+    async def _switch_traffic(self, request: web.Request) -> web.Response:
+        self._traffic.switch(msgspec.json.decode(await request.read(), type=bool))
+        return _json({})
+
+    async def _chat(self, request: web.Request) -> web.StreamResponse:
+        from lanternfall.dashboard import (
+            chat,  # The SDK takes a second to load, which `up` need not wait for.
+        )
+
+        ask = msgspec.json.decode(await request.read(), type=chat.Ask)
+        response = web.StreamResponse(headers={"Content-Type": "application/x-ndjson"})
+        async with aclosing(chat.converse(self._watch, ask, self._setup.alphabet)) as reply:
+            with suppress(ConnectionError):  # The page has stopped it.
+                async for part in reply:
+                    await response.prepare(request)
+                    await response.write(msgspec.json.encode(part) + b"\n")
+        return response
+
+
+def history_point(picture: Picture) -> dict[str, Any]:
+    """What the page draws over time."""
+    drawn = ("offered_per_s", "good_per_s", "ttft_p50_ms", "ttft_p99_ms", "hit_ratio")
+    point = {name: getattr(picture.figures, name) for name in drawn}
+    return point | {"at_s": picture.at_s, "usd_per_hour": picture.usd_per_hour}
+
+
+async def _show_page(request: web.Request) -> web.FileResponse:
+    return web.FileResponse(PAGE / "index.html")
+
+
+async def _add_headers(request: web.Request, response: web.StreamResponse) -> None:
+    response.headers.update(_HEADERS)
+
+
+def _json(value: Any, status: int = 200) -> web.Response:
+    return web.Response(body=msgspec.json.encode(value), status=status, content_type="application/json")

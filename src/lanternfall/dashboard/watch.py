@@ -1,0 +1,121 @@
+"""Asks a cluster's processes what they know. No pod is asked: its region's schedulers already hear it."""
+
+import asyncio
+import time
+from collections import defaultdict
+from pathlib import Path
+from typing import Any
+
+import aiohttp
+import msgspec
+
+from lanternfall.api.glance import Glance, GlanceAsk
+from lanternfall.cluster.admin import AdminClient, Unreachable
+from lanternfall.cluster.roster import NodeEntry, Roster, read_roster
+from lanternfall.controller.state import Snapshot
+from lanternfall.dashboard.picture import Answers, Painter, Picture
+from lanternfall.model.errors import InputError
+from lanternfall.model.messages.cloud import CLOUD_NODE, Listing
+from lanternfall.world.link import Reading
+
+_CONNECT_S, _READ_S = 1.5, 6.0
+
+
+class NoAnswer(Exception):
+    """Its text is for the operator."""
+
+
+class Watch:
+    def __init__(self, path: Path) -> None:
+        """`path` is a `cluster.json`."""
+        self._path = path
+        self.roster = _read(path)
+        self._admin, self._painter = AdminClient(self.roster), Painter(self.roster.fleet)
+        tls = self.roster.tls
+        self.session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(ssl=tls.dialling if tls else True, limit=0),
+            headers={"Authorization": f"Bearer {self.roster.operator_key}"},
+            timeout=aiohttp.ClientTimeout(sock_connect=_CONNECT_S, sock_read=_READ_S),
+        )
+        self._silent: set[str] = set()
+
+    async def aclose(self) -> None:
+        await asyncio.gather(self._admin.aclose(), self.session.close())
+
+    def schedulers(self, region: str | None = None) -> list[NodeEntry]:
+        """The likeliest to answer first, and of those the nearest."""
+        fleet = self.roster.fleet
+
+        def rank(node: NodeEntry) -> tuple[bool, float]:
+            return not node.running or node.name in self._silent, fleet.rtt_s(
+                region or node.region, node.region
+            )
+
+        return sorted((node for node in self.roster.nodes if node.role == "scheduler"), key=rank)
+
+    async def picture(self) -> Picture:
+        self.roster = _read(self._path)
+        answers = Answers(time.time(), self.roster.nodes)
+        describes = defaultdict[str, list[str]](list)
+        for region in self.roster.fleet.region_named:
+            describes[self.schedulers(region)[0].name].append(region)
+
+        async def ask(node: NodeEntry) -> None:
+            try:
+                await self._ask(node, describes[node.name], answers)
+            except (Unreachable, msgspec.DecodeError):
+                answers.silent.add(node.name)
+
+        await asyncio.gather(*(ask(node) for node in answers.nodes if node.running))
+        self._silent = answers.silent
+        return self._painter.paint(answers)
+
+    async def look_up(self, request_id: str) -> dict[str, Any]:
+        """Any tenant's. Any scheduler can say."""
+        unknown = InputError("no accepted request has that id")
+        if not (request_id.isascii() and request_id.replace("-", "").replace("_", "").isalnum()):
+            raise unknown
+        for scheduler in self.schedulers()[:3]:
+            try:
+                async with self.session.get(f"{scheduler.url}/v1/requests/{request_id}") as response:
+                    if response.status == 404:
+                        raise unknown
+                    if response.status == 200:
+                        return dict(await response.json())
+            except (aiohttp.ClientError, OSError):
+                continue
+        raise NoAnswer("no scheduler can say just now")
+
+    async def tell_world(self, name: str, body: bytes) -> None:
+        try:
+            async with self.session.post(f"{self.roster.world}/admin/{name}", data=body) as response:
+                if response.status != 200:
+                    raise InputError((await response.json())["error"])
+        except (aiohttp.ClientError, OSError):
+            raise NoAnswer("the emulated world does not answer") from None
+
+    async def _ask(self, node: NodeEntry, regions: list[str], answers: Answers) -> None:
+        call, url = self._admin.call, node.url
+        if node.role == "scheduler":
+            answers.glances[node.name] = await call(url, "glance", GlanceAsk(regions), Glance)
+        elif node.role == "controller":
+            snapshot = await call(url, "snapshot", None, Snapshot | None)
+            answers.controller = snapshot or answers.controller
+        elif node.is_wire:
+            readings = await call(url, "readings", None, list[Reading])
+            answers.readings += readings
+        elif node.name == CLOUD_NODE:
+            answers.pods_usd = sum((await call(url, "bill", None, dict[str, float])).values())
+            answers.at_s = time.time()  # The bill's rate needs the bill's own time.
+            answers.listing = await call(url, "listing", None, Listing)
+
+
+def _read(path: Path) -> Roster:
+    try:
+        return read_roster(path)
+    except FileNotFoundError:
+        raise InputError(
+            f"no cluster is running: there is no {path}. Start one with `lanternfall up`"
+        ) from None
+    except (OSError, msgspec.DecodeError) as error:
+        raise InputError(f"cluster {path}: {getattr(error, 'strerror', error)}") from None
