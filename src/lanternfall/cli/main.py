@@ -7,6 +7,7 @@ import typer
 
 from lanternfall.cli import (
     bench,
+    calibrate,
     campaign,
     check,
     compare,
@@ -14,6 +15,7 @@ from lanternfall.cli import (
     deploy,
     frontier,
     links,
+    operate,
     peers,
     reference,
     sim,
@@ -38,6 +40,11 @@ app.command()(up.up)
 app.command()(up.node)
 app.command()(deploy.publish)
 app.command()(deploy.keys)
+app.command()(operate.status)
+app.command()(operate.explain)
+app.command()(operate.drain)
+app.command()(operate.chat)
+app.command()(calibrate.calibrate)
 app.command()(sim.sim)
 app.command()(bench.bench)
 app.command()(bench.merge)

@@ -125,7 +125,7 @@ def lay_out(fleet: Fleet, hosts: Sequence[str], next_port: Callable[[], int]) ->
             for port in (store.port, store.route_port)
         ]
     cores = [place(*node) for node in starting_nodes(fleet)]
-    dashboard = Spec(DASHBOARD_NODE, "world", world.region, world.machine, next_port(), next_port())
+    dashboard = place(DASHBOARD_NODE, "world", min(fleet.region_named, key=dealt.__getitem__))
     return Layout(
         fleet, tuple(hosts), supervisor_ports, (*cores, *stores, world, *wires, dashboard), forwards
     )

@@ -1,0 +1,1 @@
+"""Fits the cost model to timings of a real engine, and says how well it predicts those that it has not seen."""

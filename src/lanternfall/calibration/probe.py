@@ -1,0 +1,182 @@
+"""Times a running engine from outside, through `/v1/completions`. It should be one lane, and otherwise idle.
+
+Prompts are random token ids, so that their length is exact and no cache has seen them. What a client sees
+includes HTTP and the network, which end up in the prefill's constant term.
+"""
+
+import asyncio
+import json
+import statistics
+import time
+from collections.abc import AsyncIterator, Callable
+from dataclasses import dataclass, field
+from random import Random
+from typing import Any
+
+import aiohttp
+
+from lanternfall.calibration.points import Decode, Points, Prefill
+from lanternfall.model.errors import InputError
+
+_TOKEN_IDS = range(100, 1000)  # Ordinary tokens, in any vocabulary.
+_REPEATS = 3
+_TIMED_STEPS = 32
+_MOST_REPLY_TOKENS = 2048
+_SILENCE_S = 300.0  # An engine on a CPU can take minutes over a long prompt.
+
+
+@dataclass
+class _Stream:
+    prompt: list[int]
+    deliveries: list[tuple[float, int]] = field(default_factory=list)  # When, and how many tokens by then.
+
+    def since(self, start_s: float) -> tuple[float, int, int]:
+        """Between whole deliveries: the seconds, the tokens, and the context half way."""
+        later = [delivery for delivery in self.deliveries if delivery[0] >= start_s] or [(0.0, 0)]
+        (first_s, first), (last_s, last) = later[0], later[-1]
+        return last_s - first_s, last - first, len(self.prompt) + (first + last) // 2
+
+
+class Engine:
+    def __init__(self, session: aiohttp.ClientSession, url: str, model: str) -> None:
+        self._session, self._url, self._model, self._rng = session, url, model, Random()
+
+    async def time_prefill(self, new_tokens: int, prefix_tokens: int = 0) -> Prefill | None:
+        """The median of a few. With a prefix, `None` unless the engine says how much of it was cached."""
+        prefix, timings = self._fresh(prefix_tokens), []
+        if prefix:
+            await self._first_token(prefix)
+        for _ in range(_REPEATS):
+            latency_ms, cached = await self._first_token(prefix + self._fresh(new_tokens))
+            if prefix and cached is None:
+                return None
+            new = max(prefix_tokens + new_tokens - (cached or 0), 1)
+            timings.append(
+                Prefill(new_tokens=new, cached_tokens=cached or 0, latency_ms=round(latency_ms, 3))
+            )
+        return sorted(timings, key=lambda timing: timing.latency_ms)[_REPEATS // 2]
+
+    async def time_decode(self, batch: int, prompt_tokens: int, max_tokens: int) -> Decode | None:
+        """Only while every stream decodes. `None` if the engine would not run them all at once."""
+        streams = [_Stream(self._fresh(prompt_tokens)) for _ in range(batch)]
+
+        async def follow(stream: _Stream) -> None:
+            tokens, options = 0, {"max_tokens": max_tokens, "ignore_eos": True, "return_token_ids": True}
+            async for chunk in self._chunks(stream.prompt, options):
+                if many := _tokens_in(chunk):
+                    tokens += many
+                    stream.deliveries.append((time.monotonic(), tokens))
+
+        def timed() -> list[tuple[float, int, int]]:
+            if not all(stream.deliveries for stream in streams):
+                return []
+            all_decoding_s = max(stream.deliveries[0][0] for stream in streams)
+            spans = [stream.since(all_decoding_s) for stream in streams]
+            return spans if all(tokens >= _TIMED_STEPS for _, tokens, _ in spans) else []
+
+        tasks = [asyncio.create_task(follow(stream)) for stream in streams]
+        try:
+            ended: set[asyncio.Task[None]] = set()
+            while not (spans := timed()) and not ended:
+                ended, _ = await asyncio.wait(tasks, timeout=0.1, return_when=asyncio.FIRST_COMPLETED)
+            for task in ended:
+                task.result()
+        finally:
+            for task in tasks:
+                task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
+        if not spans:
+            return None
+        step_ms = statistics.median(1000 * seconds / tokens for seconds, tokens, _ in spans)
+        return Decode(batch=batch, context_tokens=sum(span[2] for span in spans), step_ms=round(step_ms, 4))
+
+    def _fresh(self, tokens: int) -> list[int]:
+        return self._rng.choices(_TOKEN_IDS, k=tokens)
+
+    async def _first_token(self, prompt: list[int]) -> tuple[float, int | None]:
+        started_s, first_s, cached = time.monotonic(), None, None
+        async for chunk in self._chunks(prompt, {"max_tokens": 1, "stream_options": {"include_usage": True}}):
+            if first_s is None and _tokens_in(chunk):
+                first_s = time.monotonic()
+            cached = ((chunk.get("usage") or {}).get("prompt_tokens_details") or {}).get(
+                "cached_tokens", cached
+            )
+        return 1000 * ((first_s or time.monotonic()) - started_s), cached
+
+    async def _chunks(self, prompt: list[int], options: dict[str, Any]) -> AsyncIterator[dict[str, Any]]:
+        body = {"model": self._model, "prompt": prompt, "stream": True, **options}
+        async with self._session.post(f"{self._url}/completions", json=body) as response:
+            async for line in response.content:
+                if line.startswith(b"data:") and b"[DONE]" not in line[:12]:
+                    chunk = json.loads(line[5:])
+                    if "error" in chunk:
+                        raise InputError(f"the engine failed: {chunk['error']}")
+                    yield chunk
+
+
+async def measure(
+    url: str,
+    key: str | None,
+    model: str | None,
+    max_context: int,
+    max_batch: int,
+    tell: Callable[[str], None],
+) -> Points:
+    base, points = url.rstrip("/").removesuffix("/v1") + "/v1", Points()
+    try:
+        async with aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(limit=0),
+            headers={"Authorization": f"Bearer {key}"} if key else {},
+            timeout=aiohttp.ClientTimeout(sock_connect=10, sock_read=_SILENCE_S),
+            raise_for_status=_check,
+            read_bufsize=2**22,  # A first chunk may repeat the whole prompt.
+        ) as session:
+            async with session.get(f"{base}/models") as response:
+                listed = (await response.json())["data"]
+            card = next((card for card in listed if card["id"] == model), listed[0])
+            engine = Engine(session, base, model or card["id"])
+            context = min(max_context, card.get("max_model_len") or max_context)
+            await engine.time_prefill(context // 16)  # The first requests pay for warming up.
+            for new, prefix in (
+                (1, 0),
+                (2, 0),
+                (4, 0),
+                (8, 0),
+                (16, 0),
+                (31, 0),
+                (2, 8),
+                (8, 8),
+                (2, 24),
+                (7, 24),
+            ):
+                if prefill := await engine.time_prefill(context * new // 32, context * prefix // 32):
+                    points.prefill.append(prefill)
+                    tell(
+                        f"{prefill.new_tokens} new tokens on {prefill.cached_tokens}: {prefill.latency_ms:.1f} ms"
+                    )
+            for batch in sorted({1, max_batch // 4 or 1, max_batch // 2, max_batch}):
+                for prompt in (context // 32, context // 8, context // 2):
+                    if decode := await engine.time_decode(
+                        batch, prompt, min(context // 2, _MOST_REPLY_TOKENS)
+                    ):
+                        points.decode.append(decode)
+                        tell(
+                            f"{batch} streams on {decode.context_tokens} tokens: {decode.step_ms:.2f} ms a step"
+                        )
+    except (aiohttp.ClientError, OSError) as error:
+        raise InputError(f"--engine {url}: {error}") from None
+    except (LookupError, TypeError, ValueError) as error:
+        raise InputError(f"--engine {url} does not answer as OpenAI's API does: {error!r}") from None
+    return points
+
+
+async def _check(response: aiohttp.ClientResponse) -> None:
+    if response.status != 200:
+        said = " ".join((await response.text(errors="replace")).split())[:300]
+        raise InputError(f"{response.url} answered {response.status}: {said}")
+
+
+def _tokens_in(chunk: dict[str, Any]) -> int:
+    """An engine that does not list ids is taken to send one token a chunk."""
+    choice = (chunk.get("choices") or [{}])[0]
+    return len(choice.get("token_ids") or ()) or bool(choice.get("text"))

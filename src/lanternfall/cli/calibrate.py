@@ -1,0 +1,55 @@
+"""`lanternfall calibrate`."""
+
+import os
+import re
+import sys
+from pathlib import Path
+from typing import Annotated
+
+from typer import Argument, Option
+
+from lanternfall.cli.operate import Json, print_json
+from lanternfall.model.errors import InputError
+
+
+def calibrate(
+    files: Annotated[
+        list[Path] | None, Argument(metavar="[CSV]...", help="Timings, or a directory of *_points.csv.")
+    ] = None,
+    config: Annotated[str | None, Option(help="Which rows, if the `config` column has several.")] = None,
+    engine: Annotated[
+        str | None, Option(metavar="URL", help="Measure this engine instead. Its key is $OPENAI_API_KEY.")
+    ] = None,
+    model: Annotated[str | None, Option(help="By default the engine's first.")] = None,
+    max_context: Annotated[int, Option(min=256, max=128_000, help="The longest context to time.")] = 8192,
+    max_batch: Annotated[int, Option(min=2, max=1024, help="The most streams to time at once.")] = 32,
+    save: Annotated[Path | None, Option(metavar="DIR", help="Keep the timings there, as CSV.")] = None,
+    name: Annotated[str, Option(help="Of the profile.")] = "default",
+    as_json: Json = False,
+) -> None:
+    """Fit a pod profile to timings, and print it for a fleet file, with its held-out error."""
+    import asyncio
+
+    from lanternfall.calibration.fit import as_toml, cautions, fit_phases
+    from lanternfall.calibration.points import read_points
+    from lanternfall.calibration.probe import measure
+
+    if bool(files) == bool(engine):
+        raise InputError("give either CSV files or an --engine")
+    if not re.fullmatch(r"[\w-]+", name, re.ASCII):
+        raise InputError(f"--name may have letters, digits and hyphens, not {name}")
+    if engine:
+        key = os.environ.get("OPENAI_API_KEY")
+        points = asyncio.run(
+            measure(engine, key, model, max_context, max_batch, lambda news: print(news, file=sys.stderr))
+        )
+    else:
+        points = read_points(files or [], config)
+    if save:
+        points.save(save)
+    fits = fit_phases(points)
+    if as_json:
+        profile = {key: value for fit in fits.values() for key, value in fit.coefficients.items()}
+        print_json({"profile": profile, **fits, "cautions": cautions(fits)})
+    else:
+        print(as_toml(name, fits))

@@ -1,0 +1,138 @@
+"""The page's picture and a request's story, for a terminal."""
+
+from collections import Counter
+from typing import Any
+
+from rich import box
+from rich.console import Console
+from rich.table import Column, Table
+
+from lanternfall.dashboard.picture import LinkPicture, Picture, RegionPicture
+
+_LISTED_DECISIONS = 5
+_LISTED_ACTIONS = 3
+
+
+def print_status(picture: Picture) -> None:
+    console, figures, regions = _console(), picture.figures, picture.regions
+    pods = [pod for region in regions for pod in region.pods]
+    down = sorted({*picture.down, *(pod.name for pod in pods if pod.state == "silent")})
+    console.print(f"{picture.fleet}: {len(pods)} pods in {len(regions)} regions", style="bold")
+    console.print(
+        f"Not answering: {', '.join(down)}" if down else "Healthy", style="red" if down else "green"
+    )
+    accepted_per_s = sum(figures.transports.values())
+    mix = [f"{name} {per_s / accepted_per_s:.0%}" for name, per_s in figures.transports.items() if per_s]
+    console.print(
+        f"\nGoodput      {figures.good_per_s:,.1f} requests/s ({_or_dash(figures.good_fraction, '{:.1%}')} good); "
+        f"{figures.offered_per_s:,.1f} offered, {figures.refused_per_s:,.1f} refused; {figures.streams:,} open\n"
+        f"First token  median {_or_dash(figures.ttft_p50_ms, '{:,.0f} ms')}, "
+        f"p99 about {_or_dash(figures.ttft_p99_ms, '{:,.0f} ms')}\n"
+        f"Cache        {_or_dash(figures.hit_ratio, '{:.0%}')} hit; {', '.join(mix) or 'no plans'}\n"
+        f"Cost         {_or_dash(picture.usd_per_hour, '${:,.0f}')} an hour, "
+        f"{_or_dash(picture.usd_per_million_good, '${:,.0f}')} per million good, "
+        f"{_or_dash(picture.spent_usd, '${:,.2f}')} so far"
+    )
+    pools = _table("Region", "Sched.", "Prefill", "Decode", "Others", "Busy", "Req/s", "Spot $/h")
+    for region in regions:
+        pools.add_row(*_pool(region))
+    console.print(pools)
+    if picture.links:
+        console.print("Links in Gb/s: in use / estimated / reserved", style="bold")
+        names, links = [r.name for r in regions], {(link.source, link.target): link for link in picture.links}
+        matrix = _table("From \\ to", *names)
+        for source in names:
+            matrix.add_row(source, *(_link(links.get((source, target))) for target in names))
+        console.print(matrix)
+    _print_controller(console, picture)
+
+
+def print_story(story: dict[str, Any]) -> None:
+    """`story` is the answer to `GET /v1/requests/{id}`."""
+    console, usage, steps = _console(), story["usage"], story["timeline"]
+    ending = story["finish_reason"] or story["error"]
+    console.print(f"{story['id']}: {story['status']}" + (f" ({ending})" if ending else ""), style="bold")
+    cached = usage["prompt_tokens_details"]["cached_tokens"]
+    console.print(
+        f"{usage['prompt_tokens']:,} tokens in, {cached:,} of them cached; {usage['completion_tokens']:,} out\n"
+    )
+    for step in steps:
+        where = [
+            f"{words} {step[key]}"
+            for key, words in (("scheduler", "at"), ("decode_pod", "on"))
+            if step.get(key)
+        ]
+        console.print(
+            f"{step['at'] - steps[0]['at']:9.3f} s  {step['event'].replace('_', ' '):12}{', '.join(where)}"
+        )
+    console.print()
+    for index, won in enumerate([*story["earlier_plans"], story["plan"]] if story["plan"] else []):
+        console.print(f"{'After it moved' if index else 'Plan'}: {won['reason']}", style="bold")
+        fetched = f"; its prefix came from {won['source_pod']}" if won["source_pod"] else ""
+        console.print(
+            f"At the decode pod, {won['reused_tokens']:,} tokens were held, {won['moved_tokens']:,} moved "
+            f"and {won['recomputed_tokens']:,} computed{fetched}"
+        )
+        plans = _table("", "Prefill", "Decode", "Transport", "Predicted", "Cost")
+        for plan in (won, *won["alternatives"]):
+            route = plan["prefill_pod"], plan["decode_pod"], plan["transport"]
+            price = f"{1000 * plan['predicted_s']:,.0f} ms", f"${plan['cost_usd']:.5f}"
+            plans.add_row(
+                "won" if plan is won else "lost", *route, *price, style=None if plan is won else "dim"
+            )
+        console.print(plans)
+
+
+def _print_controller(console: Console, picture: Picture) -> None:
+    if not (controller := picture.controller) or not controller.leader:
+        console.print("Controller: none has decided anything yet, or none answers")
+        return
+    console.print(f"Controller: {controller.leader}", style="bold")
+    for name, value in controller.gauges.items():
+        console.print(f"  {name} = {value:,.2f}")
+    for decision in controller.decisions[-_LISTED_DECISIONS:]:
+        said = [*decision.actions, *(f"not believed: {doubt}" for doubt in decision.doubts)]
+        more = f"; and {len(said) - _LISTED_ACTIONS} more" if len(said) > _LISTED_ACTIONS else ""
+        console.print(
+            f"  slot {decision.slot}: {'; '.join(said[:_LISTED_ACTIONS]) or 'no more doubts'}{more}"
+        )
+
+
+def _pool(region: RegionPicture) -> list[str]:
+    serving = [pod for pod in region.pods if pod.state == "serving"]
+    roles = Counter(pod.role for pod in serving)
+    others = Counter(pod.state for pod in region.pods if pod.state != "serving")
+    busy = sum(min(pod.busy_fraction, 1) for pod in serving) / len(serving) if serving else None
+    return [
+        region.name,
+        *(str(many) for many in (region.schedulers, roles["prefill"], roles["decode"])),
+        ", ".join(f"{many} {state}" for state, many in others.items()),
+        _or_dash(busy, "{:.0%}"),
+        f"{region.figures.offered_per_s:,.1f}",
+        _or_dash(region.spot_usd_per_hour, "{:,.0f}"),
+    ]
+
+
+def _link(link: LinkPicture | None) -> str:
+    if link is None:
+        return ""
+    if link.estimated_gbps == 0:
+        return "cut"
+    rates = link.used_gbps, link.estimated_gbps, link.reserved_gbps
+    return "/".join(_or_dash(gbps and round(gbps, 1), "{:g}") for gbps in rates)
+
+
+def _console() -> Console:
+    console = Console(markup=False, highlight=False)
+    if not console.is_terminal:  # A pipe has no width, and wrapped lines defeat `grep`.
+        console.width = 200
+    return console
+
+
+def _table(first: str, *others: str) -> Table:
+    columns = (Column(name, justify="right", overflow="fold") for name in others)
+    return Table(first, *columns, box=box.SIMPLE_HEAD, pad_edge=False, collapse_padding=True)
+
+
+def _or_dash(value: float | None, form: str) -> str:
+    return "-" if value is None else form.format(value)
