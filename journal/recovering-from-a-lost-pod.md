@@ -1,0 +1,67 @@
+# Recovering 3,000 streams from one lost pod
+
+## The problem
+
+A decode pod with 3,000 live streams is taken away. All must complete exactly. The target for their p99 stall, in the
+480-pod fleet, is 2 s beyond the prefill of whatever survived nowhere (here about 50 ms), and 250 ms given 30 s of notice.
+
+A stream's *stall* is its longest gap between deliveries. `--workload preemption` puts 3,000 streams and 20 half-arrived
+caches on one pod of the busiest region, beside `peak`. Warm-ups were 3 to 10 s, so caches were cold, and the fleet was busier than
+its request rate suggests. Goodput was not yet known, so the table gives the share of lane time in use. One seed each.
+
+## Results
+
+| | Pods | Other requests/s | Lanes busy | Completed of 3,020 | Stall p50 | Stall p99 |
+|---|---|---|---|---|---|---|
+| No failover, simulated | 48 | 1,400 | 72% | 0 | | |
+| No notice, simulated | 48 | 1,400 | 73% | 3,020 | 1,964 ms | 2,549 ms |
+| | 48 | 1,700 | 86% | 3,020 | 2,111 ms | 2,878 ms |
+| | 480 | 14,000 | 70% | 3,020 | 1,422 ms | **1,808 ms** |
+ROW480
+| No notice, live | 9 | 110 | 49% | 3,020 | 2,093 ms | 4,213 ms |
+| 30 s notice, simulated | 9 | 110 | 40% | 3,020 | 204 ms | 233 ms |
+| | 48 | 1,400 | 71% | 3,020 | 204 ms | 237 ms |
+ROW480N
+| 30 s notice, live | 9 | 110 | 38% | 3,020 | 299 ms | 913 ms |
+
+The live runs shared a machine whose 32 cores were all busy.
+
+## Without notice: a second of silence, then the recompute
+
+All streams are placed again between 1.0 and 1.5 s after the loss, and up to 91% of their context is found at the pods
+that prefilled it. The rest, mostly the reply so far, is about 90 lane-seconds. That is a moment's work for a region of 80
+pods and over a second's for a region of 8, which is why the small fleets miss the target.
+
+We guessed that spreading it over other regions would help them. It does not. A pod declines a recovery that would wait
+longer than a limit, which sends it elsewhere (48 pods, 1,400 requests/s):
+
+| Longest wait | Went abroad | Context found | Stall p99 |
+|---|---|---|---|
+| 0.25 s | 499 | 80% | 3,882 ms |
+| 0.5 s | 299 | 85% | 3,546 ms |
+| **1 s** | 246 | 86% | **2,549 ms** |
+| 3 s | 0 | 91% | 2,754 ms |
+
+A stream that leaves its region leaves its prefix behind, and recomputes about ten times as much. The limit stays at 1 s.
+
+Noticing sooner would save up to half a second. We did not try it: a live pod that is merely kept off its core would
+then lose all its streams.
+
+## With notice: slower is better
+
+A stream is handed over with its cache, just after a frame, so it should lose only a step or two. At first a draining
+pod asked for 1,500 moves a second, and the p99 stall was 483 ms (48 pods, overloaded). Our reading is that a pod which is
+sent a thousand streams at once has its spare lanes in prefill chunks of up to 1.5 s, so every stream on it steps slowly
+until they end. Now a pod aims to be empty in half the time that it has left, at no fewer than 200 moves a second.
+The load was lowered at the same time, so the gain is not all the pacing's.
+
+What is left is the ordinary gap: 200 ms between frames, and up to one step more after a first token.
+
+## Two things that misled us
+
+- The scenario keeps other traffic off the doomed pod, so the controller saw an idle decode pod and began to turn it into
+  a prefill pod, moving the crowd away early. Roles are now fixed while the scenario is staged.
+- The first two live runs with notice showed a p99 of 3,259 and 5,044 ms. The history put every gap over 350 ms at the moment when
+  the crowd *finished*, 13 s or more after the pod had gone, and requests of every region stalled. It was the load generator, judging thousands of
+  replies in one go. It now judges for 5 ms at a time. The longest gaps, up to 0.95 s, are still at the finish, and we have not found whose they are.
+  During the moves, the longest was 350 ms.

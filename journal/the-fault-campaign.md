@@ -1,0 +1,63 @@
+# A fault campaign on small, odd fleets
+
+All figures are simulated.
+
+## The problem
+
+The scheduler and the pod were written in one go and had no tests. `sim` gave no wrong token, but its traffic never
+stops naturally, never cancels and never has a short deadline, and its pods hold 140,000 blocks, so most recovery code
+had never run.
+
+## What we built, and why
+
+- **Small fleets rather than large.** A seed has 1 to 4 regions, pods of as few as 12 blocks and one lane, and about
+  85 requests and 14 faults in six seconds. It takes about 0.2 CPU-seconds. 200 seeds ran 99% of the lines of
+  `scheduler/` and `pod/`; most of the rest answer malformed messages.
+- **Its own clients.** Those of `sim` are built for speed and know one kind of request. These compare one token at a
+  time, and check the `Door` protocol too.
+- **Leaks are found by walking each node's object graph** for per-request objects. A list of tables would miss the next
+  table that someone adds.
+- **Every message is encoded and decoded**, as on a socket, so a value outside its bounds fails here and does not break a
+  connection in production. That found the third bug below.
+- **Forgeries are real messages with a field changed.** A random message names no live attempt, so it would be dropped at
+  the first line of its handler. We did not measure that alternative.
+
+## A wrong guess
+
+We expected a flood of wrong tokens and leaks. The first 1,300 seeds, with half the present traffic and faults,
+found nothing at all, and no seed has ever given a wrong token or a lost request. So we made the storm heavier,
+measured coverage, and planted six bugs, each of which is caught within 100 seeds. Releasing by position, and giving
+every wait a time limit, seem to leave little room for either.
+
+## The bugs
+
+| Found by | Bug | Fix |
+|---|---|---|
+| Seed 644 | An offer overtaken by its own cancel, and never answered by its dead source, held memory on two pods for 100 s. Holds lasted until the job was *due*, and a pod slowed 1,000 times had quoted 96 s. | An unanswered job expires after the scheduler's patience. The grant extends it. |
+| Reading | A pod out of memory asked again every tick to have a stream moved, and each ask cancelled the last try. With the scheduler over a tick away no move ever finished: 2 of 4 streams failed over. One such stream also stopped a drain. | One limit on asking, for every reason to move. |
+| Seeds 20272, 21257 | A slowdown that began as a pod woke from a pause stretched work that had already ended, backwards. The pod measured a negative pace, and sent a status that no scheduler would decode. | Only unfinished work is stretched. |
+| Forgeries, 47 of 200 seeds | Attempt 0 matched every stream that had no attempt. | `Outlet.find` refuses it. |
+| Forgeries, 27 | A grant of the wrong number of blocks, or of tokens without their cache, crashed the pod that took it. | `pod/scrutiny.py` checks each grant against its offer. |
+| Forgeries, 22 | An ending too large for its column. | Bounded in the message. |
+| Forgeries, 8 | A pace of zero was divided by. | Bounded in the message. |
+| Forgeries, 3 | Hashes that were no chain left an empty extent in the cache. | `match` never splits off nothing. |
+
+Seed numbers hold only for the code of their day, so each of the first three has a story in `tests/`.
+
+## Where the campaign itself was wrong
+
+- Seed 22425 reported a reply kept for ever. It was 0.4 s old: an offer delayed by the storm had landed in the middle of the
+  check. So leaks were being judged while messages were still on their way, which could hide one too. The campaign now
+  waits out the longest delay first, and requires every reply that was kept at that moment to go.
+- With forgeries, a node may pass on an absurd figure, such as 10^9 s plus a little, that the next node's decoder
+  refuses. That was counted as a crash. It is not one, and is now dropped as the runtime would drop it. Without forgeries it still fails.
+
+## Results
+
+RESULTS
+
+With the faults switched off, 41,000 requests on these fleets had 7 needless failovers. The one that we traced was a
+prefill on a one-lane pod that ran past its quote.
+
+Not covered: a node that lies can still spoil replies, or blind a scheduler to a pod. Clocks differ in offset here, but not
+in rate.
