@@ -33,3 +33,7 @@ def unpack_rows(packed: bytes) -> Rows:
 def pack_row(attempt: int, position: int, tokens: bytes, end: int) -> bytes:
     head = _HEAD.pack(attempt, position, len(tokens) // 4, end)
     return (head + tokens).ljust(ROW_BYTES, b"\0")
+
+
+def starts_a_reply(packed: bytes) -> bool:
+    return len(packed) == ROW_BYTES and _HEAD.unpack_from(packed)[1] == 0

@@ -13,7 +13,7 @@ from lanternfall.model.messages.control import Demand, Prices
 from lanternfall.model.messages.serving import Attach, Cancel, Listening, Replay, TokenFrame
 from lanternfall.model.node import Charter, Node, Port
 from lanternfall.model.request import Door, Ending, Request
-from lanternfall.model.token_rows import GOES_ON, ROW_BYTES, ROW_TOKENS, TOKENS, unpack_rows
+from lanternfall.model.token_rows import GOES_ON, ROW_BYTES, ROW_TOKENS, TOKENS, starts_a_reply, unpack_rows
 from lanternfall.scheduler.gossip import Gossip
 from lanternfall.scheduler.outlet import Outlet
 from lanternfall.scheduler.placer import Placer
@@ -25,7 +25,9 @@ from lanternfall.scheduler.view import FleetView
 
 _WATCH_INTERVAL_S = 0.1
 _LAG_DECAY = 0.98  # At each watch.
-_GATHER_S = 0.004  # Frames that arrive this close together are checked as one table.
+_GATHER_S = (
+    0.006  # Frames that arrive this close together are checked as one table. A first token never waits.
+)
 _REWIND_AT_MOST_EVERY_S = 0.4
 _MOST_DEADLINE_MARGIN_S = 1.0  # The error must reach the client before its deadline.
 
@@ -44,6 +46,7 @@ class Scheduler(Node):
         self.gossip = Gossip(self, self.view, self._on_pod_lost)
         self._frames: list[bytes] = []
         self._senders: list[str] = []
+        self._release_at_s = float("inf")
         self._watched_s = port.now_s()
         self._prices_term = 0
         self.handlers |= {TokenFrame: self._on_frame, Replay: self._on_replay, Prices: self._on_prices}
@@ -110,12 +113,17 @@ class Scheduler(Node):
             self.port.send(sender, Listening())
         if len(frame.rows) % ROW_BYTES:
             return
-        if not self._frames:
-            self.port.call_at(self.port.now_s() + _GATHER_S, self._release_frames)
+        wait_s = 0.0 if starts_a_reply(frame.rows) else _GATHER_S
+        if (at_s := self.port.now_s() + wait_s) < self._release_at_s:
+            self._release_at_s = at_s
+            self.port.call_at(at_s, self._release_frames, at_s)
         self._frames.append(frame.rows)
         self._senders.append(sender)
 
-    def _release_frames(self) -> None:
+    def _release_frames(self, at_s: float) -> None:
+        if at_s != self._release_at_s:
+            return
+        self._release_at_s = float("inf")
         frames, senders, self._frames, self._senders = self._frames, self._senders, [], []
         rows = unpack_rows(b"".join(frames))
         if others := self.outlet.release(rows, self.port.now_s()):

@@ -26,8 +26,8 @@ from lanternfall.scheduler.view import FleetView, PodView, RegionView
 # In lane seconds, so that they follow the fleet's own prices.
 _DELAY_PRICE = 0.15  # For each second that the first token takes.
 # As shares of the time to recompute a token. A second copy pushes out cache that would have been hit.
-_REPLICA_RENT = 0.1  # Kept for a cache lifetime.
-_TRANSIT_RENT = 0.025  # Held while one reply is decoded.
+_REPLICA_RENT = 0.5  # Kept for a cache lifetime.
+_TRANSIT_RENT = 0.15  # Held while one reply is decoded.
 
 _MOST_HOLDERS = 3
 _COMMON_HOLDERS = 3  # A prefix on this many pods of a region is taken to be on all of them.
