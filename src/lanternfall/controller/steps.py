@@ -1,8 +1,8 @@
 """From a region's wanted size to named steps: which pods to order, which to retire, and which to turn.
 
 Roles are chosen here, the same way for every sizer. A decode pod prefills on the lanes that decode leaves
-free, so too many decode pods cost little and too few cost a lot. The split therefore leans to decode, follows
-the load through the roles of pods that come and go anyway, and turns a serving pod only outside a wide band.
+free, so too many decode pods cost nothing and too few cost a lot. The split therefore leans to decode, follows
+the load through the roles of pods that come and go anyway, and turns a serving pod only when decode is short.
 """
 
 import math
@@ -16,7 +16,7 @@ from lanternfall.model.fleet import Region
 from lanternfall.model.messages.cloud import Order, PodRole
 
 # Decode pods, as multiples of those that decode would fill.
-_FEWEST_DECODE, _USUAL_DECODE, _MOST_DECODE = 1.2, 1.5, 3.0
+_FEWEST_DECODE, _USUAL_DECODE = 1.5, 3.0
 _FULL = 0.9  # Roles are planned for a region at least this busy, since others may forward to it at any time.
 _BUSY = 0.5  # Below this the split matters only if decode is tight.
 _TELLING = 0.1  # Below this the measured mix means little.
@@ -83,23 +83,21 @@ class Steps:
         # When decode is what runs short, the region as a whole may look idle.
         tight = self._change_roles and _FEWEST_DECODE * traffic.decode_load_pods > decode_pods
         fewest = self._decode_pods(region, len(serving), traffic, _FEWEST_DECODE)
-        most = max(self._decode_pods(region, len(serving), traffic, _MOST_DECODE), 2)
-        role: PodRole
         if (busy or tight) and decode_pods < fewest:
-            role, count = "decode", fewest - decode_pods
-        elif busy and decode_pods > most:
-            role, count = "prefill", 1
+            count = fewest - decode_pods
         elif self._change_roles and region.decode_pods and not decode_pods:  # It could serve nothing alone.
-            role, count = "decode", 1
+            count = 1
         else:
             return
         turning = sum(pod.order.name in self.intents.turn for pod in pods)
         at_once = max(math.ceil(_TURNING_FRACTION * len(pods)), int(len(serving) - traffic.load_pods) // 2)
         count = min(count, at_once - turning)
-        others = [p for p in serving if p.role != role and p.usage and p.order.name not in self.intents.turn]
+        others = [
+            p for p in serving if p.role == "prefill" and p.usage and p.order.name not in self.intents.turn
+        ]
         for pod in sorted(others, key=_memory_used)[: max(count, 0)]:
-            self.intents = replace(self.intents, turn={**self.intents.turn, pod.order.name: role})
-            self.actions.append(f"turn {pod.order.name} to {role}")
+            self.intents = replace(self.intents, turn={**self.intents.turn, pod.order.name: "decode"})
+            self.actions.append(f"turn {pod.order.name} to decode")
 
 
 def _count(pods: list[Rented], role: PodRole) -> int:

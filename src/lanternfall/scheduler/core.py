@@ -80,7 +80,7 @@ class Scheduler(Node):
             self.port.call_at(give_up_s, self._run_out, stream)
         if request.resume is None:
             self.tally.offered += 1
-            self.placer.fairness.note_asked(request.tenant, prompt_tokens)
+            stream.held_back = self.placer.fairness.holds_back(request.tenant, prompt_tokens)
             self.placer.place(stream)
             return
         stream.accepted, stream.silent_until = True, request.resume.position

@@ -1,56 +1,63 @@
 """Shares a full fleet between tenants by weight, without knowing how much it can hold.
 
-While tenants within their share are being refused, those beyond it are marked: pods take their requests only
-where they are in nobody's way. That leaves room for the others, and wastes none. When nobody is short, nobody
-is marked.
+While ordinary requests are being refused, a growing part of the traffic is *held back*: pods take it only
+where it is in nobody's way. That part comes off the top of the tenants who ask most for their weight, so the
+others find room, and no capacity is wasted. It shrinks again as soon as ordinary requests get in.
 """
 
 from collections import defaultdict
+from random import Random
 
 from lanternfall.model.fleet import Fleet
 
-_DECAY = 0.7  # Each second.
-_SHORT = 0.02  # The share of requests refused at which the fleet counts as full.
+_MEMORY = 0.7  # Of what each tenant asked, from one second to the next.
+_SHORT = 0.02  # The share of ordinary requests refused at which the fleet counts as full.
+_EASING = 0.93  # Each second that it is not.
+_MOST_HELD_BACK = 0.95
 
 
 class Fairness:
-    def __init__(self, fleet: Fleet) -> None:
-        self.over_share: set[str] = set()
-        self._weights = {tenant.name: tenant.weight for tenant in fleet.tenants}
-        self._asked: defaultdict[str, float] = defaultdict(float)  # In tokens, recently.
-        self._asked_count = self._refused_count = self._refused_tokens = 0.0
+    def __init__(self, fleet: Fleet, rng: Random) -> None:
+        self._weights, self._rng = {tenant.name: tenant.weight for tenant in fleet.tenants}, rng
+        self._asked_tokens: defaultdict[str, float] = defaultdict(float)
+        self._asked = self._refused = 0  # In this second.
+        self._held_back = 0.0  # As a share of all tokens asked for.
+        self._odds: dict[str, float] = {}
 
-    def note_asked(self, tenant: str, tokens: int) -> None:
-        self._asked[tenant] += tokens
-        self._asked_count += 1
+    def holds_back(self, tenant: str, tokens: int) -> bool:
+        """Asked once for each new request."""
+        self._asked_tokens[tenant] += tokens
+        self._asked += 1
+        return tenant in self._odds and self._rng.random() < self._odds[tenant]
 
-    def note_refused(self, tokens: int) -> None:
-        self._refused_count += 1
-        self._refused_tokens += tokens
+    def note_refused(self) -> None:
+        """Of a request that was not held back."""
+        self._refused += 1
 
     def review(self) -> None:
         """Called each second."""
-        is_full = self._refused_count > max(_SHORT * self._asked_count, 1.0)
-        self.over_share = self._beyond_fair_share() if is_full else set()
-        self._asked = defaultdict(float, {name: t * _DECAY for name, t in self._asked.items() if t > 1})
-        self._asked_count *= _DECAY
-        self._refused_count *= _DECAY
-        self._refused_tokens *= _DECAY
+        if self._refused > max(_SHORT * self._asked, 1):
+            self._held_back = min(
+                self._held_back + self._refused / max(self._asked, self._refused), _MOST_HELD_BACK
+            )
+        else:
+            self._held_back *= _EASING
+        is_contested = self._held_back > _SHORT / 2 and len(self._asked_tokens) > 1
+        self._odds = self._off_the_top() if is_contested else {}
+        self._asked_tokens = defaultdict(
+            float, {t: n * _MEMORY for t, n in self._asked_tokens.items() if n > 1}
+        )
+        self._asked = self._refused = 0
 
-    def _beyond_fair_share(self) -> set[str]:
-        """Fills what was served, by weight, from the smallest tenant up. Whoever is cut short is beyond it."""
-        weights = {name: self._weights.get(name, 1.0) for name in self._asked}
-        left_tokens, left_weight = sum(self._asked.values()) - self._refused_tokens, sum(weights.values())
-        names = sorted(self._asked, key=lambda name: self._asked[name] / weights[name])
-        for index, name in enumerate(names):
-            if self._asked[name] > left_tokens * weights[name] / left_weight:
-                # If even the smallest is cut short, marking all would favour nobody.
-                return set(
-                    names[index:] if index else [n for n in names if self._dwarfs(n, names[0], weights)]
-                )
-            left_tokens -= self._asked[name]
-            left_weight -= weights[name]
-        return set()
-
-    def _dwarfs(self, name: str, smallest: str, weights: dict[str, float]) -> bool:
-        return self._asked[name] / weights[name] > 1.5 * self._asked[smallest] / weights[smallest]
+    def _off_the_top(self) -> dict[str, float]:
+        """Deals out what is not held back, by weight, from the smallest tenant up. Gives what each is short by."""
+        asked = self._asked_tokens
+        weights = {tenant: self._weights.get(tenant, 1.0) for tenant in asked}
+        left_tokens, left_weight = sum(asked.values()) * (1 - self._held_back), sum(weights.values())
+        odds = {}
+        for tenant in sorted(asked, key=lambda tenant: asked[tenant] / weights[tenant]):
+            share_tokens = min(asked[tenant], left_tokens * weights[tenant] / left_weight)
+            odds[tenant] = 1 - share_tokens / asked[tenant]
+            left_tokens -= share_tokens
+            left_weight -= weights[tenant]
+        return odds

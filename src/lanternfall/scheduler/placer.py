@@ -34,7 +34,7 @@ _MOST_LAG_MARGIN_S = 0.12
 
 class Placer:
     def __init__(self, node: Node, planner: Planner, outlet: Outlet, tally: Tally) -> None:
-        self.fairness = Fairness(node.charter.fleet)
+        self.fairness = Fairness(node.charter.fleet, node.port.rng)
         self._port, self.planner, self._view = node.port, planner, planner.view
         self._outlet, self._tally = outlet, tally
         self._hasher = PrefixHasher(node.charter.secret)
@@ -103,7 +103,7 @@ class Placer:
         else:
             lag_margin_s = min(_LAGS_ON_THE_WAY * self.lag_s, _MOST_LAG_MARGIN_S)
             due_s = min(stream.limit_s - _DELIVERY_MARGIN_S - lag_margin_s, request.deadline_s)
-        is_thrifty = stream.gave_up_on_good or request.tenant in self.fairness.over_share
+        is_thrifty = stream.gave_up_on_good or stream.held_back
         return Urgency.THRIFTY if is_thrifty else Urgency.NEW, due_s
 
     def _offer(self, stream: Stream, urgency: Urgency, due_s: float, now_s: float) -> bool:
@@ -226,13 +226,14 @@ class Placer:
             stream.avoid.clear()
             self.place(stream)
         else:
+            if not stream.held_back:
+                self.fairness.note_refused()
             self.refuse(stream)
 
     def refuse(self, stream: Stream) -> None:
         self.abandon(stream)
         self._outlet.remove(stream)
         self._tally.refused += 1
-        self.fairness.note_refused(len(stream.request.tokens) // TOKEN_BYTES)
         self._outlet.door.refused(stream.request, Refusal.BUSY if self._has_pods() else Refusal.NO_PODS)
 
     def _has_pods(self) -> bool:

@@ -36,6 +36,7 @@ class Stream:
     offers: int = 0
     waits: int = 0  # Since it last had a grant.
     failovers: int = 0
+    held_back: bool = False  # Its tenant is over its share.
     gave_up_on_good: bool = False
     avoid: set[str] = field(default_factory=set)
 
