@@ -1,0 +1,37 @@
+"""Answers as a cluster's processes would give them, at any size."""
+
+from lanternfall.api.glance import Glance, PodGlance, RegionGlance
+from lanternfall.cluster.roster import NodeEntry
+from lanternfall.dashboard.picture import Answers
+from lanternfall.model.fleet import Fleet
+from lanternfall.model.messages.cloud import Instance, Listing, Order, Quote
+from lanternfall.model.messages.links import LinkState
+from lanternfall.model.node import POD_ROLES, starting_nodes
+
+
+def glance(uptime_s: float, incarnation: int = 1, regions=None, **counts: float) -> Glance:
+    return Glance(incarnation, uptime_s, 0, counts, {}, {}, regions or {}, [])
+
+
+def answers_of(fleet: Fleet, at_s: float = 0.0) -> Answers:
+    """Everything answers, every pod is half busy, and each scheduler completes 10 requests a second."""
+    nodes = [NodeEntry(name, role, region, 1, "") for name, role, region in starting_nodes(fleet)]
+    pods = [node for node in nodes if node.role in POD_ROLES]
+
+    def seen_from(region: str) -> dict[str, RegionGlance]:
+        here = [
+            PodGlance(p.name, p.role == "decode", True, True, 0.5, 0.3, 900)
+            for p in pods
+            if p.region == region
+        ]
+        links = [LinkState(link.target, 5e8, 5e8, 0, 1e8) for link in fleet.links if link.source == region]
+        return {region: RegionGlance(here, links)}
+
+    glances = {
+        node.name: glance(at_s, 1, seen_from(node.region), offered=10 * at_s, completed=10 * at_s)
+        for node in nodes
+        if node.role == "scheduler"
+    }
+    rented = [Instance(Order(pod.name, pod.region, pod.role, True), "running", at_s) for pod in pods]
+    listing = Listing(0, 0, rented, {}, dict.fromkeys(fleet.region_named, Quote(360, 1025)))
+    return Answers(at_s, nodes, glances, listing, pods_usd=0.1 * len(pods) * at_s)

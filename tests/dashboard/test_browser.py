@@ -1,0 +1,99 @@
+"""The page in a real browser, used as a person would use it."""
+
+import re
+import shutil
+
+import msgspec
+import pytest
+from msgspec.structs import asdict, replace
+from playwright.sync_api import expect, sync_playwright
+
+from lanternfall.cluster.roster import read_roster
+from lanternfall.controller.state import Decision, Snapshot
+from lanternfall.dashboard.picture import Painter
+from lanternfall.dashboard.server import history_point
+from lanternfall.model.fleets import load_fleet
+from tests.cluster.live import eventually, fetch
+from tests.dashboard.rig import answers_of
+
+CHROMIUM = next(filter(None, map(shutil.which, ("chromium", "chromium-browser", "google-chrome"))), None)
+PATIENCE_MS = 60_000
+
+pytestmark = [pytest.mark.live, pytest.mark.skipif(not CHROMIUM, reason="no chromium is on the PATH")]
+
+
+@pytest.fixture
+def page():
+    """Fails the test if a script throws, or if the page reaches for anything beyond this machine."""
+    troubles = []
+    expect.set_options(timeout=PATIENCE_MS)
+    with sync_playwright() as playwright:
+        page = playwright.chromium.launch(executable_path=CHROMIUM).new_page(
+            viewport={"width": 1366, "height": 768}
+        )
+        page.set_default_timeout(PATIENCE_MS)
+        page.on("pageerror", lambda error: troubles.append(error))
+        page.on("request", lambda sent: sent.url.startswith("http://127.0.0.1:") or troubles.append(sent.url))
+        yield page
+    assert not troubles
+
+
+def link_to(cluster) -> str:
+    link = read_roster(cluster.path).dashboard
+    eventually(lambda: fetch(cluster, link))
+    return link
+
+
+def test_a_reply_streams_exactly_through_a_degraded_link_a_preemption_and_dead_schedulers(
+    start_cluster, page
+):
+    page.goto(link_to(start_cluster()))
+    page.get_by_label("Background traffic").check()
+    assert "key" not in page.url
+    page.get_by_role("button", name="Send").click()
+    expect(page.locator("#reply")).not_to_be_empty()
+    page.get_by_role("button", name="Preempt its pod").click()
+    expect(page.locator(".timeline")).to_contain_text("moved")
+    page.get_by_role("button", name="Kill its region's schedulers").click()
+    page.locator("#matrix [data-link='eu-west → us-west']").click()
+    page.get_by_role("button", name="Degrade to a tenth").click()
+
+    expect(page.locator("#verdict")).to_contain_text("Exact: 800 tokens")
+    expect(page.locator(".timeline")).to_contain_text(re.compile("resumed.*completed", re.DOTALL))
+    expect(page.locator("#link-actions")).to_contain_text(re.compile(r"estimated 0\.\d+, truly 0\.38"))
+    expect(page.locator("#controller")).to_contain_text("launch")
+    expect(page.locator("#pools .pod.booting")).to_have_count(1)
+    expect(page.locator(".figure").first).to_have_text(re.compile(r"^[1-9]"))
+
+    page.locator("#requests").hover()
+    page.locator("#requests tbody tr").first.click()
+    expect(page.locator(".timeline")).not_to_contain_text("resumed")
+    expect(page.locator(".plans").first).to_contain_text("won")
+
+
+def test_without_the_key_it_is_read_only_until_the_operators_is_pasted(cluster, page):
+    page.goto(link_to(cluster).partition("#")[0])
+    expect(page.locator("#pools .pod")).to_have_count(9)
+    expect(page.get_by_role("button", name="Cut", exact=True)).to_be_disabled()
+    page.locator("#key").fill(read_roster(cluster.path).operator_key)
+    page.get_by_role("button", name="Unlock").click()
+    expect(page.get_by_role("button", name="Cut", exact=True)).to_be_enabled()
+
+    page.route("**/api/picture", lambda route: route.abort())
+    expect(page.locator("#health")).to_contain_text("No answer")
+
+
+def test_480_pods_fit_one_screen_and_no_name_is_taken_for_markup(cluster, page):
+    fleet = load_fleet("lanternfall")
+    launches = [f"launch us-east-pod-{serial} (decode, spot)" for serial in range(80, 120)]
+    decisions = Decision(1, launches, []), Decision(2, [], ["<img src=x>"])
+    picture = replace(Painter(fleet).paint(answers_of(fleet)), controller=Snapshot("c", {}, {}, decisions))
+    body = msgspec.json.encode(asdict(picture) | {"history": [history_point(picture)], "unlocked": True})
+    page.route("**/api/picture", lambda route: route.fulfill(body=body))
+    page.goto(link_to(cluster))
+    expect(page.locator("#pools .pod")).to_have_count(480)
+    expect(page.locator("#matrix .link")).to_have_count(30)
+    expect(page.locator("#pools .pod").last).to_be_in_viewport()
+    assert page.evaluate("document.documentElement.scrollWidth <= innerWidth")
+    expect(page.locator("#controller")).to_contain_text("launch 40 in us-east (decode, spot)")
+    expect(page.locator("#controller")).to_contain_text("<img src=x>")

@@ -1,0 +1,79 @@
+import pytest
+from msgspec.structs import replace
+
+from lanternfall.dashboard.picture import Answers, Painter
+from lanternfall.dashboard.rates import Window, figures, quantile_ms
+from lanternfall.dashboard.text import print_status
+from lanternfall.model.fleets import load_fleet
+from lanternfall.model.messages.cloud import Instance, Order
+from tests.dashboard.rig import answers_of, glance
+
+LAPTOP = load_fleet("laptop")
+
+OFFERED = {
+    "steady": ([glance(0, offered=0), glance(2, offered=20)], 10),
+    "a missed poll is no spike": ([glance(0, offered=0), glance(1, offered=10), glance(30, offered=300)], 10),
+    "a restart is no negative rate": (
+        [glance(90, offered=900), glance(1, 2, offered=5), glance(2, 2, offered=9)],
+        4,
+    ),
+    "an old burst is forgotten": ([glance(0, offered=0), *(glance(s, offered=500) for s in range(1, 13))], 0),
+}
+
+
+def figures_of(glances):
+    window = Window()
+    for each in glances:
+        window.add(each)
+    return figures([window])
+
+
+@pytest.mark.parametrize(("glances", "per_s"), OFFERED.values(), ids=OFFERED)
+def test_rates(glances, per_s):
+    assert figures_of(glances).offered_per_s == pytest.approx(per_s)
+
+
+def test_late_refused_and_unfinished_requests_are_not_good():
+    seen = figures_of([glance(0), glance(1, completed=80, late=10, refused=15, unfinished=5)])
+    assert (seen.good_per_s, seen.good_fraction) == (70, 0.7)
+
+
+def test_quantiles_come_from_within_their_bucket():
+    within = {"0.1": 0, "0.5": 80, "1.0": 98, "+Inf": 100}
+    assert quantile_ms(within, 0.5) == pytest.approx(350)
+    assert quantile_ms(within, 0.99) == 1000
+    assert quantile_ms(dict.fromkeys(within, 0), 0.5) is None
+
+
+def test_dollars_are_a_rate_and_a_price_for_good_requests():
+    painter = Painter(LAPTOP)
+    painter.paint(answers_of(LAPTOP, 100))
+    picture = painter.paint(answers_of(LAPTOP, 102))
+    assert picture.usd_per_hour == pytest.approx(9 * 360)
+    assert picture.usd_per_million_good == pytest.approx(1e6 * 0.9 / 60)
+    assert (picture.links[0].estimated_gbps, picture.links[0].used_gbps) == (4, 0.8)
+
+
+def test_a_pod_is_what_the_cloud_and_its_schedulers_say_together():
+    answers = answers_of(LAPTOP)
+    rented, heard = answers.listing.instances, answers.glances["us-east-scheduler-1"].regions["us-east"].pods
+    rented[0] = replace(rented[0], state="noticed")
+    rented.append(Instance(Order("us-east-pod-10", "us-east", "decode", False), "booting", 1))
+    heard[1] = replace(heard[1], answering=False)
+    heard.append(replace(heard[1], name="long-gone"))
+    pods = Painter(LAPTOP).paint(answers).regions[0].pods
+    assert [pod.state for pod in pods] == ["leaving", "silent", "serving", "booting"]
+
+
+def test_when_nothing_answers_nothing_old_is_shown(capsys):
+    painter, earlier = Painter(LAPTOP), answers_of(LAPTOP, 1)
+    painter.paint(answers_of(LAPTOP))
+    painter.paint(earlier)
+    picture = painter.paint(Answers(2, earlier.nodes, silent=set(earlier.glances)))
+    assert (picture.figures.good_per_s, picture.usd_per_hour, picture.links[0].estimated_gbps) == (
+        0,
+        None,
+        None,
+    )
+    print_status(picture)
+    assert "Not answering: eu-west-pod-0" in capsys.readouterr().out
