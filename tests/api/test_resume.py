@@ -60,6 +60,15 @@ async def test_a_slow_clock_does_not_extend_the_deadline_and_a_late_resume_is_an
     assert (late.tokens, late.ending) == ([], "deadline_exceeded")
 
 
+async def test_a_resume_adds_nothing_once_the_reply_may_have_been_given_up(site, monkeypatch):
+    """The core gives up a second early, and the ledger calls that failure final."""
+    event_id = (await site.run(completion(), x_deadline_ms="9000")).marks[1][0]
+    now = time.time()
+    monkeypatch.setattr(time, "time", lambda: now + 8.05)
+    late = await site.run(completion(), last_event_id=event_id)
+    assert (late.tokens, late.ending) == ([], "deadline_exceeded")
+
+
 async def test_one_id_cannot_be_multiplied_into_unlimited_work(rig):
     site = await rig.start(stepping=True)
     first = await (await site.open(completion())).until(lambda heard: heard.marks)

@@ -13,6 +13,7 @@ from tools.audit.oracle import Oracle, state_of
 from tools.audit.record import Attempt, Bookmark, Chunk, Exchange, Fault, Lookup, Reading, Record
 
 ORACLE = Oracle({token: f" w{token}" for token in range(1000, 5096)})
+DEADLINE = {"code": "deadline_exceeded"}
 ROOT = Path(__file__).parents[2]
 
 
@@ -66,6 +67,8 @@ SPOILED_ATTEMPTS = {
     "no Retry-After": (streams.refuses_at_the_door, 0, {"status": 429}),
     "a refused resume": (streams.resumes_anywhere, 1, {"status": 429}),
     "a resume under a new id": (streams.resumes_anywhere, 1, {"request_id": "other"}),
+    "out of time with time to spare": (streams.fails_over, 1, {"done": False, "error": DEADLINE}),
+    "tokens after an error": (streams.stays_ended, 0, {"error": DEADLINE}),
     "no keep-alive": (streams.keeps_alive, 0, {"silences": [(0.5, 1.7)]}),
 }
 

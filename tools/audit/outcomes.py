@@ -75,7 +75,7 @@ def is_true(record: Record, exchange: Exchange) -> Iterator[str]:
     if ending and ending.completed:
         possible = {"completed"}
     elif ending:
-        possible = {"failed"} if len(exchange.attempts) == 1 else {"failed", "completed"}
+        possible = {"failed"} if ending is first else {"failed", "completed"}
     elif exchange.manner == "quitting" and awake(record, first.scheduler, first.sent_s, first.closed_s + 2):
         possible = {"cancelled"}
     if status not in possible:

@@ -33,7 +33,7 @@ async def alphabet(traffic: Traffic) -> str | None:
 async def bad_input(traffic: Traffic) -> str | None:
     """Bad input gets a 4xx in OpenAI's shape, naming the field."""
     site, url = traffic.site, traffic.pick(set())["url"] + PATH
-    good = {"model": site.listing["fleet"]["model"], "prompt": "Hello", "max_tokens": 1}
+    good = {"model": site.listing["fleet"]["model"], "prompt": "Hello", "max_tokens": 1, "stream": True}
     fields: list[Json] = [
         *({"max_tokens": value} for value in (0, -1, "x", 1.5, 128_000)),
         *({"prompt": value} for value in ([], [-1], [2**40], 7, None, [5] * 128_001)),

@@ -117,6 +117,22 @@ def resumes_anywhere(record: Record, exchange: Exchange) -> Iterator[str]:
             yield "no empty chunk with an id follows the 200"
 
 
+def stays_ended(record: Record, exchange: Exchange) -> Iterator[str]:
+    """A resume adds nothing to a reply that had ended, even with an error."""
+    if ending := exchange.ending:
+        had = delivered(ending)[0].stop
+        for made in exchange.attempts:
+            if made.sent_s >= ending.closed_s and (has := delivered(made)[0].stop) > had:
+                yield f"it ended after {had} tokens, and a resume took it to {has}"
+
+
+def fails_over(record: Record, exchange: Exchange) -> Iterator[str]:
+    """A short reply with half a minute or more to spare completes, whatever fails meanwhile."""
+    ran_out = (ending := exchange.ending) and not ending.completed
+    if exchange.allowed_s >= 30 and (ran_out or exchange.attempts[0].status == 504):
+        yield EXCUSED * (not record.faults_known) + "it ran out of time"  # An outside fault may last longer.
+
+
 def keeps_alive(record: Record, exchange: Exchange) -> Iterator[str]:
     """A scheduler that is running says something on each stream every second."""
     for made in exchange.attempts:
@@ -132,5 +148,7 @@ CHECKS = (
     never_closes_quietly,
     refuses_at_the_door,
     resumes_anywhere,
+    stays_ended,
+    fails_over,
     keeps_alive,
 )

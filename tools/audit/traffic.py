@@ -15,7 +15,7 @@ MANNERS = {
     "steady": 8,  # Resumes from its last id whenever it must.
     "hopping": 3,  # Also hangs up twice on purpose, and resumes from any earlier id.
     "replaying": 2,  # After the end, resumes from its last id, and then from an earlier one.
-    "hurried": 1,  # Asks for more than its deadline can hold.
+    "hurried": 1,  # Asks for more than its deadline can hold, and resumes after the error.
     "plain": 2,  # Never resumes.
     "quitting": 1,  # Hangs up early in a long reply, for good.
     "unstreamed": 1,
@@ -122,6 +122,8 @@ class Traffic:
                 after = marks[-1]
                 shunned.add(made.scheduler)
                 await asyncio.sleep(0.05)
+        if manner == "hurried" and made.ended and marks:
+            await client.attempt(self.site, exchange, self.pick(set()), marks[-1], None)
         if manner == "replaying" and made.completed and marks:
             for after in (marks[-1], rng.choice(marks)):
                 await client.attempt(self.site, exchange, self.pick(set()), after, None)

@@ -22,7 +22,7 @@ from lanternfall.api.stream import Stream
 from lanternfall.api.tokenizer import Tokenizer
 from lanternfall.api.witness.core import Witness
 from lanternfall.model.blocks import TOKEN_BYTES
-from lanternfall.model.request import Desk, Ending, Placement, Refusal, Request
+from lanternfall.model.request import Desk, Ending, Placement, Refusal, Request, deadline_margin_s
 from lanternfall.model.token_rows import (
     AT_LENGTH,
     COUNT,
@@ -78,7 +78,9 @@ class Streams:
         order.account.open_streams += 1
         if order.bookmark:
             self._metrics.resumes.inc()
-            if stream.end or stream.deadline_s <= time.monotonic():  # Nothing is left for a pod to do.
+            # Within the margin an earlier leg may have ended with an error, to which nothing may be added.
+            margin_s = deadline_margin_s((order.ticket.deadline_ms - order.ticket.arrived_ms) / 1000)
+            if stream.end or stream.deadline_s - margin_s <= time.monotonic():
                 stream.accept()
                 if not stream.closed:
                     stream.fail(errors.DEADLINE)

@@ -11,6 +11,11 @@ from lanternfall.model.token_rows import Rows
 Transport = Literal["reuse", "recompute", "ship", "stream"]
 
 
+def deadline_margin_s(allowed_s: float) -> float:
+    """How long before its deadline a stream is given up, so that the error reaches the client in time."""
+    return min(0.15 * allowed_s, 1.0)
+
+
 @dataclass(slots=True, frozen=True)
 class Resume:
     """Where an earlier connection left off."""
