@@ -29,6 +29,7 @@ _DELAY_PRICE = 0.15  # For each second that the first token takes.
 _REPLICA_RENT = 0.5  # Kept for a cache lifetime.
 _TRANSIT_RENT = 0.15  # Held while one reply is decoded.
 
+_USUAL_DECODE_LANE_S = 0.1
 _MOST_HOLDERS = 3
 _COMMON_HOLDERS = 3  # A prefix on this many pods of a region is taken to be on all of them.
 _WORTH_FETCHING_BLOCKS = 2
@@ -50,6 +51,16 @@ class Holdings:
                 self.blocks[pod] = blocks
                 self.by_region.setdefault(pod.region, []).append(pod)
 
+    def deepest_blocks(self, region: RegionView) -> int:
+        return self.blocks[self.by_region[region][0]] if region in self.by_region else 0
+
+    def best_from(self, home: RegionView) -> list[PodView]:
+        """The deepest holders. One abroad counts only if it has clearly more than any at home."""
+        least_blocks = self.deepest_blocks(home) + _WORTH_FETCHING_BLOCKS
+        return [pod for pod, n in self.blocks.items() if pod.region is home or n >= least_blocks][
+            :_MOST_HOLDERS
+        ]
+
     def common_blocks(self, region: RegionView) -> int:
         holders = self.by_region.get(region, ())
         return self.blocks[holders[_COMMON_HOLDERS - 1]] if len(holders) >= _COMMON_HOLDERS else 0
@@ -69,7 +80,7 @@ class JointPlanner(Planner):
 
     def plan(self, need: Need) -> Plan | None:
         held = Holdings(self.view, need)
-        pods = [*list(held.blocks)[:_MOST_HOLDERS], *self._some(self.view.home.light_pods)]
+        pods = [*held.best_from(self.view.home), *self._some(self.view.home.light_pods)]
         if abroad := self._cheaper_region(need, held):
             pods += [*held.by_region.get(abroad, ())[:1], *self._some(abroad.light_pods)]
         options = self._options(need, held, pods, across=self._links_are_cheap)
@@ -100,10 +111,9 @@ class JointPlanner(Planner):
     def _cheaper_region(self, need: Need, held: Holdings) -> RegionView | None:
         """One where this request's saving would repay the round trip. So large, cold requests leave first."""
         home = self.view.home
-        cached_blocks = held.blocks[held.by_region[home][0]] if home in held.by_region else 0
-        lane_s = (
-            need.context_tokens / BLOCK_TOKENS - cached_blocks
-        ) * self._block_usd / self._lane_usd_per_s + 0.1
+        cached_blocks = held.deepest_blocks(home)
+        cold_tokens = need.context_tokens - cached_blocks * BLOCK_TOKENS
+        lane_s = self.view.fleet.default_profile.work_s(cold_tokens, 0) + _USUAL_DECODE_LANE_S
         delay_usd_per_s = _DELAY_PRICE * self._lane_usd_per_s * self.view.delay_factor
         regions, gains = [], []
         for region in self.view.regions.values():

@@ -17,13 +17,14 @@ from lanternfall.model.messages.status import Load
 from lanternfall.scheduler.directory import POD_BITS, Directory
 
 _FREE_OCCUPANCY = 0.55  # Below this nobody waits, so there is nothing to price.
+_FREE_REGION_OCCUPANCY = 0.7  # Higher, or noise alone would send requests abroad.
 _REGION_SLOPE = 2.0
 _POD_SLOPE = 1.5
 _QUEUE_SCALE_S = 0.5  # A queue this long on every lane weighs as much as every lane being busy.
 # A pod's queue stops growing once it declines, so the queue alone cannot tell full from overrun.
 _TURNED_AWAY_WEIGHT = 10.0
 _MOST_OCCUPANCY = 3.0  # One pod counts for no more than this in its region's mean.
-_SMOOTHING = 0.25
+_SMOOTHING = 0.12
 _KEYS_PER_BLOCK = 0.6  # Of one region, with what it hears of the others.
 
 
@@ -152,7 +153,7 @@ class FleetView:
                 occupancy, 3 * sum([min(pod.decode_fill, 1.0) for pod in decoders]) / len(decoders) - 1.8
             )
         region.occupancy += _SMOOTHING * (occupancy - region.occupancy)
-        region.congestion = 1 + _REGION_SLOPE * max(region.occupancy - _FREE_OCCUPANCY, 0.0)
+        region.congestion = 1 + _REGION_SLOPE * max(region.occupancy - _FREE_REGION_OCCUPANCY, 0.0)
         region.usd_per_lane_s = usable[0].base_usd_per_lane_s * region.congestion
         for index, pod in enumerate([pod for pod in usable if not pod.load.decodes]):
             pod.partner = decoders[index % len(decoders)] if decoders else None

@@ -1,0 +1,29 @@
+"""Whom a full fleet refuses."""
+
+from random import Random
+
+from lanternfall.model.cost import Profile
+from lanternfall.scheduler.triage import Triage
+
+PROFILE = Profile()
+
+
+def turned_away(occupancy):
+    """Of 20,000 requests, a fifth are long, and each has a random part of its prompt cached."""
+    rng, triage, refused = Random(0), Triage(PROFILE), []
+    for n in range(20_000):
+        tokens = 30_000 if n % 5 == 0 else 1000
+        cold_tokens = tokens * rng.random() ** 4
+        if triage.turns_away(tokens, PROFILE.prefill_s(cold_tokens, tokens - cold_tokens), occupancy):
+            refused.append((tokens, cold_tokens))
+    return refused
+
+
+def test_nobody_is_turned_away_while_there_is_room():
+    assert turned_away(occupancy=1.0) == []
+
+
+def test_a_full_fleet_turns_away_only_the_coldest_long_prompts_and_never_starves_them():
+    refused = turned_away(occupancy=2.0)
+    assert 0.01 * 4000 < len(refused) <= 0.035 * 4000
+    assert all(tokens == 30_000 and cold_tokens > 20_000 for tokens, cold_tokens in refused)
