@@ -31,7 +31,7 @@ class VirtualCluster:
         """Makes a node, or a new incarnation of one. It starts once it can reach the store."""
         self._incarnations += 1
         me = Member(name, role, region, self._incarnations)
-        host = self.hosts[name] = Host(me, self.clock, self.network, Random(self.rng.getrandbits(64)))
+        host = self.hosts[name] = Host(me, self.clock, self.network.send, Random(self.rng.getrandbits(64)))
         host.store = StoreClient(self.store, host)
         host.node = build(host, self.charter)
         return host

@@ -2,22 +2,21 @@
 
 from collections.abc import Callable, Iterable
 from random import Random
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 from lanternfall.link.pacer import Pacer
 from lanternfall.model.messages import Message
 from lanternfall.model.node import Member, Node, Store
 from lanternfall.sim.clock import Clock
 
-if TYPE_CHECKING:
-    from lanternfall.sim.network import Network
+Carry = Callable[["Host", str, Message], None]
 
 
 class Host:
     node: Node
     store: Store
 
-    def __init__(self, me: Member, clock: Clock, network: "Network", rng: Random) -> None:
+    def __init__(self, me: Member, clock: Clock, carry: Carry, rng: Random) -> None:
         self.me = me
         self.rng = rng
         self.alive = True
@@ -26,18 +25,18 @@ class Host:
         self.skew_s = float(rng.randrange(1000))
         self.pacers: dict[str, Pacer] = {}  # By far region.
         self._clock = clock
-        self._network = network
+        self._carry = carry
         self._missed: list[tuple[Callable[..., None], tuple[Any, ...]]] = []
 
     def now_s(self) -> float:
         return self._clock.now_s + self.skew_s
 
     def send(self, to: str, message: Message) -> None:
-        self._network.send(self, to, message)
+        self._carry(self, to, message)
 
     def broadcast(self, to: Iterable[str], message: Message) -> None:
         for name in to:
-            self._network.send(self, name, message)
+            self._carry(self, name, message)
 
     def ready_for_bulk(self, to: str) -> bool:
         return True

@@ -1,0 +1,36 @@
+# Running lanes nearly full
+
+**Problem.** Goodput is set by the load at which 1% of requests stop being good. Cache decides how much work there is;
+this is about how close to 100% the lanes can run. All figures are simulated: `peak` on 24 pods in six regions, seed 1.
+
+**Order by slack.** A request's limit is 500 ms plus twice its cold prefill, so a long prompt has seconds to spare and a
+short one a few tenths. Each pod starts prefills in order of their latest start, and admits one only if, played forward,
+the queue keeps everyone on time. That alone held 94% of lane time.
+
+**What went wrong, in order.**
+
+| Symptom | Cause | After the fix |
+|---|---|---|
+| 26% refused at half load, with half the lanes idle | The later chunks of a *running* long prompt counted as queue, so pods looked overrun | None refused |
+| Pods declined 18% of offers with only 0.15 s queued | The admission test ignored batching. Lanes ran long shared iterations, so one at a time they seemed unable to keep up with short requests | With the changes below, load 0.92 went from 92.5% good to 99.7% |
+| In overload one region took nearly all refusals (71% good, the others 99%) | Fairness marked whole tenants as "only where in nobody's way". Other regions' schedulers kept every queue just long enough to shut them out, and the refusals kept the mark on | Only a tenant's excess is marked, and the mark decays |
+| Live, 25% of the busiest region was late | A full pod starts each prefill at the last moment, and the margin for delivery was 20 ms. Busy schedulers lagged by more | Each scheduler measures its own lag and sets it aside |
+
+**Whom to refuse.** A full fleet left alone refuses short requests, which frees nothing. Refusing the costliest 3.5% of
+each length band while saturated, in a 40 s run a little above capacity:
+
+| Refuse from occupancy | Good | Refused |
+|---|---|---|
+| never | 90.5% | 9.1% |
+| 1.3 | 94.4% | 5.3% |
+| 1.15 | 95.9% | 3.9% |
+
+We use 1.2. This is a choice about people as well as a trick: near its limit the fleet turns away up to 0.8% of requests,
+all of them long and cold, so as to serve several percent more. The first version estimated the 3.5% and had no budget;
+on a short trace it refused 7% of the longest band and so lost a load that it could have held. Budgets now make that impossible.
+
+**Prices.** Each of these moved the good share by under 0.1 point at 97% of lane time: the weight of declined work in a pod's
+occupancy (0, 5, 15), the slope of a region's price (2, 4), and of a pod's (0.7, 2). A dearer delay (0.15 to 0.5 lane seconds a
+second) cut forwarding from 32% to 26% and changed nothing else. I had expected these to matter most.
+
+**Overload.** At 1.45 load on one region, 371 requests a second were good, against about 385 at goodput.
