@@ -63,14 +63,17 @@ def test_aiperf_replays_the_mooncake_trace(tools, model, start_cluster, tmp_path
 
 def test_guidellm_runs_at_a_constant_rate(tools, model, start_cluster, tmp_path):
     cluster = start_cluster()
-    backend = f"target={cluster.nodes('scheduler')[0].url},model=lanternfall,api_key={cluster.api_key}"
+    backend_url = cluster.nodes("scheduler")[0].url
+    backend = f"target={backend_url},model=lanternfall,api_key={cluster.api_key}"
     command = [program(tools, "guidellm", "guidellm"), "run", f"--backend=kind=openai_http,{backend}"]
     command += [f"--tokenizer=kind=huggingface_auto,model={model}", "--profile=kind=constant,rate=10"]
     command += ["--data=kind=synthetic_text,prompt_tokens=4000,output_tokens=100", "--disable-progress"]
     command += [f"--constraint=kind=max_requests,count={REQUESTS}", "--output=kind=json,path=out.json"]
     run(command, tmp_path)
     report = json.loads((tmp_path / "out.json").read_text())["benchmarks"][0]["metrics"]
-    assert report["request_totals"]["successful"] == REQUESTS
+    assert counted([backend_url], "vllm:e2e_request_latency_seconds_count") == REQUESTS
+    totals = report["request_totals"]  # It sometimes writes its report before counting the last reply.
+    assert totals["errored"] == 0 and totals["successful"] >= REQUESTS - 1
     names = "time_to_first_token_ms", "request_latency", "inter_token_latency_ms"
     first_token_ms, whole_s, token_ms = (report[name]["successful"]["mean"] for name in names)
     assert_agree(cluster, first_token_ms, 1000 * whole_s, token_ms)

@@ -20,7 +20,8 @@ from lanternfall.pod.reporter import STATUS_INTERVAL_S
 
 log = logging.getLogger(__name__)
 
-_CHECK_INTERVAL_S = 1.0
+_CHECK_INTERVAL_S = 0.5
+_SLOW_ANSWER_S = 1.0  # An engine that takes this long over a health check is given no new work meanwhile.
 _MOVING_TAKES_S = 12.0  # A stream moves by being recomputed elsewhere, so most of a notice is for finishing.
 
 
@@ -57,6 +58,7 @@ class EnginePod(Node):
     async def watch_engine(self) -> None:
         try:
             while True:
+                suspicion = asyncio.get_running_loop().call_later(_SLOW_ANSWER_S, self._close)
                 try:
                     await self._engine.check()
                 except EngineError as error:
@@ -67,6 +69,7 @@ class EnginePod(Node):
                     self._close()
                 else:
                     self._healthy, self._errands.open = True, self._moves_from_s is None
+                suspicion.cancel()
                 await asyncio.sleep(_CHECK_INTERVAL_S)
         finally:
             await self._engine.close()

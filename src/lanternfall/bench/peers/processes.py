@@ -40,7 +40,7 @@ def running(command: Sequence[str], log: Path, env: Mapping[str, str] = {}) -> I
             stdout=output,
             stderr=output,
             env={**os.environ, "HF_HUB_OFFLINE": "1", **env},
-            start_new_session=True,
+            process_group=0,  # Not a session, which Linux would give a share of the cores to itself.
         )
     try:
         yield process.pid

@@ -24,7 +24,7 @@ from lanternfall.model.fleet import Fleet
 
 # Seconds, and the load. The first is the warm-up, and the second is where CPU and memory are read.
 # Follow-ups lag behind new conversations, so a step's real rate is less than its load would give.
-STEPS = ((15, 0.35), (15, 0.35), *((10, percent / 100) for percent in range(50, 171, 15)))
+STEPS = ((12, 0.3), (15, 0.3), *((10, percent / 100) for percent in range(45, 136, 15)))
 _ENDS_S = [sum(seconds for seconds, _ in STEPS[: number + 1]) for number in range(len(STEPS))]
 _PATIENCE_S = 30.0  # Only our schedulers send keep-alives, so silence must not count against the others.
 
@@ -43,22 +43,23 @@ async def climb(stand: Stand, fleet: Fleet, seed: int) -> dict[str, float]:
     def rate(_: str, at_s: float) -> float:
         return REQUESTS_PER_S * setting.size * STEPS[_step_at(at_s)][1]
 
-    def on_end(client: Client) -> None:
-        judges[_step_at(client.call.arrival.at_s)].judge(client)
-
+    ended: list[Client] = []
     calls = [call for call in speech.composer.calls(conversations(mix, rate, setting, Shard())) if call]
     keys = dict.fromkeys(TENANT_SHARES, stand.key)
     clients = Clients(
-        fleet, [(stand.urls[0], REGION)], [], keys, None, Random(seed), on_end, silence_s=_PATIENCE_S
+        fleet, [(stand.urls[0], REGION)], [], keys, None, Random(seed), ended.append, silence_s=_PATIENCE_S
     )
-    start_s = monotonic()
+    start_s, lag_s = monotonic(), 0.0
     meter = asyncio.create_task(_meter(stand))
     for call in calls:
         due_s = start_s + call.arrival.at_s
         await asyncio.sleep(due_s - monotonic())
         clients.send(call, speech.body(call), due_s)
+        lag_s = max(lag_s, monotonic() - due_s)
     while clients.open:
         await asyncio.sleep(0.1)
+    for client in ended:
+        judges[_step_at(client.call.arrival.at_s)].judge(client)
     results = [score(j.tally, Books(), "live", step[0], 0) for j, step in zip(judges, STEPS, strict=True)][1:]
     (cpu_s, rss_mb), effort, steady = await meter, judges[1].effort, results[0]
     return {
@@ -70,7 +71,12 @@ async def climb(stand: Stand, fleet: Fleet, seed: int) -> dict[str, float]:
         "peak_tokens_per_event": effort.tokens / max(effort.writes, 1),
         "rss_mb": rss_mb,
         "wrong_or_lost": sum(result.wrong + result.lost for result in results),
-    } | {f"good_share_at_{result.offered_per_s:.1f}": result.good / result.offered for result in results}
+        "worst_send_lag_ms": 1000 * lag_s,
+    } | {
+        f"{verdict}_at_{result.offered_per_s:.1f}": count / result.offered
+        for result in results
+        for verdict, count in ({"good": result.good} | result.not_good).items()
+    }
 
 
 def _highest_held(results: list[Result]) -> float:
