@@ -67,6 +67,6 @@ def frontier(
         )
     table.add_row("hindsight", f"{bounds.clairvoyant:,.0f}")
     table.add_row("hindsight, with a reserve", f"{bounds.with_reserve:,.0f}")
-    Console().print(table)
+    Console(width=120).print(table)
     draw(trials, bounds, out / "frontier.png")
     print(f"{'Fluid model' if fluid else 'Simulated'}. Chart: {out / 'frontier.png'}")

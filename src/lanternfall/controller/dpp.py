@@ -34,7 +34,7 @@ class Tuning:
     usable: float = 0.96  # The share of lanes that the planner can fill before requests miss.
     noise: float = 0.02  # Of demand about its forecast.
     miss_weight: float = 30.0  # At V = 1 and with no debt, a missed request costs this many served ones.
-    local_weight: float = 1.0  # At V = 1, forwarding a share s of a region's work must save s of its rent.
+    local_weight: float = 2.0  # At V = 1, forwarding a share s of local work must save 2s of its rent.
     smoothing: float = 0.5
     patience: float = 1.0  # Demand must have stayed low this long before pods go.
     tenure: float = 3.0  # How long a pod is expected to stay.

@@ -1,8 +1,9 @@
 """From a region's wanted size to named steps: which pods to order, which to retire, and which to turn.
 
 Roles are chosen here, the same way for every sizer. A decode pod prefills on the lanes that decode leaves
-free, so too many decode pods cost nothing and too few cost a lot. The split therefore leans to decode, follows
-the load through the roles of pods that come and go anyway, and turns a serving pod only when decode is short.
+free, so too many decode pods cost nothing and too few cost a lot. The split therefore leans to decode,
+follows the load through the roles of pods that come and go anyway, and turns a serving pod only when decode
+is short.
 """
 
 import math

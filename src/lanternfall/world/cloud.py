@@ -187,7 +187,8 @@ class Cloud:
                 spot = [
                     n for n, r in books.rentals.items() if r.order.spot and r.order.region == event.region
                 ]
-                self.preempt([name for name in spot if self._rng.random() < event.fraction], event.notice_s)
+                count = int(event.fraction * len(spot) + self._rng.random())  # Rounded up or down, fairly.
+                self.preempt(self._rng.sample(spot, count), event.notice_s)
         self._commit()
 
     def _quote(self, region: str, role: PodRole) -> Quote:

@@ -40,7 +40,7 @@ class Preempt(OnNodes, tag="preempt", frozen=True, kw_only=True):
 
 
 class Reclaim(_Event, tag="reclaim", frozen=True, kw_only=True):
-    """The market takes back each spot pod of a region with chance `fraction`, and sells none for `for_s`."""
+    """The market takes back `fraction` of a region's spot pods, and sells none for `for_s`."""
 
     region: str
     fraction: Annotated[float, Meta(ge=0, le=1)]

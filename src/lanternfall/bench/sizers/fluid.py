@@ -34,7 +34,7 @@ class Serving:
     warming_s: float = 150.0
     usable: float = 0.96  # The share of lanes in use at which requests begin to miss,
     softness: float = 0.01  # and how gradually.
-    forwarding_waste: float = 0.2  # Extra work, as a share of what is forwarded.
+    forwarding_waste: float = 0.3  # Extra work, as a share of what is forwarded.
 
 
 @dataclass

@@ -1,0 +1,77 @@
+# The sizing rule, and how far it gets
+
+The aims, on `day`: 30% fewer dollars per good request than `fixed`, 20% fewer than the best tuned sizer that holds the load, and within
+10% of hindsight. docs/controller.md has the rule and the latest figures. By the fluid model, with the load held:
+
+| Preemptions a pod-hour | Below `fixed` | Below the best baseline | Above hindsight |
+|---|---|---|---|
+| 0.44 | 19% | 13% | 38% |
+| 0.06, V = 1 | 26% | 9% | 28% |
+| 0.06, V = 3 | 31% | 16% | 19% |
+
+So the first aim is met only on a calm market, and the other two are missed.
+
+## Why
+
+On average 32.4 pods of work are served by 42.3 rented (fluid, 0.44). About 1.4 are lanes that cannot be filled, about 2 are booting or
+draining, and the rest is headroom for bursts and reclaims. A boot is 48 minutes of the compressed day, and one reclaim takes a third of a region, so
+no sizer that cannot see it coming can skip that. A hindsight plan that knows prices and demand, but keeps one region's spot pods in reserve, cost
+2,192 on seed 0, where `dpp` cost 2,237 and the clairvoyant plan 1,528.
+
+Nor is `fixed` very wasteful: three of the six regions peak together, so it is 65% busy over the day. A better hit ratio would widen the gap.
+
+## A fluid model, because a day takes two hours
+
+The simulator ran about 750 requests a CPU-second, and the day has six million. So tuning used the real controller and cloud around rates.
+What the simulator then corrected:
+
+| Guess | Simulated |
+|---|---|
+| Requests miss above 92% of lanes | Almost none at 93%; refusals hold lanes at 97%. Now 0.96. |
+| Forwarding wastes 10% of what is forwarded | With four of six regions down to one pod, work rose about 22% over `fixed`. Now 30%, and `θ` doubled. |
+| A reclaim costs only its capacity | Moving the streams cost more: see spot-market.md. |
+
+## Options measured (fluid, scale 0.1, 0.44, ten tuning seeds)
+
+| | Dollars per million good | Held |
+|---|---|---|
+| `fixed` | 3,283 | 10 |
+| `dpp` | 2,584 | 10 |
+| V = 2 | 2,484 | 9 |
+| smoothing over 0.3 or 0.8 boots, not 0.5 | 2,595, 2,590 | 9, 8 |
+| 0.8, and shrinking after 0.3 boots of low demand, not 1 | 2,558 | 8 |
+| half the allowance for noise | 2,576 | 9 |
+| a launch must repay within 2 boots, not 3 | 2,586 | 9 |
+
+Only V matters, which is as it should be. Earlier, 10 boots in place of 3 made 148 changes a day against 83, and cost 2% more.
+
+## The baselines
+
+About a dozen settings were tried for each, on eight seeds. Letting them steer traffic by price was worth most: `threshold` went from 3,104
+to 2,816, because traffic drifts to cheap regions and their pools then grow. Beyond that it herds into one region and fails at the next reclaim
+(steering 1.5: 2,768, held on one seed). `forecast` as published floors each region at its own demand, which forbids that; flooring at half took it
+from about 3,100 to 2,857.
+
+## What went wrong in the simulator
+
+- **Queues that order what is already coming.** In a fleet-wide shortage every region's queue grew to two slots of demand, tripling its
+  apparent need. Five pods were launched and then retired unbooted. The cap is now half a slot.
+- **Probing a sold-out region cancelled real orders.** The cheap region looked open again, so booting pods elsewhere were dropped for launches that
+  were then refused. An order is now never cancelled.
+- **Recovery looked like demand.** Re-prefilling lost streams raises the work per request just when a decision is made. That estimate now stands still briefly after a loss.
+
+## Runs that failed
+
+With each pod's fate a separate coin toss, seed 0 took 13 of `fixed`'s 48 pods within 50 s, where the events' fractions come to under 10. In the worst half minute
+(simulated, scale 0.1) `fixed` refused 16%, `forecast` 9%, and `dpp` 18%, 8.5% and 27% at V = 0.3, 1 and 3. `threshold` refused almost none: it lost
+only a few pods to the same events. So the toss, not the sizer, decided the comparison, and it added variance to fractions that were already measured outcomes. A reclaim now takes its
+fraction, rounded at random. Those runs were stopped a fifth of the way through. **This too was changed after it hurt.**
+
+The one complete simulated comparison so far (scale 0.05, 17 minutes, 0.06) had `dpp` 40% below `fixed` and 18% below `threshold`, but one minute at
+94.8% when two of its 20 pods were preempted on a steep ramp, so not held. It changed direction within five minutes four times in six regions.
+
+## Worth trying
+
+- Hand a retiring pod's cache to its neighbours.
+- Learn the cost of forwarding from the measured work, in place of the constant `θ`.
+- Forecast from yesterday, which a one-day workload cannot reward.
