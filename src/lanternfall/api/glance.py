@@ -87,7 +87,7 @@ def glance(scheduler: "Scheduler", metrics: Metrics, ledger: Writer, ask: Glance
         scheduler.open_streams,
         counts,
         {**metrics.transports},
-        metrics.first_token_buckets(),
+        metrics.first_token_s.buckets(),
         regions,
         [_request(packed) for packed in islice(reversed(ledger.recent.values()), _LISTED_REQUESTS)],
     )

@@ -68,7 +68,7 @@ class FrontDoor:
         self._glance = partial(glance, scheduler, self._metrics, self._writer)
         self._reader = Reader(scheduler, archive, self.streams)
         self.listener = Listener(self._handle, self._metrics.count_response, _connection_limit())
-        self._metrics.connections.set_function(lambda: len(self.listener.connections))
+        self._metrics.connections = lambda: len(self.listener.connections)
         self._duties: list[asyncio.Task[None]] = []
         self._lookups = Errands(MAX_LOOKUPS, errors.CROWDED)
         # `/tokenize` needs no key, so it must not be able to keep real work waiting.

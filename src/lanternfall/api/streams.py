@@ -65,8 +65,8 @@ class Streams:
         self._desk, self._metrics, self._witness = desk, metrics, witness
         self._slots: dict[int, Stream] = {}
         self._legs: dict[str, list[Stream]] = {}
-        metrics.running.set_function(lambda: sum(stream.accepted for stream in self.open))
-        metrics.waiting.set_function(lambda: sum(not stream.accepted for stream in self.open))
+        metrics.running = lambda: sum(stream.accepted for stream in self.open)
+        metrics.waiting = lambda: sum(not stream.accepted for stream in self.open)
 
     def begin(self, connection: Connection, order: Order) -> None:
         request = order.request
@@ -77,7 +77,7 @@ class Streams:
         self._legs.setdefault(request.id, []).append(stream)
         order.account.open_streams += 1
         if order.bookmark:
-            self._metrics.resumes.inc()
+            self._metrics.resumes += 1
             # Within the margin an earlier leg may have ended with an error, to which nothing may be added.
             margin_s = deadline_margin_s((order.ticket.deadline_ms - order.ticket.arrived_ms) / 1000)
             if stream.end or stream.deadline_s - margin_s <= time.monotonic():
@@ -144,9 +144,8 @@ class Streams:
         if not request.resume:
             metrics = self._metrics
             metrics.queue_s.observe(stream.accepted_s - request.arrived_s)
-            metrics.prompt_tokens.inc(stream.prompt_tokens)
-            metrics.cache_queries.inc(stream.prompt_tokens)
-            metrics.cache_hits.inc(stream.cached_tokens)
+            metrics.prompt_tokens += stream.prompt_tokens
+            metrics.cache_hits += stream.cached_tokens
             metrics.transports[stream.plans[-1][1].transport] += 1
 
     def placed(self, request: Request, placement: Placement) -> None:
@@ -180,8 +179,8 @@ class Streams:
             )
             stream.written_s = now_s
             stream.write(b"%x\r\n%b\r\n" % (len(event), event))
-        self._metrics.deliveries.inc(len(rows))
-        self._metrics.generation_tokens.inc(stop)
+        self._metrics.deliveries += len(rows)
+        self._metrics.generation_tokens += stop
 
     def ended(self, request: Request, ending: Ending) -> None:
         if not (stream := request.client):

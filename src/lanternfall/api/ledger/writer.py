@@ -53,7 +53,7 @@ class Writer:
         self._archive, self._metrics = archive, metrics
         self._unspooled: list[bytes] = []  # What a full disk would not take.
         self._caught_up_s = time.monotonic()
-        metrics.spooled_bytes.set_function(lambda: self.spool.size_bytes)
+        metrics.spooled_bytes = lambda: self.spool.size_bytes
         for segment in list(self.spool.closed)[-32:]:
             for record in unpack(spool.read(segment)):
                 self._remember(record.id, pack(record))
@@ -65,7 +65,7 @@ class Writer:
             if len(self._unspooled) < _MAX_UNSPOOLED:
                 self._unspooled.append(packed)
             else:
-                self._metrics.dropped_records.inc()
+                self._metrics.dropped_records += 1
 
     async def keep_shipping(self) -> None:
         prepared = False

@@ -45,11 +45,11 @@ class Witness:
         if len(self._to_log) < MOST_LINES:
             self._to_log.append(visit)
         else:
-            self._metrics.dropped_lines.inc()
+            self._metrics.dropped_lines += 1
         if traced and len(self._to_trace) < MOST_TRACES:
             self._to_trace.append(visit)
         elif traced:
-            self._metrics.skipped_traces.inc()
+            self._metrics.skipped_traces += 1
 
     async def keep_logging(self) -> None:
         while True:
@@ -85,8 +85,10 @@ class Witness:
         for visit in visits:
             spans += spans_of(visit, self._model, epoch_s)
             await asyncio.sleep(0)  # Tokens go first.
-        taken = await self._collector.post(session, self._me, spans)
-        (self._metrics.exported_traces if taken else self._metrics.lost_traces).inc(len(visits))
+        if await self._collector.post(session, self._me, spans):
+            self._metrics.exported_traces += len(visits)
+        else:
+            self._metrics.lost_traces += len(visits)
 
 
 def _visit(stream: "Stream", event: Event, reason: str) -> Visit:

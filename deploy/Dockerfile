@@ -1,0 +1,21 @@
+# One image for every role, the store included. From the repository's root:
+#     docker build -f deploy/Dockerfile -t lanternfall:0.1.0 .
+FROM python:3.11-slim-bookworm AS build
+RUN pip install --no-cache-dir uv==0.14.0
+WORKDIR /source
+COPY pyproject.toml requirements.txt README.md ./
+COPY src src
+# As constraints, the lock file pins what is needed to serve without bringing the development tools.
+RUN uv venv /opt/lanternfall \
+ && uv pip install --python /opt/lanternfall --compile-bytecode --constraint requirements.txt .
+
+FROM python:3.11-slim-bookworm
+COPY --from=build /opt/lanternfall /opt/lanternfall
+ENV PATH=/opt/lanternfall/bin:$PATH
+RUN install -d -o 10001 -g 10001 /var/lib/lanternfall
+WORKDIR /var/lib/lanternfall
+USER 10001:10001
+# HTTP, and messages between nodes.
+EXPOSE 8000 7000
+ENTRYPOINT ["lanternfall"]
+CMD ["--help"]

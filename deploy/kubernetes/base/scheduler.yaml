@@ -1,0 +1,64 @@
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: scheduler
+spec:
+  replicas: 2 # The region's `schedulers` in the fleet file.
+  serviceName: nodes
+  minReadySeconds: 5
+  selector: { matchLabels: { role: scheduler } }
+  template:
+    metadata:
+      labels: { app: lanternfall, role: scheduler }
+    spec:
+      automountServiceAccountToken: false
+      # 5 s for load balancers to notice, 15 s for streams to finish, and 3 s to ship the ledger.
+      terminationGracePeriodSeconds: 30
+      topologySpreadConstraints:
+        - topologyKey: kubernetes.io/hostname
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector: { matchLabels: { role: scheduler } }
+      containers:
+        - name: node
+          args:
+            - node
+            - scheduler
+            - --name=$(REGION)-$(POD_NAME)
+            - --region=$(REGION)
+            - --store=$(STORES)
+            - --host=$(POD_IP)
+            - --port=7000
+            - --http-port=8000
+            - --secret-file=/etc/lanternfall/secret/secret
+            - --state=/var/lib/lanternfall
+            - --log-to-stdout
+          lifecycle:
+            preStop: { sleep: { seconds: 5 } }
+          resources: # No CPU limit: a throttled scheduler stalls every stream that it has.
+            requests: { cpu: "1", memory: 1Gi }
+            limits: { memory: 2Gi }
+  volumeClaimTemplates: # For ledger records that the store has not yet taken.
+    - metadata: { name: state }
+      spec:
+        accessModes: [ReadWriteOnce]
+        resources: { requests: { storage: 5Gi } }
+---
+# Put your ingress in front of this. It must not buffer responses, and must allow them ten minutes.
+apiVersion: v1
+kind: Service
+metadata:
+  name: api
+spec:
+  selector: { role: scheduler }
+  ports:
+    - { name: http, port: 80, targetPort: http }
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: scheduler
+spec:
+  maxUnavailable: 1
+  unhealthyPodEvictionPolicy: AlwaysAllow
+  selector: { matchLabels: { role: scheduler } }

@@ -1,0 +1,19 @@
+apiVersion: kustomize.config.k8s.io/v1beta1
+kind: Kustomization
+namespace: lanternfall
+resources:
+  - ../base
+images:
+  - { name: lanternfall, newName: registry.example/lanternfall, newTag: 0.1.0 }
+configMapGenerator:
+  - name: region
+    options: { disableNameSuffixHash: true } # Rented pods outlive a rollout, and go on naming it.
+    literals: # OTEL_EXPORTER_OTLP_ENDPOINT goes here too.
+      - REGION=eu-west
+      - STORES=store.eu-west.example:4222,store.us-east.example:4222,store.us-west.example:4222
+      - ROUTE_0=127.0.0.1:1
+      - ROUTE_1=127.0.0.1:2
+      - ROUTE_2=store.us-west.example:6222
+patches:
+  - target: { kind: StatefulSet, name: controller }
+    patch: '[{ "op": "add", "path": "/spec/ordinals", "value": { "start": 1 } }]'

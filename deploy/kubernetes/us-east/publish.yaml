@@ -1,0 +1,39 @@
+# Writes the fleet file to the store. It removes itself when done, so that each `kubectl apply` runs it again.
+apiVersion: batch/v1
+kind: Job
+metadata:
+  name: publish
+spec:
+  ttlSecondsAfterFinished: 30
+  backoffLimit: 20 # The store has no majority until a second region is up.
+  template:
+    spec:
+      restartPolicy: OnFailure
+      automountServiceAccountToken: false
+      securityContext:
+        runAsNonRoot: true
+        seccompProfile: { type: RuntimeDefault }
+      containers:
+        - name: publish
+          image: lanternfall
+          args:
+            - publish
+            - --fleet=/etc/lanternfall/fleet/fleet.toml
+            - --store=$(STORES)
+            - --secret-file=/etc/lanternfall/secret/secret
+          envFrom:
+            - configMapRef: { name: region }
+          resources:
+            requests: { cpu: 100m, memory: 256Mi }
+            limits: { memory: 1Gi }
+          securityContext:
+            allowPrivilegeEscalation: false
+            readOnlyRootFilesystem: true
+            capabilities: { drop: [ALL] }
+          volumeMounts:
+            - { name: fleet, mountPath: /etc/lanternfall/fleet, readOnly: true }
+            - { name: secret, mountPath: /etc/lanternfall/secret, readOnly: true }
+      volumes:
+        - { name: fleet, configMap: { name: fleet } }
+        - name: secret
+          secret: { secretName: lanternfall, items: [{ key: SECRET, path: secret }] }

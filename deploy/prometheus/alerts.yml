@@ -1,0 +1,159 @@
+# docs/operations.md says what to do about each. `page`: clients suffer, or soon will. `ticket`: it can wait.
+groups:
+  - name: lanternfall
+    rules:
+
+      - alert: LanternfallNoScheduler
+        expr: sum by (region) (up{job="lanternfall", role="scheduler"}) == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "No scheduler in {{ $labels.region }} answers."
+
+      - alert: LanternfallRequestsRefused
+        expr: |
+          sum by (region) (rate(lanternfall_scheduler_refused_total[5m]))
+          / sum by (region) (rate(lanternfall_scheduler_offered_total[5m])) > 0.01
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "Over 1% of the requests to {{ $labels.region }} are refused."
+
+      - alert: LanternfallFirstTokensLate
+        expr: |
+          sum by (region) (rate(lanternfall_scheduler_late_total[5m]))
+          / sum by (region) (rate(lanternfall_scheduler_offered_total[5m])) > 0.01
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "Over 1% of first tokens in {{ $labels.region }} miss their limit."
+
+      - alert: LanternfallStreamsFailing
+        expr: |
+          sum by (region) (rate(lanternfall_unfinished_total{finished_reason="deadline_exceeded"}[5m]))
+          / sum by (region) (rate(lanternfall_scheduler_offered_total[5m])) > 0.005
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "Accepted streams in {{ $labels.region }} are running out of time."
+
+      - alert: LanternfallLedgerLosingRecords
+        expr: increase(lanternfall_ledger_dropped_records_total[10m]) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} can write outcomes to neither its disk nor the store."
+
+      - alert: LanternfallStoreAway
+        expr: avg by (region) (lanternfall_store_in_touch) < 0.5
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "Most nodes in {{ $labels.region }} cannot reach the store."
+
+      - alert: LanternfallNoControllerLeads
+        expr: absent(lanternfall_controller_leader == 1)
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "No controller leads, so lost pods are not replaced."
+
+      - alert: LanternfallResumeMismatch
+        expr: sum by (region) (increase(lanternfall_unfinished_total{finished_reason="resume_mismatch"}[10m])) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "A reply resumed in {{ $labels.region }} differed from what had been delivered."
+
+      - alert: LanternfallNodeDown
+        expr: up{job="lanternfall"} == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+
+      - alert: LanternfallFrequentFailovers
+        expr: |
+          sum by (region) (rate(lanternfall_scheduler_failovers_total[5m]))
+          / sum by (region) (rate(lanternfall_scheduler_offered_total[5m])) > 0.02
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Over 2% of the streams of {{ $labels.region }} lose their pod."
+
+      - alert: LanternfallSchedulerBusy
+        expr: rate(process_cpu_seconds_total{job="lanternfall", role="scheduler"}[5m]) > 0.7
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} uses over 70% of its one core."
+
+      - alert: LanternfallPodSlow
+        expr: lanternfall_pod_pace_ratio > 1.5
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} runs far slower than its profile."
+
+      - alert: LanternfallPodMemoryFull
+        expr: avg by (region) (vllm:kv_cache_usage_perc{job="lanternfall"}) > 0.85
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Running requests hold most of the memory in {{ $labels.region }}."
+
+      - alert: LanternfallPoolAtQuota
+        expr: |
+          lanternfall_controller_spot_pods + lanternfall_controller_on_demand_pods
+          >= lanternfall_controller_quota_pods
+          and lanternfall_controller_load_pods > 0.8 * lanternfall_controller_quota_pods
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.pool }} is busy, and may rent no more pods."
+
+      - alert: LanternfallControllerInDoubt
+        expr: lanternfall_controller_doubts > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The controller does not believe some of its inputs."
+
+      - alert: LanternfallLinkHasNoOwner
+        expr: sum by (region) (lanternfall_link_owner) == 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "No gate owns the links out of {{ $labels.region }}."
+
+      - alert: LanternfallLinkCut
+        expr: lanternfall_link_capacity_bytes_per_second == 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Nothing gets from {{ $labels.region }} to {{ $labels.to }}."
+
+      - alert: LanternfallLedgerBehind
+        expr: lanternfall_ledger_spooled_bytes > 1e7
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has outcomes that the store has not taken."
+
+      - alert: LanternfallMessagesDropped
+        expr: rate(lanternfall_node_troubles_total{kind=~"over_link_share|full_queue|protocol_error"}[5m]) > 0.1
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} keeps dropping messages: {{ $labels.kind }}."
+
+      - alert: LanternfallCoreException
+        expr: increase(lanternfall_node_troubles_total{kind="core_error"}[10m]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has hit a bug."
+
+      - alert: LanternfallTracesLost
+        expr: sum by (region) (rate(lanternfall_traces_lost_total[5m])) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The trace collector for {{ $labels.region }} is not taking traces."

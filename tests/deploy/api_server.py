@@ -1,0 +1,105 @@
+"""One region's Kubernetes API: kmock's emulator, plus the behaviour of a real server that it lacks.
+
+Those additions are ours, and so prove nothing about Kubernetes: versions with conflicts, label selectors, grace
+periods, quota, the manifests' own Role, and strict schema checks.
+"""
+
+import asyncio
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from itertools import count
+from pathlib import Path
+
+import attrs
+import kmock
+import kubernetes_validate
+from aiohttp import web
+
+from lanternfall.runtime.kubernetes.api import Place
+from tests.deploy.manifests import OLDEST_KUBERNETES, manifest
+
+PODS, CONFIG_MAPS, TEMPLATES = (
+    kmock.resource("", "v1", kind) for kind in ("pods", "configmaps", "podtemplates")
+)
+NAMESPACE = "lanternfall"
+_VERBS = {"list": "list", "fetch": "get", "create": "create", "update": "patch", "delete": "delete"}
+_versions = count(1)
+
+
+@attrs.define(kw_only=True)
+class ApiServer(kmock.KubernetesEmulator):
+    region: str
+    quota_pods: int = 100
+    down: bool = False
+    held: dict[tuple[str, str], asyncio.Event] = attrs.Factory(
+        dict
+    )  # The next such call waits for the event.
+    forbidden: list[str] = attrs.Factory(list)
+
+    def pods(self) -> dict[str, dict]:
+        return {key[2]: pod.raw for key, pod in self.objects.items() if key[0] == PODS and not pod.deleted}
+
+    def set_status(self, name: str, **status) -> None:
+        self.objects[PODS, NAMESPACE, name].patch(status=status)
+
+    def set_ready(self, name: str) -> None:
+        self.set_status(name, phase="Running", conditions=[{"type": "Ready", "status": "True"}])
+
+    def evict(self, name: str) -> None:
+        self.objects[PODS, NAMESPACE, name].patch(metadata={"deletionTimestamp": "2027-01-01T00:00:00Z"})
+
+    def remove(self, name: str) -> None:
+        self.objects[PODS, NAMESPACE, name].delete()
+
+    async def _handle(self, request: kmock.Request) -> web.StreamResponse:
+        verb, kind = _VERBS[request.action.value.lower()], request.resource.plural
+        if release := self.held.pop((verb, kind), None):
+            await release.wait()
+        if self.down:
+            return _failure(503, "the server is currently unable to handle the request")
+        if request.headers.get("Authorization") != f"Bearer {self.region}" or not self._may(
+            verb, kind, request.name
+        ):
+            self.forbidden.append(f"{verb} {kind} {request.name}")
+            return _failure(403, "forbidden")
+        key = request.resource, request.namespace, request.name
+        match verb, kind:
+            case "list", "pods":
+                label = request.params["labelSelector"]
+                return web.json_response(
+                    {"items": [p for p in self.pods().values() if label in p["metadata"]["labels"]]}
+                )
+            case "delete", "pods" if request.name in self.pods():
+                self.evict(request.name)
+                return web.json_response(self.pods()[request.name])
+            case "create", "pods" if len(self.pods()) >= self.quota_pods:
+                return _failure(403, "exceeded quota: pods")
+            case "create", _:
+                kubernetes_validate.validate(request.data, OLDEST_KUBERNETES, strict=True)
+            case "patch", _:
+                stored = self.objects[key]["metadata"]["resourceVersion"]
+                if request.data["metadata"].get("resourceVersion", stored) != stored:
+                    return _failure(409, "the object has been modified")
+        if verb in ("create", "patch"):
+            request.data["metadata"]["resourceVersion"] = str(next(_versions))
+        return await super()._handle(request)
+
+    def _may(self, verb: str, kind: str, name: str | None) -> bool:
+        rules = manifest(self.region, "Role", "controller")["rules"]
+        return any(
+            verb in rule["verbs"] and kind in rule["resources"] and name in rule.get("resourceNames", [name])
+            for rule in rules
+        )
+
+
+def _failure(status: int, message: str) -> web.Response:
+    return web.json_response({"kind": "Status", "code": status, "message": message}, status=status)
+
+
+@asynccontextmanager
+async def api_server(region: str, folder: Path) -> AsyncIterator[tuple[ApiServer, Place]]:
+    async with ApiServer(region=region) as server, kmock.Server(server):
+        server.objects[TEMPLATES, NAMESPACE, "pod"] = manifest(region, "PodTemplate", "pod")
+        (token := folder / f"{region}.token").write_text(f"{region}\n")
+        yield server, Place(str(server.url).rstrip("/"), NAMESPACE, str(token), spot_nodes={"market": "spot"})
+        assert not server.forbidden

@@ -1,0 +1,24 @@
+"""The manifests in deploy/, as the real `kubectl kustomize` renders them."""
+
+import subprocess
+import sysconfig
+from functools import cache
+from pathlib import Path
+
+import yaml
+
+DEPLOY = Path(__file__).parents[2] / "deploy"
+SCRIPTS = Path(sysconfig.get_path("scripts"))
+REGIONS = ("us-east", "eu-west", "us-west")
+OLDEST_KUBERNETES, NEWEST_KUBERNETES = "1.31", "1.37"
+
+
+@cache
+def rendered(region: str) -> list[dict]:
+    command = [SCRIPTS / "kubectl", "kustomize", DEPLOY / "kubernetes" / region]
+    return list(yaml.safe_load_all(subprocess.run(command, check=True, capture_output=True).stdout))
+
+
+def manifest(region: str, kind: str, name: str) -> dict:
+    (found,) = (m for m in rendered(region) if (m["kind"], m["metadata"]["name"]) == (kind, name))
+    return found

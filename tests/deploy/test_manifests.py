@@ -1,0 +1,46 @@
+import kubernetes_validate
+import pytest
+
+from lanternfall.model.fleets import load_fleet
+from lanternfall.model.node import starting_nodes, store_regions
+from lanternfall.runtime.kubernetes.api import read_places
+from tests.deploy.manifests import DEPLOY, NEWEST_KUBERNETES, OLDEST_KUBERNETES, REGIONS, manifest, rendered
+
+
+@pytest.mark.parametrize("version", [OLDEST_KUBERNETES, NEWEST_KUBERNETES])
+def test_every_object_fits_the_strict_schema(version):
+    objects = [*rendered("us-east"), manifest("eu-west", "StatefulSet", "controller")]
+    assert {kubernetes_validate.validate(each, version, strict=True) for each in objects} == {version}
+    with pytest.raises(kubernetes_validate.ValidationError):
+        kubernetes_validate.validate(objects[-1] | {"speck": {}}, version, strict=True)
+
+
+def test_the_regions_together_run_exactly_the_nodes_that_the_links_shares_allow_for():
+    fleet, names = load_fleet(str(DEPLOY / "kubernetes/us-east/fleet.toml")), set()
+    for region in REGIONS:
+        for kind in ("scheduler", "gate", "controller"):
+            spec = manifest(region, "StatefulSet", kind)["spec"]
+            (option,) = (arg for arg in spec["template"]["spec"]["containers"][0]["args"] if "--name=" in arg)
+            pattern, first = (
+                option.removeprefix("--name=").replace("$(REGION)", region),
+                spec.get("ordinals", {}).get("start", 0),
+            )
+            names |= {
+                (pattern.replace("$(POD_NAME)", f"{kind}-{first + n}"), region)
+                for n in range(spec["replicas"])
+            }
+    assert names == {(name, region) for name, _, region in starting_nodes(fleet) if "-pod-" not in name}
+    assert store_regions(fleet) == list(REGIONS) == list(read_places(DEPLOY / "kubernetes/base/places.toml"))
+
+
+def test_every_service_and_budget_selects_something():
+    objects = rendered("us-east")
+    templates = [
+        o.get("template") or o["spec"]["template"]
+        for o in objects
+        if o["kind"] in ("PodTemplate", "StatefulSet")
+    ]
+    for each in objects:
+        if each["kind"] in ("Service", "PodDisruptionBudget"):
+            selector = each["spec"]["selector"].get("matchLabels", each["spec"]["selector"])
+            assert any(selector.items() <= t["metadata"]["labels"].items() for t in templates), each

@@ -1,0 +1,26 @@
+import json
+import subprocess
+import sys
+
+import pytest
+
+CHATTERBOX = """
+import logging, pathlib, sys
+from lanternfall.runtime.logs import log_to
+log_to(pathlib.Path(sys.argv[1]), "ann", and_stdout=True)
+for number in range(20_000):
+    logging.info("request", extra={"request_id": number})
+"""
+
+
+@pytest.mark.live
+def test_a_reader_of_standard_output_that_hangs_holds_up_neither_logging_nor_exit(tmp_path):
+    with subprocess.Popen(
+        [sys.executable, "-c", CHATTERBOX, tmp_path / "log"], stdout=subprocess.PIPE
+    ) as node:
+        try:
+            assert node.wait(60) == 0
+        finally:
+            node.kill()
+        assert json.loads(node.stdout.readline()).items() >= {"node": "ann", "request_id": 0}.items()
+    assert len((tmp_path / "log").read_text().splitlines()) == 20_000
