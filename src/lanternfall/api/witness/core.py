@@ -41,13 +41,12 @@ class Witness:
         traced = collector is not None and is_sampled(order.ticket.id, order.traceparent, collector.ratio)
         if not traced and event == "completed" and not stream.leg and len(stream.plans) < 2:
             return
-        visit = _visit(stream, event, reason)
         if len(self._to_log) < MOST_LINES:
-            self._to_log.append(visit)
+            self._to_log.append(_visit(stream, event, reason))
         else:
             self._metrics.dropped_lines += 1
         if traced and len(self._to_trace) < MOST_TRACES:
-            self._to_trace.append(visit)
+            self._to_trace.append(_visit(stream, event, reason))
         elif traced:
             self._metrics.skipped_traces += 1
 
