@@ -65,7 +65,7 @@ def test_a_reply_streams_exactly_through_a_degraded_link_a_preemption_and_dead_s
     expect(page.locator("#pools .pod.booting")).to_have_count(1)
     expect(page.locator(".figure").first).to_have_text(re.compile(r"^[1-9]"))
 
-    page.locator("#requests").hover()
+    page.locator("#requests tbody tr").first.hover()
     page.locator("#requests tbody tr").first.click()
     expect(page.locator(".timeline")).not_to_contain_text("resumed")
     expect(page.locator(".plans").first).to_contain_text("won")

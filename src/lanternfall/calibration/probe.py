@@ -25,6 +25,10 @@ _MOST_REPLY_TOKENS = 2048
 _SILENCE_S = 300.0  # An engine on a CPU can take minutes over a long prompt.
 
 
+class _Full(InputError):
+    """The engine will take no more at once."""
+
+
 @dataclass
 class _Stream:
     prompt: list[int]
@@ -74,13 +78,18 @@ class Engine:
             spans = [stream.since(all_decoding_s) for stream in streams]
             return spans if all(tokens >= _TIMED_STEPS for _, tokens, _ in spans) else []
 
-        tasks = [asyncio.create_task(follow(stream)) for stream in streams]
+        tasks: list[asyncio.Task[None]] = []
         try:
             ended: set[asyncio.Task[None]] = set()
             while not (spans := timed()) and not ended:
-                ended, _ = await asyncio.wait(tasks, timeout=0.1, return_when=asyncio.FIRST_COMPLETED)
+                # One after another, since an engine with admission control would refuse a burst.
+                if len(tasks) < batch and all(stream.deliveries for stream in streams[: len(tasks)]):
+                    tasks.append(asyncio.create_task(follow(streams[len(tasks)])))
+                ended, _ = await asyncio.wait(tasks, timeout=0.02, return_when=asyncio.FIRST_COMPLETED)
             for task in ended:
                 task.result()
+        except _Full:
+            return None
         finally:
             for task in tasks:
                 task.cancel()
@@ -173,7 +182,9 @@ async def measure(
 async def _check(response: aiohttp.ClientResponse) -> None:
     if response.status != 200:
         said = " ".join((await response.text(errors="replace")).split())[:300]
-        raise InputError(f"{response.url} answered {response.status}: {said}")
+        raise (_Full if response.status == 429 else InputError)(
+            f"{response.url} answered {response.status}: {said}"
+        )
 
 
 def _tokens_in(chunk: dict[str, Any]) -> int:

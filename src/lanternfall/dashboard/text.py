@@ -17,9 +17,12 @@ def print_status(picture: Picture) -> None:
     console, figures, regions = _console(), picture.figures, picture.regions
     pods = [pod for region in regions for pod in region.pods]
     down = sorted({*picture.down, *(pod.name for pod in pods if pod.state == "silent")})
-    console.print(f"{picture.fleet}: {len(pods)} pods in {len(regions)} regions", style="bold")
     console.print(
-        f"Not answering: {', '.join(down)}" if down else "Healthy", style="red" if down else "green"
+        f"{picture.fleet}: {_count(len(pods), 'pod')} in {_count(len(regions), 'region')}", style="bold"
+    )
+    console.print(
+        f"Not answering: {', '.join(down)}" if down else "Every node that was asked answers",
+        style="red" if down else "green",
     )
     accepted_per_s = sum(figures.transports.values())
     mix = [f"{name} {per_s / accepted_per_s:.0%}" for name, per_s in figures.transports.items() if per_s]
@@ -132,6 +135,10 @@ def _console() -> Console:
 def _table(first: str, *others: str) -> Table:
     columns = (Column(name, justify="right", overflow="fold") for name in others)
     return Table(first, *columns, box=box.SIMPLE_HEAD, pad_edge=False, collapse_padding=True)
+
+
+def _count(many: int, thing: str) -> str:
+    return f"{many} {thing}{'s' * (many != 1)}"
 
 
 def _or_dash(value: float | None, form: str) -> str:

@@ -40,12 +40,14 @@ function patch(parent, wanted) {
 
 // What nobody has measured is a dash, never a zero.
 const orDash = (format) => (value) => (value == null ? "–" : format(value));
-const fixed = (value, digits) =>
-  value.toLocaleString("en-US", { minimumFractionDigits: digits, maximumFractionDigits: digits });
+const FORMATS = [0, 1, 2, 3, 4].map(
+  (digits) => new Intl.NumberFormat("en-US", { minimumFractionDigits: digits, maximumFractionDigits: digits }),
+);
+const fixed = (value, digits) => FORMATS[digits].format(value);
 
 export const whole = orDash((value) => fixed(value, 0));
 export const number = orDash((value) => fixed(value, value === 0 || value >= 100 ? 0 : value < 1 ? 2 : 1));
-export const percent = orDash((share) => `${fixed(100 * share, share > 0.99 && share < 1 ? 1 : 0)}%`);
+export const percent = orDash((share) => `${fixed(100 * share, (share > 0.99 && share < 1) || (share > 0 && share < 0.01) ? 1 : 0)}%`);
 export const dollars = orDash((usd) => `$${fixed(usd, usd >= 100 ? 0 : usd < 0.1 ? 4 : 2)}`);
 export const duration = orDash((s) => (s < 1 ? `${fixed(1000 * s, 0)} ms` : `${fixed(s, s < 10 ? 2 : 1)} s`));
 export const sum = (values) => values.reduce((total, value) => total + value, 0);

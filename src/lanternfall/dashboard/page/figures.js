@@ -12,19 +12,21 @@ const TRANSPORTS = {
 
 export function drawFigures({ figures, history, ...picture }) {
   const seconds = (ms) => duration(ms == null ? null : ms / 1000);
+  const idle = figures.hit_ratio == null && "No request in the last ten seconds";
   const tone = (figures.good_fraction ?? 1) < 0.99 ? "warn" : "good";
   draw("figures", [
     card("Goodput", number(figures.good_per_s), "requests/s",
-      html`<span class="${figures.good_fraction != null && tone}">${percent(figures.good_fraction)} good</span> ·
+      html`${figures.good_fraction != null && html`<span class="${tone}">${percent(figures.good_fraction)} good</span> ·`}
         ${number(figures.offered_per_s)} offered · ${number(figures.refused_per_s)} refused`,
       spark(history, "--green", "good_per_s", "offered_per_s")),
-    card("Time to first token", seconds(figures.ttft_p50_ms), "median", `p99 about ${seconds(figures.ttft_p99_ms)}`,
+    card("Time to first token", seconds(figures.ttft_p50_ms), "median", idle || `p99 about ${seconds(figures.ttft_p99_ms)}`,
       spark(history, "--blue", "ttft_p50_ms", "ttft_p99_ms")),
     card("Cache hit ratio", percent(figures.hit_ratio), "of prompt tokens",
-      `${percent(figures.forwarded_fraction)} of requests go to another region`,
+      idle || `${percent(figures.forwarded_fraction)} of requests go to another region`,
       spark(history, "--violet", "hit_ratio")),
     card("Cost", dollars(picture.usd_per_hour), "an hour",
-      `${dollars(picture.usd_per_million_good)} per million good · ${dollars(picture.spent_usd)} so far`,
+      html`${picture.usd_per_million_good != null && `${dollars(picture.usd_per_million_good)} per million good · `}
+        ${dollars(picture.spent_usd)} so far`,
       spark(history, "--amber", "usd_per_hour")),
     mix(figures),
   ]);

@@ -11,9 +11,11 @@ import { drawNoRequest, drawRequest, drawRequests } from "./requests.js";
 const POLL_MS = 1000;
 const KILLED_FOR_S = 5;
 const MOST_NAMED_DOWN = 3;
+const LEAST_GOOD = 0.95;
 
 const picked = { pod: null, link: null, request: null };
 let picture = null;
+let switchedAtMs = -Infinity; // A picture asked for before then must not flip the traffic switch back.
 let settled = null; // The request whose story has been drawn, and can no longer change.
 
 function redraw() {
@@ -23,12 +25,12 @@ function redraw() {
   const pods = regions.flatMap((region) => region.pods);
   draw("fleet", `${picture.fleet} fleet · ${count(regions.length, "region")} · ${count(pods.length, "pod")} ·
     ${count(sum(regions.map((region) => region.schedulers)), "scheduler")}`);
-  drawHealth(new Set([...picture.down, ...pods.filter((pod) => pod.state === "silent").map((pod) => pod.name)]));
+  drawHealth(picture, pods);
   draw("origin", regions.map(({ name }) => html`<option value="${name}">from ${name}</option>`));
   for (const fieldset of document.querySelectorAll(".keyed")) fieldset.disabled = !unlocked;
   byId("unlock").hidden = unlocked;
   byId("quiet").hidden = Boolean(picture.traffic || figures.offered_per_s || figures.streams || chat.id || !unlocked);
-  byId("traffic").checked = picture.traffic;
+  if (performance.now() > switchedAtMs + 3 * POLL_MS) byId("traffic").checked = picture.traffic;
   drawFigures(picture);
   drawPools(picture, picked.pod, chat.pod);
   drawLinks(picture, picked.link);
@@ -37,11 +39,17 @@ function redraw() {
   if (!byId("requests").querySelector("tbody:hover")) drawRequests(picture, picked.request);
 }
 
-function drawHealth([...down]) {
+function drawHealth(picture, pods) {
+  const down = [...new Set([...picture.down, ...pods.filter((pod) => pod.state === "silent").map((pod) => pod.name)])];
+  const cut = picture.links.filter((link) => link.estimated_gbps === 0).length;
   const who = down.length > MOST_NAMED_DOWN ? count(down.length, "node") : down.join(", ");
-  draw("health", down.length
-    ? html`<span class="pill bad" title="${down.join("\n")}">● Not answering: ${who}</span>`
-    : html`<span class="pill good">● Healthy</span>`);
+  const troubles = [
+    down.length && `Not answering: ${who}`,
+    cut && `${count(cut, "link")} cut`,
+    (picture.figures.good_fraction ?? 1) < LEAST_GOOD && "Requests are refused, late or unfinished",
+  ].filter(Boolean);
+  draw("health", html`<span class="pill ${troubles.length ? "bad" : "good"}" title="${down.join("\n")}">
+    ● ${troubles.join(" · ") || "Healthy"}</span>`);
 }
 
 async function refreshPicture() {
@@ -112,7 +120,7 @@ document.addEventListener("click", ({ target }) => {
 });
 
 byId("traffic").addEventListener("change", ({ target: { checked } }) => {
-  picture.traffic = checked;
+  switchedAtMs = performance.now();
   order("traffic", checked, checked ? "Background traffic is on, for 15 minutes" : "Background traffic is off");
 });
 

@@ -58,14 +58,14 @@ export function drawController({ controller }) {
     <span title="${actions.join("\n")}">${summarise(actions)}
       <span class="warn">${doubts.length > 0 && `Not believed: ${doubts.join("; ")}`}</span>
       ${!actions.length && !doubts.length && "Every input is believed again"}</span>`;
-  draw("controller", html`<table>
+  draw("controller", html`<div class="scrolls"><table>
     <thead><tr><th>Region<th title="How many pods the work would keep busy">Load, pods<th>Spot<th>On demand<th>Booting
       <th title="Work that the region has been too small for">Queue, pod·s</thead>
     <tbody>${Object.entries(regions).map(row)}</tbody></table>
     ${"debt" in gauges && html`<p class="dim" title="The debt grows while requests are refused or late, and buys headroom">
       Latency debt <b class="${gauges.debt > 0 && "warn"}">${number(gauges.debt)}</b> · demand forecast <b>${number(gauges.demand_pods)}</b> pods</p>`}
-    <h3>Decisions</h3>
-    <ol class="decisions">${decisions.length ? decisions.toReversed().map(decision) : html`<p class="dim">Nothing has needed changing.</p>`}</ol>`);
+    </div><div><h3>Decisions</h3>
+    <ol class="decisions">${decisions.length ? decisions.toReversed().map(decision) : html`<p class="dim">Nothing has needed changing.</p>`}</ol></div>`);
 }
 
 /** A large fleet orders dozens of pods at once, which only a count makes readable. */
