@@ -69,6 +69,15 @@ async def test_a_resume_adds_nothing_once_the_reply_may_have_been_given_up(site,
     assert (late.tokens, late.ending) == ([], "deadline_exceeded")
 
 
+async def test_a_late_resume_keeps_the_whole_margin_for_its_error_to_arrive_in(site, monkeypatch):
+    event_id = (await site.run(completion(), x_deadline_ms="9000")).marks[1][0]
+    now = time.time()
+    monkeypatch.setattr(time, "time", lambda: now + 5)
+    await site.run(completion(), last_event_id=event_id)
+    request = site.core.last
+    assert request.resume and request.deadline_s - request.give_up_s == pytest.approx(1)
+
+
 async def test_one_id_cannot_be_multiplied_into_unlimited_work(rig):
     site = await rig.start(stepping=True)
     first = await (await site.open(completion())).until(lambda heard: heard.marks)

@@ -22,7 +22,7 @@ from lanternfall.api.stream import Stream
 from lanternfall.api.tokenizer import Tokenizer
 from lanternfall.api.witness.core import Witness
 from lanternfall.model.blocks import TOKEN_BYTES
-from lanternfall.model.request import Desk, Ending, Placement, Refusal, Request, deadline_margin_s
+from lanternfall.model.request import Desk, Ending, Placement, Refusal, Request
 from lanternfall.model.token_rows import (
     AT_LENGTH,
     COUNT,
@@ -78,9 +78,8 @@ class Streams:
         order.account.open_streams += 1
         if order.bookmark:
             self._metrics.resumes += 1
-            # Within the margin an earlier leg may have ended with an error, to which nothing may be added.
-            margin_s = deadline_margin_s((order.ticket.deadline_ms - order.ticket.arrived_ms) / 1000)
-            if stream.end or stream.deadline_s - margin_s <= time.monotonic():
+            # An earlier leg may have been given up, and nothing may be added to a reply that has ended.
+            if stream.end or request.give_up_s <= time.monotonic():
                 stream.accept()
                 if not stream.closed:
                     stream.fail(errors.DEADLINE)

@@ -11,11 +11,6 @@ from lanternfall.model.token_rows import Rows
 Transport = Literal["reuse", "recompute", "ship", "stream"]
 
 
-def deadline_margin_s(allowed_s: float) -> float:
-    """How long before its deadline a stream is given up, so that the error reaches the client in time."""
-    return min(0.15 * allowed_s, 1.0)
-
-
 @dataclass(slots=True, frozen=True)
 class Resume:
     """Where an earlier connection left off."""
@@ -23,6 +18,7 @@ class Resume:
     position: int  # How many tokens the client has.
     crc: int  # `zlib.crc32` of those tokens, packed. A continuation that differs is an error.
     decode_pod: str  # Who probably still has them.
+    spent_s: float = 0.0  # Of the time that the request was allowed.
 
 
 @dataclass(slots=True, eq=False)
@@ -40,6 +36,12 @@ class Request:
     flex: bool = False
     resume: Resume | None = None
     client: Any = None  # The door's own.
+
+    @property
+    def give_up_s(self) -> float:
+        """Early enough for the error to reach the client in time, and the same instant for every resume."""
+        allowed_s = self.deadline_s - self.arrived_s + (self.resume.spent_s if self.resume else 0.0)
+        return self.deadline_s - min(0.15 * allowed_s, 1.0)
 
 
 class Alternative(Struct, frozen=True, gc=False):

@@ -12,7 +12,7 @@ from lanternfall.model.blocks import TOKEN_BYTES
 from lanternfall.model.messages.control import Demand, Prices
 from lanternfall.model.messages.serving import Attach, Cancel, Listening, Replay, TokenFrame
 from lanternfall.model.node import Charter, Node, Port
-from lanternfall.model.request import Door, Ending, Request, deadline_margin_s
+from lanternfall.model.request import Door, Ending, Request
 from lanternfall.model.token_rows import GOES_ON, ROW_BYTES, ROW_TOKENS, TOKENS, starts_a_reply, unpack_rows
 from lanternfall.scheduler.gossip import Gossip
 from lanternfall.scheduler.outlet import Outlet
@@ -72,11 +72,9 @@ class Scheduler(Node):
         prompt_tokens = len(request.tokens) // TOKEN_BYTES
         limit_s = request.arrived_s + self.charter.fleet.default_profile.first_token_limit_s(prompt_tokens)
         stream = Stream(request, limit_s)
-        allowed_s = request.deadline_s - request.arrived_s
-        give_up_s = request.deadline_s - deadline_margin_s(allowed_s)
-        self.outlet.add(stream, give_up_s)
-        if allowed_s < 5:  # The watch is too coarse for so small a margin.
-            self.port.call_at(give_up_s, self._run_out, stream)
+        self.outlet.add(stream, request.give_up_s)
+        if request.deadline_s - request.arrived_s < 5:  # The watch is too coarse for so small a margin.
+            self.port.call_at(request.give_up_s, self._run_out, stream)
         if request.resume is None:
             self.tally.offered += 1
             stream.held_back = self.placer.fairness.holds_back(request.tenant, prompt_tokens)
