@@ -17,6 +17,7 @@ its request rate suggests. Goodput was not yet known, so the table gives the sha
 | No notice, simulated | 48 | 1,400 | 73% | 3,020 | 1,964 ms | 2,549 ms |
 | | 48 | 1,700 | 86% | 3,020 | 2,111 ms | 2,878 ms |
 | | 480 | 14,000 | 70% | 3,020 | 1,422 ms | **1,808 ms** |
+| | 480 | 16,400 | 80% | 3,020 | 1,456 ms | **1,778 ms** |
 | No notice, live | 9 | 110 | 49% | 3,020 | 2,093 ms | 4,213 ms |
 | | 9 | 110 | 49% | 3,020 | 2,573 ms | 4,075 ms |
 | 30 s notice, simulated | 9 | 110 | 40% | 3,020 | 204 ms | 233 ms |

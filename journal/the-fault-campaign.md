@@ -55,7 +55,8 @@ Seed numbers hold only for the code of their day, so each of the first three has
 ## Results
 
 After those fixes, seeds 0 to 9,999 all passed, in 31 CPU-minutes: 872,367 requests, 138,809 faults, 124,914 failovers and
-82,783 resumes. 600 hostile seeds delivered 3.4 million forgeries with no crash or hang.
+82,783 resumes. So did seeds 10,000 to 19,999, on later code.
+600 hostile seeds delivered 3.4 million forgeries with no crash or hang.
 
 With the faults switched off, 41,000 requests on these fleets had 7 needless failovers. The one that we traced was a
 prefill on a one-lane pod that ran past its quote.
