@@ -42,7 +42,7 @@ def compare(
         Path, typer.Option(help="For the report, and every run. Runs found here are reused.")
     ] = Path("results/compare"),
     again: Annotated[list[str] | None, _many("--again", "A policy whose kept runs are out of date.")] = None,
-    jobs: Annotated[int, typer.Option(min=1, help="Runs at once.")] = os.cpu_count() or 1,
+    jobs: Annotated[int | None, typer.Option(min=1, help="Runs at once. By default, as many as fit.")] = None,
 ) -> None:
     """Find each policy's goodput by search in the simulator, and write a report with charts."""
     from rich.console import Console
@@ -68,12 +68,21 @@ def compare(
     for policy in [*policies, *(again or [])]:
         cores_for(policy)
 
-    contest = Contest(out, jobs, _show)
+    largest_scale = scale if any(case.workload for case in cases) else 0
+    contest = Contest(out, jobs or _jobs_that_fit(largest_scale), _show)
     for policy in again or []:
         contest.forget(policy)
     markdown = write_report(contest.run(cases, policies, seeds or [11, 12, 13]), out)
     Console().print(Markdown(markdown))
     print(f"Report: {out / 'report.html'}")
+
+
+def _jobs_that_fit(scale: float) -> int:
+    """Most of a baseline's memory is its exact index, at every replica."""
+    import psutil
+
+    run_bytes = max(2.7e9 * (scale / 0.05) ** 1.5, 1e9)
+    return max(min(os.cpu_count() or 1, int(psutil.virtual_memory().available / run_bytes)), 1)
 
 
 def _show(run: "Probe") -> None:

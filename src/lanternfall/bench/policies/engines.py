@@ -8,6 +8,7 @@ from lanternfall.bench.policies.exact_index import EveryBlock
 from lanternfall.bench.policies.rules import Rule
 from lanternfall.model.cost import STEP_TARGET_S
 from lanternfall.pod.admission import Admission
+from lanternfall.pod.announcer import Announcer
 from lanternfall.pod.core import Pod
 from lanternfall.pod.job import Job
 from lanternfall.pod.lanes import Lanes
@@ -98,6 +99,7 @@ def stock_pod(rule: Rule) -> type[Pod]:
     class StockPod(Pod):
         retention_kind, admission_kind = Retention, QueueBound
         queue_kind = TakingTurns if rule.takes_turns else FirstCome
-        announcer_kind, lanes_kind = EveryBlock, MixedLanes if rule.mixed_steps else Lanes
+        announcer_kind = EveryBlock if rule.every_block else Announcer
+        lanes_kind = MixedLanes if rule.mixed_steps else Lanes
 
     return StockPod

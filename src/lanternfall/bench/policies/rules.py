@@ -32,6 +32,7 @@ class Rule:
     overflow_from: float = 0.6  # The occupancy above which a region's lanes start to look dear,
     overflow_slope: float = 0.0  # and how fast.
     local_tokens: float = 0.0  # A prefill shorter than this stays on the decode pod.
+    every_block: float = 1.0  # 0 indexes only our few keys of each extent, in much less memory.
     mixed_steps: float = 0.0  # 1 for `MixedLanes`.
 
     def choose(self, candidates: list[Candidate], tokens: int) -> Candidate:
