@@ -2,7 +2,6 @@
 
 It takes what a scheduler's door takes, and answers as vLLM does: no event ids, so no resume and no failover.
 Each event carries one of the pod's deliveries, so a router relays as many events as our schedulers write.
-There is no `/tokenize`: vllm-router would send every prompt to every pod's, and routes as well without it.
 
 Prefill and decode part as with vLLM's NIXL connector. An unstreamed reply of one token carries
 `kv_transfer_params`, and the pod that is sent those with the same prompt fetches its cache from this one.
@@ -64,6 +63,7 @@ class PodDoor:
         return [
             web.post("/v1/chat/completions", _with_errors(partial(self._complete, chat=True))),
             web.post("/v1/completions", _with_errors(partial(self._complete, chat=False))),
+            web.post("/tokenize", _with_errors(self._tokenize)),
             web.get("/v1/models", self._list_models),
         ]
 
@@ -76,6 +76,9 @@ class PodDoor:
             "max_model_len": MAX_CONTEXT_TOKENS,
         }
         return _json(to_json({"object": "list", "data": [model]}))
+
+    async def _tokenize(self, http: web.Request) -> web.Response:
+        return _json(self._intake.preview(HttpRequest(time.monotonic(), body=bytearray(await http.read()))))
 
     async def _complete(self, http: web.Request, chat: bool) -> web.StreamResponse:
         account = self._keyring.account_for(http.headers.get("Authorization", "").encode(errors="replace"))

@@ -24,7 +24,7 @@ from lanternfall.model.fleet import Fleet
 
 # Seconds, and the load. The first is the warm-up, and the second is where CPU and memory are read.
 # Follow-ups lag behind new conversations, so a step's real rate is less than its load would give.
-STEPS = ((12, 0.3), (15, 0.3), *((10, percent / 100) for percent in range(45, 136, 15)))
+STEPS = ((12, 0.3), (15, 0.3), *((10, load) for load in (0.5, 0.7, 0.9, 1.1, 1.25, 1.4, 1.55, 1.7)))
 _ENDS_S = [sum(seconds for seconds, _ in STEPS[: number + 1]) for number in range(len(STEPS))]
 _PATIENCE_S = 30.0  # Only our schedulers send keep-alives, so silence must not count against the others.
 
