@@ -1,6 +1,9 @@
 import asyncio
+import json
 import socket
+import sys
 import threading
+import time
 
 import openai
 import pytest
@@ -20,6 +23,18 @@ def sdk(site, key="ada"):
 
 async def dial(site):
     return await asyncio.open_connection("127.0.0.1", int(site.url.rpartition(":")[2]))
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux says how long a request lay unread")
+async def test_time_spent_unread_at_a_frozen_scheduler_comes_out_of_the_deadline(site):
+    body = json.dumps(completion()).encode()
+    head = "POST /v1/completions HTTP/1.1\r\nAuthorization: Bearer ada\r\nX-Deadline-Ms: 9000\r\n"
+    reader, writer = await asyncio.open_connection(*site.url.removeprefix("http://").split(":"))
+    writer.write(f"{head}Content-Length: {len(body)}\r\n\r\n".encode() + body)
+    time.sleep(0.5)  # The server shares this loop.
+    assert b"200" in await reader.readline()
+    writer.close()
+    assert site.core.last.deadline_s - site.core.last.arrived_s < 8.55
 
 
 async def test_the_sdk_gets_the_reference_reply_in_all_four_forms(site):

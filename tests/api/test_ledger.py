@@ -107,6 +107,19 @@ async def test_a_resume_supersedes_cancelled_and_is_counted_once(rig, monkeypatc
     assert await outcome(second, abandoned) == ("cancelled", True, 0)
 
 
+async def test_without_the_store_a_final_outcome_still_gets_its_plan_from_the_first_scheduler(rig, store):
+    first, second = await rig.start("a", stepping=True), await rig.start("b")
+    await shipped(first)
+    first.door._duties[1].cancel()  # Its records stay on its disk.
+    heard = await begun(first, 5)
+    second.door.streams.placed = lambda *_: None  # A resume that finds its pod makes no plan.
+    await second.run(completion(), last_event_id=heard.marks[-1][0])
+    await shipped(second)
+    assert await outcome(second, heard) == ("completed", True, 20)
+    await store.kill()
+    assert (await second.look_up(heard.id)).json()["decode_pod"] == PLACEMENT.decode_pod
+
+
 async def test_a_frozen_schedulers_late_failure_does_not_undo_a_completion(rig):
     frozen, second = await rig.start("a", stepping=True), await rig.start("b")
     heard = await begun(frozen, 5)

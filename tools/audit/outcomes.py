@@ -90,7 +90,10 @@ def is_true(record: Record, exchange: Exchange) -> Iterator[str]:
     if status == "completed" and not (
         planned and all(outcome[f] for f in ("prefill_pod", "decode_pod", "reason"))
     ):
-        yield EXCUSED * records_at_risk(record, exchange) + "it has no plan"
+        on_its_way = store_troubled(record, first.sent_s, first.closed_s + SHIPPED_S) and any(
+            lookup.final and lookup.body["transport"] for lookup in exchange.lookups
+        )
+        yield EXCUSED * (on_its_way or records_at_risk(record, exchange)) + "it has no plan"
 
 
 CHECKS = (is_known, is_settled, is_true)

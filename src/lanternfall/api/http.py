@@ -7,6 +7,9 @@ Everything that a client can make grow has a bound here, and one sweep enforces 
 import asyncio
 import logging
 import random
+import socket
+import struct
+import sys
 import time
 from collections import deque
 from collections.abc import Callable
@@ -25,6 +28,7 @@ MAX_BODY_BYTES = 4 * 1024 * 1024
 MAX_BUFFERED_BYTES = 128 * 1024 * 1024  # Of requests not yet handled, over all connections.
 MAX_PIPELINED = 16
 CONGESTED_BYTES = 16 * 1024  # Beyond what the kernel has taken.
+_TICK_MS = 10  # The kernel's coarsest.
 REQUEST_S, IDLE_S, CLOSING_S = 30.0, 75.0, 30.0
 
 _STATUS_LINES = {s.value: b"HTTP/1.1 %d %b\r\n" % (s.value, s.phrase.encode()) for s in HTTPStatus}
@@ -44,6 +48,16 @@ class HttpRequest:
     body: bytearray = field(default_factory=bytearray)
     keep_alive: bool = False
     chunked: bool = True  # Whether the client can read a chunked response.
+    unread_s: float = 0.0  # How long it lay in the kernel first. Asked only if its deadline is short.
+
+
+def _unread_s(transport: asyncio.Transport) -> float:
+    """A frozen process still has connections accepted for it, and its clients' clocks run meanwhile."""
+    if sys.platform != "linux" or transport.is_closing():
+        return 0.0
+    info = transport.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 56)
+    since_data_ms: int = struct.unpack_from("I", info, 52)[0]  # `tcpi_last_data_recv`, in whole ticks.
+    return since_data_ms / 1000 if since_data_ms > _TICK_MS else 0.0
 
 
 class Responder(Protocol):
@@ -254,6 +268,8 @@ class Connection(asyncio.Protocol):
         request.method, request.chunked = parser.get_method(), parser.get_http_version() == "1.1"
         request.keep_alive = request.chunked and parser.should_keep_alive() and not parser.should_upgrade()
         self._unparsed_bytes = 0
+        if 0 < len(request.headers.get(b"x-deadline-ms", b"")) < 6:  # Under 100 s, so worth a system call.
+            request.unread_s = _unread_s(self.transport)
         if self._head_bytes > MAX_HEAD_BYTES:
             raise replace(_HEAD_TOO_LARGE)
         if request.headers.get(b"expect", b"").lower() == b"100-continue" and not (

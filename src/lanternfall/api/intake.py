@@ -55,6 +55,7 @@ class Intake:
     def order(self, http: HttpRequest, account: Account, chat: bool) -> Order:
         options = read_options(http.body)
         allowed_ms = _allowed_ms(http.headers.get(b"x-deadline-ms"))
+        allowed_ms = max(1, allowed_ms - int(http.unread_s * 1000))
         tokens = self._tokenize(options, chat)
         max_tokens = _max_tokens(options, len(tokens) // TOKEN_BYTES, "messages" if chat else "prompt")
         ignore_eos = _ignores_eos(options, max_tokens)

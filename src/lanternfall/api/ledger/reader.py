@@ -89,7 +89,7 @@ class Reader:
     async def _without_store(self, ticket: Ticket) -> dict[str, Any]:
         stored = self._archive.known(ticket.page, ticket.id)
         if outcome := final(stored):
-            return _view(ticket, stored, outcome, is_final=True)
+            return _view(ticket, stored + await self._ask(ticket, from_disk=False), outcome, is_final=True)
         records = stored + await self._ask(ticket, from_disk=True)
         last = latest(records)
         # Past the deadline the store may hold a verdict, and an old `accepted` says nothing about now.
