@@ -6,6 +6,7 @@ One way is simpler than two: nodes that dial each other at once need not agree o
 import asyncio
 import logging
 import socket
+import sys
 from collections.abc import Callable
 from time import monotonic
 from typing import cast
@@ -18,6 +19,9 @@ log = logging.getLogger(__name__)
 
 HANDSHAKE_S = 5.0
 _GIVE_UP_S = 10  # On a silent machine. TCP's own retries would grow too far apart to notice its return.
+# Most connections carry a few small frames a second, so a lost one waits for a timeout. With the usual doubling,
+# three losses in a row would look like a dead pod.
+_TCP_THIN_LINEAR_TIMEOUTS = 16
 
 
 class Channel(asyncio.Protocol):
@@ -87,5 +91,7 @@ def notice_silence(sock: socket.socket) -> None:
         for name, value in options.items():
             if hasattr(socket, name):
                 sock.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
+        if sys.platform == "linux":
+            sock.setsockopt(socket.IPPROTO_TCP, _TCP_THIN_LINEAR_TIMEOUTS, 1)
     except OSError as error:
         log.debug("the connection broke as it opened: %r", error)

@@ -94,9 +94,7 @@ class JointPlanner(Planner):
             return None
         options.sort(key=attrgetter("cost_usd"))
         best = options[0].prefill
-        if need.is_first and self._triage.turns_away(
-            need.context_tokens, best.work_s, best.pod.region.occupancy
-        ):
+        if need.is_first and self._triage.turns_away(need.context_tokens, best.work_s, self.view.occupancy):
             need.turned_away = True
             return None
         return self._adopt(need, options)

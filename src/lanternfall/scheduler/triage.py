@@ -1,8 +1,8 @@
 """Chooses whom to refuse when the whole fleet is full.
 
 Left alone, a full fleet refuses whoever has least slack, which is short requests, and refusing those frees
-almost nothing. One cold 30,000-token prompt takes the lane time of ten ordinary requests. So while even the
-cheapest plan is in a saturated region, the costliest few requests are refused instead. They are ranked only
+almost nothing. One cold 30,000-token prompt takes the lane time of ten ordinary requests. So while the fleet
+as a whole is saturated, the costliest few requests are refused instead. They are ranked only
 against prompts of like length, and each refusal is paid for from a budget, so that long prompts are not starved.
 """
 

@@ -158,6 +158,12 @@ class FleetView:
         for index, pod in enumerate([pod for pod in usable if not pod.load.decodes]):
             pod.partner = decoders[index % len(decoders)] if decoders else None
 
+    @property
+    def occupancy(self) -> float:
+        """Of the whole fleet, as far as it can be reached."""
+        pods = sum([len(region.pods) for region in self.regions.values()])
+        return sum([region.occupancy * len(region.pods) for region in self.regions.values()]) / max(pods, 1)
+
     def set_prices(self, factors: dict[str, float], delay_factor: float) -> None:
         self.delay_factor = min(max(delay_factor, 0.1), 100.0)
         for name, region in self.regions.items():
