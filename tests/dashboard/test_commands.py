@@ -16,7 +16,7 @@ from lanternfall.client import connect
 from lanternfall.model import reference
 from tests.cluster.live import eventually, fetch, named, small_fleet
 
-pytestmark = pytest.mark.live
+pytestmark = [pytest.mark.live, pytest.mark.filterwarnings("ignore:deprecated")]  # The SDK, of `completions`.
 
 
 def run(state, *words: str, stdin: str = "", status: int = 0) -> str:
@@ -78,6 +78,7 @@ def test_streams_stay_exact_while_nodes_drain_and_the_dashboard_is_frozen(start_
             drained = json.loads(run(cluster.state, "drain", "us-east-pod-0", "--within=3", "--json"))
             os.kill(dashboard.pid, signal.SIGKILL)
             assert "restarted" in run(cluster.state, "drain", "us-east-scheduler-0")
+            fetch(cluster, f"{urls[0]}/health")
         finally:
             enough.set()
     assert {"moved", "completed"} <= set().union(*(client.result() for client in clients))

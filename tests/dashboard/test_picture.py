@@ -6,6 +6,7 @@ from lanternfall.dashboard.rates import Window, figures, quantile_ms
 from lanternfall.dashboard.text import print_status
 from lanternfall.model.fleets import load_fleet
 from lanternfall.model.messages.cloud import Instance, Order
+from lanternfall.world.link import Reading
 from tests.dashboard.rig import answers_of, glance
 
 LAPTOP = load_fleet("laptop")
@@ -51,7 +52,15 @@ def test_dollars_are_a_rate_and_a_price_for_good_requests():
     picture = painter.paint(answers_of(LAPTOP, 102))
     assert picture.usd_per_hour == pytest.approx(9 * 360)
     assert picture.usd_per_million_good == pytest.approx(1e6 * 0.9 / 60)
-    assert (picture.links[0].estimated_gbps, picture.links[0].used_gbps) == (4, 0.8)
+
+
+def test_a_link_shows_the_gates_belief_beside_the_truth():
+    painter = Painter(LAPTOP)
+    for at_s in (0, 2):
+        answers = answers_of(LAPTOP, at_s)
+        answers.readings = [Reading("us-east", "eu-west", 3.0, False, 125_000_000 * at_s, 0, 0, 0, 0, 0)]
+        link = painter.paint(answers).links[0]
+    assert (link.estimated_gbps, link.true_gbps, link.used_gbps, link.cache_gbps) == (4, 3, 1, 0.8)
 
 
 def test_a_pod_is_what_the_cloud_and_its_schedulers_say_together():

@@ -90,11 +90,19 @@ def drain(
 
     is_pod, started_s = node.role in POD_ROLES, time.monotonic()
     print(f"Draining {name}" + (f", for {within:g} s." if is_pod else "."), file=sys.stderr)
+
+    def is_done() -> bool:
+        """A restart is done only once the node answers, so that the next of a rolling restart is safe."""
+        pids = [each.pid for each in cluster.nodes() if each.name == name]
+        if is_pod:
+            return not pids
+        return node.pid not in pids and name not in _watching(state, lambda watch: watch.picture()).down
+
     try:
         cluster.drain(name, within)
-        while any(n.name == name and (is_pod or n.pid == node.pid) for n in cluster.nodes()):
+        while not is_done():
             if time.monotonic() > started_s + _RESTART_S + is_pod * within:
-                raise ClusterError(f"{name} is still there")
+                raise ClusterError(f"{name} {'is still there' if is_pod else 'has not come back'}")
             time.sleep(0.2)
     except (ClusterError, OSError) as error:
         raise _failure(str(error)) from None

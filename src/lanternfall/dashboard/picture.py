@@ -4,7 +4,6 @@ What nobody answered for is `None` or absent, never an old value: an operator mu
 """
 
 import re
-from collections import deque
 from dataclasses import dataclass, field
 from typing import Literal
 
@@ -13,7 +12,7 @@ from msgspec import Struct
 from lanternfall.api.glance import Glance, PodGlance, RegionGlance, RequestGlance
 from lanternfall.cluster.roster import NodeEntry
 from lanternfall.controller.state import Snapshot
-from lanternfall.dashboard.rates import WINDOW_S, Figures, Window, figures
+from lanternfall.dashboard.rates import Figures, Slope, Window, figures
 from lanternfall.model.fleet import BYTES_PER_S_PER_GBPS, Fleet, Link, Region
 from lanternfall.model.messages.cloud import Instance, Listing
 from lanternfall.model.node import POD_ROLES
@@ -62,7 +61,8 @@ class LinkPicture(Struct, frozen=True):
     reserved_gbps: float
     usual_gbps: float  # The emulated capacity at the start.
     estimated_gbps: float | None  # By the gate, which is told nothing and has to measure.
-    used_gbps: float | None  # For cache.
+    used_gbps: float | None  # Prompts, tokens, probes and cache, as the emulator counts them.
+    cache_gbps: float | None
     backlog_s: float | None
     true_gbps: float | None  # 0 when cut.
 
@@ -86,7 +86,8 @@ class Painter:
         self._fleet = fleet
         self._windows: dict[str, Window] = {}
         self._egress_usd: dict[tuple[str, str], float] = {}  # A silent wire has not refunded anything.
-        self._spending: deque[tuple[float, float]] = deque()
+        self._spending = Slope()
+        self._carrying = {(link.source, link.target): Slope() for link in fleet.links}
 
     def paint(self, answers: Answers) -> Picture:
         for name, glance in answers.glances.items():
@@ -94,6 +95,7 @@ class Painter:
         seen = _views_by_region(answers)
         readings = {(reading.source, reading.target): reading for reading in answers.readings}
         self._egress_usd |= {link: reading.egress_usd for link, reading in readings.items()}
+        carried = {k: self._carrying[k].add(answers.at_s, each.carried_bytes) for k, each in readings.items()}
         overall = figures(self._windows[name] for name in answers.glances)
         spent_usd, usd_per_s = self._spend(answers)
         good_per_s = overall.good_per_s
@@ -107,8 +109,8 @@ class Painter:
             usd_per_million_good=1e6 * usd_per_s / good_per_s if usd_per_s and good_per_s else None,
             regions=[self._region(region, seen.get(region.name), answers) for region in self._fleet.regions],
             links=[
-                _link(link, seen.get(link.source), readings.get((link.source, link.target)))
-                for link in self._fleet.links
+                _link(link, seen.get(link.source), readings.get(ends), carried.get(ends))
+                for ends, link in self._fleet.link_between.items()
             ],
             controller=answers.controller,
             down=sorted(answers.silent | {node.name for node in answers.nodes if not node.running}),
@@ -118,12 +120,8 @@ class Painter:
     def _spend(self, answers: Answers) -> tuple[float | None, float | None]:
         if answers.pods_usd is None:
             return None, None
-        spending, usd = self._spending, answers.pods_usd + sum(self._egress_usd.values())
-        spending.append((answers.at_s, usd))
-        while len(spending) > 2 and answers.at_s - spending[1][0] >= WINDOW_S:
-            spending.popleft()
-        then_s, then_usd = spending[0]
-        return usd, (usd - then_usd) / (answers.at_s - then_s) if answers.at_s > then_s else None
+        usd = answers.pods_usd + sum(self._egress_usd.values())
+        return usd, self._spending.add(answers.at_s, usd)
 
     def _region(self, region: Region, view: RegionGlance | None, answers: Answers) -> RegionPicture:
         listing, here = answers.listing, [node for node in answers.nodes if node.region == region.name]
@@ -161,7 +159,9 @@ def _pod(name: str, rented: Instance | None, heard: PodGlance | None) -> Pod:
     return Pod(name, role, state, on_demand, *loads, heard.streams)
 
 
-def _link(link: Link, view: RegionGlance | None, reading: Reading | None) -> LinkPicture:
+def _link(
+    link: Link, view: RegionGlance | None, reading: Reading | None, carried_bytes_per_s: float | None
+) -> LinkPicture:
     state = next((state for state in view.links if state.to_region == link.target), None) if view else None
     return LinkPicture(
         link.source,
@@ -169,6 +169,7 @@ def _link(link: Link, view: RegionGlance | None, reading: Reading | None) -> Lin
         link.reserved_gbps,
         link.emulated_gbps or link.reserved_gbps,
         state.capacity_bytes_per_s / BYTES_PER_S_PER_GBPS if state else None,
+        carried_bytes_per_s and carried_bytes_per_s / BYTES_PER_S_PER_GBPS,
         state.used_bytes_per_s / BYTES_PER_S_PER_GBPS if state else None,
         state.backlog_s if state else None,
         (0.0 if reading.cut else reading.gbps) if reading else None,

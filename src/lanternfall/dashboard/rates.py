@@ -50,6 +50,21 @@ class Window:
             self.glances.popleft()
 
 
+@dataclass
+class Slope:
+    """How fast one total rises."""
+
+    totals: deque[tuple[float, float]] = field(default_factory=deque)
+
+    def add(self, at_s: float, total: float) -> float | None:
+        self.totals.append((at_s, total))
+        while len(self.totals) > 2 and at_s - self.totals[1][0] >= WINDOW_S:
+            self.totals.popleft()
+        then_s, then = self.totals[0]
+        # A process that was killed comes back with the total that it last saved.
+        return max(total - then, 0) / (at_s - then_s) if at_s > then_s else None
+
+
 def figures(windows: Iterable[Window]) -> Figures:
     rate: Counter[str] = Counter()
     transports: Counter[str] = Counter()

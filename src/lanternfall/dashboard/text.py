@@ -28,7 +28,8 @@ def print_status(picture: Picture) -> None:
     mix = [f"{name} {per_s / accepted_per_s:.0%}" for name, per_s in figures.transports.items() if per_s]
     console.print(
         f"\nGoodput      {figures.good_per_s:,.1f} requests/s ({_or_dash(figures.good_fraction, '{:.1%}')} good); "
-        f"{figures.offered_per_s:,.1f} offered, {figures.refused_per_s:,.1f} refused; {figures.streams:,} open\n"
+        f"{figures.offered_per_s:,.1f} offered, {figures.refused_per_s:,.1f} refused\n"
+        f"Streams      {figures.streams:,} open, {figures.output_tokens_per_s:,.0f} tokens/s\n"
         f"First token  median {_or_dash(figures.ttft_p50_ms, '{:,.0f} ms')}, "
         f"p99 about {_or_dash(figures.ttft_p99_ms, '{:,.0f} ms')}\n"
         f"Cache        {_or_dash(figures.hit_ratio, '{:.0%}')} hit; {', '.join(mix) or 'no plans'}\n"

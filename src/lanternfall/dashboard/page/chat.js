@@ -35,7 +35,7 @@ export async function converse(onChange) {
 
 /** Shows where in the reply a fault fell. */
 export function markFault(text) {
-  if (chat.stop) write(Object.assign(document.createElement("mark"), { textContent: text }));
+  if (chat.stop) write(" ", Object.assign(document.createElement("mark"), { textContent: text }));
 }
 
 export function drawChat() {
@@ -45,10 +45,10 @@ export function drawChat() {
     <button class="danger" data-kill="${chat.region}" ${!chat.pod && "disabled"}>Kill its region's schedulers</button>`);
 }
 
-function write(content) {
+function write(...content) {
   const reply = byId("reply");
   const following = reply.scrollHeight - reply.scrollTop - reply.clientHeight < 30;
-  reply.append(content);
+  reply.append(...content);
   if (following) reply.scrollTop = reply.scrollHeight;
 }
 

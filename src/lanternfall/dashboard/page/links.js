@@ -18,7 +18,8 @@ function toneOf({ estimated_gbps, usual_gbps, reserved_gbps }) {
 
 const describe = (link) =>
   `estimated ${number(link.estimated_gbps)}, truly ${number(link.true_gbps)}, reserved ${number(link.reserved_gbps)}, ` +
-  `using ${number(link.used_gbps)} Gb/s · backlog ${duration(link.backlog_s)}`;
+  `using ${number(link.used_gbps)}, cache ${number(link.cache_gbps)}` +
+  (link.backlog_s > 0 ? ` · backlog ${duration(link.backlog_s)}` : "");
 
 export function drawLinks({ regions, links }, picked) {
   const chosen = links.find((link) => idOf(link) === picked) ?? links[0];
@@ -63,7 +64,7 @@ function map(regions, links, chosen) {
     const thickness = 1 + ((regions.length > 4 ? 2 : 4) * (link.estimated_gbps ?? 0)) / widest;
     return html`<g><path d="${d}" stroke-width="${thickness.toFixed(1)}" data-link="${idOf(link)}"
       class="${toneOf(link)} ${link === chosen && "picked"}"><title>${idOf(link)}: ${describe(link)}</title></path>
-      ${link.used_gbps > LEAST_FLOW_GBPS && html`<path class="flow" d="${d}" stroke-width="2"/>`}</g>`;
+      ${link.cache_gbps > LEAST_FLOW_GBPS && html`<path class="flow" d="${d}" stroke-width="2"/>`}</g>`;
   };
   const place = ({ name, figures }) => html`<g transform="translate(${places.get(name).join(" ")})">
     <rect x="-39" y="-17" width="78" height="34" rx="9"/><text y="-2">${name}</text>
