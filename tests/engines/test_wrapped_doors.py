@@ -3,9 +3,12 @@
 import json
 import os
 import signal
+import subprocess
+import sys
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from itertools import count
 from urllib.error import HTTPError
 
 import pytest
@@ -45,8 +48,8 @@ def prompt_from(first: int, length: int = 3000) -> list[int]:
     return list(range(first, first + length))
 
 
-def expected(prompt: list[int], count: int) -> list[int]:
-    return reference.reply(prompt, load_tokenizer().alphabet, count, ignore_eos=True)[0]
+def expected(prompt: list[int], tokens: int) -> list[int]:
+    return reference.reply(prompt, load_tokenizer().alphabet, tokens, ignore_eos=True)[0]
 
 
 def test_a_decode_door_fetches_the_cache_that_a_prefill_door_made(doors):
@@ -70,7 +73,7 @@ def test_a_door_wants_a_key_and_a_prefill_pod_does_not_decode(doors):
 
 def test_wrapped_engines_hand_cache_over(wrap):
     cluster = wrap(prefill_pods=1)
-    url, prompts = cluster.nodes("scheduler")[0].url, [prompt_from(5000 + n, 20_000) for n in range(8)]
+    url, firsts = cluster.nodes("scheduler")[0].url, count(5000)
 
     def ask_twice(prompt: list[int]) -> list[dict]:
         """The second offer leaves out the prefix, which then only the prefill pod has."""
@@ -81,11 +84,15 @@ def test_wrapped_engines_hand_cache_over(wrap):
             plans.append(plan_of(cluster, reply) | {"hit": reply.cached_tokens})
         return plans
 
-    with ThreadPoolExecutor(len(prompts)) as threads:
-        plans = [plan for both in threads.map(ask_twice, prompts) for plan in both]
-    apart = [plan for plan in plans if plan["prefill_pod"] != plan["decode_pod"]]
-    assert {plan["transport"] for plan in apart} <= {"ship", "reuse"}
-    assert {plan["hit"] > 0 for plan in apart} == {False, True}
+    def handed_over_a_cached_prefix() -> bool:
+        """Which requests are parted is the planner's choice."""
+        with ThreadPoolExecutor(8) as threads:
+            rounds = threads.map(ask_twice, [prompt_from(next(firsts), 20_000) for _ in range(8)])
+        apart = [plan for both in rounds for plan in both if plan["prefill_pod"] != plan["decode_pod"]]
+        assert {plan["transport"] for plan in apart} <= {"ship"}
+        return any(plan["hit"] for plan in apart)
+
+    eventually(handed_over_a_cached_prefix)
 
 
 def test_a_stream_outlives_its_engine_and_then_its_scheduler(doors, wrap):
@@ -95,12 +102,43 @@ def test_a_stream_outlives_its_engine_and_then_its_scheduler(doors, wrap):
     time.sleep(1)  # For the pod's report.
     prompt, reply = prompt + opening.tokens + prompt[:300], Reply()
     events = reply.follow(first.url, key, prompt, 200)
-    next(count for count in events if count >= 10)
+    next(tokens for tokens in events if tokens >= 10)
     pod = plan_of(cluster, reply)["decode_pod"]
     assert pod == plan_of(cluster, opening)["decode_pod"]
 
     os.kill(doors.nodes("decode")[int(pod[-1])].pid, signal.SIGKILL)
-    next(count for count in events if count >= 80)
+    next(tokens for tokens in events if tokens >= 80)
     os.kill(named(cluster, first.name).pid, signal.SIGKILL)
     list(reply.follow(second.url, key, prompt, 200))
     assert (reply.tokens, reply.finish_reason, reply.cached_tokens) == (expected(prompt, 200), "length", 2944)
+
+
+def test_a_pod_added_by_hand_serves_and_gives_up_its_stream_when_stopped(doors, start_cluster, tmp_path):
+    own, added = doors.nodes("decode")
+    eventually(lambda: fetch(doors, f"{own.url}/health") and fetch(doors, f"{added.url}/health"))
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv(KEY_VARIABLE, doors.api_key)
+        cluster = start_cluster(wrapping([own.url], Profile()))
+        roster = json.loads(cluster.path.read_text())
+        command = [sys.executable, "-m", "lanternfall", "node", "decode", "--region=us-east", "--name=added"]
+        command += [f"--store={roster['stores'][0]}", f"--secret-file={cluster.state / 'secret'}"]
+        command += [f"--state={tmp_path}"]
+        assert "--engine" in subprocess.run(command, capture_output=True, text=True).stderr
+        process = subprocess.Popen([*command, f"--engine={added.url}"], stdout=subprocess.DEVNULL)
+    url, firsts = cluster.nodes("scheduler")[0].url, count(30_000)
+
+    def begun_at_the_added_pod() -> tuple[list[int], Reply, Iterator[int]] | None:
+        prompt, reply = prompt_from(next(firsts), 200), Reply()
+        events = reply.follow(url, cluster.api_key, prompt, 250)
+        next(tokens for tokens in events if tokens)
+        return (prompt, reply, events) if plan_of(cluster, reply)["decode_pod"] == "added" else None
+
+    try:
+        prompt, reply, events = eventually(begun_at_the_added_pod)
+        process.terminate()
+        list(events)
+        assert reply.tokens == expected(prompt, 250)
+        assert plan_of(cluster, reply)["decode_pod"] == "us-east-pod-0"
+        assert process.wait(30) == 0
+    finally:
+        process.kill()
