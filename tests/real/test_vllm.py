@@ -1,5 +1,6 @@
 """Two real vLLM servers on CPU, each wrapped by a pod. The last test kills one."""
 
+import itertools
 import json
 import time
 from collections import Counter
@@ -115,7 +116,7 @@ def test_streams_continue_when_their_engine_is_killed(engines, start_cluster):
 
     def longest_gap_s(reply: Reply, prompt: list[int]) -> float:
         times_s = [time.monotonic() for count in reply.follow(url, cluster.api_key, prompt, 400) if count]
-        return max(later - earlier for earlier, later in zip(times_s, times_s[1:], strict=False))
+        return max(later - earlier for earlier, later in itertools.pairwise(times_s))
 
     with ThreadPoolExecutor(len(prompts)) as threads:
         gaps_s = threads.map(longest_gap_s, replies, prompts)
