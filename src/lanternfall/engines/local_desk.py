@@ -70,9 +70,10 @@ class LocalDesk:
                         yield progress
                 return
             except _Refused as refused:
-                if refused.declined.shortage is Shortage.CLOSED:
+                pod, shortage = refused.declined.pod, refused.declined.shortage
+                if pod == self._name and shortage is Shortage.CLOSED:
                     break
-                if refused.declined.pod == source:
+                if pod == source and shortage in (Shortage.CLOSED, Shortage.BROKEN):
                     source = None  # As vLLM can, it recomputes what it could not fetch.
             await asyncio.sleep(0 if is_first else _OFFER_AGAIN_S)
             is_first = False
@@ -83,8 +84,9 @@ class LocalDesk:
         length, now_s = len(request.tokens) // TOKEN_BYTES, self._port.now_s()
         limit_s = request.arrived_s + self._charter.fleet.default_profile.first_token_limit_s(length)
         route = [Leg(self._name, True)]
-        if source and source != self._name and source in self.pod.members:
-            route.append(Leg(source, False, reusable_blocks(length)))
+        if source and request.max_tokens > 1 and source != self._name and source in self.pod.members:
+            # Pods keep only whole blocks, so the source makes the last again. Lanes here are the scarcer.
+            route = [Leg(self._name, False), Leg(source, True, reusable_blocks(length))]
         ending = request.max_tokens, request.ignore_eos, request.sim_output_tokens
         reply = Reply(request.id, b"", *ending, request.deadline_s - now_s, self._name)
         self._serial = self._serial % (2**31 - 1) + 1
