@@ -79,3 +79,16 @@ Seed 11, which tuning never saw. Requests a second on the `laptop` fleet, by `la
 | `dynamo` | 155 | 155 | 797 |
 | `round-robin` | 135 | 146 | 797 |
 | `colocated` | 82 | 81 | 458 |
+
+`peak` at scale 0.05, seed 11, where load 1 is 1,250 requests a second. These are single runs, not searches:
+
+| Policy | Highest load held (good) | Not held (good) |
+|---|---|---|
+| `llm-d` | 0.92 (99.3%) | 0.94 (97.9%) |
+| `skywalker` | 0.92 (99.2%) | 0.94 (98.0%) |
+| `mooncake` | 0.92 (99.1%) | 0.94 (97.7%) |
+| `smg` | 0.92 (99.2%) | 0.94 (98.0%) |
+| `dynamo` | | 0.92 (98.95%) |
+| `mooncake,prefill_share=0.75,fetch_weight=1`, as published | 0.78 (99.9%) | |
+| `round-robin` | 0.77 (99.4%) | |
+| `colocated` | 0.48 (99.3%) | |
