@@ -4,7 +4,9 @@ groups:
     rules:
 
       - alert: LanternfallNoScheduler
-        expr: sum by (region) (up{job="lanternfall", role="scheduler"}) == 0
+        expr: | # Not just `up == 0`: on Kubernetes a pod that is not running is no target at all.
+          count by (region) (last_over_time(up{job="lanternfall", role="scheduler"}[1h]))
+          unless count by (region) (up{job="lanternfall", role="scheduler"} == 1)
         for: 1m
         labels: { severity: page }
         annotations:

@@ -24,6 +24,18 @@ tests:
           - exp_labels: { region: us-east, severity: page }
             exp_annotations: { summary: "No scheduler in us-east answers." }
 
+  - name: NoScheduler fires when the targets themselves are gone
+    interval: 1m
+    input_series:
+      - series: 'up{job="lanternfall",region="us-east",instance="a",role="scheduler"}'
+        values: 1x10 stale
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: LanternfallNoScheduler
+        exp_alerts:
+          - exp_labels: { region: us-east, severity: page }
+            exp_annotations: { summary: "No scheduler in us-east answers." }
+
   - name: RequestsRefused stays quiet
     interval: 1m
     input_series:

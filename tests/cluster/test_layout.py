@@ -2,8 +2,11 @@ from collections import Counter
 from itertools import count
 
 import pytest
+from msgspec.structs import replace
 
-from lanternfall.cluster.layout import lay_out
+from lanternfall.cluster.launch import _is_guest
+from lanternfall.cluster.layout import Layout, lay_out
+from lanternfall.model.errors import InputError
 from lanternfall.model.fleets import load_fleet
 
 FLEET = load_fleet("lanternfall")
@@ -38,3 +41,17 @@ def test_a_store_in_another_region_is_reached_only_through_a_wire():
         ways = plan.stores_from(region)
         assert len(set(ways)) == FLEET.stores
         assert all(direct[way] == region for way in ways if way in direct)
+
+
+def test_only_a_node_that_the_shares_do_not_already_allow_for_needs_a_seat():
+    fleet = load_fleet("laptop")
+    published = Layout(fleet, (), (), (), {})
+    assert not _is_guest(published, "us-east-scheduler-1", "scheduler", "us-east", rented=False)
+    assert not _is_guest(published, "controller-1", "controller", "us-west", rented=False)
+    assert not _is_guest(published, "us-east-pod-90", "decode", "us-east", rented=True)
+    assert _is_guest(published, "us-east-pod-90", "decode", "us-east", rented=False)
+    assert _is_guest(published, "us-east-scheduler-2", "scheduler", "us-east", rented=False)
+    assert _is_guest(published, "us-east-scheduler-1", "scheduler", "eu-west", rented=False)
+    seatless = replace(fleet, regions=tuple(replace(region, guests=0) for region in fleet.regions))
+    with pytest.raises(InputError, match="guests"):
+        _is_guest(replace(published, fleet=seatless), "extra", "scheduler", "us-east", rented=False)

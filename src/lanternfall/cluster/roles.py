@@ -77,6 +77,7 @@ async def _run(setup: Setup, spec: Spec, line: Line) -> None:
     await asyncio.wait([seating, stopping], return_when=asyncio.FIRST_COMPLETED)
     if stopping.done():
         return
+    seating.result()
     run = _run_scheduler if spec.role == "scheduler" else _run_behind_admin_door
     async with _meanwhile(_report_ready(station, line)):
         await run(setup, station, line, stopping)

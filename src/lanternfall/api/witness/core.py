@@ -39,16 +39,17 @@ class Witness:
         """The only part that is on the request path."""
         order, collector = stream.order, self._collector
         traced = collector is not None and is_sampled(order.ticket.id, order.traceparent, collector.ratio)
+        if traced and len(self._to_trace) >= MOST_TRACES:
+            self._metrics.skipped_traces += 1
+            traced = False
+        if traced:
+            self._to_trace.append(_visit(stream, event, reason))
         if not traced and event == "completed" and not stream.leg and len(stream.plans) < 2:
             return
         if len(self._to_log) < MOST_LINES:
             self._to_log.append(_visit(stream, event, reason))
         else:
             self._metrics.dropped_lines += 1
-        if traced and len(self._to_trace) < MOST_TRACES:
-            self._to_trace.append(_visit(stream, event, reason))
-        elif traced:
-            self._metrics.skipped_traces += 1
 
     async def keep_logging(self) -> None:
         while True:

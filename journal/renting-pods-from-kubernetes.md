@@ -1,0 +1,47 @@
+# Renting pods from Kubernetes
+
+The controller needs two things of a provider: a name is launched at most once, and once a new term has been given a listing, older terms' orders
+do nothing. Kubernetes has compare-and-set on one object, and nothing across two. None of the options below was timed; the choice is about safety.
+
+| Option | Why not |
+|---|---|
+| Scale a Deployment | Kubernetes chooses which pod goes, and we have just drained a particular one. Names are random, so a repeated order cannot be recognised |
+| Scale a StatefulSet | Only the highest ordinal can go |
+| Read a Lease, then create the pod | A leader that is paused between the two is not fenced |
+| A custom resource and an operator | Right, but a second program to install and keep alive, with a leader of its own |
+| **One ConfigMap as an order book** | Chosen. The term and the orders change in one write, and any leader makes the pods match |
+
+A deposed leader can still *make* a pod that was rightly in the book when it looked. If the new leader has ended it meanwhile it is a stray, and goes in
+the next round. Deleting strays is safe only because pods are listed before the book is read; the other order would delete a newer leader's fresh pod.
+The tests hold a write, and a create, inside the API server while the leader changes.
+
+**One promise is bent.** To fence every region before the first listing would let one dead region stop the others from growing, exactly when they must.
+After 15 s listings go on without it, and orders for it are dropped until it has been seen.
+
+## What it was tested against
+
+No real API server was found among the packages of PyPI, npm or Debian. What they have is `kubectl` as a wheel, the
+strict JSON schemas (`kubernetes-validate`), and kmock, an emulator that stores and merges objects. kmock has no resource versions, which are the whole
+fence, so we added them, and with that the test shows our logic against our own reading of Kubernetes and no more.
+
+To keep the manifests honest, `tests/deploy/kubelet.py` runs their containers as processes, each on a loopback address of its own. Live, on a busy
+machine, replacing all 14 nodes at ten requests a second:
+
+| Run | Streams | Exact | Resumed | Changed pod, as logged | Test took |
+|---|---|---|---|---|---|
+| First | | | | | Failed at start: a merge had lost an import |
+| Second | 526 | 526 | 63 | 90 | 132 s |
+| Third, on two cores | 527 | 527 | 64 | 111 | 132 s |
+
+Before this, a pod exited at once on SIGTERM, and any other wire version was refused, as was any unknown kind of message. So a restart meant failovers,
+and no release could have been rolled out beside the one before it.
+
+## Nodes started by hand
+
+Each took the allowance of one of the fleet's own nodes, so a few of them could push a link over its share.
+
+- *Divide by the live membership.* A newcomer sends before the others have heard of it, and a partitioned node never hears. Parts also have a floor, of three largest messages.
+- *Claim a place once, by compare-and-set.* Nothing safe frees the place of a node that has died.
+- **Leased seats, set aside in the fleet file.** Chosen. A guest loses its links some 12 s into an outage of the store; the fleet's own nodes need no lease and do not.
+
+Only `laptop` and the example have guests, since an empty seat is share that nobody else may use.
