@@ -89,6 +89,6 @@ Seed 11, which tuning never saw. Requests a second on the `laptop` fleet, by `la
 | `mooncake` | 0.92 (99.1%) | 0.94 (97.7%) |
 | `smg` | 0.92 (99.2%) | 0.94 (98.0%) |
 | `dynamo` | | 0.92 (98.95%) |
-| `mooncake,prefill_share=0.75,fetch_weight=1`, as published | 0.78 (99.9%) | |
+| `mooncake,prefill_share=0.75,fetch_weight=1` | 0.78 (99.9%) | |
 | `round-robin` | 0.77 (99.4%) | |
 | `colocated` | 0.48 (99.3%) | |
