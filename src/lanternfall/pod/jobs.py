@@ -8,27 +8,16 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from lanternfall.model.blocks import BLOCK_TOKENS, TOKEN_BYTES, blocks_for, reusable_blocks
-from lanternfall.model.messages.links import Receipt
-from lanternfall.model.messages.serving import (
-    Blocks,
-    Cancel,
-    Declined,
-    FarBlocks,
-    Granted,
-    Leg,
-    Offer,
-    Piece,
-    Shortage,
-    Urgency,
-)
+from lanternfall.model.blocks import BLOCK_TOKENS, LAYER_GROUPS, TOKEN_BYTES, blocks_for, reusable_blocks
+from lanternfall.model.messages.serving import Cancel, Declined, Granted, Leg, Offer, Shortage, Urgency
 from lanternfall.pod import shares
 from lanternfall.pod.admission import Admission
+from lanternfall.pod.arrivals import Arrivals
 from lanternfall.pod.far_sender import FarTransfer
 from lanternfall.pod.followers import Followers
 from lanternfall.pod.job import Job
 from lanternfall.pod.outbound import Outbound
-from lanternfall.pod.pieces import Inbound, share_of_blocks
+from lanternfall.pod.pieces import Inbound
 from lanternfall.pod.prefill_queue import Prefill
 from lanternfall.pod.rack import Rack
 from lanternfall.pod.scrutiny import grant_fits, is_whole
@@ -50,13 +39,11 @@ class Jobs:
         self._port, self._memory, self._lanes = rack.port, rack.memory, rack.lanes
         self._outbound = self.outbound_kind(rack, rack.lanes, self._is_live)
         self._followers = Followers(rack.lanes, rack.announcer)
-        self._fabric_free_s = 0.0
+        self._arrivals = Arrivals(rack, self._supplied_by, self._check_inbound, self._blame_supplier)
         rack.handlers |= {
             Offer: self._on_offer,
             Granted: self._on_granted,
             Declined: self._on_declined,
-            Blocks: self._on_blocks,
-            FarBlocks: self._on_far_blocks,
             Cancel: self._on_cancel,
         }
 
@@ -172,7 +159,7 @@ class Jobs:
         if not job or job.supplied_blocks is not None:
             return
         if not grant_fits(granted, job.offer):
-            self._fail(job, Shortage.BROKEN, blame=sender)
+            self._blame_supplier(job)
             return
         job.supplied_blocks = max(granted.supplies_blocks, job.hold.tip.end)
         answer = job.answer
@@ -201,9 +188,9 @@ class Jobs:
             on_refused=partial(self._fail, job, Shortage.LINK),
         )
         now_s = self._port.now_s()
-        head_start_s = (
-            self._lanes.alone_s(job.task) * 0.75 if job.task and job.offer.route[0].layered else 0.0
-        )
+        head_start_s = 0.0
+        if job.task and job.offer.route[0].layered:  # Its first layer is ready long before its last.
+            head_start_s = self._lanes.alone_s(job.task) * (1 - 1 / LAYER_GROUPS)
         ready_in_s = max(job.ready_s - head_start_s - now_s, 0.0)
         if not self._outbound.far.open(job.far, region, ready_in_s, job.due_s - now_s):
             self._fail(job, Shortage.LINK)
@@ -215,28 +202,8 @@ class Jobs:
         job.expires_s = max(job.due_s, now_s + 1.5 * ready_in_s) + job.offer.patience_s + _EXPIRY_GRACE_S
         self._port.send(job.asker, replace(job.answer, ready_in_s=ready_in_s))
 
-    def _on_blocks(self, sender: str, blocks: Blocks) -> None:
-        if job := self._supplied_by(sender, blocks.attempt):
-            now_s = self._port.now_s()
-            size_bytes = self._outbound.size_bytes(share_of_blocks(blocks.piece))
-            took_s = size_bytes / self._lanes.profile.fabric_bytes_per_s
-            self._fabric_free_s = max(self._fabric_free_s, now_s) + took_s
-            self._take(job, [blocks.piece], max(self._fabric_free_s, now_s + blocks.lands_in_s))
-
-    def _on_far_blocks(self, sender: str, blocks: FarBlocks) -> None:
-        now_s = self._port.now_s()
-        self._port.send(
-            blocks.gate, Receipt(sender, blocks.attempt, blocks.number, blocks.charged_bytes, now_s)
-        )
-        if job := self._supplied_by(sender, blocks.attempt):
-            self._take(job, blocks.pieces, now_s)
-
-    def _take(self, job: Job, pieces: list[Piece], lands_s: float) -> None:
-        assert job.inbound is not None
-        if all(job.inbound.take(piece, lands_s) for piece in pieces):
-            self._check_inbound(job)
-        else:
-            self._fail(job, Shortage.BROKEN, blame=job.supplier)
+    def _blame_supplier(self, job: Job) -> None:
+        self._fail(job, Shortage.BROKEN, blame=job.supplier)
 
     def _check_inbound(self, job: Job) -> None:
         inbound = job.inbound

@@ -2,29 +2,28 @@
 
 from operator import attrgetter
 
+from lanternfall.scheduler.holdings import Holdings
 from lanternfall.scheduler.options import Option, PrefillOption
 from lanternfall.scheduler.plan import Need
-from lanternfall.scheduler.planner import Holdings, JointPlanner
+from lanternfall.scheduler.planner import JointPlanner
 from lanternfall.scheduler.view import PodView
 
 
 class PlacementFirst(JointPlanner):
-    _placing = False
-
-    def _prefill(
-        self, need: Need, held: Holdings, pod: PodView, source: PodView | None
-    ) -> PrefillOption | None:
-        return super()._prefill(need, held, pod, None if self._placing else source)
+    def _prefills(
+        self, need: Need, held: Holdings, pods: list[PodView], *, across: bool
+    ) -> list[PrefillOption]:
+        if across:
+            return super()._prefills(need, held, pods, across=True)
+        usable = [pod for pod in dict.fromkeys(pods) if pod.usable and pod.name not in need.avoid]
+        return [way for pod in usable if (way := self.pricing.prefill(need, held, pod, None))]
 
     def _options(self, need: Need, held: Holdings, pods: list[PodView], *, across: bool) -> list[Option]:
-        self._placing = True
-        placed = min(
-            super()._options(need, held, pods, across=False), key=attrgetter("cost_usd"), default=None
-        )
-        self._placing = False
+        unmoved = super()._options(need, held, pods, across=False)
+        placed = min(unmoved, key=attrgetter("cost_usd"), default=None)
         if placed is None:  # Only moving cache can make it on time, and refusing it would be unkind.
-            return super()._options(need, held, pods, across=across)
-        pod = placed.prefill.pod
+            return super()._options(need, held, pods, across=True)
+        pod, pricing = placed.prefill.pod, self.pricing
         sources = [*held.by_region.get(pod.region, ())[:1], *list(held.blocks)[:across]]
-        fetches = [way for source in sources if (way := self._prefill(need, held, pod, source))]
-        return [placed, *filter(None, [self._join(need, held, way, placed.decode) for way in fetches])]
+        fetches = [way for source in sources if (way := pricing.prefill(need, held, pod, source))]
+        return [placed, *filter(None, [pricing.join(need, held, way, placed.decode) for way in fetches])]

@@ -19,18 +19,24 @@ from lanternfall.pod.outbound import Outbound
 from lanternfall.pod.pieces import ALL_LAYERS, Inbound, blocks_in
 from lanternfall.runtime.cores import Cores
 from lanternfall.scheduler.core import Scheduler
+from lanternfall.scheduler.holdings import Holdings
 from lanternfall.scheduler.options import Option, PrefillOption
 from lanternfall.scheduler.plan import Need
-from lanternfall.scheduler.planner import Holdings, JointPlanner
+from lanternfall.scheduler.planner import JointPlanner
+from lanternfall.scheduler.pricing import Pricing
 from lanternfall.scheduler.view import PodView
 
 
-class _ShipOnlyPlanner(JointPlanner):
+class _ShipOnlyPricing(Pricing):
     """Sees no prefill for a transfer to overlap with, so it never streams."""
 
-    def _join(self, need: Need, held: Holdings, prefill: PrefillOption, decode: PodView) -> Option | None:
-        option = super()._join(need, held, dataclasses.replace(prefill, work_s=0.0), decode)
+    def join(self, need: Need, held: Holdings, prefill: PrefillOption, decode: PodView) -> Option | None:
+        option = super().join(need, held, dataclasses.replace(prefill, work_s=0.0), decode)
         return option and dataclasses.replace(option, prefill=prefill)
+
+
+class _ShipOnlyPlanner(JointPlanner):
+    pricing_kind = _ShipOnlyPricing
 
 
 class _BelievedCapacity(Capacity):

@@ -1,0 +1,36 @@
+"""Who is believed to hold how much of one context."""
+
+from operator import itemgetter
+
+from lanternfall.scheduler.view import FleetView, PodView, RegionView
+
+WORTH_FETCHING_BLOCKS = 2
+_MOST_HOLDERS = 3
+_COMMON_HOLDERS = 3  # A prefix on this many pods of a region is taken to be on all of them.
+
+
+class Holdings:
+    def __init__(self, view: FleetView, hashes: bytes) -> None:
+        self.blocks: dict[PodView, int] = {}  # Deepest first, as are the lists.
+        self.by_region: dict[RegionView, list[PodView]] = {}
+        found = view.directory.holders(hashes) if hashes else {}
+        for number, blocks in sorted(found.items(), key=itemgetter(1), reverse=True):
+            pod = view.by_number.get(number)
+            if pod and pod.up:
+                self.blocks[pod] = blocks
+                self.by_region.setdefault(pod.region, []).append(pod)
+
+    def deepest_blocks(self, region: RegionView) -> int:
+        return self.blocks[self.by_region[region][0]] if region in self.by_region else 0
+
+    def common_blocks(self, region: RegionView) -> int:
+        holders = self.by_region.get(region, ())
+        return self.blocks[holders[_COMMON_HOLDERS - 1]] if len(holders) >= _COMMON_HOLDERS else 0
+
+    def best_from(self, home: RegionView) -> list[PodView]:
+        """The deepest holders. One abroad counts only if it has clearly more than any at home."""
+        least_blocks = self.deepest_blocks(home) + WORTH_FETCHING_BLOCKS
+        worth_it = [
+            pod for pod, blocks in self.blocks.items() if pod.region is home or blocks >= least_blocks
+        ]
+        return worth_it[:_MOST_HOLDERS]
