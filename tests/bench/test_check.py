@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from lanternfall.bench.check import check
-from lanternfall.bench.history import Alphabet, Attempt, Exchange, Limits, line_of
+from lanternfall.bench.live.check import check
+from lanternfall.bench.live.history import Alphabet, Attempt, Exchange, Limits, line_of
 from lanternfall.model.errors import InputError
 from lanternfall.model.reference import STAND_IN_ALPHABET, state_of
 

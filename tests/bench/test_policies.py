@@ -13,7 +13,7 @@ from lanternfall.bench.policies.directories import DIRECTORY_POLICIES
 from lanternfall.bench.policies.engines import FirstCome
 from lanternfall.bench.policies.exact_index import ExactIndex
 from lanternfall.bench.policies.rules import Candidate
-from lanternfall.bench.simulation import simulate
+from lanternfall.bench.simulated.run import simulate
 from lanternfall.model.errors import InputError
 from lanternfall.model.fleets import load_fleet
 from lanternfall.model.messages.status import Load

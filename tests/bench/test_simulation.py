@@ -7,7 +7,7 @@ from dataclasses import replace
 import pytest
 
 from lanternfall.bench.options import Options, prepare
-from lanternfall.bench.simulation import READY_S, Simulation, simulate
+from lanternfall.bench.simulated.run import READY_S, Simulation, simulate
 from lanternfall.bench.workloads.scenario import Shard
 from lanternfall.model.token_rows import TOKENS
 from lanternfall.world.events import Kill, Pause

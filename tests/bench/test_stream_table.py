@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from lanternfall.bench.stream_table import NO_STREAM, Progress, StreamTable
+from lanternfall.bench.simulated.stream_table import NO_STREAM, Progress, StreamTable
 from lanternfall.model.token_rows import COUNT, ROW_WORDS, TOKENS
 
 REPLY = np.arange(10, 16, dtype=np.uint32)

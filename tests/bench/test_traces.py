@@ -3,8 +3,8 @@ import json
 
 import pytest
 
-from lanternfall.bench.compose import STAND_IN, Composer
 from lanternfall.bench.options import Options, prepare
+from lanternfall.bench.workloads.compose import STAND_IN, Composer
 from lanternfall.bench.workloads.scenario import Shard
 from lanternfall.model.errors import InputError
 

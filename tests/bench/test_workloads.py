@@ -4,10 +4,10 @@ from itertools import islice, pairwise
 import numpy as np
 import pytest
 
-from lanternfall.bench.census import take_census
-from lanternfall.bench.compose import STAND_IN, Composer
 from lanternfall.bench.options import Options, prepare
+from lanternfall.bench.studies.census import take_census
 from lanternfall.bench.workloads import WORKLOADS
+from lanternfall.bench.workloads.compose import STAND_IN, Composer
 from lanternfall.bench.workloads.scenario import Shard
 from lanternfall.model.cost import MAX_CONTEXT_TOKENS
 from lanternfall.model.errors import InputError

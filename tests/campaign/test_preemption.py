@@ -1,7 +1,7 @@
 """The `preemption` scenario on the laptop fleet, with little else going on."""
 
 from lanternfall.bench.options import Options
-from lanternfall.bench.simulation import simulate
+from lanternfall.bench.simulated.run import simulate
 from lanternfall.bench.workloads.preemption import CROWD_STREAMS, STRAGGLERS
 
 EVERYONE = CROWD_STREAMS + STRAGGLERS

@@ -4,7 +4,7 @@ import msgspec
 import pytest
 
 from lanternfall.bench.options import Options
-from lanternfall.bench.simulation import Simulation
+from lanternfall.bench.simulated.run import Simulation
 from lanternfall.bench.sizers import controller_for
 from lanternfall.model.cost import Profile
 from lanternfall.model.fleet import Fleet, Region, Sizing

@@ -3,7 +3,7 @@
 import pytest
 
 from lanternfall.bench.options import Options, prepare
-from lanternfall.bench.simulation import Simulation
+from lanternfall.bench.simulated.run import Simulation
 from lanternfall.world.events import Kill, Partition, Preempt
 
 STORE_AND_CONTROLLERS = [Kill(at_s=2, role=role, fraction=1.0, for_s=60) for role in ("store", "controller")]

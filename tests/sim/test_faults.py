@@ -1,7 +1,7 @@
 import pytest
 
 from lanternfall.bench.options import Options
-from lanternfall.bench.simulation import Simulation
+from lanternfall.bench.simulated.run import Simulation
 from lanternfall.model.node import Node
 from lanternfall.world.events import Kill, Partition, Pause, Preempt, SetPrice
 

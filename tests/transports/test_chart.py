@@ -1,6 +1,6 @@
 import pytest
 
-from lanternfall.bench.transport_chart import Conditions, chosen_transport, two_regions
+from lanternfall.bench.studies.transport_chart import Conditions, chosen_transport, two_regions
 
 IDLE, SWAMPED = (0.0, 0.0), (0.5, 5.0)
 

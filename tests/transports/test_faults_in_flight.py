@@ -7,7 +7,7 @@ import msgspec
 import pytest
 
 from lanternfall.bench.options import Options, prepare
-from lanternfall.bench.simulation import Simulation
+from lanternfall.bench.simulated.run import Simulation
 from lanternfall.bench.workloads.herding import RECEIVER, SENDER, herding_fleet
 from lanternfall.link.gate import Gate
 from lanternfall.sim.network import Mischief

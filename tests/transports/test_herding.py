@@ -2,8 +2,8 @@
 
 import pytest
 
-from lanternfall.bench.herding.simulated import watch_simulated
 from lanternfall.bench.options import Options
+from lanternfall.bench.studies.herding.simulated import watch_simulated
 
 
 def test_a_gate_that_believes_its_old_estimate_makes_requests_wait_for_over_forty_seconds():

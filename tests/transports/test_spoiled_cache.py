@@ -7,7 +7,7 @@ import sys
 import pytest
 
 from lanternfall.bench.options import Options
-from lanternfall.bench.simulation import simulate
+from lanternfall.bench.simulated.run import simulate
 from tests.transports.rig import three_cold_prompts
 
 BUGS = ["dropped-layer", "wrong-block"]

@@ -10,7 +10,7 @@ _SHOWN_BREACHES = 5
 
 def check(file: Annotated[Path, typer.Argument(help="A history from `bench --history`.")]) -> None:
     """Judge what clients sent and got against each promise. The exit status is 1 if any was broken."""
-    from lanternfall.bench import check as checker
+    from lanternfall.bench.live import check as checker
 
     findings = checker.check(file)
     print(f"{findings.requests:,} requests, of which {findings.resumed:,} resumed")

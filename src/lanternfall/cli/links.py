@@ -18,10 +18,10 @@ def herding(
     """Time the response to the `herding` workload's failing link. Undefended: --policy blind-gate."""
     from msgspec.structs import asdict
 
-    from lanternfall.bench.herding.live import watch_live
-    from lanternfall.bench.herding.simulated import watch_simulated
     from lanternfall.bench.options import Options
     from lanternfall.bench.report import show_result, write_result
+    from lanternfall.bench.studies.herding.live import watch_live
+    from lanternfall.bench.studies.herding.simulated import watch_simulated
 
     options = Options(workload="herding", policy=policy, load=load, seed=seed)
     result, findings = watch_live(options) if live else watch_simulated(options)
@@ -39,7 +39,7 @@ def transports(
     out: Annotated[Path, typer.Option(help="Where to write the chart.")] = Path("docs/transports.png"),
 ) -> None:
     """Chart which transport the planner picks, against link speed, cached share and the far side's load."""
-    from lanternfall.bench.transport_chart import draw
+    from lanternfall.bench.studies.transport_chart import draw
 
     draw(out)
     print(f"Chart: {out}")

@@ -29,7 +29,7 @@ def sim(
 ) -> None:
     """Run a workload against the same code in virtual time, and score it. A seed repeats a run exactly."""
     from lanternfall.bench.report import progress, show_result, write_result
-    from lanternfall.bench.simulation import Simulation
+    from lanternfall.bench.simulated.run import Simulation
 
     options = o.options_from(context)
     simulation = Simulation(options)

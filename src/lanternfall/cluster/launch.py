@@ -21,7 +21,7 @@ from lanternfall.cluster.invitation import fetch
 from lanternfall.cluster.layout import Layout, Spec, lay_out
 from lanternfall.cluster.machine import Machine, RunDashboard
 from lanternfall.cluster.ports import CountedPorts, FreePorts
-from lanternfall.cluster.roles import run_core
+from lanternfall.cluster.processes.roles import run_core
 from lanternfall.cluster.roster import ROSTER_FILE, Roster
 from lanternfall.cluster.setup import Setup, bind_host_for, own_secret
 from lanternfall.engines.pod import EnginePod

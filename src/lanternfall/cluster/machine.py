@@ -23,12 +23,12 @@ from lanternfall.cluster.admin import AdminClient, AdminDoor, Unreachable
 from lanternfall.cluster.children import Line
 from lanternfall.cluster.layout import DASHBOARD_NODE, Spec
 from lanternfall.cluster.ports import CountedPorts, FreePorts
-from lanternfall.cluster.roles import run_node
+from lanternfall.cluster.processes.roles import run_node
+from lanternfall.cluster.processes.store_server import store_door
+from lanternfall.cluster.processes.world import PodOrder
 from lanternfall.cluster.roster import ROSTER_FILE, NodeEntry, Roster
 from lanternfall.cluster.setup import Setup
-from lanternfall.cluster.store_server import store_door
 from lanternfall.cluster.supervisor import Fault, Supervisor
-from lanternfall.cluster.world import PodOrder
 from lanternfall.model.errors import InputError
 from lanternfall.model.node import POD_ROLES
 from lanternfall.runtime.keys import key_for

@@ -8,10 +8,10 @@ from random import Random
 from time import monotonic
 from urllib.parse import urlsplit
 
-from lanternfall.bench.compose import Call
-from lanternfall.bench.history import Attempt
 from lanternfall.bench.live.connection import Connection, Transcript
+from lanternfall.bench.live.history import Attempt
 from lanternfall.bench.score import SILENCE_S
+from lanternfall.bench.workloads.compose import Call
 from lanternfall.model.fleet import Fleet
 
 _DRAINING = "scheduler_draining"  # The one error that asks for a resume.

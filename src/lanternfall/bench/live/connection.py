@@ -16,7 +16,7 @@ import msgspec
 from httptools import HttpParserError, HttpResponseParser
 from msgspec import Struct
 
-from lanternfall.bench.history import Attempt
+from lanternfall.bench.live.history import Attempt
 
 
 class _Delta(Struct, gc=False):

@@ -22,12 +22,12 @@ import msgspec
 import uvloop
 from msgspec import Struct
 
-from lanternfall.bench.compose import Call
 from lanternfall.bench.live.clients import Client, Clients
 from lanternfall.bench.live.judge import Effort, Judge
 from lanternfall.bench.live.speech import Speech
 from lanternfall.bench.options import Options, prepare
 from lanternfall.bench.score import Tally, record
+from lanternfall.bench.workloads.compose import Call
 from lanternfall.bench.workloads.scenario import Shard
 from lanternfall.model.fleet import Fleet
 

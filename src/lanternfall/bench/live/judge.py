@@ -6,8 +6,8 @@ from typing import BinaryIO
 import numpy as np
 from msgspec import Struct
 
-from lanternfall.bench.history import Exchange, line_of
 from lanternfall.bench.live.clients import Client
+from lanternfall.bench.live.history import Exchange, line_of
 from lanternfall.bench.live.speech import Speech
 from lanternfall.bench.score import Histogram, Tally, Verdict, add_counts, judge_timing, record
 from lanternfall.model.cost import TOKEN_INTERVAL_S, Profile

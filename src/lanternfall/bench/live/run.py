@@ -20,9 +20,9 @@ import msgspec
 from msgspec.structs import replace
 
 from lanternfall.api.tokenizer import load_tokenizer
-from lanternfall.bench.history import Alphabet, Limits, line_of
 from lanternfall.bench.live.bookkeeper import Bookkeeper
 from lanternfall.bench.live.generator import Brief, Report
+from lanternfall.bench.live.history import Alphabet, Limits, line_of
 from lanternfall.bench.live.judge import Effort
 from lanternfall.bench.live.result import Part
 from lanternfall.bench.live.speech import template_frames

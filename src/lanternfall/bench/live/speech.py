@@ -11,7 +11,7 @@ from numpy.typing import ArrayLike
 
 from lanternfall.api.template import ChatTemplate
 from lanternfall.api.tokenizer import load_tokenizer
-from lanternfall.bench.compose import Call, Composer, Dialect, cut
+from lanternfall.bench.workloads.compose import Call, Composer, Dialect, cut
 from lanternfall.model.errors import InputError
 from lanternfall.model.fleet import Fleet
 

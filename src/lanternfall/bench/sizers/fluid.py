@@ -11,8 +11,8 @@ from collections import Counter
 from dataclasses import dataclass, field
 from random import Random
 
-from lanternfall.bench.compose import STAND_IN
 from lanternfall.bench.workloads.chat import Rates
+from lanternfall.bench.workloads.compose import STAND_IN
 from lanternfall.model.fleet import Fleet
 from lanternfall.model.messages import Message
 from lanternfall.model.messages.cloud import CLOUD_NODE, PodRole

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from lanternfall.bench.options import Options, prepare, setting_of
 from lanternfall.bench.score import HELD_IN_EACH_PART, HELD_OVERALL, Result, Tally
-from lanternfall.bench.simulation import Simulation
+from lanternfall.bench.simulated.run import Simulation
 from lanternfall.bench.sizers.fluid import FluidFleet
 from lanternfall.bench.sizers.variants import controller_of
 from lanternfall.bench.workloads.chat import Rates

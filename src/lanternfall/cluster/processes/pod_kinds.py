@@ -5,7 +5,7 @@ from typing import cast
 
 from lanternfall.cluster.admin import AdminDoor
 from lanternfall.cluster.children import Line
-from lanternfall.cluster.pod_keeper import PodKeeper
+from lanternfall.cluster.processes.pod_keeper import PodKeeper
 from lanternfall.cluster.setup import Setup
 from lanternfall.engines.door import PodDoor
 from lanternfall.engines.local_desk import LocalDesk

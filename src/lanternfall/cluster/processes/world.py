@@ -13,8 +13,8 @@ import msgspec
 from msgspec import Struct
 
 from lanternfall.cluster.admin import AdminClient, AdminDoor, Unreachable
-from lanternfall.cluster.faults import Faults, Notice
 from lanternfall.cluster.invitation import INVITATION_KEY, Invitation
+from lanternfall.cluster.processes.faults import Faults, Notice
 from lanternfall.cluster.setup import Setup
 from lanternfall.model.messages.cloud import PodRole
 from lanternfall.model.messages.control import Drain

@@ -1,10 +1,10 @@
 """Watches `herding` in virtual time."""
 
-from lanternfall.bench.herding.findings import SAMPLE_S, Findings, Story, judge
 from lanternfall.bench.options import Options
 from lanternfall.bench.score import COMPLETED, Result
-from lanternfall.bench.simulation import READY_S, Simulation
-from lanternfall.bench.virtual_door import Client
+from lanternfall.bench.simulated.door import Client
+from lanternfall.bench.simulated.run import READY_S, Simulation
+from lanternfall.bench.studies.herding.findings import SAMPLE_S, Findings, Story, judge
 from lanternfall.bench.workloads.herding import SENDER
 from lanternfall.link.gate import Gate
 

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import numpy as np
 
-from lanternfall.bench.history import Alphabet, Exchange, Limits, read_history
+from lanternfall.bench.live.history import Alphabet, Exchange, Limits, read_history
 from lanternfall.model.errors import InputError
 from lanternfall.model.reference import MASK, Tokens, continuation
 

@@ -1,6 +1,6 @@
 """Measures a workload itself: its sizes, and what an ideal cache could reuse.
 
-    python -m lanternfall.bench.census [WORKLOAD [SCALE [REUSABLE]]]
+    python -m lanternfall.bench.studies.census [WORKLOAD [SCALE [REUSABLE]]]
 
 The cache is one for all regions, starts empty, has no size limit, and holds replies as well as prompts.
 """

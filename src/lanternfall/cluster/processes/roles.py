@@ -15,11 +15,11 @@ from lanternfall.api.server import FrontDoor
 from lanternfall.cluster.admin import AdminDoor
 from lanternfall.cluster.children import HURRY, Line
 from lanternfall.cluster.layout import Spec
-from lanternfall.cluster.pod_kinds import build_pod
+from lanternfall.cluster.processes.pod_kinds import build_pod
+from lanternfall.cluster.processes.store_server import become_store
+from lanternfall.cluster.processes.wire import Wire
+from lanternfall.cluster.processes.world import World
 from lanternfall.cluster.setup import Setup
-from lanternfall.cluster.store_server import become_store
-from lanternfall.cluster.wire import Wire
-from lanternfall.cluster.world import World
 from lanternfall.controller.core import Controller
 from lanternfall.engines.pod import EnginePod
 from lanternfall.link.gate import Gate

@@ -6,9 +6,9 @@ from typing import cast
 
 import numpy as np
 
-from lanternfall.bench.compose import Call
 from lanternfall.bench.score import Tally, Verdict, judge_timing
-from lanternfall.bench.stream_table import NO_STREAM, Progress, StreamTable
+from lanternfall.bench.simulated.stream_table import NO_STREAM, Progress, StreamTable
+from lanternfall.bench.workloads.compose import Call
 from lanternfall.model.request import Desk, Ending, Placement, Refusal, Request
 from lanternfall.model.token_rows import SLOT, Rows
 from lanternfall.sim.clock import Clock

@@ -4,12 +4,12 @@ import gc
 from collections.abc import Callable
 from random import Random
 
-from lanternfall.bench.compose import STAND_IN
 from lanternfall.bench.options import Options, prepare
 from lanternfall.bench.policies import cores_for
 from lanternfall.bench.score import Books, Result, Tally, lane_shares, score
+from lanternfall.bench.simulated.clients import VirtualClients
 from lanternfall.bench.sizers import controller_for
-from lanternfall.bench.virtual_clients import VirtualClients
+from lanternfall.bench.workloads.compose import STAND_IN
 from lanternfall.bench.workloads.scenario import Scenario
 from lanternfall.model.node import Charter, Role
 from lanternfall.runtime.cores import Cores

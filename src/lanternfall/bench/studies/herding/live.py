@@ -9,12 +9,12 @@ from typing import Any
 
 from aiohttp import ClientError, ClientSession
 
-from lanternfall.bench.herding.findings import SAMPLE_S, Findings, Story, judge
-from lanternfall.bench.history import Exchange, read_history
+from lanternfall.bench.live.history import Exchange, read_history
 from lanternfall.bench.live.result import summarise
 from lanternfall.bench.live.run import LiveRun, Target, own_cluster
 from lanternfall.bench.options import Options
 from lanternfall.bench.score import Result
+from lanternfall.bench.studies.herding.findings import SAMPLE_S, Findings, Story, judge
 from lanternfall.bench.workloads.herding import FLEX_TENANT, RECEIVER, SENDER
 from lanternfall.model.cost import MAX_GAP_S, TOKEN_INTERVAL_S
 

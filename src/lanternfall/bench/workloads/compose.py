@@ -11,7 +11,7 @@ from functools import lru_cache
 
 import numpy as np
 
-from lanternfall.bench.replies import write_replies
+from lanternfall.bench.workloads.replies import write_replies
 from lanternfall.bench.workloads.scenario import (
     KEY_BITS,
     MAX_TOKENS,

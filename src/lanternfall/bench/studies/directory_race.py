@@ -1,6 +1,6 @@
 """One simulated run that also weighs the policy's directory: its CPU time, and its memory at the end.
 
-python -m lanternfall.bench.directory_race POLICY [WORKLOAD [SCALE [LOAD [SEED]]]]
+python -m lanternfall.bench.studies.directory_race POLICY [WORKLOAD [SCALE [LOAD [SEED]]]]
 """
 
 import sys
@@ -12,7 +12,7 @@ from typing import Any
 import numpy as np
 
 from lanternfall.bench.options import Options
-from lanternfall.bench.simulation import Simulation
+from lanternfall.bench.simulated.run import Simulation
 from lanternfall.model.messages.serving import Shortage
 from lanternfall.scheduler.core import Scheduler
 from lanternfall.scheduler.directory import Directory

@@ -11,11 +11,11 @@ from functools import lru_cache
 from random import Random
 from typing import cast
 
-from lanternfall.bench.compose import CONTEXTS_KEPT, STAND_IN, Call, Composer
 from lanternfall.bench.options import CACHE_DOMAIN
 from lanternfall.bench.score import SILENCE_S, Tally, add_counts
-from lanternfall.bench.stream_table import NO_STREAM, Progress, StreamTable
-from lanternfall.bench.virtual_door import Client, VirtualDoor
+from lanternfall.bench.simulated.door import Client, VirtualDoor
+from lanternfall.bench.simulated.stream_table import NO_STREAM, Progress, StreamTable
+from lanternfall.bench.workloads.compose import CONTEXTS_KEPT, STAND_IN, Call, Composer
 from lanternfall.bench.workloads.scenario import Scenario, Shard, Text
 from lanternfall.model.blocks import PrefixHasher
 from lanternfall.model.node import Charter, Node, Port

@@ -1,0 +1,1 @@
+"""Load in virtual time, against the same cores. The twin of `bench.live`."""

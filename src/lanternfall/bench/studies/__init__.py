@@ -1,0 +1,1 @@
+"""Measurements that each answer one question, and print or draw the answer."""

@@ -1,0 +1,1 @@
+"""What each kind of process does once it has been started. `roles` chooses among them."""
