@@ -7,31 +7,44 @@ a backlog of bare token ids, four bytes each. So a slow reader holds up no pod, 
 
 import time
 from array import array
-from typing import TYPE_CHECKING
+from typing import Protocol
 from zlib import crc32
 
 import numpy as np
 
 from lanternfall.api.errors import ApiError
 from lanternfall.api.http import Connection
-from lanternfall.api.ids import event_stem, sign_mark
+from lanternfall.api.ids import Notary, event_stem, sign_mark
 from lanternfall.api.intake import Order
 from lanternfall.api.ledger.records import Event, Record
-from lanternfall.api.shapes import DONE, Shape, to_json, usage
+from lanternfall.api.ledger.writer import Writer
+from lanternfall.api.shapes import DONE, Shape, Spelling, to_json, usage
 from lanternfall.api.stops import StopMatcher
+from lanternfall.api.tokenizer import Tokenizer
 from lanternfall.model.blocks import TOKEN_BYTES
 from lanternfall.model.request import Placement
 from lanternfall.model.token_rows import AT_LENGTH, GOES_ON, STOPPED
-
-if TYPE_CHECKING:
-    from lanternfall.api.streams import Streams
 
 _REASONS = {STOPPED: "stop", AT_LENGTH: "length"}
 _EVENT_TOKENS = 512  # More than a stop string can span, so its text is all in the last event.
 
 
+class Owner(Protocol):
+    """What a stream needs of the `Streams` that holds it."""
+
+    name: str
+    model: str
+    tokenizer: Tokenizer
+    spelling: Spelling
+    notary: Notary
+    ledger: Writer
+
+    def withdraw(self, stream: "Stream") -> None: ...
+    def forget(self, stream: "Stream", event: Event, reason: str) -> None: ...
+
+
 class Stream:
-    def __init__(self, streams: "Streams", connection: Connection, order: Order) -> None:
+    def __init__(self, owner: Owner, connection: Connection, order: Order) -> None:
         self.order, self.connection, self.write = order, connection, connection.transport.write
         self.deadline_s = order.request.deadline_s
         self.slot: int | None = None
@@ -42,9 +55,9 @@ class Stream:
         mark = order.bookmark
         self.position, self.crc, self.end = (mark.position, mark.crc, mark.end) if mark else (0, 0, GOES_ON)
         self.leg, self.cached_tokens = (mark.leg + 1, mark.cached_tokens) if mark else (0, 0)
-        self._streams = streams
-        self._shape = Shape(order, streams.model)
-        self._characters = streams.tokenizer.characters
+        self._owner = owner
+        self._shape = Shape(order, owner.model)
+        self._characters = owner.tokenizer.characters
         self._matcher = StopMatcher(order.stops, self._characters) if order.stops else None
         self._backlog = array("I")
         self.plans: list[tuple[float, Placement]] = []  # Each with the time that it took over.
@@ -60,13 +73,13 @@ class Stream:
         self._placement = placement
         self.plans.append((time.monotonic(), placement))
         if self.accepted:
-            self._streams.ledger.write(self.record("moved", placement=placement))
+            self._owner.ledger.write(self.record("moved", placement=placement))
             self._sign_for(placement.decode_pod)
 
     def accept(self) -> None:
         order, mark, plan = self.order, self.order.bookmark, self._placement
         self.accepted, self.accepted_s = True, time.monotonic()
-        self._streams.ledger.write(self.record("resumed" if mark else "accepted", placement=plan))
+        self._owner.ledger.write(self.record("resumed" if mark else "accepted", placement=plan))
         if order.streamed:
             stem = self._sign_for(plan.decode_pod if plan else mark.decode_pod if mark else "")
             self.connection.begin_events(order.ticket.id, self._plan_header())
@@ -82,13 +95,13 @@ class Stream:
             tokens = matcher.release(tokens, last=bool(end))
             if matcher.cut_characters:
                 end = STOPPED
-                self._streams.withdraw(self)
+                self._owner.withdraw(self)
         self._backlog.extend(tokens)
         self.end = end
         self.on_flow()
 
     def fail(self, error: ApiError, event: Event = "failed") -> None:
-        self._streams.withdraw(self)
+        self._owner.withdraw(self)
         self._close(event, error.code)
         if not self.accepted:
             self.connection.refuse(error)
@@ -117,7 +130,7 @@ class Stream:
         self.direct = connection.chunked and not (is_held_up or self.end)
 
     def on_disconnect(self) -> None:
-        self._streams.withdraw(self)
+        self._owner.withdraw(self)
         self._close("cancelled", "client_disconnected")
 
     def record(self, event: Event, reason: str = "", placement: Placement | None = None) -> Record:
@@ -128,7 +141,7 @@ class Stream:
             page=self.order.ticket.page,
             event=event,
             at_ms=now_ms,
-            scheduler=self._streams.name,
+            scheduler=self._owner.name,
             leg=self.leg,
             prompt_tokens=self.prompt_tokens,
             cached_tokens=self.cached_tokens,
@@ -170,7 +183,7 @@ class Stream:
         tokens = self._backlog[:count]
         del self._backlog[:count]
         self.position, self.crc = self.position + count, crc32(tokens, self.crc)
-        texts, numbers = self._streams.spelling.of(np.frombuffer(tokens, np.uint32))
+        texts, numbers = self._owner.spelling.of(np.frombuffer(tokens, np.uint32))
         if end and self._matcher and (cut := self._matcher.cut_characters):
             texts = [to_json("".join(self._characters.pieces(tokens))[:-cut])[1:-1]]
         elif not self._characters.are_plain(tokens):
@@ -183,10 +196,10 @@ class Stream:
 
     def _sign_for(self, decode_pod: str) -> bytes:
         stem = event_stem(self.order.ticket.id, self.leg, self.cached_tokens, decode_pod)
-        self.key = self._streams.notary.event_key(self.order.fingerprint, stem)
+        self.key = self._owner.notary.event_key(self.order.fingerprint, stem)
         self.pattern = self._shape.event_pattern(stem)
         return stem
 
     def _close(self, event: Event, reason: str) -> None:
         self.closed, self.direct = True, False
-        self._streams.forget(self, event, reason)
+        self._owner.forget(self, event, reason)

@@ -53,13 +53,8 @@ class Streams:
         metrics: Metrics,
         witness: Witness,
     ) -> None:
-        self.name, self.model, self.tokenizer, self.notary, self.ledger = (
-            name,
-            model,
-            tokenizer,
-            notary,
-            ledger,
-        )
+        self.name, self.model = name, model
+        self.tokenizer, self.notary, self.ledger = tokenizer, notary, ledger
         self.spelling = Spelling(tokenizer.characters)
         self.open: set[Stream] = set()
         self._desk, self._metrics, self._witness = desk, metrics, witness

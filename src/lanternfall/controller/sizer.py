@@ -46,10 +46,6 @@ class RegionView(Struct, frozen=True):
     on_demand_usd_per_hour: float
     spot_in_stock: bool
 
-    @property
-    def serving_pods(self) -> int:
-        return self.rented.pods - self.booting.pods
-
 
 class View(Struct, frozen=True):
     elapsed_s: float  # Since the last view: a slot, or less if pods were lost meanwhile.

@@ -7,20 +7,17 @@ fails or every caller asks for a trace, which is when a scheduler has least time
 import asyncio
 import logging
 import time
-from typing import TYPE_CHECKING
 
 import aiohttp
 
 from lanternfall.api.ledger.records import Event
 from lanternfall.api.metrics import Metrics
+from lanternfall.api.stream import Stream
 from lanternfall.api.witness.collector import Collector
 from lanternfall.api.witness.context import context_of, is_sampled
 from lanternfall.api.witness.spans import spans_of
 from lanternfall.api.witness.visit import Visit
 from lanternfall.model.node import Member
-
-if TYPE_CHECKING:
-    from lanternfall.api.stream import Stream
 
 log = logging.getLogger("lanternfall.requests")
 
@@ -35,7 +32,7 @@ class Witness:
         self._to_log: list[Visit] = []
         self._to_trace: list[Visit] = []
 
-    def note(self, stream: "Stream", event: Event, reason: str) -> None:
+    def note(self, stream: Stream, event: Event, reason: str) -> None:
         """The only part that is on the request path."""
         order, collector = stream.order, self._collector
         traced = collector is not None and is_sampled(order.ticket.id, order.traceparent, collector.ratio)
@@ -91,7 +88,7 @@ class Witness:
             self._metrics.lost_traces += len(visits)
 
 
-def _visit(stream: "Stream", event: Event, reason: str) -> Visit:
+def _visit(stream: Stream, event: Event, reason: str) -> Visit:
     order = stream.order
     return Visit(
         request_id=order.ticket.id,
