@@ -49,3 +49,7 @@ the same reason, the counters that alerts watch start at 0 and do not wait for t
 Kubernetes, where a pod that is not running stops being a target.
 
 Debian builds Prometheus without Kubernetes discovery, and its promtool rejects `kubernetes.yml`. That file is unchecked.
+
+Debian also changes the default data directory to one for the whole machine. The live test at first shared it between runs, so 33 nodes were "up" in a
+cluster of 13, and old samples could have answered for a missing series. That came to light when one run found a rule unhealthy. The error's text was
+not kept, so the old samples are the likely cause and not a proven one. Each run now has its own directory, and the test prints a rule's error.

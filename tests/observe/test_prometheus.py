@@ -69,6 +69,7 @@ def prometheus(cluster, folder):
         f"--web.listen-address={address}",
         "--log.level=warn",
     ]
+    command += ["--storage.tsdb.path=data"]  # Debian's default is one directory for the whole machine.
     with subprocess.Popen(command, cwd=folder, env=os.environ | {"GOMAXPROCS": "2"}) as process:
         try:
             yield ask
@@ -95,13 +96,15 @@ def test_prometheus_scrapes_every_node_and_every_panel_and_alert_has_data(cluste
     empty += [selector for rule in RULES for selector in _SELECTOR.findall(rule["expr"])]
     empty += ["gen_ai_server_time_to_first_token_seconds_count > 0"]
     with prometheus(cluster, tmp_path) as ask:
-        eventually(lambda: len(numbers("up == 1")) == len(cluster.nodes()))
+        eventually(lambda: len(numbers("up == 1")) == len(cluster.nodes()) == len(numbers("up")))
         try:
             eventually(lambda: not empty_after_more_traffic())
         finally:
             assert not empty
         (group,) = ask("rules")["groups"]
-        assert {rule["health"] for rule in group["rules"]} == {"ok"}
+        assert not [
+            (r["name"], r["health"], r.get("lastError")) for r in group["rules"] if r["health"] != "ok"
+        ]
 
 
 @pytest.mark.live
