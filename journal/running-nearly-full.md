@@ -25,7 +25,7 @@ each length band while saturated, in a 40 s run a little above capacity:
 | 1.3 | 94.4% | 5.3% |
 | 1.15 | 95.9% | 3.9% |
 
-We use 1.2. This is a choice about people as well as a trick: near its limit the fleet turns away up to 0.8% of requests,
+This is a choice about people as well as a trick: near its limit the fleet turns away up to 0.8% of requests,
 all of them long and cold, so as to serve several percent more. The first version estimated the 3.5% and had no budget;
 on a short trace it refused 7% of the longest band and so lost a load that it could have held. Budgets now make that impossible.
 
@@ -34,3 +34,17 @@ occupancy (0, 5, 15), the slope of a region's price (2, 4), and of a pod's (0.7,
 second) cut forwarding from 32% to 26% and changed nothing else. I had expected these to matter most.
 
 **Overload.** At 1.45 load on one region, 371 requests a second were good, against about 385 at goodput.
+
+**A trap that `peak` did not show.** On `tool-loops` (a dozen quick turns, 85% reusable) a cold start above capacity never
+recovered. Long cold prompts have the most slack, so they filled every queue; cheap follow-ups were refused; and a refused
+conversation comes back cold. We were well behind the `llm-d` baseline there, and only running the other workloads showed it.
+Triage's budget now grows with the share of requests that find no room. On 12 pods, seed 1, 20 s after a 25 s cold start:
+
+| | Good | Hits | Median first token |
+|---|---|---|---|
+| Fixed budget | 46.1% | 76.2% | 1,543 ms |
+| `llm-d` | 59.7% | 85.0% | 1,760 ms |
+| Growing budget | 75.9% | 84.2% | 420 ms |
+
+Triage now looks at the whole fleet's occupancy, from 1.3. Judged by one region's, it refused 0.7% of requests in a live run
+with 6% of lanes idle.

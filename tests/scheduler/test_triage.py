@@ -8,12 +8,14 @@ from lanternfall.scheduler.triage import Triage
 PROFILE = Profile()
 
 
-def turned_away(occupancy):
+def turned_away(occupancy, no_room_share=0.0):
     """Of 20,000 requests, a fifth are long, and each has a random part of its prompt cached."""
-    rng, triage, refused = Random(0), Triage(PROFILE), []
+    rng, triage, refused = Random(0), Triage(), []
     for n in range(20_000):
         tokens = 30_000 if n % 5 == 0 else 1000
         cold_tokens = tokens * rng.random() ** 4
+        if rng.random() < no_room_share:
+            triage.note_no_room()
         if triage.turns_away(tokens, PROFILE.prefill_s(cold_tokens, tokens - cold_tokens), occupancy):
             refused.append((tokens, cold_tokens))
     return refused
@@ -27,3 +29,9 @@ def test_a_full_fleet_turns_away_only_the_coldest_long_prompts_and_never_starves
     refused = turned_away(occupancy=2.0)
     assert 0.01 * 4000 < len(refused) <= 0.035 * 4000
     assert all(tokens == 30_000 and cold_tokens > 20_000 for tokens, cold_tokens in refused)
+
+
+def test_when_requests_find_no_room_anyway_more_of_the_coldest_are_turned_away():
+    refused = turned_away(occupancy=2.0, no_room_share=0.04)
+    assert 0.15 * 4000 < len(refused) < 0.4 * 4000
+    assert all(tokens == 30_000 for tokens, _ in refused)

@@ -226,6 +226,7 @@ class Placer:
             stream.avoid.clear()
             self.place(stream)
         else:
+            self.planner.note_no_room()
             if not stream.held_back:
                 self.fairness.note_refused()
             self.refuse(stream)

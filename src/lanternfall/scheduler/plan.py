@@ -42,6 +42,9 @@ class Planner:
         """The best plan that may meet the need, counted into the view; or `None`."""
         raise NotImplementedError
 
+    def note_no_room(self) -> None:
+        """A new request was refused because no pod would take it."""
+
     def plan_move(self, need: Need, leaving: PodView, attempt: int) -> Plan | None:
         """Hands a running stream, cache and all, to another pod of its region."""
         region = leaving.region

@@ -30,7 +30,7 @@ class JointPlanner(Planner):
     def __init__(self, view: FleetView, rng: Random) -> None:
         super().__init__(view, rng)
         self.pricing = self.pricing_kind(view)
-        self._triage = Triage(view.fleet.default_profile)
+        self._triage = Triage()
 
     def plan(self, need: Need) -> Plan | None:
         view, held = self.view, Holdings(self.view, need.hashes)
@@ -53,6 +53,9 @@ class JointPlanner(Planner):
         prefill.pod.add_prefill(prefill.work_s)
         options[0].decode.add_stream(need.context_tokens)
         return plan_from(options, need.context_tokens, view.home)
+
+    def note_no_room(self) -> None:
+        self._triage.note_no_room()
 
     def _some(self, pods: list[PodView]) -> list[PodView]:
         """Two at random, so that replicas with the same view do not all pick the same."""
