@@ -9,16 +9,21 @@ from lanternfall.cli import (
     bench,
     calibrate,
     campaign,
+    chat,
     check,
     compare,
     demo,
     deploy,
+    drain,
+    explain,
     frontier,
-    links,
-    operate,
+    herding,
+    node,
     peers,
     reference,
     sim,
+    status,
+    transports,
     up,
 )
 from lanternfall.model.errors import InputError
@@ -30,20 +35,14 @@ app = typer.Typer(
     pretty_exceptions_enable=False,  # They print local variables, which may hold keys.
 )
 
-
-@app.callback()
-def _group() -> None:
-    """Keeps each command a subcommand, however few there are."""
-
-
 app.command()(up.up)
-app.command()(up.node)
+app.command()(node.node)
 app.command()(deploy.publish)
 app.command()(deploy.keys)
-app.command()(operate.status)
-app.command()(operate.explain)
-app.command()(operate.drain)
-app.command()(operate.chat)
+app.command()(status.status)
+app.command()(explain.explain)
+app.command()(drain.drain)
+app.command()(chat.chat)
 app.command()(calibrate.calibrate)
 app.command()(sim.sim)
 app.command()(bench.bench)
@@ -53,8 +52,8 @@ app.command()(campaign.campaign)
 app.command()(compare.compare)
 app.command()(demo.demo)
 app.command()(frontier.frontier)
-app.command()(links.herding)
-app.command()(links.transports)
+app.command()(herding.herding)
+app.command()(transports.transports)
 app.command()(peers.peers)
 app.command()(reference.reference)
 

@@ -1,40 +1,32 @@
-"""`lanternfall up` and `lanternfall node`: real processes."""
+"""`lanternfall up`."""
 
 import re
-import socket
 import sys
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
-from typer import Argument, Option
+from typer import Option
 
+from lanternfall.cli.node_options import (
+    DEFAULT_STATE,
+    Policy,
+    Sizer,
+    State,
+    TlsDirectory,
+    cores_of,
+)
 from lanternfall.model.errors import InputError
 
 if TYPE_CHECKING:
     from lanternfall.cluster.roster import Roster
-    from lanternfall.model.node import Role
-    from lanternfall.runtime.cores import Cores
 
-State = Annotated[Path, Option(metavar="DIR", help="Where disks, logs and cluster.json go.")]
-Policy = Annotated[str, Option(help="How requests are placed.")]
-Sizer = Annotated[str, Option(help="How pools are sized.")]
-Stores = Annotated[
-    str,
-    Option(metavar="HOST:PORT,...", help="Your NATS servers, nearest first, or `stores` from cluster.json."),
-]
-TlsDirectory = Annotated[
-    Path | None,
-    Option(metavar="DIR", help="Use TLS on every hop, with DIR's ca.pem, cert.pem and key.pem."),
-]
-
-_DEFAULT_STATE = Path(".lanternfall")
 _DEFAULT_BASE_PORT = 10_000
 
 
 def up(
     fleet: Annotated[str, Option(metavar="NAME|FILE", help="A built-in fleet, or a fleet file.")] = "laptop",
     scale: Annotated[float, Option(help="Shrinks or grows pods and schedulers.")] = 1.0,
-    state: State = _DEFAULT_STATE,
+    state: State = DEFAULT_STATE,
     policy: Policy = "lanternfall",
     sizer: Sizer = "dpp",
     schedulers: Annotated[str, Option(metavar="N[,N...]", help="In every region, or in each in turn.")] = "",
@@ -85,7 +77,7 @@ def up(
         print(f"  API        {scheduler}/v1\n  Dashboard  {dashboard}")
         print(f"  Keys and every node's address are in {state / 'cluster.json'}. Ctrl-C stops.", flush=True)
 
-    cores = _cores(policy, sizer)
+    cores = cores_of(policy, sizer)
     launch.up(
         cores.arranged(chosen),
         cores,
@@ -99,85 +91,3 @@ def up(
         on_serving=announce,
         until_stdin_closes=until_stdin_closes,
     )
-
-
-def node(
-    role: Annotated[str, Argument(help="scheduler, prefill, decode, link or controller.")],
-    store: Stores,
-    region: Annotated[str, Option(help="Where this node stands.")],
-    secret_file: Annotated[Path, Option(metavar="FILE", help="The cluster's.")] = _DEFAULT_STATE / "secret",
-    name: Annotated[str | None, Option(help="By default REGION-ROLE-HOSTNAME.")] = None,
-    host: Annotated[str, Option(help="How other nodes reach this machine.")] = "127.0.0.1",
-    port: Annotated[int, Option(min=0, max=65535, help="For other nodes. 0 is any.")] = 0,
-    http_port: Annotated[int, Option(min=0, max=65535, help="For HTTP. 0 is any.")] = 0,
-    state: State = _DEFAULT_STATE,
-    policy: Policy = "lanternfall",
-    sizer: Sizer = "dpp",
-    tls: TlsDirectory = None,
-    kubernetes: Annotated[
-        Path | None, Option(metavar="FILE", help="For a controller: where each region's pods are rented.")
-    ] = None,
-    rented: Annotated[
-        bool, Option("--rented", help="For a pod that such a controller made, within its quota.")
-    ] = False,
-    log_to_stdout: Annotated[bool, Option("--log-to-stdout", help="As well as to its file.")] = False,
-    engine: Annotated[str | None, Option(metavar="URL", help="The vLLM server that a pod wraps.")] = None,
-) -> None:
-    """Add one node to a running cluster, until interrupted."""
-    from lanternfall.cluster import launch
-    from lanternfall.cluster.setup import make_state_directory, read_secret
-    from lanternfall.runtime.tls import Tls
-
-    roles: dict[str, Role] = {each: each for each in launch.ROLES_STARTED_ALONE}
-    if role not in roles:
-        raise InputError(
-            f"ROLE must be one of {', '.join(roles)}; `up --machines` places stores and the world"
-        )
-    if kubernetes and role != "controller":
-        raise InputError("--kubernetes is for a controller")
-
-    def announce(url: str) -> None:
-        if not log_to_stdout:
-            print(f"{name} is at {url}. Ctrl-C stops.", flush=True)
-
-    name = name or f"{region}-{role}-{socket.gethostname().partition('.')[0].lower()}"
-    if not re.fullmatch(r"\w[\w-]{0,99}", name):
-        raise InputError(f"--name may have letters, digits and hyphens, not {name}")
-    launch.node(
-        roles[role],
-        name,
-        region,
-        _cores(policy, sizer, kubernetes),
-        make_state_directory(state),
-        stores=store_addresses(store),
-        secret=read_secret(secret_file),
-        host=host,
-        port=port,
-        http_port=http_port,
-        tls=Tls(tls) if tls else None,
-        engine=engine,
-        rented=rented,
-        log_to_stdout=log_to_stdout,
-        on_starting=announce,
-    )
-
-
-def store_addresses(option: str) -> list[str]:
-    if not all(re.fullmatch(r"[\w.-]+:\d{1,5}", address) for address in option.split(",")):
-        raise InputError(f"--store must be HOST:PORT, or several with commas between, not {option}")
-    return option.split(",")
-
-
-def _cores(policy: str, sizer: str, kubernetes: Path | None = None) -> "Cores":
-    from dataclasses import replace
-    from functools import partial
-
-    from lanternfall.bench.policies import cores_for
-    from lanternfall.bench.sizers import controller_for
-    from lanternfall.controller.provider import EmulatedProvider
-    from lanternfall.runtime.kubernetes.api import read_places
-    from lanternfall.runtime.kubernetes.provider import KubernetesProvider
-
-    cores = cores_for(policy)
-    provider = partial(KubernetesProvider, read_places(kubernetes)) if kubernetes else EmulatedProvider
-    return replace(cores, controller=controller_for(sizer, change_roles=not cores.split, provider=provider))

@@ -46,11 +46,8 @@ class Cluster:
         except (OSError, msgspec.DecodeError) as error:
             raise InputError(f"cluster {path}: {getattr(error, 'strerror', error)}") from None
         self.path, self.state = path, path.parent
-        self.api_key, self.fleet, self.ca_file = (
-            self._roster.api_key,
-            self._roster.fleet,
-            self._roster.ca_file,
-        )
+        self.api_key, self.ca_file = self._roster.api_key, self._roster.ca_file
+        self.fleet = self._roster.fleet
         self.process: subprocess.Popen[bytes] | None = None  # `lanternfall up`, if this started it.
         self._erase_state = False
         self._last_usage: dict[str, Usage] = {}

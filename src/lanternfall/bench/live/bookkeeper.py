@@ -27,12 +27,8 @@ class _Reading:
 class Bookkeeper:
     def __init__(self, cluster: Cluster, scenario: Scenario, measure_from_s: float, seed: int) -> None:
         self.books, self.footprint = Books(), Footprint()
-        self._cluster, self._scenario, self._measure_from_s, self._seed = (
-            cluster,
-            scenario,
-            measure_from_s,
-            seed,
-        )
+        self._cluster, self._scenario = cluster, scenario
+        self._measure_from_s, self._seed = measure_from_s, seed
 
     async def keep(self, start_unix_s: float, loads: Sequence[asyncio.Task[Any]]) -> None:
         violations_before = await asyncio.to_thread(self._cluster.violations)

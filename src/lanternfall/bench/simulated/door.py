@@ -70,13 +70,8 @@ class VirtualDoor:
         self.host = host
         self.heard_s = clock.now_s  # When the scheduler was last able to send keep-alives.
         self.requests: dict[Request, None] = {}  # A set that keeps its order, so that runs repeat.
-        self._desk, self._clock, self._streams, self._tally, self._on_end = (
-            desk,
-            clock,
-            streams,
-            tally,
-            on_end,
-        )
+        self._desk, self._clock, self._streams = desk, clock, streams
+        self._tally, self._on_end = tally, on_end
         self._stream_in_slot = np.full(64, NO_STREAM, np.intp)
 
     def submit(self, request: Request) -> None:

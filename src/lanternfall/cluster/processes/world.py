@@ -88,11 +88,8 @@ class World:
             self._changed[self._setup.layout.machine_of_pod(name, pod.region)].set()
 
     async def _remind(self, machine: int) -> None:
-        layout, url, changed = (
-            self._setup.layout,
-            self._setup.supervisor_urls[machine],
-            self._changed[machine],
-        )
+        layout, url = self._setup.layout, self._setup.supervisor_urls[machine]
+        changed = self._changed[machine]
         while True:
             changed.clear()
             pods = [p for p in self._pods.values() if layout.machine_of_pod(p.name, p.region) == machine]

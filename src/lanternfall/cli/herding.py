@@ -1,6 +1,5 @@
-"""`lanternfall herding` and `lanternfall transports`."""
+"""`lanternfall herding`."""
 
-from pathlib import Path
 from typing import Annotated
 
 import typer
@@ -33,13 +32,3 @@ def herding(
     if json:
         write_result(json, result, {"herding": findings, "options": options})
     raise typer.Exit(0 if result.kept_promises and not findings.failings() else 1)
-
-
-def transports(
-    out: Annotated[Path, typer.Option(help="Where to write the chart.")] = Path("docs/transports.png"),
-) -> None:
-    """Chart which transport the planner picks, against link speed, cached share and the far side's load."""
-    from lanternfall.bench.studies.transport_chart import draw
-
-    draw(out)
-    print(f"Chart: {out}")

@@ -1,0 +1,47 @@
+"""What the commands that start or configure real processes share."""
+
+import re
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+from typer import Option
+
+from lanternfall.model.errors import InputError
+
+if TYPE_CHECKING:
+    from lanternfall.runtime.cores import Cores
+
+State = Annotated[Path, Option(metavar="DIR", help="Where disks, logs and cluster.json go.")]
+Policy = Annotated[str, Option(help="How requests are placed.")]
+Sizer = Annotated[str, Option(help="How pools are sized.")]
+Stores = Annotated[
+    str,
+    Option(metavar="HOST:PORT,...", help="Your NATS servers, nearest first, or `stores` from cluster.json."),
+]
+TlsDirectory = Annotated[
+    Path | None,
+    Option(metavar="DIR", help="Use TLS on every hop, with DIR's ca.pem, cert.pem and key.pem."),
+]
+
+DEFAULT_STATE = Path(".lanternfall")
+
+
+def store_addresses(option: str) -> list[str]:
+    if not all(re.fullmatch(r"[\w.-]+:\d{1,5}", address) for address in option.split(",")):
+        raise InputError(f"--store must be HOST:PORT, or several with commas between, not {option}")
+    return option.split(",")
+
+
+def cores_of(policy: str, sizer: str, kubernetes: Path | None = None) -> "Cores":
+    from dataclasses import replace
+    from functools import partial
+
+    from lanternfall.bench.policies import cores_for
+    from lanternfall.bench.sizers import controller_for
+    from lanternfall.controller.provider import EmulatedProvider
+    from lanternfall.runtime.kubernetes.api import read_places
+    from lanternfall.runtime.kubernetes.provider import KubernetesProvider
+
+    cores = cores_for(policy)
+    provider = partial(KubernetesProvider, read_places(kubernetes)) if kubernetes else EmulatedProvider
+    return replace(cores, controller=controller_for(sizer, change_roles=not cores.split, provider=provider))

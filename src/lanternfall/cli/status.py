@@ -1,0 +1,33 @@
+"""`lanternfall status`."""
+
+from typing import TYPE_CHECKING, Annotated
+
+from typer import Option
+
+from lanternfall.cli.node_options import DEFAULT_STATE
+from lanternfall.cli.running import Json, State, failure, print_json, watching
+
+if TYPE_CHECKING:
+    from lanternfall.dashboard.picture import Picture
+    from lanternfall.dashboard.watch import Watch
+
+
+def status(
+    state: State = DEFAULT_STATE,
+    seconds: Annotated[float, Option(min=0.1, max=600, help="Rates are measured over this long.")] = 2.0,
+    as_json: Json = False,
+) -> None:
+    """Show a running cluster: traffic, pools, links and the controller."""
+    import asyncio
+
+    from lanternfall.dashboard.text import print_status
+
+    async def look_twice(watch: "Watch") -> "Picture":
+        await watch.picture()
+        await asyncio.sleep(seconds)
+        return await watch.picture()
+
+    picture = watching(state, look_twice)
+    (print_json if as_json else print_status)(picture)
+    if not any(region.schedulers for region in picture.regions):
+        raise failure("no scheduler answers")
