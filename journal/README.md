@@ -1,0 +1,50 @@
+# The journal
+
+One file for each key decision: the problem, what was tried, the figures, the wrong guesses and the choice. Each
+describes the code as it was when it was written. [The docs](../docs/README.md) describe it as it is.
+
+## Placing requests
+
+- [lanes-not-pods](lanes-not-pods.md): why prefill and decode are parted lane by lane, inside a pod.
+- [travelling-offers](travelling-offers.md): how up to three pods and a gate agree to one plan.
+- [one-regional-cache](one-regional-cache.md): keeping one copy of each prefix in a region.
+- [eviction](eviction.md): what to drop, when memory turns over about as fast as people reply.
+- [directory-race](directory-race.md): ways to know which pods hold a prefix, raced against each other.
+- [running-nearly-full](running-nearly-full.md): how close to 100% lanes can run while requests stay on time.
+- [recovering-from-a-lost-pod](recovering-from-a-lost-pod.md): moving 3,000 live streams at once.
+
+## Links
+
+- [dividing-a-links-share](dividing-a-links-share.md): staying within a share although any sender may freeze.
+- [measuring-a-link](measuring-a-link.md): finding its capacity from receipts alone.
+- [herding](herding.md): thirty schedulers trust one link, and it collapses.
+
+## Sizing the fleet
+
+- [sizing-rule](sizing-rule.md): drift plus penalty, and how far it gets.
+- [spot-market](spot-market.md): how hard the market hits, and what a preemption costs.
+- [controller-leadership](controller-leadership.md): spending money safely when the leader can die at any moment.
+- [renting-pods-from-kubernetes](renting-pods-from-kubernetes.md): fencing an old leader with one ConfigMap.
+
+## Serving
+
+- [the-http-server](the-http-server.md): a bare protocol, and one loop for all streams.
+- [the-outcome-ledger](the-outcome-ledger.md): one final answer for each request, without a write for each.
+- [the-socket-port](the-socket-port.md): what a message costs, and keeping the link's share on real sockets.
+- [membership-without-consumers](membership-without-consumers.md): how seven hundred nodes know of each other.
+- [nats-across-slow-links](nats-across-slow-links.md): making the store's traffic cross the emulated links.
+- [forking-nodes-from-the-supervisor](forking-nodes-from-the-supervisor.md): starting thirty processes on two cores.
+
+## Operating
+
+- [the-dashboard](the-dashboard.md): watching 480 pods at no cost to requests.
+- [observing-cheaply](observing-cheaply.md): metrics, traces and logs for under 3% of a scheduler's CPU.
+- [fitting-a-profile](fitting-a-profile.md): from timings to the cost model's six coefficients.
+
+## Measuring and checking
+
+- [peak-workload](peak-workload.md): what `peak` is made of, and which parts are assumed.
+- [baselines](baselines.md): tuning each published rule until it is at its best.
+- [checking-every-token-cheaply](checking-every-token-cheaply.md): comparing every token without drowning the measurement.
+- [the-fault-campaign](the-fault-campaign.md): random faults on small, odd fleets, and what they found.
+- [audit-first](audit-first.md): the promises, checked from outside.
