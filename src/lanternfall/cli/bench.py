@@ -49,7 +49,8 @@ def bench(
     """Run a workload against real processes over HTTP, check every token, and score it."""
     import asyncio
 
-    from lanternfall.bench.live.run import LiveRun, own_cluster, running_cluster
+    from lanternfall.bench.live.run import LiveRun
+    from lanternfall.bench.live.target import own_cluster, running_cluster
     from lanternfall.bench.report import progress
     from lanternfall.bench.workloads.scenario import Shard
 

@@ -14,7 +14,7 @@ from lanternfall.cli.node_options import (
     State,
     Stores,
     TlsDirectory,
-    cores_of,
+    chosen_cores,
     store_addresses,
 )
 from lanternfall.model.errors import InputError
@@ -69,7 +69,7 @@ def node(
         roles[role],
         name,
         region,
-        cores_of(policy, sizer, kubernetes),
+        chosen_cores(policy, sizer, kubernetes),
         make_state_directory(state),
         stores=store_addresses(store),
         secret=read_secret(secret_file),

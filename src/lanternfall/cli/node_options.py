@@ -32,7 +32,7 @@ def store_addresses(option: str) -> list[str]:
     return option.split(",")
 
 
-def cores_of(policy: str, sizer: str, kubernetes: Path | None = None) -> "Cores":
+def chosen_cores(policy: str, sizer: str, kubernetes: Path | None = None) -> "Cores":
     from dataclasses import replace
     from functools import partial
 

@@ -13,7 +13,7 @@ from lanternfall.cli.node_options import (
     Sizer,
     State,
     TlsDirectory,
-    cores_of,
+    chosen_cores,
 )
 from lanternfall.model.errors import InputError
 
@@ -77,7 +77,7 @@ def up(
         print(f"  API        {scheduler}/v1\n  Dashboard  {dashboard}")
         print(f"  Keys and every node's address are in {state / 'cluster.json'}. Ctrl-C stops.", flush=True)
 
-    cores = cores_of(policy, sizer)
+    cores = chosen_cores(policy, sizer)
     launch.up(
         cores.arranged(chosen),
         cores,

@@ -17,13 +17,13 @@ from lanternfall.controller.objective import LOSS_FRACTIONS, LOSS_ODDS, Objectiv
 from lanternfall.controller.outlook import Outlook
 from lanternfall.controller.sizer import Plan, Size, View, lane_factor, recall
 from lanternfall.model.fleet import Fleet
+from lanternfall.model.messages.control import NOTICE_DRAIN_S
 
 _ALLOWED_MISSES = 0.005  # Half of what a held load may miss.
 _MOST_MISSES = 0.03  # One slot's charge is capped, so that one outage is not paid for all day.
 _MOST_DEBT = 10.0
 _MOST_QUEUE_SLOTS = 0.5
 _REACTION_S = 5.0  # From a notice to its replacement's order, and from a boot to the first request.
-_NOTICE_DRAIN_S = 30.0  # A pod works through its notice until this much is left.
 _PRIOR_S = 7200.0  # The stated preemption rate counts as much as this long of watching.
 
 
@@ -143,7 +143,7 @@ class DriftPlusPenalty:
         losses = kept.preempted_pods + fleet.sizing.preemptions_per_pod_hour * prior_pod_hours
         per_pod_s = losses / max(kept.spot_pod_hours + prior_pod_hours, 1.0) / 3600
         reclaims_per_s = per_pod_s / float(LOSS_FRACTIONS @ LOSS_ODDS)
-        warned_s = np.array([region.preemption_notice_s - _NOTICE_DRAIN_S for region in fleet.regions])
+        warned_s = np.array([region.preemption_notice_s - NOTICE_DRAIN_S for region in fleet.regions])
         exposure: Vector = reclaims_per_s * (fleet.boot_s + _REACTION_S - warned_s.clip(0, fleet.boot_s))
         return exposure
 

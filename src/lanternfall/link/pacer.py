@@ -12,11 +12,11 @@ from typing import Any
 
 from lanternfall.link.seat import Seat
 from lanternfall.model.fleet import Fleet
+from lanternfall.model.lease import CLOCK_RATE_MARGIN
 from lanternfall.model.node import Port
 from lanternfall.model.shares import Shares
 
 FRAMING_BYTES = 64  # A length prefix and a TLS record, for each message.
-_RATE_MARGIN = 1.05  # Clocks may differ this much on the length of a second.
 _QUEUE_S = 2.0  # A message that would wait longer is dropped. Its sender has tried something else by then.
 _LEAST_WAIT_S = 0.001
 
@@ -34,7 +34,7 @@ class Pacer:
         shares = Shares(fleet, fleet.link_between[port.me.region, to_region])
         allowance = shares.allowance("guest" if seat else port.me.role)
         self.burst_bytes = allowance.burst_bytes
-        self.bytes_per_s = (allowance.bytes_per_s - 2 * allowance.burst_bytes) / _RATE_MARGIN
+        self.bytes_per_s = (allowance.bytes_per_s - 2 * allowance.burst_bytes) / CLOCK_RATE_MARGIN
         self.dropped = 0
         self._port, self._transmit, self._seat = port, transmit, seat
         self._credit_bytes = 0.0

@@ -9,7 +9,7 @@ from collections.abc import Callable
 
 from lanternfall.model.node import Entry, Port
 
-_RATE_MARGIN = 1.05  # Clocks may differ this much on the length of a second.
+CLOCK_RATE_MARGIN = 1.05  # Clocks may differ this much on the length of a second.
 _POLLS_PER_TERM = 6
 
 
@@ -27,7 +27,7 @@ class Lease:
         While it is not `wanted`, the lease is watched, but neither taken nor renewed.
         """
         self._port, self._key, self._term_s, self._wanted = port, key, term_s, wanted
-        self._takeover_s = term_s * _RATE_MARGIN + handover_s
+        self._takeover_s = term_s * CLOCK_RATE_MARGIN + handover_s
         self._claim = f"{port.me.name} {port.me.incarnation}".encode()
         self._seen: Entry | None = None
         self._seen_at_s = 0.0

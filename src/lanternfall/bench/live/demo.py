@@ -18,7 +18,8 @@ from rich.text import Text
 from lanternfall.api.template import ChatTemplate
 from lanternfall.api.tokenizer import load_tokenizer
 from lanternfall.bench.live.result import summarise
-from lanternfall.bench.live.run import LiveRun, Target, own_cluster
+from lanternfall.bench.live.run import LiveRun
+from lanternfall.bench.live.target import Target, own_cluster
 from lanternfall.bench.options import Options
 from lanternfall.bench.report import show_result
 from lanternfall.client import connect_async

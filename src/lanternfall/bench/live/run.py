@@ -1,23 +1,20 @@
 """One live run: starts load generators against a cluster, applies the events, and keeps the books."""
 
 import asyncio
-import hashlib
 import math
 import os
-import secrets
 import shutil
 import sys
 import time
 from collections import Counter
-from collections.abc import AsyncIterator, Iterator
-from contextlib import AsyncExitStack, asynccontextmanager, contextmanager
+from collections.abc import AsyncIterator
+from contextlib import AsyncExitStack, asynccontextmanager
 from dataclasses import dataclass
 from itertools import takewhile
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
 import msgspec
-from msgspec.structs import replace
 
 from lanternfall.api.tokenizer import load_tokenizer
 from lanternfall.bench.live.bookkeeper import Bookkeeper
@@ -26,59 +23,15 @@ from lanternfall.bench.live.history import Alphabet, Limits, line_of
 from lanternfall.bench.live.judge import Effort
 from lanternfall.bench.live.result import Part
 from lanternfall.bench.live.speech import template_frames
-from lanternfall.bench.options import Options, prepare
+from lanternfall.bench.live.target import Target
+from lanternfall.bench.options import Options
 from lanternfall.bench.report import ShowProgress, write_file
 from lanternfall.bench.score import Tally
-from lanternfall.bench.workloads.scenario import Scenario, Shard
-from lanternfall.cluster.handle import Cluster, ClusterError
+from lanternfall.bench.workloads.scenario import Shard
 from lanternfall.model.errors import InputError
-from lanternfall.model.fleet import Fleet
-from lanternfall.model.fleets import load_fleet
 
 _REQUESTS_PER_S_A_PROCESS = 220  # About a third of a core, so that the generator's own queueing stays small.
 _LONGEST_REPORT_BYTES = 2**26
-
-
-@dataclass(frozen=True)
-class Target:
-    cluster: Cluster
-    fleet: Fleet  # That the workload is made to fit.
-    scenario: Scenario
-    keys: dict[str, str]  # For each of the scenario's tenants.
-
-
-@contextmanager
-def own_cluster(options: Options, state: Path | None = None) -> Iterator[Target]:
-    fleet = load_fleet(options.fleet, options.scale)
-    scenario = prepare(options, fleet)
-    keys = {tenant: secrets.token_hex(16) for tenant in scenario.tenants}
-    tenants = tuple(
-        replace(t, key_sha256=(hashlib.sha256(keys[t.name].encode()).hexdigest(),)) if t.name in keys else t
-        for t in scenario.fleet.tenants
-    )
-    with Cluster.start(
-        replace(scenario.fleet, tenants=tenants),
-        state,
-        policy=scenario.staged(options.policy),
-        sizer=options.sizer,
-    ) as cluster:
-        yield Target(cluster, fleet, scenario, keys)
-
-
-@contextmanager
-def running_cluster(options: Options, path: Path) -> Iterator[Target]:
-    """Its own fleet, policy and sizer hold, and all requests come from the tenant of its one key."""
-    cluster = Cluster.attach(path)
-    try:
-        cluster.violations()
-    except ClusterError as error:
-        raise InputError(f"cluster {path} is not running: {error}") from None
-    scenario = prepare(options, cluster.fleet)
-    if scenario.fleet.regions != cluster.fleet.regions:
-        raise InputError(f"workload {options.workload} brings its own fleet, so it cannot use --cluster")
-    if scenario.staging:
-        raise InputError(f"workload {options.workload} places streams itself, so it cannot use --cluster")
-    yield Target(cluster, cluster.fleet, scenario, dict.fromkeys(scenario.tenants, cluster.api_key))
 
 
 @dataclass(frozen=True)

@@ -16,14 +16,13 @@ from lanternfall.bench.workloads.compose import STAND_IN
 from lanternfall.model.fleet import Fleet
 from lanternfall.model.messages import Message
 from lanternfall.model.messages.cloud import CLOUD_NODE, PodRole
-from lanternfall.model.messages.control import Demand, Drain, Prices, Usage
+from lanternfall.model.messages.control import NOTICE_DRAIN_S, Demand, Drain, Prices, Usage
 from lanternfall.model.node import Charter, Node, Port, starting_nodes
 from lanternfall.sim.cluster import Build, VirtualCluster
 from lanternfall.world.cloud import Cloud
 from lanternfall.world.cloud_desk import CloudDesk
 
 _DRAINING_S = 25.0
-_NOTICE_DRAIN_S = 30.0
 
 
 @dataclass(frozen=True)
@@ -141,10 +140,8 @@ class FluidFleet:
 
     def warn(self, name: str, within_s: float) -> None:
         clock = self.cluster.clock
-        notice = Drain(0, _NOTICE_DRAIN_S)
-        clock.call_at(
-            clock.now_s + within_s - _NOTICE_DRAIN_S, self.pods[name].on_message, CLOUD_NODE, notice
-        )
+        notice = Drain(0, NOTICE_DRAIN_S)
+        clock.call_at(clock.now_s + within_s - NOTICE_DRAIN_S, self.pods[name].on_message, CLOUD_NODE, notice)
 
     def end(self, name: str) -> None:
         if self.pods.pop(name, None):

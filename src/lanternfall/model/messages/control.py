@@ -4,6 +4,8 @@ from typing import Literal
 
 from lanternfall.model.messages.base import Amount, Id, Message, Quantity, Seconds
 
+NOTICE_DRAIN_S = 30.0  # A pod works through a preemption notice until this much of it is left.
+
 
 class Usage(Message):
     """From each pod to every controller, each second. Totals run from the pod's start, so loss is harmless."""

@@ -11,7 +11,8 @@ from aiohttp import ClientError, ClientSession
 
 from lanternfall.bench.live.history import Exchange, read_history
 from lanternfall.bench.live.result import summarise
-from lanternfall.bench.live.run import LiveRun, Target, own_cluster
+from lanternfall.bench.live.run import LiveRun
+from lanternfall.bench.live.target import Target, own_cluster
 from lanternfall.bench.options import Options
 from lanternfall.bench.score import Result
 from lanternfall.bench.studies.herding.findings import SAMPLE_S, Findings, Story, judge
