@@ -10,10 +10,12 @@ $(UV):
 	$(PYTHON) -m venv .tools
 	.tools/bin/pip install --quiet uv==0.14.0
 
+# Compiled now, or under PYTHONDONTWRITEBYTECODE every process would compile all that it imports again.
 .venv/installed: requirements.txt pyproject.toml | $(UV)
 	$(UV) venv --quiet --allow-existing --python .tools/bin/python .venv
-	$(UV) pip install --quiet --python .venv --require-hashes -r requirements.txt
+	$(UV) pip install --quiet --python .venv --compile-bytecode --require-hashes -r requirements.txt
 	$(UV) pip install --quiet --python .venv --no-deps -e .
+	$(BIN)/python -m compileall -q src
 	touch $@
 
 demo: setup
@@ -31,8 +33,7 @@ lint: setup
 	$(BIN)/lint-imports
 
 test: lint
-	$(BIN)/pytest -q -m "not live" -n auto --maxprocesses 8
-	$(BIN)/pytest -q -m live
+	$(BIN)/pytest -q -n auto --durations 10
 
 # Other people's programs, each in an environment of its own. Nothing else needs them.
 peers: setup .peers/routers .peers/dynamo

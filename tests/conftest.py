@@ -9,15 +9,27 @@ import pytest
 from lanternfall.cluster.handle import Cluster
 from lanternfall.model.fleet import Fleet
 from lanternfall.model.fleets import load_fleet
+from tests.planning import NEXT_TEST
 
 
 @pytest.fixture(scope="session")
-def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
-    """The `laptop` fleet, shared by every test. A test that breaks things starts its own."""
-    with Cluster.start(load_fleet("laptop"), tmp_path_factory.mktemp("shared")) as running:
-        yield running
-        _audit(running.state)
-        assert running.violations() == 0
+def _shared() -> Iterator[list[Cluster]]:
+    running: list[Cluster] = []
+    yield running
+    for cluster in running:
+        cluster.stop()
+
+
+@pytest.fixture
+def cluster(_shared, request, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    """The `laptop` fleet, shared by a run of tests. A test that breaks things starts its own."""
+    if not _shared:
+        _shared.append(Cluster.start(load_fleet("laptop"), tmp_path_factory.mktemp("shared")))
+    yield _shared[0]
+    if "cluster" not in getattr(request.node.stash[NEXT_TEST], "fixturenames", ()):
+        with _shared.pop() as running:  # Even idle, it would take a third of a core from the rest.
+            _audit(running.state)
+            assert running.violations() == 0
 
 
 @pytest.fixture

@@ -2,20 +2,27 @@
 
 import asyncio
 import json
+import os
 import re
+import signal
 import time
 from collections import Counter
+from http.client import HTTPException
 from random import Random
 
 import aiohttp
 import numpy as np
+import psutil
 import pytest
+from msgspec.structs import replace
 
 from lanternfall.api.tokenizer import load_tokenizer
+from lanternfall.cluster.roster import read_roster
 from lanternfall.model.cost import Profile
 from lanternfall.model.fleet import Fleet, Link, Region, Sizing
 from lanternfall.model.reference import reply
 from lanternfall.world.events import Kill, Pause, Preempt, SetPrice
+from tests.cluster.live import fetch, named
 
 pytestmark = pytest.mark.live
 
@@ -71,6 +78,9 @@ class Clients:
     def pods(self, region=None):
         return [node for node in self.cluster.nodes(region=region) if node.role in ("prefill", "decode")]
 
+    def names(self, region=None):
+        return {pod.name for pod in self.pods(region)}
+
     def terms(self):
         """Each term of leadership so far, with its leader's region."""
         logs = {r: self.cluster.state / f"logs/controller-{n}.log" for n, r in enumerate(FLEET.region_named)}
@@ -91,8 +101,9 @@ class Clients:
 
 
 @pytest.fixture
-async def clients(start_cluster):
-    clients = Clients(start_cluster(FLEET, sizer="dpp"))
+async def clients(start_cluster, request):
+    fleet, sizer = getattr(request, "param", (FLEET, "dpp"))
+    clients = Clients(start_cluster(fleet, sizer=sizer))
     clients.per_s = LULL_PER_S
     load = asyncio.create_task(clients.run())
     yield clients
@@ -115,13 +126,67 @@ async def test_clients_see_nothing_of_a_leader_paused_or_killed_and_a_lost_pod_i
     await clients.until(lambda: clients.terms() and clients.outcomes["exact"] >= 5, "a leader")
     _, first = clients.terms()[-1]
     await clients.happen(Pause(role="controller", region=first, for_s=12))  # Twice the lease.
-    [lost] = await clients.happen(Preempt(region="east", notice_s=25))
-    await clients.until(lambda: {pod.name for pod in clients.pods("east")} - {lost}, "a replacement")
-    replaced = {pod.name for pod in clients.pods()} - {lost}
+    [lost] = await clients.happen(Preempt(region="east", notice_s=20))
+    await clients.until(lambda: clients.names("east") - {lost}, "a replacement")
+    replaced = clients.names() - {lost}
     term, second = clients.terms()[-1]
     assert second != first
     await clients.happen(Kill(role="controller", region=second, for_s=2))
     await clients.until(lambda: clients.terms()[-1][0] > term, "a third leader")
     await asyncio.sleep(2 * FLEET.sizing.slot_s)
-    assert {pod.name for pod in clients.pods()} == replaced and len(replaced) == 2
+    assert clients.names() == replaced and len(replaced) == 2
     assert not clients.outcomes["refused"]
+
+
+async def test_clients_see_nothing_of_every_controller_dying_and_a_lost_pod_is_replaced_once(clients):
+    await clients.until(lambda: clients.outcomes["exact"] >= 5, "serving")
+    await clients.happen(Kill(role="controller", count=2, for_s=2))
+    [lost] = await clients.happen(Preempt(region="east", notice_s=20))
+    await clients.until(lambda: clients.names("east") - {lost}, "a replacement")
+    replaced = clients.names() - {lost}
+    await clients.happen(Pause(role="controller", count=2, for_s=8))  # Longer than the lease.
+    await asyncio.sleep(14)
+    assert clients.names() == replaced and len(replaced) == 2
+    assert not clients.outcomes["refused"]
+
+
+@pytest.mark.parametrize("clients", [(replace(FLEET, boot_s=5), "fixed")], ids=["fixed"], indirect=True)
+async def test_no_pod_leaks_or_is_launched_twice_whenever_the_cloud_is_killed(clients):
+    cluster, processes = clients.cluster, set()
+
+    def rented():
+        """Each pod's state by name, or nothing while the cloud is down. It notes the processes too."""
+        processes.update((pod.name, pod.pid) for pod in clients.pods())
+        roster = read_roster(cluster.path)
+        try:
+            listing = json.loads(fetch(cluster, f"{roster.world}/admin/listing", {}, roster.operator_key))
+        except (OSError, HTTPException):
+            return {}
+        return {name: state for (name, *_), state, _ in listing[3]}
+
+    def kill_the_cloud():
+        os.kill(named(cluster, "world").pid, signal.SIGKILL)
+
+    def settled_without(lost):
+        states = rented()
+        return (
+            lost not in states and list(states.values()) == ["running"] * 2 and clients.names() == {*states}
+        )
+
+    await clients.until(lambda: rented() and clients.terms() and clients.outcomes["exact"] >= 5, "a leader")
+    [east] = await clients.happen(Preempt(region="east", notice_s=15))
+    kill_the_cloud()  # With a notice running, and as the order for a replacement is on its way.
+    await clients.until(lambda: "booting" in rented().values(), "an order")
+    kill_the_cloud()
+    await clients.until(lambda: len({*rented()} & clients.names("east") - {east}) == 1, "a replacement")
+    kill_the_cloud()
+    await clients.until(lambda: settled_without(east), "the east")
+
+    [west] = await clients.happen(Preempt(region="west", notice_s=0))
+    kill_the_cloud()  # Perhaps before the machine has been told.
+    await clients.until(lambda: settled_without(west), "the west")
+    await asyncio.sleep(FLEET.sizing.slot_s * 2)
+    assert settled_without(west)
+    assert len(processes) == len(dict(processes)) == 4, processes
+    children = psutil.Process(cluster.process.pid).children()
+    assert {child.pid for child in children} == {node.pid for node in cluster.nodes()}

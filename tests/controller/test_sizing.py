@@ -98,7 +98,7 @@ def test_fixed_orders_a_replacement_at_the_notice_and_again_when_a_boot_fails():
     assert len(rig.pods) == 48
 
 
-@pytest.mark.parametrize(("decode_share", "decode_pods"), [(0.9, 8), (0.3, 6), (0.03, 6)])
+@pytest.mark.parametrize(("decode_share", "decode_pods"), [(0.9, 8), (0.6, 7), (0.5, 6), (0.03, 6)])
 def test_roles_change_one_at_a_time_and_only_when_decode_is_short(decode_share, decode_pods):
     rig = Rig("fixed", 6, serving=Serving(POD_S, decode_share, cache_elasticity=0))
     for _ in range(40):

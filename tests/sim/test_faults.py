@@ -6,12 +6,15 @@ from lanternfall.model.node import Node
 from lanternfall.world.events import Kill, Partition, Pause, Preempt, SetPrice
 
 
-@pytest.fixture
-def sim():
-    # With no controller, which would rightly end a drained pod before its notice does.
-    sim = Simulation(Options(workload="light", seconds=1), controller=Node)
+def started(**options):
+    sim = Simulation(Options(workload="light", seconds=1), **options)
     sim.cluster.clock.run_until(2)
     return sim
+
+
+@pytest.fixture
+def sim():
+    return started()
 
 
 def wait(sim, seconds):
@@ -31,12 +34,26 @@ def test_a_fraction_is_rounded_up(sim):
     assert len(sim.faults.apply(Kill(role="decode", fraction=0.34))) == 3
 
 
-def test_a_preempted_pod_goes_when_its_notice_ends_and_stays_gone(sim):
+def test_a_preempted_pod_goes_when_its_notice_ends_and_stays_gone():
+    sim = started(controller=Node)  # A real one would rightly end the drained pod sooner.
     (name,) = sim.faults.apply(Preempt(role="prefill", region="us-east", notice_s=3))
     wait(sim, 2.5)
     assert sim.cluster.hosts[name].alive
     wait(sim, 5)
     assert name not in sim.cluster.hosts
+
+
+def test_under_a_controller_a_preempted_pod_goes_no_later_and_is_replaced_once(sim):
+    def rented():
+        return {instance.order.name for instance in sim.world.cloud.listing().instances}
+
+    before = rented()
+    (name,) = sim.faults.apply(Preempt(role="prefill", region="us-east", notice_s=3))
+    wait(sim, 3.5)
+    assert name not in sim.cluster.hosts
+    wait(sim, 30)
+    assert name not in sim.cluster.hosts
+    assert before - rented() == {name} and len(rented() - before) == 1
 
 
 def test_the_end_of_one_fault_does_not_end_another(sim):

@@ -5,6 +5,7 @@ a real message with a field or two changed, delivered just before or after the o
 a core as the original does.
 """
 
+import re
 from contextlib import suppress
 from enum import IntEnum
 from random import Random
@@ -22,6 +23,7 @@ from lanternfall.sim.host import Host
 
 _INTEGERS = (0, 1, -1, -2, 127, 128, 1000, 128_000, 2**31, 2**32, 2**60, 2**63 - 1, 2**64 - 1)
 _FLOATS = (0.0, 1e-300, 1e-6, -1.0, 5.0, 1e9, -1e9, 1e18, float("inf"), float("nan"))
+_OUT_OF_RANGE = re.compile(r"Expected `(int|float)` [<>]")
 _FORGERIES_OF_A_KIND = 150  # After about this many, a kind is forged less and less, so rare kinds get a turn.
 
 
@@ -34,8 +36,14 @@ class HostileStage(Stage):
         self._names += self.cluster.hosts
 
     def send(self, sender: Host, to: str, message: Message) -> None:
-        with suppress(msgspec.ValidationError):  # An absurd figure, passed on, is refused at the next node.
+        try:
             super().send(sender, to, message)
+        except msgspec.ValidationError as error:
+            if not _OUT_OF_RANGE.match(str(error)):
+                raise
+            # An absurd figure was passed on. The next node refuses it, and drops the sender's connection.
+            if receiver := self.cluster.hosts.get(to):
+                self.network.reset(receiver, sender)
         rng, hosts = self._rng, self.cluster.hosts
         for _ in range(3):
             if rng.random() * self.sent[type(message).__name__] < _FORGERIES_OF_A_KIND:

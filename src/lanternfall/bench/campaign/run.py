@@ -59,11 +59,11 @@ def run_seed(seed: int, policy: str = "lanternfall", *, hostile: bool = False) -
 def _settle(stage: Stage, storm: Storm) -> list[str]:
     storm.heal()
     quiet_s = stage.clock.now_s + MOST_LATE_S  # Until then, an offer that was held up may still take a hold.
-    while stage.clients.open or stage.clock.now_s < quiet_s:
+    while stage.clients.open:
         stage.run_for(0.25)
         storm.heal()
     ends_s, wait_s = stage.clock.now_s + _DRAINS_WITHIN_S, 0.25
-    stage.run_for(wait_s)
+    stage.run_for(max(wait_s, quiet_s - stage.clock.now_s))
     while (held := _held(stage)) and stage.clock.now_s < ends_s:
         stage.run_for(wait_s := 1.5 * wait_s)
     held += _lingering(stage)
@@ -78,16 +78,11 @@ def _held(stage: Stage) -> list[str]:
 
 def _lingering(stage: Stage) -> list[str]:
     """Pods keep replies for a while, for resumes. Their clocks are put forward rather than waited for."""
-    kept = [
-        (host, pod.streams.lingering, set(pod.streams.lingering.items())) for host, pod in stage.world.pods()
-    ]
-    for host, _, _ in kept:
+    for host, _ in stage.world.pods():
         host.skew_s += _DRAINS_WITHIN_S
     stage.run_for(USAGE_INTERVAL_S)
     return [
-        f"leaked: {host.me.name} keeps replies"
-        for host, now, then in kept
-        if host.alive and then & now.items()
+        f"leaked: {host.me.name} keeps replies" for host, pod in stage.world.pods() if pod.streams.lingering
     ]
 
 

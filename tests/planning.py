@@ -1,0 +1,59 @@
+"""How the suite is spread over a machine: all of it in one parallel run, with the longest waits first.
+
+Live tests mostly wait, for leases, elections and deadlines, so there is one more worker than there are cores.
+They go first: simulated tests take a whole core each, and would starve a cluster that ran beside them.
+"""
+
+import os
+from contextlib import suppress
+from pathlib import Path
+
+import psutil
+import pytest
+
+_MOST_WORKERS = 8  # With more, the run would still last as long as its longest test.
+_WORKER_BYTES = 1.5e9  # With a cluster.
+_SHARED = (
+    "cluster",
+    "doors",
+)  # Fixtures that are clusters, whose users go to one worker so that it starts once.
+_LONGEST = ("test_rollout.py", "test_audit.py", "test_store.py", "test_live.py", "test_browser.py")
+
+NEXT_TEST = pytest.StashKey[pytest.Item | None]()
+
+
+def usable_cores() -> int:
+    """Neither `taskset` nor a container's quota shows in the machine's count."""
+    cores = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+    for files in (["cpu.max"], ["cpu/cpu.cfs_quota_us", "cpu/cpu.cfs_period_us"]):
+        with suppress(OSError, ValueError):
+            words = " ".join(Path("/sys/fs/cgroup", name).read_text() for name in files).split()
+            quota_us, period_us = map(int, words)
+            if quota_us > 0:
+                cores = min(cores, max(quota_us // period_us, 1))
+    return cores
+
+
+def pytest_xdist_auto_num_workers() -> int:
+    fit = int(psutil.virtual_memory().available / _WORKER_BYTES)
+    return max(min(usable_cores() + 1, fit, _MOST_WORKERS), 1)
+
+
+@pytest.hookimpl(tryfirst=True)  # Before xdist reads the groups.
+def pytest_collection_modifyitems(items: list[pytest.Function]) -> None:
+    def turn(item: pytest.Function) -> tuple[bool, int]:
+        name = item.path.name
+        if not item.get_closest_marker("live"):
+            return True, 0
+        if "cluster" in item.fixturenames:
+            return False, -1
+        return False, _LONGEST.index(name) if name in _LONGEST else len(_LONGEST)
+
+    for item in items:
+        if fixture := next((name for name in _SHARED if name in item.fixturenames), None):
+            item.add_marker(pytest.mark.xdist_group(fixture))
+    items.sort(key=turn)
+
+
+def pytest_runtest_protocol(item: pytest.Item, nextitem: pytest.Item | None) -> None:
+    item.stash[NEXT_TEST] = nextitem
