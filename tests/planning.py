@@ -34,6 +34,7 @@ def usable_cores() -> int:
     return cores
 
 
+@pytest.hookimpl(tryfirst=True)
 def pytest_xdist_auto_num_workers() -> int:
     fit = int(psutil.virtual_memory().available / _WORKER_BYTES)
     return max(min(usable_cores() + 1, fit, _MOST_WORKERS), 1)

@@ -9,6 +9,7 @@ from urllib.error import HTTPError
 
 import psutil
 import pytest
+from msgspec.structs import replace
 
 from lanternfall.model.errors import InputError
 from lanternfall.world.events import Evict, Kill, Pause, Preempt, SetLink, SetPrice, Slow
@@ -99,6 +100,30 @@ def test_events_reach_the_processes_and_a_killed_supervisor_leaves_no_orphan(sta
     os.kill(cluster.nodes("scheduler")[0].pid, signal.SIGSTOP)
     cluster.process.kill()
     eventually(lambda: not any(map(is_running, pids)), within_s=10)
+
+
+def test_another_fleet_starts_cleanly_where_one_was_killed_and_outcomes_are_kept(start_cluster):
+    def controller(cluster):
+        return json.loads(fetch(cluster, f"{named(cluster, 'dashboard').url}/api/picture"))["controller"] or {}
+
+    old = start_cluster(replace(small_fleet(regions=2), stores=1))
+    body = {"model": "lanternfall", "prompt": [1, 2, 3], "max_tokens": 2}
+    url = old.nodes("scheduler", "us-east")[0].url
+    path = f"/v1/requests/{json.loads(eventually(lambda: fetch(old, f'{url}/v1/completions', body)))['id']}"
+    old.apply(Preempt(region="eu-west", notice_s=0))
+    eventually(lambda: "launch eu-west" in str(controller(old)))
+    eventually(lambda: json.loads(fetch(old, url + path))["final"])
+    pids = [node.pid for node in old.nodes()]
+    old.process.kill()  # So the store still lists every member.
+    eventually(lambda: not any(map(is_running, pids)))
+
+    new = start_cluster(replace(small_fleet(regions=1), stores=1), old.state)
+    (scheduler,) = new.nodes("scheduler")
+    eventually(lambda: serves_exactly(new, scheduler.url))
+    assert json.loads(eventually(lambda: fetch(new, scheduler.url + path)))["status"] == "completed"
+    eventually(lambda: list(controller(new).get("regions", ())) == ["us-east"])
+    assert "eu-west" not in str(controller(new))
+    eventually(lambda: health(new, "controller-0")["members"] == 4)
 
 
 MISTAKES = {

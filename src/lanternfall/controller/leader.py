@@ -63,9 +63,13 @@ class Leader:
         if not self.leading or self._writing:
             return
         now_s = self._port.now_s()
+        state = self.state
+        if state.account != listing.account:  # As after a second `up`: the store is old, but the pods are new.
+            state = State(state.term, account=listing.account)
+            self._survey = Survey(self._fleet, self._telemetry, self._roster, {})
         self._survey.note_refusals(now_s, listing)
-        intents, lost = self._roster.update(now_s, listing, self.state.intents)
-        state = replace(self.state, intents=intents)
+        intents, lost = self._roster.update(now_s, listing, state.intents)
+        state = replace(state, intents=intents)
         # A lost pod is replaced at once: a slot's wait would add to the time that the fleet runs short.
         due = lost or now_s - self._decided_s >= self._fleet.sizing.slot_s - 0.25
         if due and self._telemetry.ready:

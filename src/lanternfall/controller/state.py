@@ -44,3 +44,4 @@ class State(Struct, frozen=True):
     factors: dict[str, float] = field(default_factory=dict)
     delay_factor: float = 1.0
     snapshot: Snapshot = field(default_factory=Snapshot)
+    account: int = 0  # The provider's, which all of this is about.

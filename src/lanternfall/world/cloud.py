@@ -53,6 +53,7 @@ class _Books(Struct):
     sold_out_until_s: dict[str, float] = field(default_factory=dict)
     boot_failure_fraction: float = 0.0
     term: int = 0
+    account: int = 0  # When these books were opened, in microseconds.
 
 
 class Cloud:
@@ -72,7 +73,7 @@ class Cloud:
         """
         self._fleet, self._machines, self._now_s, self._rng, self._save = fleet, machines, now_s, rng, save
         if saved is None:
-            self._books = _Books(now_s(), dict.fromkeys(fleet.region_named, 0.0))
+            self._books = _Books(now_s(), dict.fromkeys(fleet.region_named, 0.0), account=int(now_s() * 1e6))
             for name, role, region in starting_nodes(fleet):
                 if role == "prefill" or role == "decode":
                     self._books.rentals[name] = _Rental(Order(name, region, role, True), now_s(), None)
@@ -129,7 +130,7 @@ class Cloud:
             name: why for name, (why, at_s) in books.endings.items() if now_s - at_s < _LISTED_ENDINGS_S
         }
         quotes = {region: self._quote(region, "decode") for region in self._fleet.region_named}
-        return Listing(number, books.term, instances, endings, quotes)
+        return Listing(number, books.term, instances, endings, quotes, books.account)
 
     def admit(self, term: int) -> bool:
         """The fence: once a term has been seen, no older one is obeyed."""

@@ -59,3 +59,4 @@ class Listing(Message):
     instances: list[Instance]
     endings: dict[str, Ending]  # By name: pods that lately ended, and orders that were lately refused.
     quotes: dict[str, Quote]  # By region.
+    account: Id = 0  # A new one has nothing to do with what was rented before, whatever the names.
