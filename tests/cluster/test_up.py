@@ -104,7 +104,9 @@ def test_events_reach_the_processes_and_a_killed_supervisor_leaves_no_orphan(sta
 
 def test_another_fleet_starts_cleanly_where_one_was_killed_and_outcomes_are_kept(start_cluster):
     def controller(cluster):
-        return json.loads(fetch(cluster, f"{named(cluster, 'dashboard').url}/api/picture"))["controller"] or {}
+        return (
+            json.loads(fetch(cluster, f"{named(cluster, 'dashboard').url}/api/picture"))["controller"] or {}
+        )
 
     old = start_cluster(replace(small_fleet(regions=2), stores=1))
     body = {"model": "lanternfall", "prompt": [1, 2, 3], "max_tokens": 2}

@@ -176,3 +176,18 @@ def test_a_store_that_forgets_everything_never_makes_two_owners_and_ends_with_on
     load = rig.send(GB)
     rig.run(2)
     assert load.arrived_at_s
+
+
+@pytest.mark.parametrize("cut_s", [4, 5.3, 8.1, 12, 25])
+@pytest.mark.parametrize("busy", [False, True])
+def test_a_link_that_stalled_is_measured_afresh_within_two_seconds_of_being_mended(cut_s, busy):
+    rig = Rig(two_regions(4.3))
+    if busy:
+        rig.send(3 * GB)
+    rig.run(1)
+    rig.link.set_cut(True)  # As on sockets, where what was sent meanwhile arrives afterwards.
+    rig.run(cut_s)
+    assert rig.gbps() == 0
+    rig.link.set_cut(False)
+    rig.run(2)
+    assert rig.gbps() == pytest.approx(4.3, rel=0.1)
