@@ -48,9 +48,26 @@ Seed numbers hold only for the code of their day, so each of the first three has
 
 - Seed 22425 reported a reply kept for ever. It was 0.4 s old: an offer delayed by the storm had landed in the middle of the
   check. So leaks were being judged while messages were still on their way, which could hide one too. The campaign now
-  waits out the longest delay first, and requires every reply that was kept at that moment to go.
+  waits out the longest delay first.
 - With forgeries, a node may pass on an absurd figure, such as 10^9 s plus a little, that the next node's decoder
-  refuses. That was counted as a crash. It is not one, and is now dropped as the runtime would drop it. Without forgeries it still fails.
+  refuses. That was counted as a crash. It is not one, and is now refused as the runtime would refuse it. Without forgeries it still fails.
+
+## A second look at the tests that were changed
+
+Someone who had written none of them compared each with its old self.
+
+| Change | As strict? | Now |
+|---|---|---|
+| `tests/sim/test_faults.py` ran without a controller | No. One test needed that, since a controller rightly ends a drained pod early, but all five lost it | Four have it back. A new one has the pod gone by its notice, and replaced once, under a controller |
+| Leaks are judged once late messages have landed | Nearly. The wait is right, but it also moved the 60 s limit up to 3 s later | The limit counts from the last client's end again |
+| Only the replies kept at that moment had to go | No. A reply that was kept later, or whose expiry was renewed, escaped | No reply may remain, as at first. 600 of 600 seeds pass |
+| With forgeries, a refused message is dropped | No. Calling it a crash was wrong, but every decoding error was excused, and the runtime drops the whole connection, not one message | Only a number out of range is excused, and its sender hears that the peer is down. In 40 seeds that was 69 messages, 63 of them from a controller that had been told a term of 2^63 - 1 |
+| The live generator judges 5 ms at a time | Yes. Verdicts rest on times noted as bytes arrive, and the run cannot end with one unjudged | Unchanged |
+| The live leader test strikes the leader itself | Stricter there, but it no longer killed or froze every controller at once, and its notice grew from 20 s to 25 s | The notice is 20 s, and the old test stands beside the new |
+| The expected split of roles followed the policy | Yes, and it is no fault test. But two of its three cases had come to expect no change | Cases on both sides of the threshold |
+
+Nothing killed the emulated cloud in the middle of its work. `tests/controller/test_live.py` now does, under load: during a
+notice, during a boot, and just after a start and an end. Each pod must have had exactly one process.
 
 ## Results
 

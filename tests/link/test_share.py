@@ -74,9 +74,10 @@ def salvo(rig, reserved_gbps):
 
 
 # On the narrowest link the gate and every pacer together can reach only 53% of the share, so 60% cannot be asked.
-@pytest.mark.parametrize(
-    ("seed", "reserved_gbps", "least_peak"), [(0, 0.15, 0.5), (1, 0.4, 0.6), (2, 1, 0.6), (3, 20, 0.6)]
-)
+STORMS = [(0, 0.15, 0.5), (1, 0.4, 0.6), (2, 1, 0.6), (3, 20, 0.6)]
+
+
+@pytest.mark.parametrize(("seed", "reserved_gbps", "least_peak"), STORMS)
 def test_the_share_holds_through_pauses_failover_and_store_loss(seed, reserved_gbps, least_peak):
     reading = storm(seed, reserved_gbps)
     assert reading.violations == 0
@@ -98,7 +99,8 @@ def test_the_meter_catches_a_gate_that_paces_to_the_whole_share(monkeypatch):
 
     rightly = Pace.__init__
     monkeypatch.setattr(Pace, "__init__", to_the_whole_share)
-    assert storm(2, 1).violations
+    # Such a gate is only just over the share, so whether any one storm shows it is luck.
+    assert sum(storm(seed, reserved_gbps).violations > 0 for seed, reserved_gbps, _ in STORMS) >= 2
 
 
 def test_the_meter_catches_senders_that_skip_their_pacers(monkeypatch):

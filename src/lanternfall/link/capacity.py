@@ -128,9 +128,11 @@ class Capacity:
     def _measure(self, parcel: _Parcel, now_s: float) -> None:
         self._falling = self._lateness_s(parcel, now_s) > _OVERDUE_S  # Then the past is no guide at all.
         fade = 0.0 if self._falling else math.exp((self._faded_at_s - now_s) / _MEMORY_S)
-        self._faded_at_s = now_s
+        wire_s = max(now_s - self._start_s(parcel), 1e-6)
+        # The length of a cut counts for this receipt alone. It would swamp those from the mended link.
+        self._faded_at_s = now_s if wire_s < _CUT_S else -math.inf
         self._recent_bytes = self._recent_bytes * fade + parcel.size_bytes
-        self._recent_wire_s = self._recent_wire_s * fade + max(now_s - self._start_s(parcel), 1e-6)
+        self._recent_wire_s = self._recent_wire_s * fade + wire_s
         if not parcel.timeable and self._recent_wire_s < SLICE_S:
             return
         before = self.measured_bytes_per_s
