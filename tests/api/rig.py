@@ -24,7 +24,7 @@ from lanternfall.model.request import Alternative, Ending, Placement, Refusal, R
 from lanternfall.model.token_rows import AT_LENGTH, COUNT, END, ROW_WORDS, SLOT, STOPPED, TOKENS
 from lanternfall.runtime.store import Connection
 
-TOKENIZER = load_tokenizer()
+TOKENIZER = load_tokenizer(None)  # As a door asks for it, or the cache would hold two.
 PLACEMENT = Placement(
     None, "pod-0", "pod-1", "ship", 2, 0, 3, 0, 0.1, 0.001, "cheapest", 1,
     (Alternative("pod-1", "pod-1", "recompute", 0.2, 0.002),),

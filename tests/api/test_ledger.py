@@ -1,6 +1,7 @@
 """Against a real NATS server, which the tests stop and start."""
 
 import asyncio
+import gc
 import os
 import socket
 import subprocess
@@ -9,6 +10,7 @@ from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
+from nats.aio.subscription import Subscription
 
 from lanternfall.api.ledger import archive, reader, spool, writer
 from lanternfall.api.ledger.records import Record, pack, unpack
@@ -78,7 +80,7 @@ async def test_any_scheduler_knows_at_once_and_only_the_tenant_may_ask(rig):
     owner.door.streams.placed(owner.core.last, replace(PLACEMENT, decode_pod="pod-2", cached_tokens=0))
     owner.core.emit(11)
     owner.core.emit(11)
-    assert ".pod-2." in (await heard.until()).marks[-1][0]
+    assert "/pod-2/" in (await heard.until()).marks[-1][0]
     answer = (await other.look_up(heard.id)).json()
     assert (answer["status"], answer["final"], answer["finish_reason"]) == ("completed", True, "length")
     assert (answer["decode_pod"], answer["transport"], answer["reason"]) == ("pod-2", "ship", "cheapest")
@@ -118,6 +120,73 @@ async def test_without_the_store_a_final_outcome_still_gets_its_plan_from_the_fi
     assert await outcome(second, heard) == ("completed", True, 20)
     await store.kill()
     assert (await second.look_up(heard.id)).json()["decode_pod"] == PLACEMENT.decode_pod
+
+
+async def test_an_outcome_has_its_plan_though_every_earlier_scheduler_is_lost_with_its_records(rig):
+    first, second, third = [await rig.start(name, stepping=name != "c") for name in "abc"]
+    for lost in (first, second):
+        lost.door._duties[1].cancel()
+    plan = replace(PLACEMENT, reason="cheapest of 3 plans: it stays in the client's region, 100%/1.0")
+    heard = await begun(first)
+    first.door.streams.placed(first.core.last, plan)
+    first.core.emit(5)
+    await heard.until(lambda heard: heard.tokens)
+    resumed = await second.open(completion(), last_event_id=heard.marks[-1][0])
+    await resumed.until(lambda resumed: resumed.marks)
+    rig.kill(first)
+    rig.kill(second)
+    await third.run(completion(), last_event_id=resumed.marks[-1][0])
+    answer = (await third.look_up(heard.id)).json()
+    assert (answer["status"], answer["final"], answer["plan"]) == ("completed", True, None)
+    for name in ("prefill_pod", "decode_pod", "transport", "reason"):
+        assert answer[name] == getattr(plan, name)
+
+
+async def test_a_new_scheduler_gives_a_verdict_only_if_another_vouches_for_the_store(rig, monkeypatch):
+    monkeypatch.setattr(reader, "STEADY_S", 1000)
+    old = await rig.start("a", stepping=True)
+    abandoned = await begun(old)
+    await abandoned.response.aclose()
+    await eventually(lambda: not old.core.jobs)
+    let_deadlines_pass(monkeypatch)
+    new = await rig.start("b")
+    assert await outcome(new, abandoned) == ("cancelled", False, 0)
+    old.door._reader._archive._trouble_s -= 1000
+    assert await outcome(new, abandoned) == ("cancelled", True, 0)
+
+
+async def test_what_the_store_has_is_soon_forgotten_but_nothing_else(rig, store, monkeypatch):
+    monkeypatch.setattr(writer, "RECENT_S", 0)
+    monkeypatch.setattr(writer, "KEPT_REQUESTS", 0)
+    monkeypatch.setattr(writer, "PAGE_REQUESTS", 1)
+    monkeypatch.setattr(archive, "CACHED_S", 0)
+    site = await rig.start()
+    streams = [await site.run(completion()) for _ in range(5)]
+    await eventually(lambda: not any(site.door.streams.ledger.recall(heard.id) for heard in streams))
+    assert [await outcome(site, heard) for heard in streams] == [("completed", True, 20)] * 5
+    assert len(site.door._reader._archive._pages) == 1
+    await store.kill()
+    unshipped = await site.run(completion())
+    await asyncio.sleep(10 * writer.SHIP_S)
+    assert await outcome(site, unshipped) == ("completed", False, 20)
+
+
+async def test_reading_the_store_leaves_nothing_for_the_collector_which_seldom_runs(rig):
+    def subscriptions():
+        return sum(type(each) is Subscription for each in gc.get_objects())
+
+    pages = archive.Archive(rig.store, FLEET)
+    await pages.prepare()
+    gc.disable()
+    try:
+        before = subscriptions()
+        for page in range(20):
+            await pages.append(page, pack(Record("one", page, "accepted", 0)))
+            assert await pages.read(page, "one")
+        await asyncio.sleep(0.05)
+        assert subscriptions() == before
+    finally:
+        gc.enable()
 
 
 async def test_a_frozen_schedulers_late_failure_does_not_undo_a_completion(rig):

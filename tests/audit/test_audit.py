@@ -96,6 +96,21 @@ def test_a_spoiled_outcome_is_named(check, number, changes):
     assert check.__doc__ in broken(record)
 
 
+def test_a_wiped_disk_excuses_only_an_outcome_that_could_not_have_reached_the_store():
+    def judged(faults, **changes):
+        record = honest()
+        record.faults = faults
+        for lookup in record.exchanges[0].lookups:
+            lookup.body |= changes
+        return broken(record)
+
+    wipe, untrue = Fault("wipe scheduler", 30, 33, ["b"]), {outcomes.is_true.__doc__}
+    assert not judged([Fault("kill store", 0, 25, []), wipe], status="failed")
+    assert judged([Fault("kill store", 0, 5, []), wipe], status="failed") == untrue
+    assert judged([Fault("kill store", 0, 25, []), wipe], transport=None) == untrue
+    assert judged([Fault("kill store", 0, 25, []), wipe], final=False) == {outcomes.is_known.__doc__}
+
+
 def test_an_excess_a_leak_and_an_idle_blackout_are_named():
     record = honest()
     record.excesses.append("a wire's meter read 1")

@@ -1,6 +1,7 @@
 """What is promised of the ledger, held against what each client saw for itself."""
 
 from collections.abc import Iterator
+from math import ceil
 
 from tools.audit.record import Exchange, Record
 from tools.audit.streams import EXCUSED, awake
@@ -28,8 +29,7 @@ def records_at_risk(record: Record, exchange: Exchange) -> bool:
         verdict_s = exchange.deadline_s + VERDICT_S
         return not all(awake(record, made.scheduler, made.sent_s, verdict_s) for made in served)
     return any(
-        wipe.from_s < made.closed_s + SHIPPED_S
-        or store_troubled(record, made.sent_s, made.closed_s + SHIPPED_S)
+        never_calm(record, made.closed_s, wipe.from_s)
         for made in served
         for wipe in record.faults
         if wipe.what == "wipe scheduler" and made.scheduler in wipe.victims
@@ -37,18 +37,23 @@ def records_at_risk(record: Record, exchange: Exchange) -> bool:
     )
 
 
+def never_calm(record: Record, from_s: float, until_s: float) -> bool:
+    """Whether no stretch between those times was long and calm enough for records to reach the store."""
+    starts_s = (from_s + second for second in range(ceil(until_s - from_s - SHIPPED_S)))
+    return all(store_troubled(record, start_s, start_s + SHIPPED_S) for start_s in starts_s)
+
+
 def is_known(record: Record, exchange: Exchange) -> Iterator[str]:
     """Any scheduler knows any accepted request, and has its final outcome within 30 s of its deadline."""
-    excuse = EXCUSED * records_at_risk(record, exchange)
     for lookup in exchange.lookups:
         asked = f"{lookup.scheduler}, asked {lookup.at_s - exchange.deadline_s:+.0f} s from the deadline,"
         overdue = lookup.at_s >= exchange.deadline_s + LEDGER_DUE_S and lookup.status and not lookup.final
         if lookup.status not in (None, 200, 503):
-            yield f"{excuse}{asked} said {lookup.status}"
+            yield f"{asked} said {lookup.status}"
         elif overdue and not store_troubled(record, lookup.at_s - LEDGER_DUE_S, lookup.at_s + 5):
-            yield f"{excuse}{asked} had no final outcome: {lookup.status}, {lookup.body.get('status')}"
+            yield f"{asked} had no final outcome: {lookup.status}, {lookup.body.get('status')}"
     if exchange.lookups and not any(lookup.final for lookup in exchange.lookups):
-        yield f"{excuse}it never got a final outcome"
+        yield "it never got a final outcome"
 
 
 def is_settled(record: Record, exchange: Exchange) -> Iterator[str]:
@@ -79,10 +84,8 @@ def is_true(record: Record, exchange: Exchange) -> Iterator[str]:
     elif exchange.manner == "quitting" and awake(record, first.scheduler, first.sent_s, first.closed_s + 2):
         possible = {"cancelled"}
     if status not in possible:
-        yield (
-            EXCUSED * records_at_risk(record, exchange)
-            + f"it is {status} ({outcome['error']}), not {possible}"
-        )
+        lost = status != "completed" and records_at_risk(record, exchange)
+        yield EXCUSED * lost + f"it is {status} ({outcome['error']}), not {possible}"
     counts = outcome["usage"]["prompt_tokens"], outcome["usage"]["completion_tokens"]
     if status == "completed" and counts != (exchange.prompt_tokens, len(exchange.expected.tokens)):
         yield f"its usage is {counts}, for {exchange.prompt_tokens} + {len(exchange.expected.tokens)} tokens"
@@ -90,10 +93,7 @@ def is_true(record: Record, exchange: Exchange) -> Iterator[str]:
     if status == "completed" and not (
         planned and all(outcome[f] for f in ("prefill_pod", "decode_pod", "reason"))
     ):
-        on_its_way = store_troubled(record, first.sent_s, first.closed_s + SHIPPED_S) and any(
-            lookup.final and lookup.body["transport"] for lookup in exchange.lookups
-        )
-        yield EXCUSED * (on_its_way or records_at_risk(record, exchange)) + "it has no plan"
+        yield "it has no plan"
 
 
 CHECKS = (is_known, is_settled, is_true)

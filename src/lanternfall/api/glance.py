@@ -1,6 +1,5 @@
 """What a scheduler tells an operator: totals and beliefs that it keeps anyway, read only when asked for."""
 
-from itertools import islice
 from typing import TYPE_CHECKING
 
 from msgspec import Struct
@@ -89,7 +88,7 @@ def glance(scheduler: "Scheduler", metrics: Metrics, ledger: Writer, ask: Glance
         {**metrics.transports},
         metrics.first_token_s.buckets(),
         regions,
-        [_request(packed) for packed in islice(reversed(ledger.recent.values()), _LISTED_REQUESTS)],
+        [_request(packed) for packed in ledger.newest(_LISTED_REQUESTS)],
     )
 
 

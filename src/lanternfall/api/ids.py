@@ -1,9 +1,9 @@
 """The two signed names that let any scheduler speak for a request that it has never seen.
 
 A request id proves that this tenant's request was accepted, and says when it is due and on which page of the
-ledger it is written. An event id says how much of the reply the client has. Its key is derived from the
-tenant and from everything that decides the reply, so it is worthless with any other request. Neither needs
-the store.
+ledger it is written. An event id says how much of the reply the client has, and outlines the plan, which only
+a dead or frozen scheduler might otherwise know. Its key is derived from the tenant and from everything that
+decides the reply, so it is worthless with any other request. Neither needs the store.
 """
 
 import os
@@ -15,12 +15,14 @@ from hashlib import blake2s
 from hmac import compare_digest
 
 from lanternfall.api.errors import invalid
+from lanternfall.api.ledger.records import Outline
 
 _TICKET = struct.Struct("<QIQI")  # Page, nonce, arrival, time allowed.
 _TICKET_MAC_BYTES = 12
 _REQUEST_ID = "req-[A-Za-z0-9_-]{48}"
 _EVENT_ID = re.compile(
-    rf"(?P<stem>(?P<request>{_REQUEST_ID})\.(?P<leg>[0-9]{{1,9}})\.(?P<cached>[0-9]{{1,9}})\.(?P<pod>.*)\.)"
+    rf"(?P<stem>(?P<request>{_REQUEST_ID})\.(?P<leg>[0-9]{{1,9}})\.(?P<cached>[0-9]{{1,9}})\."
+    r"(?P<plan>(?:[^/]*/){3}.*)\.)"
     r"(?P<mark>(?:[0-9a-f]{1,8}\.){3}[012])\.(?P<mac>[0-9a-f]{20})",
     re.ASCII,
 )
@@ -43,16 +45,18 @@ class Bookmark:
     ticket: Ticket
     leg: int  # 0 on the first connection, and one more with each resume.
     cached_tokens: int
-    decode_pod: str
+    plan: Outline
     position: int
     crc: int
     left_ms: int  # Until the deadline, when the event was sent. It bounds what a slow clock can add.
     end: int  # As in `token_rows.END`.
 
 
-def event_stem(request_id: str, leg: int, cached_tokens: int, decode_pod: str) -> bytes:
+def event_stem(request_id: str, leg: int, cached_tokens: int, plan: Outline) -> bytes:
     """The part of an event id that changes only when the plan does."""
-    return f"{request_id}.{leg}.{cached_tokens}.{decode_pod}.".encode()
+    reason = plan.reason.replace(" ", "_")  # Clients treat an id as one word.
+    outline = f"{plan.prefill_pod}/{plan.decode_pod}/{plan.transport}/{reason}"
+    return f"{request_id}.{leg}.{cached_tokens}.{outline}.".encode("ascii", "replace")
 
 
 def sign_mark(key: bytes, position: int, crc: int, left_s: float, end: int) -> bytes:
@@ -90,7 +94,9 @@ class Notary:
             key = self.event_key(fingerprint, parts["stem"].encode())
             if compare_digest(blake2s(key + parts["mark"].encode()).hexdigest()[:20], parts["mac"]):
                 mark = (int(number, 16) for number in parts["mark"].split("."))
-                return Bookmark(ticket, int(parts["leg"]), int(parts["cached"]), parts["pod"], *mark)
+                prefill_pod, decode_pod, transport, reason = parts["plan"].split("/", 3)
+                plan = Outline(prefill_pod, decode_pod, transport, reason.replace("_", " "))
+                return Bookmark(ticket, int(parts["leg"]), int(parts["cached"]), plan, *mark)
         raise invalid("Last-Event-ID", "is not from a stream of this request and key", "invalid_event_id")
 
     def _ticket_mac(self, tenant: str, facts: bytes) -> bytes:

@@ -74,7 +74,7 @@ class Intake:
             ticket = bookmark.ticket
             allowed_ms = min(ticket.deadline_ms - arrived_ms, bookmark.left_ms)
             spent_s = (ticket.deadline_ms - ticket.arrived_ms - allowed_ms) / 1000
-            resume = Resume(bookmark.position, bookmark.crc, bookmark.decode_pod, spent_s)
+            resume = Resume(bookmark.position, bookmark.crc, bookmark.plan.decode_pod, spent_s)
         else:
             ticket = self._notary.issue(
                 account.name, self._pages.next(http.arrived_s), arrived_ms, allowed_ms

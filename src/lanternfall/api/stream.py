@@ -16,7 +16,7 @@ from lanternfall.api.errors import ApiError
 from lanternfall.api.http import Connection
 from lanternfall.api.ids import Notary, event_stem, sign_mark
 from lanternfall.api.intake import Order
-from lanternfall.api.ledger.records import Event, Record
+from lanternfall.api.ledger.records import Event, Outline, Record
 from lanternfall.api.ledger.writer import Writer
 from lanternfall.api.shapes import DONE, Shape, Spelling, to_json, usage
 from lanternfall.api.stops import StopMatcher
@@ -62,6 +62,7 @@ class Stream:
         self._backlog = array("I")
         self.plans: list[tuple[float, Placement]] = []  # Each with the time that it took over.
         self._placement: Placement | None = None
+        self._outline = mark.plan if mark else Outline("", "", "", "")
 
     @property
     def prompt_tokens(self) -> int:
@@ -71,17 +72,20 @@ class Stream:
         if not self.accepted and not self.order.bookmark:
             self.cached_tokens = min(placement.cached_tokens, self.prompt_tokens)
         self._placement = placement
+        self._outline = Outline(
+            placement.prefill_pod, placement.decode_pod, placement.transport, placement.reason
+        )
         self.plans.append((time.monotonic(), placement))
         if self.accepted:
             self._owner.ledger.write(self.record("moved", placement=placement))
-            self._sign_for(placement.decode_pod)
+            self._sign()
 
     def accept(self) -> None:
         order, mark, plan = self.order, self.order.bookmark, self._placement
         self.accepted, self.accepted_s = True, time.monotonic()
         self._owner.ledger.write(self.record("resumed" if mark else "accepted", placement=plan))
         if order.streamed:
-            stem = self._sign_for(plan.decode_pod if plan else mark.decode_pod if mark else "")
+            stem = self._sign()
             self.connection.begin_events(order.ticket.id, self._plan_header())
             # SDKs add up the deltas, so a second role would be appended to the first.
             opening = self._shape.event_pattern(stem, with_role=not mark)
@@ -149,6 +153,7 @@ class Stream:
             first_token_ms=now_ms - since_first_ms if self.first_token_s else 0,
             reason=reason,
             placement=placement,
+            inherited=self._outline if event == "resumed" else None,
         )
 
     def _finish_events(self) -> None:
@@ -194,8 +199,8 @@ class Stream:
         self.written_s = time.monotonic()
         return sign_mark(self.key, self.position, self.crc, self.deadline_s - self.written_s, end)
 
-    def _sign_for(self, decode_pod: str) -> bytes:
-        stem = event_stem(self.order.ticket.id, self.leg, self.cached_tokens, decode_pod)
+    def _sign(self) -> bytes:
+        stem = event_stem(self.order.ticket.id, self.leg, self.cached_tokens, self._outline)
         self.key = self._owner.notary.event_key(self.order.fingerprint, stem)
         self.pattern = self._shape.event_pattern(stem)
         return stem

@@ -8,14 +8,15 @@ import asyncio
 import base64
 import logging
 import time
-from collections.abc import Callable, Coroutine, Sequence
-from contextlib import suppress
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Sequence
+from contextlib import asynccontextmanager, suppress
 from itertools import cycle
 from typing import Any, TypeVar
 from urllib.parse import quote
 
 import msgspec
 from nats.aio.client import Client
+from nats.aio.msg import Msg
 from nats.errors import Error as NatsError
 from nats.errors import NoRespondersError
 
@@ -81,6 +82,25 @@ class Connection:
         except (OSError, NatsError):
             raise StoreAway from None
         return msgspec.json.decode(reply.data, type=dict[str, Any])
+
+    @asynccontextmanager
+    async def ask_for_batch(
+        self, subject: str, query: dict[str, Any], within_s: float
+    ) -> AsyncIterator[Callable[[], Awaitable[Msg]]]:
+        """Gives a function that waits that long for the next reply. There are at most `batch`, and a status.
+
+        A subscription without a callback is a reference cycle of 3 KB, and our collector seldom runs.
+        """
+        client, replies = self.client, asyncio.Queue[Msg](query["batch"] + 1)
+        inbox = await client.subscribe(
+            client.new_inbox(), cb=replies.put, pending_msgs_limit=2 * replies.maxsize
+        )
+        try:
+            await client.publish(subject, msgspec.json.encode(query), inbox.subject)
+            yield lambda: asyncio.wait_for(replies.get(), within_s)
+        finally:
+            with suppress(NatsError):
+                await inbox.unsubscribe()
 
     async def _while_up(self, at_home: bool) -> None:
         """Goes back to the nearest server when it can, or one crash would load a link for ever."""

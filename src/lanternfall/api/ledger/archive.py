@@ -9,7 +9,7 @@ import logging
 import time
 import zlib
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from datetime import datetime
 from typing import Any
@@ -26,6 +26,7 @@ log = logging.getLogger(__name__)
 RETENTION_S = 48 * 3600  # Twice the longest deadline.
 RETAINED_BYTES_PER_POD = 32 * 1024 * 1024
 _CACHED_PAGES, _CACHED_BYTES = 1024, 32 * 1024 * 1024
+CACHED_S = 60.0  # Since a page was last read. By size alone, a quiet fleet's memory would grow for hours.
 _READ_MESSAGES = 256
 _NO_MESSAGE, _NO_STREAM = 10037, 10059
 _CLOCK_SLACK_S = 60
@@ -34,6 +35,7 @@ _CLOCK_SLACK_S = 60
 @dataclass
 class Page:
     through: int = 0  # The sequence number of the last message read.
+    read_s: float = 0.0
     packed: bytearray = field(default_factory=bytearray)
     reading: asyncio.Lock = field(default_factory=asyncio.Lock)
 
@@ -77,9 +79,8 @@ class Archive:
     async def read(self, number: int, request_id: str, through: int | None = None) -> list[Record]:
         """One request's records, in the store's order, up to `through` or else to the end of the page."""
         page = self._pages[number] = self._pages.pop(number, Page())
-        cached_bytes = sum(len(each.packed) for each in self._pages.values())
-        while len(self._pages) > _CACHED_PAGES or cached_bytes > _CACHED_BYTES:
-            cached_bytes -= len(self._pages.pop(next(iter(self._pages))).packed)
+        page.read_s = time.monotonic()
+        self._forget_pages(unread_since_s=page.read_s - CACHED_S)
         with self._watch():
             through = through or await self._last_sequence(number)
             async with page.reading:
@@ -101,6 +102,14 @@ class Archive:
             return False
         return datetime.fromisoformat(state["first_ts"]).timestamp() > since_s - _CLOCK_SLACK_S
 
+    def _forget_pages(self, unread_since_s: float) -> None:
+        cached_bytes = sum(len(page.packed) for page in self._pages.values())
+        for number, page in list(self._pages.items()):  # The least recently read comes first.
+            has_room = len(self._pages) <= _CACHED_PAGES and cached_bytes <= _CACHED_BYTES
+            if has_room and page.read_s >= unread_since_s:
+                return
+            cached_bytes -= len(self._pages.pop(number).packed)
+
     async def _last_sequence(self, page: int) -> int:
         reply = await self._api("MSG.GET", page, {"last_by_subj": self._subject(page)})
         if message := reply.get("message"):
@@ -110,23 +119,17 @@ class Archive:
         raise StoreAway
 
     async def _read_on(self, number: int, page: Page) -> None:
-        client = self._connection.client
-        inbox = await client.subscribe(client.new_inbox())
         query = {"seq": page.through + 1, "next_by_subj": self._subject(number), "batch": _READ_MESSAGES}
-        try:
-            subject = f"$JS.API.DIRECT.GET.{self._stream(number)}"
-            await client.publish(subject, msgspec.json.encode(query), inbox.subject)
+        subject = f"$JS.API.DIRECT.GET.{self._stream(number)}"
+        async with self._connection.ask_for_batch(subject, query, within_s=1) as next_reply:
             while True:
-                message = await inbox.next_msg(timeout=1)
+                message = await next_reply()
                 headers = message.headers or {}
                 # A status ends the batch. So does a gap, where the client library dropped a message.
                 if "Status" in headers or int(headers.get("Nats-Last-Sequence", 0)) > page.through:
                     return
                 page.through = int(headers["Nats-Sequence"])
                 page.packed += zlib.decompress(message.data)
-        finally:
-            with suppress(NatsError):
-                await inbox.unsubscribe()
 
     async def _create(self, page: int) -> None:
         config = {

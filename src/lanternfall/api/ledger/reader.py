@@ -4,6 +4,9 @@ If the store has no final record yet, the other schedulers are asked, since one 
 shipped. An answer is called final only after it has been read back from the store, so two readers that race
 with each other, or with a scheduler's late return, agree. Nothing has to watch for requests whose scheduler
 died: the id proves that there was one, and the first reader after its deadline writes the verdict.
+
+A verdict waits until the store has been back long enough for every spool to reach it. A scheduler that has just
+started or woken cannot know that for itself, so it takes the word of any other that it asks.
 """
 
 import asyncio
@@ -28,6 +31,7 @@ from lanternfall.runtime.store import StoreAway
 GRACE_S = 20.0  # After the deadline, for a restarting scheduler to ship its spool, and for clock skew.
 STEADY_S = 10.0  # The same, after the store returns.
 ASK_S, STORE_S = 0.75, 2.5
+_STARTING_S = 2.0  # For a new scheduler to reach the store and the others.
 _UNCLAIMED = ("accepted", "resumed", "moved")  # As the latest record: nobody says that it is open, or ended.
 NOT_FOUND = ApiError(
     404, "request_not_found", "This key has no accepted request with that id on record.", "id"
@@ -41,6 +45,7 @@ _UNKNOWN = ApiError(
 class Question:
     silent: set[str]
     records: list[Record]
+    steady_s: float  # The longest that the store has answered anyone who has replied.
     settled: asyncio.Event = field(default_factory=asyncio.Event)
 
 
@@ -49,6 +54,7 @@ class Reader:
         self._node, self._archive, self._streams = node, archive, streams
         self._questions: dict[int, Question] = {}
         self._answering: set[asyncio.Task[None]] = set()
+        self._started_s = time.monotonic()
         node.handlers |= {AskOutcome: self._on_ask, TellOutcome: self._on_tell}
 
     async def describe(self, ticket: Ticket) -> dict[str, Any]:
@@ -57,24 +63,31 @@ class Reader:
         stored = self._archive.known(ticket.page, ticket.id)
         if (outcome := final(stored)) and any(record.event == "accepted" for record in stored):
             return _view(ticket, stored, outcome, is_final=True)
+        while time.monotonic() < self._started_s + _STARTING_S and not self._is_in_touch():
+            await asyncio.sleep(0.02)
         try:
             async with asyncio.timeout(2 * ASK_S + STORE_S):
                 return await self._settle(ticket)
         except (StoreAway, TimeoutError):
             return await self._without_store(ticket)
 
+    def _is_in_touch(self) -> bool:
+        return self._archive.is_connected and len(self._node.names_of("scheduler")) > 1
+
     async def _settle(self, ticket: Ticket, may_wait: bool = True) -> dict[str, Any]:
         stored = await self._archive.read(ticket.page, ticket.id)
-        complete = final(stored) and any(record.event == "accepted" for record in stored)
-        told = [] if complete else await self._ask(ticket, from_disk=False)
+        if (outcome := final(stored)) and any(record.event == "accepted" for record in stored):
+            return _view(ticket, stored, outcome, is_final=True)
+        told, steady_s = await self._ask(ticket, from_disk=False)
         if outcome := final(stored):
             return _view(ticket, stored + told, outcome, is_final=True)
         last = latest(stored + told) or Record(ticket.id, ticket.page, "accepted", ticket.arrived_ms)
         if last.event != "completed":
             if not told and await self._archive.may_have_discarded(ticket.page, ticket.arrived_ms / 1000):
                 raise replace(NOT_FOUND)
-            overdue = _is_overdue(ticket) and self._archive.steady_s() > STEADY_S and last.event != "progress"
-            if may_wait and not overdue and last.event in _UNCLAIMED:  # Its scheduler may just be slow.
+            overdue = _is_overdue(ticket) and steady_s > STEADY_S and last.event != "progress"
+            # Its scheduler may just be slow, or the others slow to vouch for the store.
+            if may_wait and not overdue and (last.event in _UNCLAIMED or _is_overdue(ticket)):
                 return await self._settle(ticket, may_wait=False)
             if not overdue and last.event != "failed":
                 return _view(ticket, stored + told, last, is_final=False)
@@ -88,33 +101,36 @@ class Reader:
 
     async def _without_store(self, ticket: Ticket) -> dict[str, Any]:
         stored = self._archive.known(ticket.page, ticket.id)
-        if outcome := final(stored):
-            return _view(ticket, stored + await self._ask(ticket, from_disk=False), outcome, is_final=True)
-        records = stored + await self._ask(ticket, from_disk=True)
+        outcome = final(stored)
+        told, _ = await self._ask(ticket, from_disk=not outcome)
+        records = stored + told
+        if outcome:
+            return _view(ticket, records, outcome, is_final=True)
         last = latest(records)
         # Past the deadline the store may hold a verdict, and an old `accepted` says nothing about now.
         if last is None or _is_overdue(ticket) or last.event in _UNCLAIMED:
             raise replace(_UNKNOWN)
         return _view(ticket, records, last, is_final=False)
 
-    async def _ask(self, ticket: Ticket, from_disk: bool) -> list[Record]:
+    async def _ask(self, ticket: Ticket, from_disk: bool) -> tuple[list[Record], float]:
+        """What the schedulers know of the request, and for how long the store has been steady."""
         port, number = self._node.port, random.getrandbits(63)
         others = set(self._node.names_of("scheduler")) - {port.me.name}
         records = unpack(await self._own_records(ticket.id, from_disk))
         if not others or _is_whole(records):
-            return records
-        question = self._questions[number] = Question(others, records)
+            return records, self._archive.steady_s()
+        question = self._questions[number] = Question(others, records, self._archive.steady_s())
         try:
             port.broadcast(sorted(others), AskOutcome(number, ticket.id, from_disk))
             with suppress(TimeoutError):
                 await asyncio.wait_for(question.settled.wait(), ASK_S)
         finally:
             del self._questions[number]
-        return question.records
+        return question.records, question.steady_s
 
     async def _own_records(self, request_id: str, from_disk: bool) -> bytes:
         ledger = self._streams.ledger
-        packed = ledger.recent.get(request_id, b"") + b"".join(map(pack, self._streams.progress(request_id)))
+        packed = ledger.recall(request_id) + b"".join(map(pack, self._streams.progress(request_id)))
         if packed and from_disk:
             try:
                 await ledger.spool.sync()
@@ -125,7 +141,7 @@ class Reader:
     def _on_ask(self, sender: str, ask: AskOutcome) -> None:
         async def answer() -> None:
             records = await self._own_records(ask.request_id, ask.from_disk)
-            self._node.port.send(sender, TellOutcome(ask.question, records))
+            self._node.port.send(sender, TellOutcome(ask.question, records, self._archive.steady_s()))
 
         if len(self._answering) < 4096:
             task = asyncio.create_task(answer())
@@ -136,6 +152,7 @@ class Reader:
         if question := self._questions.get(tell.question):
             with suppress(msgspec.DecodeError):
                 question.records += unpack(tell.records)
+            question.steady_s = max(question.steady_s, tell.steady_s)
             question.silent.discard(sender)
             if not question.silent or _is_whole(question.records):
                 question.settled.set()
@@ -153,6 +170,7 @@ def _view(ticket: Ticket, records: list[Record], outcome: Record, is_final: bool
     in_order = sorted(dict.fromkeys(records), key=lambda record: (record.leg, record.at_ms))
     plans = [record.placement for record in in_order if record.placement]
     plan = plans[-1] if plans else None
+    outline = plan or next((record.inherited for record in reversed(in_order) if record.inherited), None)
     return {
         "id": ticket.id,
         "object": "request",
@@ -164,7 +182,7 @@ def _view(ticket: Ticket, records: list[Record], outcome: Record, is_final: bool
         "deadline": ticket.deadline_ms / 1000,
         "usage": usage(outcome.prompt_tokens, outcome.cached_tokens, outcome.completion_tokens),
         **{
-            name: plan and getattr(plan, name)
+            name: outline and getattr(outline, name)
             for name in ("prefill_pod", "decode_pod", "transport", "reason")
         },
         "plan": plan,

@@ -20,6 +20,15 @@ Event = Literal["accepted", "resumed", "moved", "progress", "completed", "failed
 Status = Literal["running", "completed", "failed", "cancelled"]
 
 
+class Outline(Struct, frozen=True, array_like=True, gc=False):
+    """As much of a plan as every outcome must show."""
+
+    prefill_pod: str
+    decode_pod: str
+    transport: str
+    reason: str
+
+
 class Record(Struct, frozen=True, array_like=True, gc=False):
     id: str
     page: int
@@ -34,6 +43,7 @@ class Record(Struct, frozen=True, array_like=True, gc=False):
     reason: str = ""
     placement: Placement | None = None
     verdict: Status | None = None
+    inherited: Outline | None = None  # Of a resume: the plan that its event id told of.
 
     @property
     def status(self) -> Status:

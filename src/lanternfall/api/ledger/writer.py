@@ -10,6 +10,7 @@ import os
 import time
 from collections import OrderedDict
 from contextlib import suppress
+from itertools import islice
 from pathlib import Path
 
 from lanternfall.api.ledger import spool
@@ -23,9 +24,12 @@ log = logging.getLogger(__name__)
 SHIP_S = 0.5
 PAGE_REQUESTS, PAGE_S = 4096, 20.0  # Larger pages make fuller messages, and slower look-ups.
 RECENT_REQUESTS = 32_768
+KEPT_REQUESTS = 100  # However old, for the dashboard's list.
+RECENT_S = 90.0  # Once the store has them, records are kept only in case it is about to go away.
 _MESSAGE_RECORDS = 1000
 _SEGMENT_BYTES = 1024 * 1024
 _MAX_UNSPOOLED = 20_000
+_NOTHING = (0.0, b"")
 
 
 class Pages:
@@ -49,7 +53,7 @@ class Pages:
 class Writer:
     def __init__(self, archive: Archive, folder: Path, metrics: Metrics) -> None:
         self.spool = spool.Spool(folder)
-        self.recent: OrderedDict[str, bytes] = OrderedDict()  # For readers who ask before the store knows.
+        self._recent: OrderedDict[str, tuple[float, bytes]] = OrderedDict()  # By when last written.
         self._archive, self._metrics = archive, metrics
         self._unspooled: list[bytes] = []  # What a full disk would not take.
         self._caught_up_s = time.monotonic()
@@ -66,6 +70,13 @@ class Writer:
                 self._unspooled.append(packed)
             else:
                 self._metrics.dropped_records += 1
+
+    def recall(self, request_id: str) -> bytes:
+        """A recent request's records, for readers who ask before the store knows."""
+        return self._recent.get(request_id, _NOTHING)[1]
+
+    def newest(self, requests: int) -> list[bytes]:
+        return [packed for _, packed in islice(reversed(self._recent.values()), requests)]
 
     async def keep_shipping(self) -> None:
         prepared = False
@@ -107,6 +118,10 @@ class Writer:
         await self.spool.roll()
         await self._ship_closed()
         self._caught_up_s = started_s
+        while (
+            len(self._recent) > KEPT_REQUESTS and next(iter(self._recent.values()))[0] < started_s - RECENT_S
+        ):
+            self._recent.popitem(last=False)
 
     async def _ship_closed(self) -> None:
         while self.spool.closed:
@@ -129,6 +144,6 @@ class Writer:
                 raise result
 
     def _remember(self, request_id: str, packed: bytes) -> None:
-        self.recent[request_id] = self.recent.pop(request_id, b"") + packed
-        if len(self.recent) > RECENT_REQUESTS:
-            self.recent.popitem(last=False)
+        self._recent[request_id] = time.monotonic(), self._recent.pop(request_id, _NOTHING)[1] + packed
+        if len(self._recent) > RECENT_REQUESTS:
+            self._recent.popitem(last=False)

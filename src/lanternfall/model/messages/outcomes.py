@@ -16,3 +16,4 @@ class AskOutcome(Message):
 class TellOutcome(Message):
     question: Id
     records: bytes  # Empty if the request was never here.
+    steady_s: float = 0.0  # For how long the store has answered the teller without fail.
