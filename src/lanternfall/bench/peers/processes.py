@@ -2,7 +2,6 @@
 
 import os
 import signal
-import socket
 import subprocess
 import time
 import urllib.request
@@ -12,10 +11,12 @@ from pathlib import Path
 
 import msgspec
 
+from lanternfall.cluster.ports import FreePorts
 from lanternfall.model.errors import InputError
 
 HOST = "127.0.0.1"
 _START_S = 300.0
+_PORTS = FreePorts(HOST)
 
 
 def program(tools: Path, environment: str, name: str = "python") -> str:
@@ -26,8 +27,8 @@ def program(tools: Path, environment: str, name: str = "python") -> str:
 
 
 def free_port() -> int:
-    with socket.create_server((HOST, 0)) as listener:
-        return int(listener.getsockname()[1])
+    """It stays reserved, or a cluster starting beside this one could be given it too."""
+    return _PORTS.take()
 
 
 @contextmanager
