@@ -23,9 +23,8 @@ from lanternfall.api.stops import StopMatcher
 from lanternfall.api.tokenizer import Tokenizer
 from lanternfall.model.blocks import TOKEN_BYTES
 from lanternfall.model.request import Placement
-from lanternfall.model.token_rows import AT_LENGTH, GOES_ON, STOPPED
+from lanternfall.model.token_rows import FINISH_REASON_OF, GOES_ON, STOPPED
 
-_REASONS = {STOPPED: "stop", AT_LENGTH: "length"}
 _EVENT_TOKENS = 512  # More than a stop string can span, so its text is all in the last event.
 
 
@@ -157,7 +156,7 @@ class Stream:
         )
 
     def _finish_events(self) -> None:
-        reason = _REASONS[self.end]
+        reason = FINISH_REASON_OF[self.end]
         last = self._event(len(self._backlog), self.end) if self._backlog else b""
         last += self._shape.finish_event(reason)
         if self.order.with_usage:
@@ -166,7 +165,7 @@ class Stream:
         self.connection.end_events(last + DONE)
 
     def _answer_whole(self) -> None:
-        reason = _REASONS[self.end]
+        reason = FINISH_REASON_OF[self.end]
         text, token_ids = self._release(len(self._backlog), self.end)
         used = usage(self.prompt_tokens, self.cached_tokens, self.position)
         self._close("completed", reason)

@@ -28,10 +28,9 @@ from lanternfall.api.tokenizer import load_tokenizer
 from lanternfall.engines.local_desk import LocalDesk, Progress, Unserved
 from lanternfall.model.blocks import TOKEN_BYTES
 from lanternfall.model.cost import MAX_CONTEXT_TOKENS
-from lanternfall.model.token_rows import AT_LENGTH, STOPPED
+from lanternfall.model.token_rows import FINISH_REASON_OF
 
 _MOST_REQUESTS = 10_000
-_REASONS = {STOPPED: "stop", AT_LENGTH: "length"}
 _GAVE_UP = ApiError(503, "pod_unavailable", "This pod is full, is closed, or had to stop the request.")
 
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
@@ -142,7 +141,7 @@ class PodDoor:
 
     def _choice(self, order: Order, progress: Progress, is_first: bool = True) -> dict[str, Any]:
         text = self._tokenizer.decode(progress.tokens)
-        choice: dict[str, Any] = {"index": 0, "finish_reason": _REASONS.get(progress.end)}
+        choice: dict[str, Any] = {"index": 0, "finish_reason": FINISH_REASON_OF.get(progress.end)}
         if order.chat:
             role = {"role": "assistant"} if is_first else {}
             choice["delta" if order.streamed else "message"] = role | {"content": text}

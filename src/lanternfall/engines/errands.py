@@ -24,7 +24,14 @@ from lanternfall.engines.client import Engine, EngineAway, EngineError
 from lanternfall.engines.mirror import Mirror
 from lanternfall.engines.outflow import Outflow
 from lanternfall.engines.work import Errand, Work
-from lanternfall.model.blocks import BLOCK_TOKENS, TOKEN_BYTES, PrefixHasher, blocks_for, reusable_blocks
+from lanternfall.model.blocks import (
+    BLOCK_BYTES,
+    BLOCK_TOKENS,
+    TOKEN_BYTES,
+    PrefixHasher,
+    blocks_for,
+    reusable_blocks,
+)
 from lanternfall.model.messages.engines import Prefilled
 from lanternfall.model.messages.serving import Cancel, Declined, Granted, Offer, Shortage
 from lanternfall.model.node import Node
@@ -33,7 +40,6 @@ from lanternfall.pod.scrutiny import is_whole
 
 log = logging.getLogger(__name__)
 
-_BLOCK_BYTES = BLOCK_TOKENS * TOKEN_BYTES
 _EXPIRY_GRACE_S = 2.0
 
 
@@ -68,7 +74,7 @@ class Errands:
         if offer.attempt in self.work.by_attempt or not is_whole(offer):
             return
         length, computes = offer.context_tokens, offer.route[0].computes
-        cached = self._mirror.prefix(offer.hashes)[: reusable_blocks(length) * _BLOCK_BYTES]
+        cached = self._mirror.prefix(offer.hashes)[: reusable_blocks(length) * BLOCK_BYTES]
         cached_tokens = len(cached) // TOKEN_BYTES
         prefill_s = self._profile.prefill_s(length - cached_tokens, cached_tokens) if computes else 0.0
         if (shortage := self._shortage(offer, cached_tokens, prefill_s)) is not None:
@@ -88,7 +94,7 @@ class Errands:
         else:
             errand.supplier = offer.route[1].pod
             self._port.send(errand.supplier, replace(offer, route=offer.route[1:], reply=None))
-        omitted = cached[: offer.first_block * _BLOCK_BYTES]
+        omitted = cached[: offer.first_block * BLOCK_BYTES]
         errand.task = asyncio.create_task(self._run(errand, omitted, ready_in_s))
 
     def _shortage(self, offer: Offer, cached_tokens: int, prefill_s: float) -> Shortage | None:
@@ -162,7 +168,7 @@ class Errands:
 
     def _on_prefilled(self, sender: str, prefilled: Prefilled) -> None:
         errand = self._supplied_by(sender, prefilled.attempt)
-        if errand and len(prefilled.omitted) == errand.offer.first_block * _BLOCK_BYTES:
+        if errand and len(prefilled.omitted) == errand.offer.first_block * BLOCK_BYTES:
             errand.supplier = None
             errand.prefilled.set_result(prefilled)
 

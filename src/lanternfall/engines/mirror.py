@@ -6,10 +6,9 @@ whole prompt. If the engine has in fact evicted a block it computes it again, so
 
 from collections import OrderedDict
 
-from lanternfall.model.blocks import BLOCK_TOKENS, HASH_BYTES, TOKEN_BYTES
+from lanternfall.model.blocks import BLOCK_BYTES, HASH_BYTES
 from lanternfall.model.messages.status import KeyChanges
 
-_BLOCK_BYTES = BLOCK_TOKENS * TOKEN_BYTES
 _MOST_BLOCKS = 500_000  # About 350 MB.
 
 
@@ -35,7 +34,7 @@ class Mirror:
         for index in reversed(range(len(hashes) // HASH_BYTES)):
             key = hashes[index * HASH_BYTES : (index + 1) * HASH_BYTES]
             _, told = self._blocks.pop(key, (b"", frozenset[str]()))
-            block = tokens[index * _BLOCK_BYTES : (index + 1) * _BLOCK_BYTES]
+            block = tokens[index * BLOCK_BYTES : (index + 1) * BLOCK_BYTES]
             self._blocks[key] = block, audience if told <= audience else told | audience
             self._note(key, audience - told, is_here=True)
         self._shrink_to(self._capacity_blocks)

@@ -12,7 +12,7 @@ BLOCK_TOKENS = 128
 LAYER_GROUPS = 4  # A block travels whole, or in this many parts.
 HASH_BYTES = 8
 TOKEN_BYTES = 4  # Tokens travel as little-endian uint32.
-_BLOCK_BYTES = BLOCK_TOKENS * TOKEN_BYTES
+BLOCK_BYTES = BLOCK_TOKENS * TOKEN_BYTES  # Of a block's token ids, not of its cache.
 
 
 def blocks_for(tokens: int) -> int:
@@ -37,12 +37,12 @@ class PrefixHasher:
     def chain(self, previous: bytes, tokens: bytes) -> bytes:
         """The hashes of the whole blocks in `tokens`, which follow the root or block named `previous`."""
         key, hashes = self._key, []
-        for end in range(_BLOCK_BYTES, len(tokens) + 1, _BLOCK_BYTES):
-            previous = sha256(key + previous + tokens[end - _BLOCK_BYTES : end]).digest()[:HASH_BYTES]
+        for end in range(BLOCK_BYTES, len(tokens) + 1, BLOCK_BYTES):
+            previous = sha256(key + previous + tokens[end - BLOCK_BYTES : end]).digest()[:HASH_BYTES]
             hashes.append(previous)
         return b"".join(hashes)
 
     def extend(self, root: bytes, hashes: bytes, tokens: bytes) -> bytes:
         """The hashes of all of `tokens`, given `hashes` for some prefix of them (or none)."""
-        hashed_bytes = len(hashes) // HASH_BYTES * _BLOCK_BYTES
+        hashed_bytes = len(hashes) // HASH_BYTES * BLOCK_BYTES
         return hashes + self.chain(hashes[-HASH_BYTES:] or root, tokens[hashed_bytes:])

@@ -22,6 +22,7 @@ ROW_WORDS = TOKENS + ROW_TOKENS
 ROW_BYTES = 4 * ROW_WORDS
 
 GOES_ON, STOPPED, AT_LENGTH = 0, 1, 2  # The values of END.
+FINISH_REASON_OF = {STOPPED: "stop", AT_LENGTH: "length"}
 
 _HEAD = struct.Struct("<QIII")
 
