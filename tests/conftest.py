@@ -1,5 +1,7 @@
 """Live clusters for any test. Mark the tests that use them `live`."""
 
+import gc
+import logging
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from pathlib import Path
@@ -10,6 +12,15 @@ from lanternfall.cluster.handle import Cluster
 from lanternfall.model.fleet import Fleet
 from lanternfall.model.fleets import load_fleet
 from tests.planning import NEXT_TEST
+
+
+@pytest.fixture(autouse=True)
+def _process_as_it_was() -> Iterator[None]:
+    """A command takes its process for its own. Run inside a test, it would change the tests that follow."""
+    yield
+    logging.disable(logging.NOTSET)
+    logging.root.setLevel(logging.WARNING)
+    gc.enable()
 
 
 @pytest.fixture(scope="session")

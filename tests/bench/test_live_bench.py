@@ -40,7 +40,8 @@ def test_a_trace_with_faults_leaves_a_history_that_passes_the_check(tmp_path):
 
 def test_shards_merge_into_one_result(cluster, tmp_path):
     write_lines(tmp_path / "trace", trace(11))
-    shared = f"bench --trace trace --cluster {cluster.path} --start-at {time.time() + 15}"
+    start_at = time.time() + 45  # Both must be ready by then, which took 16 s on two busy cores.
+    shared = f"bench --trace trace --cluster {cluster.path} --start-at {start_at}"
     shards = [start(f"{shared} --shard {n}/2 --json part-{n}", tmp_path) for n in range(2)]
     assert [shard.wait() for shard in shards] == [0, 0]
     assert start("merge part-0", tmp_path).wait() == 2
