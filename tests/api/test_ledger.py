@@ -136,6 +136,7 @@ async def test_an_outcome_has_its_plan_though_every_earlier_scheduler_is_lost_wi
     rig.kill(first)
     rig.kill(second)
     await third.run(completion(), last_event_id=resumed.marks[-1][0])
+    await shipped(third)
     answer = (await third.look_up(heard.id)).json()
     assert (answer["status"], answer["final"], answer["plan"]) == ("completed", True, None)
     for name in ("prefill_pod", "decode_pod", "transport", "reason"):

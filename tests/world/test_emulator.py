@@ -104,6 +104,13 @@ async def test_a_refusing_target_or_a_bad_line_closes_the_connection():
                 assert await asyncio.wait_for(reader.read(), 5) == b""
 
 
+async def test_a_connection_that_never_says_where_it_leads_is_closed(monkeypatch):
+    monkeypatch.setattr("lanternfall.world.relay.LINE_S", 0.1)
+    async with Path(1) as path:
+        reader, _ = await path.dial(b"")
+        assert await asyncio.wait_for(reader.read(), 5) == b""
+
+
 @pytest.mark.parametrize(("times_the_share", "caught"), [(0.8, False), (2.0, True)])
 async def test_a_frozen_emulator_neither_invents_a_violation_nor_misses_one(times_the_share, caught):
     saves = []

@@ -30,7 +30,7 @@ _EVENT_ID = re.compile(
 
 @dataclass(slots=True, frozen=True)
 class Ticket:
-    """What a request id says. Times are on the first scheduler's wall clock."""
+    """What a request id says. Times are on the fleet's clock."""
 
     id: str
     page: int

@@ -2,6 +2,7 @@
 
 import time
 from array import array
+from collections.abc import Callable
 from dataclasses import dataclass
 from hashlib import blake2s
 from typing import Annotated, Any
@@ -44,7 +45,10 @@ class Order:
 
 
 class Intake:
-    def __init__(self, charter: Charter, tokenizer: Tokenizer, notary: Notary) -> None:
+    def __init__(
+        self, charter: Charter, tokenizer: Tokenizer, notary: Notary, wall_s: Callable[[], float] = time.time
+    ) -> None:
+        self._wall_s = wall_s
         self._model, self._tokenizer, self._notary = charter.fleet.model, tokenizer, notary
         self._template = ChatTemplate(tokenizer, charter.fleet.chat_template)
         self._template.encode(("user",), [""])  # Loads the engine now, and finds a broken template.
@@ -65,7 +69,7 @@ class Intake:
         ending = (max_tokens, ignore_eos, options.sim_output_tokens, options.stops)
         facts = (chat, root, hashes[-HASH_BYTES:], unhashed, ending)
         fingerprint = blake2s(msgspec.msgpack.encode(facts)).digest()
-        arrived_ms = int((time.time() - (time.monotonic() - http.arrived_s)) * 1000)
+        arrived_ms = int((self._wall_s() - (time.monotonic() - http.arrived_s)) * 1000)
         bookmark = resume = None
         if event_id := http.headers.get(b"last-event-id"):
             if not options.stream:

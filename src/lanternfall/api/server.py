@@ -18,6 +18,7 @@ import msgspec
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
 
 from lanternfall.api import errors
+from lanternfall.api.clock import FleetClock
 from lanternfall.api.errands import Errands
 from lanternfall.api.errors import ApiError
 from lanternfall.api.glance import GlanceAsk, glance
@@ -46,7 +47,7 @@ log = logging.getLogger(__name__)
 MAX_CONNECTIONS = 50_000
 MAX_LOOKUPS, MAX_LARGE_BODIES = 1024, 32
 _SPARE_DESCRIPTORS = 512  # For pods, peers and the spool: clients must not be able to take them all.
-_FAREWELL_S = 2.0
+_GREETING_S, _FAREWELL_S = 1.5, 2.0
 
 Route = Callable[[Connection, HttpRequest], None]
 
@@ -59,14 +60,15 @@ class FrontDoor:
         self._keyring, self._metrics = Keyring(fleet), Metrics(fleet.model)
         self._operator = f"Bearer {key_for('operator', charter.secret)}".encode()
         self._tenants = [tenant.name for tenant in fleet.tenants]
-        self._intake = Intake(charter, tokenizer, self._notary)
+        self._store, self._clock = connection, FleetClock(scheduler)
+        self._intake = Intake(charter, tokenizer, self._notary, self._clock.now_s)
         archive = Archive(connection, fleet)
         self._writer = Writer(archive, disk / "ledger", self._metrics)
         name, parts = scheduler.port.me.name, (tokenizer, self._notary, self._writer, self._metrics)
         self._witness = Witness(scheduler.port.me, fleet.model, self._metrics, collector_from())
         self.streams = scheduler.door = Streams(scheduler, name, fleet.model, *parts, self._witness)
         self._glance = partial(glance, scheduler, self._metrics, self._writer)
-        self._reader = Reader(scheduler, archive, self.streams)
+        self._reader = Reader(scheduler, archive, self.streams, self._clock)
         self.listener = Listener(self._handle, self._metrics.count_response, _connection_limit())
         self._metrics.connections = lambda: len(self.listener.connections)
         self._duties: list[asyncio.Task[None]] = []
@@ -92,13 +94,20 @@ class FrontDoor:
             b"/admin/glance": (b"POST", self._show_glance),
         }
 
+    async def get_in_touch(self) -> None:
+        """Waits briefly for the store and the other schedulers, so that even the first answers are informed."""
+        give_up_s = time.monotonic() + _GREETING_S
+        while not (self._store.is_up and self._clock.has_heard_most) and time.monotonic() < give_up_s:
+            self._clock.ask()
+            await asyncio.sleep(0.05)
+
     async def start(self, host: str, port: int, ssl: SSLContext | None = None) -> str:
         """Returns the URL that it serves at."""
         loop = asyncio.get_running_loop()
         accept = partial(Connection, self.listener)
         self._server = await loop.create_server(accept, host, port, ssl=ssl, backlog=4096, reuse_address=True)
         duties = [self._keep_sweeping, self._writer.keep_shipping, self._writer.keep_safe]
-        duties += [self._witness.keep_logging, self._witness.keep_exporting]
+        duties += [self._witness.keep_logging, self._witness.keep_exporting, self._clock.keep_asking]
         self._duties = [loop.create_task(_for_ever(duty)) for duty in duties]
         return f"{'https' if ssl else 'http'}://{host}:{self._server.sockets[0].getsockname()[1]}"
 

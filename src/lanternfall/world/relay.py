@@ -11,7 +11,7 @@ from typing import cast
 from lanternfall.model.fleet import Fleet
 from lanternfall.world.link import EmulatedLink
 
-_LINE_BYTES = 512
+_LINE_BYTES, LINE_S = 512, 10.0
 _BULK_PIECE_BYTES = 2048  # Real bytes arrive in pieces, so a long read does not arrive all at its end.
 _PIECE_BYTES = 65_536
 _CATCH_UP_S = 0.1  # After a large read or a wait, the socket may hold old bytes for this much longer.
@@ -77,6 +77,12 @@ class End(asyncio.Protocol):
         for piece in self._early:
             self.write(piece)
         self._early.clear()
+        if self._on_line:
+            asyncio.get_running_loop().call_later(LINE_S, self._close_if_unjoined)
+
+    def _close_if_unjoined(self) -> None:
+        if self.outward is None:
+            self.close()
 
     def data_received(self, data: bytes) -> None:
         if self.outward is None:

@@ -11,13 +11,13 @@ started or woken cannot know that for itself, so it takes the word of any other 
 
 import asyncio
 import random
-import time
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from typing import Any
 
 import msgspec
 
+from lanternfall.api.clock import FleetClock
 from lanternfall.api.errors import ApiError
 from lanternfall.api.ids import Ticket
 from lanternfall.api.ledger.archive import RETENTION_S, Archive
@@ -28,10 +28,9 @@ from lanternfall.model.messages.outcomes import AskOutcome, TellOutcome
 from lanternfall.model.node import Node
 from lanternfall.runtime.store import StoreAway
 
-GRACE_S = 20.0  # After the deadline, for a restarting scheduler to ship its spool, and for clock skew.
+GRACE_S = 20.0  # After the deadline, for a restarting scheduler to ship its spool.
 STEADY_S = 10.0  # The same, after the store returns.
 ASK_S, STORE_S = 0.75, 2.5
-_STARTING_S = 2.0  # For a new scheduler to reach the store and the others.
 _UNCLAIMED = ("accepted", "resumed", "moved")  # As the latest record: nobody says that it is open, or ended.
 NOT_FOUND = ApiError(
     404, "request_not_found", "This key has no accepted request with that id on record.", "id"
@@ -50,29 +49,26 @@ class Question:
 
 
 class Reader:
-    def __init__(self, node: Node, archive: Archive, streams: Streams) -> None:
-        self._node, self._archive, self._streams = node, archive, streams
+    def __init__(self, node: Node, archive: Archive, streams: Streams, clock: FleetClock) -> None:
+        self._node, self._archive, self._streams, self._clock = node, archive, streams, clock
         self._questions: dict[int, Question] = {}
         self._answering: set[asyncio.Task[None]] = set()
-        self._started_s = time.monotonic()
         node.handlers |= {AskOutcome: self._on_ask, TellOutcome: self._on_tell}
 
     async def describe(self, ticket: Ticket) -> dict[str, Any]:
-        if time.time() - ticket.arrived_ms / 1000 > RETENTION_S - 3600:
+        if self._clock.now_s() - ticket.arrived_ms / 1000 > RETENTION_S - 3600:
             raise replace(NOT_FOUND)
         stored = self._archive.known(ticket.page, ticket.id)
         if (outcome := final(stored)) and any(record.event == "accepted" for record in stored):
             return _view(ticket, stored, outcome, is_final=True)
-        while time.monotonic() < self._started_s + _STARTING_S and not self._is_in_touch():
-            await asyncio.sleep(0.02)
         try:
             async with asyncio.timeout(2 * ASK_S + STORE_S):
                 return await self._settle(ticket)
         except (StoreAway, TimeoutError):
             return await self._without_store(ticket)
 
-    def _is_in_touch(self) -> bool:
-        return self._archive.is_connected and len(self._node.names_of("scheduler")) > 1
+    def _is_overdue(self, ticket: Ticket) -> bool:
+        return self._clock.now_s() > ticket.deadline_ms / 1000 + GRACE_S
 
     async def _settle(self, ticket: Ticket, may_wait: bool = True) -> dict[str, Any]:
         stored = await self._archive.read(ticket.page, ticket.id)
@@ -85,9 +81,9 @@ class Reader:
         if last.event != "completed":
             if not told and await self._archive.may_have_discarded(ticket.page, ticket.arrived_ms / 1000):
                 raise replace(NOT_FOUND)
-            overdue = _is_overdue(ticket) and steady_s > STEADY_S and last.event != "progress"
+            overdue = self._is_overdue(ticket) and steady_s > STEADY_S and last.event != "progress"
             # Its scheduler may just be slow, or the others slow to vouch for the store.
-            if may_wait and not overdue and (last.event in _UNCLAIMED or _is_overdue(ticket)):
+            if may_wait and not overdue and (last.event in _UNCLAIMED or self._is_overdue(ticket)):
                 return await self._settle(ticket, may_wait=False)
             if not overdue and last.event != "failed":
                 return _view(ticket, stored + told, last, is_final=False)
@@ -108,7 +104,7 @@ class Reader:
             return _view(ticket, records, outcome, is_final=True)
         last = latest(records)
         # Past the deadline the store may hold a verdict, and an old `accepted` says nothing about now.
-        if last is None or _is_overdue(ticket) or last.event in _UNCLAIMED:
+        if last is None or self._is_overdue(ticket) or last.event in _UNCLAIMED:
             raise replace(_UNKNOWN)
         return _view(ticket, records, last, is_final=False)
 
@@ -160,10 +156,6 @@ class Reader:
 
 def _is_whole(records: list[Record]) -> bool:
     return {"accepted", "completed"} <= {record.event for record in records}
-
-
-def _is_overdue(ticket: Ticket) -> bool:
-    return time.time() > ticket.deadline_ms / 1000 + GRACE_S
 
 
 def _view(ticket: Ticket, records: list[Record], outcome: Record, is_final: bool) -> dict[str, Any]:

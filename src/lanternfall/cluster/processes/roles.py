@@ -90,6 +90,7 @@ async def _run_scheduler(setup: Setup, station: Station, line: Line, stopping: S
     REGISTRY.register(CoreMetrics(scheduler))
     door = FrontDoor(scheduler, station.connection, site.disk)
     async with station.running(scheduler):
+        await door.get_in_touch()
         await door.start(site.bind_host, site.http_port, site.tls.for_http if site.tls else None)
         quieten_collector()
         await door.drain(await stopping)

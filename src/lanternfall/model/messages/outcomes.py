@@ -1,10 +1,10 @@
-"""Between front doors: what has become of a request, before the store knows or while it is away."""
+"""Between front doors: what has become of a request, before the store knows or while it is away; and the time."""
 
 from typing import Annotated
 
 from msgspec import Meta
 
-from lanternfall.model.messages.base import Id, Message
+from lanternfall.model.messages.base import Id, Message, Quantity
 
 
 class AskOutcome(Message):
@@ -16,4 +16,13 @@ class AskOutcome(Message):
 class TellOutcome(Message):
     question: Id
     records: bytes  # Empty if the request was never here.
-    steady_s: float = 0.0  # For how long the store has answered the teller without fail.
+    steady_s: Quantity = 0.0  # For how long the store has answered the teller without fail.
+
+
+class AskTime(Message):
+    asked_s: Quantity  # On the asker's monotonic clock.
+
+
+class TellTime(Message):
+    asked_s: Quantity
+    wall_s: Quantity

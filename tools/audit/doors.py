@@ -1,0 +1,212 @@
+"""Tries a calm cluster's locks from outside: `python -m tools.audit.doors`. It takes 90 s, to see idle limits."""
+
+import asyncio
+import json
+import os
+import re
+import socket
+import tempfile
+from collections.abc import AsyncIterator
+from contextlib import suppress
+from hashlib import sha256
+from pathlib import Path
+from random import Random
+
+from aiohttp import web
+
+from tools.audit.record import Json
+from tools.audit.site import Site, running
+
+LAPTOP = Path(__file__).parents[2] / "src/lanternfall/model/fleets/laptop.toml"
+SHARED = 'cache_domain = "ada"'  # Named after a tenant, whose cache it must not join.
+TENANTS = {
+    "ada": "",
+    "bob": "",
+    "twin-1": SHARED,
+    "twin-2": SHARED,
+    "narrow": "max_streams = 2",
+    "slow": "max_requests_per_s = 2",
+}
+KEYS = {name: os.urandom(16).hex() for name in TENANTS}
+SECRET_WORD = "zanzibarquokka"
+ADMIN_ROUTES = ("event", "seed", "preempt", "fault", "pods", "nodes", "slow", "evict", "notice", "glance")
+IDLE_S = 75 + 10
+LOOPBACK = "0100007F"
+
+Complaints = AsyncIterator[str]
+
+
+async def complete(site: Site, tenant: str, body: Json, **headers: str) -> tuple[int | None, str]:
+    url = site.nodes("scheduler")[0]["url"] + "/v1/completions"
+    return await site.fetch(url, {"max_tokens": 2} | body, bearer(KEYS[tenant]) | headers, within_s=30)
+
+
+def bearer(key: str) -> dict[str, str]:
+    return {"Authorization": "Bearer " + key}
+
+
+async def requests_are_private(site: Site) -> Complaints:
+    """No tenant reads or resumes another's request, even in one cache domain."""
+    body = {"prompt": SECRET_WORD, "stream": True}
+    _, events = await complete(site, "twin-1", body)
+    event_id, request_id = re.findall("id: (.*)", events)[0], re.findall('"id":"(.*?)"', events)[0]
+    for tenant, looked_up, resumed in (("twin-1", 200, 200), ("twin-2", 404, 400), ("ada", 404, 400)):
+        for node in site.nodes("scheduler"):
+            url = f"{node['url']}/v1/requests/{request_id}"
+            if (status := (await site.fetch(url, headers=bearer(KEYS[tenant])))[0]) != looked_up:
+                yield f"{tenant}'s look-up got {status}"
+        if (status := (await complete(site, tenant, body, **{"Last-Event-ID": event_id}))[0]) != resumed:
+            yield f"{tenant}'s resume got {status}"
+
+
+async def caches_are_private(site: Site) -> Complaints:
+    """A prefix is a hit only within its cache domain and salt."""
+    prompt = Random(1).choices(range(1000, 50_000), k=20_000)
+    turns = [("ada", None, False), ("ada", None, True), ("bob", None, False), ("bob", "ada", False)]
+    for tenant, salt, hits in [*turns, ("twin-1", None, False), ("twin-2", None, True)]:
+        _, text = await complete(site, tenant, {"prompt": prompt, "cache_salt": salt})
+        cached = json.loads(text)["usage"]["prompt_tokens_details"]["cached_tokens"]
+        if bool(cached) != hits:
+            yield f"{tenant}, with salt {salt}, had {cached} tokens cached"
+        await asyncio.sleep(1.5)
+
+
+async def tenants_are_limited(site: Site) -> Complaints:
+    """Of twelve requests at once, a tenant gets only its limit, and the others get all."""
+    body = {"prompt": SECRET_WORD, "max_tokens": 100, "ignore_eos": True, "stream": True}
+    for tenant, allowed in (("narrow", 2), ("slow", 2), ("bob", 12)):
+        statuses = [s for s, _ in await asyncio.gather(*(complete(site, tenant, body) for _ in range(12)))]
+        if sorted(statuses, key=str) != [200] * allowed + [429] * (12 - allowed):
+            yield f"{tenant} got {statuses}"
+
+
+async def faults_need_the_operator(site: Site) -> Complaints:
+    """No port takes an order without the operator's key."""
+    for host, port in listeners(site):
+        for route in ADMIN_ROUTES if host == LOOPBACK else ():
+            for headers in ({}, site.key, bearer("")):
+                status, _ = await site.fetch(f"http://127.0.0.1:{port}/admin/{route}", {}, headers, 0.3)
+                if status not in (None, 401, 404, 405):
+                    yield f"port {port} answered {status} to {route}"
+            if status is None:
+                break  # It does not speak HTTP.
+
+
+async def ports_are_bounded(site: Site) -> Complaints:
+    """Every port is on loopback, and hangs up on silence, on half a request and on an endless one."""
+    ports = listeners(site)
+    for host, port in ports:
+        if host != LOOPBACK:
+            yield f"port {port} listens on {host}"
+    head = b"POST /v1/completions HTTP/1.1\r\nHost: a\r\n"
+    abuses = {
+        "silence": b"",
+        "half a head": head,
+        "half a body": head + b"Content-Length: 9\r\n\r\n{",
+        "a 1 MB header": head + b"X: " + b"x" * 2**20 + b"\r\n\r\n",
+        "a 5 MB body": head + b"Content-Length: 5000000\r\n\r\n" + b" " * 5_000_000,
+    }
+    trials = [(port, abuse) for _, port in ports for abuse in abuses]
+    answers = await asyncio.gather(*(until_closed(port, abuses[abuse]) for port, abuse in trials))
+    doors = {int(node["url"].rpartition(":")[2]) for node in site.nodes("scheduler")}
+    statuses = dict(zip(abuses, (b"", b"408", b"408", b"431", b"413"), strict=True))
+    for (port, abuse), answer in zip(trials, answers, strict=True):
+        if answer is None:
+            yield f"port {port} was still open {IDLE_S} s after {abuse}"
+        elif port in doors and answer[9:12] != statuses[abuse]:
+            yield f"port {port} answered {answer[:12]!r} to {abuse}"
+
+
+async def until_closed(port: int, data: bytes) -> bytes | None:
+    reader, writer = await asyncio.open_connection("127.0.0.1", port)
+    try:
+        writer.write(data)
+        return await asyncio.wait_for(reader.read(), IDLE_S)
+    except TimeoutError:
+        return None
+    except OSError:
+        return b""
+    finally:
+        writer.transport.abort()
+
+
+def listeners(site: Site) -> list[tuple[str, int]]:
+    """The kernel's list for the nodes and their supervisor, with hosts in its own spelling."""
+    pids = {node["pid"] for node in site.nodes() if node["pid"]}
+    pids.add(Path(f"/proc/{min(pids)}/stat").read_text().rpartition(")")[2].split()[1])
+    sockets = set()
+    for descriptor in (each for pid in pids for each in Path(f"/proc/{pid}/fd").iterdir()):
+        with suppress(OSError):
+            sockets.add(str(descriptor.readlink()))
+    tables = [table for table in (Path("/proc/net/tcp"), Path("/proc/net/tcp6")) if table.exists()]
+    rows = [line.split() for table in tables for line in table.read_text().splitlines()]
+    found = [row[1].split(":") for row in rows if row[3] == "0A" and f"socket:[{row[9]}]" in sockets]
+    return [(host, int(port, 16)) for host, port in found]
+
+
+async def secrets_are_kept(site: Site) -> Complaints:
+    """No log, trace, metric or disk holds a prompt or a key, even of a request that was refused."""
+    state = site.file.parent
+    for bad in ({"max_tokens": SECRET_WORD}, {"model": SECRET_WORD}, {"stop": [[SECRET_WORD]]}):
+        await complete(site, "ada", {"prompt": SECRET_WORD} | bad)
+    secrets = [SECRET_WORD, *KEYS.values(), site.listing["api_key"], site.listing["operator_key"]]
+    for _, port in listeners(site):  # Parsers like to quote what they could not parse.
+        line = f"GET /?{SECRET_WORD} HTTP/1.1\r\nAuthorization : Bearer {KEYS['ada']}\x01\r\n\r\n"
+        with suppress(TimeoutError):
+            await asyncio.wait_for(until_closed(port, line.encode()), 0.1)
+    await asyncio.sleep(6)  # For traces to be sent.
+    places = {
+        str(path): path.read_bytes() for path in state.rglob("*") if path.is_file() and path != site.file
+    }
+    for node in site.nodes("scheduler", "prefill", "decode"):
+        places[node["name"]] = (await site.fetch(node["url"] + "/metrics"))[1].encode()
+    if not places.get(str(state / "traces")):
+        yield "no trace came, so none was checked"
+    if site.file.stat().st_mode & 0o077:
+        yield "others may read cluster.json"
+    for place, content in places.items():
+        if any(secret.encode() in content for secret in secrets):
+            yield f"{place} holds a secret"
+
+
+async def audit(file: Path, collector_port: int) -> bool:
+    async def collect(request: web.Request) -> web.Response:
+        with file.with_name("traces").open("ab") as traces:
+            traces.write(await request.read())
+        return web.Response()
+
+    site, app, passed = Site(file), web.Application(), True
+    app.router.add_post("/v1/traces", collect)
+    runner = web.AppRunner(app)
+    await runner.setup()
+    await web.TCPSite(runner, "127.0.0.1", collector_port).start()
+    checks = requests_are_private, caches_are_private, tenants_are_limited, faults_need_the_operator
+    async with site.http:
+        for check in (*checks, ports_are_bounded, secrets_are_kept):
+            complaints = [complaint async for complaint in check(site)]
+            passed &= not complaints
+            print("BROKEN" if complaints else "kept  ", check.__doc__, flush=True)
+            for complaint in complaints:
+                print("        ", complaint)
+    await runner.cleanup()
+    return passed
+
+
+def main() -> int:
+    out = Path(tempfile.mkdtemp(prefix="doors-"))
+    tenants = "".join(
+        f'\n[[tenants]]\nname = "{name}"\nkey_sha256 = ["{sha256(KEYS[name].encode()).hexdigest()}"]\n{more}\n'
+        for name, more in TENANTS.items()
+    )
+    (out / "fleet.toml").write_text(LAPTOP.read_text() + tenants)
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        port = probe.getsockname()[1]
+    os.environ.update(OTEL_EXPORTER_OTLP_ENDPOINT=f"http://127.0.0.1:{port}", OTEL_TRACES_SAMPLER_ARG="1")
+    with running(out / "state", ["--fleet", str(out / "fleet.toml")]) as file:
+        passed = asyncio.run(audit(file, port))
+    print(f"VERDICT: {'PASS' if passed else 'FAIL'}. The cluster's files are in {out}.")
+    return not passed
+
+
+if __name__ == "__main__":
+    raise SystemExit(main())
