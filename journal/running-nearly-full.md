@@ -48,3 +48,7 @@ Triage's budget now grows with the share of requests that find no room. On 12 po
 
 Triage now looks at the whole fleet's occupancy, from 1.3. Judged by one region's, it refused 0.7% of requests in a live run
 with 6% of lanes idle.
+
+**Where triage costs.** On `long-documents`, refusing a document's first question only moves its prefill to the second. After an
+overloaded cold start that left hits at 84.3%, against 86.1% with triage off and 85.3% for `llm-d` (12 pods, load 1, all held).
+I first blamed copies recomputed in other regions, and charged rent for them: at 0.5 nothing changed, and at 3 it gained half a point, so it was left out.
