@@ -30,6 +30,7 @@ describes the code as it was when it was written. [The docs](../docs/README.md) 
 
 - [the-http-server](the-http-server.md): a bare protocol, and one loop for all streams.
 - [the-outcome-ledger](the-outcome-ledger.md): one final answer for each request, without a write for each.
+- [wrapping-a-real-engine](wrapping-a-real-engine.md): making a vLLM server look like any other pod.
 - [the-socket-port](the-socket-port.md): what a message costs, and keeping the link's share on real sockets.
 - [membership-without-consumers](membership-without-consumers.md): how seven hundred nodes know of each other.
 - [nats-across-slow-links](nats-across-slow-links.md): making the store's traffic cross the emulated links.
@@ -45,6 +46,8 @@ describes the code as it was when it was written. [The docs](../docs/README.md) 
 
 - [peak-workload](peak-workload.md): what `peak` is made of, and which parts are assumed.
 - [baselines](baselines.md): tuning each published rule until it is at its best.
+- [real-routers-on-our-pods](real-routers-on-our-pods.md): letting other routers drive our pods, fairly.
+- [full-size-live](full-size-live.md): the full fleet as real processes, on 48 machines.
 - [checking-every-token-cheaply](checking-every-token-cheaply.md): comparing every token without drowning the measurement.
 - [the-fault-campaign](the-fault-campaign.md): random faults on small, odd fleets, and what they found.
 - [audit-first](audit-first.md): the promises, checked from outside.
