@@ -57,8 +57,9 @@ def test_a_planted_bug_is_caught(policy, check):
     assert any(breach.startswith(check) for seed in range(100) for breach in run_seed(seed, policy).breaches)
 
 
-def test_replies_that_are_kept_for_ever_are_caught(monkeypatch):
-    monkeypatch.setattr(streams, "_LINGER_S", float("inf"))
+@pytest.mark.parametrize("for_s", [90, float("inf")])
+def test_replies_that_are_kept_too_long_are_caught(monkeypatch, for_s):
+    monkeypatch.setattr(streams, "_LINGER_S", for_s)
     assert "keeps replies" in run_seed(0).breaches[0]
 
 

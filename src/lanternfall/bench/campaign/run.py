@@ -77,13 +77,27 @@ def _held(stage: Stage) -> list[str]:
 
 
 def _lingering(stage: Stage) -> list[str]:
-    """Pods keep replies for a while, for resumes. Their clocks are put forward rather than waited for."""
-    for host, _ in stage.world.pods():
-        host.skew_s += _DRAINS_WITHIN_S
-    stage.run_for(USAGE_INTERVAL_S)
-    return [
-        f"leaked: {host.me.name} keeps replies" for host, pod in stage.world.pods() if pod.streams.lingering
-    ]
+    """Pods keep replies for a while, for resumes. Their clocks are put forward rather than waited for.
+
+    An offer that lay on a dead link can start a reply after that jump. It gets one jump of its own, and no more.
+    """
+    for _ in range(2):
+        before = _kept_replies(stage)
+        for host, _pod in stage.world.pods():
+            host.skew_s += _DRAINS_WITHIN_S
+        stage.run_for(USAGE_INTERVAL_S)
+        after = _kept_replies(stage)
+        if not after or after & before:
+            break
+    return [f"leaked: {name} keeps replies" for name in sorted({name for name, _, _ in after})]
+
+
+def _kept_replies(stage: Stage) -> set[tuple[str, str, float]]:
+    return {
+        (host.me.name, request, until_s)
+        for host, pod in stage.world.pods()
+        for request, (until_s, _, _) in pod.streams.lingering.items()
+    }
 
 
 @contextmanager
