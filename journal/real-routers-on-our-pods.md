@@ -31,3 +31,6 @@ stopped the series. That mode needs a quiet machine. The routers were not tuned,
 
 **Why steps.** A search for the highest held rate takes some five runs for each of 30 cells. One rising run gives a
 ranking in two minutes, at the price of figures too high to compare with a ten-minute run's.
+
+**A tool's own slip.** guidellm once reported 199 of 200 requests, with the last still listed as in progress and no error. Its
+test allows that one, and counts all 200 at the scheduler instead.

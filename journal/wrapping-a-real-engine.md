@@ -29,3 +29,4 @@ Wrapping pods, schedulers and engines were each killed and paused, eight faults 
 completed exactly and 97 were refused; 356 resumed; none was wrong or lost, and no job was left behind. Only 1,642 were
 good. A frozen engine was still given work until its 5 s health check timed out, so a pod now closes after 1 s
 without an answer.
+The same run on the later code, which had other changes too, gave 2,064 good and 38 refused, again with none wrong or lost.
