@@ -1,7 +1,7 @@
 """A pod: `Jobs` bring contexts into memory, `Streams` decode them, and this puts the two together."""
 
 from lanternfall.model.blocks import blocks_for
-from lanternfall.model.messages.control import Drain, Prices, Usage
+from lanternfall.model.messages.control import NOTICE_DRAIN_S, Drain, Prices, Usage
 from lanternfall.model.node import Charter, Port
 from lanternfall.pod.admission import Admission
 from lanternfall.pod.jobs import Jobs
@@ -12,7 +12,6 @@ from lanternfall.pod.retention import LearnedRetention, Retention
 from lanternfall.pod.shares import ROW_BYTES
 from lanternfall.pod.streams import Streams
 
-_DRAIN_TAKES_S = 30.0  # Ample: streams move in seconds, and no prefill is promised later than this.
 _MOVING_TAKES_S = 12.0
 
 
@@ -90,7 +89,7 @@ class Pod(Rack):
         self._next_role, self._leaving = drain.then_role, drain.then_role is None
         self.empty_by_s = self.port.now_s() + drain.within_s
         # A long notice covers the replacement's boot, so most of it is worth working through.
-        works_for_s = max(drain.within_s - _DRAIN_TAKES_S, 0.0) if drain.term == 0 else 0.0
+        works_for_s = max(drain.within_s - NOTICE_DRAIN_S, 0.0) if drain.term == 0 else 0.0
         self.port.call_at(self.port.now_s() + works_for_s, self._close)
         # Most streams end within a notice. Moving them sooner would only load pods that are already short.
         keeps_for_s = max(drain.within_s - _MOVING_TAKES_S, 0.0) if drain.term == 0 else 0.0

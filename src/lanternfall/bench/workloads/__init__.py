@@ -10,6 +10,7 @@ from lanternfall.bench.workloads.others import (
     light,
     long_documents,
     short_chats,
+    surge,
     tool_loops,
 )
 from lanternfall.bench.workloads.peak import peak
@@ -25,6 +26,7 @@ WORKLOADS: dict[str, Callable[[Setting], Scenario]] = {
     "tool-loops": tool_loops,
     "flash-crowd": flash_crowd,
     "flex-batch": flex_batch,
+    "surge": surge,
     "light": light,
     "herding": herding,
     "stale-directory": stale_directory,

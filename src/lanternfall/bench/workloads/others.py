@@ -103,6 +103,19 @@ def flex_batch(setting: Setting) -> Scenario:
     return _blend(setting, chat, (_BATCH, skewed_rates(setting, 3000)))
 
 
+def surge(setting: Setting) -> Scenario:
+    """`peak`, with 60% more for the first 50 s. So the second minute is scored from 10 s after it ends."""
+    chat, more = chat_mix(setting), skewed_rates(setting, 0.6 * REQUESTS_PER_S)
+    return _blend(
+        setting,
+        (chat, skewed_rates(setting, REQUESTS_PER_S)),
+        (
+            replace(chat, name="surge", follow_up_odds=0),
+            lambda region, at_s: more(region, at_s) * (0 <= at_s - setting.warmup_s < 50),
+        ),
+    )
+
+
 def light(setting: Setting) -> Scenario:
     """`peak`'s prompts at a thirtieth of its rate, with short replies and calm links: for a first try."""
     mix = replace(chat_mix(setting), reply_tokens=LogNormal(80, 0.6, 4, 150))
