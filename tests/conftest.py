@@ -7,11 +7,16 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
+from hypothesis import HealthCheck, settings
 
 from lanternfall.cluster.handle import Cluster
 from lanternfall.model.fleet import Fleet
 from lanternfall.model.fleets import load_fleet
 from tests.planning import NEXT_TEST
+
+# By default an example fails if it takes 0.2 s, as any may on a busy machine.
+settings.register_profile("patient", deadline=None, suppress_health_check=[HealthCheck.too_slow])
+settings.load_profile("patient")
 
 
 @pytest.fixture(autouse=True)

@@ -38,12 +38,15 @@ def test_a_trace_with_faults_leaves_a_history_that_passes_the_check(tmp_path):
     assert start("check history", tmp_path).wait() == 0
 
 
-def test_shards_merge_into_one_result(cluster, tmp_path):
+def test_shards_merge_into_one_result(cluster, tmp_path, capfd):
     write_lines(tmp_path / "trace", trace(11))
-    start_at = time.time() + 45  # Both must be ready by then, which took 16 s on two busy cores.
-    shared = f"bench --trace trace --cluster {cluster.path} --start-at {start_at}"
-    shards = [start(f"{shared} --shard {n}/2 --json part-{n}", tmp_path) for n in range(2)]
-    assert [shard.wait() for shard in shards] == [0, 0]
+    for lead_s in (20, 60, 120):  # On busy cores getting ready has taken a minute. A late shard says so.
+        shared = f"bench --trace trace --cluster {cluster.path} --start-at {time.time() + lead_s}"
+        shards = [start(f"{shared} --shard {n}/2 --json part-{n}", tmp_path) for n in range(2)]
+        statuses = [shard.wait() for shard in shards]
+        if 1 in statuses or "--start-at passed" not in capfd.readouterr().err:
+            break
+    assert statuses == [0, 0]
     assert start("merge part-0", tmp_path).wait() == 2
     assert start("merge part-1 part-0 --json whole", tmp_path).wait() == 0
     assert json.loads((tmp_path / "whole").read_text())["offered"] == 11

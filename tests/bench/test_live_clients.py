@@ -1,6 +1,7 @@
 """The live client against a scripted scheduler, so that each verdict is shown to be reachable."""
 
 import asyncio
+import gc
 import json
 from random import Random
 from time import monotonic
@@ -82,6 +83,7 @@ async def test_verdict(speech, scripts, verdict):
     schedulers = [(f"http://127.0.0.1:{runner.addresses[0][1]}", "us-east")]
     judge, ended = Judge(speech, FLEET.default_profile, 0, None), asyncio.Queue()
     clients = Clients(FLEET, schedulers, [], {"tenant": "key"}, None, Random(0), ended.put_nowait)
+    gc.disable()  # As the load generator does. A pause here would be blamed on the scheduler.
     clients.send(call, speech.body(call), monotonic())
     judge.judge(await ended.get())
     await runner.cleanup()
