@@ -2,6 +2,7 @@
 
 import gc
 import logging
+import os
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from pathlib import Path
@@ -17,6 +18,7 @@ from tests.planning import NEXT_TEST
 # By default an example fails if it takes 0.2 s, as any may on a busy machine.
 settings.register_profile("patient", deadline=None, suppress_health_check=[HealthCheck.too_slow])
 settings.load_profile("patient")
+os.environ.update(no_proxy="*", NO_PROXY="*")  # Every server here is on this machine.
 
 
 @pytest.fixture(autouse=True)
