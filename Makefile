@@ -24,7 +24,7 @@ demo: setup
 # Later versions are timed against journal/baseline.md with this, so its workload and scoring stay as they are.
 bench: setup
 	$(BIN)/lanternfall bench --fleet lanternfall --scale 0.05 --workload peak --load 0.7 \
-		--warmup 30 --seconds 90 --seed 1
+		--warmup 30 --seconds 90 --seed 1 --processes 3
 
 lint: setup
 	$(BIN)/ruff format --check .

@@ -48,6 +48,7 @@ describes the code as it was when it was written. [The docs](../docs/README.md) 
 - [baselines](baselines.md): tuning each published rule until it is at its best.
 - [real-routers-on-our-pods](real-routers-on-our-pods.md): letting other routers drive our pods, fairly.
 - [full-size-live](full-size-live.md): the full fleet as real processes, on 48 machines.
+- [baseline](baseline.md): the commit that later versions are timed against.
 - [checking-every-token-cheaply](checking-every-token-cheaply.md): comparing every token without drowning the measurement.
 - [the-fault-campaign](the-fault-campaign.md): random faults on small, odd fleets, and what they found.
 - [audit-first](audit-first.md): the promises, checked from outside.
