@@ -108,6 +108,22 @@ def test_the_meter_catches_senders_that_skip_their_pacers(monkeypatch):
     assert storm(0, 0.15, seconds=10).violations
 
 
+def test_a_pacer_keeps_to_its_own_allowance():
+    """The storm cannot tell: idle senders leave room in the share for four times as much."""
+    rig = Rig(two_regions(1, reserved_gbps=0.15))
+    fleet, host = rig.cluster.charter.fleet, rig.cluster.add("a-scheduler-0", "scheduler", "a", Node)
+    allowance, sent_s = Shares(fleet, fleet.links[0]).allowance("scheduler"), []
+    pacer = Pacer(host, fleet, "b", lambda: sent_s.append(rig.now_s))
+    rig.run(3)
+    for _ in range(300):
+        for _ in range(100):
+            pacer.send(10_000)
+        rig.run(0.01)
+    peak_bytes = 10_000 * max(sum(from_s <= at_s <= from_s + 1 for at_s in sent_s) for from_s in sent_s)
+    # One burst is held back, for a sender that is frozen with it in hand.
+    assert 0.9 < peak_bytes / (allowance.bytes_per_s - allowance.burst_bytes) <= 1
+
+
 def test_the_longest_prompts_pass_in_order_on_the_narrowest_link_and_the_queue_is_bounded():
     rig = Rig(two_regions(1, reserved_gbps=0.1))
     host = rig.cluster.add("a-scheduler-0", "scheduler", "a", Node)
