@@ -32,7 +32,10 @@ class FleetClock:
 
     @property
     def has_heard_most(self) -> bool:
-        return bool(self._epochs_s) and 2 * len(self._epochs_s) > len(self._others())
+        others = len(self._others())
+        if not others:  # It may just not have read the membership yet.
+            return sum(region.schedulers for region in self._node.charter.fleet.regions) <= 1
+        return 2 * len(self._epochs_s) > others
 
     def ask(self) -> None:
         self._node.port.broadcast(self._others(), AskTime(time.monotonic()))

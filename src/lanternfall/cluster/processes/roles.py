@@ -79,8 +79,7 @@ async def _run(setup: Setup, spec: Spec, line: Line) -> None:
         return
     seating.result()
     run = _run_scheduler if spec.role == "scheduler" else _run_behind_admin_door
-    async with _meanwhile(_report_ready(station, line)):
-        await run(setup, station, line, stopping)
+    await run(setup, station, line, stopping)
     log.info("stopped")
 
 
@@ -93,7 +92,9 @@ async def _run_scheduler(setup: Setup, station: Station, line: Line, stopping: S
         await door.get_in_touch()
         await door.start(site.bind_host, site.http_port, site.tls.for_http if site.tls else None)
         quieten_collector()
-        await door.drain(await stopping)
+        async with _meanwhile(_report_ready(station, line)):
+            within_s = await stopping
+        await door.drain(within_s)
 
 
 async def _run_behind_admin_door(setup: Setup, station: Station, line: Line, stopping: Stopping) -> None:
@@ -119,7 +120,11 @@ async def _run_behind_admin_door(setup: Setup, station: Station, line: Line, sto
     REGISTRY.register(CoreMetrics(node))
     if isinstance(node, Controller):
         door.offer("snapshot", node.snapshot)
-    async with station.running(node), door.open(station.site.http_port), _meanwhile(*duties):
+    async with (
+        station.running(node),
+        door.open(station.site.http_port),
+        _meanwhile(*duties, _report_ready(station, line)),
+    ):
         quieten_collector()
         within_s = await stopping
         if isinstance(node, Pod | EnginePod) and within_s > _MOVES_S:
