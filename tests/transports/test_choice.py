@@ -83,8 +83,9 @@ def test_streaming_beats_shipping_by_the_overlap_that_the_model_predicts(start_c
     took_s = {}
     for policy, transport in (("lanternfall", "stream"), ("ship-only", "ship")):
         cluster = started(start_cluster, policy=policy)
-        runs = [serve(cluster, prompt_of(LONG_TOKENS, seed)) for seed in range(2)]
-        assert [record["transport"] for record, _, _ in runs] == [transport] * 2
+        # A busy machine only adds time, so the best of several is the time that the model speaks of.
+        runs = [serve(cluster, prompt_of(LONG_TOKENS, seed)) for seed in range(5)]
+        assert {record["transport"] for record, _, _ in runs} == {transport}
         took_s[transport] = min(seconds for _, seconds, _ in runs)
         cluster.stop()
     # The crossing is the longer of the two, and it can start once the first quarter of the layers exists.
