@@ -60,7 +60,7 @@ Someone who had written none of them compared each with its old self.
 |---|---|---|
 | `tests/sim/test_faults.py` ran without a controller | No. One test needed that, since a controller rightly ends a drained pod early, but all five lost it | Four have it back. A new one has the pod gone by its notice, and replaced once, under a controller |
 | Leaks are judged once late messages have landed | Nearly. The wait is right, but it also moved the 60 s limit up to 3 s later | The limit counts from the last client's end again |
-| Only the replies kept at that moment had to go | No. A reply that was kept later, or whose expiry was renewed, escaped | No reply may remain, as at first. 600 of 600 seeds pass |
+| Only the replies kept at that moment had to go | No. A reply that was kept later, or whose expiry was renewed, escaped | No reply may remain. That passed 600 seeds, but an offer on a nearly dead link can start a reply during the check, so such a reply gets one term of its own. Checked again: a reply kept for 90 s is caught |
 | With forgeries, a refused message is dropped | No. Calling it a crash was wrong, but every decoding error was excused, and the runtime drops the whole connection, not one message | Only a number out of range is excused, and its sender hears that the peer is down. In 40 seeds that was 69 messages, 63 of them from a controller that had been told a term of 2^63 - 1 |
 | The live generator judges 5 ms at a time | Yes. Verdicts rest on times noted as bytes arrive, and the run cannot end with one unjudged | Unchanged |
 | The live leader test strikes the leader itself | Stricter there, but it no longer killed or froze every controller at once, and its notice grew from 20 s to 25 s | The notice is 20 s, and the old test stands beside the new |
