@@ -52,3 +52,11 @@ with 6% of lanes idle.
 **Where triage costs.** On `long-documents`, refusing a document's first question only moves its prefill to the second. After an
 overloaded cold start that left hits at 84.3%, against 86.1% with triage off and 85.3% for `llm-d` (12 pods, load 1, all held).
 I first blamed copies recomputed in other regions, and charged rent for them: at 0.5 nothing changed, and at 3 it gained half a point, so it was left out.
+
+The budget first grew by 8 times the share that found no room. That left us 4% behind `llm-d` on `tool-loops`, because more of
+the conversations refused during the cold start were still coming back cold. At 3 times, deep overload is much the same (75.1% good
+against 75.9%), `peak` at its limit is unchanged (99.1% both), and `tool-loops` holds the load that `llm-d` does.
+
+**The return from an overload** (`surge`, 24 pods, seed 11, with the factor at 8). For 50 s about 1,800 requests a second came, 1.5 times
+goodput, and 1,565–1,648 a second were good: more than goodput, since the costly ones were refused. In the three ten-second spans after it
+ended, 95.3%, 99.1% and 99.7% were good. No accepted stream failed.

@@ -32,6 +32,6 @@ def test_a_full_fleet_turns_away_only_the_coldest_long_prompts_and_never_starves
 
 
 def test_when_requests_find_no_room_anyway_more_of_the_coldest_are_turned_away():
-    refused = turned_away(occupancy=2.0, no_room_share=0.04)
+    refused = turned_away(occupancy=2.0, no_room_share=0.1)
     assert 0.15 * 4000 < len(refused) < 0.4 * 4000
     assert all(tokens == 30_000 for tokens, _ in refused)

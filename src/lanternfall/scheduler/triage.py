@@ -18,7 +18,7 @@ _SATURATED_OCCUPANCY = 1.3
 _BAND_SHARE, _OVERALL_SHARE = 0.035, 0.008  # The most that is refused in this way while nothing else is.
 _MOST_SAVED = 4.0  # Refusals, in a budget that has not been spent.
 _COSTLY = 5.0  # Times the mean. Refusing anything cheaper would cost about as many requests as it saved.
-_OVERLOAD_GAIN, _MOST_OVERLOAD = 8.0, 0.7  # The further share, for each share that finds no room.
+_OVERLOAD_GAIN, _MOST_OVERLOAD = 3.0, 0.7  # The further share, for each share that finds no room.
 _MEMORY = 400  # Requests.
 
 
