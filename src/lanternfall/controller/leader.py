@@ -64,9 +64,7 @@ class Leader:
             return
         now_s = self._port.now_s()
         state = self.state
-        if (
-            state.account != listing.account
-        ):  # As after a second `up`: the store is old, but the pods are new.
+        if state.account != listing.account:  # As after a second `up`: an old store, but new pods.
             state = State(state.term, account=listing.account)
             self._survey = Survey(self._fleet, self._telemetry, self._roster, {})
         self._survey.note_refusals(now_s, listing)
