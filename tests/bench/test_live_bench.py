@@ -44,7 +44,8 @@ def test_shards_merge_into_one_result(cluster, tmp_path, capfd):
         shared = f"bench --trace trace --cluster {cluster.path} --start-at {time.time() + lead_s}"
         shards = [start(f"{shared} --shard {n}/2 --json part-{n}", tmp_path) for n in range(2)]
         statuses = [shard.wait() for shard in shards]
-        if 1 in statuses or "--start-at passed" not in capfd.readouterr().err:
+        late = capfd.readouterr().err.count("--start-at passed")
+        if not late or sorted(statuses) != [0] * (2 - late) + [2] * late:  # Only lateness earns another try.
             break
     assert statuses == [0, 0]
     assert start("merge part-0", tmp_path).wait() == 2

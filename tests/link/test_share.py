@@ -22,7 +22,7 @@ def filler(size_bytes):
     return LinkAsk(0, "x" * size_bytes, 0, 0.0, 0.0)
 
 
-def storm(seed, reserved_gbps, seconds=90):
+def storm(seed, reserved_gbps, seconds=90, cache_only=False):
     """Floods a link faster than its share, while nodes freeze and die and the store comes and goes."""
     rig, rng = Rig(two_regions(4 * reserved_gbps, reserved_gbps), seed), Random(seed)
     cluster = rig.cluster
@@ -33,7 +33,7 @@ def storm(seed, reserved_gbps, seconds=90):
     for step in range(seconds * 5):
         rig.send(reserved_gbps * GB / 16, within_s=rng.uniform(2, 30), pod=rng.randrange(8))
         for host in list(cluster.hosts.values()):
-            if host.me.region == "a" and host.me.role != "link" and host.running:
+            if host.me.region == "a" and host.me.role != "link" and host.running and not cache_only:
                 for _ in range(2):
                     host.send("b-pod-1", prompt if host.me.role == "scheduler" else tokens)
         host = rng.choice([host for host in cluster.hosts.values() if host.me.region == "a"])
@@ -53,7 +53,8 @@ def storm(seed, reserved_gbps, seconds=90):
             cluster.add("a-scheduler-0", "scheduler", "a", Node)
         rig.run(0.2)
         assert len(rig.owners()) <= 1
-    salvo(rig, reserved_gbps)
+    if not cache_only:
+        salvo(rig, reserved_gbps)
     return rig.link.reading()
 
 
@@ -87,6 +88,18 @@ def test_the_share_holds_through_pauses_failover_and_store_loss(seed, reserved_g
     assert reading.peak_bytes_per_s > 0.75 * Shares(fleet, fleet.links[0]).leased_bytes_per_s
 
 
+def cache_peak_of_leased(seed, reserved_gbps):
+    """With the other senders silent, a gate that overspends cannot hide in the room that they leave."""
+    fleet = two_regions(1, reserved_gbps)
+    peak_bytes_per_s = storm(seed, reserved_gbps, cache_only=True).peak_bytes_per_s
+    return peak_bytes_per_s / Shares(fleet, fleet.links[0]).leased_bytes_per_s
+
+
+@pytest.mark.parametrize(("seed", "reserved_gbps"), [row[:2] for row in STORMS])
+def test_cache_keeps_to_the_leased_part_through_the_same_storms(seed, reserved_gbps):
+    assert 0.5 < cache_peak_of_leased(seed, reserved_gbps) <= 1
+
+
 def test_the_meter_catches_a_gate_that_does_not_pace(monkeypatch):
     monkeypatch.setattr(Pace, "take", lambda *_: None)
     assert storm(1, 0.4, seconds=10).violations
@@ -99,7 +112,8 @@ def test_the_meter_catches_a_gate_that_paces_to_the_whole_share(monkeypatch):
 
     rightly = Pace.__init__
     monkeypatch.setattr(Pace, "__init__", to_the_whole_share)
-    # Such a gate is only just over the share, so whether any one storm shows it is luck.
+    assert all(cache_peak_of_leased(seed, reserved_gbps) > 1 for seed, reserved_gbps, _ in STORMS)
+    # It still fills only 90% of the share, so on the wider links the other senders only just take it over.
     assert sum(storm(seed, reserved_gbps).violations > 0 for seed, reserved_gbps, _ in STORMS) >= 2
 
 

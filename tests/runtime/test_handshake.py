@@ -69,3 +69,12 @@ def test_a_release_that_still_speaks_the_old_version_is_let_in(monkeypatch):
     older = Handshake(b"the key", BOB)
     tell(older, tell(newer, tell(older, hello)))
     assert (newer.peer, older.peer) == (BOB, ANN)
+
+
+def test_a_release_that_still_speaks_the_old_version_lets_the_old_one_in(monkeypatch):
+    older = Handshake(b"the key", ANN, "bob")
+    hello = older.opening()
+    monkeypatch.setattr(handshake, "VERSION", handshake.VERSION + 1)
+    newer = Handshake(b"the key", BOB)
+    tell(newer, tell(older, tell(newer, hello)))
+    assert (older.peer, newer.peer) == (BOB, ANN)
