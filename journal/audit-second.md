@@ -84,3 +84,13 @@ Replies kept for 90 s or for ever are still caught.
 |---|---|---|---|
 | `735427f` | 10,000 seeds, simulated | 872,367, 82,962, 138,809 | **Fail**: seed 4138, above |
 | `8c54214` | The same, with the replaced check | The same | Pass |
+| `ed7324c` | 30 minutes, a fault every 10 s, seed 1, as the first | 21,977, 10,961, 184 | Pass, on its only run |
+| `7565822` | 240 s, every 5 s | 3,226, 1,533, 48 | Pass |
+
+In the 30 minutes, the two schedulers that lived throughout went 203, 248, 248, 249, 249 MB and 202, 251, 251, 251, 251 MB
+by quarters. No decode pod, controller or store lived over 380 s, so their trend is still unknown, and stores grew by 2
+to 4 MB a minute in the short runs.
+
+The only cases excused were 243 outcomes in the long run and 83 in the short one. Each was on a scheduler's disk that
+was wiped before the store could have it, as documented. Most of those clients saw a complete reply, and the ledger says
+`failed`.
