@@ -11,6 +11,9 @@ The aims, on `day`: 30% fewer dollars per good request than `fixed`, 20% fewer t
 
 So the first aim is met only on a calm market, and the other two are missed.
 
+The simulator, later, on a whole hour at scale 0.05 and 0.44 (seed 0): 27% below `fixed`, 22% below the best baseline that held, and 38% above
+hindsight. Runs at scale 0.1 were stopped, since each needs two hours of a core.
+
 ## Why
 
 On average 32.4 pods of work are served by 42.3 rented (fluid, 0.44). About 1.4 are lanes that cannot be filled, about 2 are booting or
@@ -67,7 +70,7 @@ With each pod's fate a separate coin toss, seed 0 took 13 of `fixed`'s 48 pods w
 only a few pods to the same events. So the toss, not the sizer, decided the comparison, and it added variance to fractions that were already measured outcomes. A reclaim now takes its
 fraction, rounded at random. Those runs were stopped a fifth of the way through. **This too was changed after it hurt.**
 
-The one complete simulated comparison so far (scale 0.05, 17 minutes, 0.06) had `dpp` 40% below `fixed` and 18% below `threshold`, but one minute at
+The first complete simulated comparison (scale 0.05, 17 minutes, 0.06) had `dpp` 40% below `fixed` and 18% below `threshold`, but one minute at
 94.8% when two of its 20 pods were preempted on a steep ramp, so not held. It changed direction within five minutes four times in six regions.
 
 ## Worth trying
