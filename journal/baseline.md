@@ -17,8 +17,8 @@ turn on an otherwise idle 32-core machine. All six were held, with nothing wrong
 So the later commit is quicker to a first token and no cheaper in CPU; tracing, logs and metrics were added in between.
 A fixed fleet at a fixed load costs the same whatever the policy, so dollars move only with goodput.
 
-**Goodput** is not something that this run can show. Simulated on the same 24 pods, seed 1, the baseline's policy held load 0.92
-(1,149 requests a second) and failed 0.96. `bf78c27`'s predecessors held 0.97 (1,209) and failed 1.0.
+**Goodput** is not something that this run can show. Simulated on the same 24 pods, seed 1, the policy as it stood minutes before the baseline held load 0.92
+(1,149 requests a second), and minutes after it failed 0.96; the commit itself was not searched. `bf78c27`'s predecessors held 0.97 (1,209) and failed 1.0.
 
 The arrivals depend on how many processes generate them, and that default had changed between the two commits, so they
 were offered 78,552 and 78,458 requests. `make bench` now fixes it at three, as the baseline had.
