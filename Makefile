@@ -4,7 +4,7 @@ UV := .tools/bin/uv
 
 .PHONY: peers test-real setup demo bench lint test lock
 
-setup: .venv/installed
+setup: .venv/built
 
 $(UV):
 	$(PYTHON) -m venv .tools
@@ -14,7 +14,12 @@ $(UV):
 .venv/installed: requirements.txt pyproject.toml | $(UV)
 	$(UV) venv --quiet --allow-existing --python .tools/bin/python .venv
 	$(UV) pip install --quiet --python .venv --compile-bytecode --require-hashes -r requirements.txt
-	$(UV) pip install --quiet --python .venv --no-deps -e .
+	touch $@
+
+# Old modules go first: if the build then fails, for want of a compiler say, the Python twins run.
+.venv/built: .venv/installed setup.py $(wildcard src/lanternfall/native/*.[ch])
+	rm -f src/lanternfall/native/*.so
+	$(UV) pip install --quiet --python .venv --no-deps --reinstall -e .
 	$(BIN)/python -m compileall -q src
 	touch $@
 

@@ -1,9 +1,10 @@
 # One image for every role, the store included. From the repository's root:
 #     docker build -f deploy/Dockerfile -t lanternfall:0.1.0 .
-FROM python:3.11-slim-bookworm AS build
+# The full image has the C compiler that the native modules need; the final one does without.
+FROM python:3.11-bookworm AS build
 RUN pip install --no-cache-dir uv==0.14.0
 WORKDIR /source
-COPY pyproject.toml requirements.txt README.md ./
+COPY pyproject.toml setup.py requirements.txt README.md ./
 COPY src src
 # As constraints, the lock file pins what is needed to serve without bringing the development tools.
 RUN uv venv /opt/lanternfall \

@@ -1,0 +1,12 @@
+"""Compiles `native/NAME.c` as `lanternfall.native._NAME`. Where that fails, the Python twins run instead."""
+
+from pathlib import Path
+
+from setuptools import Extension, setup
+
+setup(
+    ext_modules=[
+        Extension(f"lanternfall.native._{source.stem}", [source.as_posix()], optional=True)
+        for source in sorted(Path("src/lanternfall/native").glob("*.c"))
+    ]
+)
