@@ -4,6 +4,9 @@
 
 The SDK is handed only whole events, and only up to one with an id, so it cannot tell where one connection
 ended and the next began. `Journey` decides everything; the two transports only wait in their own ways.
+
+Any exception from the layers below counts as a broken connection. They promise `TransportError`, but a peer that
+dies at the wrong moment gets others through: under uvloop, an `AttributeError` if it is just after connecting.
 """
 
 import asyncio
@@ -84,7 +87,7 @@ class Journey:
             self._timeout["read"] = self._patience.silence_s  # Looked up again when the body is first read.
         return True
 
-    def move_on(self, error: httpx2.TransportError | None = None) -> float:
+    def move_on(self, error: Exception | None = None) -> float:
         """Chooses the next scheduler, and says how long to wait first. Raises if it is time to give up."""
         count, now_s = len(self._schedulers.urls), time.monotonic()
         if not self._failures:
@@ -97,7 +100,9 @@ class Journey:
             if self._begun
             else self._failures >= count
         ):
-            raise error or httpx2.ReadError("no scheduler would resume the stream")
+            if isinstance(error, httpx2.TransportError):
+                raise error
+            raise httpx2.ReadError("no scheduler would take the request") from error
         return 0.0 if self._failures % count else random.uniform(0.1, 0.5)
 
     def sift(self, data: bytes) -> bytes:
@@ -108,7 +113,7 @@ class Journey:
             fields = dict(line.partition(b": ")[::2] for line in event.split(b"\n"))
             said = fields.get(b"data", b"")
             failed = said.startswith(b'{"error"')
-            if failed and json.loads(said)["error"]["code"] == "scheduler_draining":
+            if failed and json.loads(said)["error"].get("code") == "scheduler_draining":
                 break  # The response ends here, and so looks like any other that was cut short.
             self._unconfirmed += event + b"\n\n"
             self.over = self.over or failed or said == b"[DONE]"
@@ -139,12 +144,12 @@ class ResumingTransport(httpx2.BaseTransport):
         while True:
             try:
                 response = self._inner.handle_request(journey.next_request())
-            except httpx2.TransportError as error:
+            except Exception as error:
                 time.sleep(journey.move_on(error))
                 continue
             if journey.takes(response):
                 return response
-            response.close()
+            _close(response)
             time.sleep(journey.move_on())
 
     def close(self) -> None:
@@ -175,12 +180,12 @@ class AsyncResumingTransport(httpx2.AsyncBaseTransport):
         while True:
             try:
                 response = await self._inner.handle_async_request(journey.next_request())
-            except httpx2.TransportError as error:
+            except Exception as error:
                 await asyncio.sleep(journey.move_on(error))
                 continue
             if journey.takes(response):
                 return response
-            await response.aclose()
+            await _aclose(response)
             await asyncio.sleep(journey.move_on())
 
     async def aclose(self) -> None:
@@ -208,17 +213,16 @@ class _Events(httpx2.SyncByteStream):
 
     def __iter__(self) -> Iterator[bytes]:
         while self.response.status_code == 200:
-            with suppress(httpx2.TransportError):
-                yield from filter(None, map(self.journey.sift, self.response.iter_raw()))
+            yield from filter(None, map(self.journey.sift, _until_broken(self.response)))
             self.close()
             if self.journey.over:
                 return
             time.sleep(self.journey.move_on())
             self.response = self.transport.reach(self.journey)
-        yield _refusal_event(self.response.read())
+        yield _refusal_event(b"".join(_until_broken(self.response)))
 
     def close(self) -> None:
-        self.response.close()
+        _close(self.response)
 
 
 @dataclass
@@ -229,19 +233,39 @@ class _AsyncEvents(httpx2.AsyncByteStream):
 
     async def __aiter__(self) -> AsyncIterator[bytes]:
         while self.response.status_code == 200:
-            with suppress(httpx2.TransportError):
-                async for data in self.response.aiter_raw():
-                    if events := self.journey.sift(data):
-                        yield events
+            async for data in _auntil_broken(self.response):
+                if events := self.journey.sift(data):
+                    yield events
             await self.aclose()
             if self.journey.over:
                 return
             await asyncio.sleep(self.journey.move_on())
             self.response = await self.transport.reach(self.journey)
-        yield _refusal_event(await self.response.aread())
+        yield _refusal_event(b"".join([data async for data in _auntil_broken(self.response)]))
 
     async def aclose(self) -> None:
-        await self.response.aclose()
+        await _aclose(self.response)
+
+
+def _until_broken(response: httpx2.Response) -> Iterator[bytes]:
+    with suppress(Exception):
+        yield from response.iter_raw()
+
+
+async def _auntil_broken(response: httpx2.Response) -> AsyncIterator[bytes]:
+    with suppress(Exception):
+        async for data in response.aiter_raw():
+            yield data
+
+
+def _close(response: httpx2.Response) -> None:
+    with suppress(Exception):
+        response.close()
+
+
+async def _aclose(response: httpx2.Response) -> None:
+    with suppress(Exception):
+        await response.aclose()
 
 
 def _asks_for_stream(request: httpx2.Request) -> bool:

@@ -1,6 +1,8 @@
 import asyncio
 import time
+from functools import partialmethod
 
+import httpx2
 import openai
 import pytest
 
@@ -137,3 +139,51 @@ async def test_the_client_raises_rather_than_end_short(rig, read, mishap):
         rig.kill(site)
     with pytest.raises(openai.APIError):
         await reading
+
+
+@pytest.mark.parametrize("read", [read_sync, read_async])
+@pytest.mark.parametrize("step", ["connect", "read", "close"])
+async def test_the_client_resumes_whatever_a_dying_connection_raises(rig, read, step, monkeypatch):
+    """As anyio does under uvloop, if the peer resets a connection just after accepting it."""
+    dying, other = await rig.start("a", stepping=True), await rig.start("b")
+    said, raised = [], []
+
+    def fail_once():
+        if not raised:
+            raised.append(step)
+            raise AttributeError("'NoneType' object has no attribute 'getpeername'")
+
+    def spoil(kind, name, spoiled):
+        monkeypatch.setattr(kind, name, partialmethod(spoiled, getattr(kind, name)))
+
+    def at_once(self, real, *arguments):
+        fail_once()
+        return real(self, *arguments)
+
+    def instead_of_the_reset(self, real, *arguments):
+        try:
+            yield from real(self, *arguments)
+        except httpx2.TransportError:
+            fail_once()
+
+    async def instead_of_the_reset_async(self, real, *arguments):
+        try:
+            async for data in real(self, *arguments):
+                yield data
+        except httpx2.TransportError:
+            fail_once()
+
+    if step == "read":
+        spoil(httpx2.Response, "iter_raw", instead_of_the_reset)
+        spoil(httpx2.Response, "aiter_raw", instead_of_the_reset_async)
+    reading = asyncio.create_task(read([dying.url, other.url], said, Patience(silence_s=100)))
+    await eventually(lambda: said)
+    if step == "connect":
+        spoil(httpx2.HTTPTransport, "handle_request", at_once)
+        spoil(httpx2.AsyncHTTPTransport, "handle_async_request", at_once)
+    elif step == "close":
+        spoil(httpx2.Response, "close", at_once)
+        spoil(httpx2.Response, "aclose", at_once)
+    rig.kill(dying)
+    await reading
+    assert raised and "".join(said) == TOKENIZER.decode(expected([1, 2, 3], 20))

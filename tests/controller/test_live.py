@@ -49,6 +49,7 @@ class Clients:
 
     def __init__(self, cluster):
         self.cluster, self.per_s, self.outcomes = cluster, 0, Counter()
+        self.breaks = []  # What became of each request that was broken.
         self._alphabet, self._rng = load_tokenizer(None).alphabet, Random(0)
 
     async def run(self):
@@ -73,7 +74,13 @@ class Clients:
         tokens = [t for event in events for c in event.get("choices", []) for t in c.get("token_ids") or []]
         expected = reply(np.array(prompt, np.uint32), self._alphabet, REPLY_TOKENS, ignore_eos=True)[0]
         exact = "data: [DONE]" in lines and tokens == list(expected)
-        self.outcomes["refused" if response.status == 429 else "exact" if exact else "broken"] += 1
+        outcome = "refused" if response.status == 429 else "exact" if exact else "broken"
+        self.outcomes[outcome] += 1
+        if outcome == "broken":
+            right = "right" if tokens == list(expected[: len(tokens)]) else "WRONG"
+            self.breaks.append(
+                f"{time.time():.3f} {url}: {response.status}, {len(tokens)} {right} tokens, then {lines[-2:]}"
+            )
 
     def pods(self, region=None):
         return [node for node in self.cluster.nodes(region=region) if node.role in ("prefill", "decode")]
@@ -109,7 +116,7 @@ async def clients(start_cluster, request):
     yield clients
     clients.per_s = 0
     await load
-    assert clients.outcomes["exact"] and not clients.outcomes["broken"], clients.outcomes
+    assert clients.outcomes["exact"] and not clients.outcomes["broken"], (clients.outcomes, clients.breaks)
     assert clients.cluster.violations() == 0
 
 

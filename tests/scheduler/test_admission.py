@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from lanternfall.model.messages.status import Status
-from lanternfall.world.events import Evict, Preempt
+from lanternfall.world.events import Evict, Kill, Preempt
 from tests.scheduler.rig import Rig, memory_of, pod_of, text
 
 
@@ -71,6 +71,18 @@ def test_with_no_pod_at_all_the_refusal_says_so():
     client = rig.ask(100)
     rig.finish()
     assert client.outcome == "no_pods"
+
+
+@pytest.mark.parametrize("region", ["r0", "r1"])
+def test_a_request_that_comes_as_the_last_pod_goes_waits_for_word_of_a_new_one(region):
+    rig = Rig(decode=1, regions=2)
+    rig.faults.apply(Kill(role="decode", region="r0", for_s=5))
+    rig.run_for(4.6)
+    rig.faults.apply(Preempt(region="r1"))
+    rig.run_for(0.1)
+    client = rig.ask(100, region=region)
+    rig.finish()
+    assert client.outcome == "length"
 
 
 def test_replies_that_outgrow_memory_together_all_finish_within_it():

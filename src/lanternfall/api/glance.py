@@ -82,7 +82,7 @@ def glance(scheduler: "Scheduler", metrics: Metrics, ledger: Writer, ask: Glance
     }
     return Glance(
         scheduler.port.me.incarnation,
-        scheduler.port.now_s() - scheduler.placer.started_s,
+        scheduler.port.now_s() - scheduler.started_s,
         scheduler.open_streams,
         counts,
         {**metrics.transports},

@@ -46,7 +46,7 @@ class Scheduler(Node):
         self._frames: list[bytes] = []
         self._senders: list[str] = []
         self._release_at_s = float("inf")
-        self._watched_s = port.now_s()
+        self.started_s = self._watched_s = port.now_s()
         self._prices_term = 0
         self.handlers |= {TokenFrame: self._on_frame, Replay: self._on_replay, Prices: self._on_prices}
 
@@ -63,7 +63,7 @@ class Scheduler(Node):
         return len(self.outlet.by_request)
 
     def start(self) -> None:
-        self.placer.started_s = self._watched_s = self.port.now_s()
+        self.placer.had_pods_s = self.started_s = self._watched_s = self.port.now_s()
         self.gossip.start()
         self.every(_WATCH_INTERVAL_S, self._watch)
         self.every(1.0, self._each_second)
@@ -186,6 +186,8 @@ class Scheduler(Node):
         now_s = self.port.now_s()
         stood_still_s, self._watched_s = now_s - self._watched_s - _WATCH_INTERVAL_S, now_s
         self.placer.lag_s = max(min(stood_still_s, _WATCH_INTERVAL_S), self.placer.lag_s * _LAG_DECAY)
+        if self.placer.has_pods():
+            self.placer.had_pods_s = now_s
         if stood_still_s > _WATCH_INTERVAL_S:  # The frames are probably waiting to be read.
             self.outlet.extend_all(stood_still_s)
         for stream in self.outlet.out_of_time(now_s):
@@ -208,7 +210,7 @@ class Scheduler(Node):
         tally, outlet = self.tally, self.outlet
         demand = Demand(
             incarnation=self.port.me.incarnation,
-            uptime_s=self.port.now_s() - self.placer.started_s,
+            uptime_s=self.port.now_s() - self.started_s,
             offered=tally.offered,
             refused=tally.refused,
             late=outlet.late,

@@ -24,7 +24,8 @@ _ANSWER_S = 1.0  # Beyond the round trips, for an offer to be answered.
 _PATIENCE_S = 1.0  # For a running stream's next frame. It doubles with each failover, in case all are slow.
 _MOST_PATIENCE_S = 16.0
 _MOST_QUEUED_S = 20.0  # Work that can wait still has a due time, so that a lost attempt is noticed.
-_SETTLING_S = 2.0  # A scheduler this young may simply not have heard of its pods yet.
+# A scheduler that has just started, or just lost its last pod, may simply not have heard of the others yet.
+_AWAIT_NEWS_S = 3.0
 # The first token must beat its limit by enough for later ones to wait for their frames.
 _DELIVERY_MARGIN_S = DELIVERY_INTERVAL_S + 0.03
 # A full pod starts each prefill at the last moment, so time lost in a busy scheduler must be set aside too.
@@ -40,7 +41,7 @@ class Placer:
         self._hasher = PrefixHasher(node.charter.secret)
         self._serial = node.port.rng.randrange(1, 2**31)
         self.lag_s = 0.0  # The longest that this process has lately kept an event waiting.
-        self.started_s = node.port.now_s()
+        self.had_pods_s = node.port.now_s()  # When it last knew of a pod in service, or else when it started.
         node.handlers |= {Granted: self._on_granted, Declined: self._on_declined, Move: self._on_move}
 
     def place(self, stream: Stream) -> None:
@@ -53,7 +54,7 @@ class Placer:
         if stream.accepted:
             stream.avoid.clear()
             self._wait(stream, now_s + _WAIT_S * min(1.5**stream.waits, 8) * (0.5 + self._port.rng.random()))
-        elif now_s < self.started_s + _SETTLING_S and not self._has_pods():
+        elif self._awaits_news():
             self._wait(stream, now_s + 0.2)
         elif stream.waits < _MOST_WAITS and not stream.gave_up_on_good and due_s - now_s > 3 * _WAIT_S:
             stream.avoid.clear()
@@ -210,7 +211,7 @@ class Placer:
             self._port.call_at(
                 self._port.now_s() + (0 if stream.waits < _MOST_OFFERS else _WAIT_S), self.place, stream
             )
-        elif stream.offers < _MOST_OFFERS + 2 * stream.gave_up_on_good:
+        elif stream.offers < _MOST_OFFERS + 2 * stream.gave_up_on_good or self._awaits_news():
             self.place(stream)
         else:
             self._settle_for_less(stream)
@@ -235,10 +236,13 @@ class Placer:
         self.abandon(stream)
         self._outlet.remove(stream)
         self._tally.refused += 1
-        self._outlet.door.refused(stream.request, Refusal.BUSY if self._has_pods() else Refusal.NO_PODS)
+        self._outlet.door.refused(stream.request, Refusal.BUSY if self.has_pods() else Refusal.NO_PODS)
 
-    def _has_pods(self) -> bool:
+    def has_pods(self) -> bool:
         return any(pod.up for region in self._view.regions.values() for pod in region.decoders)
+
+    def _awaits_news(self) -> bool:
+        return not self.has_pods() and self._port.now_s() < self.had_pods_s + _AWAIT_NEWS_S
 
     def _on_move(self, sender: str, move: Move) -> None:
         now_s = self._port.now_s()
