@@ -117,12 +117,13 @@ class Connection(asyncio.Protocol):
     def refuse(self, error: ApiError, request_id: str = "") -> None:
         self.respond(error.status, error.body, request_id, error.headers)
 
-    def begin_events(self, request_id: str, headers: bytes) -> None:
+    def begin_events(self, request_id: str, headers: bytes, data: bytes) -> None:
         headers += b"Content-Type: text/event-stream\r\nCache-Control: no-cache\r\nX-Accel-Buffering: no\r\n"
-        self._write(self._head(200, request_id, headers + b"Transfer-Encoding: chunked\r\n" * self.chunked))
+        head = self._head(200, request_id, headers + b"Transfer-Encoding: chunked\r\n" * self.chunked)
+        self.send(data, head)
 
-    def send(self, data: bytes) -> None:
-        self._write(b"%x\r\n%b\r\n" % (len(data), data) if self.chunked else data)
+    def send(self, data: bytes, head: bytes = b"") -> None:
+        self._write(b"%b%x\r\n%b\r\n" % (head, len(data), data) if self.chunked else head + data)
 
     def end_events(self, data: bytes) -> None:
         self._write(b"%x\r\n%b\r\n0\r\n\r\n" % (len(data), data) if self.chunked else data)

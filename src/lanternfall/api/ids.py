@@ -3,7 +3,8 @@
 A request id proves that this tenant's request was accepted, and says when it is due and on which page of the
 ledger it is written. An event id says how much of the reply the client has, and outlines the plan, which only
 a dead or frozen scheduler might otherwise know. Its key is derived from the tenant and from everything that
-decides the reply, so it is worthless with any other request. Neither needs the store.
+decides the reply, so it is worthless with any other request. Neither needs the store. What changes from one
+event to the next is written and signed by `native.events.Pen`.
 """
 
 import os
@@ -57,12 +58,6 @@ def event_stem(request_id: str, leg: int, cached_tokens: int, plan: Outline) -> 
     reason = plan.reason.replace(" ", "_")  # Clients treat an id as one word.
     outline = f"{plan.prefill_pod}/{plan.decode_pod}/{plan.transport}/{reason}"
     return f"{request_id}.{leg}.{cached_tokens}.{outline}.".encode("ascii", "replace")
-
-
-def sign_mark(key: bytes, position: int, crc: int, left_s: float, end: int) -> bytes:
-    """The rest of it. BLAKE2 cannot be extended, so key and mark can share its one cheapest block."""
-    mark = b"%x.%x.%x.%d" % (position, crc, int(left_s * 1000) if left_s > 0 else 0, end)
-    return b"%b.%.20b" % (mark, blake2s(key + mark).hexdigest().encode())
 
 
 class Notary:

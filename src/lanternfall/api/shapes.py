@@ -1,17 +1,16 @@
 """The JSON of OpenAI's replies.
 
-A stream's events differ only in their id and their tokens, so the rest is rendered once, as a `%` pattern,
+A stream's events differ only in their id and their tokens, so the rest is rendered once, as a pattern with holes,
 and each token's JSON is rendered once for the whole process.
 """
 
 from typing import Any
 
 import msgspec
-import numpy as np
 
 from lanternfall.api.characters import Characters
 from lanternfall.api.intake import Order
-from lanternfall.model.reference import Tokens
+from lanternfall.native.events import HOLE
 
 DONE = b"data: [DONE]\n\n"
 # No blank line follows: after any `id:`, openai-python would take that for an event and fail to parse it.
@@ -20,23 +19,12 @@ KEEP_ALIVE = b": keep-alive\n"
 to_json = msgspec.json.encode
 
 
-class Spelling:
-    """Tokens as pieces of JSON."""
-
-    def __init__(self, characters: Characters) -> None:
-        texts = characters.texts
-        self._is_fragment = np.zeros(len(texts), bool)
-        self._is_fragment[list(characters.fragments)] = True
-        self._texts = np.array([to_json(text)[1:-1] for text in texts], object)
-        self._numbers = np.array([b"%d" % token for token in range(len(texts))], object)
-
-    def is_plain(self, tokens: Tokens) -> bool:
-        """Whether each holds whole characters. If not, the texts that `of` gives are of no use."""
-        return not self._is_fragment.take(tokens).any()
-
-    def of(self, tokens: Tokens) -> tuple[list[bytes], list[bytes]]:
-        """The escaped text of each, and its id."""
-        return self._texts.take(tokens).tolist(), self._numbers.take(tokens).tolist()
+def spell(characters: Characters) -> list[bytes | None]:
+    """Each token's text as a piece of JSON, or `None` if it holds only part of a character."""
+    fragments = characters.fragments
+    return [
+        None if token in fragments else to_json(text)[1:-1] for token, text in enumerate(characters.texts)
+    ]
 
 
 def usage(prompt_tokens: int, cached_tokens: int, completion_tokens: int) -> dict[str, Any]:
@@ -67,11 +55,11 @@ class Shape:
         )  # Takes them, and omits them.
 
     def event_pattern(self, stem: bytes, *, with_role: bool = False) -> bytes:
-        """Takes the rest of the event id, the text and the ids."""
+        """For a `Pen`."""
         role = b'"role":"assistant",' * with_role
-        said = b'"delta":{%b"content":"%%b"}' % role if self._chat else b'"text":"%b"'
-        start = (b"id: " + stem).replace(b"%", b"%%") + b"%b\ndata: " + self._head.replace(b"%", b"%%")
-        return b'%b,"choices":[{"index":0,%b%b,"finish_reason":null}]}\n\n' % (start, said, self._token_ids)
+        said = b'"delta":{%b"content":"%b"}' % (role, HOLE) if self._chat else b'"text":"%b"' % HOLE
+        pattern = b'id: %b%b\ndata: %b,"choices":[{"index":0,%b%b,"finish_reason":null}]}\n\n'
+        return pattern % (stem, HOLE, self._head, said, self._token_ids % HOLE)
 
     def finish_event(self, reason: str) -> bytes:
         said = b'"delta":{}' if self._chat else b'"text":""'

@@ -1,29 +1,27 @@
 """One reply on one connection, from submission to its last byte.
 
-Most tokens never pass through here: while a stream is `direct`, `Streams.deliver` writes them itself. All the
-rest (an ending, stop strings, part of a character, a reply that is not streamed, a slow reader) goes by way of
+Most tokens never pass through here: while its pen may write, `Streams.deliver` has that send them. All
+the rest (the first, an ending, stop strings, part of a character, a reply that is not streamed, a slow reader) goes by way of
 a backlog of bare token ids, four bytes each. So a slow reader holds up no pod, and still gets its whole reply.
 """
 
 import time
 from array import array
 from typing import Protocol
-from zlib import crc32
-
-import numpy as np
 
 from lanternfall.api.errors import ApiError
 from lanternfall.api.http import Connection
-from lanternfall.api.ids import Notary, event_stem, sign_mark
+from lanternfall.api.ids import Notary, event_stem
 from lanternfall.api.intake import Order
 from lanternfall.api.ledger.records import Event, Outline, Record
 from lanternfall.api.ledger.writer import Writer
-from lanternfall.api.shapes import DONE, Shape, Spelling, to_json, usage
+from lanternfall.api.shapes import DONE, Shape, to_json, usage
 from lanternfall.api.stops import StopMatcher
 from lanternfall.api.tokenizer import Tokenizer
 from lanternfall.model.blocks import TOKEN_BYTES
 from lanternfall.model.request import Placement
 from lanternfall.model.token_rows import FINISH_REASON_OF, GOES_ON, STOPPED
+from lanternfall.native.events import Pen
 
 _EVENT_TOKENS = 512  # More than a stop string can span, so its text is all in the last event.
 
@@ -34,7 +32,6 @@ class Owner(Protocol):
     name: str
     model: str
     tokenizer: Tokenizer
-    spelling: Spelling
     notary: Notary
     ledger: Writer
 
@@ -44,15 +41,13 @@ class Owner(Protocol):
 
 class Stream:
     def __init__(self, owner: Owner, connection: Connection, order: Order) -> None:
-        self.order, self.connection, self.write = order, connection, connection.transport.write
-        self.deadline_s = order.request.deadline_s
+        self.order, self.connection = order, connection
         self.slot: int | None = None
-        self.accepted = self.closed = self.direct = False
-        self.accepted_s = self.first_token_s = self.written_s = 0.0
-        self.pattern = self.key = b""
-        self.with_token_ids = order.with_token_ids
+        self.accepted = self.closed = False
+        self.accepted_s = self.first_token_s = 0.0
         mark = order.bookmark
-        self.position, self.crc, self.end = (mark.position, mark.crc, mark.end) if mark else (0, 0, GOES_ON)
+        position, crc, self.end = (mark.position, mark.crc, mark.end) if mark else (0, 0, GOES_ON)
+        self.pen = Pen(position, crc, order.request.deadline_s)
         self.leg, self.cached_tokens = (mark.leg + 1, mark.cached_tokens) if mark else (0, 0)
         self._owner = owner
         self._shape = Shape(order, owner.model)
@@ -85,10 +80,10 @@ class Stream:
         self._owner.ledger.write(self.record("resumed" if mark else "accepted", placement=plan))
         if order.streamed:
             stem = self._sign()
-            self.connection.begin_events(order.ticket.id, self._plan_header())
             # SDKs add up the deltas, so a second role would be appended to the first.
-            opening = self._shape.event_pattern(stem, with_role=not mark)
-            self.connection.send(opening % (self._mark(self.end), b"", b""))
+            usual, self.pen.pattern = self.pen.pattern, self._shape.event_pattern(stem, with_role=not mark)
+            opening, self.pen.pattern = self._event(0, self.end), usual
+            self.connection.begin_events(order.ticket.id, self._plan_header(), opening)
         self.on_flow()
 
     def take(self, tokens: list[int], end: int) -> None:
@@ -130,7 +125,8 @@ class Stream:
             elif count := self._characters.whole(self._backlog):
                 connection.send(self._event(count, GOES_ON))
         is_held_up = connection.congested or self._matcher or self._backlog
-        self.direct = connection.chunked and not (is_held_up or self.end)
+        is_direct = self.first_token_s and connection.chunked and not (is_held_up or self.end)
+        self.pen.write = connection.transport.write if is_direct else None
 
     def on_disconnect(self) -> None:
         self._owner.withdraw(self)
@@ -148,7 +144,7 @@ class Stream:
             leg=self.leg,
             prompt_tokens=self.prompt_tokens,
             cached_tokens=self.cached_tokens,
-            completion_tokens=self.position,
+            completion_tokens=self.pen.position,
             first_token_ms=now_ms - since_first_ms if self.first_token_s else 0,
             reason=reason,
             placement=placement,
@@ -160,14 +156,15 @@ class Stream:
         last = self._event(len(self._backlog), self.end) if self._backlog else b""
         last += self._shape.finish_event(reason)
         if self.order.with_usage:
-            last += self._shape.usage_event(usage(self.prompt_tokens, self.cached_tokens, self.position))
+            last += self._shape.usage_event(usage(self.prompt_tokens, self.cached_tokens, self.pen.position))
         self._close("completed", reason)  # First, so that no client sees an ending that is not on record.
         self.connection.end_events(last + DONE)
 
     def _answer_whole(self) -> None:
         reason = FINISH_REASON_OF[self.end]
-        text, token_ids = self._release(len(self._backlog), self.end)
-        used = usage(self.prompt_tokens, self.cached_tokens, self.position)
+        text, token_ids = self._text(self._backlog, self.end), to_json(self._backlog.tolist())[1:-1]
+        self.pen.position += len(self._backlog)
+        used = usage(self.prompt_tokens, self.cached_tokens, self.pen.position)
         self._close("completed", reason)
         body = self._shape.whole(text, token_ids, reason, used)
         self.connection.respond(200, body, self.order.ticket.id, self._plan_header())
@@ -180,30 +177,21 @@ class Stream:
         )
 
     def _event(self, count: int, end: int) -> bytes:
-        text, token_ids = self._release(count, end)
-        return self.pattern % (self._mark(end), text, token_ids)
-
-    def _release(self, count: int, end: int) -> tuple[bytes, bytes]:
         tokens = self._backlog[:count]
         del self._backlog[:count]
-        self.position, self.crc = self.position + count, crc32(tokens, self.crc)
-        texts, numbers = self._owner.spelling.of(np.frombuffer(tokens, np.uint32))
-        if end and self._matcher and (cut := self._matcher.cut_characters):
-            texts = [to_json("".join(self._characters.pieces(tokens))[:-cut])[1:-1]]
-        elif not self._characters.are_plain(tokens):
-            texts = [to_json(self._characters.text(tokens))[1:-1]]
-        return b"".join(texts), b",".join(numbers)
+        return self.pen.event(tokens, self._text(tokens, end), end, time.monotonic())
 
-    def _mark(self, end: int) -> bytes:
-        self.written_s = time.monotonic()
-        return sign_mark(self.key, self.position, self.crc, self.deadline_s - self.written_s, end)
+    def _text(self, tokens: "array[int]", end: int) -> bytes:
+        if end and self._matcher and (cut := self._matcher.cut_characters):
+            return to_json("".join(self._characters.pieces(tokens))[:-cut])[1:-1]
+        return to_json(self._characters.text(tokens))[1:-1]
 
     def _sign(self) -> bytes:
         stem = event_stem(self.order.ticket.id, self.leg, self.cached_tokens, self._outline)
-        self.key = self._owner.notary.event_key(self.order.fingerprint, stem)
-        self.pattern = self._shape.event_pattern(stem)
+        self.pen.key = self._owner.notary.event_key(self.order.fingerprint, stem)
+        self.pen.pattern = self._shape.event_pattern(stem)
         return stem
 
     def _close(self, event: Event, reason: str) -> None:
-        self.closed, self.direct = True, False
+        self.closed, self.pen.write = True, None
         self._owner.forget(self, event, reason)

@@ -1,44 +1,30 @@
 """The `Door`: every open stream of one scheduler.
 
-`deliver` is the hottest loop in the system. It converts a whole table of tokens with a few numpy calls, and
-then spends one checksum, one hash, one format and one write on each stream. Keep-alives and deadlines are a
-sweep over all streams, so that none needs a timer.
+`deliver` is the hottest loop in the system, so it is one native call for a whole table of tokens, and only
+unusual rows come back to their `Stream`. Keep-alives and deadlines are a sweep over all streams, so that none
+needs a timer.
 """
 
 import time
-from zlib import crc32
-
-import numpy as np
 
 from lanternfall.api import errors
 from lanternfall.api.http import Connection
-from lanternfall.api.ids import Notary, sign_mark
+from lanternfall.api.ids import Notary
 from lanternfall.api.intake import Order
 from lanternfall.api.ledger.records import Event, Record
 from lanternfall.api.ledger.writer import Writer
 from lanternfall.api.metrics import Metrics
-from lanternfall.api.shapes import KEEP_ALIVE, Spelling
+from lanternfall.api.shapes import KEEP_ALIVE, spell
 from lanternfall.api.stream import Stream
 from lanternfall.api.tokenizer import Tokenizer
 from lanternfall.api.witness.core import Witness
-from lanternfall.model.blocks import TOKEN_BYTES
 from lanternfall.model.request import Desk, Ending, Placement, Refusal, Request
-from lanternfall.model.token_rows import (
-    AT_LENGTH,
-    COUNT,
-    END,
-    GOES_ON,
-    ROW_TOKENS,
-    SLOT,
-    STOPPED,
-    TOKENS,
-    Rows,
-)
+from lanternfall.model.token_rows import AT_LENGTH, STOPPED, Rows
+from lanternfall.native.events import Pen, write_rows
 
 SWEEP_S = 0.2
 QUIET_S = 0.55  # With a sweep's delay, this leaves a quarter of the promised second for a busy loop.
 MAX_LEGS = 4  # Resumes are never refused, so this is what stops one request from becoming many.
-_COLUMNS = np.arange(ROW_TOKENS, dtype=np.uint32)
 
 
 class Streams:
@@ -55,10 +41,11 @@ class Streams:
     ) -> None:
         self.name, self.model = name, model
         self.tokenizer, self.notary, self.ledger = tokenizer, notary, ledger
-        self.spelling = Spelling(tokenizer.characters)
+        self._texts = spell(tokenizer.characters)
         self.open: set[Stream] = set()
         self._desk, self._metrics, self._witness = desk, metrics, witness
         self._slots: dict[int, Stream] = {}
+        self._pens: dict[int, Pen] = {}  # Of those same streams.
         self._legs: dict[str, list[Stream]] = {}
         metrics.running = lambda: sum(stream.accepted for stream in self.open)
         metrics.waiting = lambda: sum(not stream.accepted for stream in self.open)
@@ -103,21 +90,21 @@ class Streams:
         if event == "completed" and not request.resume:
             now_s = time.monotonic()
             metrics.whole_s.observe(now_s - request.arrived_s)
-            if stream.position > 1:
-                metrics.token_s.observe((now_s - stream.first_token_s) / (stream.position - 1))
+            if stream.pen.position > 1:
+                metrics.token_s.observe((now_s - stream.first_token_s) / (stream.pen.position - 1))
 
     def progress(self, request_id: str) -> list[Record]:
         return [stream.record("progress") for stream in self._legs.get(request_id, ()) if stream.accepted]
 
     def sweep(self, now_s: float) -> None:
         quiet_since_s = now_s - QUIET_S
-        for stream in [s for s in self.open if s.written_s < quiet_since_s or s.deadline_s < now_s]:
+        for stream in [s for s in self.open if s.pen.written_s < quiet_since_s or s.pen.deadline_s < now_s]:
             if stream.closed:
                 continue
-            if stream.deadline_s < now_s:  # The core is done with a reply that waits for a slow reader.
+            if stream.pen.deadline_s < now_s:  # The core is done with a reply that waits for a slow reader.
                 stream.fail(errors.DEADLINE if stream.accepted else errors.BUSY)
             elif stream.accepted and stream.order.streamed and not stream.connection.congested:
-                stream.written_s = now_s
+                stream.pen.written_s = now_s
                 stream.connection.send(KEEP_ALIVE)
 
     def send_away(self) -> None:
@@ -133,7 +120,7 @@ class Streams:
 
     def accepted(self, request: Request, slot: int) -> None:
         stream: Stream = request.client
-        stream.slot, self._slots[slot] = slot, stream
+        stream.slot, self._slots[slot], self._pens[slot] = slot, stream, stream.pen
         stream.accept()
         if not request.resume:
             metrics = self._metrics
@@ -147,34 +134,16 @@ class Streams:
             stream.place(placement)
 
     def deliver(self, rows: Rows) -> None:
-        counts = rows[:, COUNT]
-        tokens = rows[:, TOKENS:][counts[:, None] > _COLUMNS]
-        packed, (texts, numbers) = tokens.tobytes(), self.spelling.of(tokens)
-        is_plain = self.spelling.is_plain(tokens)
-        now_s, stream_at, stop = time.monotonic(), self._slots.get, 0
-        for slot, count, end in zip(
-            rows[:, SLOT].tolist(), counts.tolist(), rows[:, END].tolist(), strict=True
-        ):
-            start, stop = stop, stop + count
-            stream = stream_at(slot)
-            if stream is None:
-                continue
-            if not stream.first_token_s:
-                self._first_token(stream, now_s)
-            if end or not (stream.direct and is_plain):
-                stream.take(tokens[start:stop].tolist(), end)
-                continue
-            position = stream.position = stream.position + count
-            crc = stream.crc = crc32(packed[start * TOKEN_BYTES : stop * TOKEN_BYTES], stream.crc)
-            event = stream.pattern % (
-                sign_mark(stream.key, position, crc, stream.deadline_s - now_s, GOES_ON),
-                b"".join(texts[start:stop]),
-                b",".join(numbers[start:stop]) if stream.with_token_ids else b"",
-            )
-            stream.written_s = now_s
-            stream.write(b"%x\r\n%b\r\n" % (len(event), event))
+        now_s = time.monotonic()
+        count, unwritten = write_rows(self._pens, rows, self._texts, now_s)
         self._metrics.deliveries += len(rows)
-        self._metrics.generation_tokens += stop
+        self._metrics.generation_tokens += count
+        for index in unwritten:
+            slot, _, _, count, end, *tokens = rows[index].tolist()
+            if stream := self._slots.get(slot):
+                if not stream.first_token_s:
+                    self._first_token(stream, now_s)
+                stream.take(tokens[:count], end)
 
     def ended(self, request: Request, ending: Ending) -> None:
         if not (stream := request.client):
@@ -192,5 +161,5 @@ class Streams:
 
     def _vacate(self, stream: Stream) -> None:
         if stream.slot is not None and self._slots.get(stream.slot) is stream:
-            del self._slots[stream.slot]
+            del self._slots[stream.slot], self._pens[stream.slot]
         stream.slot = None

@@ -2,7 +2,7 @@
 
 A stream's next position only ever rises, and a token is released only if it stands exactly there. So a token
 that comes twice, late, or from an attempt that was given up can never repeat, skip or change what a client has.
-Rows that simply continue their stream, which is nearly all of them, are checked together in numpy; the rest
+Rows that simply continue their stream, which is nearly all of them, are checked together by `sift`; the rest
 take `take`, one at a time.
 """
 
@@ -15,19 +15,8 @@ import numpy as np
 from lanternfall.model.blocks import TOKEN_BYTES
 from lanternfall.model.request import Door, Ending, Request
 from lanternfall.model.token_log import TokenLog, grown
-from lanternfall.model.token_rows import (
-    COUNT,
-    END,
-    GOES_ON,
-    POSITION,
-    ROW_TOKENS,
-    SERIAL,
-    SLOT,
-    STOPPED,
-    Rows,
-    pack_row,
-    unpack_rows,
-)
+from lanternfall.model.token_rows import GOES_ON, ROW_TOKENS, SLOT, STOPPED, Rows, pack_row, unpack_rows
+from lanternfall.native.sieve import sift
 from lanternfall.scheduler.stream import Stream
 
 
@@ -98,29 +87,20 @@ class Outlet:
 
     def release(self, rows: Rows, now_s: float) -> list[int]:
         """Releases the rows that simply continue their streams, and returns the indexes of the others."""
-        slots = rows[:, SLOT].astype(np.int64)
-        fits = self._serial.take(slots, mode="clip") == rows[:, SERIAL]
-        fits &= self._position.take(slots, mode="clip") == rows[:, POSITION]
-        fits &= (slots < len(self.streams)) & (rows[:, SERIAL] != 0) & (rows[:, COUNT] <= ROW_TOKENS)
-        chosen = fits.nonzero()[0]
-        self._last_row[slots[chosen]] = chosen  # A frame may have come twice.
-        chosen = chosen[self._last_row[slots[chosen]] == chosen]
-        others: list[int] = []
-        if len(chosen) < len(rows):
-            others = np.delete(np.arange(len(rows)), chosen).tolist()
-            rows, slots = rows[chosen], slots[chosen]
-            if not len(chosen):
-                return others
-        self._position[slots] = rows[:, POSITION] + rows[:, COUNT]
-        self._expect_by_s[slots] = self._patience_s[slots] + now_s
-        self.log.append_rows(slots, rows)
-        for slot in slots[rows[:, POSITION] == 0].tolist():
-            self._note_first_token(self.streams[slot], now_s)
-        last = rows[:, END].nonzero()[0]
-        ended = [
-            (self.streams[slot], end)
-            for slot, end in zip(slots[last].tolist(), rows[last, END].tolist(), strict=True)
-        ]
+        others, edges = sift(
+            rows, self._serial, self._position, self._last_row, self._patience_s, self._expect_by_s, now_s
+        )
+        if len(others) == len(rows):
+            return others
+        if others:
+            rows = np.delete(rows, others, axis=0)
+        self.log.append_rows(rows[:, SLOT].astype(np.int64), rows)
+        ended = []
+        for slot, position, end in edges:
+            if position == 0:
+                self._note_first_token(self.streams[slot], now_s)
+            if end:
+                ended.append((self.streams[slot], end))
         self.door.deliver(rows)
         for stream, end in ended:
             if stream and self.holds(stream):

@@ -100,7 +100,7 @@ def _visit(stream: Stream, event: Event, reason: str) -> Visit:
         reason=reason,
         prompt_tokens=stream.prompt_tokens,
         cached_tokens=stream.cached_tokens,
-        completion_tokens=stream.position,
+        completion_tokens=stream.pen.position,
         arrived_s=order.request.arrived_s,
         accepted_s=stream.accepted_s,
         first_token_s=stream.first_token_s,

@@ -1,0 +1,211 @@
+/* See events.py. */
+
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+#include <structmember.h>
+
+#include "rows.h"
+
+#define KEY_BYTES 32
+#define MAC_BYTES 10
+#define SIGNED_BYTES 64 /* At most: a mark of three 8-digit numbers and a 3-digit one, and its MAC. */
+#define ID_BYTES 11     /* At most: ten digits and a comma. */
+#define CHUNK_HEAD_BYTES 18
+
+typedef struct {
+    PyObject_HEAD
+    uint32_t position, crc;
+    double deadline_s, written_s;
+    PyObject *key, *pattern, *write;
+} Pen;
+
+static const char DIGITS[] = "0123456789abcdef";
+static uint32_t crc_table[256];
+
+static inline char *put_number(char *at, uint64_t number, unsigned base) {
+    char reversed[20];
+    int length = 0;
+    do reversed[length++] = DIGITS[number % base];
+    while (number /= base);
+    while (length) *at++ = reversed[--length];
+    return at;
+}
+
+static inline char *put(char *at, const char *bytes, size_t size) { return (char *)memcpy(at, bytes, size) + size; }
+
+/* BLAKE2s-256 (RFC 7693) of at most one block, which is padded with zeros. Leaves the digest's start in `mac`. */
+static void blake2s(const char block[64], uint32_t size, unsigned char mac[MAC_BYTES]) {
+    static const uint32_t IV[8] = {0x6A09E667, 0xBB67AE85, 0x3C6EF372, 0xA54FF53A,
+                                   0x510E527F, 0x9B05688C, 0x1F83D9AB, 0x5BE0CD19};
+    static const uint64_t SIGMA[10] = { /* One hexadecimal digit for each word. */
+        0x0123456789abcdef, 0xea489fd61c02b753, 0xb8c052fdae367194, 0x7931dcbe265a40f8, 0x905724afe1bc683d,
+        0x2c6a0b834d75fe19, 0xc51fed4a0763928b, 0xdb7ec13950f4862a, 0x6fe9b308c2d714a5, 0xa2847615fb9e3cd0};
+    uint32_t m[16], v[16], h[8];
+    memcpy(m, block, 64);
+    memcpy(h, IV, 32);
+    h[0] ^= 0x01010020;
+    memcpy(v, h, 32);
+    memcpy(v + 8, IV, 32);
+    v[12] ^= size;
+    v[14] = ~v[14];
+#define STIR(a, b, c, d, word, r, s) \
+    v[a] += v[b] + m[SIGMA[round] >> (60 - 4 * (word)) & 15]; \
+    v[d] ^= v[a], v[d] = v[d] >> r | v[d] << (32 - r), v[c] += v[d]; \
+    v[b] ^= v[c], v[b] = v[b] >> s | v[b] << (32 - s);
+#define G(i, a, b, c, d) STIR(a, b, c, d, 2 * i, 16, 12) STIR(a, b, c, d, 2 * i + 1, 8, 7)
+    for (int round = 0; round < 10; round++) {
+        G(0, 0, 4, 8, 12) G(1, 1, 5, 9, 13) G(2, 2, 6, 10, 14) G(3, 3, 7, 11, 15)
+        G(4, 0, 5, 10, 15) G(5, 1, 6, 11, 12) G(6, 2, 7, 8, 13) G(7, 3, 4, 9, 14)
+    }
+    for (int i = 0; i < 8; i++) h[i] ^= v[i] ^ v[i + 8];
+    memcpy(mac, h, MAC_BYTES);
+}
+
+static char *put_signed_mark(char *at, const Pen *pen, unsigned char end) {
+    char block[64] = {0}, *mark = put(block, PyBytes_AS_STRING(pen->key), KEY_BYTES), *stop = mark;
+    double left_ms = (pen->deadline_s - pen->written_s) * 1000;
+    uint32_t numbers[] = {pen->position, pen->crc, left_ms > 0 ? (uint32_t)Py_MIN(left_ms, UINT32_MAX) : 0};
+    for (int i = 0; i < 3; i++) stop = put(put_number(stop, numbers[i], 16), ".", 1);
+    stop = put_number(stop, end, 10);
+    unsigned char mac[MAC_BYTES];
+    blake2s(block, stop - block, mac);
+    at = put(put(at, mark, stop - mark), ".", 1);
+    for (int i = 0; i < MAC_BYTES; i++) *at++ = DIGITS[mac[i] >> 4], *at++ = DIGITS[mac[i] & 15];
+    return at;
+}
+
+/* `texts` are bytes objects. No Python code runs in here, so nothing can change between measuring and writing. */
+static PyObject *make_event(Pen *pen, const unsigned char *tokens, Py_ssize_t count, PyObject *const *texts,
+                            Py_ssize_t text_count, unsigned char end, double now_s, int as_chunk) {
+    if (!pen->key || !PyBytes_Check(pen->key) || PyBytes_GET_SIZE(pen->key) != KEY_BYTES || !pen->pattern ||
+        !PyBytes_Check(pen->pattern))
+        return PyErr_Format(PyExc_ValueError, "the pen needs a key and a pattern");
+    const char *pattern = PyBytes_AS_STRING(pen->pattern), *pattern_end = pattern + PyBytes_GET_SIZE(pen->pattern);
+    size_t room = CHUNK_HEAD_BYTES + (pattern_end - pattern) + SIGNED_BYTES + count * ID_BYTES + 2;
+    for (Py_ssize_t i = 0; i < text_count; i++) room += PyBytes_GET_SIZE(texts[i]);
+    char *buffer = PyMem_Malloc(room);
+    if (!buffer) return PyErr_NoMemory();
+
+    uint32_t crc = ~pen->crc;
+    for (Py_ssize_t i = 0; i < 4 * count; i++) crc = crc_table[(crc ^ tokens[i]) & 255] ^ crc >> 8;
+    pen->position += count, pen->crc = ~crc, pen->written_s = now_s;
+
+    char *start = buffer + CHUNK_HEAD_BYTES, *at = start;
+    const char *hole;
+    for (int filled = 0; filled < 3 && (hole = memchr(pattern, 0, pattern_end - pattern)); filled++) {
+        at = put(at, pattern, hole - pattern);
+        pattern = hole + 1;
+        if (filled == 0) at = put_signed_mark(at, pen, end);
+        for (Py_ssize_t i = 0; filled == 1 && i < text_count; i++)
+            at = put(at, PyBytes_AS_STRING(texts[i]), PyBytes_GET_SIZE(texts[i]));
+        for (Py_ssize_t i = 0; filled == 2 && i < count; i++) {
+            uint32_t token;
+            memcpy(&token, tokens + 4 * i, 4);
+            at = put_number(put(at, ",", i > 0), token, 10);
+        }
+    }
+    at = put(at, pattern, pattern_end - pattern);
+    if (as_chunk) {
+        char head[CHUNK_HEAD_BYTES];
+        size_t head_bytes = put(put_number(head, at - start, 16), "\r\n", 2) - head;
+        put(start -= head_bytes, head, head_bytes);
+        at = put(at, "\r\n", 2);
+    }
+    PyObject *event = PyBytes_FromStringAndSize(start, at - start);
+    PyMem_Free(buffer);
+    return event;
+}
+
+static PyObject *pen_event(Pen *pen, PyObject *args) {
+    Py_buffer tokens;
+    PyObject *text;
+    unsigned char end;
+    double now_s;
+    if (!PyArg_ParseTuple(args, "y*Sbd", &tokens, &text, &end, &now_s)) return NULL;
+    PyObject *event = make_event(pen, tokens.buf, tokens.len / 4, &text, 1, end, now_s, 0);
+    PyBuffer_Release(&tokens);
+    return event;
+}
+
+static int pen_init(Pen *pen, PyObject *args, PyObject *keywords) {
+    return PyArg_ParseTuple(args, "IId", &pen->position, &pen->crc, &pen->deadline_s) ? 0 : -1;
+}
+
+static void pen_free(Pen *pen) {
+    Py_XDECREF(pen->key);
+    Py_XDECREF(pen->pattern);
+    Py_XDECREF(pen->write);
+    Py_TYPE(pen)->tp_free(pen);
+}
+
+#define MEMBER(name, type) {#name, type, offsetof(Pen, name)}
+static PyTypeObject PenType = {
+    PyVarObject_HEAD_INIT(NULL, 0).tp_name = "lanternfall.native._events.Pen",
+    .tp_basicsize = sizeof(Pen),
+    .tp_new = PyType_GenericNew,
+    .tp_init = (initproc)pen_init,
+    .tp_dealloc = (destructor)pen_free,
+    .tp_methods = (PyMethodDef[]){{"event", (PyCFunction)pen_event, METH_VARARGS}, {NULL}},
+    .tp_members = (PyMemberDef[]){MEMBER(position, T_UINT), MEMBER(crc, T_UINT), MEMBER(deadline_s, T_DOUBLE),
+                                  MEMBER(written_s, T_DOUBLE), MEMBER(key, T_OBJECT), MEMBER(pattern, T_OBJECT),
+                                  MEMBER(write, T_OBJECT), {NULL}},
+};
+
+/* 1 if it was written, 0 if it is left, -1 on an error. A write may run any code, so nothing is kept across it. */
+static int write_row(PyObject *pens, const Row *row, uint32_t count, PyObject *texts, double now_s) {
+    PyObject *slot = PyLong_FromUnsignedLong(row->slot), *spelled[ROW_TOKENS];
+    if (!slot) return -1;
+    Pen *pen = (Pen *)PyDict_GetItemWithError(pens, slot);
+    Py_DECREF(slot);
+    if (!pen) return PyErr_Occurred() ? -1 : 0;
+    if (row->end || !Py_IS_TYPE(pen, &PenType) || !pen->write || pen->write == Py_None) return 0;
+    for (uint32_t i = 0; i < count; i++) {
+        if (row->tokens[i] >= PyList_GET_SIZE(texts)) return 0;
+        spelled[i] = PyList_GET_ITEM(texts, row->tokens[i]);
+        if (!PyBytes_Check(spelled[i])) return 0;
+    }
+    const unsigned char *tokens = (const unsigned char *)row + offsetof(Row, tokens);
+    PyObject *chunk = make_event(pen, tokens, count, spelled, count, 0, now_s, 1);
+    if (!chunk) return -1;
+    PyObject *write = Py_NewRef(pen->write), *result = PyObject_CallOneArg(write, chunk);
+    Py_DECREF(write);
+    Py_DECREF(chunk);
+    if (!result) return -1;
+    Py_DECREF(result);
+    return 1;
+}
+
+static PyObject *write_rows(PyObject *module, PyObject *args) {
+    PyObject *pens, *texts;
+    Py_buffer table;
+    double now_s;
+    if (!PyArg_ParseTuple(args, "O!y*O!d", &PyDict_Type, &pens, &table, &PyList_Type, &texts, &now_s)) return NULL;
+    PyObject *left = PyList_New(0);
+    Py_ssize_t total = 0;
+    for (size_t index = 0; left && index < table.len / sizeof(Row); index++) {
+        const Row *row = (const Row *)table.buf + index;
+        uint32_t count = Py_MIN(row->count, ROW_TOKENS);
+        total += count;
+        int written = write_row(pens, row, count, texts, now_s);
+        PyObject *number = written ? NULL : PyLong_FromSize_t(index);
+        if (written <= 0 && (!number || PyList_Append(left, number))) Py_CLEAR(left);
+        Py_XDECREF(number);
+    }
+    PyBuffer_Release(&table);
+    return left ? Py_BuildValue("nN", total, left) : NULL;
+}
+
+static PyModuleDef definition = {
+    PyModuleDef_HEAD_INIT, "_events", .m_size = -1,
+    .m_methods = (PyMethodDef[]){{"write_rows", write_rows, METH_VARARGS}, {NULL}}};
+
+PyMODINIT_FUNC PyInit__events(void) {
+    for (uint32_t byte = 0; byte < 256; byte++) {
+        uint32_t crc = byte;
+        for (int bit = 0; bit < 8; bit++) crc = crc >> 1 ^ (crc & 1 ? 0xEDB88320 : 0);
+        crc_table[byte] = crc;
+    }
+    PyObject *module = PyModule_Create(&definition);
+    if (module && PyModule_AddType(module, &PenType)) Py_CLEAR(module);
+    return module;
+}

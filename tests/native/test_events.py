@@ -1,0 +1,73 @@
+from array import array
+
+import numpy as np
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from lanternfall.model.token_rows import ROW_TOKENS, ROW_WORDS, pack_row, unpack_rows
+from lanternfall.native.events import HOLE, KEY_BYTES, Pen, write_rows
+from tests.native.twins import twin_of
+
+WORD = st.integers(0, 2**32 - 1)
+TIME_S = st.floats(0, 1e9)
+PATTERN = st.lists(st.binary(max_size=300), max_size=5).map(HOLE.join)
+PEN = st.tuples(
+    st.integers(0, 2**31), WORD, TIME_S, st.binary(min_size=KEY_BYTES, max_size=KEY_BYTES), PATTERN
+)
+
+
+def make(kind, position, crc, deadline_s, key, pattern):
+    pen = kind(position, crc, deadline_s)
+    pen.key, pen.pattern = key, pattern
+    return pen
+
+
+@given(PEN, st.lists(WORD, max_size=600), st.binary(max_size=5000), st.integers(0, 255), TIME_S)
+def test_an_event_is_its_twins(facts, tokens, text, end, now_s):
+    def outcome(kind):
+        pen = make(kind, *facts)
+        return pen.event(array("I", tokens), text, end, now_s), pen.position, pen.crc, pen.written_s
+
+    assert outcome(Pen) == outcome(twin_of(Pen))
+
+
+ROW = st.tuples(
+    st.integers(0, 3) | WORD,
+    st.integers(0, ROW_TOKENS) | WORD,
+    st.sampled_from([0, 0, 0, 1, 2**32 - 1]),
+    st.lists(st.integers(0, 3), min_size=ROW_TOKENS, max_size=ROW_TOKENS),
+).map(lambda row: [row[0], 1, 0, row[1], row[2], *row[3]])
+
+
+@given(
+    st.lists(st.tuples(PEN, st.booleans()), max_size=4),
+    st.lists(ROW, max_size=8),
+    st.lists(st.binary(max_size=900), min_size=3, max_size=4),
+    st.sampled_from([[], [None]]),
+    TIME_S,
+)
+def test_rows_are_written_as_by_the_twin(pens, rows, texts, fragment, now_s):
+    def outcome(kind, write):
+        own, written = {slot: make(kind, *facts) for slot, (facts, _) in enumerate(pens)}, []
+        for slot, (_, may_write) in enumerate(pens):
+            own[slot].write = written.append if may_write else None
+        result = write(own, np.array(rows, np.uint32).reshape(-1, ROW_WORDS), texts + fragment, now_s)
+        return result, written, [(pen.position, pen.crc, pen.written_s) for pen in own.values()]
+
+    assert outcome(Pen, write_rows) == outcome(twin_of(Pen), twin_of(write_rows))
+
+
+def test_a_write_may_close_every_stream():
+    pens = {slot: make(Pen, 0, 0, 9.0, bytes(KEY_BYTES), HOLE) for slot in range(3)}
+    for slot in pens:
+        pens[slot].write = lambda chunk: pens.clear()
+    rows = unpack_rows(b"".join(pack_row(slot, 0, bytes(4), 0) for slot in range(3)))
+    assert write_rows(pens, rows, [b"a"], 0.0) == (3, [1, 2])
+
+
+def test_a_writes_exception_is_the_callers():
+    pen = make(Pen, 0, 0, 9.0, bytes(KEY_BYTES), HOLE)
+    pen.write = lambda chunk: 1 / 0
+    with pytest.raises(ZeroDivisionError):
+        write_rows({0: pen}, unpack_rows(pack_row(0, 0, bytes(4), 0)), [b"a"], 0.0)
