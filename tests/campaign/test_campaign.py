@@ -6,7 +6,7 @@ from typer.testing import CliRunner
 from lanternfall.bench.campaign import run
 from lanternfall.bench.campaign.run import run_seed
 from lanternfall.cli.main import app
-from lanternfall.pod import streams
+from lanternfall.pod import lingering, streams
 
 RARE_PATHS = (
     "resumes",
@@ -59,7 +59,7 @@ def test_a_planted_bug_is_caught(policy, check):
 
 @pytest.mark.parametrize("for_s", [90, float("inf")])
 def test_replies_that_are_kept_too_long_are_caught(monkeypatch, for_s):
-    monkeypatch.setattr(streams, "_LINGER_S", for_s)
+    monkeypatch.setattr(lingering, "LINGER_S", for_s)
     assert "keeps replies" in run_seed(0).breaches[0]
 
 

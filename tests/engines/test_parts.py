@@ -1,7 +1,7 @@
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.engines.mirror import Mirror
+from lanternfall.engines.wrapper.mirror import Mirror
 from lanternfall.model.blocks import PrefixHasher
 from lanternfall.model.cost import Profile
 from lanternfall.model.fleets import problems

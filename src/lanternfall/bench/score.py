@@ -10,17 +10,20 @@ from typing import Any, Literal, get_args
 
 from msgspec import Struct
 
-from lanternfall.model.cost import MAX_GAP_S
+from lanternfall.model.cost import MAX_GAP_S, PROMPT_BAND_TOKENS
 from lanternfall.model.request import Transport
 
 Verdict = Literal["good", "late_first_token", "fell_behind", "stalled", "refused", "error", "wrong", "lost"]
 Histogram = dict[int, int]  # Counts by whole milliseconds, rounded up.
 
 BANDS = ("under 2k", "2-8k", "8-32k", "over 32k")
-BAND_STARTS = (2000, 8000, 32_001)
 COMPLETED = ("good", "late_first_token", "fell_behind", "stalled")
 HELD_OVERALL, HELD_IN_EACH_PART, HELD_GAP_P99_MS = 0.99, 0.95, 250
 SILENCE_S = 2.5  # A client that hears nothing for this long, not even a keep-alive, tries another scheduler.
+
+
+def band_of(prompt_tokens: int) -> str:
+    return BANDS[bisect(PROMPT_BAND_TOKENS, prompt_tokens)]
 
 
 def judge_timing(*, flex: bool, first_late_s: float, worst_late_s: float, longest_gap_s: float) -> Verdict:
@@ -54,7 +57,7 @@ class Tally(Struct):
         self.verdicts[verdict] = self.verdicts.get(verdict, 0) + 1
         if at_s >= self.measure_from_s:
             minute = int((at_s - self.measure_from_s) // 60)
-            cell = f"{verdict}/{region}/{minute}/{BANDS[bisect(BAND_STARTS, prompt_tokens)]}"
+            cell = f"{verdict}/{region}/{minute}/{band_of(prompt_tokens)}"
             self.cells[cell] = self.cells.get(cell, 0) + 1
             if ttft_s is not None:
                 record(self.ttft_ms, ttft_s)

@@ -24,7 +24,7 @@ from lanternfall.cluster.ports import CountedPorts, FreePorts
 from lanternfall.cluster.processes.roles import run_core
 from lanternfall.cluster.roster import ROSTER_FILE, Roster
 from lanternfall.cluster.setup import Setup, bind_host_for, own_secret
-from lanternfall.engines.pod import EnginePod
+from lanternfall.engines.wrapper.core import EnginePod
 from lanternfall.model.errors import InputError
 from lanternfall.model.fleet import Fleet
 from lanternfall.model.node import POD_ROLES, Role, engine_urls, starting_nodes

@@ -1,1 +1,5 @@
-"""vLLM's HTTP dialect, both ways: a door for our pods, and a pod for real servers."""
+"""vLLM's HTTP dialect, in both directions.
+
+`wrapper` calls it: a pod whose engine is a real server. `pod_door` serves it: a simulated pod that other people's
+routers can drive.
+"""

@@ -21,9 +21,8 @@ MAX_CONTEXT_TOKENS = 128_000
 TOKEN_INTERVAL_S = 0.050  # Token i of a good reply arrives within the first-token limit plus i of these.
 PROMPT_BAND_TOKENS = (2000, 8000, 32_001)  # Prompts of every length between these must be served well.
 MAX_GAP_S = 2.0  # No gap between the tokens of a good reply is longer.
-STEP_TARGET_S = (
-    0.0495  # Decode lanes are packed up to this step, since each one pays `d` whatever it carries.
-)
+# Decode lanes are packed up to this step, since each one pays `d` whatever it carries.
+STEP_TARGET_S = 0.0495
 DELIVERY_INTERVAL_S = 0.2  # A busy pod sends a stream its tokens this often.
 
 

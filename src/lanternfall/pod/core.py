@@ -1,18 +1,17 @@
 """A pod: `Jobs` bring contexts into memory, `Streams` decode them, and this puts the two together."""
 
 from lanternfall.model.blocks import blocks_for
-from lanternfall.model.messages.control import NOTICE_DRAIN_S, Drain, Prices, Usage
+from lanternfall.model.messages.cloud import PodRole
+from lanternfall.model.messages.control import NOTICE_DRAIN_S, NOTICE_MOVES_S, Drain, Prices, Usage
 from lanternfall.model.node import Charter, Port
 from lanternfall.pod.admission import Admission
 from lanternfall.pod.jobs import Jobs
 from lanternfall.pod.prefill_queue import PrefillQueue
-from lanternfall.pod.rack import PodRole, Rack
+from lanternfall.pod.rack import Rack
 from lanternfall.pod.reporter import STATUS_INTERVAL_S, USAGE_INTERVAL_S, Reporter
 from lanternfall.pod.retention import LearnedRetention, Retention
 from lanternfall.pod.shares import ROW_BYTES
 from lanternfall.pod.streams import Streams
-
-_MOVING_TAKES_S = 12.0
 
 
 class Pod(Rack):
@@ -92,7 +91,7 @@ class Pod(Rack):
         works_for_s = max(drain.within_s - NOTICE_DRAIN_S, 0.0) if drain.term == 0 else 0.0
         self.port.call_at(self.port.now_s() + works_for_s, self._close)
         # Most streams end within a notice. Moving them sooner would only load pods that are already short.
-        keeps_for_s = max(drain.within_s - _MOVING_TAKES_S, 0.0) if drain.term == 0 else 0.0
+        keeps_for_s = max(drain.within_s - NOTICE_MOVES_S, 0.0) if drain.term == 0 else 0.0
         self.moves_from_s = min(self.moves_from_s, self.port.now_s() + keeps_for_s)
 
     def _close(self) -> None:

@@ -9,7 +9,16 @@ from functools import partial
 from msgspec.structs import replace
 
 from lanternfall.model.blocks import BLOCK_TOKENS, LAYER_GROUPS, TOKEN_BYTES, blocks_for, reusable_blocks
-from lanternfall.model.messages.serving import Cancel, Declined, Granted, Leg, Offer, Shortage, Urgency
+from lanternfall.model.messages.serving import (
+    EXPIRY_GRACE_S,
+    Cancel,
+    Declined,
+    Granted,
+    Leg,
+    Offer,
+    Shortage,
+    Urgency,
+)
 from lanternfall.pod import shares
 from lanternfall.pod.admission import Admission
 from lanternfall.pod.arrivals import Arrivals
@@ -23,7 +32,6 @@ from lanternfall.pod.rack import Rack
 from lanternfall.pod.scrutiny import grant_fits, is_whole
 from lanternfall.pod.streams import Streams
 
-_EXPIRY_GRACE_S = 2.0  # A hold outlasts its scheduler's patience by this much.
 # One pod may be both an attempt's decode pod and its source, so a source's job is named with this bit added.
 _SOURCE_BIT = 1 << 31
 _MOST_COUNTED_S = 0.5  # One huge prompt that was declined does not make a pod look overrun.
@@ -93,7 +101,7 @@ class Jobs:
         now_s = self._port.now_s()
         hold = self._memory.pin(offer.hashes, reusable_blocks(offer.context_tokens), now_s, is_hit=is_hit)
         answer = Granted(offer.attempt, 0.0, blocks_for(offer.context_tokens), 0, hold.tip.end * BLOCK_TOKENS)
-        expires_s = now_s + offer.patience_s + _EXPIRY_GRACE_S  # Until it is granted, however late it is due.
+        expires_s = now_s + offer.patience_s + EXPIRY_GRACE_S  # Until it is granted, however late it is due.
         audience = self._rack.announcer.audience_for(self._rack.region_of(offer.scheduler))
         job = self.by_attempt[offer.attempt] = Job(offer, asker, hold, now_s, answer, expires_s, audience)
         job.sent_blocks = offer.have_blocks
@@ -199,7 +207,7 @@ class Jobs:
     def _answer(self, job: Job, arrives_in_s: float = 0.0) -> None:
         now_s = self._port.now_s()
         ready_in_s = max(job.ready_s - now_s, arrives_in_s)
-        job.expires_s = max(job.due_s, now_s + 1.5 * ready_in_s) + job.offer.patience_s + _EXPIRY_GRACE_S
+        job.expires_s = max(job.due_s, now_s + 1.5 * ready_in_s) + job.offer.patience_s + EXPIRY_GRACE_S
         self._port.send(job.asker, replace(job.answer, ready_in_s=ready_in_s))
 
     def _blame_supplier(self, job: Job) -> None:

@@ -32,19 +32,23 @@ class Owners:
 
     def send_frames(self, owners: NDArray[np.int64], rows: Rows) -> None:
         """`rows` are sorted by owner."""
-        now_s, packed = self._port.now_s(), rows.tobytes()
+        packed = rows.tobytes()
         bounds = (owners.searchsorted(np.arange(len(self._names) + 1)) * ROW_BYTES).tolist()
         for name, (start, end) in zip(self._names, pairwise(bounds), strict=True):
-            while start < end:
-                wants_answer = now_s - self._heard_s[name] > _ASK_EVERY_S
-                if wants_answer:
-                    self._asked_s.setdefault(name, now_s)
-                self._port.send(
-                    name, TokenFrame(packed[start : min(end, start + _FRAME_BYTES)], wants_answer)
-                )
-                start += _FRAME_BYTES
+            if start < end:
+                self.send_rows(name, packed[start:end])
+
+    def send_rows(self, scheduler: str, packed: bytes) -> None:
+        """In as many frames as they need. Now and then these ask the scheduler for a sign of life."""
+        now_s = self._port.now_s()
+        wants_answer = now_s - self._heard_s.setdefault(scheduler, now_s) > _ASK_EVERY_S
+        if wants_answer:
+            self._asked_s.setdefault(scheduler, now_s)
+        for start in range(0, len(packed), _FRAME_BYTES):
+            self._port.send(scheduler, TokenFrame(packed[start : start + _FRAME_BYTES], wants_answer))
 
     def take_silent(self) -> set[str]:
+        """Schedulers that have stopped listening."""
         now_s = self._port.now_s()
         silent = {name for name, asked_s in self._asked_s.items() if now_s - asked_s > _SILENT_S}
         for name in silent:

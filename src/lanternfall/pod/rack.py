@@ -1,16 +1,13 @@
 """What all parts of a pod share: its identity, its memory and its lanes."""
 
-from typing import Literal
-
 from lanternfall.model.cost import Profile
+from lanternfall.model.messages.cloud import PodRole
 from lanternfall.model.node import Charter, Node, Port
 from lanternfall.pod.announcer import Announcer
 from lanternfall.pod.lanes import Lanes
 from lanternfall.pod.memory import Memory
 from lanternfall.pod.prefill_queue import PrefillQueue
 from lanternfall.pod.retention import Retention
-
-PodRole = Literal["prefill", "decode"]
 
 
 class Rack(Node):

@@ -4,7 +4,7 @@ A reply's tokens stay here for a while after it stops, for whatever reason, so t
 scheduler can have them through another.
 """
 
-from collections import OrderedDict, defaultdict
+from collections import defaultdict
 from collections.abc import Iterable
 from itertools import islice
 
@@ -12,18 +12,18 @@ import numpy as np
 
 from lanternfall.model.blocks import BLOCK_TOKENS, LAYER_GROUPS, TOKEN_BYTES, blocks_for
 from lanternfall.model.cost import DELIVERY_INTERVAL_S
-from lanternfall.model.messages.serving import Attach, Declined, Move, Offer, Replay, Shortage, TokenFrame
+from lanternfall.model.messages.serving import Attach, Declined, Move, Offer, Shortage, TokenFrame
 from lanternfall.model.token_rows import COUNT, END, GOES_ON, pack_row
 from lanternfall.pod import shares
 from lanternfall.pod.admission import OUTPUT_AHEAD_TOKENS
 from lanternfall.pod.batch import Batch
 from lanternfall.pod.job import Job
+from lanternfall.pod.lingering import Lingering, replay_of
 from lanternfall.pod.owners import Owners
 from lanternfall.pod.rack import Rack
 from lanternfall.pod.replies import Replies
 from lanternfall.pod.stream import Stream
 
-_LINGER_S = 30.0
 _QUIET_STREAMS = 16  # With so few, frequent frames cost nothing and a chat looks smooth.
 _QUIET_INTERVAL_S = 0.05
 _MOVES_PER_TICK = 150
@@ -42,7 +42,7 @@ class Streams:
         self._replies = Replies(rack)
         self._by_slot: dict[int, Stream] = {}
         self._by_request: dict[str, Stream] = {}
-        self.lingering: OrderedDict[str, tuple[float, bytes, int]] = OrderedDict()  # Until, tokens, end.
+        self.lingering = Lingering()
         self._ticking = False
         rack.handlers[Attach] = self._on_attach
 
@@ -110,8 +110,7 @@ class Streams:
 
     def expire(self) -> None:
         now_s = self._port.now_s()
-        while self.lingering and next(iter(self.lingering.values()))[0] < now_s:
-            self.lingering.popitem(last=False)
+        self.lingering.expire(now_s)
         gone = self._owners.take_silent()
         for stream in [s for s in self.by_attempt.values() if s.deadline_s < now_s or s.scheduler in gone]:
             self._port.send(stream.scheduler, Declined(stream.attempt, self._port.me.name, Shortage.BROKEN))
@@ -203,8 +202,7 @@ class Streams:
         del self.by_attempt[stream.attempt]
         if self._by_request.get(request_id) is stream:
             del self._by_request[request_id]
-        self.lingering.pop(request_id, None)
-        self.lingering[request_id] = now_s + _LINGER_S, reply, end
+        self.lingering.keep(request_id, reply, end, now_s)
         self._lanes.add_decode(-1, -self.context_of(stream))
         if stream.slot >= 0:
             del self._by_slot[stream.slot]
@@ -222,11 +220,7 @@ class Streams:
             if stream.slot >= 0:
                 self._batch.reassign(stream.slot, stream.attempt, self._owners.number_of(scheduler))
         if stream:
-            reply, end = self._reply_of(stream), GOES_ON
+            running = stream.attempt == attach.attempt
+            self._port.send(scheduler, replay_of(attach, self._reply_of(stream), GOES_ON, running=running))
         else:
-            _, reply, end = self.lingering.get(attach.request_id, (0.0, b"", GOES_ON))
-        position = min(attach.position, len(reply) // TOKEN_BYTES)
-        running = stream is not None and stream.attempt == attach.attempt
-        self._port.send(
-            scheduler, Replay(attach.attempt, position, reply[position * TOKEN_BYTES :], end, running)
-        )
+            self._port.send(scheduler, self.lingering.replay(attach))

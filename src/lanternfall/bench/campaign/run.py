@@ -96,7 +96,7 @@ def _kept_replies(stage: Stage) -> set[tuple[str, str, float]]:
     return {
         (host.me.name, request, until_s)
         for host, pod in stage.world.pods()
-        for request, (until_s, _, _) in pod.streams.lingering.items()
+        for request, (until_s, _, _) in pod.streams.lingering.replies.items()
     }
 
 

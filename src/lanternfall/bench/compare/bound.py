@@ -9,14 +9,12 @@ its bytes for the time since their last use, and the reuses that save most for t
 memory's byte-seconds run out. No real cache can do better, since it must also fit at every instant.
 """
 
-from bisect import bisect
-
 from msgspec import Struct
 from msgspec.structs import replace
 
 from lanternfall.bench.compare.ideal import Reuse, ideal_requests
 from lanternfall.bench.options import Options, prepare
-from lanternfall.bench.score import BAND_STARTS, BANDS, HELD_IN_EACH_PART, HELD_OVERALL
+from lanternfall.bench.score import BANDS, HELD_IN_EACH_PART, HELD_OVERALL, band_of
 from lanternfall.model.cost import TOKEN_INTERVAL_S, Profile
 from lanternfall.model.fleet import Fleet
 
@@ -50,7 +48,7 @@ def bound_at(options: Options) -> Bound:
     profile, seconds = scenario.fleet.default_profile, scenario.duration_s - from_s
     lanes, memory_bytes = _capacity(scenario.fleet)
     costs_s: list[float] = []
-    bands: list[int] = []
+    bands: list[str] = []
     reuses: list[tuple[float, int, Reuse]] = []  # With its cost in token-seconds, and whose it is.
     prompt_tokens = hit_tokens = 0
     for arrival, tokens, hit, own_reuses in ideal_requests(scenario):
@@ -61,7 +59,7 @@ def bound_at(options: Options) -> Bound:
             costs_s.append(
                 profile.work_s(tokens - hit, hit) + _decode_s(profile, tokens, arrival.reply_tokens)
             )
-            bands.append(bisect(BAND_STARTS, tokens))
+            bands.append(band_of(tokens))
             prompt_tokens, hit_tokens = prompt_tokens + tokens, hit_tokens + hit
 
     def limit() -> Limit:
@@ -96,9 +94,9 @@ def _decode_s(profile: Profile, prompt_tokens: int, reply_tokens: int) -> float:
     return share_of_lane * (reply_tokens - 1) * TOKEN_INTERVAL_S
 
 
-def _less_the_dearest(costs_s: list[float], bands: list[int]) -> float:
+def _less_the_dearest(costs_s: list[float], bands: list[str]) -> float:
     may_refuse = int((1 - HELD_OVERALL) * len(costs_s))
-    in_band = [int((1 - HELD_IN_EACH_PART) * bands.count(band)) for band in range(len(BANDS))]
+    in_band = {band: int((1 - HELD_IN_EACH_PART) * bands.count(band)) for band in BANDS}
     total_s = 0.0
     for cost_s, band in sorted(zip(costs_s, bands, strict=True), reverse=True):
         if may_refuse and in_band[band]:

@@ -12,7 +12,7 @@ from collections import Counter
 from dataclasses import dataclass
 
 from lanternfall.bench.options import Options, prepare
-from lanternfall.bench.score import BAND_STARTS, BANDS
+from lanternfall.bench.score import BANDS, band_of
 from lanternfall.bench.workloads.scenario import Scenario, Shard, Thread, length_of
 
 RETENTIONS_S = (30, 60, 100, 150, 300, 600, math.inf)
@@ -62,7 +62,7 @@ def take_census(scenario: Scenario) -> Census:
         requests += 1
         prompt_tokens += length_of(arrival.context) + own_tokens
         reply_tokens += arrival.reply_tokens
-        bands[BANDS[bisect(BAND_STARTS, length_of(arrival.context) + own_tokens)]] += 1
+        bands[band_of(length_of(arrival.context) + own_tokens)] += 1
         regions[arrival.region] += 1
     return Census(
         requests_per_s=requests / scenario.duration_s,

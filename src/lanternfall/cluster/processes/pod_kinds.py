@@ -7,9 +7,9 @@ from lanternfall.cluster.admin import AdminDoor
 from lanternfall.cluster.children import Line
 from lanternfall.cluster.processes.pod_keeper import PodKeeper
 from lanternfall.cluster.setup import Setup
-from lanternfall.engines.door import PodDoor
-from lanternfall.engines.local_desk import LocalDesk
-from lanternfall.engines.pod import EnginePod
+from lanternfall.engines.pod_door.local_desk import LocalDesk
+from lanternfall.engines.pod_door.routes import PodDoor
+from lanternfall.engines.wrapper.core import EnginePod
 from lanternfall.model.messages.cloud import CLOUD_NODE
 from lanternfall.model.messages.control import Drain
 from lanternfall.model.node import Node, Port, engine_urls

@@ -21,7 +21,7 @@ from lanternfall.cluster.processes.wire import Wire
 from lanternfall.cluster.processes.world import World
 from lanternfall.cluster.setup import Setup
 from lanternfall.controller.core import Controller
-from lanternfall.engines.pod import EnginePod
+from lanternfall.engines.wrapper.core import EnginePod
 from lanternfall.link.gate import Gate
 from lanternfall.model.messages.cloud import CLOUD_NODE
 from lanternfall.model.messages.control import Drain

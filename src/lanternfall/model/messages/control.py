@@ -5,6 +5,7 @@ from typing import Literal
 from lanternfall.model.messages.base import Amount, Id, Message, Quantity, Seconds
 
 NOTICE_DRAIN_S = 30.0  # A pod works through a preemption notice until this much of it is left.
+NOTICE_MOVES_S = 12.0  # With this much left, it has the streams that are still running moved elsewhere.
 
 
 class Usage(Message):

@@ -19,14 +19,15 @@ from lanternfall.model.messages.base import Amount, Bulk, Id, Message, Quantity,
 
 TokenCount = Annotated[int, Meta(ge=0, le=MAX_CONTEXT_TOKENS)]
 
+EXPIRY_GRACE_S = 2.0  # What a pod holds for an offer outlasts the scheduler's patience by this much.
+
 
 class Urgency(IntEnum):
     RECOVERY = 0  # An accepted stream that has stopped. It goes first, and may use the headroom.
     MOVE = 1  # An accepted stream that is still running elsewhere.
     NEW = 2
-    THRIFTY = (
-        3  # Taken only where it is in nobody's way: it is late already, or its tenant is over its share.
-    )
+    # Taken only where it is in nobody's way: it is late already, or its tenant is over its share.
+    THRIFTY = 3
 
 
 class Shortage(IntEnum):

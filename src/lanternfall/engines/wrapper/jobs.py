@@ -7,7 +7,7 @@ another decodes:
                          decode pod ◀ Prefilled ─ prefill pod
     scheduler ◀ tokens ─ decode pod ─ the prompt and kv_transfer_params ─▶ its engine, which fetches the cache
 
-An errand leaves through `_close` alone, which hangs up on the engine, and expires if nothing else closes it.
+A job leaves through `_close` alone, which hangs up on the engine, and expires if nothing else closes it.
 """
 
 import asyncio
@@ -20,10 +20,10 @@ from typing import Any
 from msgspec import Raw
 from msgspec.structs import replace
 
-from lanternfall.engines.client import Engine, EngineAway, EngineError
-from lanternfall.engines.mirror import Mirror
-from lanternfall.engines.outflow import Outflow
-from lanternfall.engines.work import Errand, Work
+from lanternfall.engines.wrapper.client import Engine, EngineAway, EngineError
+from lanternfall.engines.wrapper.mirror import Mirror
+from lanternfall.engines.wrapper.outflow import Outflow
+from lanternfall.engines.wrapper.work import Job, Work
 from lanternfall.model.blocks import (
     BLOCK_BYTES,
     BLOCK_TOKENS,
@@ -33,17 +33,15 @@ from lanternfall.model.blocks import (
     reusable_blocks,
 )
 from lanternfall.model.messages.engines import Prefilled
-from lanternfall.model.messages.serving import Cancel, Declined, Granted, Offer, Shortage
+from lanternfall.model.messages.serving import EXPIRY_GRACE_S, Cancel, Declined, Granted, Offer, Shortage
 from lanternfall.model.node import Node
 from lanternfall.model.token_rows import AT_LENGTH, GOES_ON
 from lanternfall.pod.scrutiny import is_whole
 
 log = logging.getLogger(__name__)
 
-_EXPIRY_GRACE_S = 2.0
 
-
-class Errands:
+class Jobs:
     def __init__(self, pod: Node, engine: Engine, mirror: Mirror, on_engine_away: Callable[[], None]) -> None:
         self._pod, self._port, self._engine, self._mirror = pod, pod.port, engine, mirror
         self._profile = pod.charter.fleet.profile_of(pod.port.me.region, pod.port.me.role)
@@ -60,15 +58,18 @@ class Errands:
         }
 
     def expire(self) -> None:
-        now_s, gone = self._port.now_s(), self.outflow.take_silent()
-        for errand in [e for e in self.work.by_attempt.values() if e.expires_s < now_s or e.asker in gone]:
-            self._fail(errand)
+        now_s, gone = self._port.now_s(), self.outflow.owners.take_silent()
+        self.outflow.lingering.expire(now_s)
+        for job in [
+            job for job in self.work.by_attempt.values() if job.expires_s < now_s or job.asker in gone
+        ]:
+            self._fail(job)
 
     def on_peer_down(self, name: str) -> None:
         """A reply outlives its scheduler for a while, since its client may come back through another."""
-        for errand in list(self.work.by_attempt.values()):
-            if name == errand.supplier or (name == errand.asker and not errand.offer.reply):
-                self._fail(errand, blame=name)
+        for job in list(self.work.by_attempt.values()):
+            if name == job.supplier or (name == job.asker and not job.offer.reply):
+                self._fail(job, blame=name)
 
     def _on_offer(self, asker: str, offer: Offer) -> None:
         if offer.attempt in self.work.by_attempt or not is_whole(offer):
@@ -83,19 +84,19 @@ class Errands:
             )
             return
         ready_in_s = self.work.quote_s(prefill_s)
-        wait_s = max(offer.due_in_s, 1.5 * ready_in_s) + offer.patience_s + _EXPIRY_GRACE_S
-        errand = Errand(offer, asker, offer.attempt, self._port.now_s() + wait_s, prefill_s)
-        errand.reply = offer.reply.so_far if offer.reply else b""
-        errand.sent_bytes = len(errand.reply)
-        self.work.by_attempt[offer.attempt] = errand
+        wait_s = max(offer.due_in_s, 1.5 * ready_in_s) + offer.patience_s + EXPIRY_GRACE_S
+        job = Job(offer, asker, offer.attempt, self._port.now_s() + wait_s, prefill_s)
+        job.reply = offer.reply.so_far if offer.reply else b""
+        job.sent_bytes = len(job.reply)
+        self.work.by_attempt[offer.attempt] = job
         if computes:
             grant = Granted(offer.attempt, ready_in_s, blocks_for(length), cached_tokens, cached_tokens)
             self._port.send(asker, grant)
         else:
-            errand.supplier = offer.route[1].pod
-            self._port.send(errand.supplier, replace(offer, route=offer.route[1:], reply=None))
+            job.supplier = offer.route[1].pod
+            self._port.send(job.supplier, replace(offer, route=offer.route[1:], reply=None))
         omitted = cached[: offer.first_block * BLOCK_BYTES]
-        errand.task = asyncio.create_task(self._run(errand, omitted, ready_in_s))
+        job.task = asyncio.create_task(self._run(job, omitted, ready_in_s))
 
     def _shortage(self, offer: Offer, cached_tokens: int, prefill_s: float) -> Shortage | None:
         computes = [leg.computes for leg in offer.route]
@@ -107,99 +108,98 @@ class Errands:
             return Shortage.MEMORY
         return self.work.shortage(offer, prefill_s)
 
-    async def _run(self, errand: Errand, omitted: bytes, quoted_s: float) -> None:
-        offer, started_s, options = errand.offer, self._port.now_s(), dict[str, Any]()
+    async def _run(self, job: Job, omitted: bytes, quoted_s: float) -> None:
+        offer, started_s, options = job.offer, self._port.now_s(), dict[str, Any]()
 
         def note_prefilled() -> None:
-            if errand.prefill_s:
+            if job.prefill_s:
                 self.work.note_prefill(quoted_s, self._port.now_s() - started_s)
-                errand.prefill_s = 0.0
+                job.prefill_s = 0.0
 
-        if errand.supplier:
-            prefilled = await errand.prefilled
+        if job.supplier:
+            prefilled = await job.prefilled
             omitted, options["kv_transfer_params"] = prefilled.omitted, Raw(prefilled.transfer_params)
         prompt = omitted + offer.tokens
         self._remember(offer, prompt)  # At once, so that requests which share it come here too.
         try:
             if offer.reply:
-                await self._decode(errand, prompt, options, note_prefilled)
-                self._remember(offer, prompt + errand.reply[len(offer.reply.so_far) :])
+                await self._decode(job, prompt, options, note_prefilled)
+                self._remember(offer, prompt + job.reply[len(offer.reply.so_far) :])
             else:
                 params = await self._engine.prefill(prompt, offer.root)
                 note_prefilled()
-                self._port.send(errand.asker, Prefilled(errand.attempt, params, omitted))
+                self._port.send(job.asker, Prefilled(job.attempt, params, omitted))
         except EngineError as error:
             log.warning("the engine failed a request: %s", error)
             if isinstance(error, EngineAway):
                 self._on_engine_away()
-            self._fail(errand)
-        self._close(errand)
+            self._fail(job)
+        self._close(job)
 
     async def _decode(
-        self, errand: Errand, prompt: bytes, options: dict[str, Any], note_prefilled: Callable[[], None]
+        self, job: Job, prompt: bytes, options: dict[str, Any], note_prefilled: Callable[[], None]
     ) -> None:
-        offer, reply, made = errand.offer, errand.offer.reply, errand.position
+        offer, reply, made = job.offer, job.offer.reply, job.position
         assert reply is not None
         limit = min(reply.max_tokens, made + self._engine.window_tokens - offer.context_tokens)
         options |= {"max_tokens": limit - made, "ignore_eos": reply.ignore_eos}
         if reply.sim_output_tokens > made:  # Only a simulated pod's door reads it.
             options["sim_output_tokens"] = reply.sim_output_tokens - made
-        errand.expires_s = self._port.now_s() + reply.deadline_in_s
+        job.expires_s = self._port.now_s() + reply.deadline_in_s
         async with aclosing(self._engine.generate(prompt, offer.root, options)) as runs:
             async for tokens, end in runs:
-                if errand.end != GOES_ON:
+                if job.end != GOES_ON:
                     continue
-                is_first = errand.position == made and bool(tokens)
-                errand.reply += array("I", tokens[: limit - errand.position]).tobytes()
-                errand.end = AT_LENGTH if errand.position == limit else end
+                is_first = job.position == made and bool(tokens)
+                job.reply += array("I", tokens[: limit - job.position]).tobytes()
+                job.end = AT_LENGTH if job.position == limit else end
                 if is_first:
                     note_prefilled()
-                if is_first or errand.end != GOES_ON:
-                    self.outflow.flush(errand)
+                if is_first or job.end != GOES_ON:
+                    self.outflow.flush(job)
 
     def _remember(self, offer: Offer, tokens: bytes) -> None:
         client = self._pod.members.get(offer.scheduler, self._port.me)
         self._mirror.add(self._hasher.extend(offer.root, offer.hashes, tokens), tokens, client.region)
 
     def _on_granted(self, sender: str, granted: Granted) -> None:
-        if errand := self._supplied_by(sender, granted.attempt):
-            errand.expires_s += 1.5 * granted.ready_in_s
-            self._port.send(errand.asker, replace(granted, reused_tokens=0))
+        if job := self._supplied_by(sender, granted.attempt):
+            job.expires_s += 1.5 * granted.ready_in_s
+            self._port.send(job.asker, replace(granted, reused_tokens=0))
 
     def _on_prefilled(self, sender: str, prefilled: Prefilled) -> None:
-        errand = self._supplied_by(sender, prefilled.attempt)
-        if errand and len(prefilled.omitted) == errand.offer.first_block * BLOCK_BYTES:
-            errand.supplier = None
-            errand.prefilled.set_result(prefilled)
+        job = self._supplied_by(sender, prefilled.attempt)
+        if job and len(prefilled.omitted) == job.offer.first_block * BLOCK_BYTES:
+            job.supplier = None
+            job.prefilled.set_result(prefilled)
 
     def _on_declined(self, sender: str, declined: Declined) -> None:
-        if errand := self._supplied_by(sender, declined.attempt):
-            self._port.send(errand.asker, declined)
-            self._close(errand)
+        if job := self._supplied_by(sender, declined.attempt):
+            self._port.send(job.asker, declined)
+            self._close(job)
 
     def _on_cancel(self, _: str, cancel: Cancel) -> None:
-        if errand := self.work.by_attempt.get(cancel.attempt):
-            self._close(errand)
+        if job := self.work.by_attempt.get(cancel.attempt):
+            self._close(job)
 
-    def _supplied_by(self, sender: str, attempt: int) -> Errand | None:
-        errand = self.work.by_attempt.get(attempt)
-        return errand if errand and errand.supplier == sender else None
+    def _supplied_by(self, sender: str, attempt: int) -> Job | None:
+        job = self.work.by_attempt.get(attempt)
+        return job if job and job.supplier == sender else None
 
-    def _fail(self, errand: Errand, blame: str | None = None) -> None:
-        if errand.end == GOES_ON:
-            self.outflow.flush(errand)
-            self._port.send(
-                errand.asker, Declined(errand.attempt, blame or self._port.me.name, Shortage.BROKEN)
-            )
-        self._close(errand)
+    def _fail(self, job: Job, blame: str | None = None) -> None:
+        if job.end == GOES_ON:
+            self.outflow.flush(job)
+            self._port.send(job.asker, Declined(job.attempt, blame or self._port.me.name, Shortage.BROKEN))
+        self._close(job)
 
-    def _close(self, errand: Errand) -> None:
-        if self.work.by_attempt.get(errand.attempt) is not errand:
+    def _close(self, job: Job) -> None:
+        if self.work.by_attempt.get(job.attempt) is not job:
             return
-        del self.work.by_attempt[errand.attempt]
-        if errand.supplier:
-            self._port.send(errand.supplier, Cancel(errand.offer.attempt))
-        if errand.task and errand.task is not asyncio.current_task():
-            errand.task.cancel()
-        errand.task = None
-        self.outflow.keep(errand)
+        del self.work.by_attempt[job.attempt]
+        if job.supplier:
+            self._port.send(job.supplier, Cancel(job.offer.attempt))
+        if job.task and job.task is not asyncio.current_task():
+            job.task.cancel()
+        job.task = None
+        if job.offer.reply:
+            self.outflow.lingering.keep(job.offer.reply.request_id, job.reply, job.end, self._port.now_s())

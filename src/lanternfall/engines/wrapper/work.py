@@ -21,7 +21,7 @@ _SLOWEST_PACE = 20.0
 
 
 @dataclass(slots=True, eq=False)
-class Errand:
+class Job:
     """One attempt at this pod: a prefill for another, or a reply."""
 
     offer: Offer
@@ -43,7 +43,7 @@ class Errand:
 
 class Work:
     def __init__(self, profile: Profile) -> None:
-        self.by_attempt: dict[int, Errand] = {}
+        self.by_attempt: dict[int, Job] = {}
         self.pace = 1.0  # Measured time over modelled time.
         self._profile = profile
 
@@ -71,7 +71,7 @@ class Work:
 
     def load(self, me: Member, *, is_open: bool, hands_off: bool) -> Load:
         lanes, prefills_s = self._profile.lanes, self._prefills_s()
-        streams = [errand.offer.context_tokens for errand in self.by_attempt.values() if errand.offer.reply]
+        streams = [job.offer.context_tokens for job in self.by_attempt.values() if job.offer.reply]
         decode_fill, memory_fill = self._fills()
         return Load(
             pod=me.name,
@@ -94,11 +94,11 @@ class Work:
         )
 
     def _prefills_s(self) -> list[float]:
-        return [errand.prefill_s for errand in self.by_attempt.values() if errand.prefill_s]
+        return [job.prefill_s for job in self.by_attempt.values() if job.prefill_s]
 
     def _fills(self, *more: Offer) -> tuple[float, float]:
         """The shares of its lanes and its memory that are spoken for."""
-        profile, offers = self._profile, [*(errand.offer for errand in self.by_attempt.values()), *more]
+        profile, offers = self._profile, [*(job.offer for job in self.by_attempt.values()), *more]
         streams = [offer.context_tokens for offer in offers if offer.reply]
         held_bytes = sum([offer.context_tokens for offer in offers]) * profile.kv_bytes_per_token
         lanes = profile.decode_load_s(len(streams), sum(streams)) / profile.decode_room_s()

@@ -25,7 +25,7 @@ from lanternfall.api.intake import Intake, Order
 from lanternfall.api.keys import Keyring
 from lanternfall.api.shapes import DONE, to_json, usage
 from lanternfall.api.tokenizer import load_tokenizer
-from lanternfall.engines.local_desk import LocalDesk, Progress, Unserved
+from lanternfall.engines.pod_door.local_desk import LocalDesk, Progress, Unserved
 from lanternfall.model.blocks import TOKEN_BYTES
 from lanternfall.model.cost import MAX_CONTEXT_TOKENS
 from lanternfall.model.token_rows import FINISH_REASON_OF
