@@ -6,7 +6,12 @@ from setuptools import Extension, setup
 
 setup(
     ext_modules=[
-        Extension(f"lanternfall.native._{source.stem}", [source.as_posix()], optional=True)
+        Extension(
+            f"lanternfall.native._{source.stem}",
+            [source.as_posix()],
+            extra_compile_args=["-O3"],
+            optional=True,
+        )
         for source in sorted(Path("src/lanternfall/native").glob("*.c"))
     ]
 )

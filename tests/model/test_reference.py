@@ -3,7 +3,8 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from lanternfall.model.reference import STAND_IN_ALPHABET, mix, mix_words, reply, state_of
+from lanternfall.model.reference import STAND_IN_ALPHABET, mix, reply, state_of
+from lanternfall.native.mixing import mix_words
 
 VECTORS = {
     "three tokens": ([1, 2, 3], 0xEDBE5CA3654F5804, [1074, 2312, 3022, 2468, 4246, 2870]),

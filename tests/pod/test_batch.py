@@ -4,7 +4,7 @@ from hypothesis import strategies as st
 
 from lanternfall.model import reference
 from lanternfall.model.messages.serving import Reply
-from lanternfall.model.token_rows import AT_LENGTH, COUNT, END, GOES_ON, STOPPED, TOKENS
+from lanternfall.model.token_rows import AT_LENGTH, COUNT, END, GOES_ON, SLOT, STOPPED, TOKENS, unpack_rows
 from lanternfall.pod.batch import Batch
 from tests.scheduler.rig import text
 
@@ -19,10 +19,14 @@ replies = st.builds(
 )
 
 
-def join(batch, prompt, reply):
+def join(batch, prompt, reply, attempt=1):
     token, end, state = batch.first_token(reference.state_of(prompt), len(prompt), 0, reply)
     made = np.uint32(token).tobytes()
-    return token, end, None if end else batch.add(1, 1, state, len(prompt) + 1, made, reply, 0)
+    return (
+        token,
+        end,
+        None if end else batch.add(attempt, 1 + attempt % 3, state, len(prompt) + 1, made, reply, 0),
+    )
 
 
 @settings(max_examples=40, deadline=None)
@@ -30,19 +34,21 @@ def join(batch, prompt, reply):
 def test_streams_stepped_together_each_equal_the_reference(asked, stride):
     batch, got, running = Batch(ALPHABET), [], {}
     for n, reply in enumerate(asked):
-        token, end, slot = join(batch, text(n + 1, n), reply)
+        token, end, slot = join(batch, text(n + 1, n), reply, attempt=n)
         got.append([[token], REASONS.get(end)])
         if slot is not None:
             batch.set_room(slot, 1000)
-            running[slot] = got[-1]
+            running[n] = slot
     step = 0
     while running:
-        slots, _, rows = batch.step_to(step := step + stride)
-        for slot, row in zip(slots.tolist(), rows.tolist(), strict=True):
-            running[slot][0] += row[TOKENS : TOKENS + row[COUNT]]
+        frames, _, endings = batch.step_to(step := step + stride)
+        for row in unpack_rows(b"".join(rows for _, rows in frames)).tolist():
+            seen = got[row[SLOT]]
+            seen[0] += row[TOKENS : TOKENS + row[COUNT]]
             if row[END] != GOES_ON:
-                assert np.frombuffer(batch.log.read(slot), np.uint32).tolist() == running[slot][0]
-                running.pop(slot)[1] = REASONS[row[END]]
+                slot, seen[1] = running.pop(row[SLOT]), REASONS[row[END]]
+                assert (slot, row[END]) in endings
+                assert np.frombuffer(batch.reply(slot), np.uint32).tolist() == seen[0]
                 batch.remove(slot)
     for n, reply in enumerate(asked):
         options = {"ignore_eos": reply.ignore_eos, "sim_output_tokens": reply.sim_output_tokens or None}

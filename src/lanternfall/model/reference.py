@@ -11,35 +11,14 @@ from itertools import count
 import numpy as np
 from numpy.typing import NDArray
 
+from lanternfall.native.decoding import NATURAL_STOP_ODDS
+from lanternfall.native.mixing import MASK as MASK
+from lanternfall.native.mixing import POSITION_STEP, sum_of_terms
+from lanternfall.native.mixing import mix as mix
+
 Tokens = NDArray[np.uint32]
-Words = NDArray[np.uint64]
 
-MASK = 2**64 - 1
-POSITION_STEP = 0x9E3779B97F4A7C15
-NATURAL_STOP_ODDS = 300
 STAND_IN_ALPHABET: Tokens = np.arange(1000, 5096, dtype=np.uint32)
-
-_FIRST_FACTOR, _SECOND_FACTOR = 0xBF58476D1CE4E5B9, 0x94D049BB133111EB
-# Made once: numpy spends longer converting a Python int than mixing a short array.
-_FIRST, _SECOND, _30, _27, _31 = (np.array(n, np.uint64) for n in (_FIRST_FACTOR, _SECOND_FACTOR, 30, 27, 31))
-POSITION_WORDS: Words = np.arange(1, 2**17 + 1, dtype=np.uint64) * np.uint64(POSITION_STEP)
-
-
-def mix(x: int) -> int:
-    x = (x ^ x >> 30) * _FIRST_FACTOR & MASK
-    x = (x ^ x >> 27) * _SECOND_FACTOR & MASK
-    return x ^ x >> 31
-
-
-def mix_words(words: Words) -> Words:
-    """`mix` for each element."""
-    x = words >> _30
-    x ^= words
-    x *= _FIRST
-    x ^= x >> _27
-    x *= _SECOND
-    x ^= x >> _31
-    return x
 
 
 def term(token: int, position: int) -> int:
@@ -47,13 +26,8 @@ def term(token: int, position: int) -> int:
     return mix(token + (position + 1) * POSITION_STEP & MASK)
 
 
-def terms(tokens: Tokens, start: int = 0) -> Words:
-    """What each token adds to the state, when the first is at position `start`."""
-    return mix_words(POSITION_WORDS[start : start + len(tokens)] + tokens)
-
-
 def state_of(tokens: Tokens, start: int = 0) -> int:
-    return int(terms(tokens, start).sum())
+    return sum_of_terms(tokens.astype(np.uint32, copy=False).tobytes(), start)
 
 
 def stops_naturally(draw: int) -> bool:

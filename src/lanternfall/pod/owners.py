@@ -1,13 +1,9 @@
 """The schedulers that a pod's streams belong to: one frame for each, and a check that each still listens."""
 
-from itertools import pairwise
-
-import numpy as np
-from numpy.typing import NDArray
-
 from lanternfall.model.messages.serving import Listening, TokenFrame
 from lanternfall.model.node import Node
-from lanternfall.model.token_rows import ROW_BYTES, Rows
+from lanternfall.model.token_rows import ROW_BYTES
+from lanternfall.native.decoding import Frames
 
 _ASK_EVERY_S = 3.0
 _SILENT_S = 5.0  # Long enough for a client to resume elsewhere and claim its stream while it still runs.
@@ -30,13 +26,9 @@ class Owners:
             self._heard_s[scheduler] = self._port.now_s()
         return self._numbers[scheduler]
 
-    def send_frames(self, owners: NDArray[np.int64], rows: Rows) -> None:
-        """`rows` are sorted by owner."""
-        packed = rows.tobytes()
-        bounds = (owners.searchsorted(np.arange(len(self._names) + 1)) * ROW_BYTES).tolist()
-        for name, (start, end) in zip(self._names, pairwise(bounds), strict=True):
-            if start < end:
-                self.send_rows(name, packed[start:end])
+    def send_frames(self, frames: Frames) -> None:
+        for owner, packed in frames:
+            self.send_rows(self._names[owner], packed)
 
     def send_rows(self, scheduler: str, packed: bytes) -> None:
         """In as many frames as they need. Now and then these ask the scheduler for a sign of life."""

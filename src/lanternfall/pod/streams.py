@@ -8,12 +8,10 @@ from collections import defaultdict
 from collections.abc import Iterable
 from itertools import islice
 
-import numpy as np
-
 from lanternfall.model.blocks import BLOCK_TOKENS, LAYER_GROUPS, TOKEN_BYTES, blocks_for
 from lanternfall.model.cost import DELIVERY_INTERVAL_S
 from lanternfall.model.messages.serving import Attach, Declined, Move, Offer, Shortage, TokenFrame
-from lanternfall.model.token_rows import COUNT, END, GOES_ON, pack_row
+from lanternfall.model.token_rows import GOES_ON, pack_row
 from lanternfall.pod import shares
 from lanternfall.pod.admission import OUTPUT_AHEAD_TOKENS
 from lanternfall.pod.batch import Batch
@@ -143,14 +141,13 @@ class Streams:
     def _tick(self, planned_s: float) -> None:
         now_s = self._port.now_s()
         starved = [slot for slot in self._batch.short_of_room() if not self._grow(slot, now_s)]
-        slots, owners, rows = self._batch.step_to(int(self._lanes.steps()))
-        self._owners.send_frames(owners, rows)
-        self._lanes.add_decode(0, int(rows[:, COUNT].sum(dtype=np.int64)))
-        ended = rows[:, END].nonzero()[0]
+        frames, made_tokens, endings = self._batch.step_to(int(self._lanes.steps()))
+        self._owners.send_frames(frames)
+        self._lanes.add_decode(0, made_tokens)
         self._ask_to_move((self._by_slot[slot] for slot in starved), len(starved), now_s)
         self._ask_to_move(self._by_slot.values(), self._surplus(now_s), now_s)
-        for slot, end in zip(slots[ended].tolist(), rows[ended, END].tolist(), strict=True):
-            self._stop(self._by_slot[slot], self._batch.log.read(slot), end)
+        for slot, end in endings:
+            self._stop(self._by_slot[slot], self._batch.reply(slot), end)
         self._lanes.time_steps()
         self._ticking = bool(self.by_attempt)
         if self._ticking:
@@ -195,7 +192,7 @@ class Streams:
             self._port.send(scheduler, Move(own_attempts))
 
     def _reply_of(self, stream: Stream) -> bytes:
-        return self._batch.log.read(stream.slot) if stream.slot >= 0 else stream.early
+        return self._batch.reply(stream.slot) if stream.slot >= 0 else stream.early
 
     def _stop(self, stream: Stream, reply: bytes, end: int, *, keep: bool = True) -> None:
         now_s, request_id = self._port.now_s(), stream.reply.request_id

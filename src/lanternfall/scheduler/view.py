@@ -14,7 +14,8 @@ from lanternfall.model.fleet import Fleet, Region
 from lanternfall.model.messages.links import LinkState
 from lanternfall.model.messages.serving import Shortage
 from lanternfall.model.messages.status import Load
-from lanternfall.scheduler.directory import POD_BITS, Directory
+from lanternfall.native.buckets import POD_BITS
+from lanternfall.scheduler.directory import Directory
 
 _FREE_OCCUPANCY = 0.55  # Below this nobody waits, so there is nothing to price.
 _FREE_REGION_OCCUPANCY = 0.7  # Higher, or noise alone would send requests abroad.

@@ -11,7 +11,7 @@ from lanternfall.link.capacity import Capacity
 from lanternfall.link.gate import Gate
 from lanternfall.link.outbound import OutboundLink
 from lanternfall.model.messages.serving import Piece
-from lanternfall.model.reference import Words
+from lanternfall.native.mixing import Words
 from lanternfall.pod.core import Pod
 from lanternfall.pod.job import Job
 from lanternfall.pod.jobs import Jobs

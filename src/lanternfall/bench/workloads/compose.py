@@ -23,7 +23,8 @@ from lanternfall.bench.workloads.scenario import (
 )
 from lanternfall.model.blocks import TOKEN_BYTES
 from lanternfall.model.cost import MAX_CONTEXT_TOKENS
-from lanternfall.model.reference import MASK, STAND_IN_ALPHABET, Tokens, state_of
+from lanternfall.model.reference import MASK, STAND_IN_ALPHABET, Tokens
+from lanternfall.native.mixing import sum_of_terms
 
 _OFFSET_BITS = KEY_BITS // 2
 _HEAD_TOKENS = 6
@@ -154,12 +155,13 @@ class Composer:
         else:
             state, position = self._opening_state(arrival.context)
             pieces = self._turns(history, message)
-        new = np.frombuffer(b"".join(pieces), np.uint32)
-        return state + state_of(new, position) & MASK, position + len(new), arrival.reply_tokens
+        new = b"".join(pieces)
+        state = state + sum_of_terms(new, position) & MASK
+        return state, position + len(new) // TOKEN_BYTES, arrival.reply_tokens
 
     def _sum_opening(self, context: Text) -> tuple[int, int]:
-        tokens = np.frombuffer(self.opening(context), np.uint32)
-        return state_of(tokens), len(tokens)
+        tokens = self.opening(context)
+        return sum_of_terms(tokens, 0), len(tokens) // TOKEN_BYTES
 
     def _opening(self, context: Text) -> list[bytes | memoryview]:
         if not context:

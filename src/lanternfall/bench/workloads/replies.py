@@ -9,7 +9,8 @@ from collections.abc import Generator, Sequence
 import numpy as np
 
 from lanternfall.bench.workloads.scenario import PastReply
-from lanternfall.model.reference import POSITION_STEP, POSITION_WORDS, Tokens, mix_words
+from lanternfall.model.reference import Tokens
+from lanternfall.native.mixing import POSITION_STEP, POSITION_WORDS, mix_words
 
 _STEPS_BETWEEN_PAUSES = 8
 
