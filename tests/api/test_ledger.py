@@ -3,7 +3,6 @@
 import asyncio
 import gc
 import os
-import socket
 import subprocess
 import sysconfig
 from pathlib import Path
@@ -14,6 +13,7 @@ from nats.aio.subscription import Subscription
 
 from lanternfall.api.ledger import archive, reader, spool, writer
 from lanternfall.api.ledger.records import Record, pack, unpack
+from lanternfall.cluster.ports import FreePorts
 from lanternfall.model.request import Ending
 from lanternfall.runtime.store import Connection
 from tests.api.rig import FLEET, PLACEMENT, completion, eventually
@@ -23,8 +23,8 @@ pytestmark = pytest.mark.live
 
 class Store:
     def __init__(self, folder: Path) -> None:
-        with socket.create_server(("127.0.0.1", 0)) as probe:
-            port = str(probe.getsockname()[1])
+        self._ports = FreePorts("127.0.0.1")  # Which keeps others off the port while the server is down.
+        port = str(self._ports.take())
         program = Path(sysconfig.get_path("scripts"), "nats-server")
         self._command = [program, "-a", "127.0.0.1", "-p", port, "-js", "-sd", folder]
         self.connection = Connection([f"127.0.0.1:{port}"], b"", 1)

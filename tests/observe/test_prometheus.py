@@ -4,7 +4,6 @@ import json
 import os
 import re
 import shutil
-import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -14,6 +13,7 @@ from urllib.request import urlopen
 import pytest
 import yaml
 
+from lanternfall.cluster.ports import FreePorts
 from tests.cluster.live import eventually, fetch, serves_exactly
 from tests.deploy.manifests import DEPLOY
 
@@ -56,8 +56,8 @@ def prometheus(cluster, folder):
     (folder / "config.yml").write_text(
         config.replace("15s", "2s").replace("alerts.yml", str(FOLDER / "alerts.yml"))
     )
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        address = f"127.0.0.1:{free.getsockname()[1]}"
+    ports = FreePorts("127.0.0.1")
+    address = f"127.0.0.1:{ports.take()}"
 
     def ask(path: str, **query: str):
         with urlopen(f"http://{address}/api/v1/{path}?{urlencode(query)}", timeout=20) as response:
