@@ -1,8 +1,8 @@
 """One reply on one connection, from submission to its last byte.
 
-Most tokens never pass through here: while its pen may write, `Streams.deliver` has that send them. All
-the rest (the first, an ending, stop strings, part of a character, a reply that is not streamed, a slow reader) goes by way of
-a backlog of bare token ids, four bytes each. So a slow reader holds up no pod, and still gets its whole reply.
+Most tokens never pass through here: while its pen may write, `Streams.deliver` has that send them. All the rest
+(the first, an ending, stop strings, part of a character, a reply that is not streamed, a slow reader) goes by
+way of a backlog of bare ids, four bytes each. So a slow reader holds up no pod, and still gets its whole reply.
 """
 
 import time
