@@ -100,8 +100,9 @@ class Supervisor:
             if child.line:
                 with suppress(psutil.Error):
                     process = psutil.Process(child.pid)
-                    usage.cpu_s[name] = self._spent_cpu_s[name] + sum(process.cpu_times()[:2])
-                    usage.rss_bytes[name] = process.memory_info().rss
+                    family = [process, *(process.children() if child.spec.far_region else ())]  # Its strands.
+                    usage.cpu_s[name] = self._spent_cpu_s[name] + sum(sum(p.cpu_times()[:4]) for p in family)
+                    usage.rss_bytes[name] = sum(p.memory_info().rss for p in family)
         usage.tallies = {
             path.name: read_tally(path) for path in self._setup.directory("tallies").glob("[!.]*")
         }

@@ -4,6 +4,7 @@ One way is simpler than two: nodes that dial each other at once need not agree o
 """
 
 import asyncio
+import errno
 import logging
 import socket
 import sys
@@ -95,3 +96,8 @@ def notice_silence(sock: socket.socket) -> None:
             sock.setsockopt(socket.IPPROTO_TCP, _TCP_THIN_LINEAR_TIMEOUTS, 1)
     except OSError as error:
         log.debug("the connection broke as it opened: %r", error)
+
+
+def is_own_shortage(error: Exception | None) -> bool:
+    """Whether a dial failed for want of open files or local ports, which says nothing about the other end."""
+    return isinstance(error, OSError) and error.errno in (errno.EMFILE, errno.ENFILE, errno.EADDRNOTAVAIL)

@@ -14,7 +14,7 @@ from random import random
 from time import monotonic
 
 from lanternfall.model.node import Member
-from lanternfall.runtime.channels import HANDSHAKE_S, Channel
+from lanternfall.runtime.channels import HANDSHAKE_S, Channel, is_own_shortage
 from lanternfall.runtime.frames import ProtocolError
 from lanternfall.runtime.handshake import Handshake
 
@@ -124,14 +124,20 @@ class Outbox:
     def _on_lost(self, channel: Channel, why: Exception | None) -> None:
         if channel is not self._channel:
             return
+        is_short = is_own_shortage(why)
         if self._transport or not self._wait_s:  # Once for each outage.
-            log.info("no connection to a peer", extra={"peer": self.peer.name, "why": repr(why)})
+            facts = {"peer": self.peer.name, "why": repr(why)}
+            if is_short:
+                log.error("out of open files or local ports, so a peer cannot be dialled", extra=facts)
+            else:
+                log.info("no connection to a peer", extra=facts)
         self._channel = self._transport = self._dialling = None
         self.frames.clear()
         self.queued_bytes = 0
         self._wait_s = min(max(2 * self._wait_s, _FIRST_WAIT_S), _LONGEST_WAIT_S)
         self._dial_at_s = monotonic() + self._wait_s * (0.5 + random() / 2)
-        if not isinstance(why, TimeoutError):  # Silence is no evidence: this node may be the one that froze.
+        # Neither is evidence against the peer: after a silence, this node may be the one that froze.
+        if not (is_short or isinstance(why, TimeoutError)):
             self._caller.on_down(self.peer.name)
 
 

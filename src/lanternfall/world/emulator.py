@@ -1,28 +1,27 @@
-"""Shapes the real bytes between two regions, in both directions, as a TCP proxy that needs no root.
+"""Shapes the real bytes between two regions, in both directions.
 
-A node dials it and sends one line, `SOURCE_REGION HOST PORT WEIGHT`, signed with the cluster's secret; what
-follows is opaque. Each byte towards the target is charged as WEIGHT bytes, which is how shrunk cache pays in
-full. The store cannot send that line, so it dials fixed forwards instead. A cut or full link stalls a
-connection and never resets it.
+It owns the two links: their rates, queues and meters. The sockets belong to an `Exchange`, in this process or,
+where there would be too many, in several strands. A cut or full link stalls a connection and never resets it.
 """
 
 import asyncio
-import hmac
+import logging
 from collections.abc import Callable
 from time import monotonic
 
 import msgspec
 
 from lanternfall.model.fleet import Fleet
-from lanternfall.runtime.channels import notice_silence
-from lanternfall.runtime.keys import signed_line
-from lanternfall.world.link import Reading
-from lanternfall.world.relay import Direction, End, Sockets
+from lanternfall.world.exchange import Count, Exchange, listener
+from lanternfall.world.link import EmulatedLink, Reading
+from lanternfall.world.relay import Direction, call_at, hand_back
+from lanternfall.world.strand import Orders
+from lanternfall.world.strands import Strand
 
-_TICK_S = 0.01
+log = logging.getLogger(__name__)
+
+_WATCH_S = 0.05
 _SAVE_S = 1.0
-_DIAL_TIMEOUT_S = 10.0
-_BACKLOG = 4096
 
 
 class Emulator:
@@ -36,109 +35,87 @@ class Emulator:
         secret: bytes | None = None,
     ) -> None:
         """What is given to `save` and comes back as `saved` carries settings and meters over a restart."""
-        self._weights = 1, fleet.cache_shrink
         self._far = {one: other, other: one}
-        self._from = {source: Direction(fleet, source, target) for source, target in self._far.items()}
-        self._sockets = Sockets()
-        self._servers: list[asyncio.Server] = []
-        self._dials: set[asyncio.Task[None]] = set()
+        self._from = {
+            source: EmulatedLink(fleet, fleet.link_between[source, target], monotonic, call_at, hand_back)
+            for source, target in self._far.items()
+        }
+        self._cache_shrink, self._save, self._secret = fleet.cache_shrink, save, secret
+        directions = {source: Direction(link, link.meter.add) for source, link in self._from.items()}
+        self._exchange = Exchange(directions, fleet.cache_shrink, secret)
+        self.strands: list[Strand] = []
         self._timer: asyncio.TimerHandle | None = None
-        self._save, self._secret = save, secret
-        self._ticked_at_s = self._saved_at_s = monotonic()
+        self._saved_at_s = monotonic()
         for reading in msgspec.json.decode(saved or b"[]", type=list[Reading]):
-            self._from[reading.source].link.restore(reading)
+            self._from[reading.source].restore(reading)
         self._saved_violations = self._violations()
+        self._refusals_told = 0
 
-    async def listen(self, host: str, port: int) -> int:
-        """Relays connections that begin with the line. Returns the port, which may have been given as 0."""
-        return await self._serve(host, port, lambda: End(self._sockets, self._on_line))
+    async def listen(self, host: str, port: int, strands: int = 0) -> int:
+        """Relays connections that say where they lead. Returns the port, which may have been given as 0."""
+        sock = listener(host, port, shared=strands > 0)
+        port = int(sock.getsockname()[1])
+        if strands:
+            orders = Orders(list(self._from), self._cache_shrink, self._secret, strands)
+            socks = [sock, *(listener(host, port, shared=True) for _ in range(strands - 1))]
+            self.strands = [Strand(self._from, orders, each) for each in socks]
+            await asyncio.gather(*(strand.until_ready() for strand in self.strands))
+        else:
+            await self._exchange.listen(sock)
+        self._watch()
+        return port
 
     async def forward(self, host: str, port: int, source: str, target_host: str, target_port: int) -> int:
-        """Relays every connection to one address, as coming from the region `source`."""
-
-        def accept() -> End:
-            near = End(self._sockets)
-            self._relay(near, source, target_host, target_port, weight=1)
-            return near
-
-        return await self._serve(host, port, accept)
+        """Relays every connection to one address, as coming from the region `source`. Call after `listen`."""
+        sock = listener(host, port)
+        await self._exchange.forward(sock, source, target_host, target_port)
+        return int(sock.getsockname()[1])
 
     def set_capacity(self, source: str, target: str, gbps: float) -> None:
-        self._direction(source, target).link.set_capacity(gbps)
+        self._link(source, target).set_capacity(gbps)
         self._save_now()
 
     def set_cut(self, source: str, target: str, cut: bool) -> None:
-        self._direction(source, target).link.set_cut(cut)
+        self._link(source, target).set_cut(cut)
         self._save_now()
 
     def readings(self) -> list[Reading]:
-        return [direction.link.reading() for direction in self._from.values()]
+        return [link.reading() for link in self._from.values()]
+
+    def counts(self) -> list[Count]:
+        """One for each process."""
+        return [self._exchange.count(), *(strand.count for strand in self.strands)]
 
     def close(self) -> None:
-        for server in self._servers:
-            server.close()
-        for dial in self._dials:
-            dial.cancel()
-        for end in list(self._sockets.open):
-            end.close()
+        self._exchange.close()
+        for strand in self.strands:
+            strand.close()
         if self._timer:
             self._timer.cancel()
         self._save_now()
 
-    def _direction(self, source: str, target: str) -> Direction:
+    def _link(self, source: str, target: str) -> EmulatedLink:
         if self._far.get(source) != target:
             raise KeyError(f"this emulator has no link from {source} to {target}")
         return self._from[source]
 
-    async def _serve(self, host: str, port: int, accept: Callable[[], End]) -> int:
-        loop = asyncio.get_running_loop()
-        server = await loop.create_server(accept, host, port, reuse_address=True, backlog=_BACKLOG)
-        self._servers.append(server)
-        if self._timer is None:
-            self._tick()
-        return int(server.sockets[0].getsockname()[1])
-
-    def _on_line(self, near: End, line: bytes) -> None:
-        if self._secret is not None:  # Or anyone could use it to reach any address.
-            signed, line = line.strip() + b"\n", line.rpartition(b" ")[0]
-            if not hmac.compare_digest(signed, signed_line(line, self._secret)):
-                line = b""
-        match line.decode("ascii", "replace").split():
-            case [source, host, port, weight] if (
-                source in self._from and port.isdigit() and weight.isdigit() and int(weight) in self._weights
-            ):
-                self._relay(near, source, host, int(port), int(weight))
-            case _:
-                near.close()
-
-    def _relay(self, near: End, source: str, host: str, port: int, weight: int) -> None:
-        far = End(self._sockets)
-        near.join(far, self._from[source], weight)
-        far.join(near, self._from[self._far[source]], weight=1)
-        dial = asyncio.create_task(self._dial(far, host, port))
-        self._dials.add(dial)
-        dial.add_done_callback(self._dials.discard)
-
-    async def _dial(self, far: End, host: str, port: int) -> None:
-        try:
-            async with asyncio.timeout(_DIAL_TIMEOUT_S):
-                transport, _ = await asyncio.get_running_loop().create_connection(lambda: far, host, port)
-            if not transport.is_closing():
-                notice_silence(transport.get_extra_info("socket"))
-        except (OSError, OverflowError, ValueError) as error:
-            far.connection_lost(error)  # The refusal travels back over the link, like any other news.
-
-    def _tick(self) -> None:
-        # The loop has polled every socket between the last tick and this one.
-        self._sockets.looked_at_s, self._ticked_at_s = self._ticked_at_s, monotonic()
-        self._timer = asyncio.get_running_loop().call_later(_TICK_S, self._tick)
-        for end in list(self._sockets.waiting):
-            end.resume_if_room()
-        if self._ticked_at_s > self._saved_at_s + _SAVE_S or self._violations() > self._saved_violations:
+    def _watch(self) -> None:
+        self._timer = asyncio.get_running_loop().call_later(_WATCH_S, self._watch)
+        if monotonic() > self._saved_at_s + _SAVE_S or self._violations() > self._saved_violations:
+            self._tell_of_refusals()
             self._save_now()
 
+    def _tell_of_refusals(self) -> None:
+        counts = self.counts()
+        told, self._refusals_told = self._refusals_told, sum(count.refused_calls for count in counts)
+        if self._refusals_told > told:
+            log.error(
+                "out of open files or local ports, so new connections are refused; see `ulimit -n`",
+                extra={"refused": self._refusals_told - told, "sockets": [c.open_sockets for c in counts]},
+            )
+
     def _violations(self) -> int:
-        return sum(direction.link.meter.violations for direction in self._from.values())
+        return sum(link.meter.violations for link in self._from.values())
 
     def _save_now(self) -> None:
         self._saved_at_s, self._saved_violations = monotonic(), self._violations()

@@ -6,10 +6,7 @@ from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from time import monotonic
-from typing import cast
-
-from lanternfall.model.fleet import Fleet
-from lanternfall.world.link import EmulatedLink
+from typing import Any, Protocol, cast
 
 _LINE_BYTES, LINE_S = 512, 10.0
 _BULK_PIECE_BYTES = 2048  # Real bytes arrive in pieces, so a long read does not arrive all at its end.
@@ -17,29 +14,43 @@ _PIECE_BYTES = 65_536
 _CATCH_UP_S = 0.1  # After a large read or a wait, the socket may hold old bytes for this much longer.
 
 
-def _call_at(at_s: float, callback: Callable[[], None]) -> None:
+def call_at(at_s: float, callback: Callable[[], None]) -> None:
     """The loop's own clock is coarse, and it would spin on a wait that it rounds to nothing."""
     asyncio.get_running_loop().call_later(max(at_s - monotonic(), 0.001), callback)
 
 
 @dataclass
 class Sockets:
-    """What the connections of one emulator share."""
+    """What the connections of one process share."""
 
     open: set["End"] = field(default_factory=set)
     waiting: set["End"] = field(default_factory=set)  # Not being read, for want of room further on.
     looked_at_s: float = field(default_factory=monotonic)  # Whatever is read now came after this.
 
 
+class Crossing(Protocol):
+    """An `EmulatedLink`, or what stands for one in another process."""
+
+    def is_full(self, bulk: bool) -> bool: ...
+
+    def enter(self, now_s: float, size_bytes: int, bulk: bool, item: tuple[Any, ...]) -> None: ...
+
+
+def hand_back(at_s: float, launch: Callable[..., None], *rest: Any) -> None:
+    """What a crossing does with an item once it knows when that will arrive."""
+    launch(at_s, *rest)
+
+
 class Direction:
-    def __init__(self, fleet: Fleet, source: str, target: str) -> None:
-        self.link = EmulatedLink(fleet, fleet.link_between[source, target], monotonic, _call_at, self._launch)
+    def __init__(self, link: Crossing, meter: Callable[[int, float, float], None]) -> None:
+        """`meter` is called as `Meter.add` is."""
+        self.link, self.meter = link, meter
         self._flying: deque[tuple[float, End, bytes]] = deque()
 
-    def _launch(self, at_s: float, to: "End", piece: bytes) -> None:
+    def launch(self, at_s: float, to: "End", piece: bytes) -> None:
         self._flying.append((at_s, to, piece))
         if len(self._flying) == 1:
-            _call_at(at_s, self._land)
+            call_at(at_s, self._land)
 
     def _land(self) -> None:
         now_s = monotonic()
@@ -47,7 +58,7 @@ class Direction:
             _, to, piece = self._flying.popleft()
             to.write(piece)
         if self._flying:
-            _call_at(self._flying[0][0], self._land)
+            call_at(self._flying[0][0], self._land)
 
 
 class End(asyncio.Protocol):
@@ -94,19 +105,19 @@ class End(asyncio.Protocol):
                 self._on_line(self, line)
             if self.outward is None:
                 return
-        self._cross(self.outward.link, data)
+        self._cross(self.outward, data)
 
-    def _cross(self, link: EmulatedLink, data: bytes) -> None:
-        now_s, bulk = monotonic(), self.weight > 1
+    def _cross(self, outward: Direction, data: bytes) -> None:
+        link, now_s, bulk = outward.link, monotonic(), self.weight > 1
         if self._sockets.looked_at_s > self._behind_until_s:
             self._unread_since_s = self._sockets.looked_at_s
         if len(data) >= _PIECE_BYTES:
             self._behind_until_s = now_s + _CATCH_UP_S
-        link.meter.add(len(data) * self.weight, self._unread_since_s, now_s)
+        outward.meter(len(data) * self.weight, self._unread_since_s, now_s)
         step = _BULK_PIECE_BYTES if bulk else _PIECE_BYTES
         for start in range(0, len(data), step):
             piece = data[start : start + step]
-            link.enter(now_s, len(piece) * self.weight, bulk, (self.peer, piece))
+            link.enter(now_s, len(piece) * self.weight, bulk, (outward.launch, self.peer, piece))
         if self._transport and (self.peer.blocked or link.is_full(bulk)):
             self._transport.pause_reading()
             self._behind_until_s = math.inf
@@ -139,8 +150,8 @@ class End(asyncio.Protocol):
     def connection_lost(self, exc: Exception | None) -> None:
         self._transport, self.blocked = None, False
         self._sockets.open.discard(self)
-        if self.outward is not None:
-            self.outward.link.enter(monotonic(), 1, self.weight > 1, (self.peer, b""))
+        if outward := self.outward:
+            outward.link.enter(monotonic(), 1, self.weight > 1, (outward.launch, self.peer, b""))
 
     def close(self) -> None:
         if self._transport:

@@ -22,6 +22,7 @@ from lanternfall.runtime.outbox import split_address
 from lanternfall.world.emulator import Emulator
 from lanternfall.world.events import Partition, SetLink
 from lanternfall.world.link import Reading
+from lanternfall.world.strands import strands_for
 from lanternfall.world.targets import links_cut_by
 
 
@@ -47,8 +48,9 @@ class Wire(Collector):
     async def running(self) -> AsyncIterator[None]:
         emulator, host = self._emulator, self._setup.bind_host
         self._set_cuts()
-        await emulator.listen(host, self._spec.port)
-        for forward in self._setup.layout.forwards[self._spec.name]:
+        spec = self._spec
+        await emulator.listen(host, spec.port, strands_for(self._setup.layout.fleet, *self._far))
+        for forward in self._setup.layout.forwards[spec.name]:
             await emulator.forward(host, forward.port, forward.source, *split_address(forward.target))
         try:
             yield
@@ -62,6 +64,8 @@ class Wire(Collector):
             for reading in readings:
                 gauge.add_metric([reading.source, reading.target], getattr(reading, field))
             yield gauge
+        sockets = max(count.open_sockets for count in self._emulator.counts())
+        yield GaugeMetricFamily("lanternfall_wire_sockets", "In the fullest of its processes.", sockets)
 
     def _apply(self, event: SetLink | Partition) -> None:
         if isinstance(event, SetLink):
