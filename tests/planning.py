@@ -13,10 +13,8 @@ import pytest
 
 _MOST_WORKERS = 8  # With more, the run would still last as long as its longest test.
 _WORKER_BYTES = 1.5e9  # With a cluster.
-_SHARED = (
-    "cluster",
-    "doors",
-)  # Fixtures that are clusters, whose users go to one worker so that it starts once.
+# Fixtures that are clusters, whose users go to one worker so that it starts once.
+_SHARED = ("cluster", "doors")
 _LONGEST = ("test_rollout.py", "test_audit.py", "test_store.py", "test_live.py", "test_browser.py")
 
 NEXT_TEST = pytest.StashKey[pytest.Item | None]()

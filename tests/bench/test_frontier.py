@@ -65,3 +65,10 @@ def test_the_chart_is_drawn_and_runs_are_not_repeated(tmp_path):
     assert CliRunner().invoke(app, command).output == first.output
     assert (tmp_path / "fixed.json").stat().st_mtime_ns == written_ns
     assert "hindsight" in first.output and (tmp_path / "frontier.png").stat().st_size
+
+
+@pytest.mark.parametrize("seconds", [20, 50])
+def test_a_day_that_the_samples_would_not_cover_is_refused(seconds, tmp_path):
+    command = ["frontier", "fixed", "--fluid", f"--seconds={seconds}", f"--out={tmp_path}"]
+    with pytest.raises(InputError, match="multiple of 30"):
+        CliRunner().invoke(app, command, catch_exceptions=False)

@@ -12,6 +12,7 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.model.errors import InputError
+from lanternfall.model.fleets import BUILT_IN
 from lanternfall.world.events import Evict, Kill, Pause, Preempt, SetLink, SetPrice, Slow
 from tests.cluster.live import eventually, fetch, health, named, serves_exactly, small_fleet
 
@@ -50,6 +51,12 @@ def test_faults_need_the_operators_key_and_no_key_is_logged(cluster):
     logged = "".join(log.read_text() for log in (cluster.state / "logs").iterdir())
     assert "lf-" not in logged
     assert (cluster.state / "secret").read_text() not in logged
+
+
+def test_a_second_cluster_in_the_same_directory_is_refused_and_spoils_nothing(cluster, start_cluster):
+    with pytest.raises(InputError, match="another cluster is running"):
+        start_cluster(small_fleet(), cluster.state)
+    assert serves_exactly(cluster, cluster.nodes("scheduler")[0].url)
 
 
 def test_every_process_killed_at_once_comes_back_and_then_sigint_stops_them_all(start_cluster):
@@ -133,12 +140,18 @@ MISTAKES = {
     "no such policy": (["up", "--policy", "nonesuch"], "nonesuch"),
     "no such tokenizer": (["up", "--tokenizer", "nonesuch.json"], "nonesuch.json"),
     "machines with no secret": (["up", "--machines", "a,b"], "--secret-file"),
+    "too many schedulers for a link": (
+        ["up", "--fleet", "narrow.toml", "--schedulers", "99"],
+        "reserved_gbps",
+    ),
     "no such role": (["node", "chef", "--store", "a:1", "--region", "us-east"], "ROLE"),
 }
 
 
 @pytest.mark.parametrize(("arguments", "named_in_message"), MISTAKES.values(), ids=MISTAKES)
 def test_a_mistake_gets_one_line(arguments, named_in_message, tmp_path):
+    narrow = BUILT_IN["laptop"].read_text().replace("reserved_gbps = 20", "reserved_gbps = 1")
+    (tmp_path / "narrow.toml").write_text(narrow)
     command = [sys.executable, "-m", "lanternfall", *arguments]
     result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, timeout=60)
     assert (result.returncode, result.stderr.count("\n")) == (2, 1)

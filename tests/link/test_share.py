@@ -5,8 +5,8 @@ from random import Random
 import pytest
 
 from lanternfall.link.gate import Gate
-from lanternfall.link.pace import Pace
 from lanternfall.link.pacer import Pacer
+from lanternfall.link.slice_pace import SlicePace
 from lanternfall.model.errors import InputError
 from lanternfall.model.fleets import BUILT_IN, load_fleet
 from lanternfall.model.messages.links import LinkAsk
@@ -101,7 +101,7 @@ def test_cache_keeps_to_the_leased_part_through_the_same_storms(seed, reserved_g
 
 
 def test_the_meter_catches_a_gate_that_does_not_pace(monkeypatch):
-    monkeypatch.setattr(Pace, "take", lambda *_: None)
+    monkeypatch.setattr(SlicePace, "take", lambda *_: None)
     assert storm(1, 0.4, seconds=10).violations
 
 
@@ -110,8 +110,8 @@ def test_the_meter_catches_a_gate_that_paces_to_the_whole_share(monkeypatch):
         rightly(self, fleet, link, now_s)
         self._most_bytes_per_s, self._framing_bytes = link.reserved_bytes_per_s, 0
 
-    rightly = Pace.__init__
-    monkeypatch.setattr(Pace, "__init__", to_the_whole_share)
+    rightly = SlicePace.__init__
+    monkeypatch.setattr(SlicePace, "__init__", to_the_whole_share)
     assert all(cache_peak_of_leased(seed, reserved_gbps) > 1 for seed, reserved_gbps, _ in STORMS)
     # It still fills only 90% of the share, so on the wider links the other senders only just take it over.
     assert sum(storm(seed, reserved_gbps).violations > 0 for seed, reserved_gbps, _ in STORMS) >= 2

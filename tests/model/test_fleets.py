@@ -1,3 +1,5 @@
+import json
+
 import pytest
 
 from lanternfall.model.errors import InputError
@@ -37,3 +39,12 @@ def test_scaling_shrinks_pods_and_schedulers_but_not_links():
     assert sum(region.schedulers for region in whole.regions) >= 30
     assert all(region.decode_pods and region.schedulers >= 2 for region in tenth.regions)
     assert tenth.links == whole.links
+
+
+def test_scaling_cannot_put_simulated_pods_among_real_engines(tmp_path):
+    region = {"name": "here", "cloud": "own", "prefill_pods": 0, "decode_pods": 1, "engines": ["http://gpu"]}
+    path = tmp_path / "fleet.json"
+    path.write_text(json.dumps({"name": "real", "controllers": 0, "regions": [region]}))
+    assert load_fleet(str(path)).regions[0].pods == 1
+    with pytest.raises(InputError, match="a server for each of its 2 pods"):
+        load_fleet(str(path), scale=2)

@@ -19,6 +19,8 @@ from lanternfall.calibration.points import Decode, Points, Prefill
 from lanternfall.model.errors import InputError
 
 _TOKEN_IDS = range(100, 1000)  # Ordinary tokens, in any vocabulary.
+# New tokens, and the cached prefix before them, in 32nds of the longest context.
+_PREFILL_SIZES = ((1, 0), (2, 0), (4, 0), (8, 0), (16, 0), (31, 0), (2, 8), (8, 8), (2, 24), (7, 24))
 _REPEATS = 3
 _TIMED_STEPS = 32
 _MOST_REPLY_TOKENS = 2048
@@ -131,7 +133,7 @@ async def measure(
     max_batch: int,
     tell: Callable[[str], None],
 ) -> Points:
-    base, points = url.rstrip("/").removesuffix("/v1") + "/v1", Points()
+    base = url.rstrip("/").removesuffix("/v1") + "/v1"
     try:
         async with aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(limit=0),
@@ -145,37 +147,27 @@ async def measure(
             card = next((card for card in listed if card["id"] == model), listed[0])
             engine = Engine(session, base, model or card["id"])
             context = min(max_context, card.get("max_model_len") or max_context)
-            await engine.time_prefill(context // 16)  # The first requests pay for warming up.
-            for new, prefix in (
-                (1, 0),
-                (2, 0),
-                (4, 0),
-                (8, 0),
-                (16, 0),
-                (31, 0),
-                (2, 8),
-                (8, 8),
-                (2, 24),
-                (7, 24),
-            ):
-                if prefill := await engine.time_prefill(context * new // 32, context * prefix // 32):
-                    points.prefill.append(prefill)
-                    tell(
-                        f"{prefill.new_tokens} new tokens on {prefill.cached_tokens}: {prefill.latency_ms:.1f} ms"
-                    )
-            for batch in sorted({1, max_batch // 4 or 1, max_batch // 2, max_batch}):
-                for prompt in (context // 32, context // 8, context // 2):
-                    if decode := await engine.time_decode(
-                        batch, prompt, min(context // 2, _MOST_REPLY_TOKENS)
-                    ):
-                        points.decode.append(decode)
-                        tell(
-                            f"{batch} streams on {decode.context_tokens} tokens: {decode.step_ms:.2f} ms a step"
-                        )
+            return await _time_everything(engine, context, max_batch, tell)
     except (aiohttp.ClientError, OSError) as error:
         raise InputError(f"--engine {url}: {error}") from None
     except (LookupError, TypeError, ValueError) as error:
         raise InputError(f"--engine {url} does not answer as OpenAI's API does: {error!r}") from None
+
+
+async def _time_everything(
+    engine: Engine, context: int, max_batch: int, tell: Callable[[str], None]
+) -> Points:
+    points = Points()
+    await engine.time_prefill(context // 16)  # The first requests pay for warming up.
+    for new, prefix in _PREFILL_SIZES:
+        if prefill := await engine.time_prefill(context * new // 32, context * prefix // 32):
+            points.prefill.append(prefill)
+            tell(f"{prefill.new_tokens} new tokens on {prefill.cached_tokens}: {prefill.latency_ms:.1f} ms")
+    for batch in sorted({1, max_batch // 4 or 1, max_batch // 2, max_batch}):
+        for prompt in (context // 32, context // 8, context // 2):
+            if decode := await engine.time_decode(batch, prompt, min(context // 2, _MOST_REPLY_TOKENS)):
+                points.decode.append(decode)
+                tell(f"{batch} streams on {decode.context_tokens} tokens: {decode.step_ms:.2f} ms a step")
     return points
 
 

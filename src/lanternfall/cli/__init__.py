@@ -1,1 +1,1 @@
-"""Thin commands."""
+"""Thin commands, a module each. `main` lists them."""

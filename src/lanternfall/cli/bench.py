@@ -6,35 +6,21 @@ from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
-from lanternfall.cli import run_options as o
+from lanternfall.cli.shared import run_options as o
 from lanternfall.model.errors import InputError
 
 if TYPE_CHECKING:
     from lanternfall.bench.live.result import Part
+    from lanternfall.bench.options import Options
 
 
 def _live(text: str) -> Any:
     return typer.Option(help=text, rich_help_panel="Live runs")
 
 
+@o.takes_run_options
 def bench(
-    context: typer.Context,
-    fleet: o.Fleet = "laptop",
-    scale: o.Scale = 1.0,
-    workload: o.Workload = None,
-    seconds: o.Seconds = None,
-    warmup_s: o.Warmup = None,
-    load: o.Load = 1.0,
-    reusable: o.Reusable = 0.7,
-    preemptions_per_pod_hour: o.Preemptions = None,
-    trace: o.Trace = None,
-    speedup: o.Speedup = 1.0,
-    smear_s: o.Smear = 0.0,
-    spread: o.Spread = True,
-    events: o.Events = None,
-    policy: o.Policy = "lanternfall",
-    sizer: o.Sizer = "fixed",
-    seed: o.Seed = 0,
+    options: "Options",
     json: o.Json = None,
     cluster: Annotated[Path | None, _live("The cluster.json of a running cluster, to use instead.")] = None,
     state: Annotated[Path | None, _live("Keep the cluster's cluster.json, disks and logs here.")] = None,
@@ -54,7 +40,6 @@ def bench(
     from lanternfall.bench.report import progress
     from lanternfall.bench.workloads.scenario import Shard
 
-    options = o.options_from(context)
     numbers = re.fullmatch(r"([0-9]{1,6})/([0-9]{1,6})", shard)
     if not numbers or int(numbers[1]) >= int(numbers[2]):
         raise InputError(f"--shard must be I/N with I from 0 to N-1, not {shard}")

@@ -8,7 +8,7 @@ from typing import Annotated
 
 from typer import Argument, Option
 
-from lanternfall.cli.running import Json, print_json
+from lanternfall.cli.shared.running_cluster import Json, print_json
 from lanternfall.model.errors import InputError
 
 

@@ -8,7 +8,7 @@ from typing import Annotated
 
 import typer
 
-from lanternfall.cli import run_options as o
+from lanternfall.cli.shared import run_options as o
 
 _SHOWN_FAILURES = 20
 _SHOWN_BREACHES = 3

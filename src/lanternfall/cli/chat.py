@@ -6,8 +6,8 @@ from typing import TYPE_CHECKING, Annotated
 import msgspec
 from typer import Argument, Option
 
-from lanternfall.cli.node_options import DEFAULT_STATE
-from lanternfall.cli.running import Json, State, failure, watching
+from lanternfall.cli.shared.node_options import DEFAULT_STATE
+from lanternfall.cli.shared.running_cluster import Json, State, failure, watching
 
 if TYPE_CHECKING:
     from lanternfall.dashboard.chat import Ask

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
-from lanternfall.cli import run_options as o
+from lanternfall.cli.shared import run_options as o
 
 if TYPE_CHECKING:
     from lanternfall.bench.compare.probe import Probe

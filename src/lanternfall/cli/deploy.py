@@ -5,7 +5,7 @@ from typing import Annotated
 
 from typer import Option
 
-from lanternfall.cli.node_options import Stores, TlsDirectory, store_addresses
+from lanternfall.cli.shared.node_options import Stores, TlsDirectory, store_addresses
 
 SecretFile = Annotated[Path, Option(metavar="FILE", help="The cluster's secret.")]
 

@@ -6,8 +6,8 @@ from typing import Annotated
 
 from typer import Argument, Option
 
-from lanternfall.cli.node_options import DEFAULT_STATE
-from lanternfall.cli.running import Json, State, failure, print_json, roster_file, watching
+from lanternfall.cli.shared.node_options import DEFAULT_STATE
+from lanternfall.cli.shared.running_cluster import Json, State, failure, print_json, roster_file, watching
 from lanternfall.model.errors import InputError
 
 _RESTART_S = 45.0

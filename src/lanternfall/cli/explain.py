@@ -4,8 +4,8 @@ from typing import Annotated
 
 from typer import Argument
 
-from lanternfall.cli.node_options import DEFAULT_STATE
-from lanternfall.cli.running import Json, State, print_json, watching
+from lanternfall.cli.shared.node_options import DEFAULT_STATE
+from lanternfall.cli.shared.running_cluster import Json, State, print_json, watching
 
 
 def explain(

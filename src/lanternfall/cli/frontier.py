@@ -5,7 +5,7 @@ from typing import Annotated
 
 import typer
 
-from lanternfall.cli import run_options as o
+from lanternfall.cli.shared import run_options as o
 
 _USUAL = ["fixed", "threshold", "forecast", "dpp,v=0.25", "dpp,v=1", "dpp,v=4"]
 

@@ -4,7 +4,7 @@ from typing import Annotated
 
 import typer
 
-from lanternfall.cli import run_options as o
+from lanternfall.cli.shared import run_options as o
 
 
 def herding(

@@ -2,6 +2,7 @@
 
 import os
 import sys
+from collections.abc import Callable
 
 import typer
 
@@ -35,27 +36,28 @@ app = typer.Typer(
     pretty_exceptions_enable=False,  # They print local variables, which may hold keys.
 )
 
-app.command()(up.up)
-app.command()(node.node)
-app.command()(deploy.publish)
-app.command()(deploy.keys)
-app.command()(status.status)
-app.command()(explain.explain)
-app.command()(drain.drain)
-app.command()(chat.chat)
-app.command()(calibrate.calibrate)
-app.command()(sim.sim)
-app.command()(bench.bench)
-app.command()(bench.merge)
-app.command()(check.check)
-app.command()(campaign.campaign)
-app.command()(compare.compare)
-app.command()(demo.demo)
-app.command()(frontier.frontier)
-app.command()(herding.herding)
-app.command()(transports.transports)
-app.command()(peers.peers)
-app.command()(reference.reference)
+_COMMANDS: dict[str, list[Callable[..., None]]] = {
+    "Run a cluster": [demo.demo, up.up, node.node, deploy.keys, deploy.publish],
+    "Operate one": [status.status, chat.chat, explain.explain, drain.drain, calibrate.calibrate],
+    "Measure and check": [
+        sim.sim,
+        bench.bench,
+        bench.merge,
+        check.check,
+        campaign.campaign,
+        reference.reference,
+    ],
+    "Compare and study": [
+        compare.compare,
+        peers.peers,
+        frontier.frontier,
+        herding.herding,
+        transports.transports,
+    ],
+}
+for _heading, _commands in _COMMANDS.items():
+    for _command in _commands:
+        app.command(rich_help_panel=_heading)(_command)
 
 
 def main() -> None:

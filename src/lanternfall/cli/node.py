@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Annotated
 
 from typer import Argument, Option
 
-from lanternfall.cli.node_options import (
+from lanternfall.cli.shared.node_options import (
     DEFAULT_STATE,
     Policy,
     Sizer,

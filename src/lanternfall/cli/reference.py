@@ -5,7 +5,7 @@ from typing import Annotated
 
 import typer
 
-from lanternfall.cli.run_options import Fleet
+from lanternfall.cli.shared.run_options import Fleet
 from lanternfall.model.errors import InputError
 
 

@@ -4,8 +4,8 @@ from typing import TYPE_CHECKING, Annotated
 
 from typer import Option
 
-from lanternfall.cli.node_options import DEFAULT_STATE
-from lanternfall.cli.running import Json, State, failure, print_json, watching
+from lanternfall.cli.shared.node_options import DEFAULT_STATE
+from lanternfall.cli.shared.running_cluster import Json, State, failure, print_json, watching
 
 if TYPE_CHECKING:
     from lanternfall.dashboard.picture import Picture

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Annotated
 
 from typer import Option
 
-from lanternfall.cli.node_options import (
+from lanternfall.cli.shared.node_options import (
     DEFAULT_STATE,
     Policy,
     Sizer,
@@ -19,6 +19,7 @@ from lanternfall.model.errors import InputError
 
 if TYPE_CHECKING:
     from lanternfall.cluster.roster import Roster
+    from lanternfall.model.fleet import Fleet
 
 _DEFAULT_BASE_PORT = 10_000
 
@@ -47,19 +48,11 @@ def up(
     from lanternfall.cluster.certificates import tls_from
     from lanternfall.cluster.setup import make_state_directory, read_secret
     from lanternfall.dashboard.server import run_dashboard
-    from lanternfall.model.fleets import load_fleet, problems
+    from lanternfall.model.fleets import load_fleet
 
     chosen, hosts = load_fleet(fleet, scale), [host.strip() for host in machines.split(",")]
     if schedulers:
-        counts = schedulers.split(",") if "," in schedulers else [schedulers] * len(chosen.regions)
-        if len(counts) != len(chosen.regions) or not all(re.fullmatch("[0-9]{1,2}", n) for n in counts):
-            raise InputError(
-                f"--schedulers must be one number under 100, or one for each region, not {schedulers}"
-            )
-        sized = (replace(r, schedulers=int(n)) for r, n in zip(chosen.regions, counts, strict=True))
-        chosen = replace(chosen, regions=tuple(sized))
-        if problem := next(problems(chosen), None):
-            raise InputError(f"--schedulers {schedulers}: {problem}")
+        chosen = _with_schedulers(chosen, schedulers)
     if tokenizer:
         chosen = replace(chosen, tokenizer=str(tokenizer.resolve()))
     if not all(re.fullmatch(r"[\w.-]+", host) for host in hosts):
@@ -91,3 +84,15 @@ def up(
         on_serving=announce,
         until_stdin_closes=until_stdin_closes,
     )
+
+
+def _with_schedulers(fleet: "Fleet", option: str) -> "Fleet":
+    from msgspec.structs import replace
+
+    from lanternfall.model.fleets import checked
+
+    counts = option.split(",") if "," in option else [option] * len(fleet.regions)
+    if len(counts) != len(fleet.regions) or not all(re.fullmatch("[0-9]{1,2}", n) for n in counts):
+        raise InputError(f"--schedulers must be one number under 100, or one for each region, not {option}")
+    regions = (replace(region, schedulers=int(n)) for region, n in zip(fleet.regions, counts, strict=True))
+    return checked(replace(fleet, regions=tuple(regions)), f"--schedulers {option}")

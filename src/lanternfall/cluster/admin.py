@@ -40,12 +40,12 @@ class AdminDoor:
         async def handle(request: web.Request) -> web.Response:
             offered = request.headers.get("Authorization", "").encode(errors="replace")
             if not hmac.compare_digest(offered, expected):
-                return _json({"error": "this needs the operator's key"}, 401)
+                return json_response({"error": "this needs the operator's key"}, 401)
             try:
                 body = [msgspec.json.decode(await request.read(), type=body_type)] if body_type else []
-                return _json(await _result_of(act, *body))
+                return json_response(await _result_of(act, *body))
             except (msgspec.DecodeError, UnicodeDecodeError, InputError) as error:
-                return _json({"error": str(error)}, 400)
+                return json_response({"error": str(error)}, 400)
 
         self.app.router.add_post(f"/admin/{name}", handle)
 
@@ -62,7 +62,7 @@ class AdminDoor:
             await runner.cleanup()
 
     async def _get_health(self, request: web.Request) -> web.Response:
-        return _json({"status": "ok"} | await _result_of(self._health))
+        return json_response({"status": "ok"} | await _result_of(self._health))
 
     async def _get_metrics(self, request: web.Request) -> web.Response:
         return web.Response(
@@ -118,5 +118,5 @@ async def _result_of(act: Callable[..., Any], *args: Any) -> Any:
     return await result if inspect.isawaitable(result) else result
 
 
-def _json(value: Any, status: int = 200) -> web.Response:
+def json_response(value: Any, status: int = 200) -> web.Response:
     return web.Response(body=msgspec.json.encode(value), status=status, content_type="application/json")

@@ -1,6 +1,7 @@
 """A live cluster, as a benchmark or a test holds it. Every call blocks, and any thread may make one."""
 
 import http.client
+import os
 import shutil
 import ssl
 import subprocess
@@ -17,7 +18,9 @@ from urllib.parse import urlsplit
 import msgspec
 from msgspec import Struct
 
-from lanternfall.cluster.roster import ROSTER_FILE, NodeEntry, Usage, read_roster
+from lanternfall.cluster.accounts import MachineUsage
+from lanternfall.cluster.roster import ROSTER_FILE, NodeEntry, read_roster, read_users_roster
+from lanternfall.cluster.setup import lock_for_up, make_state_directory
 from lanternfall.model.errors import InputError
 from lanternfall.model.fleet import Fleet
 from lanternfall.model.messages import control
@@ -26,6 +29,7 @@ from lanternfall.world.events import Event
 from lanternfall.world.link import Reading
 
 _START_S, _STOP_S, _CALL_S = 180.0, 20.0, 90.0
+_BAD_INPUT_STATUS = 2
 
 
 class ClusterError(Exception):
@@ -41,16 +45,13 @@ class Bill(Struct, frozen=True):
 
 class Cluster:
     def __init__(self, path: Path) -> None:
-        try:
-            self._roster = read_roster(path)
-        except (OSError, msgspec.DecodeError) as error:
-            raise InputError(f"cluster {path}: {getattr(error, 'strerror', error)}") from None
+        self._roster = read_users_roster(path)
         self.path, self.state = path, path.parent
         self.api_key, self.ca_file = self._roster.api_key, self._roster.ca_file
         self.fleet = self._roster.fleet
         self.process: subprocess.Popen[bytes] | None = None  # `lanternfall up`, if this started it.
         self._erase_state = False
-        self._last_usage: dict[str, Usage] = {}
+        self._last_usage: dict[str, MachineUsage] = {}
 
     @classmethod
     def attach(cls, path: Path) -> Self:
@@ -70,25 +71,19 @@ class Cluster:
     ) -> Self:
         """Runs `lanternfall up`, and returns once it serves. The cluster cannot outlive this process."""
         directory = state or Path(tempfile.mkdtemp(prefix="lanternfall-"))
-        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        fleet_file, complaints = directory / "fleet.json", directory / "up.stderr"
+        os.close(lock_for_up(make_state_directory(directory)))  # Or we would spoil a running cluster's files.
+        (directory / ROSTER_FILE).unlink(missing_ok=True)
+        fleet_file, complaints = directory / "up.fleet.json", directory / "up.stderr"
         fleet_file.write_bytes(msgspec.json.encode(fleet))
         command = [sys.executable, "-m", "lanternfall", "up", "--until-stdin-closes", *options]
         command += [f"--fleet={fleet_file}", f"--state={directory}", f"--policy={policy}", f"--sizer={sizer}"]
         command += [f"--tls={directory / 'tls'}"] if tls else []
-        (directory / ROSTER_FILE).unlink(missing_ok=True)
         with complaints.open("wb") as stderr:
             process = subprocess.Popen(
                 command, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, stderr=stderr
             )
         try:
-            give_up_at_s = time.monotonic() + _START_S
-            while not (directory / ROSTER_FILE).exists():
-                if process.poll() == 2:
-                    raise InputError(complaints.read_text().strip().removeprefix("lanternfall: "))
-                if process.poll() is not None or time.monotonic() > give_up_at_s:
-                    raise ClusterError(f"the cluster in {directory} did not start. {complaints.read_text()}")
-                time.sleep(0.05)
+            _await_roster(process, directory, complaints)
             cluster = cls(directory / ROSTER_FILE)
         except BaseException:
             _end(process)
@@ -164,11 +159,11 @@ class Cluster:
         with ThreadPoolExecutor(16) as threads:
             return {pod.name: usage for pod, usage in zip(pods, threads.map(ask, pods), strict=True) if usage}
 
-    def _usage(self) -> list[Usage]:
+    def _usage(self) -> list[MachineUsage]:
         """A machine that has been lost counts for what it last said."""
         for url in self._roster.supervisors:
             try:
-                self._last_usage[url] = self._call(url, "usage", None, Usage, patience_s=5.0)
+                self._last_usage[url] = self._call(url, "usage", None, MachineUsage, patience_s=5.0)
             except ClusterError:
                 if url not in self._last_usage or len(self._roster.supervisors) == 1:
                     raise
@@ -200,6 +195,16 @@ class Cluster:
         if response.status != 200:
             raise ClusterError(f"{url} answered {response.status} to {name}")
         return msgspec.json.decode(reply, type=reply_type)
+
+
+def _await_roster(up: subprocess.Popen[bytes], directory: Path, complaints: Path) -> None:
+    give_up_at_s = time.monotonic() + _START_S
+    while not (directory / ROSTER_FILE).exists():
+        if up.poll() == _BAD_INPUT_STATUS:
+            raise InputError(complaints.read_text().strip().removeprefix("lanternfall: "))
+        if up.poll() is not None or time.monotonic() > give_up_at_s:
+            raise ClusterError(f"the cluster in {directory} did not start. {complaints.read_text()}")
+        time.sleep(0.05)
 
 
 def _end(process: subprocess.Popen[bytes]) -> None:

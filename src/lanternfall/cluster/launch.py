@@ -2,8 +2,6 @@
 
 import asyncio
 import dataclasses
-import fcntl
-import os
 import shutil
 import socket
 from collections.abc import Callable, Sequence
@@ -23,7 +21,7 @@ from lanternfall.cluster.machine import Machine, RunDashboard
 from lanternfall.cluster.ports import CountedPorts, FreePorts
 from lanternfall.cluster.processes.roles import run_core
 from lanternfall.cluster.roster import ROSTER_FILE, Roster
-from lanternfall.cluster.setup import Setup, bind_host_for, own_secret
+from lanternfall.cluster.setup import Setup, bind_host_for, lock, lock_for_up, own_secret
 from lanternfall.engines.wrapper.core import EnginePod
 from lanternfall.model.errors import InputError
 from lanternfall.model.fleet import Fleet
@@ -53,7 +51,7 @@ def up(
     """Returns when told to stop, and every node has."""
     allow_many_files()
     collector_from()  # A bad setting is refused once, here, and not by each scheduler.
-    _lock(state / "up.lock", f"another cluster is running in {state}; choose another --state")
+    lock_for_up(state)
     (state / ROSTER_FILE).unlink(missing_ok=True)
     try:
         socket.gethostbyname(hosts[machine])  # Only this one: the others may not exist yet.
@@ -63,14 +61,7 @@ def up(
     layout = lay_out(fleet, hosts, ports.take)
     if isinstance(ports, CountedPorts):
         ports.keep_share(machine, len(hosts))
-    unfinished_run = state / "running.json"
-    if read_if_present(unfinished_run) != (plan := msgspec.json.encode(layout)):
-        for of_the_last_run in (
-            "world",
-            "tallies",
-        ):  # Unless this machine crashed and is rejoining its cluster.
-            shutil.rmtree(state / of_the_last_run, ignore_errors=True)
-        write_atomically(unfinished_run, plan, durably=True)
+    unfinished_run = _begin_run(state, layout)
     alphabet = load_tokenizer(fleet.tokenizer).alphabet
     setup = Setup(layout, secret or own_secret(state), alphabet, cores, state, machine, tls)
     log_to(setup.directory("logs") / "supervisor.log", "supervisor")
@@ -80,6 +71,19 @@ def up(
 
     asyncio.run(run())  # Not uvloop, whose state does not survive a fork.
     unfinished_run.unlink()
+
+
+def _begin_run(state: Path, layout: Layout) -> Path:
+    """Clears away the last run's world, unless this machine crashed and is rejoining the same cluster.
+
+    Returns the file that marks this run as unfinished.
+    """
+    marker, plan = state / "running.json", msgspec.json.encode(layout)
+    if read_if_present(marker) != plan:
+        for folder in ("world", "tallies"):
+            shutil.rmtree(state / folder, ignore_errors=True)
+        write_atomically(marker, plan, durably=True)
+    return marker
 
 
 def node(
@@ -102,7 +106,7 @@ def node(
 ) -> None:
     """Runs one core in this process until SIGTERM. The layout comes from the store."""
     allow_many_files()
-    _lock(state / f"{name}.lock", f"a node named {name} is running in {state}; choose another --name")
+    lock(state / f"{name}.lock", f"a node named {name} is running in {state}; choose another --name")
     (state / "logs").mkdir(exist_ok=True)
     log_to(state / "logs" / f"{name}.log", name, and_stdout=log_to_stdout)
     invitation = fetch(stores, secret, tls, state / f"{name}.invitation")
@@ -137,24 +141,11 @@ def _is_guest(layout: Layout, name: str, role: Role, region: str, rented: bool) 
         raise InputError("--rented is for the pods that a controller makes in Kubernetes")
     own = starting_nodes(fleet)
     # Every region's shares allow for every controller, so those may stand anywhere.
-    if (
-        rented
-        or (name, role, region) in own
-        or any((name, role) == (n, r) == (n, "controller") for n, r, _ in own)
-    ):
+    is_own_controller = role == "controller" and any(node[:2] == (name, role) for node in own)
+    if rented or is_own_controller or (name, role, region) in own:
         return False
     if fleet.links and not fleet.region_named[region].guests:
         raise InputError(
             f"the links' shares have no part for {name}: give {region} some `guests` in the fleet file"
         )
     return bool(fleet.links)
-
-
-def _lock(path: Path, if_taken: str) -> None:
-    """Held until this process ends."""
-    try:
-        fcntl.lockf(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), fcntl.LOCK_EX | fcntl.LOCK_NB)
-    except BlockingIOError:
-        raise InputError(if_taken) from None
-    except OSError as error:
-        raise InputError(f"--state {path.parent}: {error.strerror}") from None

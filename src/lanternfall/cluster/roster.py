@@ -1,13 +1,14 @@
-"""`cluster.json`, and the other things that a cluster says about itself."""
+"""`cluster.json`: who is running, where, and the keys to reach them."""
 
 from pathlib import Path
 
 import msgspec
 from msgspec import Struct
 
+from lanternfall.model.errors import InputError
 from lanternfall.model.fleet import Fleet
 from lanternfall.model.node import POD_ROLES, Role
-from lanternfall.runtime.files import read_if_present, write_atomically
+from lanternfall.runtime.files import write_atomically
 from lanternfall.runtime.tls import Tls
 
 ROSTER_FILE = "cluster.json"
@@ -15,15 +16,16 @@ TARGETS_FILE = "targets.json"  # For Prometheus's `file_sd_configs`.
 
 
 class NodeEntry(Struct, frozen=True):
+    """One process."""
+
     name: str
     role: Role
     region: str
     pid: int  # On its own machine.
     url: str
     machine: int = 0
-    running: bool = (
-        True  # False while a fault holds it down, or its machine is silent; `pid` is then its last.
-    )
+    # False while a fault holds it down, or its machine is silent; `pid` is then its last.
+    running: bool = True
 
     def as_target(self) -> dict[str, object]:
         """A pod's role is left to its own metrics, so that a change does not start new series."""
@@ -61,23 +63,13 @@ def read_roster(path: Path) -> Roster:
     return msgspec.json.decode(path.read_bytes(), type=Roster)
 
 
-class Tally(Struct):
-    """What one node has counted, over all its incarnations."""
-
-    violations: int = 0
-    egress_usd: float = 0.0
-
-    def write(self, path: Path) -> None:
-        write_atomically(path, msgspec.json.encode(self))
-
-
-def read_tally(path: Path) -> Tally:
-    return msgspec.json.decode(read_if_present(path) or b"{}", type=Tally)
-
-
-class Usage(Struct):
-    """One machine's totals, by node. Nodes that have ended stay listed."""
-
-    cpu_s: dict[str, float]
-    rss_bytes: dict[str, int]
-    tallies: dict[str, Tally]
+def read_users_roster(path: Path) -> Roster:
+    """From a path that the user gave, so whatever is wrong with it is an `InputError`."""
+    try:
+        return read_roster(path)
+    except FileNotFoundError:
+        raise InputError(
+            f"no cluster is running: there is no {path}. Start one with `lanternfall up`"
+        ) from None
+    except (OSError, msgspec.DecodeError) as error:
+        raise InputError(f"cluster {path}: {getattr(error, 'strerror', error)}") from None

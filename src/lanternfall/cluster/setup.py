@@ -9,8 +9,10 @@ STATE/tallies/NAME    what was counted about a node, out of reach of its faults
 STATE/world/          the state of the emulated world, which is new at each `up` that does not follow a crash
 """
 
+import fcntl
 import hashlib
 import ipaddress
+import os
 import secrets
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -106,6 +108,25 @@ def make_state_directory(state: Path) -> Path:
     except OSError as error:
         raise InputError(f"--state {state}: {error.strerror}") from None
     return state.resolve()
+
+
+def lock(path: Path, if_taken: str) -> int:
+    """Held until this process ends, or closes the descriptor that is returned."""
+    try:
+        descriptor = os.open(path, os.O_WRONLY | os.O_CREAT, 0o600)
+    except OSError as error:
+        raise InputError(f"--state {path.parent}: {error.strerror}") from None
+    try:
+        fcntl.lockf(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except OSError as error:
+        os.close(descriptor)
+        is_taken = isinstance(error, BlockingIOError)
+        raise InputError(if_taken if is_taken else f"--state {path.parent}: {error.strerror}") from None
+    return descriptor
+
+
+def lock_for_up(state: Path) -> int:
+    return lock(state / "up.lock", f"another cluster is running in {state}; choose another --state")
 
 
 def read_secret(path: Path) -> bytes:

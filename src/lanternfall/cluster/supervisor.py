@@ -17,9 +17,10 @@ import psutil
 from msgspec import Struct
 from msgspec.structs import replace
 
+from lanternfall.cluster.accounts import MachineUsage, read_tally
 from lanternfall.cluster.children import HURRY, Line, fork
 from lanternfall.cluster.layout import Spec
-from lanternfall.cluster.roster import NodeEntry, Usage, read_tally
+from lanternfall.cluster.roster import NodeEntry
 from lanternfall.cluster.setup import Setup
 from lanternfall.model.node import POD_ROLES
 
@@ -94,8 +95,8 @@ class Supervisor:
                 child.wipe |= fault.act == "wipe"
                 child.signal(signal.SIGTERM if fault.act == "drain" else signal.SIGKILL)
 
-    def usage(self) -> Usage:
-        usage = Usage(dict(self._spent_cpu_s), {}, {})
+    def usage(self) -> MachineUsage:
+        usage = MachineUsage(dict(self._spent_cpu_s), {}, {})
         for name, child in self.children.items():
             if child.line:
                 with suppress(psutil.Error):

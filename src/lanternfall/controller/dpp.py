@@ -45,9 +45,8 @@ class _Memory(Struct):
     outlook: Outlook = field(default_factory=Outlook)
     queue_pod_s: dict[str, float] = field(default_factory=dict)
     debt: float = 0.0  # In seconds of all traffic, missed beyond the allowance.
-    recent_pods: list[tuple[float, float]] = field(
-        default_factory=list
-    )  # Each forecast's age, and its total.
+    # Each forecast's age, and its total.
+    recent_pods: list[tuple[float, float]] = field(default_factory=list)
     preempted_pods: float = 0.0
     spot_pod_hours: float = 0.0
     watched_s: float = 0.0
@@ -111,9 +110,8 @@ class DriftPlusPenalty:
         demand = np.array([outlook.demand_pods(name, self._horizon_s) for name in view.regions])
         total = max(float(demand.sum()), sum(outlook.demand_pods(name) for name in view.regions))
         aged = [(age_s + view.elapsed_s, pods) for age_s, pods in kept.recent_pods]
-        kept.recent_pods = [old for old in aged if old[0] < tuning.patience * self._horizon_s] + [
-            (0.0, total)
-        ]
+        kept.recent_pods = [old for old in aged if old[0] < tuning.patience * self._horizon_s]
+        kept.recent_pods.append((0.0, total))
         total = max(pods for _, pods in kept.recent_pods)
 
         regions = view.regions.values()

@@ -11,8 +11,8 @@ from collections.abc import Callable
 import msgspec
 from msgspec.structs import replace
 
+from lanternfall.controller.inventory import Inventory
 from lanternfall.controller.provider import Provider
-from lanternfall.controller.roster import Roster
 from lanternfall.controller.sizer import Sizer
 from lanternfall.controller.state import KEPT_DECISIONS, STATE_KEY, Decision, Snapshot, State
 from lanternfall.controller.steps import Steps
@@ -44,8 +44,8 @@ class Leader:
         self._port, self._fleet = node.port, node.charter.fleet
         self._telemetry, self._sizer, self._provider = parts
         self._revision, self._held, self._change_roles = revision, held, change_roles
-        self._roster = Roster(self._telemetry)
-        self._survey = Survey(self._fleet, self._telemetry, self._roster, state.snapshot.regions)
+        self._inventory = Inventory(self._telemetry)
+        self._survey = Survey(self._fleet, self._telemetry, self._inventory, state.snapshot.regions)
         self._writing = False
         self._decided_s = self._port.now_s() - self._fleet.sizing.slot_s
         self._draining_since_s: dict[str, float] = {}
@@ -66,9 +66,9 @@ class Leader:
         state = self.state
         if state.account != listing.account:  # As after a second `up`: an old store, but new pods.
             state = State(state.term, account=listing.account)
-            self._survey = Survey(self._fleet, self._telemetry, self._roster, {})
+            self._survey = Survey(self._fleet, self._telemetry, self._inventory, {})
         self._survey.note_refusals(now_s, listing)
-        intents, lost = self._roster.update(now_s, listing, state.intents)
+        intents, lost = self._inventory.update(now_s, listing, state.intents)
         state = replace(state, intents=intents)
         # A lost pod is replaced at once: a slot's wait would add to the time that the fleet runs short.
         due = lost or now_s - self._decided_s >= self._fleet.sizing.slot_s - 0.25
@@ -84,12 +84,14 @@ class Leader:
         self._decided_s = now_s
         plan, memory = self._sizer.decide(view, state.sizer_memory)
         # Even with the store wiped, no name that the provider lists is used again.
-        taken = [name.rpartition("-")[2] for name in [*self._roster.pods, *listing.endings]]
+        taken = [name.rpartition("-")[2] for name in [*self._inventory.pods, *listing.endings]]
         serial = max([state.intents.next_serial, *(int(n) + 1 for n in taken if n.isdecimal())])
         steps = Steps(replace(state.intents, next_serial=serial), self._change_roles)
         for region in self._fleet.regions:
             wanted = self._survey.bound(region, plan.sizes[region.name])
-            steps.resize(region, self._roster.staying(region.name), wanted, view.regions[region.name].traffic)
+            steps.resize(
+                region, self._inventory.staying(region.name), wanted, view.regions[region.name].traffic
+            )
 
         decisions, doubts = state.snapshot.decisions, self._survey.doubts
         if steps.actions or doubts != self._doubts:
@@ -116,7 +118,7 @@ class Leader:
                 self._over = True
                 return
             self.state, self._revision = state, revision
-            self._roster.update(self._port.now_s(), listing, state.intents)
+            self._inventory.update(self._port.now_s(), listing, state.intents)
             self._act()
 
         self._writing = True
@@ -135,7 +137,7 @@ class Leader:
         for name, started_s in since_s.items():
             role = None if name in intents.retire else intents.turn[name]
             self._port.send(name, Drain(term, max(started_s + DRAIN_S - now_s, 0.0), role))
-        for name, pod in self._roster.pods.items():
+        for name, pod in self._inventory.pods.items():
             empty = pod.usage is not None and pod.usage.draining and pod.usage.jobs == 0
             overdue = now_s - since_s.get(name, now_s) > DRAIN_S + _DRAIN_GRACE_S
             if pod.phase == "leaving" and (empty or overdue or not pod.booted):

@@ -15,9 +15,8 @@ Vector = NDArray[np.float64]
 # zones.
 LOSS_FRACTIONS = np.array([0.2, 0.45, 0.75, 1.0])
 LOSS_ODDS = np.array([0.52, 0.32, 0.13, 0.03])
-_TOLERABLE_SHORTFALL = (
-    0.05  # A minute that misses more than this share is not held, so beyond it misses cost more.
-)
+# A minute that misses more than this share is not held, so beyond it misses cost more.
+_TOLERABLE_SHORTFALL = 0.05
 _COARSE_STEPS = 24
 
 
@@ -63,9 +62,8 @@ def minimise(objective: Objective, low: Vector, high: Vector, fewest: Vector, mo
     move helps, little is left to gain.
     """
     units = np.vstack([np.zeros(len(low)), np.eye(len(low))])
-    moves = (units[:, None] - units[None]).reshape(
-        -1, len(low)
-    )  # The first is to stay, so staying wins ties.
+    # Each move takes a pod from one pool, or none, to another, or none. The first is to stay, so that wins ties.
+    moves = (units[:, None] - units[None]).reshape(-1, len(low))
 
     def breach(fleets: Vector) -> Vector:
         pods = np.add(*np.hsplit(fleets, 2))

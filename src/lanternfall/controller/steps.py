@@ -10,7 +10,7 @@ import math
 
 from msgspec.structs import replace
 
-from lanternfall.controller.roster import Rented, size_of
+from lanternfall.controller.inventory import Rented, size_of
 from lanternfall.controller.sizer import Size, Traffic
 from lanternfall.controller.state import Intents
 from lanternfall.model.fleet import Region

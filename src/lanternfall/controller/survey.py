@@ -7,7 +7,7 @@ more than double its size in one step. So bad inputs can neither empty the fleet
 
 from msgspec.structs import replace
 
-from lanternfall.controller.roster import Roster, size_of
+from lanternfall.controller.inventory import Inventory, size_of
 from lanternfall.controller.sizer import RegionView, Size, Traffic, View
 from lanternfall.controller.telemetry import Telemetry
 from lanternfall.model.fleet import Fleet, Region
@@ -22,17 +22,17 @@ class Survey:
     """Lives for one term."""
 
     def __init__(
-        self, fleet: Fleet, telemetry: Telemetry, roster: Roster, last: dict[str, RegionView]
+        self, fleet: Fleet, telemetry: Telemetry, inventory: Inventory, last: dict[str, RegionView]
     ) -> None:
-        self._fleet, self._telemetry, self._roster = fleet, telemetry, roster
+        self._fleet, self._telemetry, self._inventory = fleet, telemetry, inventory
         self._last = last
         self._sold_out_until_s: dict[str, float] = {}
         self.doubts: list[str] = []
         self.blind = False  # Some region's telemetry is in doubt.
 
     def note_refusals(self, now_s: float, listing: Listing) -> None:
-        """Call before the roster drops the orders that this listing refuses."""
-        for name, pod in self._roster.pods.items():
+        """Call before the inventory drops the orders that this listing refuses."""
+        for name, pod in self._inventory.pods.items():
             if listing.endings.get(name) == "stock-out":
                 self._sold_out_until_s[pod.order.region] = now_s + _SOLD_OUT_SLOTS * self._fleet.sizing.slot_s
 
@@ -40,13 +40,13 @@ class Survey:
         self.doubts, self.blind = [], False
         regions = {}
         for region in self._fleet.regions:
-            pods = self._roster.staying(region.name)
+            pods = self._inventory.staying(region.name)
             quote = self._quote(region, listing.quotes.get(region.name))
             regions[region.name] = RegionView(
                 traffic=self._traffic(now_s, region, [p.order.name for p in pods if p.phase == "serving"]),
                 rented=size_of(pods),
                 booting=size_of(pod for pod in pods if pod.phase == "booting"),
-                preempted_pods=self._roster.preempted.pop(region.name, 0),
+                preempted_pods=self._inventory.preempted.pop(region.name, 0),
                 spot_usd_per_hour=quote.spot_usd_per_hour,
                 on_demand_usd_per_hour=quote.on_demand_usd_per_hour,
                 spot_in_stock=now_s >= self._sold_out_until_s.get(region.name, now_s),
@@ -68,7 +68,7 @@ class Survey:
         else:
             on_demand += short
         leaving = sum(
-            p.order.region == region.name and p.phase == "leaving" for p in self._roster.pods.values()
+            p.order.region == region.name and p.phase == "leaving" for p in self._inventory.pods.values()
         )
         most = max(2 * rented.pods, rented.pods + _LEAST_STEP_PODS, region.pods)
         room = max(min(most, region.quota_pods - leaving) - rented.pods, 0)
@@ -91,12 +91,14 @@ class Survey:
         usual = Quote(profile.spot_usd_per_hour * region.spot_price_factor, profile.on_demand_usd_per_hour)
         if (
             quote is not None
-            and 1 / _PRICE_RANGE <= quote.spot_usd_per_hour / usual.spot_usd_per_hour <= _PRICE_RANGE
-            and 1 / _PRICE_RANGE
-            <= quote.on_demand_usd_per_hour / usual.on_demand_usd_per_hour
-            <= _PRICE_RANGE
+            and _is_near(quote.spot_usd_per_hour, usual.spot_usd_per_hour)
+            and _is_near(quote.on_demand_usd_per_hour, usual.on_demand_usd_per_hour)
         ):
             return quote
         self.doubts.append(f"{region.name}: {'absurd' if quote else 'no'} prices")
         last = self._last.get(region.name)
         return Quote(last.spot_usd_per_hour, last.on_demand_usd_per_hour) if last else usual
+
+
+def _is_near(quoted_usd: float, usual_usd: float) -> bool:
+    return 1 / _PRICE_RANGE <= quoted_usd / usual_usd <= _PRICE_RANGE

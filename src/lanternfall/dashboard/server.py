@@ -21,7 +21,7 @@ import uvloop
 from aiohttp import web
 from msgspec.structs import asdict, replace
 
-from lanternfall.cluster.admin import AdminDoor
+from lanternfall.cluster.admin import AdminDoor, json_response
 from lanternfall.cluster.children import Line
 from lanternfall.cluster.layout import DASHBOARD_NODE
 from lanternfall.cluster.roster import ROSTER_FILE
@@ -118,15 +118,15 @@ class Dashboard:
         async def guard(request: web.Request) -> web.StreamResponse:
             host = request.host.lower().partition(":")[0]
             if not self._has_key(request) and (needs_key or host not in self._hosts):
-                return _json({"error": "this needs the key in the dashboard's link"}, 401)
+                return json_response({"error": "this needs the key in the dashboard's link"}, 401)
             if self._picture is None:
-                return _json({"error": "the cluster is starting"}, 503)
+                return json_response({"error": "the cluster is starting"}, 503)
             try:
                 return await handle(request)
             except (InputError, msgspec.DecodeError, UnicodeDecodeError) as error:
-                return _json({"error": str(error)}, 400)
+                return json_response({"error": str(error)}, 400)
             except NoAnswer as error:
-                return _json({"error": str(error)}, 503)
+                return json_response({"error": str(error)}, 503)
 
         return guard
 
@@ -135,23 +135,22 @@ class Dashboard:
         self._watched_s, unlocked = time.monotonic(), self._has_key(request)
         picture = self._picture if unlocked else replace(self._picture, requests=[])
         extras = {"history": list(self._history), "traffic": self._traffic.on, "unlocked": unlocked}
-        return _json(asdict(picture) | extras)
+        return json_response(asdict(picture) | extras)
 
     async def _show_request(self, request: web.Request) -> web.Response:
-        return _json(await self._watch.look_up(request.match_info["id"]))
+        return json_response(await self._watch.look_up(request.match_info["id"]))
 
     async def _tell_world(self, request: web.Request) -> web.Response:
         await self._watch.tell_world(request.match_info["order"], await request.read())
-        return _json({})
+        return json_response({})
 
     async def _switch_traffic(self, request: web.Request) -> web.Response:
         self._traffic.switch(msgspec.json.decode(await request.read(), type=bool))
-        return _json({})
+        return json_response({})
 
     async def _chat(self, request: web.Request) -> web.StreamResponse:
-        from lanternfall.dashboard import (
-            chat,  # The SDK takes a second to load, which `up` need not wait for.
-        )
+        # Here, since the SDK takes a second to load, which `up` need not wait for.
+        from lanternfall.dashboard import chat
 
         ask = msgspec.json.decode(await request.read(), type=chat.Ask)
         response = web.StreamResponse(headers={"Content-Type": "application/x-ndjson"})
@@ -176,7 +175,3 @@ async def _show_page(request: web.Request) -> web.FileResponse:
 
 async def _add_headers(request: web.Request, response: web.StreamResponse) -> None:
     response.headers.update(_HEADERS)
-
-
-def _json(value: Any, status: int = 200) -> web.Response:
-    return web.Response(body=msgspec.json.encode(value), status=status, content_type="application/json")

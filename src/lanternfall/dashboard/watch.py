@@ -11,7 +11,7 @@ import msgspec
 
 from lanternfall.api.glance import Glance, GlanceAsk
 from lanternfall.cluster.admin import AdminClient, Unreachable
-from lanternfall.cluster.roster import NodeEntry, Roster, read_roster
+from lanternfall.cluster.roster import NodeEntry, read_users_roster
 from lanternfall.controller.state import Snapshot
 from lanternfall.dashboard.picture import Answers, Painter, Picture
 from lanternfall.model.errors import InputError
@@ -29,7 +29,7 @@ class Watch:
     def __init__(self, path: Path) -> None:
         """`path` is a `cluster.json`."""
         self._path = path
-        self.roster = _read(path)
+        self.roster = read_users_roster(path)
         self._admin, self._painter = AdminClient(self.roster), Painter(self.roster.fleet)
         tls = self.roster.tls
         self.session = aiohttp.ClientSession(
@@ -47,14 +47,13 @@ class Watch:
         fleet = self.roster.fleet
 
         def rank(node: NodeEntry) -> tuple[bool, float]:
-            return not node.running or node.name in self._silent, fleet.rtt_s(
-                region or node.region, node.region
-            )
+            is_doubtful = not node.running or node.name in self._silent
+            return is_doubtful, fleet.rtt_s(region or node.region, node.region)
 
         return sorted((node for node in self.roster.nodes if node.role == "scheduler"), key=rank)
 
     async def picture(self) -> Picture:
-        self.roster = _read(self._path)
+        self.roster = read_users_roster(self._path)
         answers = Answers(time.time(), self.roster.nodes)
         describes = defaultdict[str, list[str]](list)
         for region in self.roster.fleet.region_named:
@@ -108,14 +107,3 @@ class Watch:
             answers.pods_usd = sum((await call(url, "bill", None, dict[str, float])).values())
             answers.at_s = time.time()  # The bill's rate needs the bill's own time.
             answers.listing = await call(url, "listing", None, Listing)
-
-
-def _read(path: Path) -> Roster:
-    try:
-        return read_roster(path)
-    except FileNotFoundError:
-        raise InputError(
-            f"no cluster is running: there is no {path}. Start one with `lanternfall up`"
-        ) from None
-    except (OSError, msgspec.DecodeError) as error:
-        raise InputError(f"cluster {path}: {getattr(error, 'strerror', error)}") from None

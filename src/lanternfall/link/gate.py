@@ -10,7 +10,7 @@ from collections.abc import Hashable, Mapping
 
 from lanternfall.link.backlog import Transfer
 from lanternfall.link.outbound import OutboundLink
-from lanternfall.link.pace import SPAN_S
+from lanternfall.link.slice_pace import SPAN_S
 from lanternfall.model.lease import Lease
 from lanternfall.model.messages.links import (
     LinkAsk,

@@ -5,8 +5,8 @@ from collections.abc import Callable, Sequence
 
 from lanternfall.link.backlog import Backlog, Transfer
 from lanternfall.link.capacity import Capacity
-from lanternfall.link.pace import Pace
 from lanternfall.link.probing import Probing
+from lanternfall.link.slice_pace import SlicePace
 from lanternfall.model.fleet import Fleet, Link
 from lanternfall.model.messages.links import URGENT_S, LinkState, Probe, Slice, SliceAsk
 from lanternfall.model.node import Port
@@ -21,7 +21,7 @@ class OutboundLink:
         self.backlog = Backlog()
         self.capacity = self.capacity_kind(link.reserved_bytes_per_s, fleet.rtt_s(link.source, link.target))
         self._port, self._link, self._owned = port, link, owned
-        self._pace = Pace(fleet, link, port.now_s())
+        self._pace = SlicePace(fleet, link, port.now_s())
         self._probing = Probing(self.capacity)
         self._far_gate = 0
         self._wake_due = False

@@ -6,7 +6,7 @@ node by hand, so those last parts are leases: however many guests there are, no 
 
 from functools import partial
 
-from lanternfall.link.pace import SPAN_S
+from lanternfall.link.slice_pace import SPAN_S
 from lanternfall.model.fleet import Fleet
 from lanternfall.model.lease import Lease
 from lanternfall.model.node import Port

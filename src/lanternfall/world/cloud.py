@@ -10,7 +10,7 @@ one twice.
 
 from collections.abc import Callable, Iterable
 from random import Random
-from typing import Protocol
+from typing import Literal, Protocol
 
 import msgspec
 from msgspec import Struct, field
@@ -42,6 +42,12 @@ class _Rental(Struct):
     ordered_at_s: float
     boots_at_s: float | None  # None once it runs.
     reclaimed_at_s: float | None = None
+
+    @property
+    def state(self) -> Literal["booting", "running", "noticed"]:
+        if self.boots_at_s is not None:
+            return "booting"
+        return "running" if self.reclaimed_at_s is None else "noticed"
 
 
 class _Books(Struct):
@@ -115,16 +121,8 @@ class Cloud:
     def listing(self, number: int = 0) -> Listing:
         books, now_s = self._books, self._now_s()
         instances = [
-            Instance(
-                r.order,
-                "booting"
-                if r.boots_at_s is not None
-                else "running"
-                if r.reclaimed_at_s is None
-                else "noticed",
-                max(now_s - r.ordered_at_s, 0.0),
-            )
-            for r in books.rentals.values()
+            Instance(rental.order, rental.state, max(now_s - rental.ordered_at_s, 0.0))
+            for rental in books.rentals.values()
         ]
         endings = {
             name: why for name, (why, at_s) in books.endings.items() if now_s - at_s < _LISTED_ENDINGS_S

@@ -1,6 +1,6 @@
 """A race boiled down to one row for each policy. Figures are medians over seeds."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from statistics import median
 
@@ -27,6 +27,17 @@ class Row(Struct, kw_only=True):
     cpu_s: float
 
 
+_COLUMNS: list[tuple[str, Callable[[Row], float | None], str]] = [
+    ("goodput", lambda row: row.goodput, "{:,.0f}"),
+    ("worst seed", lambda row: min(row.goodputs), "{:,.0f}"),
+    ("/ best baseline", lambda row: row.to_best_baseline, "{:.2f}"),
+    ("/ bound", lambda row: row.to_bound, "{:.0%}"),
+    ("hits", lambda row: row.hit_ratio, "{:.1%}"),
+    ("extra p99 TTFT", lambda row: row.extra_ttft_p99_ms, "{:,.0f} ms"),
+    ("$ / M good", lambda row: row.usd_per_million_good, "${:,.0f}"),
+]
+
+
 class Table(Struct, kw_only=True):
     title: str
     setting: str
@@ -44,32 +55,15 @@ class Table(Struct, kw_only=True):
 
     def cells(self) -> list[list[str]]:
         """With the headings first."""
-        lines = [
-            [
-                "policy",
-                "goodput",
-                "worst seed",
-                "/ best baseline",
-                "/ bound",
-                "hits",
-                "extra p99 TTFT",
-                "$ / M good",
-            ]
+
+        def shown(figure: float | None, form: str) -> str:
+            return "" if figure is None else form.format(figure)
+
+        headings = ["policy", *(heading for heading, _, _ in _COLUMNS)]
+        return [
+            headings,
+            *([row.policy, *(shown(of(row), form) for _, of, form in _COLUMNS)] for row in self.rows),
         ]
-        for row in self.rows:
-            figures = {
-                "{:,.0f} ": row.goodput,
-                "{:,.0f}": min(row.goodputs),
-                "{:.2f}": row.to_best_baseline,
-                "{:.0%}": row.to_bound,
-                "{:.1%}": row.hit_ratio,
-                "{:,.0f} ms": row.extra_ttft_p99_ms,
-                "${:,.0f}": row.usd_per_million_good,
-            }
-            lines.append(
-                [row.policy, *("" if x is None else f.format(x).strip() for f, x in figures.items())]
-            )
-        return lines
 
 
 def table_of(race: Race) -> Table:

@@ -15,7 +15,7 @@ from lanternfall.bench.live.judge import Judge
 from lanternfall.bench.live.speech import Speech, template_frames
 from lanternfall.bench.options import Options, setting_of
 from lanternfall.bench.peers.stands import REGION, Stand
-from lanternfall.bench.score import Books, Result, score
+from lanternfall.bench.score import HELD_OVERALL, Books, Result, score
 from lanternfall.bench.workloads.chat import conversations
 from lanternfall.bench.workloads.peak import MEAN_REPLY_TOKENS, REQUESTS_PER_S, chat_mix
 from lanternfall.bench.workloads.scenario import TENANT_SHARES, Shard
@@ -81,7 +81,7 @@ async def climb(stand: Stand, fleet: Fleet, seed: int) -> dict[str, float]:
 
 def _highest_held(results: list[Result]) -> float:
     """A step is too short to judge its few longest prompts apart, so only the overall share counts."""
-    return max((r.offered_per_s for r in results if r.good >= 0.99 * r.offered), default=0.0)
+    return max((r.offered_per_s for r in results if r.good >= HELD_OVERALL * r.offered), default=0.0)
 
 
 def _step_at(at_s: float) -> int:

@@ -1,4 +1,11 @@
-"""Policies by name: ours, the baselines it is measured against, and bugs planted to test the checkers."""
+"""Policies by name. Each is a set of cores, made by subclassing ours, so none needs a switch in them.
+
+published routers   `baselines` names them: a rule from `rules`, inside a `router`, on stock `engines`
+other directories   `directories` names them: `exact_index`, `bloom`, `homes`, and those of `staleness`
+one idea left out   `placement_first`, and the first two of `transfers`
+planted bugs        `breakages` and the rest of `transfers`, which show that the checkers can fail
+stagings            `crowding` and `staleness` add to any policy what one workload needs
+"""
 
 from functools import partial
 

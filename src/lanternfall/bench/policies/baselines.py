@@ -6,6 +6,7 @@ from functools import partial
 from lanternfall.bench.policies.engines import stock_pod
 from lanternfall.bench.policies.router import Router, split
 from lanternfall.bench.policies.rules import Dynamo, LlmD, Mooncake, RoundRobin, Rule, SkyWalker, Smg
+from lanternfall.bench.settings import read_settings
 from lanternfall.model.errors import InputError
 from lanternfall.runtime.cores import Cores
 from lanternfall.scheduler.core import Scheduler
@@ -31,15 +32,9 @@ def cores_of(rule: Rule) -> Cores:
 
 
 def rule_of(variant: str) -> Rule:
-    name, *pairs = variant.split(",")
-    known = [field.name for field in dataclasses.fields(RULES[name])]
-    try:
-        settings = {key: float(value) for key, value in (pair.split("=") for pair in pairs)}
-    except ValueError:
-        raise InputError(f"--policy {variant}: write each setting as name=number") from None
+    name = variant.partition(",")[0]
+    settings = read_settings(variant, [field.name for field in dataclasses.fields(RULES[name])])
     for key, value in settings.items():
-        if key not in known:
-            raise InputError(f"--policy {variant}: {name}'s settings are {', '.join(known)}")
         if not 0 <= value <= (1 if key == "prefill_share" else 1e9):
             raise InputError(f"--policy {variant}: {key} is out of range")
     return dataclasses.replace(RULES[name], **settings)

@@ -58,9 +58,8 @@ class Router(Planner):
     def plan(self, need: Need) -> Plan | None:
         limit_s = self.view.fleet.default_profile.first_token_limit_s(need.context_tokens)
         if need.urgency is Urgency.THRIFTY and need.budget_s > limit_s and not need.request.flex:
-            return (
-                None  # It is being given longer since it cannot be good. Shedding it keeps the rest on time.
-            )
+            # It is being given longer since it cannot be good. Shedding it keeps the rest on time.
+            return None
         hits: dict[PodView, int] = {}
         deepest: dict[RegionView, PodView] = {}
         for number, blocks in self.view.directory.holders(need.hashes).items():  # Deepest first.

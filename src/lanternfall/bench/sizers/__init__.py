@@ -1,4 +1,8 @@
-"""Every sizer that a run may name: ours, and the baselines that it is measured against."""
+"""Every sizer that a run may name: ours, and the `baselines` that it is measured against.
+
+The rest is `lanternfall frontier`. It runs a `trial` of each of several `variants`, in the simulator or the quick
+`fluid` model, and draws a `chart` of them beside the `hindsight` optimum.
+"""
 
 from collections.abc import Callable
 

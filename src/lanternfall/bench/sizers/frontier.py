@@ -20,6 +20,7 @@ from lanternfall.bench.sizers.trial import SAMPLE_S, Trial, fluid_trial, simulat
 from lanternfall.bench.sizers.variants import parse_variant
 from lanternfall.controller.dpp import Tuning
 from lanternfall.model.errors import InputError
+from lanternfall.runtime.files import write_atomically
 
 _REVERSAL_SAMPLES = 10
 
@@ -37,6 +38,8 @@ def run_trials(
     for variant in variants:
         parse_variant(variant)
     prepare(options)  # So that a bad option is reported once, before anything starts.
+    if (options.seconds or 0) % SAMPLE_S:  # Hindsight would pay for a shorter day than the trials did.
+        raise InputError(f"--seconds must be a multiple of {SAMPLE_S}, the time between samples")
     folder.mkdir(parents=True, exist_ok=True)
     with ProcessPoolExecutor(jobs) as pool:
         return list(pool.map(partial(_run_or_load, options, folder, fluid), variants))
@@ -68,5 +71,5 @@ def _run_or_load(options: Options, folder: Path, fluid: bool, variant: str) -> T
         return trial
     logging.basicConfig(filename=folder / f"{variant}.log", filemode="w", level=logging.INFO, force=True)
     trial = (fluid_trial if fluid else simulated_trial)(variant, options)
-    path.write_bytes(msgspec.json.encode(trial))
+    write_atomically(path, msgspec.json.encode(trial))
     return trial

@@ -6,6 +6,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from lanternfall.bench.settings import read_settings
 from lanternfall.bench.sizers import SIZERS
 from lanternfall.controller.core import Controller
 from lanternfall.controller.dpp import DriftPlusPenalty, Tuning
@@ -17,20 +18,13 @@ from lanternfall.sim.cluster import Build
 
 def parse_variant(variant: str) -> tuple[str, dict[str, float]]:
     """Such as `dpp,v=2` or `threshold,target=0.7,cool_down_s=300`."""
-    name, *pairs = variant.split(",")
+    name = variant.partition(",")[0]
     if name not in SIZERS:
         raise InputError(f"a sizer must be one of {', '.join(SIZERS)}, not {name}")
     kind: Any = Tuning if name == "dpp" else SIZERS[name]
-    known = (
-        {f.name for f in dataclasses.fields(kind)} - {"fleet"} if dataclasses.is_dataclass(kind) else set()
-    )
-    try:
-        settings = {key: float(value) for key, value in (pair.split("=") for pair in pairs)}
-    except ValueError:
-        raise InputError(f"{variant}: write each setting as name=number") from None
-    if unknown := settings.keys() - known - ({"v"} if name == "dpp" else set()):
-        raise InputError(f"{variant}: {name} has no setting {min(unknown)}")
-    return name, settings
+    fields = dataclasses.fields(kind) if dataclasses.is_dataclass(kind) else ()
+    known = [field.name for field in fields if field.name != "fleet"]
+    return name, read_settings(variant, ["v", *known] if name == "dpp" else known)
 
 
 def controller_of(variant: str) -> Build:

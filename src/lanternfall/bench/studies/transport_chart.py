@@ -15,7 +15,7 @@ from matplotlib.figure import Figure
 from matplotlib.patches import Patch
 from msgspec.structs import replace
 
-from lanternfall.link.pace import Pace
+from lanternfall.link.slice_pace import SlicePace
 from lanternfall.model.blocks import BLOCK_TOKENS, HASH_BYTES, TOKEN_BYTES, reusable_blocks
 from lanternfall.model.errors import InputError
 from lanternfall.model.fleet import BYTES_PER_S_PER_GBPS, DEFAULT_PROFILE, Fleet, Link, Region
@@ -110,7 +110,7 @@ def _view(fleet: Fleet, conditions: Conditions, hashes: bytes) -> FleetView:
             view.directory.note(pod.number, hashes[: blocks * HASH_BYTES], b"")
     view.directory.apply()
     capacity = conditions.gbps * BYTES_PER_S_PER_GBPS
-    leased = Pace(fleet, fleet.links[0], 0.0).bytes_per_s(capacity)
+    leased = SlicePace(fleet, fleet.links[0], 0.0).bytes_per_s(capacity)
     view.home.links = {"far": LinkState("far", capacity, leased, 0.0, 0.0)}
     return view
 

@@ -1,4 +1,9 @@
-"""The built-in workloads, shared by the simulator and the live load generator."""
+"""The built-in workloads, shared by the simulator and the live load generator.
+
+Each makes a `scenario`: requests in outline, and events. Most draw conversations with `chat`, from the
+distributions in `shapes` and the regional rates in `weather`; `traces` reads recorded ones instead. Just before
+a request is sent, `compose` gives it tokens, and `replies` the answer that it must get.
+"""
 
 from collections.abc import Callable
 

@@ -30,9 +30,8 @@ def write_replies(
     for step, count in enumerate(running):
         state, word = states[:count], words[:count]
         draws = mix_words(state)
-        draws -= (
-            draws // choices * choices
-        )  # numpy divides by a constant several times faster than it does `%`.
+        # numpy divides by a constant several times faster than it does `%`.
+        draws -= draws // choices * choices
         tokens = alphabet.take(draws.view(np.int64))
         written[step:][cursors[:count]] = tokens
         state += mix_words(word + tokens)

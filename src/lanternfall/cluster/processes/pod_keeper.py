@@ -4,9 +4,9 @@ import asyncio
 import logging
 from time import monotonic
 
+from lanternfall.cluster.accounts import read_tally
 from lanternfall.cluster.admin import AdminDoor
 from lanternfall.cluster.children import Line
-from lanternfall.cluster.roster import read_tally
 from lanternfall.cluster.setup import Setup
 from lanternfall.model.messages.cloud import CLOUD_NODE
 from lanternfall.model.messages.control import Drain

@@ -13,9 +13,9 @@ from prometheus_client import REGISTRY
 from prometheus_client.core import GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
+from lanternfall.cluster.accounts import Tally
 from lanternfall.cluster.admin import AdminDoor
 from lanternfall.cluster.layout import Spec
-from lanternfall.cluster.roster import Tally
 from lanternfall.cluster.setup import Setup
 from lanternfall.runtime.files import read_if_present, write_atomically
 from lanternfall.runtime.outbox import split_address

@@ -30,9 +30,16 @@ def load_fleet(name_or_path: str, scale: float = 1.0) -> Fleet:
         raise InputError(f"fleet {name_or_path}: {error.strerror}; the built-in fleets are {names}") from None
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise InputError(f"fleet {name_or_path}: {error}") from None
-    if problem := next(problems(fleet), None) or next(_narrow_links(fleet.scaled(scale)), None):
+    if problem := next(problems(fleet), None):
         raise InputError(f"fleet {name_or_path}: {problem}")
-    return fleet.scaled(scale)
+    return checked(fleet.scaled(scale), f"fleet {name_or_path}")
+
+
+def checked(fleet: Fleet, source: str) -> Fleet:
+    """The same fleet, if it can run. Call it after any change of size. A complaint begins with `source`."""
+    if problem := next(problems(fleet), None) or next(_narrow_links(fleet), None):
+        raise InputError(f"{source}: {problem}")
+    return fleet
 
 
 def problems(fleet: Fleet) -> Iterator[str]:

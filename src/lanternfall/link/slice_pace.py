@@ -18,7 +18,7 @@ _FRAMING_REAL_BYTES = 200  # For each parcel. The link charges them as if they w
 _SPARE_SLICES = 3
 
 
-class Pace:
+class SlicePace:
     def __init__(self, fleet: Fleet, link: Link, now_s: float) -> None:
         self._framing_bytes = _FRAMING_REAL_BYTES * fleet.cache_shrink
         spare_bytes = _SPARE_SLICES * link.reserved_bytes_per_s * SLICE_S + self._framing_bytes

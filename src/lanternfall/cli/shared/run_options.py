@@ -1,12 +1,12 @@
 """The options that `sim` and `bench` share. They are named as the fields of `bench.options.Options`."""
 
+from collections.abc import Callable
+from dataclasses import dataclass
+from inspect import Signature, signature
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Any
+from typing import Annotated, Any
 
 import typer
-
-if TYPE_CHECKING:
-    from lanternfall.bench.options import Options
 
 
 def _traffic(text: str, *names: str) -> Any:
@@ -34,8 +34,38 @@ Spread = Annotated[bool, _traffic("Spread lines with no region over all regions,
 Events = Annotated[str | None, _traffic("A JSONL file of faults, link changes and prices.")]
 
 
-def options_from(context: typer.Context) -> "Options":
-    from lanternfall.bench.options import Options
+@dataclass
+class _OfEveryRun:
+    fleet: Fleet = "laptop"
+    scale: Scale = 1.0
+    workload: Workload = None
+    seconds: Seconds = None
+    warmup_s: Warmup = None
+    load: Load = 1.0
+    reusable: Reusable = 0.7
+    preemptions_per_pod_hour: Preemptions = None
+    trace: Trace = None
+    speedup: Speedup = 1.0
+    smear_s: Smear = 0.0
+    spread: Spread = True
+    events: Events = None
+    policy: Policy = "lanternfall"
+    sizer: Sizer = "fixed"
+    seed: Seed = 0
 
-    given = {name: context.params.get(name) for name in Options.__struct_fields__}
-    return Options(**{name: value for name, value in given.items() if value is not None})
+
+def takes_run_options(command: Callable[..., None]) -> Callable[..., None]:
+    """Shows typer all of those in place of the command's first parameter, which gets them as `Options`."""
+    shared = signature(_OfEveryRun).parameters
+    _, *own = signature(command).parameters.values()
+
+    def run(**given: Any) -> None:
+        from lanternfall.bench.options import Options
+
+        command(
+            Options(**{name: value for name in shared if (value := given.pop(name)) is not None}), **given
+        )
+
+    run.__name__, run.__doc__ = command.__name__, command.__doc__
+    run.__signature__ = Signature([*shared.values(), *own])  # type: ignore[attr-defined]
+    return run

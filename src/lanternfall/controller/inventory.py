@@ -13,9 +13,8 @@ from lanternfall.controller.telemetry import Telemetry
 from lanternfall.model.messages.cloud import Instance, Listing, Order, PodRole
 from lanternfall.model.messages.control import Usage
 
-_ORDER_PATIENCE_S = (
-    15.0  # An order that a listing still does not show is dropped. If it lands later, it is listed.
-)
+# An order that a listing still does not show is dropped. If it lands later, it is listed.
+_ORDER_PATIENCE_S = 15.0
 _START_S = 30.0  # From the cloud's "running" to the pod's first report.
 _DEAD_S = 180.0  # A pod that is silent for this long, in a region that we can hear, is replaced.
 
@@ -36,7 +35,7 @@ def size_of(pods: Iterable[Rented]) -> Size:
     return Size(sum(spot), len(spot) - sum(spot))
 
 
-class Roster:
+class Inventory:
     """Lives for one term. Its timers start again under a new leader, which only makes that one patient."""
 
     def __init__(self, telemetry: Telemetry) -> None:
