@@ -63,6 +63,19 @@ def test_replies_that_are_kept_too_long_are_caught(monkeypatch, for_s):
     assert "keeps replies" in run_seed(0).breaches[0]
 
 
+def test_a_reply_whose_expiry_is_renewed_once_is_caught(monkeypatch):
+    def expire_at_the_second_time(self, now_s):
+        for request, (until_s, tokens, end) in list(self.replies.items()):
+            if until_s < now_s and (self, request) not in renewed:
+                renewed.add((self, request))
+                self.keep(request, tokens, end, now_s)
+        rightly(self, now_s)
+
+    renewed, rightly = set(), lingering.Lingering.expire
+    monkeypatch.setattr(lingering.Lingering, "expire", expire_at_the_second_time)
+    assert "keeps replies" in run_seed(0).breaches[0]
+
+
 def test_a_hang_is_caught(monkeypatch):
     def spin(self):
         while True:

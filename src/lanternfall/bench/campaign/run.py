@@ -3,9 +3,10 @@
 import signal
 import traceback
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
+from functools import partial
 from random import Random
 
 from lanternfall.bench.campaign.audit import leftovers
@@ -15,6 +16,7 @@ from lanternfall.bench.campaign.stage import Stage
 from lanternfall.bench.campaign.storm import MOST_LATE_S, Storm
 from lanternfall.bench.campaign.traffic import draw_traffic
 from lanternfall.bench.policies import cores_for
+from lanternfall.model.messages.serving import Offer
 from lanternfall.pod.reporter import USAGE_INTERVAL_S
 
 _READY_S = 1.5
@@ -79,25 +81,32 @@ def _held(stage: Stage) -> list[str]:
 def _lingering(stage: Stage) -> list[str]:
     """Pods keep replies for a while, for resumes. Their clocks are put forward rather than waited for.
 
-    An offer that lay on a dead link can start a reply after that jump. It gets one jump of its own, and no more.
+    An offer that lay on a dead link can reach a pod after that jump. Only a reply that such an offer is seen to
+    ask for gets a jump of its own, and no more.
     """
-    for _ in range(2):
-        before = _kept_replies(stage)
-        for host, _pod in stage.world.pods():
-            host.skew_s += _DRAINS_WITHIN_S
-        stage.run_for(USAGE_INTERVAL_S)
-        after = _kept_replies(stage)
-        if not after or after & before:
-            break
-    return [f"leaked: {name} keeps replies" for name in sorted({name for name, _, _ in after})]
+    offered: set[tuple[str, str]] = set()
+    for host, pod in stage.world.pods():
+        pod.handlers[Offer] = partial(_note_offer, offered, host.me.name, pod.handlers[Offer])
+    kept = _kept_after_a_jump(stage)
+    if kept and kept <= offered:
+        kept = _kept_after_a_jump(stage)
+    return [f"leaked: {name} keeps replies" for name in sorted({name for name, _ in kept})]
 
 
-def _kept_replies(stage: Stage) -> set[tuple[str, str, float]]:
-    return {
-        (host.me.name, request, until_s)
-        for host, pod in stage.world.pods()
-        for request, (until_s, _, _) in pod.streams.lingering.replies.items()
-    }
+def _note_offer(
+    offered: set[tuple[str, str]], pod: str, handle: Callable[[str, Offer], None], sender: str, offer: Offer
+) -> None:
+    if offer.reply:
+        offered.add((pod, offer.reply.request_id))
+    handle(sender, offer)
+
+
+def _kept_after_a_jump(stage: Stage) -> set[tuple[str, str]]:
+    for host, _ in stage.world.pods():
+        host.skew_s += _DRAINS_WITHIN_S
+    stage.run_for(USAGE_INTERVAL_S)
+    pods = stage.world.pods()
+    return {(host.me.name, request) for host, pod in pods for request in pod.streams.lingering.replies}
 
 
 @contextmanager
