@@ -5,9 +5,8 @@ from tests.api.rig import Rig
 
 
 def pytest_asyncio_loop_factories(config, item):
-    return {
-        "uvloop": uvloop.new_event_loop
-    }  # Schedulers run on it, and its transports differ from asyncio's.
+    """Schedulers run on it, and its transports differ from asyncio's."""
+    return {"uvloop": uvloop.new_event_loop}
 
 
 @pytest.fixture

@@ -132,9 +132,8 @@ class Heard:
     response: httpx2.Response
     raw: bytes = b""
     events: list[Any] = field(default_factory=list)
-    marks: list[tuple[str, int]] = field(
-        default_factory=list
-    )  # Each event id, and how many tokens it covers.
+    # Each event id, and how many tokens it covers.
+    marks: list[tuple[str, int]] = field(default_factory=list)
     tokens: list[int] = field(default_factory=list)
     text: str = ""
 

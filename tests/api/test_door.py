@@ -259,3 +259,9 @@ async def test_pipelined_requests_and_old_proxies_are_served_and_idlers_are_not_
     site.door.listener.sweep(float("inf"))
     assert await reader.read() == b""
     writer.close()
+
+
+async def test_a_client_that_offers_http2_is_served_over_http1(site):
+    offer = {"connection": "Upgrade, HTTP2-Settings", "upgrade": "h2c", "http2_settings": "AAMAAABk"}
+    for _ in range(2):  # The second finds the connection still sound.
+        assert (await site.run(completion(), **offer)).tokens == expected([1, 2, 3], 20)

@@ -6,6 +6,7 @@ import httpx2
 import openai
 import pytest
 
+from lanternfall.api.http import MAX_BUFFERED_BYTES
 from lanternfall.client import Patience, connect, connect_async
 from lanternfall.model.request import Ending, Refusal
 from tests.api.rig import PLACEMENT, TOKENIZER, completion, eventually, expected
@@ -33,6 +34,19 @@ async def test_a_stream_resumes_from_every_event_at_a_full_scheduler(rig, fields
         assert whole.text.endswith(rest.text)
     assert second.core.last.resume.decode_pod == PLACEMENT.decode_pod
     assert second.core.last.deadline_s == pytest.approx(first.core.last.deadline_s, abs=0.02)
+
+
+@pytest.mark.parametrize("limit", ["connections", "uploads"])
+async def test_a_resume_never_gets_429_even_from_a_scheduler_with_no_room_to_read_it(rig, limit, monkeypatch):
+    monkeypatch.setattr("lanternfall.api.http._SURPLUS_S", 60.0)  # However busy the machine is.
+    first, full = await rig.start("a"), await rig.start("b")
+    event_id = (await first.run(completion())).marks[1][0]
+    if limit == "connections":
+        full.door.listener.max_connections = 0
+    else:
+        full.door.listener.buffered_bytes = MAX_BUFFERED_BYTES + 1
+    assert (await full.open(completion())).response.status_code == 429
+    assert (await full.open(completion(), last_event_id=event_id)).response.status_code == 503
 
 
 async def test_an_id_is_good_only_unchanged_with_its_own_request_and_tenant(site):

@@ -19,7 +19,7 @@ from typing import Protocol, cast
 
 import httptools
 
-from lanternfall.api.errors import BUG, ApiError
+from lanternfall.api.errors import BUG, CROWDED, ApiError
 
 log = logging.getLogger(__name__)
 
@@ -30,6 +30,7 @@ MAX_PIPELINED = 16
 CONGESTED_BYTES = 16 * 1024  # Beyond what the kernel has taken.
 _TICK_MS = 10  # The kernel's coarsest.
 REQUEST_S, IDLE_S, CLOSING_S = 30.0, 75.0, 30.0
+_SURPLUS_S = 0.5  # For a connection over the limit to say what it wants, and read its refusal.
 
 _STATUS_LINES = {s.value: b"HTTP/1.1 %d %b\r\n" % (s.value, s.phrase.encode()) for s in HTTPStatus}
 _MALFORMED = ApiError(400, "malformed_http", "This is not a well-formed HTTP/1.1 request.")
@@ -49,6 +50,11 @@ class HttpRequest:
     keep_alive: bool = False
     chunked: bool = True  # Whether the client can read a chunked response.
     unread_s: float = 0.0  # How long it lay in the kernel first. Asked only if its deadline is short.
+
+
+def _no_room_for(request: HttpRequest) -> ApiError:
+    """A resume is not new work, so it never gets 429. Its client should try another scheduler."""
+    return replace(CROWDED if request.headers.get(b"last-event-id") else _FULL)
 
 
 def _unread_s(transport: asyncio.Transport) -> float:
@@ -99,6 +105,7 @@ class Connection(asyncio.Protocol):
         self._waiting: deque[HttpRequest | ApiError] = deque()
         self._keep_alive = self._head_only = self._receiving = self._deaf = False
         self._buffered_bytes = self._unparsed_bytes = self._head_bytes = 0
+        self._surplus_until_s = 0.0  # Set if it is over the limit, and so is kept only to be refused.
 
     # Responding.
 
@@ -159,7 +166,7 @@ class Connection(asyncio.Protocol):
     def _close(self) -> None:
         if self.closing:
             return
-        self.closing, self.expires_s = True, time.monotonic() + CLOSING_S
+        self.closing, self.expires_s = True, self._surplus_until_s or time.monotonic() + CLOSING_S
         if self.transport.can_write_eof():
             self.transport.write_eof()  # Closing on a client that is still sending would reset the answer.
         else:
@@ -192,6 +199,18 @@ class Connection(asyncio.Protocol):
         self._deaf = True
         self._serve_next()
 
+    def _ignore_upgrade(self, rest: bytes) -> None:
+        """Some clients offer HTTP/2 with every request. The parser then skips the body, so it starts again."""
+        request = cast(HttpRequest, self._waiting[-1])
+        if request.headers.pop(b"upgrade", None) is None or not request.chunked:  # CONNECT, or HTTP/1.0.
+            self._give_up(None)
+            return
+        self._waiting.pop()
+        request.headers.pop(b"expect", None)  # It has been answered.
+        fields = b"".join(b"%b: %b\r\n" % field for field in request.headers.items())
+        self._parser = httptools.HttpRequestParser(self)
+        self.data_received(b"%b %b HTTP/1.1\r\n%b\r\n%b" % (request.method, request.target, fields, rest))
+
     def _buffer(self, size_bytes: int) -> None:
         self._buffered_bytes += size_bytes
         self._listener.buffered_bytes += size_bytes
@@ -203,8 +222,7 @@ class Connection(asyncio.Protocol):
         self.transport.set_write_buffer_limits(CONGESTED_BYTES)
         self._listener.connections.add(self)
         if len(self._listener.connections) > self._listener.max_connections:
-            self._give_up(_FULL)
-            self.expires_s = 0.0
+            self._surplus_until_s = self.expires_s = time.monotonic() + _SURPLUS_S
 
     def data_received(self, data: bytes) -> None:
         if self._deaf or self.closing:
@@ -212,8 +230,8 @@ class Connection(asyncio.Protocol):
         self._unparsed_bytes += len(data)  # The parser gathers a header for as long as it goes on.
         try:
             self._parser.feed_data(data)
-        except httptools.HttpParserUpgrade:
-            self._give_up(None)
+        except httptools.HttpParserUpgrade as upgrade:
+            self._ignore_upgrade(data[upgrade.args[0] :])
         except httptools.HttpParserError as error:
             self._give_up(error.__context__ if isinstance(error.__context__, ApiError) else _MALFORMED)
         if self._unparsed_bytes > MAX_HEAD_BYTES:
@@ -252,7 +270,7 @@ class Connection(asyncio.Protocol):
             raise ApiError(429, "too_many_pipelined", "Too many requests are waiting on this connection.")
         now_s = time.monotonic()
         self._incoming, self._receiving, self._head_bytes = HttpRequest(now_s), True, 0
-        self.expires_s = now_s + REQUEST_S
+        self.expires_s = self._surplus_until_s or now_s + REQUEST_S
 
     def on_url(self, part: bytes) -> None:
         self._incoming.target += part
@@ -273,16 +291,17 @@ class Connection(asyncio.Protocol):
             request.unread_s = _unread_s(self.transport)
         if self._head_bytes > MAX_HEAD_BYTES:
             raise replace(_HEAD_TOO_LARGE)
-        if request.headers.get(b"expect", b"").lower() == b"100-continue" and not (
-            self.busy or self._waiting
-        ):
+        if self._surplus_until_s:
+            raise _no_room_for(request)
+        awaits_leave = request.headers.get(b"expect", b"").lower() == b"100-continue"
+        if awaits_leave and not (self.busy or self._waiting):
             self._write(b"HTTP/1.1 100 Continue\r\n\r\n")
 
     def on_body(self, part: bytes) -> None:
         if len(self._incoming.body) + len(part) > MAX_BODY_BYTES:
             raise replace(_BODY_TOO_LARGE)
         if self._listener.buffered_bytes > MAX_BUFFERED_BYTES:
-            raise replace(_FULL)
+            raise _no_room_for(self._incoming)
         self._incoming.body += part
         self._buffer(len(part))
         self._unparsed_bytes = 0
