@@ -1,10 +1,10 @@
-"""The reply so far, for each of many streams, appended to with one numpy call for all of them."""
+"""The reply so far, for each of many streams, appended to with one call for all of them."""
 
 import numpy as np
-from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
-from lanternfall.model.token_rows import COUNT, ROW_TOKENS, TOKENS, Rows
+from lanternfall.model.token_rows import Rows
+from lanternfall.native.pages import append_rows
 
 _PAGE_TOKENS = 512  # Most replies fit in one page; longer ones spill to a list.
 
@@ -17,15 +17,10 @@ class TokenLog:
 
     def grow(self, slots: int) -> None:
         self._pages, self._filled = grown(self._pages, slots), grown(self._filled, slots)
-        self._windows = sliding_window_view(self._pages.reshape(-1), ROW_TOKENS, writeable=True)
 
-    def append_rows(self, slots: NDArray[np.int64], rows: Rows) -> None:
-        """One row for each slot. Unfilled columns are written too, and overwritten by the next row."""
-        filled = self._filled[slots]
-        self._windows[slots * _PAGE_TOKENS + filled] = rows[:, TOKENS:]
-        filled += rows[:, COUNT]
-        self._filled[slots] = filled
-        for slot in slots[filled > _PAGE_TOKENS - ROW_TOKENS].tolist():
+    def append_rows(self, rows: Rows) -> None:
+        """At most one row for each slot."""
+        for slot in append_rows(self._pages, self._filled, rows):
             self.append(slot, b"")
 
     def append(self, slot: int, tokens: bytes) -> None:

@@ -1,26 +1,16 @@
 /* See decoding.py. */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
+#include "lists.h"
 #include "mixing.h"
+#include "rows.h"
 
-enum { ROW_TOKENS = 11, STOPPED = 1, NATURAL_STOP_ODDS = 300, MOST_STEPS_OWED = 3 * ROW_TOKENS, MOST_OWNERS = 1 << 20 };
+enum { STOPPED = 1, NATURAL_STOP_ODDS = 300, MOST_STEPS_OWED = 3 * ROW_TOKENS, MOST_OWNERS = 1 << 20 };
 
 typedef struct {
     int64_t attempt, owner, context, made, last, ending, natural, step, room;
     uint64_t state;
 } Stream;
-
-typedef struct {
-    int64_t attempt;
-    uint32_t position, count, end, tokens[ROW_TOKENS];
-} Row;
-
-/* Appends a new reference to the list, and gives it up. */
-static int give(PyObject *list, PyObject *item) {
-    int failed = !item || PyList_Append(list, item);
-    Py_XDECREF(item);
-    return failed;
-}
 
 static PyObject *short_of_room(PyObject *module, PyObject *args) {
     Py_buffer table;
@@ -29,7 +19,7 @@ static PyObject *short_of_room(PyObject *module, PyObject *args) {
     for (size_t slot = 0; slots && slot < table.len / sizeof(Stream); slot++) {
         const Stream *s = (Stream *)table.buf + slot;
         if (s->owner && s->room - s->context < Py_MIN(s->last - s->made, ROW_TOKENS) &&
-            give(slots, PyLong_FromSize_t(slot)))
+            append(slots, PyLong_FromSize_t(slot)))
             Py_CLEAR(slots);
     }
     PyBuffer_Release(&table);
@@ -42,7 +32,7 @@ static int64_t owed(const Stream *s, int64_t step) {
 
 static void advance(Stream *s, int64_t step, const uint32_t *alphabet, uint64_t size, Row *row) {
     int64_t count = Py_MIN(Py_MIN(owed(s, step), ROW_TOKENS), s->last - s->made);
-    *row = (Row){s->attempt, s->made};
+    *row = (Row){s->attempt, s->attempt >> 32, s->made};
     while (row->count < count && !row->end) {
         uint64_t draw = mix(s->state);
         uint32_t token = row->tokens[row->count++] = alphabet[draw % size];
@@ -55,9 +45,11 @@ static void advance(Stream *s, int64_t step, const uint32_t *alphabet, uint64_t 
 }
 
 static int add_to_reply(PyObject *reply, const Row *row) {
-    if (!PyByteArray_Check(reply)) return !PyErr_Format(PyExc_TypeError, "a reply is a bytearray");
     Py_ssize_t size = PyByteArray_GET_SIZE(reply);
-    if (PyByteArray_Resize(reply, size + 4 * row->count)) return 1;
+    Py_ssize_t needed = size + 4 * row->count;
+    /* A bytearray grows by an eighth at a time, but keeps its room when it shrinks by less than half. */
+    if (needed >= ((PyByteArrayObject *)reply)->ob_alloc && PyByteArray_Resize(reply, needed + needed * 7 / 8)) return 1;
+    if (PyByteArray_Resize(reply, needed)) return 1;
     memcpy(PyByteArray_AS_STRING(reply) + size, row->tokens, 4 * row->count);
     return 0;
 }
@@ -89,19 +81,24 @@ static PyObject *step_to(PyObject *module, PyObject *args) {
             next[slot] = lists[streams[slot].owner].first;
             lists[streams[slot].owner].first = slot;
             lists[streams[slot].owner].count++;
-            __builtin_prefetch(PyList_GET_ITEM(replies, slot));
+            PyObject *reply = PyList_GET_ITEM(replies, slot);
+            if (!PyByteArray_CheckExact(reply)) {
+                PyErr_SetString(PyExc_TypeError, "a reply is a bytearray");
+                goto done;
+            }
+            __builtin_prefetch(PyByteArray_AS_STRING(reply) + PyByteArray_GET_SIZE(reply), 1);
         }
 
     for (Py_ssize_t owner = 0; owner < owners; owner++) {
         if (!lists[owner].count) continue;
         PyObject *frame = PyBytes_FromStringAndSize(NULL, lists[owner].count * sizeof(Row));
-        if (give(frames, Py_BuildValue("nN", owner, frame))) goto done;
+        if (append(frames, Py_BuildValue("nN", owner, frame))) goto done;
         Row *row = (Row *)PyBytes_AS_STRING(frame);
         for (Py_ssize_t slot = lists[owner].first; lists[owner].count--; slot = next[slot], row++) {
             advance(streams + slot, step, alphabet.buf, alphabet.len / 4, row);
             made += row->count;
             if (add_to_reply(PyList_GET_ITEM(replies, slot), row)) goto done;
-            if (row->end && give(endings, Py_BuildValue("nI", slot, row->end))) goto done;
+            if (row->end && append(endings, Py_BuildValue("nI", slot, row->end))) goto done;
         }
     }
     answer = Py_BuildValue("OLO", frames, made, endings);

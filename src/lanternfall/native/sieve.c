@@ -3,13 +3,8 @@
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 
+#include "lists.h"
 #include "rows.h"
-
-static int append(PyObject *list, PyObject *item) {
-    int failed = !item || PyList_Append(list, item);
-    Py_XDECREF(item);
-    return failed;
-}
 
 static PyObject *sift(PyObject *module, PyObject *args) {
     Py_buffer b[6];

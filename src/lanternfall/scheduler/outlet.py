@@ -15,7 +15,7 @@ import numpy as np
 from lanternfall.model.blocks import TOKEN_BYTES
 from lanternfall.model.request import Door, Ending, Request
 from lanternfall.model.token_log import TokenLog, grown
-from lanternfall.model.token_rows import GOES_ON, ROW_TOKENS, SLOT, STOPPED, Rows, pack_row, unpack_rows
+from lanternfall.model.token_rows import GOES_ON, ROW_TOKENS, STOPPED, Rows, pack_row, unpack_rows
 from lanternfall.native.sieve import sift
 from lanternfall.scheduler.stream import Stream
 
@@ -94,7 +94,7 @@ class Outlet:
             return others
         if others:
             rows = np.delete(rows, others, axis=0)
-        self.log.append_rows(rows[:, SLOT].astype(np.int64), rows)
+        self.log.append_rows(rows)
         ended = []
         for slot, position, end in edges:
             if position == 0:

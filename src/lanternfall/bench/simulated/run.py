@@ -12,6 +12,7 @@ from lanternfall.bench.sizers import controller_for
 from lanternfall.bench.workloads.compose import STAND_IN
 from lanternfall.bench.workloads.scenario import Scenario
 from lanternfall.model.node import Charter, Role
+from lanternfall.native.heap import use_huge_pages
 from lanternfall.runtime.cores import Cores
 from lanternfall.sim.cluster import Build, VirtualCluster
 from lanternfall.sim.faults import Faults
@@ -35,6 +36,7 @@ class Simulation:
         audit_s: float = 5.0,
     ) -> None:
         """`scenario`, `cores` and `controller` stand in for those that the options name."""
+        use_huge_pages()
         self.scenario = scenario or prepare(options)
         self.tally = tally or Tally(options.measure_from_s)
         chosen = cores or cores_for(self.scenario.staged(options.policy))

@@ -10,20 +10,17 @@ position that a row claims. So a repeated, skipped or reordered row is a wrong t
 from dataclasses import dataclass
 
 import numpy as np
-from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
 from lanternfall.bench.score import Histogram, add_counts
 from lanternfall.model.cost import TOKEN_INTERVAL_S
 from lanternfall.model.reference import Tokens
-from lanternfall.model.token_rows import COUNT, ROW_TOKENS, TOKENS, Rows
+from lanternfall.model.token_rows import ROW_TOKENS, Rows
+from lanternfall.native.checking import RECORD, check_rows
 
 NO_STREAM = 0  # The number that no stream is given.
 
-# Columns of the table. All are floats, so that one gather reads a stream's whole record.
-_CURSOR, _DUE_S, _LAST_S, _FIRST_S, _WORST_LATE_S, _LONGEST_GAP_S, _DELAY_S, _MEASURED = range(8)
 _NO_TOKEN = 2**32 - 1  # Follows each expected reply, so that a token too many is wrong.
-_FILLED = np.arange(ROW_TOKENS) < np.arange(ROW_TOKENS + 1)[:, None]  # The columns that each count fills.
 _PAGE_TOKENS = 64
 
 
@@ -45,13 +42,13 @@ class StreamTable:
         self.strays = 0  # Rows for no stream.
         self._gap_ms = gap_ms
         self._unchecked: list[tuple[NDArray[np.intp], Rows, float]] = []
-        self._table = np.zeros((64, 8))
+        self._table = np.zeros((64, len(RECORD)))
         self._places: dict[int, tuple[int, int]] = {}  # By stream: where its reply lies, and the room taken.
         self._wrong: set[int] = set()
         self._free_numbers: list[int] = []
         self._free_places: dict[int, list[int]] = {}  # By their room.
         self._used = _PAGE_TOKENS  # The first page stays empty, for `NO_STREAM` to point at.
-        self._keep(np.full(1024, _NO_TOKEN, np.uint32))
+        self._expected = np.full(1024, _NO_TOKEN, np.uint32)
 
     def open(self, reply: Tokens, progress: Progress, delay_s: float, measured: bool) -> int:
         """Returns the stream's number. `delay_s` is the way from the scheduler to the client."""
@@ -93,34 +90,14 @@ class StreamTable:
         self._unchecked.clear()
         streams, rows = np.concatenate(numbers), np.concatenate(tables)
         at_s = np.repeat(times_s, [len(table) for table in tables])
-        waiting = rows[:, COUNT].nonzero()[0]
-        waiting = waiting[np.argsort(streams[waiting], kind="stable")]
-        while len(waiting):  # Each round takes every stream's earliest row.
-            is_first = np.diff(streams[waiting], prepend=-1) != 0
-            now, waiting = waiting[is_first], waiting[~is_first]
-            self._check_round(streams[now], rows.take(now, axis=0), at_s[now])
-
-    def _check_round(self, streams: NDArray[np.intp], rows: Rows, at_s: NDArray[np.float64]) -> None:
-        records, counts = self._table.take(streams, axis=0), rows[:, COUNT]
-        cursor, due_s, last_s, first_s, worst_late_s, longest_gap_s, delay_s, measured = records.T
-        differs = self._windows[cursor.astype(np.intp)] != rows[:, TOKENS:]
-        differs &= _FILLED.take(counts, axis=0)
-        cursor += counts
-        if differs.any():
-            wrong = differs.any(axis=1)
-            cursor[wrong] -= counts[wrong]  # It must not run on into another stream's reply.
-            self._wrong.update(streams[wrong].tolist())
-            self.strays += int(streams[0] == NO_STREAM)
-        seen_s = at_s + delay_s
-        gaps_s = seen_s - last_s
-        np.maximum(longest_gap_s, gaps_s, out=longest_gap_s)
-        np.maximum(worst_late_s, seen_s - due_s, out=worst_late_s)  # A row's first token is its latest.
-        np.minimum(first_s, seen_s, out=first_s)
-        due_s += counts * TOKEN_INTERVAL_S
-        last_s[:] = seen_s
-        self._table[streams] = records
+        gaps_s = np.zeros(len(rows))
+        wrong = streams[
+            check_rows(self._table, self._expected, streams, rows, at_s, gaps_s, TOKEN_INTERVAL_S)
+        ]
+        self._wrong.update(wrong.tolist())
+        self.strays += int((wrong == NO_STREAM).sum())
         # Rows that reach a stream in one instant are one delivery.
-        gaps = np.bincount(np.ceil(gaps_s[(gaps_s > 0) & (measured > 0)] * 1000 - 1e-6).astype(np.intp))
+        gaps = np.bincount(np.ceil(gaps_s[gaps_s > 0] * 1000 - 1e-6).astype(np.intp))
         add_counts(self._gap_ms, zip(gaps.nonzero()[0].tolist(), gaps[gaps > 0].tolist(), strict=True))
 
     def _allot(self, room: int) -> int:
@@ -128,9 +105,5 @@ class StreamTable:
             return free.pop()
         self._used += room
         if self._used + ROW_TOKENS > len(self._expected):
-            self._keep(np.concatenate([self._expected, np.full(self._used, _NO_TOKEN, np.uint32)]))
+            self._expected = np.append(self._expected, np.full(self._used // 2 + room, _NO_TOKEN, np.uint32))
         return self._used - room
-
-    def _keep(self, expected: Tokens) -> None:
-        self._expected = expected
-        self._windows = sliding_window_view(expected, ROW_TOKENS)
