@@ -3,10 +3,12 @@
 #include <malloc.h>
 #include <sys/mman.h>
 
-enum { HUGE_PAGE_BYTES = 2 << 20, REGION_BYTES = 64 << 20, MOST_MMAP_THRESHOLD_BYTES = 32 << 20 };
+enum { ARENA_BYTES = 1 << 20, HUGE_PAGE_BYTES = 2 << 20, REGION_BYTES = 64 << 20 };
+enum { MOST_MMAP_THRESHOLD_BYTES = 32 << 20 };
 
 static char *region, *region_end, *advised_to;
-static void **spare; /* A list of arenas, linked through their first words. All have one size. */
+static void **spare; /* A list of arenas, linked through their first words. */
+static PyObjectArenaAllocator usual; /* For other sizes: the interpreter takes its stacks from here too. */
 
 /* Objects over 512 bytes come from `malloc`, which has no hook, so its growth is followed from here. */
 static void follow_malloc(void) {
@@ -16,6 +18,7 @@ static void follow_malloc(void) {
 }
 
 static void *take_arena(void *context, size_t size) {
+    if (size != ARENA_BYTES) return usual.alloc(usual.ctx, size);
     follow_malloc();
     if (spare) {
         void *arena = spare;
@@ -33,15 +36,18 @@ static void *take_arena(void *context, size_t size) {
 }
 
 static void keep_arena(void *context, void *arena, size_t size) {
+    if (size != ARENA_BYTES) return usual.free(usual.ctx, arena, size);
     *(void **)arena = spare;
     spare = arena;
 }
 
 static PyObject *use_huge_pages(PyObject *module, PyObject *unused) {
+    if (usual.alloc) Py_RETURN_NONE;
+    PyObject_GetArenaAllocator(&usual);
     mallopt(M_TOP_PAD, REGION_BYTES); /* It must grow well ahead of its use, to be followed in time. */
     mallopt(M_TRIM_THRESHOLD, 4 * REGION_BYTES);
     mallopt(M_MMAP_THRESHOLD, MOST_MMAP_THRESHOLD_BYTES);
-    if (!advised_to) advised_to = (char *)((uintptr_t)sbrk(0) & -(uintptr_t)getpagesize());
+    advised_to = (char *)((uintptr_t)sbrk(0) & -(uintptr_t)getpagesize());
     PyObject_SetArenaAllocator(&(PyObjectArenaAllocator){NULL, take_arena, keep_arena});
     Py_RETURN_NONE;
 }
