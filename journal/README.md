@@ -1,7 +1,8 @@
 # The journal
 
 One file for each key decision: the problem, what was tried, the figures, the wrong guesses and the choice. Each
-describes the code as it was when it was written. [The docs](../docs/README.md) describe it as it is.
+describes the code as it was when it was written. [The docs](../docs/README.md) describe it as it is, and
+[the glossary](../docs/glossary.md) has its words. Figures are marked *live* (real processes) or *simulated* (virtual time).
 
 ## Placing requests
 
@@ -45,7 +46,7 @@ describes the code as it was when it was written. [The docs](../docs/README.md) 
 ## Measuring and checking
 
 - [peak-workload](peak-workload.md): what `peak` is made of, and which parts are assumed.
-- [baselines](baselines.md): tuning each published rule until it is at its best.
+- [tuning-the-baselines](tuning-the-baselines.md): showing each published rule at its best.
 - [real-routers-on-our-pods](real-routers-on-our-pods.md): letting other routers drive our pods, fairly.
 - [full-size-live](full-size-live.md): the full fleet as real processes, on 48 machines.
 - [baseline](baseline.md): the commit that later versions are timed against.

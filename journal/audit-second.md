@@ -76,7 +76,7 @@ no share in the storm, and at twice, no test of `tests/link` failed. A new one d
 **We replaced a check in the campaign, and someone else should review that** (`ac0d85b`). Seed 4138 failed on `735427f`
 with `keeps replies`. An offer had lain on a dead link, and arrived 0.02 s *after* the check put the pods' clocks
 forward. The reply was 0.85 s old, and rightly kept. Now a reply that starts after the jump gets one jump of its own.
-Replies kept for 90 s or for ever are still caught.
+Replies kept for 90 s or for ever are still caught. [The review](the-fault-campaign.md#a-third-look) has since been done.
 
 ## Runs
 

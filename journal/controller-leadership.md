@@ -1,6 +1,6 @@
 # A leader that can die at any moment
 
-The controller spends money, so its failures are a pod launched twice, a pod that nobody ends, and a deposed leader that acts.
+**Problem.** The controller spends money, so its failures are a pod launched twice, a pod that nobody ends, and a deposed leader that acts.
 
 ## What is remembered
 

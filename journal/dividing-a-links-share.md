@@ -35,4 +35,5 @@ meter and link. A small message that finds its queue empty takes no timer beyond
 
 **A test that was wrong.** The storm test first demanded a peak of 60% of the share, to prove that it pressed
 on the limit. On a 150 Mb/s link it reached 45%, since nearly half of such a share is allowances whose steady
-rate is a third of their size. It now demands 75% of the leased part, which is stricter on wide links.
+rate is a third of their size. It then demanded 75% of the leased part, which is stricter on wide links.
+[The first audit](audit-first.md#a-fault-test-that-had-been-changed) found that weaker on narrow ones, and tightened it again.

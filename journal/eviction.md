@@ -18,7 +18,7 @@ ratio and the mean prefill time of a request. Lifetime is the average one times 
 | power 0.35, least 0.5 | 54.4%, 282 | 18.7%, 1,020 | 30.5%, 881 | 50.8%, 869 |
 | **power 0.7, least 0.7** | 54.4%, 281 | 19.3%, 1,011 | 31.1%, 870 | 52.5%, 836 |
 
-**Wrong guess.** I expected eviction by expected value to be worth several points. It saves 1.4% of prefill
+**Wrong guess.** We expected eviction by expected value to be worth several points. It saves 1.4% of prefill
 time on `peak` and 2–5% on the traces, and the most aggressive setting was *worse* than plain recency. The reason
 is the shape of think time. Hits per token-second of a conversation are almost flat between lifetimes of 80 s and
 200 s, so moving memory from one conversation to another gains nothing, and cutting a lifetime short loses the
@@ -27,4 +27,4 @@ hump of the distribution. What is left is popular documents, and the dearer toke
 **Chosen.** Power 0.7, least 0.7: never behind recency on any of the four, and it learns its odds from the pod's
 own hits, so it has no setting for a workload. The settings were picked on these same four inputs, so the gain
 on other traffic is probably a little smaller. Avoiding duplicates matters more than the order: see
-`one-regional-cache.md`.
+[one-regional-cache](one-regional-cache.md).

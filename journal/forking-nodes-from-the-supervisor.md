@@ -9,7 +9,7 @@ pass a policy's builders, and the nodes would not be the supervisor's own childr
 imported everything and built the tokenizer once.
 
 Starting then costs nearly the same at any size: 5.3–9.9 s for 30 processes and 6.8–10.2 s for 129, live, most of it imports and the store's
-election (`nats-across-slow-links.md`).
+election ([nats-across-slow-links](nats-across-slow-links.md)).
 
 **What it costs.**
 - The supervisor may have no threads. It uses asyncio's own loop rather than uvloop, and looks up host names without a pool. We checked that

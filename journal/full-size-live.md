@@ -1,7 +1,9 @@
 # 25,000 requests a second on real processes
 
+**Problem.** The target is stated for real processes and sockets, which no one machine can hold. So the whole fleet had to run on many.
+
 All figures are live, on 48 virtual machines of 8 cores whose traffic goes through tunnels that use those same cores.
-docs/benchmarks.md has the final table.
+[docs/benchmarks.md](../docs/benchmarks.md) has the final table.
 
 **Where the load comes from.** Two of these machines exchange about 110 MB/s at most, and the clients' traffic is over
 1 GB/s. So each machine runs the load generators for its own schedulers (`--beside-schedulers`), and client traffic never

@@ -7,7 +7,7 @@ change takes a drain and 10 s, and a region of four pods can only choose 25%, 50
 
 **Options.**
 
-1. *Whole pods, with a tuned split.* What the published systems do. See `docs/policies.md` for how they fare.
+1. *Whole pods, with a tuned split.* What the published systems do. See [docs/policies.md](../docs/policies.md) for how they fare.
 2. *Mix prefill chunks into every decode step,* as a stock colocated engine does. Every lane then pays the 23 ms.
 3. *Pack streams onto as few of a pod's lanes as keep pace, and run prefill-only iterations on the rest.* Memory is
    pooled over a rack's lanes, so a stream can change lane for nothing, and the split follows the load within a step.
@@ -32,7 +32,7 @@ second copy buys is a context that survives its decode pod. The target fleet kee
 ever turns prefill pods into decode pods. Separate pods matter where the two roles want different hardware, as in
 `small-kv`.
 
-**Wrong guess.** My first comparison, on six regions, showed no difference between half and all (54.2% and 53.9% hits).
+**Wrong guess.** Our first comparison, on six regions, showed no difference between half and all (54.2% and 53.9% hits).
 The planner was then charging so little for a duplicate that it moved caches about anyway. It took the colocated
 baseline beating us by four points of hit ratio to show it.
 

@@ -1,5 +1,8 @@
 # Observing for under 3% of the request path
 
+**Problem.** Operators need metrics, traces and logs. All three are made in the scheduler, whose CPU is the scarcest, so together
+they were allowed 3% of it.
+
 ## How to measure it
 
 The obvious way is to run with and without, and compare CPU per request. That cannot work on a shared machine. Ten live runs of one

@@ -8,12 +8,12 @@
 - *Replies go back to their prompt.* Otherwise the prefill pod lacks the reply and the decode pod must keep it all.
 - *A fetch moves a conversation* rather than copying it. What others share stays.
 - *Extents, not blocks.* The cache is a tree of runs of blocks, so a request costs a few steps, not 47.
-- *A directory of sparse keys* in a fixed, lossy table. The race against other designs is in `directory-race.md`.
+- *A directory of sparse keys* in a fixed, lossy table. The race against other designs is in [directory-race](directory-race.md).
 
 **How near the ideal is it?** One pooled LRU cache with no scheduler and no duplicates hits 54.1% of `peak` with 14 M
 tokens a pod. The first full system, on 24 pods in six regions, hit 54.2% with about 16 M (simulated, load 0.8).
 
-**Rent.** The planner charges for a second copy, as a share of the time to recompute it. I derived 0.1 for a replica
+**Rent.** The planner charges for a second copy, as a share of the time to recompute it. We derived 0.1 for a replica
 and 0.025 for a copy held during one reply, from the slope of hits against memory. They were too low, because
 the planner's other term, a pod's momentary load, is noisy, and noise kept outbidding them. One region of 8 decode
 pods, load 0.92, simulated:

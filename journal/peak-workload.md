@@ -1,6 +1,6 @@
 # What `peak` is made of
 
-Only its totals were given: prompts of 6,000 tokens, replies of 300, and 70% reusable by an infinite cache over
+**Problem.** Only its totals were given: prompts of 6,000 tokens, replies of 300, and 70% reusable by an infinite cache over
 15 minutes. Those leave the question that decides goodput open. The fleet forgets a prefix in 100-150 s, so 70%
 that is all hot system prompts is nearly all hit, and 70% that is all slow conversations is mostly missed.
 Whoever writes the workload can pick the result. So what could be fitted to data was, and the rest is stated.

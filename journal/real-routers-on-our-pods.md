@@ -1,7 +1,7 @@
 # Letting other routers drive our pods, fairly
 
 **Problem.** Our baselines are re-implementations, and the CPU target was set against peers that relayed one token an
-event. Both needed checking against the real programs. The results are in `docs/peers.md`; all figures here are live,
+event. Both needed checking against the real programs. The results are in [docs/peers.md](../docs/peers.md); all figures here are live,
 on 32 cores that were shared with other work.
 
 **Where the door goes.** A second entry into the pod's core would have to be kept in step with the first. Our own

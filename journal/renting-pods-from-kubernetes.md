@@ -1,6 +1,6 @@
 # Renting pods from Kubernetes
 
-The controller needs two things of a provider: a name is launched at most once, and once a new term has been given a listing, older terms' orders
+**Problem.** The controller needs two things of a provider: a name is launched at most once, and once a new term has been given a listing, older terms' orders
 do nothing. Kubernetes has compare-and-set on one object, and nothing across two. None of the options below was timed; the choice is about safety.
 
 | Option | Why not |

@@ -31,7 +31,7 @@ on a short trace it refused 7% of the longest band and so lost a load that it co
 
 **Prices.** Each of these moved the good share by under 0.1 point at 97% of lane time: the weight of declined work in a pod's
 occupancy (0, 5, 15), the slope of a region's price (2, 4), and of a pod's (0.7, 2). A dearer delay (0.15 to 0.5 lane seconds a
-second) cut forwarding from 32% to 26% and changed nothing else. I had expected these to matter most.
+second) cut forwarding from 32% to 26% and changed nothing else. We had expected these to matter most.
 
 **Overload.** At 1.45 load on one region, 371 requests a second were good, against about 385 at goodput.
 
@@ -51,7 +51,7 @@ with 6% of lanes idle.
 
 **Where triage costs.** On `long-documents`, refusing a document's first question only moves its prefill to the second. After an
 overloaded cold start that left hits at 84.3%, against 86.1% with triage off and 85.3% for `llm-d` (12 pods, load 1, all held).
-I first blamed copies recomputed in other regions, and charged rent for them: at 0.5 nothing changed, and at 3 it gained half a point, so it was left out.
+We first blamed copies recomputed in other regions, and charged rent for them: at 0.5 nothing changed, and at 3 it gained half a point, so it was left out.
 
 The budget first grew by 8 times the share that found no room. That left us 4% behind `llm-d` on `tool-loops`, because more of
 the conversations refused during the cold start were still coming back cold. At 3 times, deep overload is much the same (75.1% good

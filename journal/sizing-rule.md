@@ -1,7 +1,10 @@
 # The sizing rule, and how far it gets
 
+**Problem.** Demand follows the sun, prices move, spot pods vanish, and a new pod takes two minutes to boot. The controller must
+rent little and still hold the load.
+
 The aims, on `day`: 30% fewer dollars per good request than `fixed`, 20% fewer than the best tuned sizer that holds the load, and within
-10% of hindsight. docs/controller.md has the rule and the latest figures. By the fluid model, with the load held:
+10% of hindsight. [docs/controller.md](../docs/controller.md) has the rule and the latest figures. By the fluid model, with the load held:
 
 | Preemptions a pod-hour | Below `fixed` | Below the best baseline | Above hindsight |
 |---|---|---|---|
@@ -32,7 +35,7 @@ What the simulator then corrected:
 |---|---|
 | Requests miss above 92% of lanes | Almost none at 93%; refusals hold lanes at 97%. Now 0.96. |
 | Forwarding wastes 10% of what is forwarded | With four of six regions down to one pod, work rose about 22% over `fixed`. Now 30%, and `θ` doubled. |
-| A reclaim costs only its capacity | Moving the streams cost more: see spot-market.md. |
+| A reclaim costs only its capacity | Moving the streams cost more: see [spot-market](spot-market.md). |
 
 ## Options measured (fluid, scale 0.1, 0.44, ten tuning seeds)
 

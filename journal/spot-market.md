@@ -1,5 +1,8 @@
 # How hard the spot market hits, and what a preemption costs
 
+**Problem.** Sizers can be compared only on a market that is the same for each, and about as harsh as a real one. Too calm a
+market rewards having no headroom, and too harsh a one fails them all.
+
 ## The market is a list of events
 
 The emulated cloud has no will of its own. Prices, reclaims and stock-outs are drawn from the seed beforehand, and

@@ -14,7 +14,7 @@ Both ends were in one process, so these leave out waking another. The write is t
 was tuned.
 
 **Connections carry messages one way.** It doubles the sockets, but two nodes that dial at once have nothing to settle. NATS showed
-what that race does on a slow link (`nats-across-slow-links.md`).
+what that race does on a slow link ([nats-across-slow-links](nats-across-slow-links.md)).
 
 **A dial saves up a burst.** We first paced messages and then queued them behind the handshake. All that waited would enter the link at one
 instant, up to 5 s of a sender's allowance. This was found by reading, not by a meter. Ordinary messages now wait before the pacer.

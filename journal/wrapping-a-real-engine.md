@@ -21,7 +21,7 @@ could pass. With our own random weights 198 to 200 of 200 are distinct, and all 
 characters, which the door used to spell as U+FFFD. Keeping decoder state would have put that state in every resume id.
 Instead tokens are held back until their character is whole, as for stop strings.
 
-**Wrong guess.** I expected bfloat16 to break exact failover. On one CPU server, 8 streams at a time, 32 of 32 replies
+**Wrong guess.** We expected bfloat16 to break exact failover. On one CPU server, 8 streams at a time, 32 of 32 replies
 were continued exactly from their 50th token, in bfloat16 and in float32. That says nothing about GPU kernels.
 
 **Under faults.** Four wrapping pods in front of four of our own doors, hand-off on, `peak` at 44 requests/s for 55 s.
