@@ -79,7 +79,7 @@ class ScriptedCore(Node):
         if self.refusal and not request.resume:
             self.door.refused(request, self.refusal)
             return
-        prompt = np.frombuffer(request.tokens, np.uint32)
+        prompt = np.frombuffer(bytes(request.tokens), np.uint32)
         stops = {"ignore_eos": request.ignore_eos, "sim_output_tokens": request.sim_output_tokens or None}
         reply, reason = reference.reply(prompt, self.charter.alphabet, request.max_tokens, **stops)
         position, taken = (

@@ -18,7 +18,7 @@ from lanternfall.api.shapes import KEEP_ALIVE, spell
 from lanternfall.api.stream import Stream
 from lanternfall.api.tokenizer import Tokenizer
 from lanternfall.api.witness.core import Witness
-from lanternfall.model.request import Desk, Ending, Placement, Refusal, Request
+from lanternfall.model.request import Desk, Ending, Placement, Refusal, Request, Shelved
 from lanternfall.model.token_rows import AT_LENGTH, STOPPED, Rows
 from lanternfall.native.events import Pen, write_rows
 
@@ -122,6 +122,7 @@ class Streams:
         stream: Stream = request.client
         stream.slot, self._slots[slot], self._pens[slot] = slot, stream, stream.pen
         stream.accept()
+        request.tokens = Shelved(bytes(request.tokens))
         if not request.resume:
             metrics = self._metrics
             metrics.queue_s.observe(stream.accepted_s - request.arrived_s)

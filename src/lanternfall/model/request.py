@@ -6,7 +6,9 @@ from typing import Any, Literal, Protocol
 
 from msgspec import Struct
 
+from lanternfall.model.blocks import TOKEN_BYTES
 from lanternfall.model.token_rows import Rows
+from lanternfall.native.narrowing import narrow, widen
 
 Transport = Literal["reuse", "recompute", "ship", "stream"]
 
@@ -21,11 +23,27 @@ class Resume:
     spent_s: float = 0.0  # Of the time that the request was allowed.
 
 
+class Shelved:
+    """A prompt that only a failover will read again, in about half the memory. `len` is that of its `bytes`."""
+
+    __slots__ = ("_narrowed", "_size_bytes", "_width")
+
+    def __init__(self, tokens: bytes) -> None:
+        self._size_bytes = len(tokens)
+        self._width, self._narrowed = narrow(tokens)
+
+    def __len__(self) -> int:
+        return self._size_bytes
+
+    def __bytes__(self) -> bytes:
+        return widen(self._narrowed, self._width, self._size_bytes // TOKEN_BYTES)
+
+
 @dataclass(slots=True, eq=False)
 class Request:
     id: str
     tenant: str
-    tokens: bytes  # The prompt: at least one token, packed.
+    tokens: bytes | Shelved  # The prompt: at least one token, packed.
     root: bytes  # From `PrefixHasher.root`.
     hashes: bytes  # From `PrefixHasher.chain`.
     max_tokens: int  # At least 1, and with the prompt at most `MAX_CONTEXT_TOKENS`.

@@ -1,5 +1,6 @@
 /* One row of model/token_rows.py. */
 
+#include <stddef.h>
 #include <stdint.h>
 
 #define ROW_TOKENS 11

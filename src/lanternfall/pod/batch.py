@@ -6,9 +6,9 @@ outside learns when a reply will stop until it does.
 
 import numpy as np
 
+from lanternfall.model.arrays import grown
 from lanternfall.model.messages.serving import Reply
 from lanternfall.model.reference import MASK, Tokens, mix, stops_naturally, term
-from lanternfall.model.token_log import grown
 from lanternfall.model.token_rows import AT_LENGTH, GOES_ON, STOPPED
 from lanternfall.native import decoding
 from lanternfall.native.decoding import ATTEMPT, CONTEXT, OWNER, ROOM, Endings, Frames

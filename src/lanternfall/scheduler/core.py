@@ -13,8 +13,9 @@ from lanternfall.model.messages.control import Demand, Prices
 from lanternfall.model.messages.serving import Attach, Cancel, Listening, Replay, TokenFrame
 from lanternfall.model.node import Charter, Node, Port
 from lanternfall.model.request import Door, Ending, Request
-from lanternfall.model.token_rows import GOES_ON, ROW_BYTES, ROW_TOKENS, TOKENS, starts_a_reply, unpack_rows
+from lanternfall.model.token_rows import GOES_ON, ROW_BYTES, ROW_TOKENS, TOKENS, unpack_rows
 from lanternfall.scheduler.gossip import Gossip
+from lanternfall.scheduler.inflow import Inflow, Table
 from lanternfall.scheduler.outlet import Outlet
 from lanternfall.scheduler.placer import Placer
 from lanternfall.scheduler.plan import Planner
@@ -25,9 +26,6 @@ from lanternfall.scheduler.view import FleetView
 
 _WATCH_INTERVAL_S = 0.1
 _LAG_DECAY = 0.98  # At each watch.
-_GATHER_S = (
-    0.006  # Frames that arrive this close together are checked as one table. A first token never waits.
-)
 _REWIND_AT_MOST_EVERY_S = 0.4
 
 
@@ -43,9 +41,7 @@ class Scheduler(Node):
         self.outlet = self.outlet_kind(self._end)
         self.placer = self.placer_kind(self, planner(self.view, port.rng), self.outlet, self.tally)
         self.gossip = Gossip(self, self.view, self._on_pod_lost)
-        self._frames: list[bytes] = []
-        self._senders: list[str] = []
-        self._release_at_s = float("inf")
+        self._inflow = Inflow(port, self._release)
         self.started_s = self._watched_s = port.now_s()
         self._prices_term = 0
         self.handlers |= {TokenFrame: self._on_frame, Replay: self._on_replay, Prices: self._on_prices}
@@ -108,27 +104,13 @@ class Scheduler(Node):
     def _on_frame(self, sender: str, frame: TokenFrame) -> None:
         if frame.wants_answer:
             self.port.send(sender, Listening())
-        if len(frame.rows) % ROW_BYTES:
-            return
-        wait_s = 0.0 if starts_a_reply(frame.rows) else _GATHER_S
-        if (at_s := self.port.now_s() + wait_s) < self._release_at_s:
-            self._release_at_s = at_s
-            self.port.call_at(at_s, self._release_frames, at_s)
-        self._frames.append(frame.rows)
-        self._senders.append(sender)
+        if not len(frame.rows) % ROW_BYTES:
+            self._inflow.add(sender, frame.rows)
 
-    def _release_frames(self, at_s: float) -> None:
-        if at_s != self._release_at_s:
-            return
-        self._release_at_s = float("inf")
-        frames, senders, self._frames, self._senders = self._frames, self._senders, [], []
-        rows = unpack_rows(b"".join(frames))
+    def _release(self, table: Table) -> None:
+        rows = unpack_rows(b"".join(table.values()))
         if others := self.outlet.release(rows, self.port.now_s()):
-            sender_of = [
-                sender
-                for sender, frame in zip(senders, frames, strict=True)
-                for _ in range(len(frame) // ROW_BYTES)
-            ]
+            sender_of = [sender for sender, own in table.items() for _ in range(len(own) // ROW_BYTES)]
             for index in others:
                 slot, serial, position, count, end = rows[index, :TOKENS].tolist()
                 tokens = rows[index, TOKENS : TOKENS + min(count, ROW_TOKENS)].tobytes()

@@ -28,7 +28,7 @@ def offer_for(
         request.deadline_s - now_s,
         plan.keeper,
     )
-    tokens = (request.tokens + so_far)[plan.first_block * BLOCK_TOKENS * TOKEN_BYTES :]
+    tokens = (bytes(request.tokens) + so_far)[plan.first_block * BLOCK_TOKENS * TOKEN_BYTES :]
     return Offer(
         trial.attempt,
         scheduler,

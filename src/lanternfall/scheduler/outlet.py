@@ -12,9 +12,9 @@ from zlib import crc32
 
 import numpy as np
 
+from lanternfall.model.arrays import grown
 from lanternfall.model.blocks import TOKEN_BYTES
 from lanternfall.model.request import Door, Ending, Request
-from lanternfall.model.token_log import TokenLog, grown
 from lanternfall.model.token_rows import GOES_ON, ROW_TOKENS, STOPPED, Rows, pack_row, unpack_rows
 from lanternfall.native.sieve import sift
 from lanternfall.scheduler.stream import Stream
@@ -25,7 +25,7 @@ class Outlet:
 
     def __init__(self, on_ended: Callable[[Stream, Ending], None]) -> None:
         self.streams: list[Stream | None] = []  # By slot.
-        self.log = TokenLog()
+        self._replies: list[bytearray] = []  # So far, and so its length is the position.
         self.by_request: dict[Request, Stream] = {}
         self.late = 0  # These three are totals.
         self.first_token_s = 0.0
@@ -33,7 +33,6 @@ class Outlet:
         self._on_ended = on_ended
         self._free: deque[int] = deque()
         self._serial = np.zeros(0, np.uint32)  # The attempt whose rows may take the quick way; 0 for none.
-        self._position = np.zeros(0, np.uint32)
         self._last_row = np.zeros(0, np.int64)
         self._patience_s = np.zeros(0)
         self._expect_by_s = np.zeros(0)
@@ -45,7 +44,7 @@ class Outlet:
             self._grow()
         slot = stream.slot = self._free.popleft()
         self.streams[slot] = stream
-        self._position[slot], self._give_up_s[slot] = 0, give_up_s
+        self._give_up_s[slot] = give_up_s
         self.by_request[stream.request] = stream
 
     def remove(self, stream: Stream) -> None:
@@ -53,7 +52,7 @@ class Outlet:
         self.output_tokens += self.position(stream)
         self.streams[slot] = None
         self._serial[slot], self._expect_by_s[slot], self._give_up_s[slot] = 0, np.inf, np.inf
-        self.log.clear(slot)
+        self._replies[slot].clear()
         self._free.append(slot)
         del self.by_request[stream.request]
 
@@ -66,7 +65,10 @@ class Outlet:
         return self.streams[slot] if attempt >> 32 and slot < len(self.streams) else None
 
     def position(self, stream: Stream) -> int:
-        return int(self._position[stream.slot])
+        return len(self._replies[stream.slot]) // TOKEN_BYTES
+
+    def reply(self, stream: Stream) -> bytes:
+        return bytes(self._replies[stream.slot])
 
     def listen_to(self, stream: Stream, attempt: int, patience_s: float) -> None:
         """From now on each row of that attempt renews the stream's watch for that long."""
@@ -88,13 +90,12 @@ class Outlet:
     def release(self, rows: Rows, now_s: float) -> list[int]:
         """Releases the rows that simply continue their streams, and returns the indexes of the others."""
         others, edges = sift(
-            rows, self._serial, self._position, self._last_row, self._patience_s, self._expect_by_s, now_s
+            rows, self._serial, self._replies, self._last_row, self._patience_s, self._expect_by_s, now_s
         )
         if len(others) == len(rows):
             return others
         if others:
             rows = np.delete(rows, others, axis=0)
-        self.log.append_rows(rows)
         ended = []
         for slot, position, end in edges:
             if position == 0:
@@ -115,15 +116,14 @@ class Outlet:
         if position + len(tokens) // TOKEN_BYTES < known:
             return True
         if tokens := tokens[(known - position) * TOKEN_BYTES :]:
-            self.log.append(slot, tokens)
-            self._position[slot] = known + len(tokens) // TOKEN_BYTES
+            self._replies[slot] += tokens
             self._expect_by_s[slot] = max(
                 self._expect_by_s[slot] if stream.waiting else 0, now_s + self._patience_s[slot]
             )
         if stream.silent_until:
             if self.position(stream) < stream.silent_until and end == GOES_ON:
                 return True
-            known, resume, reply = stream.silent_until, stream.request.resume, self.log.read(slot)
+            known, resume, reply = stream.silent_until, stream.request.resume, self.reply(stream)
             if (
                 resume is None
                 or self.position(stream) < known
@@ -157,8 +157,8 @@ class Outlet:
         new = max(old + old // 2, 64)
         self.streams += [None] * (new - old)
         self._free += range(old, new)
-        self.log.grow(new)
-        for name in ("_serial", "_position", "_last_row", "_patience_s", "_expect_by_s", "_give_up_s"):
+        self._replies += [bytearray() for _ in range(old, new)]
+        for name in ("_serial", "_last_row", "_patience_s", "_expect_by_s", "_give_up_s"):
             setattr(self, name, grown(getattr(self, name), new))
         self._expect_by_s[old:] = self._give_up_s[old:] = np.inf
 

@@ -110,9 +110,9 @@ class Placer:
     def _offer(self, stream: Stream, urgency: Urgency, due_s: float, now_s: float) -> bool:
         """False if there was no plan, and the stream is still waiting for one."""
         request = stream.request
-        so_far = self._outlet.log.read(stream.slot) if stream.accepted else b""
+        so_far = self._outlet.reply(stream) if stream.accepted else b""
         hashes = (
-            self._hasher.extend(request.root, request.hashes, request.tokens + so_far)
+            self._hasher.extend(request.root, request.hashes, bytes(request.tokens) + so_far)
             if so_far
             else request.hashes
         )
@@ -195,7 +195,7 @@ class Placer:
         if pod and declined.shortage is Shortage.STALE and trial.urgency is not Urgency.MOVE:
             request = stream.request
             hashes = self._hasher.extend(
-                request.root, request.hashes, request.tokens + self._outlet.log.read(stream.slot)
+                request.root, request.hashes, bytes(request.tokens) + self._outlet.reply(stream)
             )
             if gone := hashes[declined.hit_blocks * HASH_BYTES :]:
                 self._view.directory.forget(pod.number, gone)

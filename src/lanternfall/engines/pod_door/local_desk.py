@@ -98,7 +98,7 @@ class LocalDesk:
             hashes=request.hashes,
             context_tokens=length,
             first_block=0,
-            tokens=request.tokens,
+            tokens=bytes(request.tokens),
             urgency=Urgency.NEW,
             due_in_s=limit_s - DELIVERY_INTERVAL_S - now_s + (0 if is_first else _MOST_QUEUED_S),
             patience_s=_PATIENCE_S,
