@@ -12,7 +12,9 @@ from lanternfall.model.fleet import Fleet
 
 _MEMORY = 0.7  # Of what each tenant asked, from one second to the next.
 _SHORT = 0.02  # The share of ordinary requests refused at which the fleet counts as full.
-_EASING = 0.93  # Each second that it is not.
+# These two scale the ordinary part each second, which in a flood is small: a step of the whole would swamp it.
+_EASING = 1.03
+_HARDEST_CUT = 0.3  # Refusals lag, and a deeper cut would reach the small tenants.
 _MOST_HELD_BACK = 0.95
 
 
@@ -36,12 +38,14 @@ class Fairness:
 
     def review(self) -> None:
         """Called each second."""
+        ordinary = 1 - self._held_back
         if self._refused > max(_SHORT * self._asked, 1):
-            self._held_back = min(
-                self._held_back + self._refused / max(self._asked, self._refused), _MOST_HELD_BACK
+            ordinary = max(
+                ordinary - self._refused / max(self._asked, self._refused), ordinary * _HARDEST_CUT
             )
-        else:
-            self._held_back *= _EASING
+        elif self._refused <= _SHORT * self._asked * ordinary:
+            ordinary = min(ordinary * _EASING, 1.0)
+        self._held_back = min(1 - ordinary, _MOST_HELD_BACK)
         is_contested = self._held_back > _SHORT / 2 and len(self._asked_tokens) > 1
         self._odds = self._off_the_top() if is_contested else {}
         self._asked_tokens = defaultdict(
