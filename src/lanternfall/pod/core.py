@@ -23,9 +23,9 @@ class Pod(Rack):
 
     def __init__(self, port: Port, charter: Charter) -> None:
         super().__init__(port, charter, self.retention_kind(charter.fleet.default_profile), self.queue_kind())
-        self.streams = Streams(self)
-        self.jobs = self.jobs_kind(self, self.streams, self.admission_kind(self.memory, self.lanes))
         self.reporter = Reporter(self)
+        self.streams = Streams(self, self.reporter.on_frames_sent)
+        self.jobs = self.jobs_kind(self, self.streams, self.admission_kind(self.memory, self.lanes))
         self._term = 0  # Of the newest controller heard from.
         self._leaving = False
         self._next_role: PodRole | None = None
@@ -41,7 +41,7 @@ class Pod(Rack):
 
     def start(self) -> None:
         self.reporter.send_status()
-        self.every(STATUS_INTERVAL_S, self.reporter.send_status)
+        self.every(STATUS_INTERVAL_S, self.reporter.on_interval)
         self.every(USAGE_INTERVAL_S, self._each_second)
 
     def on_peer_down(self, name: str) -> None:

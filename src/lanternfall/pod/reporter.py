@@ -18,6 +18,7 @@ class Reporter:
         self._rack, self._port = rack, rack.port
         self._started_s = rack.port.now_s()
         self._number = 0
+        self._sent_s = self._rode_s = float("-inf")
         self._turned_away = 0.0
         self._schedulers: list[str] = []
         self._controllers: list[str] = []
@@ -25,7 +26,18 @@ class Reporter:
         self._all_keys, self._all_keys_s = b"", float("-inf")
         rack.handlers[Resync] = self._on_resync
 
+    def on_frames_sent(self) -> None:
+        """A status that goes with them shares their write, and wakes no scheduler a second time."""
+        if self._port.now_s() - self._sent_s > 0.8 * STATUS_INTERVAL_S:
+            self.send_status()
+            self._rode_s = self._sent_s
+
+    def on_interval(self) -> None:
+        if self._port.now_s() - self._rode_s > 1.2 * STATUS_INTERVAL_S:
+            self.send_status()
+
     def send_status(self) -> None:
+        self._sent_s = self._port.now_s()
         self._look_up_listeners()
         self._number += 1
         share = self._rack.turned_away_s / STATUS_INTERVAL_S / self._rack.profile.lanes

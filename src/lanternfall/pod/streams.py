@@ -5,7 +5,7 @@ scheduler can have them through another.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from itertools import islice
 
 from lanternfall.model.blocks import BLOCK_TOKENS, LAYER_GROUPS, TOKEN_BYTES, blocks_for
@@ -32,7 +32,7 @@ _OVERFULL = 1.05
 
 
 class Streams:
-    def __init__(self, rack: Rack) -> None:
+    def __init__(self, rack: Rack, on_frames_sent: Callable[[], None]) -> None:
         self.by_attempt: dict[int, Stream] = {}
         self._rack, self._port, self._memory, self._lanes = rack, rack.port, rack.memory, rack.lanes
         self._batch = Batch(rack.charter.alphabet)
@@ -42,6 +42,7 @@ class Streams:
         self._by_request: dict[str, Stream] = {}
         self.lingering = Lingering()
         self._ticking = False
+        self._on_frames_sent = on_frames_sent
         rack.handlers[Attach] = self._on_attach
 
     def start(self, job: Job) -> bool:
@@ -149,6 +150,7 @@ class Streams:
         for slot, end in endings:
             self._stop(self._by_slot[slot], self._batch.reply(slot), end)
         self._lanes.time_steps()
+        self._on_frames_sent()
         self._ticking = bool(self.by_attempt)
         if self._ticking:
             next_s = max(planned_s + self._interval_s(), now_s + _QUIET_INTERVAL_S / 2)
