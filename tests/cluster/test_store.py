@@ -14,6 +14,7 @@ from lanternfall.cluster.handle import Cluster
 from lanternfall.cluster.roster import read_roster
 from lanternfall.model.lease import Lease
 from lanternfall.model.node import Member
+from lanternfall.runtime.rest import rest
 from lanternfall.runtime.store import Connection, NatsStore, StoreAway, Table
 from lanternfall.runtime.timers import Timers
 from lanternfall.world.events import Kill, Partition, Wipe
@@ -39,7 +40,7 @@ async def patiently(call, *args, within_s: float = 60, **options):
         while True:
             with suppress(StoreAway):
                 return await call(*args, **options)
-            await asyncio.sleep(0.1)
+            await rest(0.1)
 
 
 async def test_the_store_is_shut_to_another_secret(cluster):

@@ -18,6 +18,7 @@ from lanternfall.cluster.layout import Layout
 from lanternfall.model.errors import InputError
 from lanternfall.model.fleet import Fleet
 from lanternfall.runtime.files import read_if_present, write_atomically
+from lanternfall.runtime.rest import rest
 from lanternfall.runtime.station import CONTROL_TABLE
 from lanternfall.runtime.store import Connection, StoreAway, Table
 from lanternfall.runtime.tls import Tls
@@ -75,7 +76,7 @@ async def _insist(connection: Connection, act: Callable[[Table], Awaitable[T]], 
                 with suppress(StoreAway):
                     if answer := await act(Table(connection, CONTROL_TABLE)):
                         return answer
-                await asyncio.sleep(0.1)
+                await rest(0.1)
     except TimeoutError:
         return None
     finally:

@@ -19,6 +19,7 @@ from nats.aio.msg import Msg
 from nats.errors import Error as NatsError
 
 from lanternfall.model.node import Member
+from lanternfall.runtime.rest import rest
 from lanternfall.runtime.roll import Roll
 from lanternfall.runtime.store import TIMEOUT_S, StoreAway, Table
 
@@ -69,13 +70,13 @@ class Membership:
                 self.in_touch = False
             self._on_news()
             settled = self.in_touch and monotonic() > eager_until_s
-            await asyncio.sleep((_POLL_S if settled else _EAGER_POLL_S) * (0.5 + random()))
+            await rest((_POLL_S if settled else _EAGER_POLL_S) * (0.5 + random()))
 
     async def beat(self) -> None:
         while True:
             with suppress(StoreAway, NatsError, OSError):
                 await self._connection.client.publish(_BEATS, self._me.name.encode())
-            await asyncio.sleep(_BEAT_S)
+            await rest(_BEAT_S)
 
     async def leave(self) -> None:
         with suppress(StoreAway):
@@ -90,7 +91,7 @@ class Membership:
             heard_at_s[beat.data.decode()] = monotonic()
 
         while True:
-            await asyncio.sleep(_BEAT_S)
+            await rest(_BEAT_S)
             with suppress(StoreAway, NatsError, OSError):
                 if listening_on != (count := self._connection.count):
                     await self._connection.client.subscribe(_BEATS, cb=on_beat, pending_msgs_limit=10_000)

@@ -22,6 +22,7 @@ from nats.errors import NoRespondersError
 
 from lanternfall.model.node import Entry
 from lanternfall.runtime.keys import key_for
+from lanternfall.runtime.rest import rest
 from lanternfall.runtime.tls import Tls
 
 log = logging.getLogger(__name__)
@@ -69,7 +70,7 @@ class Connection:
                 if await self._move_to(address):
                     await self._while_up(at_home=address == self._addresses[0])
                     log.warning("lost the store")
-                await asyncio.sleep(_RETRY_S)
+                await rest(_RETRY_S)
         finally:
             await _close(self._client)
 
@@ -106,7 +107,7 @@ class Connection:
         """Goes back to the nearest server when it can, or one crash would load a link for ever."""
         try_at_s = time.monotonic() + _GO_HOME_S
         while self.is_up:
-            await asyncio.sleep(_RETRY_S)
+            await rest(_RETRY_S)
             if not at_home and time.monotonic() > try_at_s:
                 at_home = await self._move_to(self._addresses[0])
                 try_at_s = time.monotonic() + _GO_HOME_S
@@ -216,7 +217,7 @@ class NatsStore:
             try:
                 answer = await operation
             except StoreAway:
-                await asyncio.sleep(_RETRY_S)  # A core that retries at once must not spin.
+                await rest(_RETRY_S)  # A core that retries at once must not spin.
             except Exception:
                 log.exception("the store's answer made no sense")
             asyncio.get_running_loop().call_soon(then, answer)

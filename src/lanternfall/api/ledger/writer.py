@@ -17,6 +17,7 @@ from lanternfall.api.ledger import spool
 from lanternfall.api.ledger.archive import Archive
 from lanternfall.api.ledger.records import Record, pack, split, unpack
 from lanternfall.api.metrics import Metrics
+from lanternfall.runtime.rest import rest
 from lanternfall.runtime.store import StoreAway
 
 log = logging.getLogger(__name__)
@@ -90,7 +91,7 @@ class Writer:
                 pass
             except OSError as error:
                 log.error("the ledger's spool cannot be used: %s", error)
-            await asyncio.sleep(SHIP_S)
+            await rest(SHIP_S)
 
     async def keep_safe(self) -> None:
         while True:

@@ -19,6 +19,7 @@ from lanternfall.cluster.setup import Setup
 from lanternfall.model.messages.cloud import PodRole
 from lanternfall.model.messages.control import Drain
 from lanternfall.runtime.files import read_if_present, write_atomically
+from lanternfall.runtime.rest import rest
 from lanternfall.runtime.station import Station
 from lanternfall.runtime.store import StoreAway
 from lanternfall.world.cloud import Cloud
@@ -96,7 +97,8 @@ class World:
             with suppress(Unreachable):
                 await self._client.call(url, "pods", pods)
             with suppress(TimeoutError):
-                await asyncio.wait_for(changed.wait(), _REMIND_S)
+                async with asyncio.timeout(_REMIND_S):
+                    await changed.wait()
 
     async def _invite(self) -> None:
         table, setup = self._station.control, self._setup
@@ -106,6 +108,6 @@ class World:
             try:
                 if not written or (await table.get(INVITATION_KEY)).revision != written:
                     written = await table.put(INVITATION_KEY, invitation)
-                await asyncio.sleep(_INVITE_S)  # The store may lose every disk, and the invitation with them.
+                await rest(_INVITE_S)  # The store may lose every disk, and the invitation with them.
             except StoreAway:
-                await asyncio.sleep(_TICK_S)
+                await rest(_TICK_S)
