@@ -71,6 +71,7 @@ def test_every_workload_expects_the_reference_reply(workload):
     for call in filter(None, composer.calls(arrivals)):
         prompt = np.frombuffer(composer.prompt(call), np.uint32)
         assert call.prompt_tokens == len(prompt) <= MAX_CONTEXT_TOKENS - call.max_tokens
+        assert composer.prompt_again(call) == prompt.tobytes()
         expected = reply(prompt, STAND_IN.alphabet, call.max_tokens, sim_output_tokens=len(call.reply))
         assert (call.reply.tolist(), call.finish_reason) == expected
 

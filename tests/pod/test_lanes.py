@@ -6,9 +6,9 @@ from pytest import approx
 
 from lanternfall.model.cost import Profile
 from lanternfall.model.node import Member
+from lanternfall.native.clock import Clock
 from lanternfall.pod.lanes import Lanes
 from lanternfall.pod.prefill_queue import Prefill, PrefillQueue
-from lanternfall.sim.clock import Clock
 from lanternfall.sim.host import Host
 
 A, B, C, D, E, F = (ms / 1000 for ms in (20.47, 0.07696, 1.701e-6, 23.36, 0.06814, 1.668e-5))

@@ -1,6 +1,6 @@
 import pytest
 
-from lanternfall.sim.clock import Clock
+from lanternfall.native.clock import Clock
 from lanternfall.world.link import EmulatedLink
 from lanternfall.world.meter import Meter
 from tests.link.rig import GB, two_regions

@@ -23,8 +23,16 @@ class Resume:
     spent_s: float = 0.0  # Of the time that the request was allowed.
 
 
+class Prompt(Protocol):
+    """Packed tokens in some smaller form. `len` is that of its `bytes`."""
+
+    def __len__(self) -> int: ...
+
+    def __bytes__(self) -> bytes: ...
+
+
 class Shelved:
-    """A prompt that only a failover will read again, in about half the memory. `len` is that of its `bytes`."""
+    """A `Prompt` that only a failover will read again, in about half the memory."""
 
     __slots__ = ("_narrowed", "_size_bytes", "_width")
 
@@ -43,7 +51,7 @@ class Shelved:
 class Request:
     id: str
     tenant: str
-    tokens: bytes | Shelved  # The prompt: at least one token, packed.
+    tokens: bytes | Prompt  # At least one, packed.
     root: bytes  # From `PrefixHasher.root`.
     hashes: bytes  # From `PrefixHasher.chain`.
     max_tokens: int  # At least 1, and with the prompt at most `MAX_CONTEXT_TOKENS`.

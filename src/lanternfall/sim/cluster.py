@@ -4,7 +4,7 @@ from collections.abc import Callable
 from random import Random
 
 from lanternfall.model.node import Charter, Member, Node, Port, Role
-from lanternfall.sim.clock import Clock
+from lanternfall.native.clock import Clock
 from lanternfall.sim.host import Host
 from lanternfall.sim.network import Network
 from lanternfall.sim.store import StoreClient, VirtualStore

@@ -7,7 +7,7 @@ from typing import Any
 from lanternfall.link.pacer import Pacer
 from lanternfall.model.messages import Message
 from lanternfall.model.node import Member, Node, Store
-from lanternfall.sim.clock import Clock
+from lanternfall.native.clock import Clock
 
 Carry = Callable[["Host", str, Message], None]
 

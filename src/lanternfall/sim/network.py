@@ -8,7 +8,7 @@ import msgspec
 from lanternfall.link.pacer import FRAMING_BYTES, Pacer
 from lanternfall.model.fleet import Fleet
 from lanternfall.model.messages import Bulk, Message
-from lanternfall.sim.clock import Clock
+from lanternfall.native.clock import Clock
 from lanternfall.sim.host import Host
 from lanternfall.world.link import EmulatedLink, Reading
 

@@ -5,7 +5,7 @@ from typing import Any
 
 from lanternfall.model.fleet import Fleet
 from lanternfall.model.node import Entry, store_regions
-from lanternfall.sim.clock import Clock
+from lanternfall.native.clock import Clock
 from lanternfall.sim.host import Host
 from lanternfall.sim.network import Network
 

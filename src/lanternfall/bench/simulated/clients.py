@@ -15,7 +15,7 @@ from lanternfall.bench.options import CACHE_DOMAIN
 from lanternfall.bench.score import SILENCE_S, Tally, add_counts
 from lanternfall.bench.simulated.door import Client, VirtualDoor
 from lanternfall.bench.simulated.stream_table import NO_STREAM, Progress, StreamTable
-from lanternfall.bench.workloads.compose import CONTEXTS_KEPT, STAND_IN, Call, Composer
+from lanternfall.bench.workloads.compose import CONTEXTS_KEPT, STAND_IN, Call, Composer, Recipe
 from lanternfall.bench.workloads.scenario import Scenario, Shard, Text
 from lanternfall.model.blocks import PrefixHasher
 from lanternfall.model.node import Charter, Node, Port
@@ -105,17 +105,21 @@ class VirtualClients:
         hashes = self._hasher.extend(self._root, known, tokens)
         if thread:
             thread.hashes = hashes
-        call.history.clear()  # It would keep a whole batch's earlier replies in memory.
+        call.history.clear()  # These are views, which would keep a whole batch's replies in memory.
+        call.reply = call.reply.copy()
         due_s = now_s + self._fleet.default_profile.first_token_limit_s(call.prompt_tokens)
         self._sent += 1
         self.open += 1
-        self._connect(Client(f"sim-{self._sent}", call, tokens, hashes, now_s, due_s, Progress(due_s)))
+        recipe = Recipe(self._composer, call)
+        self._connect(
+            Client(f"sim-{self._sent}", call, recipe, hashes, now_s, due_s, Progress(due_s)), tokens
+        )
         self._await_next()
 
     def _hash_opening(self, context: Text) -> bytes:
         return self._hasher.chain(self._root, self._composer.opening(context))
 
-    def _connect(self, client: Client) -> None:
+    def _connect(self, client: Client, tokens: bytes = b"") -> None:
         home = client.call.arrival.region
         if not (doors := self._doors_in[home]):
             self._stranded.append(client)
@@ -123,11 +127,11 @@ class VirtualClients:
         door = doors[int(self._rng.random() * len(doors))]
         if not door.host.alive:
             self._survey()
-            self._connect(client)
+            self._connect(client, tokens)
             return
         there = door.host.me.region
         client.delay_s = self._fleet.delay_s(there, home)
-        request = self._request(client, door.host.skew_s)
+        request = self._request(client, tokens or bytes(client.recipe), door.host.skew_s)
         door.requests[request] = None
         if there == home:
             door.host.run(door.submit, (request,))
@@ -135,12 +139,12 @@ class VirtualClients:
             at_s = self.clock.now_s + self._fleet.delay_s(home, there)
             self.clock.call_at(at_s, door.host.run, door.submit, (request,))
 
-    def _request(self, client: Client, skew_s: float) -> Request:
+    def _request(self, client: Client, tokens: bytes, skew_s: float) -> Request:
         call, arrival, have = client.call, client.call.arrival, client.progress.tokens
         return Request(
             id=client.id,
             tenant=arrival.tenant,
-            tokens=client.tokens,
+            tokens=tokens,
             root=self._root,
             hashes=client.hashes,
             max_tokens=call.max_tokens,

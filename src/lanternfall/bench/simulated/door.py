@@ -8,10 +8,10 @@ import numpy as np
 
 from lanternfall.bench.score import Tally, Verdict, judge_timing
 from lanternfall.bench.simulated.stream_table import NO_STREAM, Progress, StreamTable
-from lanternfall.bench.workloads.compose import Call
+from lanternfall.bench.workloads.compose import Call, Recipe
 from lanternfall.model.request import Desk, Ending, Placement, Refusal, Request
 from lanternfall.model.token_rows import SLOT, Rows
-from lanternfall.sim.clock import Clock
+from lanternfall.native.clock import Clock
 from lanternfall.sim.host import Host
 
 
@@ -19,7 +19,7 @@ from lanternfall.sim.host import Host
 class Client:
     id: str
     call: Call
-    tokens: bytes
+    recipe: Recipe
     hashes: bytes
     sent_s: float
     first_due_s: float
@@ -91,6 +91,7 @@ class VirtualDoor:
         client: Client = request.client
         measured = client.call.arrival.at_s >= self._tally.measure_from_s
         client.accepted, client.slot = True, slot
+        request.tokens = client.recipe  # Only a failover will read it again.
         client.stream = self._streams.open(client.call.reply, client.progress, client.delay_s, measured)
         if slot >= len(self._stream_in_slot):
             self._stream_in_slot = np.append(self._stream_in_slot, np.full(slot, NO_STREAM))

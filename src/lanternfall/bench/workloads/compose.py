@@ -8,6 +8,7 @@ are not kept at all: writing them again with the batch is cheaper than the memor
 from collections.abc import Generator, Iterable, Iterator
 from dataclasses import dataclass
 from functools import lru_cache
+from itertools import islice
 
 import numpy as np
 
@@ -16,6 +17,7 @@ from lanternfall.bench.workloads.scenario import (
     KEY_BITS,
     MAX_TOKENS,
     Arrival,
+    Past,
     PastReply,
     Text,
     Thread,
@@ -23,7 +25,7 @@ from lanternfall.bench.workloads.scenario import (
 )
 from lanternfall.model.blocks import TOKEN_BYTES
 from lanternfall.model.cost import MAX_CONTEXT_TOKENS
-from lanternfall.model.reference import MASK, STAND_IN_ALPHABET, Tokens
+from lanternfall.model.reference import MASK, STAND_IN_ALPHABET, Tokens, continuation
 from lanternfall.native.mixing import sum_of_terms
 
 _OFFSET_BITS = KEY_BITS // 2
@@ -61,7 +63,8 @@ class Call:
 
     arrival: Arrival
     message: Text
-    history: list[tuple[Text, Tokens]]
+    past: Past
+    history: list[tuple[Text, Tokens]]  # The same, with the replies written out.
     prompt_tokens: int
     reply: Tokens
 
@@ -119,6 +122,14 @@ class Composer:
     def prompt(self, call: Call) -> bytes:
         return b"".join(self._opening(call.arrival.context) + self._turns(call.history, call.message))
 
+    def prompt_again(self, call: Call) -> bytes:
+        """Slower, but it needs no `history`."""
+        history = []
+        for message, (state, position, length) in call.past:
+            written = islice(continuation(state, position, self.dialect.alphabet), length)
+            history.append((message, np.array([token for token, _ in written], np.uint32)))
+        return b"".join(self._opening(call.arrival.context) + self._turns(history, call.message))
+
     def opening(self, context: Text) -> bytes:
         """What every prompt with that context starts with."""
         return b"".join(self._opening(context))
@@ -133,10 +144,11 @@ class Composer:
                 yield None
         replies, states = yield from write_replies(starts, self.dialect.alphabet)
         for n, arrival in enumerate(batch):
+            past: Past = ()
             if thread := arrival.thread:
-                thread.history += ((messages[n], starts[n]),)
-                thread.state = states[n]
-            yield Call(arrival, messages[n], histories[n], starts[n][1], replies[n])
+                past = thread.history
+                thread.history, thread.state = (*past, (messages[n], starts[n])), states[n]
+            yield Call(arrival, messages[n], past, histories[n], starts[n][1], replies[n])
 
     def _write_histories(
         self, batch: list[Arrival]
@@ -189,3 +201,17 @@ class Composer:
                 passages.append((key, min(tokens, room)))
             room -= tokens
         return tuple(passages)
+
+
+@dataclass(slots=True, eq=False)
+class Recipe:
+    """A `Prompt` that takes no memory: it is written again each time that it is read."""
+
+    composer: Composer
+    call: Call
+
+    def __len__(self) -> int:
+        return self.call.prompt_tokens * TOKEN_BYTES
+
+    def __bytes__(self) -> bytes:
+        return self.composer.prompt_again(self.call)

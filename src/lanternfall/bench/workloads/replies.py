@@ -10,7 +10,7 @@ import numpy as np
 
 from lanternfall.bench.workloads.scenario import PastReply
 from lanternfall.model.reference import Tokens
-from lanternfall.native.mixing import POSITION_STEP, POSITION_WORDS, mix_words
+from lanternfall.native.mixing import POSITION_WORDS, write_steps
 
 _STEPS_BETWEEN_PAUSES = 8
 
@@ -23,21 +23,13 @@ def write_replies(
     sizes = lengths.astype(np.intp)
     ends = np.cumsum(sizes)
     order = np.argsort(-sizes, kind="stable")
-    states, words, cursors = states[order], POSITION_WORDS[positions[order]], (ends - sizes)[order]
+    states, words = states[order], POSITION_WORDS[positions[order]]
+    cursors = (ends - sizes)[order].astype(np.uint64)
     running = np.searchsorted(-sizes[order], -np.arange(sizes.max())).tolist()
-    choices, step_word = np.array(len(alphabet), np.uint64), np.array(POSITION_STEP, np.uint64)
     written = np.empty(ends[-1], np.uint32)
-    for step, count in enumerate(running):
-        state, word = states[:count], words[:count]
-        draws = mix_words(state)
-        # numpy divides by a constant several times faster than it does `%`.
-        draws -= draws // choices * choices
-        tokens = alphabet.take(draws.view(np.int64))
-        written[step:][cursors[:count]] = tokens
-        state += mix_words(word + tokens)
-        word += step_word
-        if step % _STEPS_BETWEEN_PAUSES == 0:
-            yield None
+    for step in range(0, len(running), _STEPS_BETWEEN_PAUSES):
+        write_steps(states, words, cursors, alphabet, written, running[step : step + _STEPS_BETWEEN_PAUSES])
+        yield None
     after = np.empty_like(states)
     after[order] = states
     bounds = [0, *ends.tolist()]

@@ -23,13 +23,14 @@ Passage = tuple[int, int]
 Text = tuple[Passage, ...]
 # The reference state and position that a reply started from, and its length: enough to write it again.
 PastReply = tuple[int, int, int]
+Past = tuple[tuple[Text, PastReply], ...]
 
 
 @dataclass(slots=True, eq=False)
 class Thread:
     """A conversation so far. The composer adds each turn, with its reference reply."""
 
-    history: tuple[tuple[Text, PastReply], ...] = ()
+    history: Past = ()
     state: int | None = None  # The reference state after the last reply. None until a turn is composed.
     hashes: bytes = b""  # Of the last prompt's blocks.
 

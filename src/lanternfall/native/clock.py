@@ -4,7 +4,10 @@ from collections.abc import Callable
 from heapq import heappop, heappush
 from typing import Any
 
+from lanternfall.native import compiled
 
+
+@compiled
 class Clock:
     def __init__(self) -> None:
         self.now_s = 0.0
