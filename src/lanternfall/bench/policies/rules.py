@@ -1,7 +1,7 @@
 """How each published router picks a pod. These are re-implementations from public code and papers.
 
-The defaults are the best that tuning found here (journal/tuning-the-baselines.md), and comments give the authors' own.
-They differ most where a rule weighs a hit against load: a pod here is 18 of the authors' workers.
+The defaults are the best that tuning found here (journal/tuning-the-baselines.md), and comments give the
+authors' own. They differ most where a rule weighs a hit against load: a pod here is 18 of the authors' workers.
 """
 
 from dataclasses import dataclass
