@@ -126,7 +126,10 @@ class Door(Protocol):
         """Just before a new request's `accepted`, and again after each failover or move."""
 
     def deliver(self, rows: Rows) -> None:
-        """The next tokens of many streams: in order, never repeated, and at most one row for each."""
+        """The next tokens of many streams: in order, never repeated, and at most one row for each.
+
+        The door may keep the table.
+        """
 
     def ended(self, request: Request, ending: Ending) -> None: ...
 

@@ -14,12 +14,15 @@ _Twin = TypeVar("_Twin", bound=Callable[..., Any])
 TWIN_OF: dict[Callable[..., Any], Callable[..., Any]] = {}  # By what stands in for each.
 
 
-def compiled(twin: _Twin) -> _Twin:
-    """Replaces a function or class of `NAME.py` by its namesake in `NAME.c`, if that was built."""
+def compiled(twin: _Twin, home: str = "") -> _Twin:
+    """Replaces a function or class of `NAME.py` by its namesake in `NAME.c`, if that was built.
+
+    `home` names that module for a twin which was defined elsewhere.
+    """
     if os.environ.get("LANTERNFALL_PURE") == "1":
         return twin
     try:
-        module = import_module(f"{__name__}._{twin.__module__.rpartition('.')[2]}")
+        module = import_module(f"{__name__}._{(home or twin.__module__).rpartition('.')[2]}")
     except ImportError:
         return twin
     namesake: _Twin = getattr(module, twin.__name__)

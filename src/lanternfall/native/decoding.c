@@ -3,7 +3,7 @@
 #include <Python.h>
 #include "lists.h"
 #include "mixing.h"
-#include "rows.h"
+#include "replies.h"
 
 enum { STOPPED = 1, NATURAL_STOP_ODDS = 300, MOST_STEPS_OWED = 3 * ROW_TOKENS, MOST_OWNERS = 1 << 20 };
 
@@ -44,16 +44,6 @@ static void advance(Stream *s, int64_t step, const uint32_t *alphabet, uint64_t 
     if (s->made == s->last) row->end = s->ending;
 }
 
-static int add_to_reply(PyObject *reply, const Row *row) {
-    Py_ssize_t size = PyByteArray_GET_SIZE(reply);
-    Py_ssize_t needed = size + 4 * row->count;
-    /* A bytearray grows by an eighth at a time, but keeps its room when it shrinks by less than half. */
-    if (needed >= ((PyByteArrayObject *)reply)->ob_alloc && PyByteArray_Resize(reply, needed + needed * 7 / 8)) return 1;
-    if (PyByteArray_Resize(reply, needed)) return 1;
-    memcpy(PyByteArray_AS_STRING(reply) + size, row->tokens, 4 * row->count);
-    return 0;
-}
-
 static PyObject *step_to(PyObject *module, PyObject *args) {
     Py_buffer table, alphabet;
     PyObject *replies, *answer = NULL;
@@ -62,7 +52,10 @@ static PyObject *step_to(PyObject *module, PyObject *args) {
     Stream *streams = table.buf;
     Py_ssize_t slots = table.len / sizeof(Stream), owners = 0;
     for (Py_ssize_t slot = 0; slot < slots; slot++)
-        if (owed(streams + slot, step) > 0) owners = Py_MAX(owners, streams[slot].owner + 1);
+        if (owed(streams + slot, step) > 0) {
+            owners = Py_MAX(owners, streams[slot].owner + 1);
+            if (slot < PyList_GET_SIZE(replies)) __builtin_prefetch(PyList_GET_ITEM(replies, slot));
+        }
 
     /* Each owner's slots, as a linked list. */
     struct { Py_ssize_t count, first; } *lists = PyMem_Calloc(owners, sizeof *lists);
@@ -86,7 +79,7 @@ static PyObject *step_to(PyObject *module, PyObject *args) {
                 PyErr_SetString(PyExc_TypeError, "a reply is a bytearray");
                 goto done;
             }
-            __builtin_prefetch(PyByteArray_AS_STRING(reply) + PyByteArray_GET_SIZE(reply), 1);
+            prefetch_reply(reply);
         }
 
     for (Py_ssize_t owner = 0; owner < owners; owner++) {
@@ -97,7 +90,7 @@ static PyObject *step_to(PyObject *module, PyObject *args) {
         for (Py_ssize_t slot = lists[owner].first; lists[owner].count--; slot = next[slot], row++) {
             advance(streams + slot, step, alphabet.buf, alphabet.len / 4, row);
             made += row->count;
-            if (add_to_reply(PyList_GET_ITEM(replies, slot), row)) goto done;
+            if (extend_reply(PyList_GET_ITEM(replies, slot), row)) goto done;
             if (row->end && append(endings, Py_BuildValue("nI", slot, row->end))) goto done;
         }
     }

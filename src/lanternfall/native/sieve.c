@@ -4,7 +4,7 @@
 #include <Python.h>
 
 #include "lists.h"
-#include "rows.h"
+#include "replies.h"
 
 static int fits(const Row *row, const uint32_t *serials, PyObject *replies, Py_ssize_t slots) {
     if (row->slot >= Py_MIN(slots, PyList_GET_SIZE(replies)) || row->count > ROW_TOKENS) return 0;
@@ -32,16 +32,18 @@ static PyObject *sift(PyObject *module, PyObject *args) {
         goto done;
     }
     for (const Row *row = rows; row < rows_end; row++)
-        if (fits(row, serials, replies, slots)) last_rows[row->slot] = row - rows;
+        if (row->slot < PyList_GET_SIZE(replies)) __builtin_prefetch(PyList_GET_ITEM(replies, row->slot));
+    for (const Row *row = rows; row < rows_end; row++)
+        if (fits(row, serials, replies, slots)) {
+            last_rows[row->slot] = row - rows;
+            prefetch_reply(PyList_GET_ITEM(replies, row->slot));
+        }
     for (const Row *row = rows; row < rows_end; row++) {
         if (!fits(row, serials, replies, slots) || last_rows[row->slot] != row - rows) {
             if (append(others, PyLong_FromSsize_t(row - rows))) goto done;
             continue;
         }
-        PyObject *reply = PyList_GET_ITEM(replies, row->slot);
-        Py_ssize_t size = PyByteArray_GET_SIZE(reply);
-        if (PyByteArray_Resize(reply, size + 4 * row->count)) goto done;
-        memcpy(PyByteArray_AS_STRING(reply) + size, (const char *)row + offsetof(Row, tokens), 4 * row->count);
+        if (extend_reply(PyList_GET_ITEM(replies, row->slot), row)) goto done;
         expect_by_s[row->slot] = patience_s[row->slot] + now_s;
         if ((!row->position || row->end) && append(edges, Py_BuildValue("III", row->slot, row->position, row->end)))
             goto done;

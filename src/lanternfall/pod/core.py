@@ -1,5 +1,7 @@
 """A pod: `Jobs` bring contexts into memory, `Streams` decode them, and this puts the two together."""
 
+from operator import attrgetter
+
 from lanternfall.model.blocks import blocks_for
 from lanternfall.model.messages.cloud import PodRole
 from lanternfall.model.messages.control import NOTICE_DRAIN_S, NOTICE_MOVES_S, Drain, Prices, Usage
@@ -57,7 +59,7 @@ class Pod(Rack):
 
     def count_resident_bytes(self) -> int:
         """Counts the data that is really here, without the ledger that is meant to bound it."""
-        blocks = sum([len(extent.rows) for extent in self.memory.cache.extents.values()]) / ROW_BYTES
+        blocks = sum(map(len, map(attrgetter("rows"), self.memory.cache.extents.values()))) / ROW_BYTES
         for job in self.jobs.by_attempt.values():
             arriving_blocks = job.inbound.arrived_blocks if job.inbound else 0
             blocks += max(

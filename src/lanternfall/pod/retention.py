@@ -2,6 +2,7 @@
 
 from lanternfall.model.blocks import BLOCK_TOKENS
 from lanternfall.model.cost import Profile
+from lanternfall.native.extremes import max, min
 from lanternfall.pod.extent import Extent
 
 _MOST_USES = 6

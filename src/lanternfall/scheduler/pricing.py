@@ -8,6 +8,7 @@ Either half is `None` if it cannot be on time, or needs a transfer that its pods
 from lanternfall.model.blocks import BLOCK_TOKENS, TOKEN_BYTES
 from lanternfall.model.cost import STEP_TARGET_S
 from lanternfall.model.messages.serving import Urgency
+from lanternfall.native.extremes import max
 from lanternfall.scheduler.holdings import WORTH_FETCHING_BLOCKS, Holdings
 from lanternfall.scheduler.options import FIRST_STEP_S, NO_CROSSING, Crossing, Option, PrefillOption, crossing
 from lanternfall.scheduler.plan import Need

@@ -13,6 +13,7 @@ from bisect import bisect
 from collections import deque
 
 from lanternfall.model.cost import PROMPT_BAND_TOKENS
+from lanternfall.native.extremes import max, min
 
 _SATURATED_OCCUPANCY = 1.3
 _BAND_SHARE, _OVERALL_SHARE = 0.035, 0.008  # The most that is refused in this way while nothing else is.

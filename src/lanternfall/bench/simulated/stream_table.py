@@ -66,7 +66,7 @@ class StreamTable:
         return stream
 
     def deliver(self, streams: NDArray[np.intp], rows: Rows, now_s: float) -> None:
-        self._unchecked.append((streams, rows.copy(), now_s))
+        self._unchecked.append((streams, rows, now_s))
 
     def close(self, stream: int, progress: Progress) -> None:
         """Brings `progress` up to date. Close many in a row: only the first has rows to check."""
