@@ -10,9 +10,9 @@ from lanternfall.bench.policies import cores_for
 from lanternfall.bench.policies.baselines import RULES, rule_of
 from lanternfall.bench.policies.bloom import BloomDirectory, filter_of
 from lanternfall.bench.policies.directories import DIRECTORY_POLICIES
-from lanternfall.bench.policies.engines import FirstCome
 from lanternfall.bench.policies.exact_index import ExactIndex
 from lanternfall.bench.policies.rules import Candidate
+from lanternfall.bench.policies.stock_pods import FirstCome
 from lanternfall.bench.simulated.run import simulate
 from lanternfall.model.errors import InputError
 from lanternfall.model.fleets import load_fleet

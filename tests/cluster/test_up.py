@@ -80,6 +80,17 @@ def test_every_process_killed_at_once_comes_back_and_then_sigint_stops_them_all(
     assert not cluster.path.exists()
 
 
+def test_the_roster_catches_up_after_a_time_when_it_could_not_be_written(start_cluster):
+    cluster = start_cluster(replace(small_fleet(regions=1), stores=1))
+    in_the_way = cluster.state / ".cluster.json.draft"
+    eventually(lambda: in_the_way.mkdir() is None)  # A real draft may be there for a moment.
+    killed = named(cluster, "controller-0")
+    os.kill(killed.pid, signal.SIGKILL)
+    eventually(lambda: "could not write" in (cluster.state / "logs" / "supervisor.log").read_text())
+    in_the_way.rmdir()
+    eventually(lambda: named(cluster, "controller-0").pid != killed.pid)
+
+
 def test_events_reach_the_processes_and_a_killed_supervisor_leaves_no_orphan(start_cluster):
     cluster = start_cluster(small_fleet(regions=2))
     (pod,) = cluster.nodes("decode", "eu-west")

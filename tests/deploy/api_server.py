@@ -18,9 +18,7 @@ from aiohttp import web
 from lanternfall.runtime.kubernetes.api import Place
 from tests.deploy.manifests import OLDEST_KUBERNETES, manifest
 
-PODS, CONFIG_MAPS, TEMPLATES = (
-    kmock.resource("", "v1", kind) for kind in ("pods", "configmaps", "podtemplates")
-)
+PODS, TEMPLATES = (kmock.resource("", "v1", kind) for kind in ("pods", "podtemplates"))
 NAMESPACE = "lanternfall"
 _VERBS = {"list": "list", "fetch": "get", "create": "create", "update": "patch", "delete": "delete"}
 _versions = count(1)
@@ -31,9 +29,8 @@ class ApiServer(kmock.KubernetesEmulator):
     region: str
     quota_pods: int = 100
     down: bool = False
-    held: dict[tuple[str, str], asyncio.Event] = attrs.Factory(
-        dict
-    )  # The next such call waits for the event.
+    # The next such call waits for the event.
+    held: dict[tuple[str, str], asyncio.Event] = attrs.Factory(dict)
     forbidden: list[str] = attrs.Factory(list)
 
     def pods(self) -> dict[str, dict]:

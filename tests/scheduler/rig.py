@@ -3,7 +3,7 @@
 from itertools import pairwise, permutations
 from random import Random
 
-from lanternfall.bench.campaign.audit import leftovers
+from lanternfall.bench.campaign.leftovers import leftovers
 from lanternfall.bench.campaign.stage import Stage
 from lanternfall.bench.campaign.traffic import Ask, words
 from lanternfall.model.blocks import BLOCK_TOKENS

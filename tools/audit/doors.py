@@ -12,6 +12,7 @@ from hashlib import sha256
 from pathlib import Path
 from random import Random
 
+import psutil
 from aiohttp import web
 
 from tools.audit.record import Json
@@ -31,7 +32,7 @@ KEYS = {name: os.urandom(16).hex() for name in TENANTS}
 SECRET_WORD = "zanzibarquokka"
 ADMIN_ROUTES = ("event", "seed", "preempt", "fault", "pods", "nodes", "slow", "evict", "notice", "glance")
 IDLE_S = 75 + 10
-LOOPBACK = "0100007F"
+LOOPBACK = "127.0.0.1"
 
 Complaints = AsyncIterator[str]
 
@@ -131,17 +132,12 @@ async def until_closed(port: int, data: bytes) -> bytes | None:
 
 
 def listeners(site: Site) -> list[tuple[str, int]]:
-    """The kernel's list for the nodes and their supervisor, with hosts in its own spelling."""
-    pids = {node["pid"] for node in site.nodes() if node["pid"]}
-    pids.add(Path(f"/proc/{min(pids)}/stat").read_text().rpartition(")")[2].split()[1])
-    sockets = set()
-    for descriptor in (each for pid in pids for each in Path(f"/proc/{pid}/fd").iterdir()):
-        with suppress(OSError):
-            sockets.add(str(descriptor.readlink()))
-    tables = [table for table in (Path("/proc/net/tcp"), Path("/proc/net/tcp6")) if table.exists()]
-    rows = [line.split() for table in tables for line in table.read_text().splitlines()]
-    found = [row[1].split(":") for row in rows if row[3] == "0A" and f"socket:[{row[9]}]" in sockets]
-    return [(host, int(port, 16)) for host, port in found]
+    """Those of the nodes and their supervisor."""
+    nodes = [psutil.Process(node["pid"]) for node in site.nodes() if node["pid"]]
+    processes = [*nodes, psutil.Process(nodes[0].ppid())]
+    sockets = [each for process in processes for each in process.net_connections("tcp")]
+    addresses = [each.laddr for each in sockets if each.status == psutil.CONN_LISTEN]
+    return sorted({(address[0], address[1]) for address in addresses if address})
 
 
 async def secrets_are_kept(site: Site) -> Complaints:

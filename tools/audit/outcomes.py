@@ -72,11 +72,8 @@ def is_true(record: Record, exchange: Exchange) -> Iterator[str]:
     if outcome is None:
         return
     status, ending, first = outcome["status"], exchange.ending, exchange.attempts[0]
-    possible = {
-        "completed",
-        "failed",
-        "cancelled",
-    }  # If it left early, the scheduler may yet have got to the end.
+    # If it left early, the scheduler may yet have got to the end.
+    possible = {"completed", "failed", "cancelled"}
     if ending and ending.completed:
         possible = {"completed"}
     elif ending:

@@ -50,9 +50,8 @@ class Shape:
             "model": model,
         }
         self._head, self._chat = to_json(head)[:-1], order.chat
-        self._token_ids = (
-            b',"token_ids":[%b]' if order.with_token_ids else b"%.0b"
-        )  # Takes them, and omits them.
+        # `%.0b` takes the ids, and omits them.
+        self._token_ids = b',"token_ids":[%b]' if order.with_token_ids else b"%.0b"
 
     def event_pattern(self, stem: bytes, *, with_role: bool = False) -> bytes:
         """For a `Pen`."""

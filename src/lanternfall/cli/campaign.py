@@ -44,5 +44,7 @@ def campaign(
                 print(f"FAILED: lanternfall campaign --seeds 1 --seed {report.seed}{options}")
                 print(*report.breaches[:_SHOWN_BREACHES], sep="\n", flush=True)
     print(", ".join(f"{what} {count:,}" for what, count in sorted(seen.items(), reverse=True)))
+    if hostile:
+        print("Forgeries can spoil replies, so only a crash or a hang fails a seed.")
     print(f"{seeds - failures:,} of {seeds:,} seeds passed")
     raise typer.Exit(1 if failures else 0)

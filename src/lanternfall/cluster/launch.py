@@ -67,7 +67,7 @@ def up(
     log_to(setup.directory("logs") / "supervisor.log", "supervisor")
 
     async def run() -> None:
-        await Machine(setup, ports, run_dashboard).run(on_serving, until_stdin_closes)
+        await Machine(setup, ports, run_dashboard, on_serving).run(until_stdin_closes)
 
     asyncio.run(run())  # Not uvloop, whose state does not survive a fork.
     unfinished_run.unlink()

@@ -1,56 +1,45 @@
-"""One machine's share of a cluster, from the first fork to the last exit: the body of `lanternfall up`.
-
-Each machine reports its nodes to the first, which answers with everyone's. So every machine's `cluster.json`
-lists the whole cluster, and none but the world's events depends on the first being up.
-"""
+"""One machine's share of a cluster, from the first fork to the last exit: the body of `lanternfall up`."""
 
 import asyncio
-import logging
 import math
 import os
 import signal
 import sys
 from collections.abc import Callable
-from contextlib import AsyncExitStack, aclosing, suppress
+from contextlib import AsyncExitStack
 from functools import partial
 from time import monotonic
 
-from msgspec import Struct
-from msgspec.structs import replace
-
 from lanternfall.api.tokenizer import load_tokenizer
-from lanternfall.cluster.admin import AdminClient, AdminDoor, Unreachable
+from lanternfall.cluster.admin import AdminDoor
 from lanternfall.cluster.children import Line
 from lanternfall.cluster.layout import DASHBOARD_NODE, Spec
 from lanternfall.cluster.ports import CountedPorts, FreePorts
 from lanternfall.cluster.processes.roles import run_node
 from lanternfall.cluster.processes.store_server import store_door
 from lanternfall.cluster.processes.world import PodOrder
-from lanternfall.cluster.roster import ROSTER_FILE, NodeEntry, Roster
+from lanternfall.cluster.roster import ROSTER_FILE, Roster
+from lanternfall.cluster.roster_keeper import AWAIT_OTHERS_S, Report, RosterKeeper
 from lanternfall.cluster.setup import Setup
 from lanternfall.cluster.supervisor import Fault, Supervisor
 from lanternfall.model.errors import InputError
 from lanternfall.model.node import POD_ROLES
-from lanternfall.runtime.keys import key_for
-
-log = logging.getLogger(__name__)
 
 _DRAIN_S = 6.0
 _EXIT_S = 1.5
-_REPORT_S, _LOST_S = 1.0, 5.0
-_AWAIT_OTHERS_S = 30.0  # Then the roster is written without the machines that are missing.
 _SETTLE_S = 0.5  # Once all know of each other, for pods to introduce themselves to schedulers.
 
 RunDashboard = Callable[[Setup, Line], None]  # Passed down, since the dashboard is built on this package.
 
 
-class _Report(Struct):
-    machine: int
-    nodes: list[NodeEntry]
-
-
 class Machine:
-    def __init__(self, setup: Setup, ports: FreePorts | CountedPorts, run_dashboard: RunDashboard) -> None:
+    def __init__(
+        self,
+        setup: Setup,
+        ports: FreePorts | CountedPorts,
+        run_dashboard: RunDashboard,
+        on_serving: Callable[[Roster], None],
+    ) -> None:
         def run(setup: Setup, spec: Spec, line: Line) -> None:
             if spec.name == DASHBOARD_NODE:
                 run_dashboard(setup, line)
@@ -58,16 +47,11 @@ class Machine:
                 run_node(setup, spec, line)
 
         self._setup, self._ports = setup, ports
-        self._supervisor = Supervisor(setup, run, self._write_roster_soon)
-        self._elsewhere: dict[int, list[NodeEntry]] = {}  # By machine.
-        self._ready = self._roster_due = self._stopping = False
-        self._reported_at_s: dict[int, float] = {}
-        self._await_others_until_s = 0.0
-        self._on_serving: Callable[[Roster], None] | None = None
+        self._roster = RosterKeeper(setup, lambda: self._supervisor.entries(), on_serving)
+        self._supervisor: Supervisor = Supervisor(setup, run, self._roster.write_soon)
 
-    async def run(self, on_serving: Callable[[Roster], None], until_stdin_closes: bool) -> None:
+    async def run(self, until_stdin_closes: bool) -> None:
         setup, loop, stop = self._setup, asyncio.get_running_loop(), asyncio.Event()
-        self._on_serving = on_serving
         for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
             if number != signal.SIGHUP or signal.getsignal(number) != signal.SIG_IGN:  # As under nohup.
                 loop.add_signal_handler(number, stop.set)
@@ -91,7 +75,7 @@ class Machine:
         door.offer("fault", supervisor.inflict, Fault)
         door.offer("usage", supervisor.usage)
         door.offer("pods", self._run_only, list[PodOrder])
-        door.offer("nodes", self._on_report, _Report)
+        door.offer("nodes", self._roster.on_report, Report)
         try:
             await doors.enter_async_context(door.open(setup.layout.supervisor_ports[setup.machine]))
             for store in setup.layout.stores:
@@ -121,15 +105,12 @@ class Machine:
                 supervisor.start(spec)
         await self._until_ready()
         await asyncio.sleep(_SETTLE_S)
-        self._ready, self._await_others_until_s = True, monotonic() + _AWAIT_OTHERS_S
-        self._write_roster()
-        asyncio.get_running_loop().call_later(_AWAIT_OTHERS_S + 0.1, self._write_roster)
-        await (self._keep_reporting() if setup.machine else self._notice_lost_machines())
+        await self._roster.run()
 
     async def _until_ready(self) -> None:
         """Stores do not report: the nodes that join through them are the proof."""
         children, logs = self._supervisor.children, self._setup.state / "logs"
-        complain_at_s = monotonic() + _AWAIT_OTHERS_S
+        complain_at_s = monotonic() + AWAIT_OTHERS_S
         needed = {n: c for n, c in children.items() if n != DASHBOARD_NODE}  # Serving never waits for a page.
         while not all(child.ready or child.spec.role == "store" for child in needed.values()):
             for name, child in needed.items():
@@ -145,7 +126,7 @@ class Machine:
 
     async def _stop(self) -> None:
         """Schedulers drain while pods still serve, and all say goodbye while the store still listens."""
-        self._stopping = True
+        self._roster.serving = False
         children = list(self._supervisor.children.values())
         for child in children:
             child.wanted = False
@@ -157,7 +138,8 @@ class Machine:
         await self._supervisor.stop(children, _EXIT_S)
 
     def _run_only(self, orders: list[PodOrder]) -> None:
-        if self._stopping or not self._ready:
+        """Starts and ends pods, to match the whole list that the world sends each second."""
+        if not self._roster.serving:
             return
         supervisor, wanted = self._supervisor, {order.name for order in orders}
         for name, child in list(supervisor.children.items()):
@@ -172,64 +154,6 @@ class Machine:
 
     def _pid_of(self, name: str) -> int:
         return self._supervisor.children[name].pid
-
-    def _on_report(self, report: _Report) -> dict[int, list[NodeEntry]]:
-        self._reported_at_s[report.machine] = monotonic()
-        if self._elsewhere.get(report.machine) != report.nodes:
-            self._elsewhere[report.machine] = report.nodes
-            self._write_roster_soon()
-        return self._elsewhere | ({0: self._supervisor.entries()} if self._ready else {})
-
-    async def _notice_lost_machines(self) -> None:
-        while True:
-            await asyncio.sleep(_REPORT_S)
-            for machine, nodes in self._elsewhere.items():
-                if monotonic() > self._reported_at_s[machine] + _LOST_S and any(n.running for n in nodes):
-                    self._elsewhere[machine] = [replace(node, running=False) for node in nodes]
-                    self._write_roster_soon()
-
-    async def _keep_reporting(self) -> None:
-        setup, reply_type = self._setup, dict[int, list[NodeEntry]]
-        async with aclosing(AdminClient(setup, may_use_threads=False)) as client:
-            while True:
-                with suppress(Unreachable):
-                    report = _Report(setup.machine, self._supervisor.entries())
-                    everyone = await client.call(setup.supervisor_urls[0], "nodes", report, reply_type)
-                    del everyone[setup.machine]
-                    if (known := self._elsewhere | everyone) != self._elsewhere:
-                        self._elsewhere = known
-                        self._write_roster()
-                await asyncio.sleep(_REPORT_S)
-
-    def _write_roster_soon(self) -> None:
-        if not self._roster_due:
-            self._roster_due = True
-            asyncio.get_running_loop().call_soon(self._write_roster)
-
-    def _write_roster(self) -> None:
-        setup, layout = self._setup, self._setup.layout
-        self._roster_due = False
-        if self._stopping or not self._ready:
-            return
-        by_machine = self._elsewhere | {setup.machine: self._supervisor.entries()}
-        if len(by_machine) < len(layout.hosts) and monotonic() < self._await_others_until_s:
-            return
-        world = setup.url_of(layout.world)
-        roster = Roster(
-            api_key=key_for("api", setup.secret),
-            dashboard=f"{setup.url_of(layout.dashboard)}/#key={key_for('dashboard', setup.secret)}",
-            nodes=[node for _, nodes in sorted(by_machine.items()) for node in nodes],
-            operator_key=setup.operator_key,
-            world=world,
-            supervisors=setup.supervisor_urls,
-            stores=[layout.address(store) for store in layout.stores],
-            ca_file=str(setup.tls.ca_file) if setup.tls else None,
-            fleet=layout.fleet,
-        )
-        roster.write(setup.state)
-        if self._on_serving:
-            self._on_serving(roster)
-            self._on_serving = None
 
 
 def _read_stdin(closed: asyncio.Event) -> None:

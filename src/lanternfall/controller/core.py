@@ -94,7 +94,7 @@ class Controller(Node):
             if revision and held():
                 _log.info("leading, in term %d", state.term)
                 parts = self._telemetry, self._sizer, self._provider
-                self._leader = Leader(self, parts, state, revision, held, self._change_roles)
+                self._leader = Leader(self, *parts, state, revision, held, self._change_roles)
                 self._publish(state, ("scheduler", *POD_ROLES))
 
         self.port.store.swap(STATE_KEY, msgspec.json.encode(state), entry.revision, on_written)

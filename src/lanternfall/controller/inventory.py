@@ -29,6 +29,12 @@ class Rented:
     usage: Usage | None = None  # None if it is silent.
     booted: bool = False
 
+    @property
+    def is_turning(self) -> bool:
+        """For a pod that was told to change role: whether it has yet to say that it serves in the new one."""
+        usage = self.usage
+        return self.phase != "leaving" and (not usage or usage.draining or usage.role != self.role)
+
 
 def size_of(pods: Iterable[Rented]) -> Size:
     spot = [pod.order.spot for pod in pods]
@@ -66,37 +72,38 @@ class Inventory:
         retire = tuple(name for name in dict.fromkeys([*intents.retire, *dead]) if name in listed)
 
         pods = {order.name: Rented(order, "booting", order.role) for order in launch}
-        turn: dict[str, PodRole] = {}
         for name, instance in listed.items():
-            usage = self._telemetry.usage_of(now_s, name)
             role = intents.turn.get(name) or self._roles.get(name, instance.order.role)
-            phase: Phase = "serving"
-            if instance.state == "noticed" or name in retire:
-                phase = "leaving"
-            elif instance.state == "booting" or (
-                name not in self._roles and now_s - self._running_s[name] < _START_S
-            ):
-                phase = "booting"
-            if (
-                name in intents.turn
-                and phase != "leaving"
-                and (not usage or usage.draining or usage.role != role)
-            ):
-                turn[name] = role
+            phase = "leaving" if name in retire else self._phase(now_s, instance)
+            usage = self._telemetry.usage_of(now_s, name)
             pods[name] = Rented(instance.order, phase, role, usage, instance.state != "booting")
+        turn = {name: pods[name].role for name in listed if name in intents.turn and pods[name].is_turning}
 
-        lost = [
+        lost = self._lost(pods, intents)
+        for order in lost:
+            if order.name in listed or listing.endings.get(order.name) == "preempted":
+                self.preempted[order.region] += 1
+        self.pods = pods
+        return replace(intents, launch=launch, retire=retire, turn=turn), bool(lost)
+
+    def _phase(self, now_s: float, instance: Instance) -> Phase:
+        name = instance.order.name
+        if instance.state == "noticed":
+            return "leaving"
+        if instance.state == "booting":
+            return "booting"
+        is_starting = name not in self._roles and now_s - self._running_s[name] < _START_S
+        return "booting" if is_starting else "serving"
+
+    def _lost(self, pods: dict[str, Rented], intents: Intents) -> list[Order]:
+        """Those that we counted on until now, and that are gone or going through no wish of ours."""
+        return [
             pod.order
             for name, pod in self.pods.items()
             if pod.phase != "leaving"
             and name not in intents.retire
             and (name not in pods or pods[name].phase == "leaving")
         ]
-        for order in lost:
-            if order.name in listed or listing.endings.get(order.name) == "preempted":
-                self.preempted[order.region] += 1
-        self.pods = pods
-        return replace(intents, launch=launch, retire=retire, turn=turn), bool(lost)
 
     def _note_health(self, now_s: float, listed: dict[str, Instance]) -> None:
         running = [name for name, instance in listed.items() if instance.state == "running"]

@@ -32,7 +32,9 @@ class Leader:
     def __init__(
         self,
         node: Node,
-        parts: tuple[Telemetry, Sizer, Provider],
+        telemetry: Telemetry,
+        sizer: Sizer,
+        provider: Provider,
         state: State,
         revision: int,
         held: Callable[[], bool],
@@ -42,7 +44,7 @@ class Leader:
         self.fence = 0  # The highest term that the provider has seen.
         self._over = False
         self._port, self._fleet = node.port, node.charter.fleet
-        self._telemetry, self._sizer, self._provider = parts
+        self._telemetry, self._sizer, self._provider = telemetry, sizer, provider
         self._revision, self._held, self._change_roles = revision, held, change_roles
         self._inventory = Inventory(self._telemetry)
         self._survey = Survey(self._fleet, self._telemetry, self._inventory, state.snapshot.regions)
@@ -130,10 +132,8 @@ class Leader:
         term, intents, now_s = self.state.term, self.state.intents, self._port.now_s()
         for order in intents.launch:
             self._provider.launch(term, order)
-        since_s = self._draining_since_s
-        since_s = self._draining_since_s = {
-            n: since_s.get(n, now_s) for n in [*intents.retire, *intents.turn]
-        }
+        since_s = {name: self._draining_since_s.get(name, now_s) for name in [*intents.retire, *intents.turn]}
+        self._draining_since_s = since_s
         for name, started_s in since_s.items():
             role = None if name in intents.retire else intents.turn[name]
             self._port.send(name, Drain(term, max(started_s + DRAIN_S - now_s, 0.0), role))

@@ -22,9 +22,8 @@ class Prefill:
     work_s: float  # What is left after `done_tokens`, by the cost model.
     due_s: float
     on_done: Callable[[], None]
-    on_chunk: Callable[[int, float], None] | None = (
-        None  # A chunk up to that token starts, to last that long.
-    )
+    # A chunk up to that token starts, to last that long.
+    on_chunk: Callable[[int, float], None] | None = None
     urgent: bool = False  # Ahead of everything that is not.
     start_by_s: float = 0.0
     running: bool = False

@@ -146,9 +146,8 @@ class SocketPort:
             for name in [name for name, outbox in outboxes.items() if outbox.peer != members.get(name)]:
                 outboxes.pop(name).close()
         for name in self._callers.keys() - members.keys():
-            for channel in self._callers[
-                name
-            ]:  # If it wakes it must shake hands again, and so be known again.
+            # If it wakes it must shake hands again, and so be known again.
+            for channel in self._callers[name]:
                 channel.drop(ConnectionAbortedError())
         self._tell(self._node.on_members, dict(members))
 

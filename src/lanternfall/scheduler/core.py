@@ -119,9 +119,8 @@ class Scheduler(Node):
     def _take(self, sender: str, attempt: int, position: int, tokens: bytes, end: int) -> None:
         stream, now_s = self.outlet.find(attempt), self.port.now_s()
         if not stream or attempt not in (stream.live, stream.replaced):
-            if not (
-                stream and stream.trial and stream.trial.attempt == attempt
-            ):  # Its grant may be just behind.
+            # The grant of an attempt that is on offer may be just behind its first token.
+            if not (stream and stream.trial and stream.trial.attempt == attempt):
                 self.port.send(sender, Cancel(attempt))
         elif (
             not self.outlet.take(stream, position, tokens, end, now_s)

@@ -3,4 +3,7 @@
 One seed draws a small fleet, its traffic and a storm of faults. After the storm everything is healed, and
 every request must end as promised and every hold must drain. Small fleets meet the rare interleavings far
 more often for each CPU-second than large ones do.
+
+`run` does one seed: it draws from `fleets`, `traffic` and `storm`, plays them on a `stage` with strict `clients`,
+and then looks for `leftovers`. `hostile` is a stage that also forges messages.
 """

@@ -9,9 +9,9 @@ from dataclasses import dataclass, field
 from functools import partial
 from random import Random
 
-from lanternfall.bench.campaign.audit import leftovers
 from lanternfall.bench.campaign.fleets import draw_fleet
 from lanternfall.bench.campaign.hostile import HostileStage
+from lanternfall.bench.campaign.leftovers import leftovers
 from lanternfall.bench.campaign.stage import Stage
 from lanternfall.bench.campaign.storm import MOST_LATE_S, Storm
 from lanternfall.bench.campaign.traffic import draw_traffic

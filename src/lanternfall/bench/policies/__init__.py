@@ -1,9 +1,9 @@
 """Policies by name. Each is a set of cores, made by subclassing ours, so none needs a switch in them.
 
-published routers   `baselines` names them: a rule from `rules`, inside a `router`, on stock `engines`
+published routers   `baselines` names them: a rule from `rules`, inside a `router`, on `stock_pods`
 other directories   `directories` names them: `exact_index`, `bloom`, `homes`, and those of `staleness`
-one idea left out   `placement_first`, and the first two of `transfers`
-planted bugs        `breakages` and the rest of `transfers`, which show that the checkers can fail
+one idea left out   `placement_first` and `transfers`
+planted bugs        `breakages` and `spoiled_cache`, which show that the checkers can fail
 stagings            `crowding` and `staleness` add to any policy what one workload needs
 """
 
@@ -14,6 +14,7 @@ from lanternfall.bench.policies.breakages import BREAKAGES
 from lanternfall.bench.policies.crowding import with_crowding
 from lanternfall.bench.policies.directories import DIRECTORY_POLICIES
 from lanternfall.bench.policies.placement_first import PlacementFirst
+from lanternfall.bench.policies.spoiled_cache import SPOILED_CACHE_POLICIES
 from lanternfall.bench.policies.staleness import with_lag
 from lanternfall.bench.policies.transfers import TRANSFER_POLICIES
 from lanternfall.bench.workloads.preemption import CROWD
@@ -28,6 +29,7 @@ POLICIES: dict[str, Cores] = {
     "placement-first": Cores(scheduler=partial(Scheduler, planner=PlacementFirst)),
     **DIRECTORY_POLICIES,
     **TRANSFER_POLICIES,
+    **SPOILED_CACHE_POLICIES,
     **BREAKAGES,
 }
 

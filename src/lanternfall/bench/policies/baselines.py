@@ -3,9 +3,9 @@
 import dataclasses
 from functools import partial
 
-from lanternfall.bench.policies.engines import stock_pod
 from lanternfall.bench.policies.router import Router, split
 from lanternfall.bench.policies.rules import Dynamo, LlmD, Mooncake, RoundRobin, Rule, SkyWalker, Smg
+from lanternfall.bench.policies.stock_pods import stock_pod
 from lanternfall.bench.settings import read_settings
 from lanternfall.model.errors import InputError
 from lanternfall.runtime.cores import Cores

@@ -1,22 +1,11 @@
-"""Worse ways to move cache: to measure what a defence buys, and to show that a checker can fail."""
+"""Worse ways to move cache, to measure what streaming by layer and measuring a link are each worth."""
 
 import dataclasses
-from collections.abc import Callable
 from functools import partial
-
-import numpy as np
-from msgspec.structs import replace
 
 from lanternfall.link.capacity import Capacity
 from lanternfall.link.gate import Gate
 from lanternfall.link.outbound import OutboundLink
-from lanternfall.model.messages.serving import Piece
-from lanternfall.native.mixing import Words
-from lanternfall.pod.core import Pod
-from lanternfall.pod.job import Job
-from lanternfall.pod.jobs import Jobs
-from lanternfall.pod.outbound import Outbound
-from lanternfall.pod.pieces import ALL_LAYERS, Inbound, blocks_in
 from lanternfall.runtime.cores import Cores
 from lanternfall.scheduler.core import Scheduler
 from lanternfall.scheduler.holdings import Holdings
@@ -64,49 +53,7 @@ class _BlindGate(Gate):
     link_kind = _BlindLink
 
 
-def _blank_a_layer(table: Words, layer_group: int) -> None:
-    if layer_group in (ALL_LAYERS, 0):
-        table[:, 1] = 0
-
-
-def _misplace_blocks(table: Words, layer_group: int) -> None:
-    table[:2] = table[:2][::-1].copy()
-
-
-class _Unverified(Inbound):
-    def passes(self, piece: Piece) -> bool:
-        return True
-
-
-def _faulty_pods(spoil: Callable[[Words, int], None], inbound: type[Inbound]) -> Cores:
-    class FaultyOutbound(Outbound):
-        """Spoils every other transfer after sealing it, so that a second attempt can succeed."""
-
-        _transfers, _attempt = 0, 0
-
-        def send_piece(self, job: Job, piece: Piece) -> None:
-            self._transfers += job.offer.attempt != self._attempt
-            self._attempt = job.offer.attempt
-            if self._transfers % 2:
-                table = np.frombuffer(piece.data, np.uint64).copy()
-                spoil(table.reshape(blocks_in(piece.layer_group, piece.data), -1), piece.layer_group)
-                piece = replace(piece, data=table.tobytes())
-            super().send_piece(job, piece)
-
-    class FaultyJobs(Jobs):
-        inbound_kind, outbound_kind = inbound, FaultyOutbound
-
-    class FaultyPod(Pod):
-        jobs_kind = FaultyJobs
-
-    return Cores(pod=FaultyPod)
-
-
 TRANSFER_POLICIES = {
     "ship-only": Cores(scheduler=partial(Scheduler, planner=_ShipOnlyPlanner)),
     "blind-gate": Cores(gate=_BlindGate),
-    "dropped-layer": _faulty_pods(_blank_a_layer, Inbound),
-    "dropped-layer-unverified": _faulty_pods(_blank_a_layer, _Unverified),
-    "wrong-block": _faulty_pods(_misplace_blocks, Inbound),
-    "wrong-block-unverified": _faulty_pods(_misplace_blocks, _Unverified),
 }

@@ -40,9 +40,8 @@ class VirtualClients:
         self._root = self._hasher.root(CACHE_DOMAIN)
         self._opening_hashes = lru_cache(CONTEXTS_KEPT)(self._hash_opening)
         self._doors: list[VirtualDoor] = []
-        self._doors_in: dict[
-            str, list[VirtualDoor]
-        ] = {}  # Those that seem to answer, nearest to each region.
+        # Those that seem to answer, nearest to each region.
+        self._doors_in: dict[str, list[VirtualDoor]] = {}
         self._stranded: list[Client] = []  # With no scheduler to go to.
         self._ended: list[Client] = []
         self._streams = StreamTable(tally.gap_ms)

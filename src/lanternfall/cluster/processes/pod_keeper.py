@@ -8,8 +8,6 @@ from lanternfall.cluster.accounts import read_tally
 from lanternfall.cluster.admin import AdminDoor
 from lanternfall.cluster.children import Line
 from lanternfall.cluster.setup import Setup
-from lanternfall.model.messages.cloud import CLOUD_NODE
-from lanternfall.model.messages.control import Drain
 from lanternfall.pod.core import Pod
 from lanternfall.world.events import Evict, Slow
 
@@ -25,8 +23,6 @@ class PodKeeper:
         self._slowdowns: list[float] = []
         door.offer("slow", self._slow, Slow)
         door.offer("evict", lambda event: pod.evict(event.fraction), Evict)
-        door.offer("notice", lambda notice: pod.on_message(CLOUD_NODE, notice), Drain)
-        door.offer("jobs", lambda: pod.jobs_now)
         door.offer("usage", pod.usage)
 
     async def run(self) -> None:

@@ -30,8 +30,7 @@ def build_pod(
         node = desk.pod
     else:
         node = setup.cores.pod(port, charter)
-    if not isinstance(node, EnginePod):
-        return node, PodKeeper(setup, cast(Pod, node), door, line).run()
-    door.offer("notice", lambda notice: node.on_message(CLOUD_NODE, notice), Drain)
-    door.offer("jobs", lambda: node.jobs_now)
-    return node, node.watch_engine()
+    pod = cast(Pod | EnginePod, node)
+    door.offer("notice", lambda notice: pod.on_message(CLOUD_NODE, notice), Drain)
+    door.offer("jobs", lambda: pod.jobs_now)
+    return pod, pod.watch_engine() if isinstance(pod, EnginePod) else PodKeeper(setup, pod, door, line).run()
