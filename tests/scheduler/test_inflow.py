@@ -30,17 +30,17 @@ def frame(rows, position=1):
     return b"".join(pack_row(slot, position, bytes(4), GOES_ON) for slot in range(rows))
 
 
-def test_frames_that_come_together_are_one_table_unless_from_the_same_pod():
+def test_a_lone_frame_does_not_wait_and_those_close_behind_it_are_gathered_by_pod():
     stage = Stage()
-    for sender, position in ("a", 1), ("b", 1), ("a", 2):
+    for sender, position in ("c", 1), ("a", 1), ("b", 1), ("a", 2):
         stage.inflow.add(sender, frame(3, position))
-    assert stage.settle() == [{"a": frame(3), "b": frame(3)}, {"a": frame(3, 2)}]
+    assert stage.tables == [{"c": frame(3)}]
+    assert stage.settle()[1:] == [{"a": frame(3), "b": frame(3)}, {"a": frame(3, 2)}]
 
 
 def test_a_first_token_overtakes_the_rest_of_a_large_frame():
     stage = Stage()
     stage.inflow.add("a", frame(1000))
-    stage.turn()
     stage.inflow.add("b", frame(1, position=0))
     first, overtaking, *rest = stage.settle()
     assert overtaking == {"b": frame(1, position=0)}

@@ -83,7 +83,7 @@ static PyObject *make_event(Pen *pen, const unsigned char *tokens, Py_ssize_t co
     const char *pattern = PyBytes_AS_STRING(pen->pattern), *pattern_end = pattern + PyBytes_GET_SIZE(pen->pattern);
     size_t room = CHUNK_HEAD_BYTES + (pattern_end - pattern) + SIGNED_BYTES + count * ID_BYTES + 2;
     for (Py_ssize_t i = 0; i < text_count; i++) room += PyBytes_GET_SIZE(texts[i]);
-    char *buffer = PyMem_Malloc(room);
+    char usual[2048], *buffer = room <= sizeof usual ? usual : PyMem_Malloc(room);
     if (!buffer) return PyErr_NoMemory();
 
     uint32_t crc = ~pen->crc;
@@ -112,7 +112,7 @@ static PyObject *make_event(Pen *pen, const unsigned char *tokens, Py_ssize_t co
         at = put(at, "\r\n", 2);
     }
     PyObject *event = PyBytes_FromStringAndSize(start, at - start);
-    PyMem_Free(buffer);
+    if (buffer != usual) PyMem_Free(buffer);
     return event;
 }
 

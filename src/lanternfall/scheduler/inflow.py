@@ -1,6 +1,6 @@
 """Frames of tokens that wait to be released, for a moment at most.
 
-Frames that arrive close together become one table, since each table has a fixed cost. A large frame becomes
+Each table has a fixed cost, so frames that come soon after one are gathered into the next. A large frame becomes
 several, one for each turn, so that a new request or a first token never waits for a thousand writes.
 """
 
@@ -22,7 +22,7 @@ class Inflow:
         self._port, self._release = port, release
         self._tables: deque[Table] = deque()
         self._room_bytes = 0  # In the last.
-        self._turn_s = float("inf")
+        self._turn_s, self._released_s = float("inf"), float("-inf")
 
     def add(self, sender: str, rows: bytes) -> None:
         if starts_a_reply(rows):
@@ -35,19 +35,24 @@ class Inflow:
                 self._room_bytes = _TABLE_BYTES
             part = tables[-1][sender] = rows[: self._room_bytes]
             rows, self._room_bytes = rows[len(part) :], self._room_bytes - len(part)
-        if tables:
-            self._plan_turn(0.0 if len(tables) > 1 else _GATHER_S)
+        if tables and self._port.now_s() >= self._released_s + _GATHER_S:
+            self._release_next()
+        else:
+            self._plan_turn()
         while len(tables) > _MOST_TABLES:
-            self._release(tables.popleft())
+            self._release_next()
 
-    def _plan_turn(self, wait_s: float) -> None:
-        if (at_s := self._port.now_s() + wait_s) < self._turn_s:
+    def _plan_turn(self) -> None:
+        at_s = self._released_s + (0.0 if len(self._tables) > 1 else _GATHER_S)
+        if self._tables and at_s < self._turn_s:
             self._turn_s = at_s
-            self._port.call_at(at_s, self._turn, at_s)
+            self._port.call_at(max(at_s, self._port.now_s()), self._turn, at_s)
 
     def _turn(self, at_s: float) -> None:
         if at_s == self._turn_s:
-            table, self._turn_s = self._tables.popleft(), float("inf")
-            if self._tables:  # First, so that an exception cannot strand the rest.
-                self._plan_turn(0.0)
-            self._release(table)
+            self._release_next()
+
+    def _release_next(self) -> None:
+        table, self._turn_s, self._released_s = self._tables.popleft(), float("inf"), self._port.now_s()
+        self._plan_turn()  # First, so that an exception cannot strand the rest.
+        self._release(table)

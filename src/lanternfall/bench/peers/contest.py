@@ -17,7 +17,7 @@ from lanternfall.cluster.children import allow_many_files
 from lanternfall.model.cost import Profile
 
 MODES = ("regular", "prefill-decode")
-TRIALS = ("stairs", "latency", "probe")
+TRIALS = ("stairs", "latency", "busy", "probe")
 PODS = 4
 
 # By trial: the figures to show, with their headings and formats. The JSON has a few more.
@@ -35,6 +35,16 @@ _COLUMNS = {
         "overhead_p50_ms": ("First token p50 ms", ".1f"),
         "overhead_p99_ms": ("p99 ms", ".0f"),
         "direct_overhead_p50_ms": ("Straight to a pod, p50 ms", ".1f"),
+    },
+    "busy": {
+        "busy_share": ("Scheduler's CPU", ".0%"),
+        "busy_per_s": ("Requests/s", ".0f"),
+        "busy_cpu_ms": ("CPU ms/request", ".1f"),
+        "overhead_p50_ms": ("First token p50 ms", ".1f"),
+        "overhead_p99_ms": ("p99 ms", ".1f"),
+        "probe_failures": ("Failed", ".0f"),
+        "streams": ("Open streams", ".0f"),
+        "kb_per_stream": ("KB/stream", ".0f"),
     },
     "probe": {
         "cpu_ms": ("CPU ms/request", ".1f"),
@@ -61,6 +71,8 @@ def plan(trials: Sequence[str], modes: Sequence[str], contenders: Sequence[str],
     def applies(trial: str, name: str) -> bool:
         if trial == "stairs":
             return CONTENDERS[name].router != "dynamo"  # Its mocker does not follow our cost model.
+        if trial == "busy":
+            return name == "lanternfall"  # Behind a router, the pods' own doors would be the limit.
         return CONTENDERS[name].policy == "lanternfall"
 
     return [
@@ -85,7 +97,7 @@ def measure(run: Run, tools: Path) -> dict[str, float]:
     gc.disable()  # Its pauses would be blamed on the contender.
     # `peak` needs about three prefill lanes for each that decodes. A kill needs a second decode pod.
     prefill_pods = 0 if run.mode == "regular" else PODS * 3 // 4 if run.trial == "stairs" else PODS // 2
-    profile = {"stairs": Profile(), "latency": INSTANT_PODS, "probe": STEADY_PODS}[run.trial]
+    profile = {"stairs": Profile(), "probe": STEADY_PODS}.get(run.trial, INSTANT_PODS)
     fleet = one_region(
         prefill_pods, PODS - prefill_pods, profile, schedulers=2 if run.trial == "probe" else 1
     )
@@ -94,7 +106,8 @@ def measure(run: Run, tools: Path) -> dict[str, float]:
             figures = uvloop.run(climb(stand, fleet, run.seed))
         else:
             prober = Prober(stand, fleet.model, run.seed)
-            figures = uvloop.run(prober.latency() if run.trial == "latency" else prober.cost_and_survival())
+            trials = {"latency": prober.latency, "busy": prober.latency_when_busy}
+            figures = uvloop.run(trials.get(run.trial, prober.cost_and_survival)())
         return figures | {"machine_load": os.getloadavg()[0]}
 
 

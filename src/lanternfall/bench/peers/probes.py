@@ -6,8 +6,10 @@ was given event ids, as ours does; with none, it could only ask again and hope f
 
 import asyncio
 from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass, replace
+from multiprocessing import get_context
 from time import monotonic
 
 import aiohttp
@@ -15,9 +17,12 @@ import msgspec
 import numpy as np
 
 from lanternfall.api.tokenizer import load_tokenizer
+from lanternfall.bench.peers import crowd
 from lanternfall.bench.peers.stands import Stand
 from lanternfall.model import reference
 from lanternfall.model.cost import Profile
+from lanternfall.model.reference import Tokens
+from lanternfall.model.token_rows import ROW_TOKENS
 
 _FREE = {"prefill_a_ms": 0, "prefill_b_ms": 1e-6, "prefill_c_ms": 0, "decode_e_ms": 0, "decode_f_ms": 0}
 INSTANT_PODS = msgspec.convert(_FREE | {"decode_d_ms": 0.05}, Profile)
@@ -25,6 +30,7 @@ STEADY_PODS = msgspec.convert(_FREE | {"decode_d_ms": 45, "kv_bytes_per_token": 
 
 _PREFIXES, _PREFIX_TOKENS, _OWN_TOKENS = 32, 5000, 1000
 _STREAMS_AT_A_KILL = 200
+_PEAK_WRITES = 70  # For each request. An instant pod fills every row.
 
 
 @dataclass
@@ -55,6 +61,17 @@ class Prober:
                 figures[f"{name}overhead_p{rank}_ms"] = float(np.percentile(times_ms, rank))
         return figures
 
+    async def latency_when_busy(self) -> dict[str, float]:
+        """As `latency`, among a crowd whose requests take as many writes as those of `peak`."""
+        stand, (_, bodies) = self._stand, self._make(2000, _PEAK_WRITES * ROW_TOKENS)
+        with ProcessPoolExecutor(1, get_context("spawn")) as pool:
+            load = pool.submit(crowd.keep_busy, stand.urls[0], stand.key, stand.pid, bodies)
+            await asyncio.sleep(crowd.SETTLE_S)
+            outcomes = await self._send(stand, 40 * crowd.MEASURE_S, 40, 2)
+            times_ms = [1000 * outcome.first_token_s for outcome in outcomes if outcome.whole]
+            figures = {f"overhead_p{rank}_ms": float(np.percentile(times_ms, rank)) for rank in (50, 99)}
+            return load.result() | figures | {"probe_failures": len(outcomes) - len(times_ms)}
+
     async def cost_and_survival(self) -> dict[str, float]:
         """On `STEADY_PODS`. The stand is of no use afterwards."""
         stand, reply_tokens = self._stand, 300
@@ -76,6 +93,13 @@ class Prober:
         begun = [outcome for outcome in outcomes if outcome.events]
         return sum(outcome.whole for outcome in begun) / len(begun)
 
+    def _make(self, count: int, reply_tokens: int) -> tuple[Tokens, list[bytes]]:
+        prefixes = self._prefixes[self._rng.integers(_PREFIXES, size=count)]
+        prompts = np.hstack([prefixes, self._rng.choice(self._words, (count, _OWN_TOKENS))])
+        asked = {"model": self._model, "max_tokens": reply_tokens, "ignore_eos": True, "stream": True}
+        texts = (self._tokenizer.decode(prompt.tolist()) for prompt in prompts)
+        return prompts, [msgspec.json.encode(asked | {"prompt": text}) for text in texts]
+
     async def _send(
         self,
         stand: Stand,
@@ -84,11 +108,7 @@ class Prober:
         reply_tokens: int,
         kill: Callable[[], object] | None = None,
     ) -> list[Outcome]:
-        prefixes = self._prefixes[self._rng.integers(_PREFIXES, size=count)]
-        prompts = np.hstack([prefixes, self._rng.choice(self._words, (count, _OWN_TOKENS))])
-        asked = {"model": self._model, "max_tokens": reply_tokens, "ignore_eos": True, "stream": True}
-        decode = self._tokenizer.decode
-        bodies = [msgspec.json.encode(asked | {"prompt": decode(prompt.tolist())}) for prompt in prompts]
+        prompts, bodies = self._make(count, reply_tokens)
         headers = {"Authorization": f"Bearer {stand.key}", "Content-Type": "application/json"}
         connector, timeout = aiohttp.TCPConnector(limit=0), aiohttp.ClientTimeout(total=60)
         async with aiohttp.ClientSession(connector=connector, headers=headers, timeout=timeout) as session:
@@ -102,7 +122,9 @@ class Prober:
             outcomes = await asyncio.gather(*asks)
         for outcome, prompt in zip(outcomes, prompts, strict=True):
             wanted, _ = reference.reply(prompt, self._tokenizer.alphabet, reply_tokens, ignore_eos=True)
-            outcome.whole = outcome.finished and (not stand.exact or outcome.text == decode(wanted))
+            outcome.whole = outcome.finished and (
+                not stand.exact or outcome.text == self._tokenizer.decode(wanted)
+            )
         return outcomes
 
 
