@@ -202,6 +202,26 @@ async def test_a_frozen_schedulers_late_failure_does_not_undo_a_completion(rig):
     assert await outcome(second, doomed) == ("failed", True, 5)
 
 
+@pytest.mark.parametrize("fails", ["the first leg", "a replay"])
+async def test_a_failure_does_not_undo_a_completion_in_a_region_that_is_cut_off(rig, fails):
+    near, far = await rig.start("a", stepping=True), await rig.start("b")
+    await shipped(far)
+    far.door._duties[1].cancel()
+    if fails == "a replay":
+        heard = await far.run(completion())
+        await near.open(completion(), last_event_id=heard.marks[1][0])
+        rig.kill(far)
+        near.core.on_members({"a": near.core.me})  # For so long that it has been dropped.
+    else:
+        heard = await begun(near, 5)
+        await far.run(completion(), last_event_id=heard.marks[-1][0])
+        rig.kill(far)
+    near.core.end(near.core.last, Ending.DEADLINE)
+    assert (await outcome(near, heard))[:2] == ("failed", False)
+    await shipped(await rig.start("b"))
+    assert await outcome(near, heard) == ("completed", True, 20)
+
+
 async def test_a_verdict_on_a_lost_scheduler_stands_even_if_it_returns(rig, monkeypatch):
     lost, other = await rig.start("a"), await rig.start("b")
     await shipped(lost)

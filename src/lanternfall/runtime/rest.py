@@ -9,6 +9,10 @@ import asyncio
 
 
 async def rest(seconds: float) -> None:
+    stop_if_cancelled()
+    await asyncio.sleep(seconds)
+
+
+def stop_if_cancelled() -> None:
     if (task := asyncio.current_task()) and task.cancelling():
         raise asyncio.CancelledError
-    await asyncio.sleep(seconds)

@@ -22,7 +22,7 @@ from nats.errors import NoRespondersError
 
 from lanternfall.model.node import Entry
 from lanternfall.runtime.keys import key_for
-from lanternfall.runtime.rest import rest
+from lanternfall.runtime.rest import rest, stop_if_cancelled
 from lanternfall.runtime.tls import Tls
 
 log = logging.getLogger(__name__)
@@ -82,6 +82,8 @@ class Connection:
             return {"error": {"err_code": _NO_STREAM}}
         except (OSError, NatsError):
             raise StoreAway from None
+        finally:
+            stop_if_cancelled()  # Or its caller would go on to the next write.
         return msgspec.json.decode(reply.data, type=dict[str, Any])
 
     @asynccontextmanager

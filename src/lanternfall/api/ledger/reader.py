@@ -74,7 +74,8 @@ class Reader:
         stored = await self._archive.read(ticket.page, ticket.id)
         if (outcome := final(stored)) and any(record.event == "accepted" for record in stored):
             return _view(ticket, stored, outcome, is_final=True)
-        told, steady_s = await self._ask(ticket, from_disk=False)
+        question = await self._ask(ticket, from_disk=False)
+        told, steady_s = question.records, question.steady_s
         if outcome := final(stored):
             return _view(ticket, stored + told, outcome, is_final=True)
         last = latest(stored + told) or Record(ticket.id, ticket.page, "accepted", ticket.arrived_ms)
@@ -85,7 +86,9 @@ class Reader:
             # Its scheduler may just be slow, or the others slow to vouch for the store.
             if may_wait and not overdue and (last.event in _UNCLAIMED or self._is_overdue(ticket)):
                 return await self._settle(ticket, may_wait=False)
-            if not overdue and last.event != "failed":
+            # Another leg may have completed, out of hearing for now.
+            surely_failed = last.event == "failed" and last.leg == 0 and not question.silent
+            if not overdue and not surely_failed:
                 return _view(ticket, stored + told, last, is_final=False)
             if last.status == "running":
                 last = msgspec.structs.replace(last, at_ms=ticket.deadline_ms)
@@ -98,8 +101,7 @@ class Reader:
     async def _without_store(self, ticket: Ticket) -> dict[str, Any]:
         stored = self._archive.known(ticket.page, ticket.id)
         outcome = final(stored)
-        told, _ = await self._ask(ticket, from_disk=not outcome)
-        records = stored + told
+        records = stored + (await self._ask(ticket, from_disk=not outcome)).records
         if outcome:
             return _view(ticket, records, outcome, is_final=True)
         last = latest(records)
@@ -108,21 +110,22 @@ class Reader:
             raise replace(_UNKNOWN)
         return _view(ticket, records, last, is_final=False)
 
-    async def _ask(self, ticket: Ticket, from_disk: bool) -> tuple[list[Record], float]:
+    async def _ask(self, ticket: Ticket, from_disk: bool) -> Question:
         """What the schedulers know of the request, and for how long the store has been steady."""
         port, number = self._node.port, random.getrandbits(63)
         others = set(self._node.names_of("scheduler")) - {port.me.name}
         records = unpack(await self._own_records(ticket.id, from_disk))
+        question = Question(others, records, self._archive.steady_s())
         if not others or _is_whole(records):
-            return records, self._archive.steady_s()
-        question = self._questions[number] = Question(others, records, self._archive.steady_s())
+            return question
+        self._questions[number] = question
         try:
             port.broadcast(sorted(others), AskOutcome(number, ticket.id, from_disk))
             with suppress(TimeoutError):
                 await asyncio.wait_for(question.settled.wait(), ASK_S)
         finally:
             del self._questions[number]
-        return question.records, question.steady_s
+        return question
 
     async def _own_records(self, request_id: str, from_disk: bool) -> bytes:
         ledger = self._streams.ledger
