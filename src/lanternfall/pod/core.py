@@ -1,12 +1,12 @@
 """A pod: `Jobs` bring contexts into memory, `Streams` decode them, and this puts the two together."""
 
-from operator import attrgetter
-
 from lanternfall.model.blocks import blocks_for
 from lanternfall.model.messages.cloud import PodRole
 from lanternfall.model.messages.control import NOTICE_DRAIN_S, NOTICE_MOVES_S, Drain, Prices, Usage
 from lanternfall.model.node import Charter, Port
+from lanternfall.native.weighing import total_length
 from lanternfall.pod.admission import Admission
+from lanternfall.pod.extent import Extent
 from lanternfall.pod.jobs import Jobs
 from lanternfall.pod.prefill_queue import PrefillQueue
 from lanternfall.pod.rack import Rack
@@ -59,7 +59,7 @@ class Pod(Rack):
 
     def count_resident_bytes(self) -> int:
         """Counts the data that is really here, without the ledger that is meant to bound it."""
-        blocks = sum(map(len, map(attrgetter("rows"), self.memory.cache.extents.values()))) / ROW_BYTES
+        blocks = total_length(self.memory.cache.extents, Extent, "rows") / ROW_BYTES
         for job in self.jobs.by_attempt.values():
             arriving_blocks = job.inbound.arrived_blocks if job.inbound else 0
             blocks += max(
