@@ -5,8 +5,7 @@ there. Reuse, ship, stream and recompute are the corners of that split, and no r
 of filling it gets a cost, and the least wins.
 """
 
-from dataclasses import dataclass
-from typing import NamedTuple
+from msgspec import Struct
 
 from lanternfall.model.blocks import BLOCK_TOKENS, LAYER_GROUPS
 from lanternfall.model.cost import STEP_TARGET_S
@@ -19,7 +18,7 @@ FIRST_STEP_S = 1.5 * STEP_TARGET_S  # A stream waits for the step in progress, t
 _STREAM_IF_SAVES_S = 0.03  # Less is a tie: even a complete cache has one short iteration left to overlap.
 
 
-class Crossing(NamedTuple):
+class Crossing(Struct, frozen=True, gc=False):
     """Cache moving from one pod to another."""
 
     seconds: float  # From when the last of it exists until it has landed.
@@ -30,8 +29,7 @@ class Crossing(NamedTuple):
 NO_CROSSING = Crossing(0.0, 0.0)
 
 
-@dataclass(slots=True)
-class PrefillOption:
+class PrefillOption(Struct, gc=False):
     pod: PodView
     source: PodView | None
     own_blocks: int
@@ -43,8 +41,7 @@ class PrefillOption:
     usd: float
 
 
-@dataclass(slots=True)
-class Option:
+class Option(Struct, gc=False):
     cost_usd: float
     predicted_s: float
     prefill: PrefillOption

@@ -110,20 +110,23 @@ class JointPlanner(Planner):
     def _prefills(
         self, need: Need, held: Holdings, pods: list[PodView], *, across: bool
     ) -> list[PrefillOption]:
-        prefills = []
+        prefills, price = [], self.pricing.prefill
+        far = next(iter(held.blocks), None) if across else None  # The deepest holder anywhere.
         for pod in dict.fromkeys(pods):
             if pod.usable and pod.name not in need.avoid:
-                sources = held.by_region.get(pod.region, ())[:1] or (None,)
-                if across and (deepest := next(iter(held.blocks), pod)).region is not pod.region:
-                    sources = [*sources, deepest]
-                prefills += [way for each in sources if (way := self.pricing.prefill(need, held, pod, each))]
+                near = held.by_region.get(pod.region)
+                if way := price(need, held, pod, near[0] if near else None):
+                    prefills.append(way)
+                if far and far.region is not pod.region and (way := price(need, held, pod, far)):
+                    prefills.append(way)
         return prefills
 
     def _decoder(self, need: Need, region: RegionView) -> PodView | None:
-        choices = [pod for pod in self._some(region.light_decoders) if _decodes(need, pod)]
-        if choices:
-            return min(choices, key=attrgetter("decode_usd_per_s"))
-        return next((pod for pod in region.decoders if _decodes(need, pod)), None)
+        best = None
+        for pod in self._some(region.light_decoders):
+            if _decodes(need, pod) and (best is None or pod.decode_usd_per_s < best.decode_usd_per_s):
+                best = pod
+        return best or next((pod for pod in region.decoders if _decodes(need, pod)), None)
 
 
 def _decodes(need: Need, pod: PodView) -> bool:

@@ -1,6 +1,5 @@
 """Worse ways to move cache, to measure what streaming by layer and measuring a link are each worth."""
 
-import dataclasses
 from functools import partial
 
 from lanternfall.link.capacity import Capacity
@@ -20,8 +19,8 @@ class _ShipOnlyPricing(Pricing):
     """Sees no prefill for a transfer to overlap with, so it never streams."""
 
     def join(self, need: Need, held: Holdings, prefill: PrefillOption, decode: PodView) -> Option | None:
-        option = super().join(need, held, dataclasses.replace(prefill, work_s=0.0), decode)
-        return option and dataclasses.replace(option, prefill=prefill)
+        option = super().join(need, held, replace(prefill, work_s=0.0), decode)
+        return option and replace(option, prefill=prefill)
 
 
 class _ShipOnlyPlanner(JointPlanner):

@@ -105,5 +105,6 @@ class StreamTable:
             return free.pop()
         self._used += room
         if self._used + ROW_TOKENS > len(self._expected):
-            self._expected = np.append(self._expected, np.full(self._used // 2 + room, _NO_TOKEN, np.uint32))
+            # In place, since a large run has gigabytes of these.
+            self._expected.resize(self._used + self._used // 8 + ROW_TOKENS, refcheck=False)
         return self._used - room
