@@ -2,6 +2,8 @@
 
 from functools import partial
 
+from msgspec.structs import replace
+
 from lanternfall.link.capacity import Capacity
 from lanternfall.link.gate import Gate
 from lanternfall.link.outbound import OutboundLink
