@@ -64,7 +64,8 @@ def up(
 
     def announce(roster: "Roster") -> None:
         scheduler = next((node.url for node in roster.nodes if node.role == "scheduler"), "a scheduler")
-        print(f"Serving {chosen.name}: {len(roster.nodes)} processes in {len(chosen.regions)} regions.")
+        regions = "one region" if len(chosen.regions) == 1 else f"{len(chosen.regions)} regions"
+        print(f"Serving {chosen.name}: {len(roster.nodes)} processes in {regions}.")
         # The link holds a key, which is for a person to click and not for a log to keep.
         dashboard = roster.dashboard if sys.stdout.isatty() else roster.dashboard.partition("#")[0]
         print(f"  API        {scheduler}/v1\n  Dashboard  {dashboard}")
