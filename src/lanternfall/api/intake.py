@@ -51,7 +51,8 @@ class Intake:
         self._wall_s = wall_s
         self._model, self._tokenizer, self._notary = charter.fleet.model, tokenizer, notary
         self._template = ChatTemplate(tokenizer, charter.fleet.chat_template)
-        self._template.encode(("user",), [""])  # Loads the engine now, and finds a broken template.
+        self._template.encode(("user",), [""])  # Finds a broken template now.
+        tokenizer.warm()
         self._hasher = PrefixHasher(charter.secret)
         self._pages = Pages()
         self._token_ids: Any = list[Annotated[int, Meta(ge=0, lt=tokenizer.vocabulary_size)]]

@@ -60,6 +60,11 @@ class Tokenizer:
     def vocabulary_size(self) -> int:
         return len(self.texts)
 
+    def warm(self) -> None:
+        """Builds all that a scheduler needs. The engine does 0.1 s of its own building at its first word."""
+        self.decode([])
+        self.encode_untrusted(["A first few words."])
+
     def encode(self, text: str) -> bytes:
         """Packed ids. Control tokens spelled out in the text become control tokens, and none is added."""
         return self._encode([text], False)[0]

@@ -97,9 +97,7 @@ class Machine:
                 supervisor.start(spec)
         if any(spec.role == "scheduler" for spec in mine):
             # Built while the store holds its election, and then shared by every scheduler that is forked.
-            tokenizer = load_tokenizer(setup.layout.fleet.tokenizer)
-            tokenizer.decode([])
-            tokenizer.encode("")
+            load_tokenizer(setup.layout.fleet.tokenizer).warm()
         for spec in mine:
             if spec.name not in supervisor.children:
                 supervisor.start(spec)
