@@ -1,7 +1,5 @@
 """Picks out the rows of tokens that simply continue their streams, which is nearly all of them."""
 
-from array import array
-
 import numpy as np
 from numpy.typing import NDArray
 
@@ -24,19 +22,24 @@ def sift(
     expected within its patience. Returns the indexes of the rows not taken, and the slot, position and
     end of each that was taken and is a reply's first or last.
     """
-    table = rows.tolist()
-    last_rows.fill(-1)
-    for index, (slot, serial, position, count, _, *tokens) in enumerate(table):
-        is_awaited = slot < len(replies) and serial and serial == serials[slot]
-        if is_awaited and 4 * position == len(replies[slot]) and count <= len(tokens):
-            last_rows[slot] = index  # A frame may have come twice.
-    others, edges = [], []
-    for index, (slot, _, position, count, end, *tokens) in enumerate(table):
-        if slot >= len(replies) or last_rows[slot] != index:
+    heads, awaited = rows[:, :5].tolist(), serials.take(rows[:, 0], mode="clip").tolist()
+    slots, row_tokens = len(replies), rows.shape[1] - 5
+    taken = {  # A frame may have come twice.
+        slot: index
+        for index, (slot, serial, position, count, _) in enumerate(heads)
+        if slot < slots
+        and 0 < serial == awaited[index]
+        and 4 * position == len(replies[slot])
+        and count <= row_tokens
+    }
+    packed, others, edges = rows[:, 5:].tobytes(), [], []
+    for index, (slot, _, position, count, end) in enumerate(heads):
+        if taken.get(slot) != index:
             others.append(index)
             continue
-        replies[slot] += array("I", tokens[:count])
-        expect_by_s[slot] = patience_s[slot] + now_s
+        replies[slot] += packed[(at := 4 * row_tokens * index) : at + 4 * count]
         if position == 0 or end:
             edges.append((slot, position, end))
+    renewed = np.fromiter(taken, np.intp, len(taken))
+    expect_by_s[renewed] = patience_s[renewed] + now_s
     return others, edges

@@ -40,8 +40,11 @@ class JointPlanner(Planner):
             pods += [*held.by_region.get(abroad, ())[:1], *self._some(abroad.light_pods)]
         options = self._options(need, held, pods, across=self.pricing.links_are_cheap)
         if not options:
+            tried_in = {view.pods[name].region for name in need.avoid if name in view.pods}
             for region in view.regions.values():
-                untried = [pod for pod in region.light_pods if pod.name not in need.avoid]
+                untried = region.light_pods
+                if region in tried_in:  # Only then, since the list grows with the fleet.
+                    untried = [pod for pod in untried if pod.name not in need.avoid]
                 pods += self._some(untried or region.pods)
             options = self._options(need, held, pods, across=True)
         if not options:
