@@ -19,6 +19,7 @@ describes the code as it was when it was written. [The docs](../docs/README.md) 
 - [dividing-a-links-share](dividing-a-links-share.md): staying within a share although any sender may freeze.
 - [measuring-a-link](measuring-a-link.md): finding its capacity from receipts alone.
 - [herding](herding.md): thirty schedulers trust one link, and it collapses.
+- [strands](strands.md): emulating one link with more sockets than a process may open.
 
 ## Sizing the fleet
 
@@ -41,6 +42,7 @@ describes the code as it was when it was written. [The docs](../docs/README.md) 
 
 - [the-dashboard](the-dashboard.md): watching 480 pods at no cost to requests.
 - [observing-cheaply](observing-cheaply.md): metrics, traces and logs for under 3% of a scheduler's CPU.
+- [long-runs](long-runs.md): whether memory is flat, and CPU outside the schedulers.
 - [fitting-a-profile](fitting-a-profile.md): from timings to the cost model's six coefficients.
 
 ## Measuring and checking

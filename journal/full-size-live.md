@@ -21,7 +21,7 @@ full-size run, with no profiling before it, gave no wrong or lost request.
 
 Those last four changes were made together, so their shares are not known.
 
-**A limit that remains.** Each pair of a scheduler and a far pod has two one-way connections, and each takes two sockets in the
+**A limit that we met** ([since removed](strands.md)). Each pair of a scheduler and a far pod has two one-way connections, and each takes two sockets in the
 wire between their regions. With 88 pods a region and 44 + 36 schedulers that is 28,000, and we saw one wire standing at its limit of
 20,000 open files. Offers that cannot connect fail over, so the load was held, but it is probably behind the streams that stalled. It is a
 limit of the emulator, not of the nodes. Splitting a wire by direction would halve it, but would also split the meter that checks the link's share.

@@ -77,12 +77,15 @@ Again by someone who had written none of the changes.
 |---|---|---|
 | A gate that paces to the whole share had to show in two of four storms | No. The 1 Gbps storm had lost it, and at 0.4 Gbps 1 seed of 6 showed it: such a gate fills only 90%, and hides in what others leave | The storms also run with cache alone, judged against the leased part, and all four must catch it. Over 20 seeds of each, the real gate peaked at 0.53 to 0.82 of that part, and the planted one at 1.09 to 1.67 |
 | `tests/sim/test_faults.py` and the live leader test, as tightened above | Yes. Every old case is back, with its old limits | Unchanged |
-| The leak check | Stricter than at first. But its second term also excuses a reply whose expiry is renewed just once, which "no reply may remain" did not | Unchanged, so that gap is open |
+| The leak check | Stricter than at first. But its second term also excuses a reply whose expiry is renewed just once, which "no reply may remain" did not | A second term is now given only if every kept reply was asked for by an offer that was seen to arrive after the jump. A planted renewal passed the old check and fails this one. 2,000 seeds pass, and none needed a second term |
 | With forgeries, only a number out of range is excused | Stricter than excusing every error. Looser than the first version, on purpose | Unchanged |
 | The shards test tries again if a shard was late | Nearly. One shard's lateness excused the other's death by a signal, or its other input error | Every shard that failed must have been late |
 | Streaming is timed by the best of five, not two | The tolerance is the same, but an overlap that works only sometimes passes more easily. It is no fault test | Unchanged |
 | Hypothesis has no deadlines | Yes for every assertion. A slow example now fails only at the test's 300 s limit | Unchanged |
 | The version test also raises `OLDEST_VERSION` | Yes, and it refuses in both directions. But a node that refused its older neighbour passed every handshake test | A new test catches that |
+
+The changes to the share, shards and handshake tests in that table were then read by someone who had not written them. The first and last only add
+cases, and the shards test now retries on a subset of what it did, so each is at least as strict.
 
 ## Results
 

@@ -2,11 +2,13 @@
 
 A reply comes in some sixty writes, so this is the load generator's inner loop. It has no task, future or
 stream object. While a reply streams, each read is only noted with its time. All are parsed together at the
-end, when the code and the data stay in the processor's cache.
+end, when the code and the data stay in the processor's cache. Most events differ only in their id and tokens,
+so one is decoded in full and those like it are skimmed.
 """
 
 import asyncio
 import contextlib
+import re
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from time import monotonic
@@ -17,6 +19,7 @@ from httptools import HttpParserError, HttpResponseParser
 from msgspec import Struct
 
 from lanternfall.bench.live.history import Attempt
+from lanternfall.native.skimming import BETWEEN_TEXT_AND_IDS, skim
 
 
 class _Delta(Struct, gc=False):
@@ -49,6 +52,20 @@ class _Chunk(Struct, gc=False):
 
 _LAST_CHUNK = b"0\r\n\r\n"
 _decode_chunk = msgspec.json.Decoder(_Chunk).decode
+_EVENT_ENDS_CHUNK = b"\n\n\r\n"
+_USUAL = re.compile(
+    rb'\n(data:.*"delta":\{"content":")[a-z ]+%b[\d,]+(.*\n\n)' % re.escape(BETWEEN_TEXT_AND_IDS)
+)
+_PROBE = b"x%b0" % BETWEEN_TEXT_AND_IDS, _Chunk((_Choice(_Delta("x"), [0]),))
+
+
+def _shape_in(data: bytes) -> tuple[bytes, bytes] | None:
+    """What is around an event's text and ids, if the decoder finds nothing else in it."""
+    if match := _USUAL.search(data):
+        with contextlib.suppress(ValueError, msgspec.DecodeError):
+            if _decode_chunk(match[1][5:] + _PROBE[0] + match[2]) == _PROBE[1]:
+                return match[1], match[2]
+    return None
 
 
 @dataclass(slots=True, eq=False)
@@ -75,11 +92,13 @@ class Connection(asyncio.Protocol):
         self._read_s = 0.0  # When the bytes that are being parsed came.
         self._unread = b""
         self._streaming = False
+        self._shape: tuple[bytes, bytes] | None = None
 
     def ask(self, head: bytes, body: bytes, transcript: Transcript, then: Callable[[], None]) -> None:
         """Fills in the transcript's last attempt, and calls `then` once, however that ends."""
         self._transcript, self._attempt, self._then = transcript, transcript.attempts[-1], then
         self._unread, self._streaming, self.heard_s = b"", False, monotonic()
+        self._shape = None
         self._transport.writelines((head, body))
 
     def abort(self) -> None:
@@ -105,12 +124,31 @@ class Connection(asyncio.Protocol):
 
     def _parse(self) -> None:
         reads, self._reads = self._reads, []
+        index = offset = 0
         try:
-            for self._read_s, data in reads:
-                self._parser.feed_data(data)
+            while index < len(reads):
+                self._read_s, data = reads[index]
+                self._parser.feed_data(data[offset:])
+                index, offset = index + 1, 0
+                if self._streaming and not self._unread and data.endswith(_EVENT_ENDS_CHUNK):
+                    index, offset = self._skim(reads, index)
         except HttpParserError:  # Which also wraps whatever a callback below raises.
             self._transcript.garbled = True
             self.abort()
+
+    def _skim(self, reads: list[tuple[float, bytes]], index: int) -> tuple[int, int]:
+        """The HTTP parser is between chunks, and so does not miss whole ones. Returns where it must go on."""
+        if self._shape is None and index < len(reads):
+            self._shape = _shape_in(reads[index][1])
+        if self._shape is None or self._then is None:
+            return index, 0
+        index, offset, tokens, deliveries, text, event_id = skim(reads, index, *self._shape)
+        if tokens:
+            self._attempt.tokens += tokens
+            self._attempt.deliveries += deliveries
+            self._transcript.texts.append(text)
+            self._transcript.last_event_id = event_id
+        return index, offset
 
     def on_header(self, name: bytes, value: bytes) -> None:
         match name.lower():
