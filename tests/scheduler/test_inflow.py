@@ -1,4 +1,4 @@
-from lanternfall.model.token_rows import GOES_ON, ROW_BYTES, pack_row
+from lanternfall.model.token_rows import GOES_ON, pack_row
 from lanternfall.scheduler.inflow import Inflow
 
 
@@ -8,6 +8,7 @@ class Stage:
     def __init__(self):
         self.time_s, self.timers, self.tables = 0.0, [], []
         self.inflow = Inflow(self, self.tables.append)
+        self.inflow.table_rows = 32
 
     def now_s(self):
         return self.time_s
@@ -17,7 +18,8 @@ class Stage:
 
     def turn(self):
         self.timers.sort(key=lambda timer: timer[0])
-        self.time_s, callback, args = self.timers.pop(0)
+        at_s, callback, args = self.timers.pop(0)
+        self.time_s = max(self.time_s, at_s)
         callback(*args)
 
     def settle(self):
@@ -47,9 +49,9 @@ def test_a_first_token_overtakes_the_rest_of_a_large_frame():
     assert b"".join(table["a"] for table in (first, *rest)) == frame(1000)
 
 
-def test_a_scheduler_that_is_behind_holds_back_a_bounded_number_of_rows():
+def test_slow_turns_do_not_hold_a_large_frame_back_for_one_turn_a_slice():
     stage = Stage()
-    for position in range(1, 21):
-        stage.inflow.add("a", frame(1000, position))
-    assert sum(len(table["a"]) for table in stage.tables) > 15_000 * ROW_BYTES
-    assert b"".join(table["a"] for table in stage.settle()) == b"".join(frame(1000, n) for n in range(1, 21))
+    stage.inflow.add("a", frame(1000))
+    stage.time_s += 0.03
+    stage.turn()
+    assert b"".join(table["a"] for table in stage.tables) == frame(1000)

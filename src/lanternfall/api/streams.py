@@ -22,6 +22,7 @@ from lanternfall.model.request import Desk, Ending, Placement, Refusal, Request,
 from lanternfall.model.token_rows import AT_LENGTH, STOPPED, Rows
 from lanternfall.native.events import Pen, write_rows
 
+ROWS_AT_ONCE = 32  # Half a millisecond of writes. A first token may wait that long at each of its hops.
 SWEEP_S = 0.2
 QUIET_S = 0.55  # With a sweep's delay, this leaves a quarter of the promised second for a busy loop.
 MAX_LEGS = 4  # Resumes are never refused, so this is what stops one request from becoming many.
@@ -42,20 +43,20 @@ class Streams:
         self.name, self.model = name, model
         self.tokenizer, self.notary, self.ledger = tokenizer, notary, ledger
         self._texts = spell(tokenizer.characters)
-        self.open: set[Stream] = set()
+        self.open: dict[Pen, Stream] = {}  # By pen, which is all that a sweep need read of most.
         self._desk, self._metrics, self._witness = desk, metrics, witness
         self._slots: dict[int, Stream] = {}
         self._pens: dict[int, Pen] = {}  # Of those same streams.
         self._legs: dict[str, list[Stream]] = {}
-        metrics.running = lambda: sum(stream.accepted for stream in self.open)
-        metrics.waiting = lambda: sum(not stream.accepted for stream in self.open)
+        metrics.running = lambda: sum(stream.accepted for stream in self.open.values())
+        metrics.waiting = lambda: sum(not stream.accepted for stream in self.open.values())
 
     def begin(self, connection: Connection, order: Order) -> None:
         request = order.request
         if len(legs := self._legs.get(request.id, [])) >= MAX_LEGS:
             legs[0].fail(errors.SUPERSEDED, "cancelled")
         stream = request.client = connection.responder = Stream(self, connection, order)
-        self.open.add(stream)
+        self.open[stream.pen] = stream
         self._legs.setdefault(request.id, []).append(stream)
         order.account.open_streams += 1
         if order.bookmark:
@@ -76,7 +77,7 @@ class Streams:
     def forget(self, stream: Stream, event: Event, reason: str) -> None:
         request, metrics = stream.order.request, self._metrics
         self._vacate(stream)
-        self.open.remove(stream)
+        del self.open[stream.pen]
         self._legs[request.id].remove(stream)
         if not self._legs[request.id]:
             del self._legs[request.id]
@@ -98,7 +99,9 @@ class Streams:
 
     def sweep(self, now_s: float) -> None:
         quiet_since_s = now_s - QUIET_S
-        for stream in [s for s in self.open if s.pen.written_s < quiet_since_s or s.pen.deadline_s < now_s]:
+        for stream in [
+            self.open[p] for p in self.open if p.written_s < quiet_since_s or p.deadline_s < now_s
+        ]:
             if stream.closed:
                 continue
             if stream.pen.deadline_s < now_s:  # The core is done with a reply that waits for a slow reader.
@@ -110,7 +113,7 @@ class Streams:
     def send_away(self) -> None:
         """Ends every stream with an error that asks its client to resume elsewhere."""
         while self.open:
-            next(iter(self.open)).fail(errors.DRAINING, "cancelled")
+            next(iter(self.open.values())).fail(errors.DRAINING, "cancelled")
 
     # What the core calls.
 

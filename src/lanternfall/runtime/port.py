@@ -54,7 +54,9 @@ class SocketPort:
         self._fleet, self._via, self._tls = charter.fleet, via or {}, tls
         self._secret = charter.secret
         self._loop = asyncio.get_running_loop()
-        self._timers = Timers(self._on_core_error)
+        self._timers = Timers(
+            self._on_core_error, self._flush
+        )  # So an answer never waits for a timer's work.
         self._encode = msgspec.msgpack.Encoder().encode
         kinds: Any = Union[tuple(all_kinds())]  # noqa: UP007
         self._decode: Callable[[memoryview], Message] = msgspec.msgpack.Decoder(kinds).decode

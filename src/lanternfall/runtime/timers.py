@@ -13,9 +13,11 @@ from typing import Any
 
 
 class Timers:
-    def __init__(self, on_error: Callable[[], None]) -> None:
+    def __init__(
+        self, on_error: Callable[[], None], before_ringing: Callable[[], None] = lambda: None
+    ) -> None:
         self._loop = asyncio.get_running_loop()
-        self._on_error = on_error
+        self._on_error, self._before_ringing = on_error, before_ringing
         self._heap: list[tuple[float, int, Callable[..., None], tuple[Any, ...]]] = []
         self._scheduled = 0
         self._alarm: asyncio.Handle | None = None
@@ -42,13 +44,17 @@ class Timers:
     def _ring(self) -> None:
         heap, now_s, last = self._heap, monotonic(), self._scheduled
         self._alarm, self._alarm_at_s = None, -math.inf  # No alarms are set while the callbacks run.
+        self._run(self._before_ringing, ())
         # Timers set meanwhile wait for the next turn, so that a busy core still reads its sockets.
         while heap and heap[0][0] <= now_s and heap[0][1] <= last:
             _, _, callback, args = heappop(heap)
-            try:
-                callback(*args)
-            except Exception:
-                self._on_error()
+            self._run(callback, args)
         self._alarm_at_s = math.inf
         if heap:
             self._set_alarm(heap[0][0])
+
+    def _run(self, callback: Callable[..., None], args: tuple[Any, ...]) -> None:
+        try:
+            callback(*args)
+        except Exception:
+            self._on_error()

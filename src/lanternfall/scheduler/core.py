@@ -41,7 +41,7 @@ class Scheduler(Node):
         self.outlet = self.outlet_kind(self._end)
         self.placer = self.placer_kind(self, planner(self.view, port.rng), self.outlet, self.tally)
         self.gossip = Gossip(self, self.view, self._on_pod_lost)
-        self._inflow = Inflow(port, self._release)
+        self.inflow = Inflow(port, self._release)
         self.started_s = self._watched_s = port.now_s()
         self._prices_term = 0
         self.handlers |= {TokenFrame: self._on_frame, Replay: self._on_replay, Prices: self._on_prices}
@@ -105,7 +105,7 @@ class Scheduler(Node):
         if frame.wants_answer:
             self.port.send(sender, Listening())
         if not len(frame.rows) % ROW_BYTES:
-            self._inflow.add(sender, frame.rows)
+            self.inflow.add(sender, frame.rows)
 
     def _release(self, table: Table) -> None:
         rows = unpack_rows(b"".join(table.values()))

@@ -13,14 +13,14 @@ from lanternfall.model.token_rows import ROW_BYTES, starts_a_reply
 Table = dict[str, bytes]  # Rows by sender, so that no stream is likely to have two.
 
 _GATHER_S = 0.006
-_TABLE_BYTES = 128 * ROW_BYTES  # About a millisecond of writing.
-_MOST_TABLES = 32  # Beyond that the scheduler is behind, and tokens go before all else.
+_MOST_WAIT_S = 0.025  # Then tokens go before all else, so no flood of requests can hold them back.
 
 
 class Inflow:
     def __init__(self, port: Port, release: Callable[[Table], None]) -> None:
+        self.table_rows = 512  # A door whose rows take real time asks for fewer.
         self._port, self._release = port, release
-        self._tables: deque[Table] = deque()
+        self._tables: deque[tuple[float, Table]] = deque()  # Each with the time that it was begun.
         self._room_bytes = 0  # In the last.
         self._turn_s, self._released_s = float("inf"), float("-inf")
 
@@ -28,31 +28,33 @@ class Inflow:
         if starts_a_reply(rows):
             self._release({sender: rows})
             return
-        tables = self._tables
+        tables, now_s = self._tables, self._port.now_s()
         while rows:
-            if not (tables and self._room_bytes) or sender in tables[-1]:
-                tables.append({})
-                self._room_bytes = _TABLE_BYTES
-            part = tables[-1][sender] = rows[: self._room_bytes]
+            if not (tables and self._room_bytes) or sender in tables[-1][1]:
+                tables.append((now_s, {}))
+                self._room_bytes = self.table_rows * ROW_BYTES
+            part = tables[-1][1][sender] = rows[: self._room_bytes]
             rows, self._room_bytes = rows[len(part) :], self._room_bytes - len(part)
-        if tables and self._port.now_s() >= self._released_s + _GATHER_S:
-            self._release_next()
+        if now_s >= self._released_s + _GATHER_S:
+            self._take_turn()
         else:
             self._plan_turn()
-        while len(tables) > _MOST_TABLES:
-            self._release_next()
 
     def _plan_turn(self) -> None:
         at_s = self._released_s + (0.0 if len(self._tables) > 1 else _GATHER_S)
         if self._tables and at_s < self._turn_s:
             self._turn_s = at_s
-            self._port.call_at(max(at_s, self._port.now_s()), self._turn, at_s)
+            self._port.call_at(max(at_s, self._port.now_s()), self._on_timer, at_s)
 
-    def _turn(self, at_s: float) -> None:
+    def _on_timer(self, at_s: float) -> None:
         if at_s == self._turn_s:
-            self._release_next()
+            self._take_turn()
 
-    def _release_next(self) -> None:
-        table, self._turn_s, self._released_s = self._tables.popleft(), float("inf"), self._port.now_s()
+    def _take_turn(self) -> None:
+        tables, due = self._tables, list[Table]()
+        self._turn_s, self._released_s = float("inf"), self._port.now_s()
+        while tables and (not due or tables[0][0] < self._released_s - _MOST_WAIT_S):
+            due.append(tables.popleft()[1])
         self._plan_turn()  # First, so that an exception cannot strand the rest.
-        self._release(table)
+        for table in due:
+            self._release(table)

@@ -12,6 +12,7 @@ import uvloop
 from prometheus_client import REGISTRY
 
 from lanternfall.api.server import FrontDoor
+from lanternfall.api.streams import ROWS_AT_ONCE
 from lanternfall.cluster.admin import AdminDoor
 from lanternfall.cluster.children import HURRY, Line
 from lanternfall.cluster.layout import Spec
@@ -87,6 +88,7 @@ async def _run_scheduler(setup: Setup, station: Station, line: Line, stopping: S
     scheduler = setup.cores.scheduler(station.port, setup.charter)
     site = station.site
     REGISTRY.register(CoreMetrics(scheduler))
+    scheduler.inflow.table_rows = ROWS_AT_ONCE
     door = FrontDoor(scheduler, station.connection, site.disk)
     async with station.running(scheduler):
         await door.get_in_touch()
