@@ -53,3 +53,28 @@ name the cloud's account, and a leader that meets a new one starts afresh. Erasi
 The fix changed the course of one seeded storm in `tests/link/test_share.py`, which then missed a planted bug. That bug is only
 just over the share: 10 of 12 seeds showed it before, and 8 after. The test now asks that at least two of the four
 storms which guard the share catch it.
+
+## Hunting the rare failures
+
+Two live tests then failed in one run of CI. So we ran the suite over and over, on a machine with a load average of 20 to
+160: with eight workers, on two cores, with ten workers on four cores, and while stopping a random twelfth of its
+processes for 50 to 450 ms at a time. Every failure that came without those stops was a fault of the system's.
+
+| Failure | How often | Cause | Fix |
+|---|---|---|---|
+| The client lost a stream | Once, in CI | Under uvloop, anyio raises `AttributeError` if the peer dies just after accepting. The client expected only `TransportError` | Any exception from connecting, reading or closing is a broken connection |
+| `503`, "no pod" | 2 of 24 | The last known pod vanished 0.3 s after its successor had started in the other region, and the news was still on its way | A scheduler that has just lost its last pod holds requests for up to 3 s, as a new one already did for 2 s. 0 of 48 since |
+| A test never ended | 1 of 8 | nats-py, and `wait_for` before Python 3.12, can swallow a cancellation, so the loop that keeps the store's connection ran on. A node could have hung on SIGTERM in the same way | `runtime/rest.py`: a task remembers that it was cancelled, so these loops ask |
+| A ledger shipped after it was stopped | 1 of 20 | Very likely the same, in the middle of a round | Each call to the store asks too |
+| The audit found a completed request recorded as failed | 1 of 33, with stops | It completed in a region that was cut off. Its client replayed an old id elsewhere, that ran out of time, and a failure was final at once | A failure is final at once only if it is the first leg's and every scheduler has answered |
+| A killed scheduler had no stream to resume | 1 of 21 | Both schedulers said nothing for 2 to 3 s after their first request. Probably because fastokens finishes building itself at its first word, and we had warmed it with an empty text | It is warmed with words, before the fork. A first request took 0.10 to 0.15 CPU-seconds, and now takes 0.02 at most |
+| None yet | | Two tests let go of a free port before their server took it | They hold it |
+
+We expected the `503` to be a draining pod, or a region that did not look abroad. It was neither. The test now says what
+became of each broken request, which settled it in the first failure.
+
+Three tests still fail when processes are stopped on purpose, and never did under real load. We left them as strict as they were.
+
+- A link's rate within 5%, over 2 s: a stop of 100 ms at the end is enough.
+- A frozen emulator's meter: its sender, if stopped too, no longer sends twice the share.
+- Streaming against shipping: one request was recomputed, presumably because a stopped emulator looks like a collapsed link.
