@@ -44,7 +44,7 @@ Parsing was 36% of its Python time, judging 14%, and writing prompts 7%; the ker
 | **Skimming in C the events that are like one already decoded** | 211, 217, 214 | 351, 393, 382 |
 
 Live, that took a request from 2.03 to 1.81 ms (one pair). Every byte is still compared, and a test holds skimming to the full parsers on streams that are cut up and damaged.
-What remains is spread thinly.
+Without a compiler the twin is a little slower than what it replaced (473, 467, 470 µs against 393, 342, 448). What remains is spread thinly.
 
 ## Wires
 
