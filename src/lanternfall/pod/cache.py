@@ -16,6 +16,9 @@ from lanternfall.pod.retention import Retention
 from lanternfall.pod.shares import ROW_BYTES
 
 _SPARE_RANK = -1e12
+# Reviews keep pace with turnover: one each time that this share of what can be evicted has gone.
+_REVIEW_AFTER = 0.07
+_PINNED_WEIGHT = 0.9  # Under 1, or a cache that is nearly all pinned would be reviewed at every eviction.
 
 
 class Watcher(Protocol):
@@ -33,6 +36,7 @@ class PrefixCache:
         self._retention, self._watcher = retention, watcher
         self._leaves: list[tuple[float, int, Extent]] = []  # A heap. Entries go stale rather than move.
         self._pushes = 0
+        self._review_in_blocks = 0.0
 
     def match(self, hashes: bytes, limit_blocks: int, tip: Extent | None = None) -> Extent:
         """The extent at whose end the cached part of this prefix ends."""
@@ -91,7 +95,7 @@ class PrefixCache:
                 self.pinned_blocks -= extent.end - extent.start
                 extent.used_s = now_s
             extent = extent.parent
-        self._offer_for_eviction(tip)
+        self._offer_for_eviction(tip, now_s)
 
     def demote(self, tip: Extent) -> None:
         """Another pod keeps this conversation from now on. What others share with it stays kept."""
@@ -103,6 +107,10 @@ class PrefixCache:
 
     def evict(self, blocks: int, now_s: float) -> None:
         """Frees at least that many, if that many are unpinned."""
+        if blocks > 0:
+            self._review_in_blocks -= blocks
+            if self._review_in_blocks < 0:
+                self._review(now_s)
         while blocks > 0 and self._leaves:
             _, push, extent = heappop(self._leaves)
             if extent.push != push or extent.pins or extent.children:
@@ -115,17 +123,29 @@ class PrefixCache:
                 self._retention.on_evicted(extent, now_s)
             self._watcher.withdraw(extent)
             extent.parent.children -= 1
-            self._offer_for_eviction(extent.parent)
+            self._offer_for_eviction(extent.parent, now_s)
 
-    def _offer_for_eviction(self, extent: Extent) -> None:
+    def _review(self, now_s: float) -> None:
+        """Ranks the leaves again, since what an extent is worth changes as it rests."""
+        self._review_in_blocks = _REVIEW_AFTER * (self.blocks - _PINNED_WEIGHT * self.pinned_blocks)
+        if self._retention.review(self.extents.values(), now_s):
+            leaves = [each for each in self.extents.values() if not (each.pins or each.children)]
+            for leaf in leaves:
+                leaf.push = self._pushes = self._pushes + 1
+            self._leaves = [(self._rank(leaf, now_s), leaf.push, leaf) for leaf in leaves]
+            heapify(self._leaves)
+
+    def _offer_for_eviction(self, extent: Extent, now_s: float) -> None:
         if extent.pins or extent.children or extent.parent is None:
             return
         extent.push = self._pushes = self._pushes + 1
-        rank = self._retention.rank(extent) if extent.kept else _SPARE_RANK + extent.used_s
-        heappush(self._leaves, (rank, extent.push, extent))
+        heappush(self._leaves, (self._rank(extent, now_s), extent.push, extent))
         if len(self._leaves) > 2 * len(self.extents) + 100:
             self._leaves = [entry for entry in self._leaves if entry[2].push == entry[1]]
             heapify(self._leaves)
+
+    def _rank(self, extent: Extent, now_s: float) -> float:
+        return self._retention.rank(extent, now_s) if extent.kept else _SPARE_RANK + extent.used_s
 
     def _split(self, lower: Extent, blocks: int) -> Extent:
         """The old object stays as the lower half, since pins and the heap refer to where it ends."""

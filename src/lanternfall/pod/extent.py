@@ -10,8 +10,10 @@ class Extent:
         "audience",
         "children",
         "end",
+        "forks",
         "hashes",
         "kept",
+        "kind",
         "parent",
         "pins",
         "push",
@@ -30,7 +32,9 @@ class Extent:
         self.kept = False
         self.used_s = 0.0
         self.uses = 0  # Requests that found it here.
+        self.forks = 0  # Those of them that began a branch of their own at its end.
         self.turn = 0  # How many turns of its conversation came before it, as far as can be told.
+        self.kind = 0  # What `Retention` makes of those.
         self.push = 0  # Which of its entries in the eviction heap is current.
         self.audience = 0  # A bit for each region whose schedulers have been told of it.
         self.announced_s = 0.0
@@ -48,7 +52,7 @@ class Extent:
         hash_bytes, row_bytes = blocks * HASH_BYTES, blocks * ROW_BYTES
         upper = Extent(self.hashes[:hash_bytes], self.rows[:row_bytes], self.start, self.parent)
         upper.children, upper.pins, upper.kept = 1, self.pins, self.kept
-        upper.uses, upper.turn = self.uses, self.turn
+        upper.uses, upper.forks, upper.turn, upper.kind = self.uses, self.forks, self.turn, self.kind
         upper.used_s, upper.audience, upper.announced_s = self.used_s, self.audience, self.announced_s
         self.hashes, self.rows = self.hashes[hash_bytes:], self.rows[row_bytes:]
         self.start, self.parent = upper.end, upper

@@ -37,10 +37,11 @@ class Reporter:
             self.send_status()
 
     def send_status(self) -> None:
+        since_s = min(max(self._port.now_s() - self._sent_s, STATUS_INTERVAL_S / 2), 1.0)
         self._sent_s = self._port.now_s()
         self._look_up_listeners()
         self._number += 1
-        share = self._rack.turned_away_s / STATUS_INTERVAL_S / self._rack.profile.lanes
+        share = self._rack.turned_away_s / since_s / self._rack.profile.lanes
         self._turned_away += _SMOOTHING * (share - self._turned_away)
         self._rack.turned_away_s = 0.0
         self._port.broadcast(

@@ -1,17 +1,22 @@
 """Which kept extent to evict next."""
 
+from bisect import bisect
+from collections.abc import Iterable
+
+import numpy as np
+
 from lanternfall.model.blocks import BLOCK_TOKENS
 from lanternfall.model.cost import Profile
-from lanternfall.native.extremes import max, min
+from lanternfall.native.extremes import min
 from lanternfall.pod.extent import Extent
+from lanternfall.pod.odds import Odds
 
-_MOST_USES = 6
-_SIZE_STEPS_BLOCKS = (8, 48)
-_KINDS = (_MOST_USES + 1) * 4 * 3
-_LEAST, _MOST = 0.7, 6.0  # An extent's lifetime, as a multiple of the average.
-_POWER = 0.7  # Lifetime grows more slowly than worth. In proportion, it overrated old hits.
-_PRIOR = 20.0  # A kind counts as average until it has been seen about this often.
-_HALVE_AFTER = 20_000  # Counts, so that they follow the traffic.
+_FORK_STEPS = (1, 2, 3, 6)  # Between families: from one person's conversation to everyone's system prompt.
+_SIZE_STEPS_BLOCKS = (9, 49)
+_SIZES = len(_SIZE_STEPS_BLOCKS) + 1
+_MOST_TURNS = 3
+_KINDS_IN_FAMILY = (_MOST_TURNS + 1) * _SIZES
+_BLOCKS_IN_A_COUNT = 64  # Rests count by their size. Otherwise short replies drown out long documents.
 
 
 class Retention:
@@ -29,68 +34,65 @@ class Retention:
     def on_evicted(self, extent: Extent, now_s: float) -> None:
         pass
 
-    def rank(self, extent: Extent) -> float:
+    def review(self, extents: Iterable[Extent], now_s: float) -> bool:
+        """Called now and then with the whole cache. True if it must be ranked again."""
+        return False
+
+    def rank(self, extent: Extent, now_s: float) -> float:
         """The lowest goes first."""
         return extent.used_s
 
 
 class LearnedRetention(Retention):
-    """Keeps an extent for longer the more lane time it is likely to save.
+    """Evicts what is likely to save the least lane time for each second that it holds its memory.
 
-    Extents are sorted into kinds by how often they have been used, which turn of a conversation made them,
-    and their size. The pod counts how often each kind is used again soon, and scales each extent's lifetime by
-    that, and by what its tokens cost to recompute. No workload has to be named.
+    Extents are sorted into kinds by how many conversations have branched from them, how many turns theirs has
+    had, and their size. The pod learns each kind's odds from its own hits, so no workload has to be named.
+    Tokens deep in a prompt cost more to recompute, and count for more.
     """
 
     def __init__(self, profile: Profile) -> None:
         super().__init__(profile)
-        self._lifetime_s = 60.0  # Of an average extent, as measured at eviction.
-        self._rested = [0.0] * _KINDS  # Extents that were put to rest,
-        self._woken = [0.0] * _KINDS  # and those used again soon after.
-        self._all_rested, self._all_woken = 1.0, 0.0  # The same for new extents of any kind.
+        self._odds = Odds(len(_FORK_STEPS) + 1, _KINDS_IN_FAMILY)
         self._depth_weight = profile.prefill_c_ms / profile.prefill_b_ms * BLOCK_TOKENS / 2
 
     def on_hit(self, tip: Extent, now_s: float) -> None:
-        extent = tip
-        while extent.parent is not None and extent.uses < 4 * _MOST_USES:
-            if extent.kept:
-                rested_s = 0.0 if extent.pins else now_s - extent.used_s
-                self._count(extent, is_soon=rested_s < _LEAST * self._lifetime_s)
+        tip.forks += bool(tip.children or tip.uses)
+        for extent in tip.path():
+            if extent.kept and not extent.pins:
+                self._end_rest(extent, now_s, is_hit=True)
             extent.uses += 1
-            extent = extent.parent
+            extent.kind = _kind_of(extent)
 
     def on_kept(self, extent: Extent) -> None:
         parent = extent.parent
         assert parent is not None
-        if parent.uses <= 1 and parent.parent is not None:
-            extent.turn = min(parent.turn + parent.uses, 3)
+        if not parent.forks and parent.parent is not None:
+            extent.turn = min(parent.turn + parent.uses, _MOST_TURNS)
+        extent.kind = _kind_of(extent)
 
     def on_evicted(self, extent: Extent, now_s: float) -> None:
-        self._count(extent, is_soon=False)
-        self._lifetime_s += 0.005 * ((now_s - extent.used_s) / self._worth(extent) - self._lifetime_s)
+        self._end_rest(extent, now_s, is_hit=False)
 
-    def rank(self, extent: Extent) -> float:
-        return extent.used_s + self._lifetime_s * (self._worth(extent) - 1)
+    def review(self, extents: Iterable[Extent], now_s: float) -> bool:
+        resting = [each for each in extents if each.kept and not each.pins]
+        self._odds.refit(
+            [each.kind for each in resting],
+            now_s - np.array([each.used_s for each in resting]),
+            np.array([each.end - each.start for each in resting]) / _BLOCKS_IN_A_COUNT,
+        )
+        return True
 
-    def _worth(self, extent: Extent) -> float:
-        kind, average = _kind_of(extent), self._all_woken / self._all_rested + 1e-3
-        odds = (self._woken[kind] + _PRIOR * average) / (self._rested[kind] + _PRIOR)
-        cost = (1 + self._depth_weight * (extent.start + extent.end)) / 1.2
-        return float(min(max((odds / average * cost) ** _POWER, _LEAST), _MOST))
+    def rank(self, extent: Extent, now_s: float) -> float:
+        cost = 1 + self._depth_weight * (extent.start + extent.end)
+        return cost * self._odds.hits_per_s(extent.kind, now_s - extent.used_s)
 
-    def _count(self, extent: Extent, *, is_soon: bool) -> None:
-        kind = _kind_of(extent)
-        self._rested[kind] += 1
-        self._woken[kind] += is_soon
-        if not extent.uses:
-            self._all_rested += 1
-            self._all_woken += is_soon
-        if self._all_rested > _HALVE_AFTER:
-            self._rested, self._woken = [n / 2 for n in self._rested], [n / 2 for n in self._woken]
-            self._all_rested, self._all_woken = self._all_rested / 2, self._all_woken / 2
+    def _end_rest(self, extent: Extent, now_s: float, *, is_hit: bool) -> None:
+        weight = (extent.end - extent.start) / _BLOCKS_IN_A_COUNT
+        self._odds.note_rest(extent.kind, now_s - extent.used_s, weight, is_hit=is_hit)
 
 
 def _kind_of(extent: Extent) -> int:
-    blocks = extent.end - extent.start
-    size = (blocks > _SIZE_STEPS_BLOCKS[0]) + (blocks > _SIZE_STEPS_BLOCKS[1])
-    return (min(extent.uses, _MOST_USES) * 4 + extent.turn) * 3 + size
+    turns = min(extent.turn + extent.uses, _MOST_TURNS)
+    size = bisect(_SIZE_STEPS_BLOCKS, extent.end - extent.start)
+    return bisect(_FORK_STEPS, extent.forks) * _KINDS_IN_FAMILY + turns * _SIZES + size

@@ -73,8 +73,7 @@ class Scheduler(Node):
             self.port.call_at(request.give_up_s, self._run_out, stream)
         if request.resume is None:
             self.tally.offered += 1
-            stream.held_back = self.placer.fairness.holds_back(request.tenant, prompt_tokens)
-            self.placer.place(stream)
+            self.placer.admit(stream)
             return
         stream.accepted, stream.silent_until = True, request.resume.position
         self.door.accepted(request, stream.slot)

@@ -10,58 +10,76 @@ from random import Random
 
 from lanternfall.model.fleet import Fleet
 
-_MEMORY = 0.7  # Of what each tenant asked, from one second to the next.
-_SHORT = 0.02  # The share of ordinary requests refused at which the fleet counts as full.
+_MEMORY = 0.7  # Of what each tenant asked, and of the share served, from one second to the next.
+_SHORT = 0.05  # The share of ordinary requests refused at which the fleet counts as full.
 # These two scale the ordinary part each second, which in a flood is small: a step of the whole would swamp it.
 _EASING = 1.03
-_HARDEST_CUT = 0.3  # Refusals lag, and a deeper cut would reach the small tenants.
-_MOST_HELD_BACK = 0.95
+_HARDEST_CUT = 0.3
+_MOST_HELD_BACK = 0.97
+# Ordinary traffic is never less than this share of what is served, and a smaller share in a deeper overload.
+# Holding back knows less of costs than triage does, and left to overshoot it kept an overload going.
+_LEAST_ORDINARY = 0.9
+_MEAN_WEIGHT = 0.02
 
 
 class Fairness:
     def __init__(self, fleet: Fleet, rng: Random) -> None:
         self._weights, self._rng = {tenant.name: tenant.weight for tenant in fleet.tenants}, rng
         self._asked_tokens: defaultdict[str, float] = defaultdict(float)
-        self._asked = self._refused = 0  # In this second.
+        self._mean_cold_tokens: dict[str, float] = {}
+        self._asked = self._refused = self._stranded = 0  # In this second.
+        self._served = 1.0  # As a share of requests.
         self._held_back = 0.0  # As a share of all tokens asked for.
         self._odds: dict[str, float] = {}
 
-    def holds_back(self, tenant: str, tokens: int) -> bool:
-        """Asked once for each new request."""
+    def note_asked(self, tenant: str, tokens: int) -> bool:
+        """Told of each new request. True if its tenant is over its share, so that it may be held back."""
         self._asked_tokens[tenant] += tokens
         self._asked += 1
-        return tenant in self._odds and self._rng.random() < self._odds[tenant]
+        return tenant in self._odds
 
-    def note_refused(self) -> None:
-        """Of a request that was not held back."""
+    def holds_back(self, tenant: str, cold_tokens: int) -> bool:
+        """A tenant's costliest go first. To refuse a cached follow-up frees little, and it comes back cold."""
+        mean = self._mean_cold_tokens.get(tenant, cold_tokens)
+        mean = self._mean_cold_tokens[tenant] = mean + (cold_tokens - mean) * _MEAN_WEIGHT
+        return bool(self._rng.random() < self._odds[tenant] ** (mean / cold_tokens))
+
+    def note_refused(self, *, is_stranded: bool) -> None:
+        """A stranded request is an ordinary one that found no room."""
         self._refused += 1
+        self._stranded += is_stranded
 
     def review(self) -> None:
         """Called each second."""
-        ordinary = 1 - self._held_back
-        if self._refused > max(_SHORT * self._asked, 1):
-            ordinary = max(
-                ordinary - self._refused / max(self._asked, self._refused), ordinary * _HARDEST_CUT
-            )
-        elif self._refused <= _SHORT * self._asked * ordinary:
+        ordinary, asked = 1 - self._held_back, max(self._asked, self._refused, 1)
+        self._served = _MEMORY * self._served + (1 - _MEMORY) * (served := 1 - self._refused / asked)
+        if self._stranded > max(_SHORT * asked * ordinary, 0 if self._held_back else 1):
+            ordinary = max(ordinary - self._stranded / asked, ordinary * _HARDEST_CUT)
+        else:
             ordinary = min(ordinary * _EASING, 1.0)
-        self._held_back = min(1 - ordinary, _MOST_HELD_BACK)
-        is_contested = self._held_back > _SHORT / 2 and len(self._asked_tokens) > 1
-        self._odds = self._off_the_top() if is_contested else {}
+        self._held_back = min(1 - max(ordinary, _LEAST_ORDINARY * served**2), _MOST_HELD_BACK)
+        self._odds = self._off_the_top() if self._held_back and len(self._asked_tokens) > 1 else {}
         self._asked_tokens = defaultdict(
             float, {t: n * _MEMORY for t, n in self._asked_tokens.items() if n > 1}
         )
-        self._asked = self._refused = 0
+        self._asked = self._refused = self._stranded = 0
 
     def _off_the_top(self) -> dict[str, float]:
-        """Deals out what is not held back, by weight, from the smallest tenant up. Gives what each is short by."""
+        """Deals out what is not held back, by weight, from the smallest tenant up. Gives what each is short by.
+
+        One that asks for less than its share of what is being served is never short.
+        """
         asked = self._asked_tokens
         weights = {tenant: self._weights.get(tenant, 1.0) for tenant in asked}
         left_tokens, left_weight = sum(asked.values()) * (1 - self._held_back), sum(weights.values())
+        served_for_each_weight = sum(asked.values()) * self._served / left_weight
         odds = {}
         for tenant in sorted(asked, key=lambda tenant: asked[tenant] / weights[tenant]):
-            share_tokens = min(asked[tenant], left_tokens * weights[tenant] / left_weight)
-            odds[tenant] = 1 - share_tokens / asked[tenant]
+            share_tokens = max(left_tokens, 0.0) * weights[tenant] / left_weight
+            if asked[tenant] > max(share_tokens, served_for_each_weight * weights[tenant]):
+                odds[tenant] = 1 - share_tokens / asked[tenant]
+            else:
+                share_tokens = asked[tenant]
             left_tokens -= share_tokens
             left_weight -= weights[tenant]
         return odds

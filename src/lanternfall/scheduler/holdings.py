@@ -6,7 +6,6 @@ from lanternfall.scheduler.view import FleetView, PodView, RegionView
 
 WORTH_FETCHING_BLOCKS = 2
 _MOST_HOLDERS = 3
-_COMMON_HOLDERS = 3  # A prefix on this many pods of a region is taken to be on all of them.
 
 
 class Holdings:
@@ -22,10 +21,6 @@ class Holdings:
 
     def deepest_blocks(self, region: RegionView) -> int:
         return self.blocks[self.by_region[region][0]] if region in self.by_region else 0
-
-    def common_blocks(self, region: RegionView) -> int:
-        holders = self.by_region.get(region, ())
-        return self.blocks[holders[_COMMON_HOLDERS - 1]] if len(holders) >= _COMMON_HOLDERS else 0
 
     def best_from(self, home: RegionView) -> list[PodView]:
         """The deepest holders. One abroad counts only if it has clearly more than any at home."""

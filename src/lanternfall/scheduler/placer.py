@@ -4,13 +4,14 @@ Failover is just another attempt, on the prompt plus what was delivered. An acce
 it keeps trying until its deadline.
 """
 
-from lanternfall.model.blocks import HASH_BYTES, TOKEN_BYTES, PrefixHasher, reusable_blocks
+from lanternfall.model.blocks import BLOCK_TOKENS, HASH_BYTES, TOKEN_BYTES, PrefixHasher, reusable_blocks
 from lanternfall.model.cost import DELIVERY_INTERVAL_S, TOKEN_INTERVAL_S
 from lanternfall.model.messages.serving import Attach, Cancel, Declined, Granted, Move, Shortage, Urgency
 from lanternfall.model.node import Node
 from lanternfall.model.request import Refusal
 from lanternfall.native.extremes import max, min
 from lanternfall.scheduler.fairness import Fairness
+from lanternfall.scheduler.holdings import Holdings
 from lanternfall.scheduler.offers import offer_for, placement_of
 from lanternfall.scheduler.options import FIRST_STEP_S
 from lanternfall.scheduler.outlet import Outlet
@@ -44,6 +45,17 @@ class Placer:
         self.lag_s = 0.0  # The longest that this process has lately kept an event waiting.
         self.had_pods_s = node.port.now_s()  # When it last knew of a pod in service, or else when it started.
         node.handlers |= {Granted: self._on_granted, Declined: self._on_declined, Move: self._on_move}
+
+    def admit(self, stream: Stream) -> None:
+        """Places a new request."""
+        request = stream.request
+        tokens = len(request.tokens) // TOKEN_BYTES
+        if self.fairness.note_asked(request.tenant, tokens):
+            hashes = request.hashes[: reusable_blocks(tokens) * HASH_BYTES]
+            cached_blocks = max(Holdings(self._view, hashes).blocks.values(), default=0)
+            cold_tokens = max(tokens - cached_blocks * BLOCK_TOKENS, 1)
+            stream.held_back = self.fairness.holds_back(request.tenant, cold_tokens)
+        self.place(stream)
 
     def place(self, stream: Stream) -> None:
         if not self._outlet.holds(stream) or stream.trial or stream.live:
@@ -228,12 +240,12 @@ class Placer:
             stream.avoid.clear()
             self.place(stream)
         else:
-            self.planner.note_no_room()
             if not stream.held_back:
-                self.fairness.note_refused()
-            self.refuse(stream)
+                self.planner.note_no_room()
+            self.refuse(stream, is_stranded=not stream.held_back)
 
-    def refuse(self, stream: Stream) -> None:
+    def refuse(self, stream: Stream, *, is_stranded: bool = False) -> None:
+        self.fairness.note_refused(is_stranded=is_stranded)
         self.abandon(stream)
         self._outlet.remove(stream)
         self._tally.refused += 1

@@ -51,7 +51,9 @@ class JointPlanner(Planner):
             return None
         options.sort(key=attrgetter("cost_usd"))
         prefill = options[0].prefill
-        if need.is_first and self._triage.turns_away(need.context_tokens, prefill.work_s, view.occupancy):
+        if need.is_first and self._triage.turns_away(
+            need.context_tokens, prefill.work_s, view.occupancy, view.idle
+        ):
             need.turned_away = True
             return None
         prefill.pod.add_prefill(prefill.work_s)

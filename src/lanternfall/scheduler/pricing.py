@@ -8,7 +8,6 @@ Either half is `None` if it cannot be on time, or needs a transfer that its pods
 from lanternfall.model.blocks import BLOCK_TOKENS, TOKEN_BYTES
 from lanternfall.model.cost import STEP_TARGET_S
 from lanternfall.model.messages.serving import Urgency
-from lanternfall.native.extremes import max
 from lanternfall.scheduler.holdings import WORTH_FETCHING_BLOCKS, Holdings
 from lanternfall.scheduler.options import FIRST_STEP_S, NO_CROSSING, Crossing, Option, PrefillOption, crossing
 from lanternfall.scheduler.plan import Need
@@ -16,7 +15,8 @@ from lanternfall.scheduler.view import FleetView, PodView
 
 _DELAY_PRICE = 0.15  # Lane seconds, for each second that the first token takes.
 # As shares of the time to recompute a token. A second copy pushes out cache that would have been hit.
-_REPLICA_RENT = 0.5  # Kept for a cache lifetime.
+_REPLICA_RENT = 1.0  # Kept for a cache lifetime.
+_FAR_REPLICA_RENT = 0.5  # Less, since recomputing it in this region would make a copy too.
 _TRANSIT_RENT = 0.15  # Held while one reply is decoded.
 
 _QUEUE_JUMPED = 0.7  # Pods order by slack, so a request in a hurry passes about this share of a queue.
@@ -46,13 +46,13 @@ class Pricing:
         fetch, usd = NO_CROSSING, 0.0
         if source and held.blocks[source] - own_blocks >= WORTH_FETCHING_BLOCKS and _can_move(source, pod):
             cached_blocks = held.blocks[source]
-            fetched_blocks = max(cached_blocks - max(own_blocks, held.common_blocks(pod.region)), 0)
+            fetched_blocks = cached_blocks - own_blocks
             usd = fetched_blocks * self._block_usd * _REPLICA_RENT
             if source.region is not pod.region:
                 far_fetch = crossing(self._view, source, pod, fetched_blocks * BLOCK_TOKENS, need.budget_s)
                 if far_fetch is None:
                     return None
-                fetch = far_fetch
+                fetch, usd = far_fetch, fetched_blocks * self._block_usd * _FAR_REPLICA_RENT
         elif source and source.region is not pod.region:
             return None
         else:

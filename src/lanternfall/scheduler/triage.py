@@ -15,11 +15,13 @@ from collections import deque
 from lanternfall.model.cost import PROMPT_BAND_TOKENS
 from lanternfall.native.extremes import max, min
 
-_SATURATED_OCCUPANCY = 1.3
-_BAND_SHARE, _OVERALL_SHARE = 0.035, 0.008  # The most that is refused in this way while nothing else is.
+# Saturated means any two of three. A large fleet has queues while lanes are still idle, one full of long
+# prompts has no room and yet short queues, and lanes may be idle where no request can reach them.
+_SATURATED_OCCUPANCY, _SATURATED_IDLE, _SATURATED_NO_ROOM = 1.3, 0.025, 0.001
+_BAND_SHARE, _OVERALL_SHARE = 0.04, 0.009  # The most that is refused in this way while nothing else is.
 _MOST_SAVED = 4.0  # Refusals, in a budget that has not been spent.
 _COSTLY = 5.0  # Times the mean. Refusing anything cheaper would cost about as many requests as it saved.
-_OVERLOAD_GAIN, _MOST_OVERLOAD = 3.0, 0.7  # The further share, for each share that finds no room.
+_OVERLOAD_GAIN, _MOST_OVERLOAD = 8.0, 0.8  # The further share, for each share that finds no room.
 _MEMORY = 400  # Requests.
 
 
@@ -34,7 +36,7 @@ class Triage:
     def note_no_room(self) -> None:
         self._no_room += 1 / _MEMORY
 
-    def turns_away(self, prompt_tokens: int, prefill_s: float, occupancy: float) -> bool:
+    def turns_away(self, prompt_tokens: int, prefill_s: float, occupancy: float, idle: float) -> bool:
         """Asked once for each request, about its best plan."""
         self._no_room *= 1 - 1 / _MEMORY
         self._mean_s += (prefill_s - self._mean_s) / _MEMORY
@@ -44,8 +46,9 @@ class Triage:
         recent_s.append(prefill_s)
         self._band_budgets[band] = min(self._band_budgets[band] + _BAND_SHARE + overload, _MOST_SAVED)
         self._budget = min(self._budget + _OVERALL_SHARE + overload, _MOST_SAVED)
+        signs = occupancy > _SATURATED_OCCUPANCY, idle < _SATURATED_IDLE, self._no_room > _SATURATED_NO_ROOM
         if (
-            occupancy <= _SATURATED_OCCUPANCY
+            sum(signs) < 2
             or prefill_s <= self._mean_s * (1.0 if overload else _COSTLY)
             or min(self._budget, self._band_budgets[band]) < 1
             or sum([other_s > prefill_s for other_s in recent_s]) > (_BAND_SHARE + overload) * len(recent_s)

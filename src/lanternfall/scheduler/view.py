@@ -21,7 +21,7 @@ from lanternfall.scheduler.directory import Directory
 _FREE_OCCUPANCY = 0.55  # Below this nobody waits, so there is nothing to price.
 _FREE_REGION_OCCUPANCY = 0.7  # Higher, or noise alone would send requests abroad.
 _REGION_SLOPE = 2.0
-_POD_SLOPE = 1.5
+_POD_SLOPE = 0.7  # Steeper, a pod's passing queue outbids the cache that it holds.
 _QUEUE_SCALE_S = 0.5  # A queue this long on every lane weighs as much as every lane being busy.
 # A pod's queue stops growing once it declines, so the queue alone cannot tell full from overrun.
 _TURNED_AWAY_WEIGHT = 10.0
@@ -39,6 +39,7 @@ class RegionView:
     light_pods: list["PodView"] = field(default_factory=list)  # The least occupied third.
     light_decoders: list["PodView"] = field(default_factory=list)
     occupancy: float = 0.0
+    idle: float = 1.0  # The share of its lanes with nothing to do.
     congestion: float = 1.0
     price_factor: float = 1.0  # From the controller.
     usd_per_lane_s: float = 0.0  # A typical pod's here, all factors included.
@@ -114,6 +115,7 @@ class FleetView:
         self.pods: dict[str, PodView] = {}
         self.by_number: dict[int, PodView] = {}
         self.delay_factor = 1.0
+        self.occupancy, self.idle = 0.0, 1.0  # Of the whole fleet, as far as it can be reached.
         profile = fleet.default_profile
         pod_blocks = profile.memory_bytes / profile.kv_bytes_per_token / BLOCK_TOKENS
         pods = max(region.pods for region in fleet.regions)
@@ -148,6 +150,7 @@ class FleetView:
         region.light_pods = _lightest(usable, "occupancy")
         region.light_decoders = _lightest(decoders, "decode_usd_per_s")
         if not usable:
+            self._weigh_regions()
             return
         occupancy = sum([min(pod.occupancy, _MOST_OCCUPANCY) for pod in usable]) / len(usable)
         if decoders:  # A region whose decode lanes are full is full, however idle its prefill pods.
@@ -155,16 +158,19 @@ class FleetView:
                 occupancy, 3 * sum([min(pod.decode_fill, 1.0) for pod in decoders]) / len(decoders) - 1.8
             )
         region.occupancy += _SMOOTHING * (occupancy - region.occupancy)
+        idle = sum([1 - pod.occupancy for pod in usable if pod.occupancy < 1]) / len(usable)
+        region.idle += _SMOOTHING * (idle - region.idle)
         region.congestion = 1 + _REGION_SLOPE * max(region.occupancy - _FREE_REGION_OCCUPANCY, 0.0)
         region.usd_per_lane_s = usable[0].base_usd_per_lane_s * region.congestion
         for index, pod in enumerate([pod for pod in usable if not pod.load.decodes]):
             pod.partner = decoders[index % len(decoders)] if decoders else None
+        self._weigh_regions()
 
-    @property
-    def occupancy(self) -> float:
-        """Of the whole fleet, as far as it can be reached."""
-        pods = sum([len(region.pods) for region in self.regions.values()])
-        return sum([region.occupancy * len(region.pods) for region in self.regions.values()]) / max(pods, 1)
+    def _weigh_regions(self) -> None:
+        regions = self.regions.values()
+        pods = max(sum([len(region.pods) for region in regions]), 1)
+        self.occupancy = sum([region.occupancy * len(region.pods) for region in regions]) / pods
+        self.idle = sum([region.idle * len(region.pods) for region in regions]) / pods
 
     def set_prices(self, factors: dict[str, float], delay_factor: float) -> None:
         self.delay_factor = min(max(delay_factor, 0.1), 100.0)
