@@ -22,7 +22,7 @@ from lanternfall.bench.report import write_file
 
 Kept = TypeVar("Kept", Bound, Probe)
 
-_FIRST_SHARE_OF_BOUND = 0.75
+_FIRST_SHARE_OF_BOUND = 0.63
 
 
 class Entry(Struct):
