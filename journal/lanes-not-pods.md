@@ -39,3 +39,15 @@ baseline beating us by four points of hit ratio to show it.
 **The part of a lane.** Decode needs, say, 7.3 lanes, and rounding up wastes the rest of the eighth. Lanes now take 7
 while recent steps are ahead of the target pace and 8 while they are behind. At 0.96 load on 24 pods, idle lane time
 fell from 2.9% to 1.6% (simulated, one run each).
+
+**Later: one prefill pod in twenty.** On 24 warm pods at 1,237 requests a second, a quarter of prefill pods hit 55.6% with 0.5% of
+lanes idle, and none hit 56.8% with 1.6% idle (simulated, one run each). That is about 2% of goodput, twice what we had found on
+one region, so the target fleet now has four prefill pods in each region of eighty, and none at a tenth of the size. The price is
+that fewer contexts have a second copy when a pod is lost.
+
+**Not built: slower steps for streams that are ahead.** A first token usually beats its limit by a second, and spending that on
+60 ms steps would pay the fixed cost less often. On paper it saves 5% of decode, so 1.5% of lane time, less the memory that is held
+longer. It would also leave every stream at the edge of being late.
+
+**Longer iterations** cut prefill's fixed cost from 4.2% of its time to 3.7%, for 0.1 point of good requests at the limit. They
+make a recovery wait up to twice as long for a lane, so they were left.

@@ -45,3 +45,24 @@ hit 38.7% against the colocated baseline's 39.7%. Every pod holds the trace's fi
 mostly abroad, were candidates for every request, and won whenever they looked a little idler. A holder abroad now counts
 only if it has more than any at home, and a region's price starts to rise later. Forwarding fell to 1%, hits rose to
 39.7%, and the median first token fell from 338 ms to 290 ms.
+
+## Copies, again
+
+All of the above was tuned with four to eight pods in a region. With sixteen, only 90% of kept blocks were unique, against 95%. A prefix
+known on three pods of a region was taken to be on all, and so was copied for no rent. That is true of a region of four. Simulated:
+
+| | Unique in their region | Good |
+|---|--:|--:|
+| 120 pods, cold, 15 s after 15: three holders mean all | 91.7% | 99.84% |
+| No such rule | 94.2% | 99.89% |
+| 24 pods, warm, 1,279 a second: rent 0.5, a pod's price rises by 1.5 with its occupancy | 96.3% | 98.85% |
+| Rent 0.9, and 0.3 in transit | 97.1% | 99.19% |
+| Rent 0.5, the price rises by 0.7 | 97.1% | 99.18% |
+
+We took a rent of 1 and a slope of 0.7. Going on to 2.5, or to 0.3, removed a few more copies and served nobody more. The first
+warning above, that rent over 1 would cause recomputing, was wrong: within a region the planner offers no such plan. A copy
+fetched from another region keeps the old rent, because there it does compete with recomputing.
+
+**Tried and left out,** on `long-documents` just after a cold start, where a fifth of kept blocks are copies in other regions:
+adding the holder's neighbours as candidates, announcing long prefills in progress everywhere, and waiting for a busy holder rather
+than recomputing. None moved good requests by more than the difference between two seeds.

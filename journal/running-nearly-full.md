@@ -60,3 +60,35 @@ against 75.9%), `peak` at its limit is unchanged (99.1% both), and `tool-loops` 
 **The return from an overload** (`surge`, 24 pods, seed 11, with the factor at 8). For 50 s about 1,800 requests a second came, 1.5 times
 goodput, and 1,565–1,648 a second were good: more than goodput, since the costly ones were refused. In the three ten-second spans after it
 ended, 95.3%, 99.1% and 99.7% were good. No accepted stream failed.
+
+## Refusing too early in a large fleet
+
+Live at full size, triage spent nearly its whole budget while 6–8% of lanes stood idle. The simulator showed it once it had the size:
+on 96 pods it refused 0.7% with 2.8% idle, and with 32 schedulers a region 0.27% with 7.8% idle. Mean occupancy counts queues, and many
+schedulers with stale views make queues at some pods while others rest. Saturation is now any two of three signs: queues, under
+2.5% of lanes idle, and requests finding no room. The budget rose from 0.8% to 0.9%, and from 3.5% to 4% of a band; at 1,279 a second on 24 pods a budget of
+0.95% made 99.09% good against 98.85%, because each long refusal replaces several short ones.
+
+## The trap was our own fairness
+
+After a cold start on `tool-loops` we refused for 130 s, and `llm-d` for 90. Good requests from 60 s to 80 s (12 pods, seed 1), and
+on `long-documents` from 100 s to 140 s:
+
+| | `tool-loops` | `long-documents` |
+|---|--:|--:|
+| As it was | 49% | 90–92% |
+| `llm-d` | 90% | 96% |
+| Triage's budget grows faster | 48% | |
+| Pods count a long prefill's wait several times over | 89–95% | 97–98% |
+| The same, but only during an overload | 48–51% | 90% |
+| Fairness holds back a tenant's costliest first | 72% | 98% |
+| Fairness switched off | 95% | 98.6% |
+| **Fairness holds back no more than the overload calls for** | 95% | 99.2% |
+
+**Wrong guess.** I blamed long prefills for using up their slack and shutting short ones out. Making pods wary of them worked, and
+nearly went in, though it cost the synthetic trace a point (98.75% against 99.82%). It was only when it did *nothing* once tied to triage's
+measure of overload that I asked who was doing the refusing. Fairness had marked up to 95% of all traffic as "only where in nobody's
+way", at random, and was letting go at 3% a second. Marked requests bypass triage, and long ones can wait for a free lane while short ones cannot.
+So cheap follow-ups were refused and came back cold. The wariness is gone. Fairness now has a floor tied to the share being served, picks by
+cost, and never marks a tenant who asks for less than its share of that. A small tenant beside a flood is served 97% of the time, over 20
+phases of the same story, against 80% before. The baselines share this code.
