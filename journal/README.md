@@ -53,6 +53,7 @@ describes the code as it was when it was written. [The docs](../docs/README.md) 
 - [full-size-live](full-size-live.md): the full fleet as real processes, on 48 machines.
 - [baseline](baseline.md): the commit that later versions are timed against.
 - [checking-every-token-cheaply](checking-every-token-cheaply.md): comparing every token without drowning the measurement.
+- [simulator-speed](simulator-speed.md): twice the speed in half the memory, and why not more.
 - [the-fault-campaign](the-fault-campaign.md): random faults on small, odd fleets, and what they found.
 - [a-suite-for-two-cores](a-suite-for-two-cores.md): running the live tests side by side, and what made them flaky.
 - [audit-first](audit-first.md): the promises, checked from outside.
