@@ -13,7 +13,9 @@ from lanternfall.model.token_rows import ROW_BYTES, starts_a_reply
 Table = dict[str, bytes]  # Rows by sender, so that no stream is likely to have two.
 
 _GATHER_S = 0.006
-_MOST_WAIT_S = 0.025  # Then tokens go before all else, so no flood of requests can hold them back.
+# Then tokens go before all else, so no flood of requests can hold them back. Any shorter, and the writing of a
+# few large frames would itself take this long, and end in one stall.
+_MOST_WAIT_S = 0.15
 
 
 class Inflow:
