@@ -11,6 +11,7 @@ from lanternfall.bench.policies.baselines import RULES, rule_of
 from lanternfall.bench.policies.bloom import BloomDirectory, filter_of
 from lanternfall.bench.policies.directories import DIRECTORY_POLICIES
 from lanternfall.bench.policies.exact_index import ExactIndex
+from lanternfall.bench.policies.omissions import OMISSIONS
 from lanternfall.bench.policies.rules import Candidate
 from lanternfall.bench.policies.stock_pods import FirstCome
 from lanternfall.bench.simulated.run import simulate
@@ -24,7 +25,14 @@ GENTLE = Options(load=0.1, warmup_s=5, seconds=10, seed=1)
 
 
 @pytest.mark.parametrize(
-    "policy", [*RULES, "dynamo,prefill_share=0.6,local_tokens=2048", "placement-first", *DIRECTORY_POLICIES]
+    "policy",
+    [
+        *RULES,
+        "dynamo,prefill_share=0.6,local_tokens=2048",
+        "placement-first",
+        *OMISSIONS,
+        *DIRECTORY_POLICIES,
+    ],
 )
 def test_a_gentle_load_is_served_exactly_and_with_hits(policy):
     result = simulate(replace(GENTLE, policy=policy))
@@ -47,6 +55,13 @@ def test_only_pods_that_confirm_a_hit_never_start_on_one_that_is_gone(tmp_path):
     stale = replace(GENTLE, workload="stale-directory", events=str(events))
     assert simulate(replace(stale, policy="trust-directory")).gone_hits > 10
     assert simulate(stale).gone_hits == 0
+
+
+def test_without_triage_an_overload_refuses_more_requests_and_shorter_ones():
+    overload = Options(load=1.2, warmup_s=5, seconds=5, seed=1)
+    ours, without = simulate(overload), simulate(replace(overload, policy="no-triage"))
+    assert without.refused > ours.refused
+    assert without.good_by_band["under 2k"] < ours.good_by_band["under 2k"]
 
 
 def candidates(*hits_and_requests):

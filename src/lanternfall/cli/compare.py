@@ -38,6 +38,7 @@ def compare(
     seconds: Annotated[float, typer.Option(help="Of each workload's run, after the warm-up.")] = 60,
     warmup_s: Annotated[float, typer.Option("--warmup", help="Caches need about 150 s.")] = 150,
     reusable: o.Reusable = 0.7,
+    events: o.Events = None,
     out: Annotated[
         Path, typer.Option(help="For the report, and every run. Runs found here are reused.")
     ] = Path("results/compare"),
@@ -57,12 +58,18 @@ def compare(
     policies = list(dict.fromkeys(policies or ["lanternfall", "placement-first", *RULES]))
     cases = [
         Options(
-            fleet=fleet, scale=scale, workload=name, seconds=seconds, warmup_s=warmup_s, reusable=reusable
+            fleet=fleet,
+            scale=scale,
+            workload=name,
+            seconds=seconds,
+            warmup_s=warmup_s,
+            reusable=reusable,
+            events=events,
         )
         for fleet in fleets or ["lanternfall"]
         for name in workloads or ([] if traces else ["peak"])
     ]
-    cases += [Options(fleet=trace_fleet, trace=trace) for trace in traces or []]
+    cases += [Options(fleet=trace_fleet, trace=trace, events=events) for trace in traces or []]
     for case in cases:  # So that a mistake is reported once, before anything starts.
         prepare(case)
     for policy in [*policies, *(again or [])]:

@@ -27,11 +27,12 @@ _MOST_FILL = {Urgency.RECOVERY: 1e9, Urgency.MOVE: 1.0, Urgency.NEW: 0.97, Urgen
 
 class JointPlanner(Planner):
     pricing_kind = Pricing
+    triage_kind = Triage
 
     def __init__(self, view: FleetView, rng: Random) -> None:
         super().__init__(view, rng)
         self.pricing = self.pricing_kind(view)
-        self._triage = Triage()
+        self._triage = self.triage_kind()
 
     def plan(self, need: Need) -> Plan | None:
         view, held = self.view, Holdings(self.view, need.hashes)

@@ -2,7 +2,7 @@
 
 published routers   `baselines` names them: a rule from `rules`, inside a `router`, on `stock_pods`
 other directories   `directories` names them: `exact_index`, `bloom`, `homes`, and those of `staleness`
-one idea left out   `placement_first` and `transfers`
+one idea left out   `omissions`, `placement_first` and `transfers`
 planted bugs        `breakages` and `spoiled_cache`, which show that the checkers can fail
 stagings            `crowding` and `staleness` add to any policy what one workload needs
 """
@@ -13,6 +13,7 @@ from lanternfall.bench.policies.baselines import RULES, cores_of, rule_of
 from lanternfall.bench.policies.breakages import BREAKAGES
 from lanternfall.bench.policies.crowding import with_crowding
 from lanternfall.bench.policies.directories import DIRECTORY_POLICIES
+from lanternfall.bench.policies.omissions import OMISSIONS
 from lanternfall.bench.policies.placement_first import PlacementFirst
 from lanternfall.bench.policies.spoiled_cache import SPOILED_CACHE_POLICIES
 from lanternfall.bench.policies.staleness import with_lag
@@ -27,6 +28,7 @@ POLICIES: dict[str, Cores] = {
     "lanternfall": Cores(),
     **{name: cores_of(rule) for name, rule in RULES.items()},
     "placement-first": Cores(scheduler=partial(Scheduler, planner=PlacementFirst)),
+    **OMISSIONS,
     **DIRECTORY_POLICIES,
     **TRANSFER_POLICIES,
     **SPOILED_CACHE_POLICIES,
