@@ -161,6 +161,7 @@ async def read_answer(reader: asyncio.StreamReader) -> bytes:
     else:
         events = await reader.readuntil(b"\r\n0\r\n\r\n")
         assert b"data: [DONE]" in events or b'data: {"error"' in events
+        assert b'"internal_error"' not in events
     return head
 
 
@@ -184,7 +185,7 @@ async def pester(victim: Victim, rng: Random, requests: int, statuses: Counter[i
                     writer.transport.abort()
                     writer = None
             found = [int(status) for status in re.findall(rb"HTTP/1\.1 (\d{3}) ", answer)]
-            assert 500 not in found
+            assert 500 not in found and b'"internal_error"' not in answer
             statuses[found[0] if found else 0] += 1
         except (ConnectionError, RuntimeError):
             assert not sound, data  # A server may reset a connection that goes on after `Connection: close`.

@@ -4,6 +4,7 @@ import socket
 import sys
 import threading
 import time
+from contextlib import suppress
 
 import openai
 import pytest
@@ -207,6 +208,35 @@ async def test_a_slow_reader_is_buffered_as_bare_tokens_and_still_gets_everythin
     assert (await site.run(completion())).ending == "length"
     await slow.until()
     assert (slow.tokens, slow.ending) == (expected([1, 2, 3], 60_000), "length")
+
+
+@pytest.mark.parametrize("stop", [None, "!"])
+async def test_a_token_that_cannot_be_spelled_ends_its_own_stream_and_leaves_no_hole_in_another(rig, stop):
+    """A real engine's vocabulary is often padded beyond its tokenizer's."""
+    site = await rig.start(stepping=True)
+    spoiled = await site.open(completion(stop=stop))
+    site.core.jobs[site.core.last].left[6] = TOKENIZER.vocabulary_size
+    bystander = await site.open(completion(stop="!"))
+    while site.core.jobs:
+        with suppress(Exception):  # As the runtime does, for whatever a core's handler raises.
+            site.core.emit(5)
+    await asyncio.gather(spoiled.until(), bystander.until())
+    assert (bystander.tokens, bystander.ending) == (expected([1, 2, 3], 20), "length")
+    assert (spoiled.tokens, spoiled.ending) == (expected([1, 2, 3], 5), "internal_error")
+
+
+async def test_a_write_that_raises_leaves_no_hole_in_any_stream(rig):
+    site = await rig.start(stepping=True)
+    first = await site.open(completion())
+    pen = site.core.last.client.pen
+    second = await site.open(completion())
+    site.core.emit(5)
+    pen.write = lambda chunk: 1 / 0
+    while site.core.jobs:
+        with suppress(Exception):
+            site.core.emit(10)
+    for heard in await asyncio.gather(first.until(), second.until()):
+        assert (heard.tokens, heard.ending) == (expected([1, 2, 3], 5), "internal_error")
 
 
 async def test_a_drain_lets_short_streams_finish_and_sends_long_ones_elsewhere(rig):

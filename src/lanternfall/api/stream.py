@@ -5,11 +5,12 @@ Most tokens never pass through here: while its pen may write, `Streams.deliver` 
 way of a backlog of bare ids, four bytes each. So a slow reader holds up no pod, and still gets its whole reply.
 """
 
+import logging
 import time
 from array import array
 from typing import Protocol
 
-from lanternfall.api.errors import ApiError
+from lanternfall.api.errors import BUG, ApiError
 from lanternfall.api.http import Connection
 from lanternfall.api.ids import Notary, event_stem
 from lanternfall.api.intake import Order
@@ -22,6 +23,8 @@ from lanternfall.model.blocks import TOKEN_BYTES
 from lanternfall.model.request import Placement
 from lanternfall.model.token_rows import FINISH_REASON_OF, GOES_ON, STOPPED
 from lanternfall.native.events import Pen
+
+log = logging.getLogger(__name__)
 
 _EVENT_TOKENS = 512  # More than a stop string can span, so its text is all in the last event.
 
@@ -108,25 +111,21 @@ class Stream:
         else:
             self.connection.refuse(error, self.order.ticket.id)
 
+    def fail_for_a_bug(self) -> None:
+        """After an exception. The core never delivers a token twice, so to carry on would leave a hole."""
+        log.exception("a reply could not be written", extra={"request": self.order.ticket.id})
+        if not self.closed:
+            self.fail(BUG)
+        elif self.connection.responder is self:
+            self.connection.transport.abort()
+
     def on_flow(self) -> None:
         if self.closed or not self.accepted:
             return
-        connection = self.connection
-        if not self.order.streamed:
-            if self.end:
-                self._answer_whole()
-            return
-        while len(self._backlog) >= 2 * _EVENT_TOKENS and not connection.congested:
-            count = self._characters.whole(self._backlog[:_EVENT_TOKENS])
-            connection.send(self._event(count or _EVENT_TOKENS, GOES_ON))
-        if not connection.congested:
-            if self.end:
-                self._finish_events()
-            elif count := self._characters.whole(self._backlog):
-                connection.send(self._event(count, GOES_ON))
-        is_held_up = connection.congested or self._matcher or self._backlog
-        is_direct = self.first_token_s and connection.chunked and not (is_held_up or self.end)
-        self.pen.write = connection.transport.write if is_direct else None
+        try:
+            self._write_backlog()
+        except Exception:
+            self.fail_for_a_bug()
 
     def on_disconnect(self) -> None:
         self._owner.withdraw(self)
@@ -150,6 +149,24 @@ class Stream:
             placement=placement,
             inherited=self._outline if event == "resumed" else None,
         )
+
+    def _write_backlog(self) -> None:
+        connection = self.connection
+        if not self.order.streamed:
+            if self.end:
+                self._answer_whole()
+            return
+        while len(self._backlog) >= 2 * _EVENT_TOKENS and not connection.congested:
+            count = self._characters.whole(self._backlog[:_EVENT_TOKENS])
+            connection.send(self._event(count or _EVENT_TOKENS, GOES_ON))
+        if not connection.congested:
+            if self.end:
+                self._finish_events()
+            elif count := self._characters.whole(self._backlog):
+                connection.send(self._event(count, GOES_ON))
+        is_held_up = connection.congested or self._matcher or self._backlog
+        is_direct = self.first_token_s and connection.chunked and not (is_held_up or self.end)
+        self.pen.write = connection.transport.write if is_direct else None
 
     def _finish_events(self) -> None:
         reason = FINISH_REASON_OF[self.end]

@@ -19,7 +19,7 @@ from lanternfall.api.stream import Stream
 from lanternfall.api.tokenizer import Tokenizer
 from lanternfall.api.witness.core import Witness
 from lanternfall.model.request import Desk, Ending, Placement, Refusal, Request, Shelved
-from lanternfall.model.token_rows import AT_LENGTH, STOPPED, Rows
+from lanternfall.model.token_rows import AT_LENGTH, SLOT, STOPPED, Rows
 from lanternfall.native.events import Pen, write_rows
 
 ROWS_AT_ONCE = 32  # Half a millisecond of writes. A first token may wait that long at each of its hops.
@@ -139,7 +139,12 @@ class Streams:
 
     def deliver(self, rows: Rows) -> None:
         now_s = time.monotonic()
-        count, unwritten = write_rows(self._pens, rows, self._texts, now_s)
+        try:
+            count, unwritten = write_rows(self._pens, rows, self._texts, now_s)
+        except Exception:  # Which of the rows were written is not known.
+            for spoiled in filter(None, map(self._slots.get, rows[:, SLOT].tolist())):
+                spoiled.fail_for_a_bug()
+            return
         self._metrics.deliveries += len(rows)
         self._metrics.generation_tokens += count
         for index in unwritten:
@@ -147,7 +152,10 @@ class Streams:
             if stream := self._slots.get(slot):
                 if not stream.first_token_s:
                     self._first_token(stream, now_s)
-                stream.take(tokens[:count], end)
+                try:
+                    stream.take(tokens[:count], end)
+                except Exception:  # The other streams must still get their rows.
+                    stream.fail_for_a_bug()
 
     def ended(self, request: Request, ending: Ending) -> None:
         if not (stream := request.client):
