@@ -66,6 +66,7 @@ SPOILED_ATTEMPTS = {
     "shortage after the 200": (streams.refuses_at_the_door, 1, {"error": {"code": "no_capacity"}}),
     "no Retry-After": (streams.refuses_at_the_door, 0, {"status": 429}),
     "a refused resume": (streams.resumes_anywhere, 1, {"status": 429}),
+    "a resume put off with no Retry-After": (streams.resumes_anywhere, 1, {"status": 503}),
     "a resume under a new id": (streams.resumes_anywhere, 1, {"request_id": "other"}),
     "out of time with time to spare": (streams.fails_over, 1, {"done": False, "error": DEADLINE}),
     "tokens after an error": (streams.stays_ended, 0, {"error": DEADLINE}),

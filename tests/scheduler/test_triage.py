@@ -35,11 +35,11 @@ def test_idle_lanes_that_requests_cannot_use_do_not_count_as_room():
 
 def test_a_full_fleet_turns_away_only_the_coldest_long_prompts_and_never_starves_them():
     refused = turned_away(occupancy=2.0)
-    assert 0.01 * 4000 < len(refused) <= 0.04 * 4000
+    assert 0.015 * 4000 < len(refused) <= 0.04 * 4000
     assert all(tokens == 30_000 and cold_tokens > 20_000 for tokens, cold_tokens in refused)
 
 
 def test_when_requests_find_no_room_anyway_more_of_the_coldest_are_turned_away():
     refused = turned_away(occupancy=2.0, no_room_share=0.1)
-    assert 0.15 * 4000 < len(refused) < 0.6 * 4000
+    assert 0.35 * 4000 < len(refused) < 0.6 * 4000
     assert all(tokens == 30_000 for tokens, _ in refused)

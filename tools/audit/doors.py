@@ -132,9 +132,10 @@ async def until_closed(port: int, data: bytes) -> bytes | None:
 
 
 def listeners(site: Site) -> list[tuple[str, int]]:
-    """Those of the nodes and their supervisor."""
+    """Those of the nodes, their own children and their supervisor."""
     nodes = [psutil.Process(node["pid"]) for node in site.nodes() if node["pid"]]
-    processes = [*nodes, psutil.Process(nodes[0].ppid())]
+    children = [child for node in nodes for child in node.children(recursive=True)]
+    processes = [*nodes, *children, psutil.Process(nodes[0].ppid())]
     sockets = [each for process in processes for each in process.net_connections("tcp")]
     addresses = [each.laddr for each in sockets if each.status == psutil.CONN_LISTEN]
     return sorted({(address[0], address[1]) for address in addresses if address})

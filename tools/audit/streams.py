@@ -108,6 +108,8 @@ def resumes_anywhere(record: Record, exchange: Exchange) -> Iterator[str]:
             yield "a response has no X-Request-Id"
         if made.after and made.status not in (None, 200, 503):
             yield f"a resume got {made.status}: {made.error}"
+        if made.after and made.status == 503 and not made.retry_after:
+            yield "a resume got 503 with no Retry-After"
         if made.after and made.status == 200 and made.request_id != exchange.attempts[0].request_id:
             yield f"it was resumed as {made.request_id}"
         if exchange.body.get("stream") and any((c.tokens or c.text) and not c.id for c in made.chunks):

@@ -82,13 +82,13 @@ def _lingering(stage: Stage) -> list[str]:
     """Pods keep replies for a while, for resumes. Their clocks are put forward rather than waited for.
 
     An offer that lay on a dead link can reach a pod after that jump. Only a reply that such an offer is seen to
-    ask for gets a jump of its own, and no more.
+    ask for, and that is new since the jump, gets a jump of its own, and no more.
     """
     offered: set[tuple[str, str]] = set()
     for host, pod in stage.world.pods():
         pod.handlers[Offer] = partial(_note_offer, offered, host.me.name, pod.handlers[Offer])
-    kept = _kept_after_a_jump(stage)
-    if kept and kept <= offered:
+    before, kept = _kept(stage), _kept_after_a_jump(stage)
+    if kept and kept.keys() <= offered and not kept.items() & before.items():
         kept = _kept_after_a_jump(stage)
     return [f"leaked: {name} keeps replies" for name in sorted({name for name, _ in kept})]
 
@@ -101,12 +101,20 @@ def _note_offer(
     handle(sender, offer)
 
 
-def _kept_after_a_jump(stage: Stage) -> set[tuple[str, str]]:
+def _kept_after_a_jump(stage: Stage) -> dict[tuple[str, str], float]:
     for host, _ in stage.world.pods():
         host.skew_s += _DRAINS_WITHIN_S
     stage.run_for(USAGE_INTERVAL_S)
-    pods = stage.world.pods()
-    return {(host.me.name, request) for host, pod in pods for request in pod.streams.lingering.replies}
+    return _kept(stage)
+
+
+def _kept(stage: Stage) -> dict[tuple[str, str], float]:
+    """By pod and request: until when."""
+    return {
+        (host.me.name, request): until_s
+        for host, pod in stage.world.pods()
+        for request, (until_s, _, _) in pod.streams.lingering.replies.items()
+    }
 
 
 @contextmanager
