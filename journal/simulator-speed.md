@@ -30,7 +30,7 @@ Gains are rough: each is from a pair of short runs.
 | Hash chain, sums, a pod's tick and the directory in C | numpy's cost for each call was most of each | 11%, and 34% in a second pair (with `sieve`) |
 | Huge pages; checking and logging rows in C | Stepping a stream cost about 700 ns a row in C: it was waiting for memory | 11% |
 | A recipe in place of each accepted prompt; the clock and the clients' replies in C | Open prompts were 24 KB each, and fresh pages are dear in a virtual machine | 10%; 625 to 355 MB |
-| Faster `max` and `min`; prefetching replies | 170 calls a request, at 180 ns | 2% |
+| Faster `max` and `min` (taken out again: too little to shadow built-ins for); prefetching replies | 170 calls a request, at 180 ns | 2% |
 | The planner's options as structs | 20 or so are built for a request | 2% |
 
 Four fifths of the time is now the interpreter, spread over about 1,300 calls a request (builtins included). No function has 5%.

@@ -13,8 +13,6 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
-from lanternfall.native.extremes import max
-
 Positive = Annotated[float, Meta(gt=0)]
 NotNegative = Annotated[float, Meta(ge=0)]
 Count = Annotated[int, Meta(ge=1)]

@@ -19,7 +19,6 @@ from lanternfall.model.messages.serving import (
     Shortage,
     Urgency,
 )
-from lanternfall.native.extremes import max, min
 from lanternfall.pod import shares
 from lanternfall.pod.admission import Admission
 from lanternfall.pod.arrivals import Arrivals

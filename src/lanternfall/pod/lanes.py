@@ -14,7 +14,6 @@ from dataclasses import dataclass
 
 from lanternfall.model.cost import STEP_TARGET_S, Profile
 from lanternfall.model.node import Port
-from lanternfall.native.extremes import max, min
 from lanternfall.pod.prefill_queue import Prefill, PrefillQueue
 
 _MIN_RIDE_S = 0.002  # A riding prefill gets at least this much of each step, so that it ends.

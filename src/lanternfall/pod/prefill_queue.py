@@ -10,8 +10,6 @@ from dataclasses import dataclass
 from heapq import heapify, heappop, heappushpop
 from operator import attrgetter
 
-from lanternfall.native.extremes import min
-
 _start_by = attrgetter("start_by_s")
 
 

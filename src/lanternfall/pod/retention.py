@@ -7,7 +7,6 @@ import numpy as np
 
 from lanternfall.model.blocks import BLOCK_TOKENS
 from lanternfall.model.cost import Profile
-from lanternfall.native.extremes import min
 from lanternfall.pod.extent import Extent
 from lanternfall.pod.odds import Odds
 

@@ -11,7 +11,6 @@ from lanternfall.model.blocks import BLOCK_TOKENS, LAYER_GROUPS
 from lanternfall.model.cost import STEP_TARGET_S
 from lanternfall.model.messages.links import MOST_BACKLOG_S, URGENT_S
 from lanternfall.model.request import Transport
-from lanternfall.native.extremes import max
 from lanternfall.scheduler.view import FleetView, PodView
 
 FIRST_STEP_S = 1.5 * STEP_TARGET_S  # A stream waits for the step in progress, then takes one.

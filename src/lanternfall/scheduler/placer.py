@@ -9,7 +9,6 @@ from lanternfall.model.cost import DELIVERY_INTERVAL_S, TOKEN_INTERVAL_S
 from lanternfall.model.messages.serving import Attach, Cancel, Declined, Granted, Move, Shortage, Urgency
 from lanternfall.model.node import Node
 from lanternfall.model.request import Refusal
-from lanternfall.native.extremes import max, min
 from lanternfall.scheduler.fairness import Fairness
 from lanternfall.scheduler.holdings import Holdings
 from lanternfall.scheduler.offers import offer_for, placement_of

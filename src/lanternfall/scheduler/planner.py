@@ -12,7 +12,6 @@ from random import Random
 
 from lanternfall.model.blocks import BLOCK_TOKENS, HASH_BYTES
 from lanternfall.model.messages.serving import Urgency
-from lanternfall.native.extremes import min
 from lanternfall.scheduler.holdings import Holdings
 from lanternfall.scheduler.options import Option, PrefillOption
 from lanternfall.scheduler.plan import Need, Plan, Planner

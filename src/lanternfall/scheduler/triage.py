@@ -13,7 +13,6 @@ from bisect import bisect
 from collections import deque
 
 from lanternfall.model.cost import PROMPT_BAND_TOKENS
-from lanternfall.native.extremes import max, min
 
 # Saturated means any two of three. A large fleet has queues while lanes are still idle, one full of long
 # prompts has no room and yet short queues, and lanes may be idle where no request can reach them.

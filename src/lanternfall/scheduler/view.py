@@ -15,7 +15,6 @@ from lanternfall.model.messages.links import LinkState
 from lanternfall.model.messages.serving import Shortage
 from lanternfall.model.messages.status import Load
 from lanternfall.native.buckets import POD_BITS
-from lanternfall.native.extremes import max, min
 from lanternfall.scheduler.directory import Directory
 
 _FREE_OCCUPANCY = 0.55  # Below this nobody waits, so there is nothing to price.
