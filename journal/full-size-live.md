@@ -30,7 +30,8 @@ limit of the emulator, not of the nodes. Splitting a wire by direction would hal
 itself; 13% is reading and tokenising the request, planning included; planning alone is 5%, and the directory's upkeep 2–3%. A request
 has about 70 deliveries, and the rule that 99% of gaps stay under 250 ms allows few fewer. Sending every 230 ms instead of 200 would save about a
 tenth of the writes, and leave 20 ms for all jitter; we kept the slack. A native loop could save at most the few microseconds of
-Python around each 15 µs write. So the 2.5 ms target is met at a tenth of the size, and missed at full size.
+Python around each 15 µs write. So the 2.5 ms target is met at a tenth of the size, and missed at full size. (We were wrong about the native
+loop: see [a-cheaper-scheduler.md](a-cheaper-scheduler.md).)
 
 ## The promises, on separate machines
 
