@@ -52,6 +52,6 @@ def test_a_first_token_overtakes_the_rest_of_a_large_frame():
 def test_slow_turns_do_not_hold_a_large_frame_back_for_one_turn_a_slice():
     stage = Stage()
     stage.inflow.add("a", frame(1000))
-    stage.time_s += 0.2
+    stage.time_s += 0.155
     stage.turn()
     assert b"".join(table["a"] for table in stage.tables) == frame(1000)

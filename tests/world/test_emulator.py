@@ -57,28 +57,41 @@ class Path:
                 await asyncio.sleep(0.02)
 
 
-async def delivered_gbps(gbps, weight):
+async def note_stalls(stalls_s):
+    while True:
+        due_s = time.monotonic() + 0.005
+        await asyncio.sleep(0.005)
+        if (late_s := time.monotonic() - due_s) > 0.005:
+            stalls_s.append(late_s)
+
+
+async def transfer(gbps, weight):
+    """Two seconds' worth. Returns how long it took, and for how long this process stood still meanwhile."""
+    stalls_s = []
     async with Path(10) as path:
         path.emulator.set_capacity("a", "b", gbps)
         size_bytes = int(2 * gbps * 125e6 / weight)
         payload = bytes(size_bytes)
         _, writer = await path.dial(path.line(weight))
+        watch = asyncio.create_task(note_stalls(stalls_s))
         await asyncio.sleep(0.1)
         started_s = time.monotonic()
         for start in range(0, size_bytes, 1 << 20):
             writer.write(payload[start : start + (1 << 20)])
             await writer.drain()
         await path.until_read(size_bytes)
-        rate_gbps = size_bytes * weight / 125e6 / (path.reads[-1][0] - started_s - 0.04)
+        await asyncio.sleep(0.01)  # So that a last stall is noted.
+        watch.cancel()
         assert path.emulator.readings()[0].carried_bytes == size_bytes * weight
-    return rate_gbps
+    return path.reads[-1][0] - started_s - 0.04, sum(stalls_s)
 
 
 @pytest.mark.parametrize(("gbps", "weight"), [(0.4, 1), (0.4, SHRINK), (2, SHRINK), (20, SHRINK)])
 async def test_a_link_delivers_within_five_percent_of_its_setting(gbps, weight):
-    """A busy machine only slows a transfer, so the fastest of three is the one that shows the emulator."""
-    fastest_gbps = max([await delivered_gbps(gbps, weight) for _ in range(3)])
-    assert fastest_gbps == pytest.approx(gbps, rel=0.05)
+    """A busy machine only slows a transfer. One of three must be right, and the rest late only by their stalls."""
+    transfers = [await transfer(gbps, weight) for _ in range(3)]
+    assert 2 / min(took_s for took_s, _ in transfers) == pytest.approx(1, rel=0.05), transfers
+    assert all(took_s - stalled_s <= 2 / 0.95 for took_s, stalled_s in transfers), transfers
 
 
 async def test_a_forward_takes_a_round_trip_and_stalls_while_the_way_back_is_cut():

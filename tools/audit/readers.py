@@ -20,8 +20,8 @@ from tools.audit.record import Json
 from tools.audit.site import Site, running
 from tools.audit.watch import leftovers
 
-STALL_S = 40  # Long enough to fill the small buffers that `dial` asks for.
-REPLY_TOKENS = 2200
+STALL_S = 80  # Long enough to fill the small buffers that `dial` asks for, and those of TLS.
+REPLY_TOKENS = 4000
 BACKLOG_TOKENS = 50  # An event with this many was kept back.
 OFFER_OF_HTTP2 = "Connection: Upgrade, HTTP2-Settings\r\nUpgrade: h2c\r\nHTTP2-Settings: AAMAAABk\r\n"
 
