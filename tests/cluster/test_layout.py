@@ -24,6 +24,14 @@ def test_each_machine_holds_one_region_and_an_even_share_of_it(machines):
     assert max(sizes) - min(sizes) <= 1 + 40 // machines
 
 
+def test_wires_can_have_machines_of_their_own_on_which_no_later_pod_is_put():
+    plan = lay_out(FLEET, [f"host-{n}" for n in range(27)], count(10_000).__next__, wire_machines=15)
+    assert sorted(wire.machine for wire in plan.wires) == list(range(12, 27))
+    assert {spec.machine for spec in plan.nodes if not spec.far_region} == set(range(12))
+    later = {plan.machine_of_pod(f"new-{n}", region) for n in range(50) for region in FLEET.region_named}
+    assert later == set(range(12))
+
+
 def test_with_few_machines_no_region_is_split_and_stores_stand_apart():
     three = layout(3)
     assert len({(spec.machine, spec.region) for spec in three.nodes}) == len(FLEET.regions)

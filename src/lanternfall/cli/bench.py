@@ -31,6 +31,7 @@ def bench(
     beside_schedulers: Annotated[
         bool, _live("Shard I runs on the cluster's machine I, and loads that machine's schedulers.")
     ] = False,
+    ramp: Annotated[bool, _live("Start at half the rate, and reach all of it late in the warm-up.")] = False,
 ) -> None:
     """Run a workload against real processes over HTTP, check every token, and score it."""
     import asyncio
@@ -52,7 +53,7 @@ def bench(
         running_cluster(options, cluster) if cluster else own_cluster(options, state) as target,
         progress(target.scenario.duration_s, options.measure_from_s) as show,
     ):
-        run = LiveRun(options, target, share, start_at, processes, history, beside_schedulers)
+        run = LiveRun(options, target, share, start_at, processes, history, beside_schedulers, ramp)
         part = asyncio.run(run.run(show))
     _conclude([part], json, {"part": part} if share.of > 1 else {})
 

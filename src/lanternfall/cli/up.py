@@ -35,6 +35,7 @@ def up(
     tls: TlsDirectory = None,
     machines: Annotated[str, Option(metavar="HOST,...", help="Every machine of the cluster.")] = "127.0.0.1",
     machine: Annotated[int, Option(min=0, help="Which of them this is, from 0.")] = 0,
+    wire_machines: Annotated[int, Option(min=0, help="How many of the last run only link emulators.")] = 0,
     base_port: Annotated[
         int | None, Option(min=1, max=65535, help="Count ports from here. 10000 with several machines.")
     ] = None,
@@ -57,8 +58,9 @@ def up(
         chosen = replace(chosen, tokenizer=str(tokenizer.resolve()))
     if not all(re.fullmatch(r"[\w.-]+", host) for host in hosts):
         raise InputError(f"--machines must list host names or IPv4 addresses, not {machines}")
-    if machine >= len(hosts):
-        raise InputError(f"--machine must be below {len(hosts)}, the number of --machines")
+    for name, value in ("--machine", machine), ("--wire-machines", wire_machines):
+        if value >= len(hosts):
+            raise InputError(f"{name} must be below {len(hosts)}, the number of --machines")
     if len(hosts) > 1 and secret_file is None:
         raise InputError("--secret-file is needed with several --machines, and must be the same on each")
 
@@ -78,6 +80,7 @@ def up(
         make_state_directory(state),
         hosts=hosts,
         machine=machine,
+        wire_machines=wire_machines,
         base_port=base_port or (_DEFAULT_BASE_PORT if len(hosts) > 1 else None),
         secret=read_secret(secret_file) if secret_file else None,
         tls=tls_from(tls, hosts) if tls else None,

@@ -41,6 +41,7 @@ def up(
     *,
     hosts: Sequence[str],
     machine: int,
+    wire_machines: int,
     base_port: int | None,
     secret: bytes | None,
     tls: Tls | None,
@@ -58,7 +59,7 @@ def up(
     except (OSError, UnicodeError):
         raise InputError(f"--machines: no host is named {hosts[machine]}") from None
     ports = FreePorts(bind_host_for(hosts[machine])) if base_port is None else CountedPorts(base_port)
-    layout = lay_out(fleet, hosts, ports.take)
+    layout = lay_out(fleet, hosts, ports.take, wire_machines)
     if isinstance(ports, CountedPorts):
         ports.keep_share(machine, len(hosts))
     unfinished_run = _begin_run(state, layout)

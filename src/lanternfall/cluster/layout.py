@@ -46,6 +46,7 @@ class Layout(Struct, frozen=True, dict=True):
     supervisor_ports: tuple[int, ...]
     nodes: tuple[Spec, ...]
     forwards: dict[str, list[Forward]]  # By wire.
+    wire_machines: int = 0  # The last so many hosts run wires and nothing else.
 
     @cached_property
     def stores(self) -> list[Spec]:
@@ -89,7 +90,7 @@ class Layout(Struct, frozen=True, dict=True):
     def machine_of_pod(self, name: str, region: str) -> int:
         if name in self._machine_of:
             return self._machine_of[name]
-        machines = _machines_of(region, self.fleet, len(self.hosts))
+        machines = _machines_of(region, self.fleet, len(self.hosts) - self.wire_machines)
         return machines[zlib.crc32(name.encode()) % len(machines)]
 
     @cached_property
@@ -97,15 +98,20 @@ class Layout(Struct, frozen=True, dict=True):
         return {spec.name: spec.machine for spec in self.nodes}
 
 
-def lay_out(fleet: Fleet, hosts: Sequence[str], next_port: Callable[[], int]) -> Layout:
+def lay_out(
+    fleet: Fleet, hosts: Sequence[str], next_port: Callable[[], int], wire_machines: int = 0
+) -> Layout:
     """Each region has machines of its own if there are enough, and deals its nodes round them."""
     dealt: Counter[str] = Counter()
-    machines_of = {region: _machines_of(region, fleet, len(hosts)) for region in fleet.region_named}
+    first_for_wires = len(hosts) - wire_machines
+    machines_of = {region: _machines_of(region, fleet, first_for_wires) for region in fleet.region_named}
+
+    for_wires = list(range(first_for_wires, len(hosts)))
 
     def place(name: str, role: Role, region: str, far_region: str | None = None) -> Spec:
-        machines = machines_of[region]
-        machine = machines[dealt[region] % len(machines)]
-        dealt[region] += 1
+        machines, hand = (for_wires, "") if far_region and for_wires else (machines_of[region], region)
+        machine = machines[dealt[hand] % len(machines)]
+        dealt[hand] += 1
         route_port = next_port() if role == "store" else 0
         return Spec(name, role, region, machine, next_port(), next_port(), route_port, far_region)
 
@@ -127,7 +133,12 @@ def lay_out(fleet: Fleet, hosts: Sequence[str], next_port: Callable[[], int]) ->
     cores = [place(*node) for node in starting_nodes(fleet)]
     dashboard = place(DASHBOARD_NODE, "world", min(fleet.region_named, key=dealt.__getitem__))
     return Layout(
-        fleet, tuple(hosts), supervisor_ports, (*cores, *stores, world, *wires, dashboard), forwards
+        fleet,
+        tuple(hosts),
+        supervisor_ports,
+        (*cores, *stores, world, *wires, dashboard),
+        forwards,
+        wire_machines,
     )
 
 

@@ -76,9 +76,10 @@ class JointPlanner(Planner):
         cached_blocks = held.deepest_blocks(home)
         cold_tokens = need.context_tokens - cached_blocks * BLOCK_TOKENS
         lane_s = self.view.fleet.default_profile.work_s(cold_tokens, 0) + _USUAL_DECODE_LANE_S
-        regions, gains = [], []
+        regions, gains, toll_usd = [], [], self.pricing.toll_usd(need)
         for region in self.view.regions.values():
             gain = (home.usd_per_lane_s - region.usd_per_lane_s) * lane_s - region.rtt_s * delay_usd_per_s
+            gain -= toll_usd
             if gain > 0 and region.pods and region.rtt_s < need.budget_s:
                 regions.append(region)
                 gains.append(gain * len(region.pods))

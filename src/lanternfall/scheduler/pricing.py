@@ -1,6 +1,7 @@
 """What a plan costs: its prefill first, and then that joined to a decode pod.
 
     lane seconds x their congestion price  +  egress  +  rent on duplicated memory  +  delay x its price
+    +  a toll, if it leaves the client's region
 
 Either half is `None` if it cannot be on time, or needs a transfer that its pods or links cannot make.
 """
@@ -14,6 +15,10 @@ from lanternfall.scheduler.plan import Need
 from lanternfall.scheduler.view import FleetView, PodView
 
 _DELAY_PRICE = 0.15  # Lane seconds, for each second that the first token takes.
+# In a large fleet a far stream has a connection to itself, and five packets a second, so fewer and larger
+# requests should travel. In a small one they share frames, and cost a link next to nothing.
+_TOLL_S = 0.3  # Lane seconds.
+_TOLL_FROM_PODS, _WHOLE_TOLL_PODS = 100, 400
 # As shares of the time to recompute a token. A second copy pushes out cache that would have been hit.
 _REPLICA_RENT = 1.0  # Kept for a cache lifetime.
 _FAR_REPLICA_RENT = 0.5  # Less, since recomputing it in this region would make a copy too.
@@ -31,6 +36,9 @@ class Pricing:
         profile = view.fleet.default_profile
         self._lane_usd_per_s = profile.spot_usd_per_hour / 3600 / profile.lanes
         self._block_usd = profile.work_s(BLOCK_TOKENS, 0) * self._lane_usd_per_s  # To recompute one.
+        pods = sum(region.pods for region in view.fleet.regions)
+        share_of_toll = min(max((pods - _TOLL_FROM_PODS) / (_WHOLE_TOLL_PODS - _TOLL_FROM_PODS), 0.0), 1.0)
+        self._toll_usd = share_of_toll * _TOLL_S * self._lane_usd_per_s
         block_gb = profile.kv_bytes_per_token * BLOCK_TOKENS / 1e9
         egress_usd = [link.egress_usd_per_gb * block_gb for link in view.fleet.links]
         self.links_are_cheap = any(usd < 3 * self._block_usd for usd in egress_usd)
@@ -38,6 +46,10 @@ class Pricing:
     @property
     def delay_usd_per_s(self) -> float:
         return _DELAY_PRICE * self._lane_usd_per_s * self._view.delay_factor
+
+    def toll_usd(self, need: Need) -> float:
+        """For being served in another region. A recovery goes wherever there is room."""
+        return 0.0 if need.urgency is Urgency.RECOVERY else self._toll_usd
 
     def prefill(
         self, need: Need, held: Holdings, pod: PodView, source: PodView | None
@@ -81,6 +93,8 @@ class Pricing:
         decode_usd = share_of_lane * STEP_TARGET_S * need.expected_output_tokens * decode.decode_usd_per_s
         predicted_s = prefill.likely_s + after_s
         usd = prefill.usd + handoff.usd + decode_usd + predicted_s * self.delay_usd_per_s
+        if decode.region is not self._view.home:
+            usd += self.toll_usd(need)
         return Option(usd, predicted_s, prefill, decode, decode_blocks, handoff)
 
     def _handoff(

@@ -47,6 +47,7 @@ class Brief(Struct, kw_only=True):
     nearby: list[str] = []  # and to these schedulers while any of them answers.
     ca_file: str | None = None  # Who signs the schedulers' certificates, if not a public authority.
     history: str | None = None
+    ramp_s: float = 0.0  # Until then some requests are left out: half at first, and fewer and fewer.
 
 
 class Report(Struct):
@@ -79,6 +80,9 @@ class Generator:
         while self._ready or clients.open or ended or not self._composed_all:
             while self._ready and (due_s := start_s + self._ready[0].arrival.at_s) <= monotonic():
                 call = self._ready.popleft()
+                at_s = call.arrival.at_s
+                if at_s < brief.ramp_s and 2 * rng.random() > 1 + at_s / brief.ramp_s:
+                    continue
                 clients.send(call, self._speech.body(call), due_s)
                 record(judge.effort.lag_ms, monotonic() - due_s)
             if monotonic() >= tell_at_s:

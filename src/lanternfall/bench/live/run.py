@@ -31,6 +31,7 @@ from lanternfall.bench.workloads.scenario import Shard
 from lanternfall.model.errors import InputError
 
 _REQUESTS_PER_S_A_PROCESS = 220  # About a third of a core, so that the generator's own queueing stays small.
+_RAMP_SHARE = 0.8  # Of the warm-up.
 _LONGEST_REPORT_BYTES = 2**26
 
 
@@ -43,6 +44,7 @@ class LiveRun:
     processes: int | None = None
     history: Path | None = None
     beside_schedulers: bool = False  # Whether shard N is on the cluster's machine N, and loads only that.
+    ramp: bool = False  # Whether to spare cold caches the full rate, early in the warm-up.
 
     async def run(self, show: ShowProgress) -> Part:
         scenario, measure_from_s = self.target.scenario, self.options.measure_from_s
@@ -102,6 +104,7 @@ class LiveRun:
                 frames=frames,
                 schedulers=schedulers,
                 keys=target.keys,
+                ramp_s=_RAMP_SHARE * self.options.measure_from_s * self.ramp,
                 ca_file=target.cluster.ca_file,
                 history=str(scratch / str(n)) if self.history else None,
             )
