@@ -40,3 +40,41 @@ machines. From outside came a 20 s partition, a power loss, a one-way partition,
 with an empty one. Of 2,889 requests and 1,070 resumes no token was wrong, and the verdict was a pass. It excused three cases under documented
 limits: one request with a short deadline, sent as the one-way partition began, saw no ending; and two replies that completed just
 as their scheduler's machine was destroyed are recorded as failed. 237 requests were never answered, and so never accepted.
+
+## The second time: a collapse, and 480 pods
+
+The first two attempts of the next round, on `37710ec`, never left their warm-up: about half of requests were good, and on the
+worst machine 3%. We stopped both after three minutes. The machines were of another kind, on which the same scale-0.1 run takes 3.3 ms of
+a scheduler where it had taken 2.5.
+
+**Wrong guess.** The median machine was 91% busy, so we added sixteen. That left half of their CPU idle and changed nothing.
+
+**The cause** was one thread on each machine, its network tunnel, at 90–100% on ten of the fifteen machines that had a wire. A quarter of
+requests were served abroad. With 192 schedulers and 400 far pods for each, nearly every far stream has a connection to itself: five frames a
+second, each acknowledged, on two hops. The busiest wire had 27,000 sockets. (Running out of open files had been *capping* this, by accident.)
+A cold start then asks for a quarter more than the lanes can do, so whole prompts were offered to region after region. Once packets were lost,
+streams failed over, which sent more prompts, and it did not recover. We stopped before any result was written, so these runs' promises were not checked.
+
+| Option | Verdict |
+|---|---|
+| Relay far frames through one scheduler of each region | A twentieth of the packets, but one more process that can stall every stream. Not built |
+| Each scheduler uses only some far pods | Fights with going to where the prefix is. Not built |
+| Split a wire over machines | Splits the meter that checks its share. Not built |
+| **Machines for the wires alone** (`--wire-machines`) | A wire no longer takes schedulers and pods down with it |
+| **A ramp in the warm-up** (`--ramp`) | It avoids the cold overload, and does not cure it |
+| **A toll on going abroad** | See below |
+
+The skew of demand needs 15% of the *work* to move, and a few large requests can carry that. Simulated, 24 pods, 1,223 a second:
+
+| Toll, lane seconds | Forwarded | Good | Hits |
+|--:|--:|--:|--:|
+| 0 | 26% | 99.23% | 57.0% |
+| 0.1 | 18% | 99.27% | 56.9% |
+| 0.25 | 13% | 99.34% | 56.7% |
+| 0.6 | 10% | 99.32% | 56.9% |
+
+At the limit, 1,279 a second, 0.25 and 0.5 gave 99.17% and 99.09% against 99.15%. So half of all forwarding had been buying nothing. The toll is 0.3 from
+400 pods up, and nothing below 100, where frames are shared and where we have not measured what it does to following spot prices.
+
+With all three, made together, the wires' tunnels ran at 39–59%. **What remains:** a fleet whose network saturates during an overload can stay
+collapsed. Nothing limits how fast declined and failed-over prompts are sent again but the link's share, which was far above what these machines could carry.

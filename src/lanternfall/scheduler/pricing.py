@@ -59,7 +59,9 @@ class Pricing:
         if source and held.blocks[source] - own_blocks >= WORTH_FETCHING_BLOCKS and _can_move(source, pod):
             cached_blocks = held.blocks[source]
             fetched_blocks = cached_blocks - own_blocks
-            usd = fetched_blocks * self._block_usd * _REPLICA_RENT
+            # A stalled stream must not queue at the few pods that hold its context.
+            rent = _TRANSIT_RENT if need.urgency is Urgency.RECOVERY else _REPLICA_RENT
+            usd = fetched_blocks * self._block_usd * rent
             if source.region is not pod.region:
                 far_fetch = crossing(self._view, source, pod, fetched_blocks * BLOCK_TOKENS, need.budget_s)
                 if far_fetch is None:
