@@ -66,3 +66,36 @@ What is left is the ordinary gap: 200 ms between frames, and up to one step more
   the crowd *finished*, 13 s or more after the pod had gone, and requests of every region stalled. It was the load generator, judging thousands of
   replies in one go. It now judges for 5 ms at a time. The longest gaps, up to 0.95 s, are still at the finish, and we have not found whose they are.
   During the moves, the longest was 350 ms.
+
+## A regression, found by measuring again
+
+Later we raised the rent on a second copy of a prefix, and cut a region's prefill pods from 20 to 4. Both were judged on goodput
+alone, and no test asserts a stall. Running this scenario again showed the target missed. 480 pods, seed 11, simulated, cold as before:
+
+    lanternfall sim --fleet lanternfall --workload preemption --load 0.82 --warmup 10 --seconds 17 --seed 11
+    lanternfall sim --fleet lanternfall --workload preemption-with-notice --load 0.82 --warmup 10 --seconds 47 --seed 11
+
+| | Requests/s | Lanes busy | Completed of 3,020 | Stall p50 | Stall p99 |
+|---|---|---|---|---|---|
+| No notice, `b8437fe` | 16,100 | 79% | 3,020 | 1,734 ms | 2,412 ms |
+| and at `--load 1.03` | 20,200 | 98% | 3,020 | 2,005 ms | 2,530 ms |
+| No notice, with the fix below (`033f262`) | 16,100 | 78% | 3,020 | 1,469 ms | **1,762 ms** |
+| and at `--load 1.03` | 20,200 | 97% | 3,020 | 1,806 ms | 2,180 ms |
+| 30 s notice, `b8437fe` | 16,300 | 78% | 3,020 | 205 ms | **246 ms** |
+
+Load 1.03 is 80% of goodput by rate, but with cold caches it fills the lanes. Load 0.82 keeps them about as busy as a warm fleet
+at 80% would be. With full lanes the target is still missed, by about 0.1 s. A warm run of this size was too slow to make.
+
+**Wrong guess.** We suspected the prefill pods, since the crowd's contexts now survive on only four. It was mostly the rent. At a rent
+of 1 a fetch costs as much as recomputing, so recoveries queued at those few holders, for the whole second that a pod allows, while
+the region's other lanes could have taken them. One region of 80 pods, about 90% busy, seed 1:
+
+| | Stall p99 |
+|---|--:|
+| As it was | 2,446 ms |
+| With 20 prefill pods again | 2,293 ms |
+| A recovery's delay costs 20 times as much | 1,972 ms |
+| **A recovery pays only the rent for transit, 0.15** | 1,886 ms |
+| Rent 0.1, and its delay costs 5 times as much | 1,884 ms |
+
+On seed 2 the chosen row went from 2,022 ms to 1,270. It changes no plan while nothing fails.

@@ -59,7 +59,8 @@ against 75.9%), `peak` at its limit is unchanged (99.1% both), and `tool-loops` 
 
 **The return from an overload** (`surge`, 24 pods, seed 11, with the factor at 8). For 50 s about 1,800 requests a second came, 1.5 times
 goodput, and 1,565–1,648 a second were good: more than goodput, since the costly ones were refused. In the three ten-second spans after it
-ended, 95.3%, 99.1% and 99.7% were good. No accepted stream failed.
+ended, 95.3%, 99.1% and 99.7% were good. No accepted stream failed. Again at `b8437fe`, with 1,950 a second (`--scale 0.05 --load 0.97
+--warmup 150 --seconds 120`): 1,640–1,763 were good, then 93.4%, 98.9% and 99.2%. The minute from 10 s after was 99.19% good.
 
 ## Refusing too early in a large fleet
 

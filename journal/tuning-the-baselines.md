@@ -57,7 +57,7 @@ Tuned, the five rules all do nearly the same thing, and score nearly the same.
   for `llm-d` at 0.96: 57.2% hits against 57.3%.
 
 Tuning used one seed, `peak` and two traces, with 4 to 8 pods a region. At 80 pods a region the best settings may
-differ. The split was tried only on `peak`; the other workloads and `small-kv` were not used at all.
+differ. The split was tried only on `peak`; the other workloads were not used at all, and `small-kv` only [later](#tuning-for-small-kv).
 
 ## The bound
 
@@ -92,3 +92,28 @@ Seed 11, which tuning never saw. Requests a second on the `laptop` fleet, by `la
 | `mooncake,prefill_share=0.75,fetch_weight=1` | 0.78 (99.9%) | |
 | `round-robin` | 0.77 (99.4%) | |
 | `colocated` | 0.48 (99.3%) | |
+
+## Tuning for `small-kv`
+
+We first published a lead of 1.52 times on this fleet, and most of it was an accident. Its decode pods have wider lanes, so a
+baseline keeps the fleet's split, and at 12 pods that rounds to one of each. The traffic wants three or four to one. Ours prefilled on
+the decode pod's spare lanes, and the baselines left them idle. So we now use two regions of three prefill pods and one decode pod.
+`peak` at load 3.1, seed 1, 20 s after 40 s, simulated:
+
+| Rule | `local_tokens` | Other settings | Good |
+|---|--:|---|--:|
+| `llm-d` | 0 | | 92.4% |
+| `llm-d` | 256, 512, 1,024 | | 96.6, 97.5, 96.6% |
+| `llm-d` | 1,024 | `overflow_slope=1.5` | 92.1% |
+| `llm-d` | 512 | `patience=0.5,refuse_wait_s=0.25` | **98.0%** |
+| `llm-d` | 512 | `patience=0.5,refuse_wait_s=0.15` | 97.2% |
+| `llm-d` | 512 | `patience=1,refuse_wait_s=0.25,most_wait_s=0.05` | 97.7% |
+| `mooncake` | 512, 1,024 | | 96.9, 96.8% |
+| `mooncake` | 1,024 | `fetch_weight=1` | 95.7% |
+| `mooncake` | 512 | `most_wait_s=0.3` | 89.4% |
+| `mooncake` | 512 | `patience=0.5,refuse_wait_s=0.25` | 97.8% |
+| `lanternfall` | | | 99.9% |
+
+What matters is letting short prefills stay on the decode pod. These runs were short and caches were still filling, so the best
+settings for a warm fleet differ: on seed 11, at full length, the impatient `llm-d` failed at load 3.15, while `local_tokens=512` alone held
+3.35. So that is the one that we report against. No baseline moves cache between regions, however cheap the link.
