@@ -37,8 +37,16 @@ filters' three points, but hardly their CPU.
 | `lanternfall` | 0 | 54.2% | 100% | 1.35% |
 | `fresh-directory` (no delay at all) | 0 | 54.3% | 100% | 0.75% |
 
-Both aims are met at this scale: under 0.1%, and within three points of a fresh directory. It has not been run at
-480 pods.
+Both aims are met at this scale: under 0.1%, and within three points of a fresh directory.
+
+At 25,137 requests a second (simulated, `cc3aa80`, seed 11, 30 s after 100 s) it is the same. That was on 600 pods (`--scale 1.25 --load 0.8`), since 480
+that keep losing a tenth of their cache cannot carry the rate:
+
+| Policy | Started on a hit that was gone | Hits | Good |
+|---|--:|--:|--:|
+| `trust-directory` | 1.09% | 52.8% | 100.00% |
+| `lanternfall` | 0 of 754,118 | 52.8% | 100.00% |
+| `fresh-directory` | 0 | 53.0% | 99.99% |
 
 The surprise is how little the delay costs, defended or not. A conversation's next turn comes after about two
 minutes, so 5 s hides almost nothing, and a hit that is gone must be recomputed whoever notices. With 22% of

@@ -63,7 +63,8 @@ traffic has a hump, and not otherwise. Mean prefill in ms, with one real `Prefix
 
 It is a trade: 1.1% better on `peak`, and 0.3–0.7% worse on the two short traces, which end before it has learned much. The
 trace figures move by 2% with small changes to when it reviews. In the whole system at 1,279 requests a second on 24 pods, good
-requests rose from 98.30% to 98.78% (simulated, one run each).
+requests rose from 98.30% to 98.78% (simulated, one run each). That is less than one 2% rung of a goodput search, and a
+search on another seed found the same goodput for `lru-eviction` as for ours.
 
 **What failed.** Assuming that hits fall by a quarter in each unseen band of age confirmed itself: nothing was kept long enough to
 show otherwise. Counting each extent once let short replies, which a replayed trace never reuses, condemn the long documents of

@@ -76,6 +76,13 @@ fraction, rounded at random. Those runs were stopped a fifth of the way through.
 The first complete simulated comparison (scale 0.05, 17 minutes, 0.06) had `dpp` 40% below `fixed` and 18% below `threshold`, but one minute at
 94.8% when two of its 20 pods were preempted on a steep ramp, so not held. It changed direction within five minutes four times in six regions.
 
+## The whole day at scale 0.1
+
+Once the simulator was quick enough (`cc3aa80`, seed 0; docs/controller.md has the table), `dpp` cost $2,031 a million good requests, `fixed`
+$2,791 and `threshold` $2,017, and all three held. So 27% below `fixed` stood, but **the lead over `threshold` did not**: the fluid model had given 12%, and
+scale 0.05 10%. With twice the pods a loss is a smaller share of a region, which probably lets a plain utilisation target ride it out. Hindsight that must keep the
+same reserve against preemption costs $1,955, so on this market the reserve, and not the rule, is what is left. V = 3 spends it: 36% below `fixed`, with one minute at 91.9%.
+
 ## Worth trying
 
 - Hand a retiring pod's cache to its neighbours.
