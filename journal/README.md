@@ -59,3 +59,4 @@ describes the code as it was when it was written. [The docs](../docs/README.md) 
 - [a-suite-for-two-cores](a-suite-for-two-cores.md): running the live tests side by side, and what made them flaky.
 - [audit-first](audit-first.md): the promises, checked from outside.
 - [audit-second](audit-second.md): what the first left open, and the locks and clocks that it did not check.
+- [audit-third](audit-third.md): the rewritten serving path and its C, and the tests that changed with it.
