@@ -3,7 +3,38 @@
 Commit **`7c00cd5`** is the first that does the whole main job, and has `make bench`. Later versions are timed against it with
 that command, so its workload and scoring do not change.
 
-`make bench` is `peak` at 0.7 load on 24 pods, live, for 90 s after 30 s. These are three runs of each commit, taken in
+`make bench` is `peak` at 0.7 load on 24 pods, live, for 90 s after 30 s.
+
+## `033f262`, with native delivery
+
+The commits ran in turn on an otherwise idle 32-core AMD machine. A run takes just over three minutes, and time ran out before
+`033f262`'s third. All five were held, with nothing wrong, lost or over a limit.
+
+| | `7c00cd5` | `033f262` |
+|---|---|---|
+| Good, of 78,552 | 99.99%, 99.99%, 100.00% | 100.00%, 99.99% |
+| First token, p50 | 237, 233, 234 ms | 192, 193 ms |
+| First token, p99 | 3,811, 3,758, 3,755 ms | 3,682, 3,710 ms |
+| Dollars a million good | 2,770, 2,770, 2,769 | 2,767, 2,765 |
+| Scheduler CPU a request | 3.61, 3.47, 4.09 ms | 2.92, 3.02 ms |
+| Largest scheduler | 303, 302, 303 MB | 275, 276 MB |
+| The cluster's cores | 5.79, 5.55, 6.55 | 4.49, 4.65 |
+| Tokens a write | 4.91, 4.92, 4.92 | 5.56, 5.56 |
+
+Scheduler CPU is 19% and 13% less in the two pairs. The baseline's own runs differ by 18%, so the size of the gain is rough, though
+both runs are below all three of the baseline's. Some of it is fuller writes. The aim of 2.5 ms is not met.
+
+**At 2,500 requests a second** on the same machine, `033f262` held three runs of three (99.35–99.42% good, 3.60–4.04 ms a request), with a
+ramped warm-up. The baseline, which has no ramp, ran once and failed (87.65%, 4.36 ms). [The table](../docs/benchmarks.md#one-machine-live)
+has the command. The two were not warmed alike, so that is no measure of the policy alone.
+
+**The simulator,** alone on that machine, did 1,663 and 1,333 requests a CPU-second in two runs of
+`lanternfall sim --fleet lanternfall --scale 0.05 --load 0.95`, against an aim of 2,500. The work was identical, so the spread is the
+machine's. The baseline was not timed.
+
+## `bf78c27`, earlier
+
+These are three runs of `make bench` on each commit, taken in
 turn on an otherwise idle 32-core machine. All six were held, with nothing wrong, lost or over a limit.
 
 | | `7c00cd5` | `bf78c27` |
