@@ -76,5 +76,9 @@ The skew of demand needs 15% of the *work* to move, and a few large requests can
 At the limit, 1,279 a second, 0.25 and 0.5 gave 99.17% and 99.09% against 99.15%. So half of all forwarding had been buying nothing. The toll is 0.3 from
 400 pods up, and nothing below 100, where frames are shared and where we have not measured what it does to following spot prices.
 
-With all three, made together, the wires' tunnels ran at 39–59%. **What remains:** a fleet whose network saturates during an overload can stay
+With all three, made together, the wires' tunnels ran at 39–59%, and 480 pods held 25,063 requests a second in one run of three (docs/benchmarks.md).
+The others lost a few machines' requests to lateness. The load generators are pinned to their own machine's schedulers, so nothing moves
+clients off a slow one, as a real balancer would.
+
+**What remains:** a fleet whose network saturates during an overload can stay
 collapsed. Nothing limits how fast declined and failed-over prompts are sent again but the link's share, which was far above what these machines could carry.
