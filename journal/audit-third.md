@@ -91,3 +91,10 @@ late, and five never. The machine's load excused nothing.
 
 The failure with TLS was the new tool's own guard. Every reply was exact, but a stall of 40 s had not filled the buffers, so it
 had shown nothing. It now stalls for 80 s.
+
+## On separate machines
+
+The same checker ran on the final `src/`, with the `laptop` fleet on three machines: `--cluster ... --no-faults --seconds 170 --burst 900`. From outside came a 20 s
+partition, a power loss, a one-way partition, an 8 s freeze, and a machine destroyed and replaced with an empty one. The larger burst drew 269 `429`s.
+Of 2,855 requests and 777 resumes no token was wrong, and the verdict was a pass. It excused four: three short-deadline requests sent during a partition ended
+1.4–3.5 s late, and one reply that completed as its scheduler's machine was destroyed is recorded as failed.
