@@ -78,3 +78,7 @@ Three tests still fail when processes are stopped on purpose, and never did unde
 - A link's rate within 5%, over 2 s: a stop of 100 ms at the end is enough.
 - A frozen emulator's meter: its sender, if stopped too, no longer sends twice the share.
 - Streaming against shipping: one request was recomputed, presumably because a stopped emulator looks like a collapsed link.
+
+**A region that forgot its own.** Once, as a partition healed, a pod that had been cut off dropped two members. We did not reproduce it. The likely
+cause is that it found the store again more than 5 s before its neighbours did, and believed their expiry. A node that learns that it was itself
+expired now waits 15 s. The test is unchanged.

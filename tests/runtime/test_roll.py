@@ -67,3 +67,12 @@ def test_an_empty_store_drops_nobody_who_rejoins_in_time_and_never_me():
     assert members_after(view, 100 + 2 * DOUBT_S) == [POD]
     assert members_after(view, 101 + 3 * DOUBT_S) == []
     assert ME in view.members.values()
+
+
+def test_a_node_that_was_itself_expired_gives_its_neighbours_longer_to_come_back():
+    view = roll()
+    view.expired(POD.name, 100)
+    view.expired(ME.name, 100)
+    view.back_in_touch(100)
+    assert members_after(view, 100 + 2 * DOUBT_S) == [POD]
+    assert members_after(view, 101 + 3 * DOUBT_S) == []

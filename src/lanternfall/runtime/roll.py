@@ -18,7 +18,7 @@ class Roll:
         self.changes = 0
         self._me, self._heard_at_s = me, heard_at_s
         self._doubts: dict[str, tuple[Member | None, float]] = {}  # What the store says instead, since when.
-        self._in_touch_since_s = 0.0
+        self._in_touch_since_s = self._patient_until_s = 0.0
 
     def met(self, member: Member) -> None:
         """It proved itself in a handshake."""
@@ -39,12 +39,15 @@ class Roll:
             self._set(member.name, None)
 
     def expired(self, name: str, now_s: float) -> None:
-        if name in self.members and name != self._me.name:
+        if name == self._me.name:
+            # This node was cut off, and those cut off with it may take longer to find the store again.
+            self._patient_until_s = now_s + 2 * DOUBT_S
+        elif name in self.members:
             self._doubts[name] = None, now_s
 
     def listed(self, names: Collection[str], now_s: float) -> None:
         """The store holds only these. The rest get longer than usual: the store may have lost its disks."""
-        for name in self.members.keys() - names - self._doubts.keys():
+        for name in self.members.keys() - names - self._doubts.keys() - {self._me.name}:
             self.expired(name, now_s + 2 * DOUBT_S)
 
     def back_in_touch(self, now_s: float) -> None:
@@ -53,8 +56,9 @@ class Roll:
 
     def settle(self, now_s: float) -> None:
         """Call only while in touch with the store."""
+        from_s = max(self._in_touch_since_s, self._patient_until_s)
         for name, (instead, since_s) in list(self._doubts.items()):
-            if now_s - max(since_s, self._in_touch_since_s, self._heard_at_s(self.members[name])) > DOUBT_S:
+            if now_s - max(since_s, from_s, self._heard_at_s(self.members[name])) > DOUBT_S:
                 self._set(name, instead)
 
     def _set(self, name: str, member: Member | None) -> None:
