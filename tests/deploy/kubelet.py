@@ -16,7 +16,7 @@ from random import choice, randrange
 
 import aiohttp
 
-from tests.deploy.manifests import REGIONS, SCRIPTS, rendered
+from tests.deploy.manifests import REGIONS, rendered
 
 # The program, as a release that speaks the given version of the wire protocol.
 _RELEASE = """
@@ -86,8 +86,6 @@ class Kubelet:
             return re.sub("|".join(map(re.escape, places)), lambda found: places[found[0]], text)
 
         program = [sys.executable, "-c", _RELEASE.format(self.releases_ahead)]
-        if command := spec.get("command"):
-            program = [SCRIPTS / command[0], *command[1:]]
         output = self._folder / f"{region}-{name}-{len(self.containers)}.out"
         with output.open("wb") as file:
             process = subprocess.Popen(
@@ -153,8 +151,6 @@ class Kubelet:
             match variable:
                 case {"valueFrom": {"fieldRef": {"fieldPath": path}}}:
                     environment[variable["name"]] = fields[path]
-                case {"valueFrom": {"secretKeyRef": {"key": key}}}:
-                    environment[variable["name"]] = self._secrets[key]
                 case _:
                     environment[variable["name"]] = _expand(variable["value"], environment)
         return environment

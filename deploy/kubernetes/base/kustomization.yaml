@@ -12,7 +12,5 @@ patches:
   - path: every-node.yaml
     target: { kind: StatefulSet, name: scheduler|gate|controller }
 configMapGenerator:
-  - name: store
-    files: [nats.conf]
   - name: places
     files: [places.toml]

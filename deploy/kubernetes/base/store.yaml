@@ -18,27 +18,20 @@ spec:
       securityContext:
         runAsNonRoot: true
         fsGroup: 10001
+        fsGroupChangePolicy: OnRootMismatch # Or each start would make its disk look like a copy.
         seccompProfile: { type: RuntimeDefault }
       containers:
         - name: nats
           image: lanternfall
-          command: [nats-server]
-          args: [--config, /etc/lanternfall/store/nats.conf, --store_dir, /var/lib/lanternfall]
+          args:
+            - store
+            - --name=store-$(REGION)
+            - --store=$(STORES)
+            - --monitor-port=8222
+            - --secret-file=/etc/lanternfall/secret/secret
+            - --state=/var/lib/lanternfall
           envFrom:
             - configMapRef: { name: region }
-          env: # NATS reads each value as configuration, hence the quotes.
-            - { name: POD_IP, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
-            - { name: CLIENT_KEY, valueFrom: { secretKeyRef: { name: lanternfall, key: STORE_CLIENT_PASSWORD } } }
-            - { name: ROUTE_KEY, valueFrom: { secretKeyRef: { name: lanternfall, key: STORE_ROUTE_PASSWORD } } }
-            - { name: NAME, value: '"store-$(REGION)"' }
-            - { name: CLIENTS, value: '"$(POD_IP):4222"' }
-            - { name: PEERS, value: '"$(POD_IP):6222"' }
-            - { name: MONITOR, value: '"$(POD_IP):8222"' }
-            - name: ROUTES
-              value: >-
-                ["nats-route://route:$(ROUTE_KEY)@$(ROUTE_0)",
-                "nats-route://route:$(ROUTE_KEY)@$(ROUTE_1)",
-                "nats-route://route:$(ROUTE_KEY)@$(ROUTE_2)"]
           ports:
             - { name: clients, containerPort: 4222 }
             - { name: routes, containerPort: 6222 }
@@ -46,7 +39,7 @@ spec:
           # Ready means caught up, so that a rollout waits for it. Alive does not need the other regions.
           readinessProbe: { httpGet: { path: /healthz, port: monitor }, periodSeconds: 5, timeoutSeconds: 5 }
           livenessProbe:
-            httpGet: { path: "/healthz?js-enabled-only=true", port: monitor }
+            tcpSocket: { port: clients } # Open even while it waits to be let in, which the monitor is not.
             initialDelaySeconds: 30
             timeoutSeconds: 5
             failureThreshold: 12
@@ -59,9 +52,10 @@ spec:
             capabilities: { drop: [ALL] }
           volumeMounts:
             - { name: state, mountPath: /var/lib/lanternfall }
-            - { name: config, mountPath: /etc/lanternfall/store, readOnly: true }
+            - { name: secret, mountPath: /etc/lanternfall/secret, readOnly: true }
       volumes:
-        - { name: config, configMap: { name: store } }
+        - name: secret
+          secret: { secretName: lanternfall, items: [{ key: SECRET, path: secret }] }
   volumeClaimTemplates:
     - metadata: { name: state }
       spec:

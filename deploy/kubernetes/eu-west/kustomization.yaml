@@ -11,9 +11,6 @@ configMapGenerator:
     literals: # OTEL_EXPORTER_OTLP_ENDPOINT goes here too.
       - REGION=eu-west
       - STORES=store.eu-west.example:4222,store.us-east.example:4222,store.us-west.example:4222
-      - ROUTE_0=127.0.0.1:1
-      - ROUTE_1=127.0.0.1:2
-      - ROUTE_2=store.us-west.example:6222
 patches:
   - target: { kind: StatefulSet, name: controller }
     patch: '[{ "op": "add", "path": "/spec/ordinals", "value": { "start": 1 } }]'

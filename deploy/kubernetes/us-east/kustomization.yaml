@@ -12,8 +12,5 @@ configMapGenerator:
     literals: # OTEL_EXPORTER_OTLP_ENDPOINT goes here too.
       - REGION=us-east
       - STORES=store.us-east.example:4222,store.us-west.example:4222,store.eu-west.example:4222
-      - ROUTE_0=127.0.0.1:1
-      - ROUTE_1=store.eu-west.example:6222
-      - ROUTE_2=store.us-west.example:6222
   - name: fleet
     files: [fleet.toml]

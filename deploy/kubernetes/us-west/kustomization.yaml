@@ -11,8 +11,5 @@ configMapGenerator:
     literals: # OTEL_EXPORTER_OTLP_ENDPOINT goes here too.
       - REGION=us-west
       - STORES=store.us-west.example:4222,store.us-east.example:4222,store.eu-west.example:4222
-      - ROUTE_0=127.0.0.1:1
-      - ROUTE_1=127.0.0.1:2
-      - ROUTE_2=127.0.0.1:3
 replicas:
   - { name: controller, count: 0 }

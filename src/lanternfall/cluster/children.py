@@ -70,7 +70,7 @@ def _live(run: Callable[[Line], None], end: socket.socket, parent: int, stderr: 
     status = 1
     try:
         gc.freeze()  # The parent's objects must never be finalised here: they would close our descriptors.
-        _die_with(parent)
+        die_with(parent)
         signal.set_wakeup_fd(-1)
         signal.signal(signal.SIGTERM, signal.SIG_DFL)
         for number in (signal.SIGINT, signal.SIGHUP):  # A terminal sends them to all; the supervisor acts.
@@ -89,7 +89,7 @@ def _live(run: Callable[[Line], None], end: socket.socket, parent: int, stderr: 
         os._exit(status)
 
 
-def _die_with(parent: int) -> None:
+def die_with(parent: int) -> None:
     """The kernel does this even for a child that is paused, or has become another program."""
     if sys.platform == "linux":
         ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)

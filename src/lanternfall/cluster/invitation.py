@@ -69,9 +69,8 @@ def fetch(stores: Sequence[str], secret: bytes, tls: Tls | None, copy: Path) -> 
 
 
 async def _insist(connection: Connection, act: Callable[[Table], Awaitable[T]], within_s: float) -> T | None:
-    keeping = asyncio.create_task(connection.keep())
     try:
-        async with asyncio.timeout(within_s):
+        async with connection.kept(), asyncio.timeout(within_s):
             while True:
                 with suppress(StoreAway):
                     if answer := await act(Table(connection, CONTROL_TABLE)):
@@ -79,8 +78,6 @@ async def _insist(connection: Connection, act: Callable[[Table], Awaitable[T]], 
                 await rest(0.1)
     except TimeoutError:
         return None
-    finally:
-        keeping.cancel()
 
 
 def _decode(content: bytes) -> Invitation:

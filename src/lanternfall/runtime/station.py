@@ -68,13 +68,9 @@ class Station:
             return
         log.info("waiting for a guest's seat")
         seat.start()
-        keeping = asyncio.create_task(self.connection.keep())
-        try:
+        async with self.connection.kept():
             while not seat.is_held():
                 await asyncio.sleep(0.05)
-        finally:
-            keeping.cancel()
-            await asyncio.wait([keeping])
 
     @asynccontextmanager
     async def running(self, node: Node) -> AsyncIterator[None]:

@@ -74,6 +74,15 @@ class Connection:
         finally:
             await _close(self._client)
 
+    @asynccontextmanager
+    async def kept(self) -> AsyncIterator[None]:
+        keeping = asyncio.create_task(self.keep())
+        try:
+            yield
+        finally:
+            keeping.cancel()
+            await asyncio.wait([keeping])
+
     async def ask(self, subject: str, body: bytes, headers: dict[str, str] | None = None) -> dict[str, Any]:
         """A call to JetStream's JSON API. If no stream listens there, that is its error too."""
         try:

@@ -16,7 +16,7 @@ Policy = Annotated[str, Option(help="How requests are placed.")]
 Sizer = Annotated[str, Option(help="How pools are sized.")]
 Stores = Annotated[
     str,
-    Option(metavar="HOST:PORT,...", help="Your NATS servers, nearest first, or `stores` from cluster.json."),
+    Option(metavar="HOST:PORT,...", help="Your store nodes, nearest first, or `stores` from cluster.json."),
 ]
 TlsDirectory = Annotated[
     Path | None,

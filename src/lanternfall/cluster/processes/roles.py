@@ -17,10 +17,11 @@ from lanternfall.cluster.admin import AdminDoor
 from lanternfall.cluster.children import HURRY, Line
 from lanternfall.cluster.layout import Spec
 from lanternfall.cluster.processes.pod_kinds import build_pod
-from lanternfall.cluster.processes.store_server import become_store
 from lanternfall.cluster.processes.wire import Wire
 from lanternfall.cluster.processes.world import World
 from lanternfall.cluster.setup import Setup
+from lanternfall.cluster.store.admission import become_store
+from lanternfall.cluster.store.supervised import store_site
 from lanternfall.controller.core import Controller
 from lanternfall.engines.wrapper.core import EnginePod
 from lanternfall.link.gate import Gate
@@ -44,9 +45,9 @@ Stopping = asyncio.Future[float]
 
 
 def run_node(setup: Setup, spec: Spec, line: Line) -> None:
-    if spec.role == "store":
-        become_store(setup, spec)
     log_to(setup.directory("logs") / f"{spec.name}.log", spec.name)
+    if spec.role == "store":
+        become_store(store_site(setup, spec))
     run_core(setup, spec, line)
 
 

@@ -1,0 +1,45 @@
+"""Judges whether a store node's disk still holds all that the node has told its peers it holds.
+
+Raft takes that on trust. A node that catches up leaves a seal on its disk, with the time in it, so a disk with
+no seal is blank. A disk that was put back from a backup has one, and gives itself away in one of two ways:
+a copy of a file is younger than what it says, and a snapshot of a volume has not been written lately.
+"""
+
+import time
+from enum import StrEnum
+from pathlib import Path
+
+from lanternfall.runtime.files import write_atomically
+
+_SEAL, _DATA = "sealed", "jetstream"
+_IDLE_S = 60.0  # A running server writes every few seconds, if only to stand for election.
+_SEALING_S = 2.0
+
+
+class Standing(StrEnum):
+    SOUND = "sound"
+    OLD = "old"  # Or so it may be. A node that was down for minutes looks the same.
+    BLANK = "blank"  # Or it was, and has not finished catching up.
+
+
+def standing_of(disk: Path) -> Standing:
+    seal = disk / _SEAL
+    try:
+        sealed_s = float(seal.read_bytes())
+        written_s = max(path.stat().st_mtime for path in (seal, disk / _DATA, *(disk / _DATA).rglob("*")))
+    except (FileNotFoundError, ValueError):
+        return Standing.BLANK
+    is_copy = abs(seal.stat().st_ctime - sealed_s) > _SEALING_S
+    return Standing.OLD if is_copy or time.time() - written_s > _IDLE_S else Standing.SOUND
+
+
+def seal(disk: Path) -> None:
+    (disk / _DATA).mkdir(mode=0o700, exist_ok=True)
+    write_atomically(disk / _SEAL, str(time.time()).encode(), durably=True)
+
+
+def seal_if_all_new(disks: list[Path]) -> None:
+    """Whoever sees every disk of a new store can spare its nodes the seconds that it takes them to agree."""
+    if not any((disk / _DATA).exists() for disk in disks):
+        for disk in disks:
+            seal(disk)
