@@ -2,6 +2,7 @@ import pytest
 
 from lanternfall.bench.options import Options
 from lanternfall.bench.simulated.run import Simulation
+from lanternfall.model.messages.control import Drain
 from lanternfall.model.node import Node
 from lanternfall.world.events import Kill, Partition, Pause, Preempt, SetPrice
 
@@ -28,6 +29,18 @@ def test_a_killed_node_comes_back_as_a_new_incarnation(sim):
     assert not sim.cluster.hosts[name].alive and dead.me.region == "eu-west"
     wait(sim, 2)
     assert sim.cluster.hosts[name].running and sim.cluster.hosts[name].me.incarnation > dead.me.incarnation
+
+
+def test_a_killed_pod_comes_back_in_the_role_that_it_had_changed_to():
+    sim = started(controller=Node)  # A real one might change it back.
+    for host, pod in sim.world.pods():
+        if (host.me.region, pod.role) == ("us-east", "prefill"):
+            host.run(pod.on_message, ("controller", Drain(term=1, within_s=0, then_role="decode")))
+    wait(sim, sim.cluster.charter.fleet.role_change_s + 2)
+    names = sim.faults.apply(Kill(role="decode", region="us-east", fraction=1, for_s=1))
+    assert "prefill" in {sim.cluster.hosts[name].me.role for name in names}
+    wait(sim, 3)
+    assert {pod.role for host, pod in sim.world.pods() if host.me.name in names} == {"decode"}
 
 
 def test_a_fraction_is_rounded_up(sim):

@@ -8,7 +8,7 @@ from collections.abc import Callable
 from random import Random
 from typing import Any, cast
 
-from lanternfall.model.node import POD_ROLES
+from lanternfall.model.node import POD_ROLES, Role
 from lanternfall.pod.core import Pod
 from lanternfall.sim.host import Host
 from lanternfall.sim.world import VirtualWorld
@@ -63,9 +63,7 @@ class Faults:
 
     def _pick(self, event: OnNodes) -> list[str]:
         nodes: list[tuple[str, str, str]] = [
-            (name, cast(Pod, host.node).role if host.me.role in POD_ROLES else host.me.role, host.me.region)
-            for name, host in self._cluster.hosts.items()
-            if host.alive
+            (name, _role_of(host), host.me.region) for name, host in self._cluster.hosts.items() if host.alive
         ]
         nodes += [(name, "store", region) for name, region in self._cluster.store.regions.items()]
         names = candidates(event, nodes, self._rng)
@@ -103,7 +101,7 @@ class Faults:
 
     def _restart(self, dead: Host) -> None:
         if self._cluster.hosts.get(dead.me.name) is dead:  # Or else the cloud has taken its machine.
-            self._world.boot(dead.me.name, dead.me.role, dead.me.region)
+            self._world.boot(dead.me.name, _role_of(dead), dead.me.region)
 
     def _set_speed(self, host: Host) -> None:
         factors = [factor for slowed, factor in self._slowdowns if slowed is host]
@@ -120,3 +118,8 @@ class Faults:
         store.down = {name for name, _ in self._store_faults}
         if {name for name, erased in self._store_faults if erased} == store.regions.keys():
             store.entries.clear()
+
+
+def _role_of(host: Host) -> Role:
+    """A pod's may have changed since it started. As under the live supervisor, it restarts in the new one."""
+    return cast(Pod, host.node).role if host.me.role in POD_ROLES else host.me.role
