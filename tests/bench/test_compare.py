@@ -1,17 +1,21 @@
 """The bound on cases worked out by hand, the search on a known answer, and one whole comparison."""
 
 import json
+from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
 import pytest
 from typer.testing import CliRunner
 
+from lanternfall.bench.compare import contest
 from lanternfall.bench.compare.bound import bound_at
 from lanternfall.bench.compare.probe import probe
 from lanternfall.bench.compare.search import search
 from lanternfall.bench.options import Options
 from lanternfall.cli.main import app
 from lanternfall.model.cost import Profile
+
+NO_PODS = '{"event": "kill", "role": "decode", "fraction": 1, "for_s": 1000}'
 
 
 def write_trace(path, prompts, gap_ms):
@@ -69,6 +73,35 @@ def test_a_hopeless_run_is_stopped():
     run = probe(Options(load=3, warmup_s=0, seconds=30))
     assert run.result is None
     assert run.missed_share > 0.01
+
+
+def test_a_run_that_serves_nothing_has_missed_all_and_no_more(tmp_path):
+    trace = write_trace(tmp_path / "trace.jsonl", [[n] for n in range(1, 20)], 50)
+    (events := tmp_path / "events.jsonl").write_text(NO_PODS)
+    assert probe(Options(trace=trace, events=str(events))).missed_share == 1
+
+
+def test_events_reach_every_run_are_named_in_the_report_and_may_be_edited(tmp_path, monkeypatch):
+    monkeypatch.setattr(contest, "ProcessPoolExecutor", lambda *_, **__: ThreadPoolExecutor(1))  # Quicker.
+    monkeypatch.setattr(contest, "search", lambda run, _: [run(1.0)])
+    trace, events = (
+        write_trace(tmp_path / "trace.jsonl", [[n] for n in range(1, 20)], 50),
+        tmp_path / "e.jsonl",
+    )
+    command = ["compare", "lanternfall", "smg", "--trace", trace, "--seed", "1", "--out", str(tmp_path)]
+
+    def goodputs_with(event):
+        events.write_text(event)
+        assert (
+            CliRunner().invoke(app, [*command, "--events", str(events)], catch_exceptions=False).exit_code
+            == 0
+        )
+        (table,) = json.loads((tmp_path / "report.json").read_text())["tables"]
+        assert "e.jsonl" in table["setting"]
+        return [row["goodput"] for row in table["rows"]]
+
+    assert min(goodputs_with('{"event": "price", "region": "us-east", "factor": 2}')) > 0
+    assert goodputs_with(NO_PODS) == [0, 0]
 
 
 @pytest.mark.live

@@ -1,6 +1,7 @@
 """Runs every policy's search on every case and seed, with one pool of processes and one folder of runs."""
 
 import hashlib
+import logging
 from collections.abc import Callable, Sequence
 from concurrent.futures import Executor, ProcessPoolExecutor, ThreadPoolExecutor
 from functools import partial
@@ -71,7 +72,8 @@ class Contest:
 
     def run(self, cases: Sequence[Options], policies: Sequence[str], seeds: Sequence[int]) -> list[Race]:
         # A process for each run, since a simulation leaves gigabytes in pieces.
-        with ProcessPoolExecutor(self._jobs, get_context("spawn"), max_tasks_per_child=1) as pool:
+        hush = partial(logging.disable, logging.WARNING)  # Nodes rightly complain of the events' faults.
+        with ProcessPoolExecutor(self._jobs, get_context("spawn"), hush, max_tasks_per_child=1) as pool:
             try:
                 return _side_by_side(partial(self._race, pool, policies, seeds), cases)
             finally:
@@ -119,13 +121,19 @@ class Contest:
     def _kept(
         self, pool: Executor, kind: type[Kept], shelf: str, make: Callable[[Options], Kept], options: Options
     ) -> Kept:
-        path = self._folder / shelf / f"{hashlib.sha256(msgspec.json.encode(options)).hexdigest()[:16]}.json"
+        path = self._folder / shelf / f"{_name_of(options)}.json"
         try:
             return msgspec.json.decode(path.read_bytes(), type=kind)
         except (FileNotFoundError, msgspec.DecodeError):  # Never made, or cut short.
             made = pool.submit(make, options).result()
         write_file(path, msgspec.json.encode(made))
         return made
+
+
+def _name_of(options: Options) -> str:
+    """Covers what the file of events says, since it is the kind of file that is edited between runs."""
+    events = Path(options.events).read_bytes() if options.events else b""
+    return hashlib.sha256(msgspec.json.encode(options) + events).hexdigest()[:16]
 
 
 Item = TypeVar("Item")

@@ -1,7 +1,7 @@
 """One simulated run of a search. It stops as soon as the load plainly cannot be held."""
 
 import time
-from bisect import bisect
+from bisect import bisect, bisect_left
 
 from msgspec import Struct
 
@@ -62,9 +62,9 @@ def probe(options: Options, *, may_stop: bool = True) -> Probe:
 
     def watch(now_s: float, _: Tally) -> None:
         def sent_since(since_s: float) -> int:
-            return bisect(times_s, now_s) - bisect(times_s, since_s)
+            return bisect(times_s, now_s) - bisect_left(times_s, since_s)
 
-        if tally.missed > (1 - HELD_OVERALL) * (len(times_s) - bisect(times_s, from_s)) + 1:
+        if tally.missed > (1 - HELD_OVERALL) * (len(times_s) - bisect_left(times_s, from_s)) + 1:
             raise _Hopeless(tally.missed / max(sent_since(from_s), 1))
         sent = sent_since(from_s * 2 / 3)
         if now_s < from_s and sent > _LEAST_EVIDENCE and tally.missed_warming > _HOPELESS_SHARE * sent:

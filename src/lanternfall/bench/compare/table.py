@@ -71,10 +71,11 @@ def table_of(race: Race) -> Table:
     pooled = median(bound.pooled.requests_per_s for bound in race.bounds)
     rows = [_row(entry, best, pooled) for entry in race.entries]
     span = f"{case.seconds:g} s" if case.seconds else "the whole trace, sped up,"
+    events = f"With the events of {Path(case.events).name}, which the bound ignores. " if case.events else ""
     return Table(
         title=f"{Path(case.trace).name if case.trace else case.workload} on {case.fleet}",
         setting=f"Simulated at scale {case.scale:g}, for {span} after {case.measure_from_s:g} s of warm-up. "
-        f"Seeds {', '.join(map(str, race.seeds))}.",
+        f"{events}Seeds {', '.join(map(str, race.seeds))}.",
         infinite_bound=median(bound.infinite.requests_per_s for bound in race.bounds),
         pooled_bound=pooled,
         best_baseline=best.policy if best else None,
