@@ -9,7 +9,7 @@ from lanternfall.pod.memory import Memory
 OUTPUT_AHEAD_TOKENS = 192  # Memory for a reply is reserved this far ahead of it.
 
 _MEMORY_LIMIT = {Urgency.RECOVERY: 0.985, Urgency.MOVE: 0.97, Urgency.NEW: 0.95, Urgency.THRIFTY: 0.88}
-_DECODE_LIMIT = {Urgency.RECOVERY: 1.15, Urgency.MOVE: 1.0, Urgency.NEW: 0.97, Urgency.THRIFTY: 0.88}
+DECODE_LIMIT = {Urgency.RECOVERY: 1.15, Urgency.MOVE: 1.0, Urgency.NEW: 0.97, Urgency.THRIFTY: 0.88}
 _THRIFTY_WAIT_S = 0.05
 _RECOVERY_WAIT_S = 1.0  # A longer line of recoveries than this is better spread over other pods.
 
@@ -37,8 +37,8 @@ class Admission:
     def can_decode(self, job: Job) -> bool:
         lanes, urgency = self.lanes, job.offer.urgency
         if urgency in (Urgency.RECOVERY, Urgency.THRIFTY):  # Late tokens are better than none.
-            return lanes.nominal_fill(job.decode_load_s) <= _DECODE_LIMIT[urgency]
-        if lanes.too_slow or lanes.decode_fill(job.decode_load_s) > _DECODE_LIMIT[urgency]:
+            return lanes.nominal_fill(job.decode_load_s) <= DECODE_LIMIT[urgency]
+        if lanes.too_slow or lanes.decode_fill(job.decode_load_s) > DECODE_LIMIT[urgency]:
             return False
         # It must not take the last lane from prefills that were promised one.
         return not (lanes.queue.tasks and lanes.prefill_lanes(job.decode_load_s) == 0 < lanes.prefill_lanes())

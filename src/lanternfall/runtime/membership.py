@@ -11,7 +11,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from random import random
 from time import monotonic
-from typing import Literal
+from typing import Any, Literal
 
 import msgspec
 from msgspec import Struct
@@ -134,34 +134,31 @@ class Membership:
             if self._me.name not in self._revisions:
                 self._joined_revision = 0
 
-    def _question(self, **options: int) -> tuple[str, bytes]:
+    def _question(self, **options: int) -> tuple[str, dict[str, Any]]:
         name = self._table.name
         query = {"seq": self._next_sequence, "next_by_subj": f"{name}.*", **options}
-        return f"$JS.API.DIRECT.GET.{name}", msgspec.json.encode(query)
+        return f"$JS.API.DIRECT.GET.{name}", query
 
     async def _has_news(self) -> bool:
         """Far cheaper for the store than an empty batch, which needs a subscription of its own."""
+        subject, query = self._question()
         try:
-            reply = await self._connection.client.request(*self._question(), TIMEOUT_S)
+            reply = await self._connection.client.request(subject, msgspec.json.encode(query), TIMEOUT_S)
         except (NatsError, OSError):
             raise StoreAway from None
         return (reply.headers or {}).get("Status") != "404"
 
     async def _read_batch(self) -> int:
-        client, count = self._connection.client, 0
+        count = 0
         try:
-            inbox = await client.subscribe(client.new_inbox(), pending_msgs_limit=2 * _BATCH)
-            try:
-                await client.publish(*self._question(batch=_BATCH), inbox.subject)
+            async with self._connection.ask_for_batch(*self._question(batch=_BATCH), TIMEOUT_S) as next_reply:
                 while True:
-                    reply = await inbox.next_msg(TIMEOUT_S)
+                    reply = await next_reply()
                     headers = reply.headers or {}
                     if "Status" in headers:
                         break
                     self._learn(_decode_record(reply.data), int(headers["Nats-Sequence"]))
                     count += 1
-            finally:
-                await inbox.unsubscribe()
         except (NatsError, OSError):
             raise StoreAway from None
         if headers["Status"] not in ("204", "404"):  # The end of the batch, and nothing new.

@@ -14,8 +14,8 @@ from lanternfall.model.messages.serving import Offer, Shortage, Urgency
 from lanternfall.model.messages.status import Load
 from lanternfall.model.node import Member
 from lanternfall.model.token_rows import GOES_ON
+from lanternfall.pod.admission import DECODE_LIMIT
 
-_FILL_LIMIT = {Urgency.RECOVERY: 1.15, Urgency.MOVE: 1.0, Urgency.NEW: 0.97, Urgency.THRIFTY: 0.88}
 _SMOOTHING = 0.2
 _SLOWEST_PACE = 20.0
 
@@ -54,9 +54,10 @@ class Work:
 
     def shortage(self, offer: Offer, prefill_s: float) -> Shortage | None:
         decode_fill, memory_fill = self._fills(offer)
-        if offer.reply and decode_fill > _FILL_LIMIT[offer.urgency]:
+        limit = DECODE_LIMIT[offer.urgency]
+        if offer.reply and decode_fill > limit:
             return Shortage.DECODE
-        if memory_fill > _FILL_LIMIT[offer.urgency]:
+        if memory_fill > limit:  # It may pass 1: the engine guards its own memory, and this is an estimate.
             return Shortage.MEMORY
         is_late = prefill_s > 0 and self.quote_s(prefill_s) > offer.due_in_s
         return Shortage.PREFILL if is_late and offer.urgency > Urgency.MOVE else None
