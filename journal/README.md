@@ -32,6 +32,7 @@ describes the code as it was when it was written. [The docs](../docs/README.md) 
 
 - [the-http-server](the-http-server.md): a bare protocol, and one loop for all streams.
 - [a-cheaper-scheduler](a-cheaper-scheduler.md): native delivery, shelved prompts, and first tokens at 70% CPU.
+- [a-tokenizer-for-each-domain](a-tokenizer-for-each-domain.md): closing a timing leak inside a library.
 - [the-outcome-ledger](the-outcome-ledger.md): one final answer for each request, without a write for each.
 - [wrapping-a-real-engine](wrapping-a-real-engine.md): making a vLLM server look like any other pod.
 - [the-socket-port](the-socket-port.md): what a message costs, and keeping the link's share on real sockets.

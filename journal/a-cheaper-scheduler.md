@@ -60,8 +60,8 @@ brought the stall back. The 10 ms target was met in one run of three; we have no
 - **Shorter ids, or another signature.** BLAKE2 was 0.3%; the cost was the Python around it.
 - **Fuller writes.** 230 ms between frames would save a tenth of them, but the p99 gap is 208–216 ms of the 250 allowed. We kept the slack.
 - **Huge pages.** Two pairs of schedulers in one run: 2.32 against 2.29 ms, and 2.17 against 1.99. That is within the noise.
-- **The tokenizer's timing leak between cache domains** stays. We found no way to part or switch off fastokens' cache of words, short of
-  an engine for each domain.
+- **The tokenizer's timing leak between cache domains** stayed. We found no way to part or switch off fastokens' cache of words, short of
+  an engine for each domain, which is [what we did later](a-tokenizer-for-each-domain.md).
 
 ## Found on the way
 

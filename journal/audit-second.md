@@ -61,7 +61,7 @@ break in the connection to the deadline. The store's clocks were not skewed: lib
 
 **The tokenizer remembers words for all tenants.** 500 rare words took 0.20 ms to read at first, and 0.03 ms again. Its
 two cache settings do not turn that off. It tells of words, not their order, and a probe spoils its own evidence. We
-documented it and left it.
+documented it and left it, and [closed it later](a-tokenizer-for-each-domain.md).
 
 Still unchecked from outside: retention, power loss, slow readers, separate real machines, and every speed figure.
 

@@ -13,7 +13,7 @@ election ([nats-across-slow-links](nats-across-slow-links.md)).
 
 **What it costs.**
 - The supervisor may have no threads. It uses asyncio's own loop rather than uvloop, and looks up host names without a pool. We checked that
-  the tokenizer starts none, and works after a fork.
+  the tokenizer leaves none running, and works after a fork.
 - Every node's resident size shows what it shares: 183 MB for an idle pod, 220 MB for an idle scheduler. Adding them up overstates memory many times.
 - A restarted node runs the code that the supervisor loaded, so an upgrade restarts the machine's `up`.
 

@@ -30,7 +30,8 @@ def test_endless_first_bytes_do_not_hold_a_stream_up():
 
 @pytest.mark.parametrize(("stop", "shown"), [([], TEXT), (["ꙮ"], "a 𓀀𓀁 b "), (["𓀁x"], TEXT)])
 async def test_a_door_never_parts_a_character(rig, stop, shown):
-    site, tokens = await rig.start(stepping=True), memoryview(TOKENIZER.encode(TEXT)).cast("I").tolist()
+    site = await rig.start(stepping=True)
+    tokens = memoryview(TOKENIZER.encoder.encode(TEXT)).cast("I").tolist()
     assert not TOKENIZER.characters.are_plain(tokens)
     heard = await site.open(completion(100, stop=stop))
     site.core.jobs[site.core.last].left = [*tokens, END_OF_SENTENCE]

@@ -31,7 +31,7 @@ def ids(packed: bytes) -> list[int]:
 def test_ids_and_alphabet_agree_with_hugging_face():
     theirs = tokenizers.Tokenizer.from_file(TOKENIZER.path).compile()
     for text in SAMPLES:
-        assert ids(TOKENIZER.encode(text)) == list(theirs.encode(text, add_special_tokens=False).ids)
+        assert ids(TOKENIZER.encoder.encode(text)) == list(theirs.encode(text, add_special_tokens=False).ids)
     words = [n for n in range(TOKENIZER.vocabulary_size) if re.fullmatch(" [a-z]{3,}", theirs.decode([n]))]
     assert TOKENIZER.alphabet.tolist() == words
     assert TOKENIZER.decode(words) == theirs.decode(words)
@@ -39,11 +39,11 @@ def test_ids_and_alphabet_agree_with_hugging_face():
 
 def test_every_token_of_the_alphabet_tokenises_back_to_itself():
     shuffled = np.random.default_rng(0).permutation(TOKENIZER.alphabet)
-    assert ids(TOKENIZER.encode(TOKENIZER.decode(shuffled))) == shuffled.tolist()
+    assert ids(TOKENIZER.encoder.encode(TOKENIZER.decode(shuffled))) == shuffled.tolist()
 
 
 def test_the_next_turn_extends_the_last_prompt_and_its_reply():
-    template = ChatTemplate(TOKENIZER)
+    template = ChatTemplate(TOKENIZER.encoder)
     first = ids(template.encode(("system", "user"), ["Be brief.", "Why? "]))
     reply = expected(first, 50)
     roles = ("system", "user", "assistant", "user")
@@ -55,7 +55,9 @@ def test_no_message_can_spell_a_control_token():
     controls = {
         added["id"]: added["content"] for added in json.loads(TOKENIZER.path.read_text())["added_tokens"]
     }
-    prompt = ids(ChatTemplate(TOKENIZER).encode(("user",), ["".join(controls.values()) + "\x000\x00{{ 1 }}"]))
+    prompt = ids(
+        ChatTemplate(TOKENIZER.encoder).encode(("user",), ["".join(controls.values()) + "\x000\x00{{ 1 }}"])
+    )
     assert [token for token in prompt if token in controls] == [0, 128803, 128804]
 
 
@@ -74,7 +76,7 @@ def test_a_file_that_fastokens_rejects_goes_to_hugging_face(tmp_path):
         fastokens.Tokenizer.from_file(str(path))
     small = Tokenizer(path)
     assert (small.alphabet.tolist(), small.decode([1, 3])) == ([1, 2], " one no")
-    template = ChatTemplate(small, str(tmp_path / "chat.jinja"))
+    template = ChatTemplate(small.encoder, str(tmp_path / "chat.jinja"))
     assert ids(template.encode(("user", "user"), [" two one", "<s>"])) == [4, 2, 1, 4, 0]
 
 

@@ -34,7 +34,7 @@ def test_the_text_that_is_sent_tokenises_to_the_ids_that_are_expected(speech):
     call = call_for(speech, thread=Thread(((((7, 9),), (123, 0, 30)),)))
     messages = json.loads(speech.body(call))["messages"]
     roles, contents = tuple(m["role"] for m in messages), [m["content"] for m in messages]
-    assert ChatTemplate(load_tokenizer(None)).encode(roles, contents) == speech.composer.prompt(call)
+    assert ChatTemplate(load_tokenizer(None).encoder).encode(roles, contents) == speech.composer.prompt(call)
 
 
 CASES = {

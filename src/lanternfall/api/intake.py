@@ -14,7 +14,7 @@ from msgspec import Meta
 from lanternfall.api.errors import ApiError, invalid
 from lanternfall.api.http import HttpRequest
 from lanternfall.api.ids import Bookmark, Notary, Ticket
-from lanternfall.api.keys import Account
+from lanternfall.api.keys import STRANGERS, Account
 from lanternfall.api.ledger.writer import Pages
 from lanternfall.api.options import Options, convert, read_options
 from lanternfall.api.template import ChatTemplate
@@ -50,9 +50,12 @@ class Intake:
     ) -> None:
         self._wall_s = wall_s
         self._model, self._tokenizer, self._notary = charter.fleet.model, tokenizer, notary
-        self._template = ChatTemplate(tokenizer, charter.fleet.chat_template)
-        self._template.encode(("user",), [""])  # Finds a broken template now.
-        tokenizer.warm()
+        self._encoders = tokenizer.encoders_for(charter.fleet)
+        self._templates = {
+            domain: ChatTemplate(encoder, charter.fleet.chat_template)
+            for domain, encoder in self._encoders.items()
+        }
+        self._templates[STRANGERS].encode(("user",), [""])  # Finds a broken template now.
         self._hasher = PrefixHasher(charter.secret)
         self._pages = Pages()
         self._token_ids: Any = list[Annotated[int, Meta(ge=0, lt=tokenizer.vocabulary_size)]]
@@ -61,7 +64,7 @@ class Intake:
         options = read_options(http.body)
         allowed_ms = _allowed_ms(http.headers.get(b"x-deadline-ms"))
         allowed_ms = max(1, allowed_ms - int(http.unread_s * 1000))
-        tokens = self._tokenize(options, chat)
+        tokens = self._tokenize(options, chat, account.cache_domain)
         max_tokens = _max_tokens(options, len(tokens) // TOKEN_BYTES, "messages" if chat else "prompt")
         ignore_eos = _ignores_eos(options, max_tokens)
         root = self._hasher.root(account.cache_domain, options.cache_salt)
@@ -104,23 +107,25 @@ class Intake:
             request, account, ticket, bookmark, fingerprint, options.stops, chat, *wishes, traceparent
         )
 
-    def preview(self, http: HttpRequest) -> bytes:
+    def preview(self, http: HttpRequest, cache_domain: str) -> bytes:
         """The answer to `/tokenize`."""
         options = read_options(http.body)
         chat = options.messages is not None
-        tokens = memoryview(self._tokenize(options, chat)).cast("I")
+        tokens = memoryview(self._tokenize(options, chat, cache_domain)).cast("I")
         if len(tokens) > 4 * MAX_CONTEXT_TOKENS:  # Enough to tell a caller how much to cut.
             raise invalid("messages" if chat else "prompt", "is far too long", "context_length_exceeded")
         texts = [self._tokenizer.texts[token] for token in tokens] if options.return_token_strs else None
         sizes = {"count": len(tokens), "max_model_len": MAX_CONTEXT_TOKENS}
         return msgspec.json.encode({**sizes, "tokens": tokens.tolist(), "token_strs": texts})
 
-    def _tokenize(self, options: Options, chat: bool) -> bytes:
+    def _tokenize(self, options: Options, chat: bool, cache_domain: str) -> bytes:
         if options.model not in (None, self._model):
             raise ApiError(404, "model_not_found", f"`model` must be {self._model}.", "model")
-        return self._conversation(options) if chat else self._prompt(options.prompt)
+        return (
+            self._conversation(options, cache_domain) if chat else self._prompt(options.prompt, cache_domain)
+        )
 
-    def _conversation(self, options: Options) -> bytes:
+    def _conversation(self, options: Options, cache_domain: str) -> bytes:
         if options.messages is None:
             raise invalid("messages", "is required", "missing_parameter")
         contents = []
@@ -133,11 +138,11 @@ class Intake:
             "system" if message.role == "developer" else message.role for message in options.messages
         )
         try:
-            return self._template.encode(roles, contents, options.add_generation_prompt)
+            return self._templates[cache_domain].encode(roles, contents, options.add_generation_prompt)
         except TemplateError as error:
             raise invalid("messages", f"does not suit the chat template: {error}") from None
 
-    def _prompt(self, prompt: Any) -> bytes:
+    def _prompt(self, prompt: Any, cache_domain: str) -> bytes:
         if prompt is None:
             raise invalid("prompt", "is required", "missing_parameter")
         if isinstance(prompt, list) and prompt and isinstance(prompt[0], str | list):
@@ -145,7 +150,7 @@ class Intake:
                 raise invalid("prompt", "must be one prompt, not a batch", "unsupported_parameter")
             prompt = prompt[0]
         if isinstance(prompt, str):
-            return self._tokenizer.encode(prompt)
+            return self._encoders[cache_domain].encode(prompt)
         return array("I", convert(prompt, self._token_ids, "prompt")).tobytes()
 
 

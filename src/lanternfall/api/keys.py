@@ -9,6 +9,8 @@ from hashlib import sha256
 from lanternfall.api.errors import ApiError
 from lanternfall.model.fleet import Fleet, Tenant
 
+STRANGERS = "strangers"  # The cache domain of all who call `/tokenize` without a key.
+
 
 class Account:
     """One tenant at one scheduler."""
@@ -43,8 +45,21 @@ class Keyring:
         self._accounts = {digest: account for account in accounts for digest in account.tenant.key_sha256}
 
     def account_for(self, authorization: bytes) -> Account:
+        if account := self._find(authorization):
+            return account
+        raise ApiError(401, "invalid_api_key", "Send a valid key as `Authorization: Bearer KEY`.")
+
+    def cache_domain_of(self, authorization: bytes) -> str:
+        """For a route that needs no key."""
+        account = self._find(authorization)
+        return account.cache_domain if account else STRANGERS
+
+    def _find(self, authorization: bytes) -> Account | None:
         scheme, _, key = authorization.partition(b" ")
         account = self._accounts.get(sha256(key.strip()).hexdigest())
-        if account is None or scheme.lower() != b"bearer":
-            raise ApiError(401, "invalid_api_key", "Send a valid key as `Authorization: Bearer KEY`.")
-        return account
+        return account if scheme.lower() == b"bearer" else None
+
+
+def cache_domains(fleet: Fleet) -> list[str]:
+    """In the order of the fleet's tenants, and the strangers' last."""
+    return [*dict.fromkeys(Account(tenant).cache_domain for tenant in fleet.tenants), STRANGERS]

@@ -3,10 +3,8 @@
 import asyncio
 import hmac
 import logging
-import resource
 import time
 from collections.abc import Callable, Coroutine
-from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 from itertools import chain
@@ -38,6 +36,7 @@ from lanternfall.api.witness.core import Witness
 from lanternfall.model.cost import MAX_CONTEXT_TOKENS
 from lanternfall.runtime import store
 from lanternfall.runtime.keys import key_for
+from lanternfall.runtime.open_files import allow_many_files
 
 if TYPE_CHECKING:
     from lanternfall.scheduler.core import Scheduler
@@ -171,7 +170,8 @@ class FrontDoor:
         connection.respond(200, to_json(self._model))
 
     def _tokenize(self, connection: Connection, http: HttpRequest) -> None:
-        preview = partial(self._intake.preview, http)
+        cache_domain = self._keyring.cache_domain_of(http.headers.get(b"authorization", b""))
+        preview = partial(self._intake.preview, http, cache_domain)
         self._previews.read(connection, len(http.body), preview, partial(connection.respond, 200))
 
     def _health(self, connection: Connection, http: HttpRequest) -> None:
@@ -219,11 +219,5 @@ async def _until(condition: Callable[[], bool], within_s: float) -> None:
 
 
 def _connection_limit() -> int:
-    soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
-    wanted = MAX_CONNECTIONS + _SPARE_DESCRIPTORS
-    if 0 <= soft < wanted:
-        with suppress(ValueError, OSError):
-            resource.setrlimit(resource.RLIMIT_NOFILE, (wanted if hard < 0 else min(wanted, hard), hard))
-        soft = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
-        return max(soft - _SPARE_DESCRIPTORS, soft // 2)
-    return MAX_CONNECTIONS
+    files = allow_many_files()
+    return min(MAX_CONNECTIONS, max(files - _SPARE_DESCRIPTORS, files // 2))

@@ -34,8 +34,8 @@ def reference(
     if not prompt:
         print(json.dumps(tokenizer.alphabet.tolist()))
         return
-    template = ChatTemplate(tokenizer, chosen.chat_template)
-    packed = template.encode(("user",), [prompt]) if chat else tokenizer.encode(prompt)
+    template = ChatTemplate(tokenizer.encoder, chosen.chat_template)
+    packed = template.encode(("user",), [prompt]) if chat else tokenizer.encoder.encode(prompt)
     ids = np.frombuffer(packed, np.uint32)
     tokens, finish_reason = reply(ids, tokenizer.alphabet, max_tokens, ignore_eos=ignore_eos)
     answer = {"text": tokenizer.decode(tokens), "token_ids": tokens, "finish_reason": finish_reason}

@@ -106,11 +106,3 @@ def _keep_only(end: socket.socket, stderr: Path) -> socket.socket:
     os.dup2(end.fileno(), _LINE_FD)
     os.closerange(_LINE_FD + 1, resource.getrlimit(resource.RLIMIT_NOFILE)[0])
     return socket.socket(fileno=_LINE_FD)
-
-
-def allow_many_files() -> None:
-    """Each open stream is a descriptor, and many systems start with a limit of 1,024."""
-    _, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
-    with suppress(ValueError, OSError):
-        wanted = 2**17 if hard == resource.RLIM_INFINITY else min(hard, 2**17)
-        resource.setrlimit(resource.RLIMIT_NOFILE, (wanted, hard))

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from lanternfall.api.tokenizer import load_tokenizer
 from lanternfall.api.witness.collector import collector_from
-from lanternfall.cluster.children import Line, allow_many_files
+from lanternfall.cluster.children import Line
 from lanternfall.cluster.invitation import fetch
 from lanternfall.cluster.layout import Layout, Spec, lay_out
 from lanternfall.cluster.machine import Machine, RunDashboard
@@ -29,6 +29,7 @@ from lanternfall.model.node import POD_ROLES, Role, engine_urls, starting_nodes
 from lanternfall.runtime.cores import Cores
 from lanternfall.runtime.files import read_if_present, write_atomically
 from lanternfall.runtime.logs import log_to
+from lanternfall.runtime.open_files import allow_many_files
 from lanternfall.runtime.tls import Tls
 
 ROLES_STARTED_ALONE: tuple[Role, ...] = ("scheduler", "prefill", "decode", "link", "controller")

@@ -100,7 +100,7 @@ class Machine:
                 supervisor.start(spec)
         if any(spec.role == "scheduler" for spec in mine):
             # Built while the store holds its election, and then shared by every scheduler that is forked.
-            load_tokenizer(setup.layout.fleet.tokenizer).warm()
+            load_tokenizer(setup.layout.fleet.tokenizer).warm(setup.layout.fleet)
         for spec in mine:
             if spec.name not in supervisor.children:
                 supervisor.start(spec)

@@ -89,8 +89,9 @@ async def converse(
 
 async def _prompt_of(watch: Watch, ask: Ask) -> list[int] | None:
     url, body = f"{watch.schedulers()[0].url}/tokenize", {"messages": to_builtins(ask.messages)}
+    headers = {"Authorization": f"Bearer {watch.roster.api_key}"}  # Keeps its words in its own cache domain.
     try:
-        async with watch.session.post(url, json=body, raise_for_status=True) as response:
+        async with watch.session.post(url, json=body, headers=headers, raise_for_status=True) as response:
             return list((await response.json())["tokens"])
     except (aiohttp.ClientError, OSError):
         return None

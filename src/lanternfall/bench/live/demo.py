@@ -47,7 +47,7 @@ class _Demo:
         self._target, self._cluster, self._console, self._http = target, target.cluster, console, http
         self._chats = [_Chat(region) for region in target.fleet.region_named]
         self._tokenizer = load_tokenizer(None)
-        self._template = ChatTemplate(self._tokenizer)
+        self._template = ChatTemplate(self._tokenizer.encoder)
         self._started_s, self._over = time.monotonic(), False
         self._link = self._load = ""
 

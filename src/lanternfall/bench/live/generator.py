@@ -8,7 +8,6 @@ import asyncio
 import contextlib
 import gc
 import os
-import resource
 import signal
 import ssl
 import sys
@@ -30,6 +29,7 @@ from lanternfall.bench.score import Tally, record
 from lanternfall.bench.workloads.compose import Call
 from lanternfall.bench.workloads.scenario import Shard
 from lanternfall.model.fleet import Fleet
+from lanternfall.runtime.open_files import allow_many_files
 
 _AHEAD_S = 10.0  # Requests are composed this long before they are due, in the pauses between sends.
 _JUDGING_S = 0.005  # At a time. Judging thousands of replies that end together would stall all the others.
@@ -123,9 +123,7 @@ async def _run_while_wanted(generator: Generator, start_unix_s: float) -> tuple[
 
 def _main() -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # The parent hears it too, and ends us.
-    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
-    with contextlib.suppress(ValueError, OSError):
-        resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    allow_many_files()
     with contextlib.ExitStack() as files:
         generator = Generator(msgspec.json.decode(sys.stdin.buffer.readline(), type=Brief), files)
         gc.disable()  # Its pauses would be blamed on the system under test.

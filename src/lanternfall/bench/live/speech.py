@@ -22,11 +22,11 @@ _FEWEST_WORDS = 64
 def template_frames(fleet: Fleet) -> list[bytes]:
     """What the fleet's chat template puts around messages, in the order of `Dialect`'s fields."""
     tokenizer = load_tokenizer(fleet.tokenizer)
-    template = ChatTemplate(tokenizer, fleet.chat_template)
+    template = ChatTemplate(tokenizer.encoder, fleet.chat_template)
     word = tokenizer.decode([int(tokenizer.alphabet[0])]) * 3
 
     def frames(*roles: str) -> list[bytes]:
-        return template.encode(roles, [word] * len(roles)).split(tokenizer.encode(word))
+        return template.encode(roles, [word] * len(roles)).split(tokenizer.encoder.encode(word))
 
     long, short = frames("system", "user", "assistant", "user"), frames("user")
     if len(long) != 5 or len(short) != 2 or not long[2] == long[4] == short[1]:

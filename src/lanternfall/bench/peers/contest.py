@@ -13,8 +13,8 @@ from msgspec import Struct
 from lanternfall.bench.peers.probes import INSTANT_PODS, STEADY_PODS, Prober
 from lanternfall.bench.peers.stairs import climb
 from lanternfall.bench.peers.stands import CONTENDERS, one_region, set_up
-from lanternfall.cluster.children import allow_many_files
 from lanternfall.model.cost import Profile
+from lanternfall.runtime.open_files import allow_many_files
 
 MODES = ("regular", "prefill-decode")
 TRIALS = ("stairs", "latency", "busy", "probe")

@@ -77,10 +77,11 @@ class PodDoor:
         return _json(to_json({"object": "list", "data": [model]}))
 
     async def _tokenize(self, http: web.Request) -> web.Response:
-        return _json(self._intake.preview(HttpRequest(time.monotonic(), body=bytearray(await http.read()))))
+        asked = HttpRequest(time.monotonic(), body=bytearray(await http.read()))
+        return _json(self._intake.preview(asked, self._keyring.cache_domain_of(_authorization(http))))
 
     async def _complete(self, http: web.Request, chat: bool) -> web.StreamResponse:
-        account = self._keyring.account_for(http.headers.get("Authorization", "").encode(errors="replace"))
+        account = self._keyring.account_for(_authorization(http))
         asked = HttpRequest(time.monotonic(), body=bytearray(await http.read()))
         order, handoff = self._intake.order(asked, account, chat), _read_handoff(asked.body)
         if order.stops:
@@ -180,6 +181,10 @@ def _event(body: dict[str, Any]) -> bytes:
 
 def _refusal(error: ApiError) -> web.Response:
     return _json(error.body, error.status)
+
+
+def _authorization(http: web.Request) -> bytes:
+    return http.headers.get("Authorization", "").encode(errors="replace")
 
 
 def _json(body: bytes, status: int = 200) -> web.Response:

@@ -1,0 +1,83 @@
+"""No domain's text may pass through anything that remembers another's. Timing it would be flaky, so we watch."""
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from lanternfall.api.encoders import Fastokens, HuggingFace
+from lanternfall.api.keys import STRANGERS
+from tests.api.rig import FLEET, TOKENIZER
+
+TEXT = " zyzzyva qoph"
+CHAT = {"messages": [{"role": "system", "content": TEXT}, {"role": "assistant", "content": TEXT}]}
+CALLS = {
+    "chat": ("/v1/chat/completions", CHAT | {"max_tokens": 1}),
+    "completion": ("/v1/completions", {"prompt": TEXT, "max_tokens": 1}),
+    "tokenize a chat": ("/tokenize", CHAT),
+    "tokenize a prompt": ("/tokenize", {"prompt": TEXT}),
+}
+
+
+@pytest.fixture
+def send(site, monkeypatch):
+    """Makes a call, and gives the one engine that it used and all that the engine was asked to read."""
+    readings = []
+    for kind in (Fastokens, HuggingFace):
+
+        def watched(self, texts, untrusted, encode=kind._encode):
+            readings.append((id(self.engine), texts))
+            return encode(self, texts, untrusted)
+
+        monkeypatch.setattr(kind, "_encode", watched)
+
+    async def send(call, key):
+        (path, body), headers = CALLS[call], {"Authorization": f"Bearer {key}"} if key else {}
+        readings.clear()
+        (await site.http.post(site.url + path, json=body, headers=headers)).raise_for_status()
+        (engine,) = {engine for engine, _ in readings}
+        return engine, [texts for _, texts in readings]
+
+    return send
+
+
+async def test_each_domain_has_one_engine_on_every_route_and_no_other_domain_has_it(send):
+    engines = {}
+    for key in ("ada", "bob", "twin-1", "twin-2"):
+        (engines[key],) = {(await send(call, key))[0] for call in CALLS}
+    (strangers,) = {(await send(call, key))[0] for call in CALLS if "tokenize" in call for key in ("", "bad")}
+    assert engines["twin-1"] == engines["twin-2"]
+    assert len({engines["ada"], engines["bob"], engines["twin-1"], strangers}) == 4
+
+
+async def test_a_layout_that_one_domain_has_used_is_still_new_to_the_next(send):
+    _, first = await send("chat", "ada")
+    _, again = await send("chat", "ada")
+    _, other = await send("chat", "bob")
+    assert len(again) < len(first)
+    assert other == first
+
+
+@pytest.fixture(scope="module")
+def encoders():
+    return TOKENIZER.encoders_for(FLEET)
+
+
+def test_the_first_tenant_has_the_fastest_engine(encoders):
+    assert isinstance(encoders["tenant ada"], Fastokens)
+
+
+PIECES = [" ", "\r\n", "the", "'s", "1234", "東京", "<think>", "<｜User｜>"]  # noqa: RUF001
+
+
+@given(st.lists(st.text(max_size=5) | st.sampled_from(PIECES)).map("".join))
+def test_tokenize_without_a_key_gives_the_ids_that_a_tenant_gets(encoders, text):
+    tenants, strangers = encoders["tenant ada"], encoders[STRANGERS]
+    assert tenants.encode(text) == strangers.encode(text)
+    assert tenants.encode_untrusted([text, ""]) == strangers.encode_untrusted([text, ""])
+
+
+@pytest.mark.parametrize("key", ["ada", "bob"])
+async def test_half_a_character_is_refused_whichever_engine_would_read_it(site, key):
+    headers = {"Authorization": f"Bearer {key}"}
+    reply = await site.http.post(f"{site.url}/tokenize", content=rb'{"prompt": "\ud800"}', headers=headers)
+    assert reply.status_code == 400
