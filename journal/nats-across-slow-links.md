@@ -22,9 +22,9 @@ The 9.9 s run waited 4.6 s for its first leader, where another waited 0.5 s. It 
 a route is up, and the next is 4 s or more later. We found no setting for that. Writing `cluster.json` before the store has a leader would
 hide it, but the first thing that a tester does may be to kill a store.
 
-**A wiped node.** We expected to have to keep it out of elections ourselves. NATS 2.15 does it: with the only holder of a
+**A wiped node.** We expected to have to keep it out of elections ourselves, and then decided that NATS 2.15 does it: with the only holder of a
 confirmed write frozen, a wiped node and a lagging one elected nobody for the 12 s that we waited, and the write was there when the holder
-woke. `tests/cluster/test_store.py` keeps that check, so that an upgrade cannot lose it quietly.
+woke. That was wrong, one time in fifty. See [store-admission](store-admission.md).
 
 **Every disk lost.** A lease waits for a higher revision than the last that it saw, so a store that starts again from 1 would
 leave no owner, for ever. Streams therefore start at the time in microseconds, and a swap on a key that no longer exists is

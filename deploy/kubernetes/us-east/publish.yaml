@@ -5,7 +5,7 @@ metadata:
   name: publish
 spec:
   ttlSecondsAfterFinished: 30
-  backoffLimit: 20 # The store has no majority until a second region is up.
+  backoffLimit: 20 # A new store waits for all three regions.
   template:
     spec:
       restartPolicy: OnFailure
