@@ -41,6 +41,8 @@ subscription. Now a poll is one plain request, and only news is read as a batch.
 - We counted the 5 s of doubt from reading an expiry. The partition test passed three times and then failed on two busy cores: after the
   heal the table could be read at once, but had no leader for 8 s, so the first node to rejoin dropped neighbours that had not yet been able to.
   Doubt now runs only from when the reader itself is back in touch.
+- That was not enough: one node's rejoining can slip through just before that election. So a node with doubts also asks the
+  table's leader at each poll, and starts them afresh if none answers. [The counts](a-suite-for-two-cores.md).
 
 **Left.** The store's idle cost still grows with the number of nodes, though not with requests. Most of it is probably
 the polls; a published "something changed" would let them be rarer.

@@ -65,6 +65,8 @@ class Membership:
                 if not self.in_touch:
                     self.in_touch = True
                     self._roll.back_in_touch(monotonic())
+                elif self._roll.has_doubts and not await self._has_leader():
+                    self._roll.back_in_touch(monotonic())
                 self._roll.settle(monotonic())
             except StoreAway:
                 self.in_touch = False
@@ -147,6 +149,14 @@ class Membership:
         except (NatsError, OSError):
             raise StoreAway from None
         return (reply.headers or {}).get("Status") != "404"
+
+    async def _has_leader(self) -> bool:
+        """Replicas go on answering polls through an election, during which nobody can rejoin."""
+        try:
+            await self._table.get(self._me.name)
+        except StoreAway:
+            return False
+        return True
 
     async def _read_batch(self) -> int:
         count = 0

@@ -20,6 +20,10 @@ class Roll:
         self._doubts: dict[str, tuple[Member | None, float]] = {}  # What the store says instead, since when.
         self._in_touch_since_s = self._patient_until_s = 0.0
 
+    @property
+    def has_doubts(self) -> bool:
+        return bool(self._doubts)
+
     def met(self, member: Member) -> None:
         """It proved itself in a handshake."""
         known = self.members.get(member.name)
