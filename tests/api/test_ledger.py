@@ -260,6 +260,19 @@ async def test_records_wait_on_disk_through_an_outage_and_a_crash(rig, store, tm
     assert not any(unpack(path.read_bytes()) for path in (tmp_path / "a" / "ledger").iterdir())
 
 
+async def test_with_the_store_away_a_look_up_waits_for_a_slow_disk(rig, store, monkeypatch):
+    await store.kill()
+    owner, other = await rig.start("a"), await rig.start("b")
+    sync = spool.Spool.sync
+
+    async def slowly(self) -> None:
+        await asyncio.sleep(2 * reader.ASK_S)
+        await sync(self)
+
+    monkeypatch.setattr(spool.Spool, "sync", slowly)
+    assert await outcome(other, await owner.run(completion())) == ("completed", False, 20)
+
+
 async def test_a_full_disk_loses_nothing_while_the_store_is_there(rig, monkeypatch):
     owner, other = await rig.start("a"), await rig.start("b")
     with monkeypatch.context() as full_disk:

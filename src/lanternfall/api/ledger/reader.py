@@ -31,6 +31,7 @@ from lanternfall.runtime.store import StoreAway
 GRACE_S = 20.0  # After the deadline, for a restarting scheduler to ship its spool.
 STEADY_S = 10.0  # The same, after the store returns.
 ASK_S, STORE_S = 0.75, 2.5
+SYNC_S = 5.0  # For a scheduler that has just shown that it is there, and may have a busy disk.
 _UNCLAIMED = ("accepted", "resumed", "moved")  # As the latest record: nobody says that it is open, or ended.
 NOT_FOUND = ApiError(
     404, "request_not_found", "This key has no accepted request with that id on record.", "id"
@@ -45,6 +46,7 @@ class Question:
     silent: set[str]
     records: list[Record]
     steady_s: float  # The longest that the store has answered anyone who has replied.
+    knowing: set[str] = field(default_factory=set)  # Those that had something to tell.
     settled: asyncio.Event = field(default_factory=asyncio.Event)
 
 
@@ -74,7 +76,7 @@ class Reader:
         stored = await self._archive.read(ticket.page, ticket.id)
         if (outcome := final(stored)) and any(record.event == "accepted" for record in stored):
             return _view(ticket, stored, outcome, is_final=True)
-        question = await self._ask(ticket, from_disk=False)
+        question = await self._ask(ticket)
         told, steady_s = question.records, question.steady_s
         if outcome := final(stored):
             return _view(ticket, stored + told, outcome, is_final=True)
@@ -101,19 +103,24 @@ class Reader:
     async def _without_store(self, ticket: Ticket) -> dict[str, Any]:
         stored = self._archive.known(ticket.page, ticket.id)
         outcome = final(stored)
-        records = stored + (await self._ask(ticket, from_disk=not outcome)).records
+        question = await self._ask(ticket)
         if outcome:
-            return _view(ticket, records, outcome, is_final=True)
+            return _view(ticket, stored + question.records, outcome, is_final=True)
+        records = stored + (await self._ask(ticket, from_disks_of=question.knowing)).records
         last = latest(records)
         # Past the deadline the store may hold a verdict, and an old `accepted` says nothing about now.
         if last is None or self._is_overdue(ticket) or last.event in _UNCLAIMED:
             raise replace(_UNKNOWN)
         return _view(ticket, records, last, is_final=False)
 
-    async def _ask(self, ticket: Ticket, from_disk: bool) -> Question:
-        """What the schedulers know of the request, and for how long the store has been steady."""
-        port, number = self._node.port, random.getrandbits(63)
-        others = set(self._node.names_of("scheduler")) - {port.me.name}
+    async def _ask(self, ticket: Ticket, from_disks_of: set[str] | None = None) -> Question:
+        """What the schedulers know of the request, and for how long the store has been steady.
+
+        With `from_disks_of`, only what this one and those have synced.
+        """
+        port, number, from_disk = self._node.port, random.getrandbits(63), from_disks_of is not None
+        others = set(self._node.names_of("scheduler") if from_disks_of is None else from_disks_of)
+        others.discard(port.me.name)
         records = unpack(await self._own_records(ticket.id, from_disk))
         question = Question(others, records, self._archive.steady_s())
         if not others or _is_whole(records):
@@ -122,7 +129,7 @@ class Reader:
         try:
             port.broadcast(sorted(others), AskOutcome(number, ticket.id, from_disk))
             with suppress(TimeoutError):
-                await asyncio.wait_for(question.settled.wait(), ASK_S)
+                await asyncio.wait_for(question.settled.wait(), SYNC_S if from_disk else ASK_S)
         finally:
             del self._questions[number]
         return question
@@ -153,6 +160,8 @@ class Reader:
                 question.records += unpack(tell.records)
             question.steady_s = max(question.steady_s, tell.steady_s)
             question.silent.discard(sender)
+            if tell.records:
+                question.knowing.add(sender)
             if not question.silent or _is_whole(question.records):
                 question.settled.set()
 
