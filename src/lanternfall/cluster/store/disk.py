@@ -23,14 +23,20 @@ class Standing(StrEnum):
 
 
 def standing_of(disk: Path) -> Standing:
+    return examine(disk)[0]
+
+
+def examine(disk: Path) -> tuple[Standing, float]:
+    """Also a time at which it was still in use. A copy's files may bear any date, so its seal says."""
     seal = disk / _SEAL
     try:
         sealed_s = float(seal.read_bytes())
         written_s = max(path.stat().st_mtime for path in (seal, disk / _DATA, *(disk / _DATA).rglob("*")))
     except (FileNotFoundError, ValueError):
-        return Standing.BLANK
-    is_copy = abs(seal.stat().st_ctime - sealed_s) > _SEALING_S
-    return Standing.OLD if is_copy or time.time() - written_s > _IDLE_S else Standing.SOUND
+        return Standing.BLANK, 0.0
+    if abs(seal.stat().st_ctime - sealed_s) > _SEALING_S:
+        return Standing.OLD, sealed_s
+    return Standing.OLD if time.time() - written_s > _IDLE_S else Standing.SOUND, written_s
 
 
 def seal(disk: Path) -> None:

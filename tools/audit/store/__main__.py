@@ -1,0 +1,103 @@
+"""Kills, pauses, cuts off, wipes and restores store nodes under load, and looks for a confirmed write that is gone.
+
+Each seed gets a cluster of its own: one region if it is even, and three if it is odd. A cluster that fails is
+kept, with its logs and `history.json`.
+"""
+
+import argparse
+import asyncio
+import logging
+import shutil
+import tempfile
+import time
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import AsyncExitStack
+from functools import partial
+from pathlib import Path
+from random import Random
+
+import msgspec
+from msgspec.structs import replace
+
+from lanternfall.cluster.handle import Cluster
+from lanternfall.cluster.roster import read_roster
+from lanternfall.model.fleet import Fleet
+from lanternfall.model.fleets import load_fleet
+from lanternfall.runtime.store import Connection
+from tools.audit.store.clients import keep_writing
+from tools.audit.store.faults import PLANS, Faults, draw
+from tools.audit.store.history import History
+from tools.audit.store.verdict import until_well
+
+_RECOVER_S = 90.0
+
+
+def _fleet(regions: int) -> Fleet:
+    fleet = load_fleet("laptop")
+    few = {"prefill_pods": 0, "min_prefill_pods": 0, "decode_pods": 1, "min_decode_pods": 1}
+    kept = tuple(replace(region, schedulers=1, gates=1, **few) for region in fleet.regions[:regions])
+    return replace(fleet, regions=kept, links=fleet.links if regions > 1 else (), controllers=1)
+
+
+async def _rounds(cluster: Cluster, history: History, plan: str, seed: int, rounds: int) -> Counter[str]:
+    secret, random, counts = (cluster.state / "secret").read_bytes(), Random(seed), Counter[str]()
+    connections = [Connection([address], secret, 3) for address in read_roster(cluster.path).stores]
+    faults = Faults(cluster, history)
+    async with AsyncExitStack() as stack:
+        for connection in connections:
+            await stack.enter_async_context(connection.kept())
+            stack.callback(asyncio.create_task(keep_writing(connection, cluster.fleet, history)).cancel)
+        complaints = await until_well(connections, faults.disks, history, _RECOVER_S)
+        while not complaints and counts["rounds"] < rounds:
+            faults.back_up()
+            await asyncio.sleep(3)
+            steps = draw(plan, random)
+            for step in steps:
+                await faults.inflict(step)
+            await asyncio.sleep(faults.healed_at_s - time.monotonic())
+            complaints = await until_well(connections, faults.disks, history, _RECOVER_S)
+            counts.update(rounds=1, faults=len(steps))
+            took_s, told = time.monotonic() - faults.healed_at_s, " ".join(f"{s.act}-{s.node}" for s in steps)
+            print(f"{plan} {seed}: {told}: {complaints or 'well'} after {took_s:.0f} s", flush=True)
+    counts.update({complaint.partition(":")[0] for complaint in complaints})
+    return counts
+
+
+def _audit(rounds: int, folder: Path, plan: str, seed: int) -> Counter[str]:
+    logging.disable()
+    state, history = folder / f"{plan}-{seed}", History()
+    with Cluster.start(_fleet(regions=3 if seed % 2 else 1), state) as cluster:
+        counts = asyncio.run(_rounds(cluster, history, plan, seed, rounds))
+    if counts["lost"] or counts["stuck"]:
+        (state / "history.json").write_bytes(msgspec.json.encode(history))
+    else:
+        shutil.rmtree(state)
+    confirmed = sum(write.confirmed_s is not None for write in history.writes)
+    counts.update(sent=len(history.writes), confirmed=confirmed, destroyed=confirmed - len(history.owed()))
+    return counts
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--plans", nargs="+", choices=PLANS, default=PLANS)
+    parser.add_argument("--seeds", type=int, default=2, help="clusters for each plan")
+    parser.add_argument("--first-seed", type=int, default=0)
+    parser.add_argument("--rounds", type=int, default=4, help="for each cluster")
+    parser.add_argument("--at-once", type=int, default=4, help="clusters")
+    options = parser.parse_args()
+    folder = Path(tempfile.mkdtemp(prefix="store-audit-"))
+    print(f"failed clusters are kept in {folder}", flush=True)
+    runs = [(plan, options.first_seed + n) for n in range(options.seeds) for plan in options.plans]
+    totals = {plan: Counter(lost=0, stuck=0) for plan in options.plans}
+    with ProcessPoolExecutor(options.at_once) as pool:
+        results = pool.map(partial(_audit, options.rounds, folder), *zip(*runs, strict=True))
+        for (plan, _), counts in zip(runs, results, strict=True):
+            totals[plan].update(counts)
+    for plan, counts in totals.items():
+        print(plan, dict(counts))
+    raise SystemExit(any(counts["lost"] or counts["stuck"] for counts in totals.values()))
+
+
+if __name__ == "__main__":
+    main()

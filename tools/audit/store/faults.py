@@ -1,0 +1,170 @@
+"""What is done to store nodes, and in what order: at random, or as one of the stories that once lost a write."""
+
+import asyncio
+import os
+import shutil
+import time
+from contextlib import suppress
+from pathlib import Path
+from random import Random
+from typing import NamedTuple
+
+import psutil
+
+from lanternfall.cluster.handle import Cluster
+from lanternfall.cluster.roster import read_roster
+from lanternfall.world.events import Partition
+from tools.audit.store.history import History
+
+_DAY_S = 86_400
+
+
+class Step(NamedTuple):
+    act: str
+    node: int
+    for_s: float
+    then_wait_s: float = 0.0
+
+
+# An `outage` is a kill that seems to have lasted a day. `restore` puts back a copy of the files, and `rollback`
+# a snapshot of the volume, both as if a day old. `learning` is no fault: it waits until a blank node has begun
+# to catch up.
+_HARMLESS = ["kill", "pause", "partition"]
+_ACTS = {"plain": _HARMLESS, "random": [*_HARMLESS, "outage", "wipe", "wipe", "restore", "rollback"]}
+STORIES = {
+    "two-wiped": [Step("wipe", 0, 2), Step("wipe", 1, 2)],
+    "restored-beside-a-long-outage": [Step("outage", 0, 7, 4), Step("restore", 1, 3), Step("kill", 2, 3)],
+    "rolled-back-while-all-were-down": [
+        Step("outage", 0, 7, 4),
+        Step("rollback", 1, 3),
+        Step("outage", 2, 3),
+    ],
+    "last-copy-on-a-learner": [
+        Step("wipe", 0, 2),
+        Step("learning", 0, 30),
+        Step("kill", 0, 4),
+        Step("wipe", 1, 3),
+        Step("wipe", 2, 3),
+    ],
+    "restored-beside-a-learner": [
+        Step("wipe", 0, 2),
+        Step("wipe", 1, 2, 2.1),
+        Step("restore", 1, 0.5),
+        Step("kill", 2, 0.5),
+    ],
+}
+PLANS = [*_ACTS, *STORIES]
+
+
+def draw(plan: str, random: Random) -> list[Step]:
+    if plan in STORIES:
+        nodes = random.sample(range(3), 3)
+        return [step._replace(node=nodes[step.node]) for step in STORIES[plan]]
+    gaps_s = [0, 0, 0.3, 1, 2, 3, 4, 6]
+    return [
+        Step(random.choice(_ACTS[plan]), random.randrange(3), random.uniform(2, 10), random.choice(gaps_s))
+        for _ in range(random.randint(3, 7))
+    ]
+
+
+class Faults:
+    def __init__(self, cluster: Cluster, history: History) -> None:
+        self._cluster, self._history = cluster, history
+        self._stores = cluster.nodes("store")
+        self.disks = [cluster.state / "disks" / store.name for store in self._stores]
+        self._backups = [cluster.state / f"backup-{store.name}" for store in self._stores]
+        self.healed_at_s = 0.0
+
+    def back_up(self) -> None:
+        for node, backup in enumerate(self._backups):
+            shutil.rmtree(backup, ignore_errors=True)
+            (server,) = self._processes(node)
+            server.suspend()
+            time.sleep(0.1)
+            shutil.copytree(self.disks[node], backup)
+            server.resume()
+
+    async def inflict(self, step: Step) -> None:
+        act, node, for_s, then_wait_s = step
+        self._history.faults.append((time.time(), act, node, for_s))
+        if act == "learning":
+            await self._until_learning(node, for_s)
+            return
+        if act == "partition" and len(self._cluster.fleet.regions) > 1:
+            one_way = round(for_s * 1000) % 3 == 0
+            self._cluster.apply(Partition(regions=(self._stores[node].region,), for_s=for_s, one_way=one_way))
+        elif act in ("pause", "partition"):
+            self._pause(node, for_s)
+        else:
+            self._kill(node, for_s)
+            if act == "outage":
+                _age(self.disks[node], is_copy=_is_copy(self.disks[node]))
+            elif act != "kill":
+                self._replace_disk(node, act)
+        self.healed_at_s = max(self.healed_at_s, time.monotonic() + for_s)
+        await asyncio.sleep(then_wait_s)
+
+    async def _until_learning(self, node: int, within_s: float) -> None:
+        give_up_at_s = time.monotonic() + within_s
+        while not self._history.held_in(self.disks[node] / "jetstream") and time.monotonic() < give_up_at_s:
+            await asyncio.sleep(0.02)
+
+    def _pause(self, node: int, for_s: float) -> None:
+        def resume(process: psutil.Process) -> None:
+            with suppress(psutil.Error):
+                process.resume()
+
+        self._order("pause", node, for_s)
+        for apprentice in self._processes(node)[1:]:
+            with suppress(psutil.Error):
+                apprentice.suspend()
+            asyncio.get_running_loop().call_later(for_s, resume, apprentice)
+
+    def _kill(self, node: int, for_s: float) -> None:
+        processes = self._processes(node)
+        self._order("kill", node, for_s)
+        for process in processes:
+            with suppress(psutil.Error):
+                while process.status() != psutil.STATUS_ZOMBIE:
+                    time.sleep(0.005)
+
+    def _replace_disk(self, node: int, act: str) -> None:
+        disk, history = self.disks[node], self._history
+        disk.mkdir(exist_ok=True)
+        discarded = disk.rename(self._cluster.state / "discarded")
+        if act != "wipe":
+            shutil.copytree(self._backups[node], disk)
+            _age(disk, is_copy=act == "restore")
+        was_there = history.held_in(discarded / "jetstream")
+        history.destroyed |= was_there - history.held_in(*(each / "jetstream" for each in self.disks))
+        shutil.rmtree(discarded)
+
+    def _processes(self, node: int) -> list[psutil.Process]:
+        entry = self._cluster.nodes("store")[node]
+        with suppress(psutil.Error):
+            if entry.running:
+                process = psutil.Process(entry.pid)
+                return [process, *process.children()]
+        return []
+
+    def _order(self, act: str, node: int, for_s: float) -> None:
+        fault = {"act": act, "names": [self._stores[node].name], "for_s": for_s}
+        self._cluster._call(read_roster(self._cluster.path).supervisors[0], "fault", fault)
+
+
+def _is_copy(disk: Path) -> bool:
+    seal = disk / "sealed"
+    return seal.exists() and abs(seal.stat().st_ctime - float(seal.read_text())) > 2
+
+
+def _age(disk: Path, is_copy: bool) -> None:
+    """Moves today's writes back by a day. That touches the seal, which must not make an original look a copy."""
+
+    def aged(time_s: float) -> float:
+        return time_s - _DAY_S * (time.time() - time_s < _DAY_S)
+
+    seal, times_s = disk / "sealed", {path: aged(path.stat().st_mtime) for path in disk.rglob("*")}
+    if seal.exists():
+        seal.write_text(str(aged(float(seal.read_text())) if is_copy else time.time()))
+    for path in sorted(times_s, key=lambda path: path != seal):
+        os.utime(path, (times_s[path], times_s[path]))

@@ -1,0 +1,81 @@
+"""Once all has healed: is every node in, does every stream take writes, and is every confirmed write there?"""
+
+import asyncio
+import time
+from collections import Counter
+from collections.abc import Sequence
+from contextlib import suppress
+from pathlib import Path
+
+from nats.errors import Error as NatsError
+
+from lanternfall.runtime.rest import rest
+from lanternfall.runtime.store import Connection, StoreAway
+from tools.audit.store.clients import TABLE
+from tools.audit.store.history import History, marks_in
+
+_STREAMS = [TABLE, "outcomes-0", "outcomes-1", "outcomes-2"]
+_BATCH, _IN_FLIGHT = 500, 30
+
+
+async def until_well(
+    connections: Sequence[Connection], disks: Sequence[Path], history: History, within_s: float
+) -> list[str]:
+    """What was still wrong when time ran out. A replica may lag, so nothing is held against it sooner."""
+    healed_s, give_up_at_s = time.time(), time.monotonic() + within_s
+    while True:
+        complaints, is_late = await _stuck(connections, history, healed_s), time.monotonic() > give_up_at_s
+        if is_late or not complaints:
+            complaints += await _lost(connections, disks, history)
+        if is_late or not complaints:
+            return complaints
+        await rest(1)
+
+
+async def _stuck(connections: Sequence[Connection], history: History, healed_s: float) -> list[str]:
+    if absent := [node for node, connection in enumerate(connections) if not connection.is_up]:
+        return [f"stuck: nodes {absent} are not admitted"]
+    kinds = {write.kind for write in history.writes if write.confirmed_s and write.sent_s > healed_s}
+    if len(kinds) < 3:
+        return [f"stuck: only {sorted(kinds)} are confirmed"]
+    for stream in (*_STREAMS, "control", "members"):
+        info = {}
+        with suppress(StoreAway):
+            info = await connections[0].ask(f"$JS.API.STREAM.INFO.{stream}", b"")
+        replicas = info.get("cluster", {}).get("replicas", [])
+        if sum(replica.get("lag", 0) < _IN_FLIGHT for replica in replicas) < 2:
+            return [f"stuck: {stream} has no leader with two replicas in step: {info.get('error', replicas)}"]
+    return []
+
+
+async def _lost(connections: Sequence[Connection], disks: Sequence[Path], history: History) -> list[str]:
+    owed, complaints = history.owed(), []
+    await rest(1)
+    for node, (connection, disk) in enumerate(zip(connections, disks, strict=True)):
+        try:
+            served = await asyncio.gather(*(_read(connection, stream) for stream in _STREAMS))
+        except (StoreAway, NatsError, OSError):
+            return [f"stuck: node {node} cannot be read"]
+        # Any replica may answer a read, so its own files are searched too.
+        stored = (marks_in(path.read_bytes()) for path in (disk / "jetstream/$G").rglob("*.blk"))
+        try:
+            found = {"served by": set().union(*served), "stored at": set().union(*stored)}
+        except FileNotFoundError:
+            return [f"stuck: node {node}'s files keep changing"]
+        for place, numbers in found.items():
+            if missing := owed - history.implied_by(numbers):
+                kinds = dict(Counter(history.writes[number].kind for number in missing))
+                complaints.append(f"lost: {kinds} not {place} node {node}, from write {min(missing)}")
+    return complaints
+
+
+async def _read(connection: Connection, stream: str) -> set[int]:
+    found: set[int] = set()
+    through, count = 0, _BATCH
+    while count == _BATCH:
+        query, count = {"seq": through + 1, "next_by_subj": f"{stream}.*", "batch": _BATCH}, 0
+        async with connection.ask_for_batch(f"$JS.API.DIRECT.GET.{stream}", query, within_s=3) as next_reply:
+            while "Status" not in (headers := (message := await next_reply()).headers or {}):
+                found |= marks_in(headers["Nats-Subject"].encode() + message.data)
+                through, count = int(headers["Nats-Sequence"]), count + 1
+    return found
