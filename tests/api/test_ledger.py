@@ -294,3 +294,9 @@ async def test_an_outcome_dropped_to_make_room_is_unknown_rather_than_failed(rig
         await archive.Archive(rig.store, FLEET).append(0, os.urandom(1000))
     let_deadlines_pass(monkeypatch)
     assert (await other.look_up(heard.id)).status_code == 404
+
+
+async def test_a_look_up_need_not_wait_for_a_writer_to_make_the_stream(rig, monkeypatch):
+    monkeypatch.setattr(archive.Archive, "prepare", lambda self: asyncio.Event().wait())
+    site = await rig.start()
+    assert await outcome(site, await site.run(completion())) == ("completed", True, 20)

@@ -24,7 +24,7 @@ from lanternfall.native.events import Pen, write_rows
 
 ROWS_AT_ONCE = 32  # Half a millisecond of writes. A first token may wait that long at each of its hops.
 SWEEP_S = 0.2
-QUIET_S = 0.55  # With a sweep's delay, this leaves a quarter of the promised second for a busy loop.
+QUIET_S = 0.38  # With a sweep's delay, this leaves 0.4 s of the promised second for a busy loop.
 MAX_LEGS = 4  # Resumes are never refused, so this is what stops one request from becoming many.
 
 

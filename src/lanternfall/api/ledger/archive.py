@@ -9,7 +9,7 @@ import logging
 import time
 import zlib
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from datetime import datetime
 from typing import Any
@@ -110,12 +110,17 @@ class Archive:
                 return
             cached_bytes -= len(self._pages.pop(number).packed)
 
-    async def _last_sequence(self, page: int) -> int:
+    async def _last_sequence(self, page: int, may_create: bool = True) -> int:
         reply = await self._api("MSG.GET", page, {"last_by_subj": self._subject(page)})
         if message := reply.get("message"):
             return int(message["seq"])
         if reply["error"].get("err_code") == _NO_MESSAGE:
             return 0
+        if reply["error"].get("err_code") == _NO_STREAM and may_create:
+            self._trouble_s = time.monotonic()  # No spool can have reached it yet.
+            with suppress(StoreAway):  # Another may have been quicker.
+                await self._create(page)
+            return await self._last_sequence(page, may_create=False)
         raise StoreAway
 
     async def _read_on(self, number: int, page: Page) -> None:
