@@ -11,8 +11,9 @@ import pytest
 
 from lanternfall.cluster.ports import FreePorts
 from lanternfall.cluster.setup import LOOPBACK
+from lanternfall.cluster.store import admission
 from lanternfall.cluster.store.admission import Word, goes_first, make_sound
-from lanternfall.cluster.store.disk import Standing, examine, seal, standing_of
+from lanternfall.cluster.store.disk import Standing, examine, note_learning, seal, standing_of
 from lanternfall.cluster.store.server import StoreSite
 
 SOUND, BLANK = Word(Standing.SOUND, math.inf), Word(Standing.BLANK)
@@ -58,18 +59,18 @@ async def waiting(disk: Path, me: Word, peers: list[Word]) -> AsyncIterator[Call
 
     async def has_listened() -> None:
         enough = asked[0] + 16
-        await until(lambda: asked[0] > enough or admission.done())
+        await until(lambda: asked[0] > enough or admitting.done())
 
     async with AsyncExitStack() as stack:
         for port in taken[1:3]:
             await stack.enter_async_context(await asyncio.start_server(greet, LOOPBACK, port))
         site = StoreSite("store", 0, places[:3], places[3:], LOOPBACK, taken[0], taken[3], disk, b"secret")
-        admission = asyncio.create_task(make_sound(site, me))
+        admitting = asyncio.create_task(make_sound(site, me))
         try:
             yield has_listened
         finally:
-            admission.cancel()
-            await asyncio.wait([admission])
+            admitting.cancel()
+            await asyncio.wait([admitting])
 
 
 async def until(condition: Callable[[], bool]) -> None:
@@ -98,3 +99,20 @@ async def test_a_blank_node_stops_learning_while_a_peer_is_old(tmp_path):
         await until(lambda: not me.is_learning)
         await has_listened()
         assert not me.is_learning
+
+
+@pytest.mark.live
+@pytest.mark.parametrize("began_empty", [True, False])
+async def test_a_founder_that_gets_nowhere_sets_aside_only_what_it_was_learning(
+    tmp_path, monkeypatch, began_empty
+):
+    monkeypatch.setattr(admission, "_FOUNDING_S", 0.3)
+    if began_empty:
+        note_learning(tmp_path)
+    (tmp_path / "jetstream").mkdir()
+    (tmp_path / "jetstream/data").touch()
+    note_learning(tmp_path)
+    async with waiting(tmp_path, Word(Standing.BLANK), [BLANK, BLANK]) as has_listened:
+        await has_listened()
+        await until(lambda: (tmp_path / "jetstream/data").exists() != began_empty)
+    assert len(list(tmp_path.glob("half-learned-*/data"))) == began_empty

@@ -29,8 +29,8 @@ class Step(NamedTuple):
 # An `outage` is a kill that seems to have lasted a day. `restore` puts back a copy of the files, and `rollback`
 # a snapshot of the volume, both as if a day old. `learning` is no fault: it waits until a blank node has begun
 # to catch up.
-_HARMLESS = ["kill", "pause", "partition"]
-_ACTS = {"plain": _HARMLESS, "random": [*_HARMLESS, "outage", "wipe", "wipe", "restore", "rollback"]}
+_HARMLESS, _DESTRUCTIVE = ["kill", "pause", "partition"], ["wipe", "wipe", "restore", "rollback"]
+_ACTS = {"plain": _HARMLESS, "random": [*_HARMLESS, "outage", *_DESTRUCTIVE]}
 STORIES = {
     "two-wiped": [Step("wipe", 0, 2), Step("wipe", 1, 2)],
     "restored-beside-a-long-outage": [Step("outage", 0, 7, 4), Step("restore", 1, 3), Step("kill", 2, 3)],
@@ -53,17 +53,33 @@ STORIES = {
         Step("kill", 2, 0.5),
     ],
 }
-PLANS = [*_ACTS, *STORIES]
+PLANS = [*_ACTS, "one-disk", *STORIES]
 
 
 def draw(plan: str, random: Random) -> list[Step]:
     if plan in STORIES:
         nodes = random.sample(range(3), 3)
         return [step._replace(node=nodes[step.node]) for step in STORIES[plan]]
+    if plan == "one-disk":
+        return _one_disk(random)
     gaps_s = [0, 0, 0.3, 1, 2, 3, 4, 6]
     return [
         Step(random.choice(_ACTS[plan]), random.randrange(3), random.uniform(2, 10), random.choice(gaps_s))
         for _ in range(random.randint(3, 7))
+    ]
+
+
+def _one_disk(random: Random) -> list[Step]:
+    """One node lags, another loses its disk, and brief faults then strike its admission. Nothing excuses a loss."""
+    lagging, loser, _ = random.sample(range(3), 3)
+    acts = [*_HARMLESS, "outage"]
+    return [
+        Step(random.choice(acts), lagging, random.uniform(4, 7), 4),
+        Step(random.choice(_DESTRUCTIVE), loser, random.uniform(1, 3)),
+        *(
+            Step(random.choice(acts), random.randrange(3), random.uniform(1, 4), random.uniform(0, 5))
+            for _ in range(4)
+        ),
     ]
 
 
@@ -95,12 +111,12 @@ class Faults:
             self._cluster.apply(Partition(regions=(self._stores[node].region,), for_s=for_s, one_way=one_way))
         elif act in ("pause", "partition"):
             self._pause(node, for_s)
+        elif act in _DESTRUCTIVE:
+            self._replace_disk(node, act, for_s)
         else:
             self._kill(node, for_s)
             if act == "outage":
                 _age(self.disks[node], is_copy=_is_copy(self.disks[node]))
-            elif act != "kill":
-                self._replace_disk(node, act)
         self.healed_at_s = max(self.healed_at_s, time.monotonic() + for_s)
         await asyncio.sleep(then_wait_s)
 
@@ -128,13 +144,15 @@ class Faults:
                 while process.status() != psutil.STATUS_ZOMBIE:
                     time.sleep(0.005)
 
-    def _replace_disk(self, node: int, act: str) -> None:
-        disk, history = self.disks[node], self._history
-        disk.mkdir(exist_ok=True)
-        discarded = disk.rename(self._cluster.state / "discarded")
+    def _replace_disk(self, node: int, act: str, for_s: float) -> None:
+        disk, spare, history = self.disks[node], self._cluster.state / "spare", self._history
+        spare.mkdir()
         if act != "wipe":
-            shutil.copytree(self._backups[node], disk)
-            _age(disk, is_copy=act == "restore")
+            shutil.copytree(self._backups[node], spare, dirs_exist_ok=True)
+            _age(spare, is_copy=act == "restore")
+        self._kill(node, for_s)
+        discarded = disk.rename(self._cluster.state / "discarded")
+        spare.rename(disk)
         was_there = history.held_in(discarded / "jetstream")
         history.destroyed |= was_there - history.held_in(*(each / "jetstream" for each in self.disks))
         shutil.rmtree(discarded)
@@ -152,9 +170,13 @@ class Faults:
         self._cluster._call(read_roster(self._cluster.path).supervisors[0], "fault", fault)
 
 
+def _is_sealed(disk: Path) -> bool:
+    return (disk / "sealed").exists() and (disk / "sealed").read_text()[:1].isdigit()
+
+
 def _is_copy(disk: Path) -> bool:
     seal = disk / "sealed"
-    return seal.exists() and abs(seal.stat().st_ctime - float(seal.read_text())) > 2
+    return _is_sealed(disk) and abs(seal.stat().st_ctime - float(seal.read_text())) > 2
 
 
 def _age(disk: Path, is_copy: bool) -> None:
@@ -164,7 +186,7 @@ def _age(disk: Path, is_copy: bool) -> None:
         return time_s - _DAY_S * (time.time() - time_s < _DAY_S)
 
     seal, times_s = disk / "sealed", {path: aged(path.stat().st_mtime) for path in disk.rglob("*")}
-    if seal.exists():
+    if _is_sealed(disk):
         seal.write_text(str(aged(float(seal.read_text())) if is_copy else time.time()))
     for path in sorted(times_s, key=lambda path: path != seal):
         os.utime(path, (times_s[path], times_s[path]))

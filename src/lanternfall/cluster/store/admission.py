@@ -14,9 +14,18 @@ import math
 from collections.abc import Coroutine, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from time import monotonic
 from typing import NoReturn, Self
 
-from lanternfall.cluster.store.disk import Standing, examine, seal, standing_of
+from lanternfall.cluster.store.disk import (
+    Standing,
+    examine,
+    is_half_learned,
+    note_learning,
+    seal,
+    set_aside,
+    standing_of,
+)
 from lanternfall.cluster.store.server import Apprentice, StoreSite, apprentice, become_server
 from lanternfall.runtime.rest import rest
 from lanternfall.runtime.store import TIMEOUT_S, Connection, StoreAway
@@ -24,6 +33,7 @@ from lanternfall.runtime.store import TIMEOUT_S, Connection, StoreAway
 log = logging.getLogger(__name__)
 
 _POLL_S = 0.2
+_FOUNDING_S = 45.0  # Ample for three nodes to share whatever streams are whole.
 # NATS has no empty write. This is one that goes through a stream's log, and that both its terms make idle.
 _PURGE_NOTHING = b'{"filter": "nothing", "seq": 2}'
 
@@ -93,10 +103,15 @@ async def _until_first(site: StoreSite, me: Word) -> None:
 
 
 async def _catch_up(site: StoreSite, me: Word) -> bool:
-    """False if it had to stop, because its peers are no longer what they were."""
+    """False if it had to stop, and must start again."""
 
     def all_are_blank(peers: list[Word]) -> bool:
         return [peer.standing for peer in peers] == [Standing.BLANK] * len(site.peers)
+
+    async def learn(server: Apprentice) -> None:
+        if not founds:
+            await _commit_to_all(site)  # Again, in case it was let in because that could not be done.
+        await server.until_caught_up()
 
     async def until_overtaken() -> None:
         while True:
@@ -105,19 +120,25 @@ async def _catch_up(site: StoreSite, me: Word) -> bool:
             if any(peer.standing == Standing.OLD for peer in peers) or (all_are_blank(peers) and not founds):
                 return
 
-    async def learn(server: Apprentice) -> None:
-        if not founds:
-            await _commit_to_all(site)  # Again, in case it was let in because that could not be done.
-        await server.until_caught_up()
+    async def until_hopeless() -> None:
+        """If its teachers were wiped in the middle of a stream, NATS waits for the rest of it for ever."""
+        since_s = monotonic()
+        while monotonic() < since_s + _FOUNDING_S:
+            if not (is_half_learned(site.disk) and all_are_blank(await _ask_peers(site))):
+                since_s = monotonic()
+            await rest(_POLL_S)
 
     log.info("catching up")
     me.is_learning = True
-    try:
-        founds = all_are_blank(await _ask_peers(site))
-        async with apprentice(site, is_founder=founds) as server:
-            return await _first_of(learn(server), until_overtaken()) == 0
-    finally:
-        me.is_learning = False
+    if not (founds := all_are_blank(await _ask_peers(site))):
+        note_learning(site.disk)
+    async with apprentice(site, is_founder=founds) as server:
+        ending = await _first_of(learn(server), until_overtaken(), until_hopeless())
+    me.is_learning = False
+    if ending == 2:
+        log.error("every disk was lost before this one had caught up; setting aside what it had")
+        set_aside(site.disk)
+    return ending == 0
 
 
 async def _commit_to_all(site: StoreSite) -> None:

@@ -6,12 +6,14 @@ a copy of a file is younger than what it says, and a snapshot of a volume has no
 """
 
 import time
+from contextlib import suppress
 from enum import StrEnum
 from pathlib import Path
 
-from lanternfall.runtime.files import write_atomically
+from lanternfall.runtime.files import read_if_present, write_atomically
 
 _SEAL, _DATA = "sealed", "jetstream"
+_LEARNING = b"learning"  # In place of a seal.
 _IDLE_S = 60.0  # A running server writes every few seconds, if only to stand for election.
 _SEALING_S = 2.0
 
@@ -42,6 +44,22 @@ def examine(disk: Path) -> tuple[Standing, float]:
 def seal(disk: Path) -> None:
     (disk / _DATA).mkdir(mode=0o700, exist_ok=True)
     write_atomically(disk / _SEAL, str(time.time()).encode(), durably=True)
+
+
+def note_learning(disk: Path) -> None:
+    """Only if it is empty. Data that merely lacks a seal may be whole, and must never be set aside."""
+    if not (disk / _DATA).exists():
+        write_atomically(disk / _SEAL, _LEARNING, durably=True)
+
+
+def is_half_learned(disk: Path) -> bool:
+    return read_if_present(disk / _SEAL) == _LEARNING
+
+
+def set_aside(disk: Path) -> None:
+    with suppress(FileNotFoundError):
+        (disk / _DATA).rename(disk / f"half-learned-{time.time():.0f}")
+    (disk / _SEAL).unlink()
 
 
 def seal_if_all_new(disks: list[Path]) -> None:
