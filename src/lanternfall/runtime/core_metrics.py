@@ -48,6 +48,10 @@ def _of_scheduler(scheduler: Scheduler) -> Iterator[Metric]:
     for shortage in Shortage:
         declines.add_metric([shortage.name.lower()], tally.declines[shortage])
     yield declines
+    view, now_s = scheduler.view, scheduler.port.now_s()
+    pauses_s = {name: far.road.pause_s(now_s) for name, far in view.regions.items() if far is not view.home}
+    meaning = "Left before each long prompt sent to that region; 0 unless the way is jammed."
+    yield _by("to", "lanternfall_scheduler_jam_pause_seconds", meaning, pauses_s)
 
 
 def _of_pod(pod: Pod) -> Iterator[Metric]:

@@ -132,6 +132,7 @@ class Placer:
         reusable = hashes[: reusable_blocks(length) * HASH_BYTES]
         output_tokens = self._tally.expected_output_tokens(request)
         need = Need(request, length, reusable, due_s - now_s, urgency, stream.avoid, output_tokens)
+        need.room_tokens = self._view.room_tokens(urgency, now_s)
         need.is_first = urgency is Urgency.NEW and not (stream.offers or stream.waits or request.flex)
         plan = self._plan(stream, need)
         if plan is None:
@@ -143,13 +144,16 @@ class Placer:
         trial = stream.trial = Trial(self._next_attempt(stream), plan, urgency, length, due_s)
         stream.offers += 1
         self._tally.offers += 1
-        rtts_s = [self._view.pods[leg.pod].region.rtt_s for leg in plan.route]
+        route = [self._view.pods[leg.pod] for leg in plan.route]
+        rtts_s = [pod.region.rtt_s for pod in route]
         due_in_s = due_s - now_s - rtts_s[0] - FIRST_STEP_S * 4 / 3
         name, patience_s = self._port.me.name, self._patience_s(stream)
         offer = offer_for(
             stream, trial, name, so_far, hashes, due_in_s=due_in_s, patience_s=patience_s, now_s=now_s
         )
         self._port.send(plan.route[0].pod, offer)
+        if (region := route[0].region) is not self._view.home:
+            region.road.note_offer(trial.attempt, urgency, self._view.answer_s(route) + self.lag_s, now_s)
         if not stream.live:
             self._outlet.expect_by(stream, now_s + patience_s + 2 * sum(rtts_s))
         return True
@@ -160,6 +164,7 @@ class Placer:
         return self.planner.plan(need)
 
     def _on_granted(self, sender: str, granted: Granted) -> None:
+        self._time_answer(sender, granted.attempt)
         stream = self._outlet.find(granted.attempt)
         if not stream or not stream.trial or stream.trial.attempt != granted.attempt:
             if not stream or stream.live != granted.attempt:
@@ -185,7 +190,8 @@ class Placer:
             )
             self._outlet.door.accepted(stream.request, stream.slot)
 
-    def _on_declined(self, _: str, declined: Declined) -> None:
+    def _on_declined(self, sender: str, declined: Declined) -> None:
+        self._time_answer(sender, declined.attempt)
         stream = self._outlet.find(declined.attempt)
         if not stream:
             return
@@ -199,6 +205,11 @@ class Placer:
             self._tally.declines[declined.shortage] += 1
             # A revoked transfer left whole blocks at the decode pod, which is no worse a choice for it.
             self.fail_over(stream, None if declined.pod == stream.pods[0] else declined.pod)
+
+    def _time_answer(self, sender: str, attempt: int) -> None:
+        if pod := self._view.pods.get(sender):
+            pod.has_answered = True
+            pod.region.road.note_answer(attempt, self._port.now_s())
 
     def _learn(self, stream: Stream, trial: Trial, declined: Declined) -> None:
         """A refusal carries the truth, which this scheduler's other requests should not have to ask for."""

@@ -1,11 +1,11 @@
 """What a planner is asked, and what it answers."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from random import Random
 
 from lanternfall.model.messages.serving import Leg, Urgency
 from lanternfall.model.request import Alternative, Request
-from lanternfall.scheduler.view import FleetView, PodView
+from lanternfall.scheduler.view import FleetView, PodView, RegionView
 
 
 @dataclass(slots=True)
@@ -17,8 +17,14 @@ class Need:
     urgency: Urgency
     avoid: set[str]  # Pods that have declined or failed it.
     expected_output_tokens: float  # From recent replies; never from the request's simulated length.
+    room_tokens: dict[RegionView, float] = field(default_factory=dict)  # Only where a road is jammed.
     is_first: bool = False  # The first try for a new request that must be good.
     turned_away: bool = False  # Set by a planner that wants it refused, with no further tries.
+
+    def can_reach(self, region: RegionView, cached_tokens: int) -> bool:
+        """Whether the road there has room for the rest of the context."""
+        room_tokens = self.room_tokens.get(region)
+        return room_tokens is None or self.context_tokens - cached_tokens <= room_tokens
 
 
 @dataclass(slots=True)

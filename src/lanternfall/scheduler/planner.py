@@ -80,7 +80,8 @@ class JointPlanner(Planner):
         for region in self.view.regions.values():
             gain = (home.usd_per_lane_s - region.usd_per_lane_s) * lane_s - region.rtt_s * delay_usd_per_s
             gain -= toll_usd
-            if gain > 0 and region.pods and region.rtt_s < need.budget_s:
+            is_worth_it = gain > 0 and region.pods and region.rtt_s < need.budget_s
+            if is_worth_it and need.can_reach(region, held.deepest_blocks(region) * BLOCK_TOKENS):
                 regions.append(region)
                 gains.append(gain * len(region.pods))
         if not regions:

@@ -3,7 +3,8 @@
     lane seconds x their congestion price  +  egress  +  rent on duplicated memory  +  delay x its price
     +  a toll, if it leaves the client's region
 
-Either half is `None` if it cannot be on time, or needs a transfer that its pods or links cannot make.
+Either half is `None` if it cannot be on time, needs a transfer that its pods or links cannot make, or would
+send more of the prompt than a jammed road has room for.
 """
 
 from lanternfall.model.blocks import BLOCK_TOKENS, TOKEN_BYTES
@@ -72,6 +73,8 @@ class Pricing:
         else:
             source = None
         cached_tokens = cached_blocks * BLOCK_TOKENS
+        if not need.can_reach(pod.region, cached_tokens):
+            return None
         work_s = pod.profile.prefill_s(need.context_tokens - cached_tokens, cached_tokens)
         running_s = fetch.seconds + work_s * pod.prefill_stretch
         soonest_s, likely_s = running_s + pod.wait_s * (1 - _QUEUE_JUMPED), running_s + pod.wait_s
@@ -81,6 +84,8 @@ class Pricing:
         return PrefillOption(pod, source, own_blocks, cached_blocks, work_s, fetch, soonest_s, likely_s, usd)
 
     def join(self, need: Need, held: Holdings, prefill: PrefillOption, decode: PodView) -> Option | None:
+        if not need.can_reach(decode.region, prefill.cached_blocks * BLOCK_TOKENS):
+            return None
         decode_blocks, profile = held.blocks.get(decode, 0), decode.profile
         stays = decode is prefill.pod or _hands_off(prefill.pod, decode)
         handoff = NO_CROSSING if stays else self._handoff(need, prefill, decode, decode_blocks)

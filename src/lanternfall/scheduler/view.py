@@ -6,16 +6,18 @@ queue, which spreads work inside the region.
 """
 
 from dataclasses import dataclass, field
+from itertools import pairwise
 from operator import attrgetter
 
 from lanternfall.model.blocks import BLOCK_TOKENS
-from lanternfall.model.cost import STEP_TARGET_S, Profile
+from lanternfall.model.cost import MAX_CONTEXT_TOKENS, STEP_TARGET_S, Profile
 from lanternfall.model.fleet import Fleet, Region
 from lanternfall.model.messages.links import LinkState
-from lanternfall.model.messages.serving import Shortage
+from lanternfall.model.messages.serving import Shortage, Urgency
 from lanternfall.model.messages.status import Load
 from lanternfall.native.buckets import POD_BITS
 from lanternfall.scheduler.directory import Directory
+from lanternfall.scheduler.road import Road
 
 _FREE_OCCUPANCY = 0.55  # Below this nobody waits, so there is nothing to price.
 _FREE_REGION_OCCUPANCY = 0.7  # Higher, or noise alone would send requests abroad.
@@ -26,6 +28,7 @@ _QUEUE_SCALE_S = 0.5  # A queue this long on every lane weighs as much as every 
 _TURNED_AWAY_WEIGHT = 10.0
 _MOST_OCCUPANCY = 3.0  # One pod counts for no more than this in its region's mean.
 _SMOOTHING = 0.12
+_DIALLING_ROUND_TRIPS = 6  # One connection for the offer, and then another for its answer.
 _KEYS_PER_BLOCK = 0.6  # Of one region, with what it hears of the others.
 
 
@@ -44,6 +47,7 @@ class RegionView:
     usd_per_lane_s: float = 0.0  # A typical pod's here, all factors included.
     links: dict[str, LinkState] = field(default_factory=dict)  # Outbound.
     links_heard_s: float = float("-inf")
+    road: Road = field(default_factory=Road)
 
 
 @dataclass(slots=True, eq=False)
@@ -56,6 +60,7 @@ class PodView:
     status_number: int = 0
     resynced_s: float = float("-inf")
     up: bool = True
+    has_answered: bool = False  # Any offer of ours. If so, there are connections both ways.
     partner: "PodView | None" = None  # Where its requests decode by preference, so that they share prefixes.
     profile: Profile = field(init=False)
     base_usd_per_lane_s: float = 0.0
@@ -136,6 +141,17 @@ class FleetView:
         pod.occupancy += _TURNED_AWAY_WEIGHT * load.turned_away
         pod.wait_s = load.next_lane_s + queue_s
         return pod
+
+    def room_tokens(self, urgency: Urgency, now_s: float) -> dict[RegionView, float]:
+        """The most that an offer may carry to each region whose road is jammed."""
+        rooms = {region: region.road.room_tokens(urgency, now_s) for region in self.regions.values()}
+        return {region: tokens for region, tokens in rooms.items() if tokens < MAX_CONTEXT_TOKENS}
+
+    def answer_s(self, route: list[PodView]) -> float:
+        """How long an offer's answer should take, if no link is jammed."""
+        regions = [self.home.spec.name, *[pod.region.spec.name for pod in route]]
+        dialling_s = 0.0 if route[0].has_answered else _DIALLING_ROUND_TRIPS * route[0].region.rtt_s
+        return dialling_s + sum([self.fleet.rtt_s(*hop) for hop in pairwise(regions)])
 
     def drop(self, pod: PodView) -> None:
         """Its directory entries die with its number."""

@@ -149,7 +149,7 @@ class Router(Planner):
 
     def _has_room(self, need: Need, pod: PodView) -> bool:
         is_full = pod.decode_fill >= _MOST_FILL and need.urgency is not Urgency.RECOVERY
-        return pod.usable and not is_full and pod.name not in need.avoid
+        return pod.usable and not is_full and pod.name not in need.avoid and need.can_reach(pod.region, 0)
 
     def _candidates(self, pods: list[PodView], hits: dict[PodView, int]) -> list[Candidate]:
         """In an order that turns, so that ties are shared out."""
