@@ -46,6 +46,12 @@ STORIES = {
         Step("wipe", 1, 3),
         Step("wipe", 2, 3),
     ],
+    "teacher-rolled-back": [
+        Step("wipe", 0, 2),
+        Step("wipe", 1, 2),
+        Step("learning", 0, 30),
+        Step("rollback", 2, 2),
+    ],
     "restored-beside-a-learner": [
         Step("wipe", 0, 2),
         Step("wipe", 1, 2, 2.1),
