@@ -1,16 +1,19 @@
 """The outside audit passes an honest record, names each spoiled one, and passes a real cluster under faults."""
 
+import asyncio
 import subprocess
 import sys
+import time
 from dataclasses import replace
 from pathlib import Path
 
 import pytest
 
-from tools.audit import judge, outcomes, streams
+from tools.audit import client, judge, outcomes, streams
 from tools.audit.faults import BLACKOUT
 from tools.audit.oracle import Oracle, state_of
 from tools.audit.record import Attempt, Bookmark, Chunk, Exchange, Fault, Lookup, Reading, Record
+from tools.audit.site import Site
 
 ORACLE = Oracle({token: f" w{token}" for token in range(1000, 5096)})
 DEADLINE = {"code": "deadline_exceeded"}
@@ -119,6 +122,28 @@ def test_an_excess_a_leak_and_an_idle_blackout_are_named():
     record.faults.append(Fault(BLACKOUT, 10, 70, []))
     checks = judge.within_limits, judge.memory_is_flat, judge.serves_without_a_store
     assert broken(record) == {check.__doc__ for check in checks}
+
+
+async def test_a_deadline_runs_from_when_the_request_left_and_not_a_moment_later(tmp_path):
+    async def answer(reader, writer):
+        await reader.read(1)
+        times_s.append(time.monotonic())
+        await asyncio.sleep(0.05)
+        writer.close()
+
+    def stall():
+        time.sleep(0.05)
+        times_s.append(time.monotonic())
+
+    times_s, exchange = [], replace(honest().exchanges[0], attempts=[])
+    (tmp_path / "cluster.json").write_text('{"api_key": "key"}')
+    site = Site(tmp_path / "cluster.json")
+    async with site.http, await asyncio.start_server(answer, "127.0.0.1", 0) as server:
+        scheduler = {"name": "a", "url": f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"}
+        asyncio.get_running_loop().call_soon(stall)
+        await client.attempt(site, exchange, scheduler, None, None)
+    resumed_s, arrived_s = times_s
+    assert resumed_s < exchange.deadline_s - exchange.allowed_s < arrived_s
 
 
 @pytest.mark.live

@@ -20,11 +20,18 @@ async def attempt(
     headers = site.key | {"X-Deadline-Ms": str(round(exchange.allowed_s * 1000))}
     if after:
         headers["Last-Event-ID"] = after.id
+
+    def on_leaving() -> None:
+        """A busy auditor takes several slow turns to connect, which no scheduler can know of."""
+        made.sent_s = monotonic()
+
     try:
         # New work may be kept waiting at admission. A resume is answered at once.
         async with asyncio.timeout(SILENCE_S if after else exchange.allowed_s + 1):
             url = scheduler["url"] + exchange.path
-            response = await site.http.post(url, json=exchange.body, headers=headers)
+            response = await site.http.post(
+                url, json=exchange.body, headers=headers, trace_request_ctx={"on_leaving": on_leaving}
+            )
         async with response:
             made.status, made.answered_s = response.status, monotonic()
             made.request_id = response.headers.get("X-Request-Id")

@@ -8,6 +8,7 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any
 
 import aiohttp
@@ -18,15 +19,24 @@ COMMAND = str(Path(sys.executable).with_name("lanternfall"))
 NETWORK_ERRORS = (aiohttp.ClientError, OSError, TimeoutError)
 
 
+async def _before_writing(_: aiohttp.ClientSession, trace: SimpleNamespace, __: object) -> None:
+    """Calls a request's `trace_request_ctx["on_leaving"]`, just before the first of its body is written."""
+    if on_leaving := (trace.trace_request_ctx or {}).pop("on_leaving", None):
+        on_leaving()
+
+
 class Site:
     def __init__(self, file: Path) -> None:
         self.file = file
         self.listing: Json = json.loads(file.read_bytes())
         ca_file = self.listing.get("ca_file")
         trust = ssl.create_default_context(cafile=ca_file) if ca_file else True
+        tracing = aiohttp.TraceConfig()
+        tracing.on_request_chunk_sent.append(_before_writing)
         self.http = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(limit=0, force_close=True, ssl=trust),
             timeout=aiohttp.ClientTimeout(),
+            trace_configs=[tracing],
         )
         self.key = {"Authorization": "Bearer " + self.listing["api_key"]}
 
