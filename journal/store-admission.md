@@ -35,7 +35,8 @@ believe it, and the tests check its premise directly: a blank node runs no serve
 one such commit to every stream, whoever the returning node votes for has everything that it forgot. The commit is a purge that
 matches nothing, since a message would have to be ignored by every reader, older releases included.
 
-**When the others cannot commit,** because they are waiting too, nodes go on once all have answered. Old disks go first. A blank
+**When the others cannot commit,** because they are waiting too, nodes go on once all have answered, and the stalest disk
+waits. (At first every old disk went at once. [An audit](audit-of-the-store.md) lost writes that way, and lists what can still get stuck.) A blank
 node then catches up as an *apprentice*: it dials its peers but cannot be dialled, so two blank nodes cannot elect each other. It
 keeps saying "blank" until it has caught up, and only then seals its disk and starts for real. On paper, every simpler version
 deadlocked: a node that runs but has nothing yet looks able to commit, so the next blank node waits for it for ever, while NATS
