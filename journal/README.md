@@ -19,6 +19,7 @@ describes the code as it was when it was written. [The docs](../docs/README.md) 
 - [dividing-a-links-share](dividing-a-links-share.md): staying within a share although any sender may freeze.
 - [measuring-a-link](measuring-a-link.md): finding its capacity from receipts alone.
 - [herding](herding.md): thirty schedulers trust one link, and it collapses.
+- [jammed-links](jammed-links.md): prompts fill a link, and the jam outlasts its cause.
 - [strands](strands.md): emulating one link with more sockets than a process may open.
 
 ## Sizing the fleet

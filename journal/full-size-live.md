@@ -82,3 +82,4 @@ clients off a slow one, as a real balancer would.
 
 **What remains:** a fleet whose network saturates during an overload can stay
 collapsed. Nothing limits how fast declined and failed-over prompts are sent again but the link's share, which was far above what these machines could carry.
+([Since cured](jammed-links.md) at a small size, where failovers turned out to be the lesser part. It was not repeated at full size.)
