@@ -64,3 +64,4 @@ describes the code as it was when it was written. [The docs](../docs/README.md) 
 - [audit-second](audit-second.md): what the first left open, and the locks and clocks that it did not check.
 - [audit-third](audit-third.md): the rewritten serving path and its C, and the tests that changed with it.
 - [audit-of-the-store](audit-of-the-store.md): every write recorded while store nodes are wiped and restored, and what that lost.
+- [audit-fourth](audit-fourth.md): power cuts and a destroyed machine under load, and a probe that crowds a collapsed link.

@@ -79,7 +79,8 @@ last span of *surge* was 80%, and *dip* took 20 s to come back.
 | That, and the pause rises once a round trip | 82.7% | 93.1% | 97.5% |
 
 That version failed two of the new tests. After a sudden flood the pause stood at its limit and left the link idle for seconds, and it took over
-10 s to fade. Hence the cut to 0.5 s. One of those tests was also wrong: it counted on a whole link, of which a probe had half, so it now stops the gates.
+10 s to fade. Hence the cut to 0.5 s. One of those tests also counted on a whole link, and we stopped its gates so that no probe would share it.
+That hid a real shortfall, which [the fourth audit](audit-fourth.md#tests-that-had-been-changed) measured.
 
 ## Live
 

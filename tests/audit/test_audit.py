@@ -85,6 +85,15 @@ def test_a_spoiled_stream_is_named(check, number, changes):
     assert check.__doc__ in broken(record)
 
 
+def test_time_spent_connecting_is_shown_and_is_excused_only_if_something_was_stalled():
+    record = honest()
+    first, second = record.exchanges[0].attempts
+    first.sent_s, first.connecting_s, second.closed_s = 1, 1, 40.5
+    assert broken(record) == {streams.ends_in_time.__doc__}
+    del record.pulses["a"][1:4]
+    assert not broken(record) and judge.findings(record)[streams.ends_in_time.__doc__]
+
+
 SPOILED_OUTCOMES = {
     "not final in time": (outcomes.is_known, 1, {"final": False}),
     "changed after it was final": (outcomes.is_settled, 1, {"status": "failed"}),

@@ -37,10 +37,11 @@ def test_without_backing_off_the_jam_outlasts_its_cause():
     assert result.good < 0.9 * result.offered
 
 
-def served_abroad(gbps):
+def served_abroad(gbps, gates=True):
     rig = Rig(regions=2, decode=3)
     rig.faults.apply(Preempt(region="r0", fraction=1.0))
-    rig.faults.apply(Kill(role="link", fraction=1.0, for_s=100))  # A probe would share the link with prompts.
+    if not gates:
+        rig.faults.apply(Kill(role="link", fraction=1.0, for_s=100))
     rig.run_for(2)
     set_links(rig, gbps)
     return rig
@@ -60,15 +61,32 @@ def ask_steadily(rig, seconds):
     return clients
 
 
-def test_what_a_link_cannot_carry_is_refused_and_a_recovery_goes_first():
-    rig = served_abroad(0.002)
+def flood_and_lose_a_pod(gates):
+    """One accepted stream, and the share of a 2 Mb/s link that the prompts around it put to use."""
+    rig = served_abroad(0.002, gates)
     accepted = rig.ask(text(4000), 400)
     flood = ask_steadily(rig, 4)
     rig.cluster.kill(pod_of(accepted))
     flood += ask_steadily(rig, 4)
     rig.finish()
     served = sum(client.outcome == "length" for client in flood)
-    assert 0.6 * 125 < served < 1.2 * 125  # The link can carry 125 of the 400.
+    return accepted, served / 125  # The link can carry 125 of the 400.
+
+
+PROBE_HOGS = pytest.mark.xfail(
+    strict=True, reason="a probe sized before the fall crowds it: see docs/links.md"
+)
+
+
+@pytest.mark.parametrize("gates", [False, pytest.param(True, marks=PROBE_HOGS)])
+def test_a_link_is_well_used_and_what_it_cannot_carry_is_refused(gates):
+    _, used = flood_and_lose_a_pod(gates)
+    assert 0.6 < used < 1.2
+
+
+@pytest.mark.parametrize("gates", [False, True])
+def test_a_recovery_goes_first_on_a_jammed_link(gates):
+    accepted, _ = flood_and_lose_a_pod(gates)
     assert (accepted.outcome, len(accepted.placements)) == ("length", 2)
     assert stall_s(accepted) < 2
 

@@ -23,7 +23,8 @@ async def attempt(
 
     def on_leaving() -> None:
         """A busy auditor takes several slow turns to connect, which no scheduler can know of."""
-        made.sent_s = monotonic()
+        began_s, made.sent_s = made.sent_s, monotonic()
+        made.connecting_s = made.sent_s - began_s
 
     try:
         # New work may be kept waiting at admission. A resume is answered at once.

@@ -45,6 +45,7 @@ class Attempt:
     error: Json | None = None
     closed: str = "broken"
     closed_s: float = 0
+    connecting_s: float = 0  # Before `sent_s`.
 
     @property
     def completed(self) -> bool:

@@ -11,6 +11,7 @@ from tools.audit.client import bookmarks
 from tools.audit.record import Attempt, Exchange, Record
 
 EXCUSED = "(a documented limit) "
+PULSE_GAP_S = 0.6
 
 
 def awake(record: Record, scheduler: str, from_s: float, until_s: float) -> bool:
@@ -19,7 +20,7 @@ def awake(record: Record, scheduler: str, from_s: float, until_s: float) -> bool
         return False  # A restart can fall between two pulses.
     pulses = record.pulses.get(scheduler, [])
     during = pulses[bisect_left(pulses, from_s) : bisect_right(pulses, until_s)]
-    return all(later - earlier < 0.6 for earlier, later in pairwise([from_s, *during, until_s]))
+    return all(later - earlier < PULSE_GAP_S for earlier, later in pairwise([from_s, *during, until_s]))
 
 
 def delivered(made: Attempt) -> tuple[slice, list[int], slice, str]:
@@ -58,15 +59,22 @@ def ends_in_time(record: Record, exchange: Exchange) -> Iterator[str]:
     """3. An accepted request ends, in completion or an explicit error, before its deadline."""
     if not exchange.accepted or exchange.manner in ("quitting", "unstreamed"):
         return
-    last = exchange.ending or exchange.attempts[-1]
+    first, last = exchange.attempts[0], exchange.ending or exchange.attempts[-1]
     if last.ended and last.closed_s <= exchange.deadline_s:
+        began_s = first.sent_s - first.connecting_s
+        if last.closed_s > began_s + exchange.allowed_s:
+            # If /health was answered all the while, neither the auditor nor the scheduler was stalled.
+            dawdled = first.connecting_s > PULSE_GAP_S and awake(
+                record, first.scheduler, began_s, first.sent_s
+            )
+            yield EXCUSED * (not dawdled) + f"ended late, after {first.connecting_s:.2f} s of connecting"
         return
     troubled = any(
-        not awake(record, made.scheduler, made.sent_s, made.closed_s + 0.6)
+        not awake(record, made.scheduler, made.sent_s, made.closed_s + PULSE_GAP_S)
         for made in exchange.attempts
         if made.closed_s > exchange.deadline_s - 1 or made is last
     )
-    could_resume = exchange.manner != "plain" and bookmarks(exchange.attempts[0])
+    could_resume = exchange.manner != "plain" and bookmarks(first)
     if (
         not could_resume
         and not last.ended
