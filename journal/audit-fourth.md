@@ -31,7 +31,7 @@ Every change to an older test or checker since `f336e95` was read. Two were weak
 The first still excuses up to 0.6 s of connecting, which the old clock did not. The rest were renames, new tests, and two branches of the
 stand-in kubelet that no manifest uses.
 
-**A gate's probe crowds a link that has collapsed (open).** The flood test wants over 75 of the 125 prompts that fit. Simulated:
+**A gate's probe crowds a link that has collapsed (since [fixed in part](measuring-a-link.md)).** The flood test wants over 75 of the 125 prompts that fit. Simulated:
 
 | | Served | The recovery's stall |
 |---|--:|--:|
@@ -43,4 +43,4 @@ stand-in kubelet that no manifest uses.
 | No back-off, gates running | 10 | 119 s |
 
 When a tiny probe is overdue the gate sends a full one, sized for the rate before the fall: here 31 MB into 2 Mb/s. It takes a fall of thousands of times to
-matter, and it costs refusals, never an accepted stream. We left it, because that probe is also how a gate follows a fall within a second.
+matter, and it costs refusals, never an accepted stream.

@@ -84,6 +84,14 @@ def test_a_link_is_well_used_and_what_it_cannot_carry_is_refused(gates):
     assert 0.6 < used < 1.2
 
 
+def test_probes_soon_stop_crowding_a_link_that_has_collapsed():
+    rig = served_abroad(0.002)
+    rig.run_for(10)
+    flood = ask_steadily(rig, 8)
+    rig.finish()
+    assert sum(client.outcome == "length" for client in flood) > 125 / 3  # A sixth, behind a full probe.
+
+
 @pytest.mark.parametrize("gates", [False, True])
 def test_a_recovery_goes_first_on_a_jammed_link(gates):
     accepted, _ = flood_and_lose_a_pod(gates)

@@ -20,6 +20,7 @@ _MOST_GROWTH = 4.0  # For one receipt, since a parcel that crossed in no time sa
 _MOVED = 1.25
 _LATE_S = 0.005
 _OVERDUE_S = 0.15
+_COLLAPSED_S = 0.5  # By then a later probe would have overtaken one that was merely lost.
 _CUT_S = 3.0
 _QUEUE_S = 0.1  # What may be in flight beyond a round trip's worth. It is all that a fall can strand.
 _FORGET_S = 10.0
@@ -94,8 +95,14 @@ class Capacity:
         if parcel := self._flying.pop(key, None):
             self.flying_bytes -= parcel.size_bytes
 
-    def forget_stragglers(self, now_s: float) -> None:
-        """Bounds what a long cut leaves in flight. A timeable parcel stays, as the evidence of the cut."""
+    def review_stragglers(self, now_s: float) -> None:
+        """However small, a parcel that is very late can be timed. It stays, as the evidence of a cut.
+
+        The other small ones are forgotten in the end, which bounds what a long cut leaves in flight.
+        """
+        first = next(iter(self._flying.values()), None)
+        if first and self._lateness_s(first, now_s) > _COLLAPSED_S:
+            first.timeable = True
         for key, parcel in list(self._flying.items()):
             if not parcel.timeable and now_s > parcel.sent_at_s + _FORGET_S:
                 self.forget(key)

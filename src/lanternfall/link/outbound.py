@@ -75,7 +75,7 @@ class OutboundLink:
 
     def probe(self, far_gates: Sequence[str]) -> None:
         now_s = self._port.now_s()
-        self.capacity.forget_stragglers(now_s)
+        self.capacity.review_stragglers(now_s)
         if far_gates and now_s >= self._pace.free_at_s and (size_bytes := self._probing.next_bytes(now_s)):
             self._far_gate += self.capacity.overdue(now_s)  # It may be that gate, not the link.
             number = self._port.rng.getrandbits(48)  # So that no receipt for an earlier owner's probe fits.

@@ -11,6 +11,7 @@ from lanternfall.link.capacity import Capacity
 
 _TINY_EVERY_S = 0.3
 _TINY_WIRE_S = 0.0008
+_OVERTAKING_BYTES = 100
 _FULL_EVERY_S = 5.0
 _FULL_AT_MOST_EVERY_S = 2.5  # On average.
 _FULL_IN_A_ROW = 8  # Enough to climb from the least estimate to the greatest.
@@ -27,12 +28,13 @@ class Probing:
         capacity = self._capacity
         overdue = capacity.overdue(now_s)
         paid_until_s = max(self._full_paid_until_s, now_s - _FULL_IN_A_ROW * _FULL_AT_MOST_EVERY_S)
-        wanted = overdue or capacity.doubted or now_s > capacity.measured_at_s + _FULL_EVERY_S
-        if wanted and not capacity.timing and paid_until_s < now_s:
+        wanted = capacity.doubted or now_s > capacity.measured_at_s + _FULL_EVERY_S
+        # A link that cannot pass a tiny probe might take minutes over a full one, and prompts would share it.
+        if wanted and not (overdue or capacity.timing) and paid_until_s < now_s:
             self._sent_at_s, self._full_paid_until_s = now_s, paid_until_s + _FULL_AT_MOST_EVERY_S
             return capacity.slice_bytes
         # Behind overdue parcels, a tiny probe tells a slow link from a dead receiver: it overtakes the lost.
         if now_s > self._sent_at_s + _TINY_EVERY_S and (overdue or not capacity.timing):
             self._sent_at_s = now_s
-            return max(int(capacity.bytes_per_s(now_s) * _TINY_WIRE_S), 1)
+            return _OVERTAKING_BYTES if overdue else max(int(capacity.bytes_per_s(now_s) * _TINY_WIRE_S), 1)
         return 0
