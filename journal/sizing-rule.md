@@ -83,6 +83,10 @@ $2,791 and `threshold` $2,017, and all three held. So 27% below `fixed` stood, b
 scale 0.05 10%. With twice the pods a loss is a smaller share of a region, which probably lets a plain utilisation target ride it out. Hindsight that must keep the
 same reserve against preemption costs $1,955, so on this market the reserve, and not the rule, is what is left. V = 3 spends it: 36% below `fixed`, with one minute at 91.9%.
 
+Then we tried what lay between, on two seeds (`f336e95`). V = 1.5 cost $1,954 and $1,935, with no minute under 99.4%. V = 2 cost $1,882 and $1,863 and
+held too, but once with a minute at 95.1%, where 95% is the line. Four points of cost are not worth that edge, so the default went from 1 to 1.5. Reversals on seed 0 rose from
+13 to 22, and on seed 1 from 15 to 16. On seed 1 `threshold` cost $2,089 and did not hold.
+
 ## Worth trying
 
 - Hand a retiring pod's cache to its neighbours.

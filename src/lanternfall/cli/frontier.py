@@ -7,7 +7,7 @@ import typer
 
 from lanternfall.cli.shared import run_options as o
 
-_USUAL = ["fixed", "threshold", "forecast", "dpp,v=0.25", "dpp,v=1", "dpp,v=4"]
+_USUAL = ["fixed", "threshold", "forecast", "dpp,v=0.3", "dpp,v=1.5", "dpp,v=3"]
 
 
 def frontier(

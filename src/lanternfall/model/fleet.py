@@ -82,7 +82,7 @@ class Tenant(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
 class Sizing(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     """The controller's settings."""
 
-    v: Positive = 1.0  # Higher saves dollars, lower saves delay.
+    v: Positive = 1.5  # Higher saves dollars, lower saves delay.
     slot_s: Annotated[float, Meta(ge=1)] = 15.0
     preemptions_per_pod_hour: NotNegative = 0.44  # What to expect of spot pods, until it has been measured.
 
