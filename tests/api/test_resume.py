@@ -85,6 +85,16 @@ async def test_a_resume_adds_nothing_once_the_reply_may_have_been_given_up(site,
     assert (late.tokens, late.ending) == ([], "deadline_exceeded")
 
 
+async def test_a_resume_adds_nothing_where_the_clock_is_a_little_behind_the_one_that_gave_up(
+    site, monkeypatch
+):
+    event_id = (await site.run(completion(), x_deadline_ms="9000")).marks[1][0]
+    given_up_s = time.time() - time.monotonic() + site.core.last.give_up_s
+    monkeypatch.setattr(site.door._intake, "_wall_s", lambda: given_up_s - 0.15)
+    late = await site.run(completion(), last_event_id=event_id)
+    assert (late.tokens, late.ending) == ([], "deadline_exceeded")
+
+
 async def test_a_late_resume_keeps_the_whole_margin_for_its_error_to_arrive_in(site, monkeypatch):
     event_id = (await site.run(completion(), x_deadline_ms="9000")).marks[1][0]
     now = time.time()

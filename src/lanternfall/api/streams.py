@@ -26,6 +26,7 @@ ROWS_AT_ONCE = 32  # Half a millisecond of writes. A first token may wait that l
 SWEEP_S = 0.2
 QUIET_S = 0.38  # With a sweep's delay, this leaves 0.4 s of the promised second for a busy loop.
 MAX_LEGS = 4  # Resumes are never refused, so this is what stops one request from becoming many.
+_CLOCKS_AGREE_S = 0.2  # Two schedulers can compare their clocks only to within half a round trip.
 
 
 class Streams:
@@ -62,7 +63,7 @@ class Streams:
         if order.bookmark:
             self._metrics.resumes += 1
             # An earlier leg may have been given up, and nothing may be added to a reply that has ended.
-            if stream.end or request.give_up_s <= time.monotonic():
+            if stream.end or request.give_up_s <= time.monotonic() + _CLOCKS_AGREE_S:
                 stream.accept()
                 if not stream.closed:
                     stream.fail(errors.DEADLINE)
