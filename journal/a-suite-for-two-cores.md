@@ -79,6 +79,35 @@ Three tests still fail when processes are stopped on purpose, and never did unde
 - A frozen emulator's meter: its sender, if stopped too, no longer sends twice the share.
 - Streaming against shipping: one request was recomputed, presumably because a stopped emulator looks like a collapsed link.
 
-**A region that forgot its own.** Once, as a partition healed, a pod that had been cut off dropped two members. We did not reproduce it. The likely
-cause is that it found the store again more than 5 s before its neighbours did, and believed their expiry. A node that learns that it was itself
-expired now waits 15 s. The test is unchanged.
+## A second hunt, by volume
+
+For nearly two hours we ran every live test 76 to 151 times (37 for one file that was added meanwhile), some twenty files at once, at a
+load average of about 60 and at most 143. The code changed as we went. Beside that we ran the same files with processes stopped on
+purpose, as above, and the whole of `make test`. Hypothesis also ran once with 30 to 40 times its usual examples, and found nothing.
+
+| | Runs | Failed |
+|---|---|---|
+| Files, or groups of them | 1,940 | 1 |
+| The same, with stops | 465 | 7 |
+| `make test` | 17 | 0 |
+
+| Failure | Before | Cause | Fix | After |
+|---|---|---|---|---|
+| The audit: an ending 0.01 s late | 1 of 67 | The auditor's. Starved, it took 0.4 s to connect and write, and had started the deadline before that | The deadline runs from when the request leaves | 0 of 76 |
+| A look-up got an error | 1 of 6, with stops | It came before any writer had made the ledger's stream. Delaying that by 0.4 s gave the same failure | A reader makes the stream too | 0 of 20, with stops |
+| The audit: a stream silent for 1.01 s | 1 of 6, with stops | Keep-alives left only 0.25 s for a stall | They leave 0.4 s. What that costs at saturation was not measured | 0 of 32, with stops |
+| The audit: an ending 0.03 s late | 1 of 38, with stops | We had stopped the auditor for 0.35 s, as an error with a margin of 0.31 s arrived | None | |
+| Streaming against shipping: one request recomputed | 3 of 52 with stops, 0 of 126 without | Each came just after a stop of 0.3 to 0.4 s, and its record shows no plan that crossed the link. Probably the link looked collapsed | None: the gate is meant to react that fast | |
+| A link's rate, 10% low | 1 of 26 with stops, 0 of 92 without | The test's process stood still for 1.2 to 3.0 s of each transfer, mostly for want of a core | None | |
+
+Stops found seven failures in a quarter as many runs, but only two were the system's.
+
+**A region that forgot its own.** Once, as a partition healed, a pod that had been cut off dropped two members. We guessed that
+it had found the store again before its neighbours did, and made a node that was itself expired wait 15 s rather than 5. Then we took that
+out and healed 80 partitions with more logging. A cut-off node dropped a neighbour in 9 of them, and in 3 it was the pod that the test watches.
+
+The guess was wrong: all had kept their connections to the store. The returning store node forces an election, and one member's rejoining
+can slip through just before it. That member's polls are then answered by a replica, so it believes that the others could have rejoined too,
+while for about 7 s nobody can write. Waiting 15 s covers one election, but perhaps not two. So a node with doubts now asks the
+table's leader at each poll, and starts them afresh if none answers. With only that, nobody was dropped in 80 more. We kept both.
+The test is unchanged, and passed 94 runs, and 27 with stops.
