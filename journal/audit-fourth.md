@@ -44,3 +44,40 @@ stand-in kubelet that no manifest uses.
 
 When a tiny probe is overdue the gate sends a full one, sized for the rate before the fall: here 31 MB into 2 Mb/s. It takes a fall of thousands of times to
 matter, and it costs refusals, never an accepted stream.
+
+## On separate machines
+
+`dc3ab53`, on three machines of four cores, each with a region and a store node. A fourth ran `tools.audit --cluster ... --no-faults --seconds 640 --burst 900 --seed 2`
+and the nine writers of `tools.audit.store`. A power cut drops whatever was not synced. In order, there came:
+
+- a 20 s partition, then power cuts of one machine, of two, and of all three, and then a one-way partition;
+- one machine cut off for 18 s, and then a power cut of the two that had its missing writes, one of which stayed off for 25 s;
+- an 8 s freeze, and all three off for 68 s, so that every disk was old;
+- one machine cut off, and another destroyed and replaced. All three lost power while the new one was catching up;
+- the first machine destroyed and replaced.
+
+**No confirmed write was lost.** The 16,037 of this run were served through each node, and found in each node's own files. A waiting node was
+admitted within 19 s of its last start, in the five cases that we timed. Of 8,019 requests and 2,963 resumes no token was wrong, and no final outcome changed.
+
+**The verdict was a failure: a resume added tokens to a reply that had ended. Fixed in `eae40ea`.** Two of 317 streams that got `deadline_exceeded` were resumed
+at once on another machine, and got 2 and 4 more tokens before the same error. That scheduler's give-up time was 9 and 23 ms later. Schedulers compare clocks only to
+within half a round trip, and on one machine they share a clock, which is why no run there had shown it. A resume in the last 0.2 s now gets the error at once.
+A test in `test_resume.py` fails without that. **The fix was not rerun on separate machines.**
+
+Excused were 33 endings and 14 outcomes, which we matched to the faults. Of the endings, 29 fell due while no scheduler was running anywhere, and 4 within
+seconds of their own scheduler's loss. The outcomes are of replies that completed within about a second of their scheduler's losing power (12) or being
+destroyed (2), and are recorded as `failed`. None had been called final before. `docs/api.md` did not name the power cut among its limits, and now does.
+
+**An earlier attempt is void, by our own mistakes.** Its auditor died after 146 s, on a copy of `cluster.json` that a power cut had spoiled. Its writers were restarted on a history
+that had been cut short, which made 2,270 swaps look lost: two nodes had just served them all, and the break in the chain is at that cut. Its other writes were all found at the end.
+
+## Runs on one machine
+
+| Commit | Run | Requests, resumes, faults | Verdict | Excused |
+|---|---|---|---|---|
+| `eae40ea` | 10,000 seeds, simulated | 872,367, 84,512, 138,809 | Pass | |
+| `eae40ea` | 15 minutes, a fault every 10 s, `--burst 900` | 11,647, 5,316, 93 | Pass | 147 outcomes, 1 ending |
+
+Each was run once, after the last change to `src/`. The burst drew 277 `429`s. All but one of the outcomes come from two wipes of a scheduler in, or at the end of, a minute with no
+store; the other completed 0.2 s before a wipe. The ending was a deadline of 1.2 s at a stopped scheduler. No request took over 0.09 s to connect, and none was late by the old clock.
+The longest-lived scheduler stayed at 287 MB after its first quarter. No decode pod, controller or store lived over 341 s, so their trend is still unknown.
