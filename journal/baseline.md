@@ -53,3 +53,15 @@ A fixed fleet at a fixed load costs the same whatever the policy, so dollars mov
 
 The arrivals depend on how many processes generate them, and that default had changed between the two commits, so they
 were offered 78,552 and 78,458 requests. `make bench` now fixes it at three, as the baseline had.
+
+## What the later safety fixes cost
+
+`make bench`, live, alternately, before and after store admission, the back-off on jammed links and a tokenizer for each cache domain. All six runs held.
+
+| | `f336e95` | `b7c638e` |
+|---|---|---|
+| Scheduler CPU a request | 3.13, 3.14, 2.87 ms | 3.03, 3.05, 3.14 ms |
+| First token, p99 | 3,705, 3,692, 3,691 ms | 3,710, 3,696, 3,670 ms |
+| The largest scheduler | 274 MB | 336 to 338 MB |
+
+So no CPU, but 63 MB. The second tokenizer accounts for about 32 of them, and the rest was not traced.
