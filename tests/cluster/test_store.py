@@ -27,12 +27,8 @@ pytestmark = pytest.mark.live
 async def table_at(cluster: Cluster, store: int, secret: bytes | None = None) -> AsyncIterator[Table]:
     address = read_roster(cluster.path).stores[store]
     connection = Connection([address], secret or (cluster.state / "secret").read_bytes(), 3)
-    keeping = asyncio.create_task(connection.keep())
-    try:
+    async with connection.kept():
         yield Table(connection, "control")
-    finally:
-        keeping.cancel()
-        await asyncio.wait([keeping])
 
 
 async def patiently(call, *args, within_s: float = 60, **options):
