@@ -291,6 +291,18 @@ async def test_pipelined_requests_and_old_proxies_are_served_and_idlers_are_not_
     writer.close()
 
 
+async def test_a_stream_to_an_old_proxy_is_reset_if_its_scheduler_dies(rig):
+    """In HTTP/1.0 a plain close is the end of the reply, and nginx would tell its client so."""
+    site = await rig.start(stepping=True)
+    reader, writer = await dial(site)
+    writer.write(POST % (0, len(BODY), BODY))
+    await reader.readuntil(b"data: ")
+    rig.kill(site)
+    with pytest.raises(ConnectionResetError):
+        await reader.read()
+    writer.close()
+
+
 async def test_a_client_that_offers_http2_is_served_over_http1(site):
     offer = {"connection": "Upgrade, HTTP2-Settings", "upgrade": "h2c", "http2_settings": "AAMAAABk"}
     for _ in range(2):  # The second finds the connection still sound.

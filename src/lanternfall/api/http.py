@@ -66,6 +66,17 @@ def _unread_s(transport: asyncio.Transport) -> float:
     return since_data_ms / 1000 if since_data_ms > _TICK_MS else 0.0
 
 
+def reset_on_close(transport: asyncio.BaseTransport, resets: bool = True) -> None:
+    """Has the kernel reset the connection, not close it, if this process dies or drops it.
+
+    HTTP/1.0, which nginx speaks to its upstreams by default, ends a stream by closing the connection. So does
+    the kernel for a process that is killed, and the proxy would pass half a reply on as a whole one.
+    """
+    if not transport.is_closing():
+        linger = struct.pack("ii", resets, 0)
+        transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, linger)
+
+
 class Responder(Protocol):
     """Whoever owes the current response, if it is not given at once."""
 
@@ -127,6 +138,8 @@ class Connection(asyncio.Protocol):
     def begin_events(self, request_id: str, headers: bytes, data: bytes) -> None:
         headers += b"Content-Type: text/event-stream\r\nCache-Control: no-cache\r\nX-Accel-Buffering: no\r\n"
         head = self._head(200, request_id, headers + b"Transfer-Encoding: chunked\r\n" * self.chunked)
+        if not self.chunked:
+            reset_on_close(self.transport)
         self.send(data, head)
 
     def send(self, data: bytes, head: bytes = b"") -> None:
@@ -134,6 +147,8 @@ class Connection(asyncio.Protocol):
 
     def end_events(self, data: bytes) -> None:
         self._write(b"%x\r\n%b\r\n0\r\n\r\n" % (len(data), data) if self.chunked else data)
+        if not (self.chunked or self.transport.get_write_buffer_size()):
+            reset_on_close(self.transport, False)  # The kernel has the ending, which a reset would discard.
         self._finish()
 
     def expire(self) -> None:

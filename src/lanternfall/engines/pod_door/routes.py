@@ -14,12 +14,12 @@ from functools import partial
 from typing import Any
 
 import msgspec
-from aiohttp import web
+from aiohttp import HttpVersion11, web
 from msgspec import Struct
 
 from lanternfall.api import errors
 from lanternfall.api.errors import ApiError, invalid
-from lanternfall.api.http import HttpRequest
+from lanternfall.api.http import HttpRequest, reset_on_close
 from lanternfall.api.ids import Notary
 from lanternfall.api.intake import Intake, Order
 from lanternfall.api.keys import Keyring
@@ -115,7 +115,10 @@ class PodDoor:
     ) -> web.StreamResponse:
         progress, made = await anext(reply), 0
         response = web.StreamResponse(headers={"Content-Type": "text/event-stream"})
+        unframed = http.transport if http.version < HttpVersion11 else None
         with suppress(ConnectionError):
+            if unframed:
+                reset_on_close(unframed)
             await response.prepare(http)
             try:
                 async for progress in reply:
@@ -128,6 +131,8 @@ class PodDoor:
             except Unserved:
                 last = b"data: %b\n\n" % _GAVE_UP.body
             await response.write_eof(last + DONE)
+            if unframed:
+                reset_on_close(unframed, False)
         return response
 
     def _body(self, order: Order, choices: list[dict[str, Any]]) -> dict[str, Any]:
