@@ -17,6 +17,11 @@ MISTAKES = {
     "an unknown profile": ('cloud = "aws"', 'cloud = "aws"\ndecode_profile = "big"', "names no profile: big"),
     "a quota below the start": ('cloud = "aws"', 'cloud = "aws"\nmax_pods = 1', "max_pods` is below"),
     "an even store": ('name = "laptop"', 'name = "laptop"\nstores = 2', "must be odd"),
+    "a server with many lanes": (
+        "links =",
+        'profiles.default.engine = "server"\nlinks =',
+        "default.lanes` must",
+    ),
 }
 
 
@@ -39,6 +44,21 @@ def test_scaling_shrinks_pods_and_schedulers_but_not_links():
     assert sum(region.schedulers for region in whole.regions) >= 30
     assert all(region.decode_pods and region.schedulers >= 2 for region in tenth.regions)
     assert tenth.links == whole.links
+
+
+@pytest.mark.parametrize("scale", [0.01, 0.025, 0.07, 1])
+@pytest.mark.parametrize("tier", ["", "-tiered"])
+def test_servers_are_the_same_gpus_as_racks_at_every_scale(scale, tier):
+    racks, servers = load_fleet(f"lanternfall{tier}", scale), load_fleet(f"servers{tier}", scale)
+    rack, server = racks.default_profile, servers.default_profile
+    assert [(18 * region.pods, region.schedulers) for region in racks.regions] == [
+        (region.decode_pods + region.prefill_pods, region.schedulers) for region in servers.regions
+    ]
+    assert (servers.links, servers.scale) == (racks.links, scale)
+    assert (server.lanes, server.memory_bytes, server.fabric_bytes_per_s) == (1, 516e9, 100e9)
+    assert 18 * server.spot_usd_per_hour == rack.spot_usd_per_hour
+    assert rack.host_memory_bytes == pytest.approx(18 * server.host_memory_bytes) == (11e12 if tier else 0)
+    assert (server.host_read_bytes_per_s, server.host_write_bytes_per_s) == (200e9, 160e9)
 
 
 def test_scaling_cannot_put_simulated_pods_among_real_engines(tmp_path):

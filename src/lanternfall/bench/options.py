@@ -14,10 +14,15 @@ from lanternfall.bench.workloads.traces import read_events, replay
 from lanternfall.model.errors import InputError
 from lanternfall.model.fleet import Fleet, Tenant
 from lanternfall.model.fleets import load_fleet
+from lanternfall.model.fleets.derived import DERIVED
 from lanternfall.world.market import MEDIAN_PREEMPTIONS_PER_POD_HOUR
 
 _FULL_SIZE_PODS = 480
-_FULL_SIZE_FLEETS = ("lanternfall", "small-kv")  # Their rates follow the scale, however pods are rounded.
+_FULL_SIZE_FLEETS = (
+    "lanternfall",
+    "small-kv",
+    *DERIVED,
+)  # Their rates follow the scale, however pods are rounded.
 _DEFAULT_WARMUP_S = 20.0
 _DEFAULT_SECONDS = 60.0
 CACHE_DOMAIN = "bench"

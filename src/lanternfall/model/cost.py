@@ -9,7 +9,7 @@ One iteration of a lane takes, in milliseconds:
 The coefficients keep the milliseconds that they were fitted in. Every method returns seconds.
 """
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
@@ -29,11 +29,18 @@ DELIVERY_INTERVAL_S = 0.2  # A busy pod sends a stream its tokens this often.
 class Profile(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     """One kind of pod. The defaults are a 72-GPU GB200 rack serving Llama-3.1-405B with 4-bit weights."""
 
+    engine: Literal["rack", "server"] = "rack"  # A rack's lanes share memory. A server has one lane.
     lanes: Count = 18
     layers: Count = 126
     kv_bytes_per_token: Count = 516_096
     memory_bytes: Count = 9_288_000_000_000
     fabric_bytes_per_s: Positive = 1.8e12
+    host_memory_bytes: Annotated[int, Meta(ge=0)] = (
+        0  # A second tier of KV cache, which cannot be computed on.
+    )
+    host_read_bytes_per_s: Positive = 3.6e12
+    host_write_bytes_per_s: Positive = 2.88e12
+    host_load_ms: NotNegative = 25.0  # Added to each load from host memory.
     prefill_a_ms: NotNegative = 20.47
     prefill_b_ms: Positive = 0.07696
     prefill_c_ms: NotNegative = 1.701e-6

@@ -8,6 +8,7 @@ from msgspec import Meta, Struct, field
 from msgspec.structs import replace
 
 from lanternfall.model.cost import Count, NotNegative, Positive, Profile
+from lanternfall.model.objectives import Objectives
 
 BYTES_PER_S_PER_GBPS = 125_000_000
 DEFAULT_PROFILE = "default"
@@ -100,6 +101,7 @@ class Fleet(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True, dict=
     controllers: Size = 2
     boot_s: NotNegative = 120.0
     role_change_s: NotNegative = 10.0
+    objectives: Objectives = Objectives()
     sizing: Sizing = Sizing()
     pod_doors: bool = False  # Whether simulated pods also serve vLLM's HTTP dialect, for other routers.
     cache_shrink: Count = 1000  # Cache crosses a link as this many times fewer real bytes than it is charged.

@@ -6,9 +6,11 @@ from itertools import permutations
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from lanternfall.model.errors import InputError
 from lanternfall.model.fleet import BYTES_PER_S_PER_GBPS, DEFAULT_PROFILE, Fleet
+from lanternfall.model.fleets.derived import BASE, DERIVED
 from lanternfall.model.shares import Shares
 
 BUILT_IN = {path.stem: path for path in sorted(Path(__file__).parent.glob("*.toml"))}
@@ -18,6 +20,8 @@ def load_fleet(name_or_path: str, scale: float = 1.0) -> Fleet:
     """A built-in fleet, or a TOML or JSON file."""
     if not 0 < scale <= 100:
         raise InputError(f"--scale must be above 0 and at most 100, not {scale}")
+    if derive := DERIVED.get(name_or_path):
+        return checked(replace(derive(load_fleet(BASE, scale)), name=name_or_path), f"fleet {name_or_path}")
     path = BUILT_IN.get(name_or_path, Path(name_or_path))
     try:
         text = path.read_bytes()
@@ -26,7 +30,7 @@ def load_fleet(name_or_path: str, scale: float = 1.0) -> Fleet:
         else:
             fleet = msgspec.toml.decode(text, type=Fleet)
     except OSError as error:
-        names = ", ".join(BUILT_IN)
+        names = ", ".join(sorted([*BUILT_IN, *DERIVED]))
         raise InputError(f"fleet {name_or_path}: {error.strerror}; the built-in fleets are {names}") from None
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise InputError(f"fleet {name_or_path}: {error}") from None
@@ -51,6 +55,9 @@ def problems(fleet: Fleet) -> Iterator[str]:
         yield f"`profiles` needs one named `{DEFAULT_PROFILE}`"
     if len({(profile.kv_bytes_per_token, profile.layers) for profile in fleet.profiles.values()}) > 1:
         yield "`profiles` serve one model, so they must agree on `kv_bytes_per_token` and `layers`"
+    for name, profile in fleet.profiles.items():
+        if profile.engine == "server" and profile.lanes != 1:
+            yield f"`profiles.{name}.lanes` must be 1 for a server, not {profile.lanes}"
     for index, region in enumerate(fleet.regions):
         for key in ("prefill_profile", "decode_profile"):
             if getattr(region, key) not in fleet.profiles:

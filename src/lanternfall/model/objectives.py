@@ -1,0 +1,49 @@
+"""The latency objectives (SLOs) that an operator sets in the fleet file, and how much load may be shed.
+
+Schedulers refuse a request that cannot meet its TTFT objective, and pods pack decode batches up to the TPOT
+objective. TTFT and shedding concern one request, so a tenant may have its own. TPOT and the delivery interval
+belong to a batch that tenants share, so the whole fleet has one of each.
+"""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from lanternfall.model.cost import Profile
+
+Milliseconds = Annotated[float, Meta(gt=0, le=3_600_000)]
+PrefillFactor = Annotated[float, Meta(ge=1, le=1000)]
+Share = Annotated[float, Meta(ge=0, le=1)]
+
+# Decode steps aim a little below the TPOT objective, so that a stream which was held up catches up again.
+_STEP_SHARE_OF_TPOT = 0.99
+
+
+class Objectives(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
+    ttft_base_ms: Milliseconds = 500.0
+    ttft_prefill_factor: PrefillFactor = 2.0  # Times the prompt's cold prefill time, added to the base.
+    tpot_ms: Milliseconds = 50.0
+    delivery_interval_ms: Milliseconds = 200.0  # A busy pod sends a stream its tokens this often.
+    shed: Share = 0.0  # The largest share of requests that may be refused to make room for cheaper ones.
+
+    @property
+    def tpot_s(self) -> float:
+        return self.tpot_ms / 1000
+
+    @property
+    def delivery_interval_s(self) -> float:
+        return self.delivery_interval_ms / 1000
+
+    @property
+    def step_target_s(self) -> float:
+        """The decode step that batches are packed up to, since a step has a large fixed cost."""
+        return _STEP_SHARE_OF_TPOT * self.tpot_s
+
+    def ttft_s(self, profile: Profile, prompt_tokens: int) -> float:
+        """How long a request may wait for its first token."""
+        return self.ttft_base_ms / 1000 + self.ttft_prefill_factor * profile.prefill_s(prompt_tokens)
+
+    def decode_room_s(self, profile: Profile, slowdown: float = 1.0) -> float:
+        """How much decode load one lane can carry and still keep its streams on time."""
+        fixed_s = profile.decode_d_ms / 1000
+        return max(self.step_target_s / slowdown - fixed_s, 0.05 * fixed_s)
