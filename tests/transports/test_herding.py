@@ -19,3 +19,11 @@ def test_our_gate_follows_revokes_and_recovers_in_time(seed):
     assert result.kept_promises
     assert findings.failings() == []
     assert findings.caught_in_flight >= 3 and findings.longest_wait_s < 15
+
+
+@pytest.mark.parametrize("seed", [5, 11])
+def test_at_twice_the_load_interactive_requests_pass_the_recomputation_of_those_caught(seed):
+    """On these seeds both decode pods have seconds of `flex` prefill queued just after the fall."""
+    result, findings = watch_simulated(Options(workload="herding", load=2, seed=seed))
+    assert result.kept_promises
+    assert findings.failings() == []

@@ -37,6 +37,11 @@ class PrefillQueue:
         """Leaves out the later chunks of a running prefill: they wait for themselves, not for a lane."""
         return sum([task.work_s for task in self.tasks if not task.running])
 
+    def work_after_s(self, at_s: float) -> float:
+        """The part of `work_s` that need not start until then, and so waits for any task that must."""
+        later = self.tasks[bisect_right(self.tasks, at_s, key=_start_by) :]
+        return sum([task.work_s for task in later if not task.running])
+
     def order_of(self, task: Prefill, duration_s: float) -> float:
         return task.due_s - duration_s - (1e6 if task.urgent else 0.0)
 

@@ -3,6 +3,7 @@
 from collections.abc import Mapping
 
 from lanternfall.model.messages.control import Usage
+from lanternfall.model.messages.links import URGENT_S
 from lanternfall.model.messages.status import AllKeys, Load, Resync, Status
 from lanternfall.model.node import Member
 from lanternfall.pod.rack import Rack
@@ -68,6 +69,7 @@ class Reporter:
             streams=lanes.streams,
             context_tokens=lanes.context_tokens,
             turned_away=self._turned_away,
+            deferrable_s=lanes.queue.work_after_s(self._port.now_s() + URGENT_S),
         )
 
     def send_usage(self, usage: Usage) -> None:

@@ -9,6 +9,7 @@ send more of the prompt than a jammed road has room for.
 
 from lanternfall.model.blocks import BLOCK_TOKENS, TOKEN_BYTES
 from lanternfall.model.cost import STEP_TARGET_S
+from lanternfall.model.messages.links import URGENT_S
 from lanternfall.model.messages.serving import Urgency
 from lanternfall.scheduler.holdings import WORTH_FETCHING_BLOCKS, Holdings
 from lanternfall.scheduler.options import FIRST_STEP_S, NO_CROSSING, Crossing, Option, PrefillOption, crossing
@@ -77,7 +78,8 @@ class Pricing:
             return None
         work_s = pod.profile.prefill_s(need.context_tokens - cached_tokens, cached_tokens)
         running_s = fetch.seconds + work_s * pod.prefill_stretch
-        soonest_s, likely_s = running_s + pod.wait_s * (1 - _QUEUE_JUMPED), running_s + pod.wait_s
+        ahead_s = pod.urgent_wait_s if need.budget_s <= URGENT_S else pod.wait_s
+        soonest_s, likely_s = running_s + ahead_s * (1 - _QUEUE_JUMPED), running_s + pod.wait_s
         if soonest_s > need.budget_s or (need.urgency is Urgency.THRIFTY and pod.wait_s > _THRIFTY_WAIT_S):
             return None
         usd += fetch.usd + work_s * pod.load.pace * pod.prefill_usd_per_s

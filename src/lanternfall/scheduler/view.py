@@ -85,6 +85,11 @@ class PodView:
         return self.base_usd_per_lane_s * (self.region.congestion + fill + 20 * max(fill - 0.85, 0.0))
 
     @property
+    def urgent_wait_s(self) -> float:
+        """The wait of a prefill that is due within `URGENT_S`. It passes all that can wait longer."""
+        return self.wait_s - self.load.deferrable_s * self.load.pace / max(self.load.prefill_lanes, 1)
+
+    @property
     def prefill_stretch(self) -> float:
         """How many times longer than on an idle lane a prefill takes there."""
         if self.load.prefill_lanes:

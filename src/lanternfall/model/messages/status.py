@@ -30,6 +30,7 @@ class Load(Struct, frozen=True, array_like=True, gc=False):
     transfers: bool = True  # Whether its engine can send and receive cache.
     turned_away: Quantity = 0.0  # Prefill that it has lately declined, as a share of all its lanes' time.
     hands_off: bool = False  # Without `transfers`: whether a finished prefill can still move, in its region.
+    deferrable_s: Quantity = 0.0  # The part of `queued_s` that need not start within `URGENT_S`.
 
 
 class KeyChanges(Struct, frozen=True, array_like=True, gc=False):
