@@ -4,10 +4,10 @@ from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from lanternfall.bench.options import Options, setting_of
+from lanternfall.bench.sizers import parse_sizer
 from lanternfall.bench.sizers.hindsight import hindsight_usd
 from lanternfall.bench.sizers.trial import simulated_trial
-from lanternfall.bench.sizers.variants import parse_variant
-from lanternfall.bench.workloads.day import daily_rates
+from lanternfall.bench.workloads.demand import DEMAND_SHAPES, day, rates_of
 from lanternfall.cli.main import app
 from lanternfall.model.errors import InputError
 from lanternfall.model.fleet import Sizing
@@ -35,16 +35,27 @@ def test_hindsight(events, needed_pods, usd):
 
 def test_each_region_of_day_is_busiest_in_its_own_afternoon():
     options = Options(fleet="lanternfall", workload="day", seconds=2400, warmup_s=0)
-    rates = daily_rates(setting_of(options, load_fleet("lanternfall")))
+    rates = rates_of(day, setting_of(options, load_fleet("lanternfall")))
     busiest = {r: max(range(24), key=lambda hour: rates(r, 100 * hour)) for r in ("eu-west", "asia-east")}
     assert busiest == {"eu-west": 15, "asia-east": 7}
     assert rates("eu-west", 1500) == pytest.approx(25_000 / 6)
 
 
-@pytest.mark.parametrize("variant", ["best", "dpp,v", "dpp,v=high", "fixed,v=1", "threshold,speed=2"])
+@pytest.mark.parametrize("name", DEMAND_SHAPES)
+def test_every_demand_shape_moves_and_stays_within_what_the_quotas_can_serve(name):
+    options = Options(fleet="lanternfall", workload=name, seconds=3600, warmup_s=300)
+    fleet = load_fleet("lanternfall")
+    rates = rates_of(DEMAND_SHAPES[name], setting_of(options, fleet))
+    totals = [sum(rates(region, at_s) for region in fleet.region_named) for at_s in range(0, 3900, 10)]
+    assert 1.15 * min(totals) < max(totals) < 25_000
+
+
+@pytest.mark.parametrize(
+    "variant", ["best", "dpp,v", "dpp,v=high", "fixed,v=1", "threshold,speed=2", "threshold,target=0"]
+)
 def test_a_bad_sizer_is_the_users_error(variant):
     with pytest.raises(InputError):
-        parse_variant(variant)
+        parse_sizer(variant)
 
 
 def test_dpp_shrinks_a_simulated_fleet_of_real_pods_and_every_request_stays_good(tmp_path):

@@ -4,8 +4,8 @@ from collections import Counter
 
 from msgspec.structs import replace
 
+from lanternfall.bench.sizers import controller_for
 from lanternfall.bench.sizers.fluid import FluidFleet, Serving
-from lanternfall.bench.sizers.variants import controller_of
 from lanternfall.controller.core import Controller
 from lanternfall.model.fleets import load_fleet
 
@@ -22,7 +22,7 @@ class Rig(FluidFleet):
         self.demand_pods = dict.fromkeys(fleet.region_named, demand_pods)
         serving = serving or Serving(pod_s_per_request=POD_S, cache_elasticity=0)
         super().__init__(
-            fleet, lambda region, _: self.demand_pods[region] / POD_S, controller_of(sizer), seed, serving
+            fleet, lambda region, _: self.demand_pods[region] / POD_S, controller_for(sizer), seed, serving
         )
 
     def run(self, seconds):

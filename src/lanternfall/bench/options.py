@@ -36,7 +36,7 @@ class Options(Struct, frozen=True, kw_only=True):
     warmup_s: float | None = None  # By default 20, or none for a trace.
     load: float = 1.0
     reusable: float = 0.7
-    preemptions_per_pod_hour: float = MEDIAN_PREEMPTIONS_PER_POD_HOUR  # On `day`.
+    preemptions_per_pod_hour: float = MEDIAN_PREEMPTIONS_PER_POD_HOUR  # Where there is a spot market.
     trace: str | None = None
     speedup: float = 1.0
     smear_s: float = 0.0

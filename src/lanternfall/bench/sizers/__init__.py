@@ -1,14 +1,19 @@
 """Every sizer that a run may name: ours, and the `baselines` that it is measured against.
 
-The rest is `lanternfall frontier`. It runs a `trial` of each of several `variants`, in the simulator or the quick
+The rest is `lanternfall frontier`. It runs a `trial` of each of several sizers, in the simulator or the quick
 `fluid` model, and draws a `chart` of them beside the `hindsight` optimum.
 """
 
+import dataclasses
 from collections.abc import Callable
+from typing import Any
 
+from msgspec.structs import replace
+
+from lanternfall.bench.settings import read_settings
 from lanternfall.bench.sizers.baselines import Forecast, Threshold
 from lanternfall.controller.core import Controller
-from lanternfall.controller.dpp import DriftPlusPenalty
+from lanternfall.controller.dpp import DriftPlusPenalty, Tuning
 from lanternfall.controller.fixed import Fixed
 from lanternfall.controller.provider import EmulatedProvider, Provider
 from lanternfall.controller.sizer import Sizer
@@ -16,20 +21,44 @@ from lanternfall.model.errors import InputError
 from lanternfall.model.fleet import Fleet
 from lanternfall.model.node import Charter, Node, Port
 
-SIZERS: dict[str, Callable[[Fleet], Sizer]] = {
-    "fixed": Fixed,
-    "dpp": DriftPlusPenalty,
-    "threshold": Threshold,
-    "forecast": Forecast,
+
+def _dpp(fleet: Fleet, v: float | None = None, **tuning: float) -> Sizer:
+    sizing = replace(fleet.sizing, v=v or fleet.sizing.v)
+    return DriftPlusPenalty(replace(fleet, sizing=sizing), Tuning(**tuning))
+
+
+def _settings_of(kind: Any) -> list[str]:
+    return [field.name for field in dataclasses.fields(kind) if field.name != "fleet"]
+
+
+# How to build each from a fleet and its settings, and what those settings are called.
+SIZERS: dict[str, tuple[Callable[..., Sizer], list[str]]] = {
+    "fixed": (Fixed, []),
+    "dpp": (_dpp, ["v", *_settings_of(Tuning)]),
+    "threshold": (Threshold, _settings_of(Threshold)),
+    "forecast": (Forecast, _settings_of(Forecast)),
 }
+_MAY_BE_ZERO = ("steering", "tolerance", "cool_down_s", "floor_share")
+
+
+def parse_sizer(sizer: str) -> tuple[str, dict[str, float]]:
+    """Reads a name with its settings, such as `dpp,v=2` or `threshold,target=0.7,cool_down_s=300`."""
+    name = sizer.partition(",")[0]
+    if name not in SIZERS:
+        raise InputError(f"--sizer must be one of {', '.join(SIZERS)}, not {name}")
+    settings = read_settings(sizer, SIZERS[name][1])
+    for key, value in settings.items():
+        if not (0 < value < float("inf") or (value == 0 and key in _MAY_BE_ZERO)):
+            raise InputError(f"{sizer}: {key} cannot be {value:g}")
+    return name, settings
 
 
 def controller_for(
     sizer: str, *, change_roles: bool = True, provider: Callable[[Node], Provider] = EmulatedProvider
 ) -> Callable[[Port, Charter], Controller]:
     """A policy that tunes its own split of prefill and decode pods turns `change_roles` off."""
-    if sizer not in SIZERS:
-        raise InputError(f"--sizer must be one of {', '.join(SIZERS)}, not {sizer}")
+    name, settings = parse_sizer(sizer)
+    build = SIZERS[name][0]
     return lambda port, charter: Controller(
-        port, charter, SIZERS[sizer](charter.fleet), provider, change_roles
+        port, charter, build(charter.fleet, **settings), provider, change_roles
     )

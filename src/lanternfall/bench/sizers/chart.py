@@ -6,9 +6,9 @@ from pathlib import Path
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 
+from lanternfall.bench.sizers import parse_sizer
 from lanternfall.bench.sizers.frontier import Bounds
 from lanternfall.bench.sizers.trial import SAMPLE_S, Trial
-from lanternfall.bench.sizers.variants import parse_variant
 
 _COLOURS = {"dpp": "#d9480f", "threshold": "#1971c2", "forecast": "#2f9e44", "fixed": "#495057"}
 
@@ -24,7 +24,7 @@ def draw(trials: Sequence[Trial], bounds: Bounds, path: Path) -> None:
         _scatter(axes, trials, [t.result.ttft_p99_ms for t in trials if t.result], bounds)
         axes.set(xlabel="p99 time to first token, ms")
     for name, colour in _COLOURS.items():
-        if own := [trial for trial in trials if parse_variant(trial.variant)[0] == name]:
+        if own := [trial for trial in trials if parse_sizer(trial.variant)[0] == name]:
             best = min(own, key=lambda trial: (not trial.held, trial.usd_per_million_good))
             hours = [24 * (n + 1) / len(best.samples) for n in range(len(best.samples))]
             pods.plot(hours, [sum(sample.pods) for sample in best.samples], color=colour, label=best.variant)
@@ -43,7 +43,7 @@ def draw(trials: Sequence[Trial], bounds: Bounds, path: Path) -> None:
 
 def _scatter(axes: Axes, trials: Sequence[Trial], delays: list[float], bounds: Bounds) -> None:
     for name, colour in _COLOURS.items():
-        points = [(t, x) for t, x in zip(trials, delays, strict=True) if parse_variant(t.variant)[0] == name]
+        points = [(t, x) for t, x in zip(trials, delays, strict=True) if parse_sizer(t.variant)[0] == name]
         if points:
             axes.plot(
                 [x for _, x in points], [t.usd_per_million_good for t, _ in points], color=colour, label=name

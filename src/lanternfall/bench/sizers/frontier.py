@@ -15,9 +15,9 @@ import msgspec
 from msgspec import Struct
 
 from lanternfall.bench.options import Options, prepare
+from lanternfall.bench.sizers import parse_sizer
 from lanternfall.bench.sizers.hindsight import hindsight_usd
 from lanternfall.bench.sizers.trial import SAMPLE_S, Trial, fluid_trial, simulated_trial
-from lanternfall.bench.sizers.variants import parse_variant
 from lanternfall.controller.dpp import Tuning
 from lanternfall.model.errors import InputError
 from lanternfall.runtime.files import write_atomically
@@ -36,7 +36,7 @@ def run_trials(
     variants: Sequence[str], options: Options, folder: Path, fluid: bool, jobs: int
 ) -> list[Trial]:
     for variant in variants:
-        parse_variant(variant)
+        parse_sizer(variant)
     prepare(options)  # So that a bad option is reported once, before anything starts.
     if (options.seconds or 0) % SAMPLE_S:  # Hindsight would pay for a shorter day than the trials did.
         raise InputError(f"--seconds must be a multiple of {SAMPLE_S}, the time between samples")

@@ -10,10 +10,10 @@ from msgspec.structs import replace
 from lanternfall.bench.options import Options, prepare, setting_of
 from lanternfall.bench.score import HELD_IN_EACH_PART, HELD_OVERALL, Result, Tally
 from lanternfall.bench.simulated.run import Simulation
+from lanternfall.bench.sizers import controller_for
 from lanternfall.bench.sizers.fluid import FluidFleet
-from lanternfall.bench.sizers.variants import controller_of
 from lanternfall.bench.workloads.chat import Rates
-from lanternfall.bench.workloads.day import daily_rates
+from lanternfall.bench.workloads.demand import day, rates_of
 from lanternfall.bench.workloads.scenario import Setting
 from lanternfall.model.fleet import Fleet
 from lanternfall.world.cloud import Cloud
@@ -49,7 +49,7 @@ class Trial(Struct):
 
 
 def simulated_trial(variant: str, options: Options) -> Trial:
-    simulation = Simulation(options, controller=controller_of(variant))
+    simulation = Simulation(options, controller=controller_for(variant))
     fleet, world = simulation.scenario.fleet, simulation.world
     samples: list[Sample] = []
     busy_s = 0.0
@@ -77,7 +77,7 @@ def fluid_trial(variant: str, options: Options) -> Trial:
     scenario = prepare(options)
     setting = setting_of(options, scenario.fleet)
     model = FluidFleet(
-        replace(scenario.fleet, controllers=1), _bursty(setting), controller_of(variant), options.seed
+        replace(scenario.fleet, controllers=1), _bursty(setting), controller_for(variant), options.seed
     )
     clock, first = model.cluster.clock, int(setting.warmup_s)
     for event in scenario.events:
@@ -106,7 +106,7 @@ def _rented(fleet: Fleet, cloud: Cloud) -> list[int]:
 
 def _bursty(setting: Setting) -> Rates:
     """`day`'s rates, with about the bursts and the chance variation that its conversations add."""
-    smooth = daily_rates(setting)
+    smooth = rates_of(day, setting)
 
     @cache
     def factor(region: str, period: int) -> float:

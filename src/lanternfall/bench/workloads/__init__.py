@@ -6,8 +6,9 @@ a request is sent, `compose` gives it tokens, and `replies` the answer that it m
 """
 
 from collections.abc import Callable
+from functools import partial
 
-from lanternfall.bench.workloads.day import day
+from lanternfall.bench.workloads.demand import DEMAND_SHAPES, on_spot_market
 from lanternfall.bench.workloads.herding import herding
 from lanternfall.bench.workloads.others import (
     flash_crowd,
@@ -25,7 +26,7 @@ from lanternfall.bench.workloads.stale_directory import stale_directory
 
 WORKLOADS: dict[str, Callable[[Setting], Scenario]] = {
     "peak": peak,
-    "day": day,
+    **{name: partial(on_spot_market, shape) for name, shape in DEMAND_SHAPES.items()},
     "short-chats": short_chats,
     "long-documents": long_documents,
     "tool-loops": tool_loops,

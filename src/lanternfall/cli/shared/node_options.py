@@ -13,7 +13,7 @@ if TYPE_CHECKING:
 
 State = Annotated[Path, Option(metavar="DIR", help="Where disks, logs and cluster.json go.")]
 Policy = Annotated[str, Option(help="How requests are placed.")]
-Sizer = Annotated[str, Option(help="How pools are sized.")]
+Sizer = Annotated[str, Option(help="How pools are sized, with any settings: dpp,v=2.")]
 Stores = Annotated[
     str,
     Option(metavar="HOST:PORT,...", help="Your store nodes, nearest first, or `stores` from cluster.json."),

@@ -16,7 +16,10 @@ def _traffic(text: str, *names: str) -> Any:
 Fleet = Annotated[str, typer.Option(help="laptop, lanternfall, small-kv, or a fleet file.")]
 Scale = Annotated[float, typer.Option(help="Multiplies pods, schedulers and a built-in workload's rate.")]
 Policy = Annotated[str, typer.Option(help="Who places requests: lanternfall, or a baseline.")]
-Sizer = Annotated[str, typer.Option(help="Who sizes the pools: fixed, dpp, threshold or forecast.")]
+Sizer = Annotated[
+    str,
+    typer.Option(help="Who sizes the pools: fixed, dpp, threshold or forecast, with any settings: dpp,v=2."),
+]
 Seed = Annotated[int, typer.Option(help="Chooses the traffic and the victims of events.")]
 Json = Annotated[Path | None, typer.Option("--json", help="Write the result here.")]
 Workload = Annotated[str | None, _traffic("A built-in workload (docs/workloads.md). By default, peak.")]
@@ -26,7 +29,9 @@ Warmup = Annotated[
 ]
 Load = Annotated[float, _traffic("Multiplies the request rate.")]
 Reusable = Annotated[float, _traffic("The share of peak's tokens that an infinite cache would hit.")]
-Preemptions = Annotated[float | None, _traffic("On day: losses for each spot pod and hour.", "--preemptions")]
+Preemptions = Annotated[
+    float | None, _traffic("With a spot market: losses a spot pod-hour.", "--preemptions")
+]
 Trace = Annotated[str | None, _traffic("Replay Mooncake JSONL or Azure CSV, plain or gzipped.")]
 Speedup = Annotated[float, _traffic("Replay the trace this many times faster.")]
 Smear = Annotated[float, _traffic("Delay each line by up to this many seconds, to undo bursts.", "--smear")]
