@@ -80,6 +80,11 @@ BAD = [
     ({"messages": [{"role": "user", "content": [{"type": "image_url"}]}]}, "messages[0].content[0].type"),
     ({"n": 2}, "n"),
     ({"logprobs": True}, "logprobs"),
+    ({"logprobs": 0}, "logprobs"),
+    ({"skip_special_tokens": False}, "skip_special_tokens"),
+    ({"priority": -1}, "priority"),
+    ({"kv_transfer_params": {"do_remote_decode": True}}, "kv_transfer_params"),
+    ({"messages": [{"role": "assistant", "function_call": {"name": "f"}}]}, "messages[0].function_call"),
     ({"tools": [{"type": "function"}]}, "tools"),
     ({"response_format": {"type": "json_object"}}, "response_format"),
     ({"min_tokens": 5, "ignore_eos": False}, "min_tokens"),
@@ -118,6 +123,7 @@ async def test_what_benchmarks_send_reaches_the_core(site):
     assert (request.max_tokens, request.ignore_eos, request.flex) == (9, True, True)
     assert request.deadline_s - request.arrived_s == pytest.approx(5)
     assert (heard.events[-2]["choices"], heard.events[-2]["usage"]["total_tokens"]) == ([], 12)
+    assert [event["usage"]["completion_tokens"] for event in heard.events[:-1]] == [0, 7, 9, 9, 9]
     assert (await site.run(completion(sim_output_tokens=4))).ending == "stop"
 
 

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from lanternfall.api.tokenizer import load_tokenizer
 from lanternfall.bench.peers.stands import one_region
 from lanternfall.cluster.handle import Cluster
-from lanternfall.engines.wrapper.client import KEY_VARIABLE
+from lanternfall.engines.vllm.client import KEY_VARIABLE
 from lanternfall.model import reference
 from lanternfall.model.cost import Profile
 from tests.cluster.live import eventually, fetch, named
@@ -110,7 +110,8 @@ def test_a_stream_outlives_its_engine_and_then_its_scheduler(doors, wrap):
     next(tokens for tokens in events if tokens >= 80)
     os.kill(named(cluster, first.name).pid, signal.SIGKILL)
     list(reply.follow(second.url, key, prompt, 200))
-    assert (reply.tokens, reply.finish_reason, reply.cached_tokens) == (expected(prompt, 200), "length", 2944)
+    # The engine that had the prefix died before it could say so, and the one that finished had nothing.
+    assert (reply.tokens, reply.finish_reason, reply.cached_tokens) == (expected(prompt, 200), "length", 0)
 
 
 def test_a_pod_added_by_hand_serves_and_gives_up_its_stream_when_stopped(doors, start_cluster, tmp_path):

@@ -8,7 +8,7 @@ from lanternfall.api.ledger.records import Status, latest, unpack
 from lanternfall.api.ledger.writer import Writer
 from lanternfall.api.metrics import Metrics
 from lanternfall.model.messages.links import LinkState
-from lanternfall.model.request import Transport
+from lanternfall.model.request import ReportedTransport
 from lanternfall.scheduler.view import PodView
 
 if TYPE_CHECKING:
@@ -29,6 +29,7 @@ class PodGlance(Struct, frozen=True, array_like=True, gc=False):
     busy_fraction: float  # Of its lanes. Above 1 when work is queued.
     memory_fraction: float
     streams: int
+    fault: str = ""  # Why its engine cannot serve.
 
 
 class RegionGlance(Struct, frozen=True):
@@ -42,8 +43,8 @@ class RequestGlance(Struct, frozen=True, gc=False):
     scheduler: str
     status: Status
     prompt_tokens: int
-    cached_tokens: int
-    transport: Transport | None
+    cached_tokens: int | None
+    transport: ReportedTransport | None
     moved: bool  # To another pod or scheduler, after it was accepted.
 
 
@@ -54,7 +55,7 @@ class Glance(Struct, frozen=True):
     uptime_s: float
     streams: int
     counts: dict[str, float]
-    transports: dict[Transport, float]
+    transports: dict[str, float]
     first_tokens: dict[str, float]  # How many came within each number of seconds.
     regions: dict[str, RegionGlance]
     requests: list[RequestGlance]
@@ -67,8 +68,8 @@ def glance(scheduler: "Scheduler", metrics: Metrics, ledger: Writer, ask: Glance
         "refused": tally.refused,
         "forwarded": tally.forwarded,
         "failovers": tally.failovers,
-        "prompt_tokens": tally.prompt_tokens,
-        "cached_tokens": tally.cached_tokens,
+        "prompt_tokens": metrics.cache_queries,  # Of the requests whose cache hit is known.
+        "cached_tokens": metrics.cache_hits,
         "late": scheduler.outlet.late,
         "output_tokens": scheduler.outlet.output_tokens,
     }
@@ -95,7 +96,9 @@ def glance(scheduler: "Scheduler", metrics: Metrics, ledger: Writer, ask: Glance
 def _pod(pod: PodView) -> PodGlance:
     load = pod.load
     busy_fraction = load.decode_fill + load.busy_lanes / pod.profile.lanes
-    return PodGlance(pod.name, load.decodes, pod.up, load.open, busy_fraction, load.memory_fill, load.streams)
+    return PodGlance(
+        pod.name, load.decodes, pod.up, load.open, busy_fraction, load.memory_fill, load.streams, load.fault
+    )
 
 
 def _request(packed: bytes) -> RequestGlance:

@@ -22,7 +22,7 @@ _TICKET = struct.Struct("<QIQI")  # Page, nonce, arrival, time allowed.
 _TICKET_MAC_BYTES = 12
 _REQUEST_ID = "req-[A-Za-z0-9_-]{48}"
 _EVENT_ID = re.compile(
-    rf"(?P<stem>(?P<request>{_REQUEST_ID})\.(?P<leg>[0-9]{{1,9}})\.(?P<cached>[0-9]{{1,9}})\."
+    rf"(?P<stem>(?P<request>{_REQUEST_ID})\.(?P<leg>[0-9]{{1,9}})\.(?P<cached>[0-9]{{0,9}})\."
     r"(?P<plan>(?:[^/]*/){3}.*)\.)"
     r"(?P<mark>(?:[0-9a-f]{1,8}\.){3}[012])\.(?P<mac>[0-9a-f]{20})",
     re.ASCII,
@@ -45,7 +45,7 @@ class Bookmark:
 
     ticket: Ticket
     leg: int  # 0 on the first connection, and one more with each resume.
-    cached_tokens: int
+    cached_tokens: int | None
     plan: Outline
     position: int
     crc: int
@@ -53,11 +53,12 @@ class Bookmark:
     end: int  # As in `token_rows.END`.
 
 
-def event_stem(request_id: str, leg: int, cached_tokens: int, plan: Outline) -> bytes:
+def event_stem(request_id: str, leg: int, cached_tokens: int | None, plan: Outline) -> bytes:
     """The part of an event id that changes only when the plan does."""
     reason = plan.reason.replace(" ", "_")  # Clients treat an id as one word.
     outline = f"{plan.prefill_pod}/{plan.decode_pod}/{plan.transport}/{reason}"
-    return f"{request_id}.{leg}.{cached_tokens}.{outline}.".encode("ascii", "replace")
+    cached = "" if cached_tokens is None else cached_tokens
+    return f"{request_id}.{leg}.{cached}.{outline}.".encode("ascii", "replace")
 
 
 class Notary:
@@ -91,7 +92,8 @@ class Notary:
                 mark = (int(number, 16) for number in parts["mark"].split("."))
                 prefill_pod, decode_pod, transport, reason = parts["plan"].split("/", 3)
                 plan = Outline(prefill_pod, decode_pod, transport, reason.replace("_", " "))
-                return Bookmark(ticket, int(parts["leg"]), int(parts["cached"]), plan, *mark)
+                cached_tokens = int(parts["cached"]) if parts["cached"] else None
+                return Bookmark(ticket, int(parts["leg"]), cached_tokens, plan, *mark)
         raise invalid("Last-Event-ID", "is not from a stream of this request and key", "invalid_event_id")
 
     def _ticket_mac(self, tenant: str, facts: bytes) -> bytes:

@@ -2,7 +2,7 @@
 
 import time
 from array import array
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from dataclasses import dataclass
 from hashlib import blake2s
 from typing import Annotated, Any
@@ -17,6 +17,7 @@ from lanternfall.api.ids import Bookmark, Notary, Ticket
 from lanternfall.api.keys import STRANGERS, Account
 from lanternfall.api.ledger.writer import Pages
 from lanternfall.api.options import Options, convert, read_options
+from lanternfall.api.sampling import sampling_for
 from lanternfall.api.template import ChatTemplate
 from lanternfall.api.tokenizer import Tokenizer
 from lanternfall.model.blocks import BLOCK_TOKENS, HASH_BYTES, TOKEN_BYTES, PrefixHasher
@@ -25,6 +26,7 @@ from lanternfall.model.node import Charter
 from lanternfall.model.request import Request, Resume
 
 DEFAULT_DEADLINE_MS, MAX_DEADLINE_MS = 600_000, 24 * 3600 * 1000
+_VLLM_COMPLETION_TOKENS = 16  # Where vLLM and OpenAI end a completion that has no `max_tokens`.
 
 
 @dataclass(slots=True)
@@ -41,14 +43,21 @@ class Order:
     streamed: bool
     with_token_ids: bool
     with_usage: bool
+    with_running_usage: bool
     traceparent: bytes
 
 
 class Intake:
     def __init__(
-        self, charter: Charter, tokenizer: Tokenizer, notary: Notary, wall_s: Callable[[], float] = time.time
+        self,
+        charter: Charter,
+        tokenizer: Tokenizer,
+        notary: Notary,
+        wall_s: Callable[[], float] = time.time,
+        window_tokens: Callable[[], int] = lambda: MAX_CONTEXT_TOKENS,
     ) -> None:
-        self._wall_s = wall_s
+        self._wall_s, self._window_tokens = wall_s, window_tokens
+        self._has_real_engines = charter.fleet.has_real_engines
         self._model, self._tokenizer, self._notary = charter.fleet.model, tokenizer, notary
         self._encoders = tokenizer.encoders_for(charter.fleet)
         self._templates = {
@@ -60,18 +69,25 @@ class Intake:
         self._pages = Pages()
         self._token_ids: Any = list[Annotated[int, Meta(ge=0, lt=tokenizer.vocabulary_size)]]
 
-    def order(self, http: HttpRequest, account: Account, chat: bool) -> Order:
-        options = read_options(http.body)
+    def order(
+        self, http: HttpRequest, account: Account, chat: bool, read_elsewhere: Collection[str] = ()
+    ) -> Order:
+        options = read_options(
+            http.body, refuse_unknown=self._has_real_engines, read_elsewhere=read_elsewhere
+        )
         allowed_ms = _allowed_ms(http.headers.get(b"x-deadline-ms"))
         allowed_ms = max(1, allowed_ms - int(http.unread_s * 1000))
         tokens = self._tokenize(options, chat, account.cache_domain)
-        max_tokens = _max_tokens(options, len(tokens) // TOKEN_BYTES, "messages" if chat else "prompt")
-        ignore_eos = _ignores_eos(options, max_tokens)
+        max_tokens = self._token_limit(
+            options, len(tokens) // TOKEN_BYTES, chat, b"last-event-id" in http.headers
+        )
+        ignore_eos = options.ignore_eos if self._has_real_engines else _ignores_eos(options, max_tokens)
         root = self._hasher.root(account.cache_domain, options.cache_salt)
         hashes = self._hasher.chain(root, tokens)
         unhashed = tokens[len(hashes) // HASH_BYTES * BLOCK_TOKENS * TOKEN_BYTES :]
         ending = (max_tokens, ignore_eos, options.sim_output_tokens, options.stops)
-        facts = (chat, root, hashes[-HASH_BYTES:], unhashed, ending)
+        asked = sampling_for(options, max_tokens, request_id="") if self._has_real_engines else None
+        facts = (chat, root, hashes[-HASH_BYTES:], unhashed, ending, asked)
         fingerprint = blake2s(msgspec.msgpack.encode(facts)).digest()
         arrived_ms = int((self._wall_s() - (time.monotonic() - http.arrived_s)) * 1000)
         bookmark = resume = None
@@ -100,8 +116,11 @@ class Intake:
             sim_output_tokens=options.sim_output_tokens,
             flex=options.service_tier == "flex",
             resume=resume,
+            sampling=asked and sampling_for(options, max_tokens, ticket.id),
         )
-        wishes = options.stream, options.return_token_ids, bool(options.stream_options.include_usage)
+        with_usage = bool(options.stream_options.include_usage)
+        with_running_usage = with_usage and bool(options.stream_options.continuous_usage_stats)
+        wishes = options.stream, options.return_token_ids, with_usage, with_running_usage
         traceparent = http.headers.get(b"traceparent", b"")
         return Order(
             request, account, ticket, bookmark, fingerprint, options.stops, chat, *wishes, traceparent
@@ -115,8 +134,19 @@ class Intake:
         if len(tokens) > 4 * MAX_CONTEXT_TOKENS:  # Enough to tell a caller how much to cut.
             raise invalid("messages" if chat else "prompt", "is far too long", "context_length_exceeded")
         texts = [self._tokenizer.texts[token] for token in tokens] if options.return_token_strs else None
-        sizes = {"count": len(tokens), "max_model_len": MAX_CONTEXT_TOKENS}
+        sizes = {"count": len(tokens), "max_model_len": self._window_tokens()}
         return msgspec.json.encode({**sizes, "tokens": tokens.tolist(), "token_strs": texts})
+
+    def _token_limit(self, options: Options, prompt_tokens: int, chat: bool, is_resume: bool) -> int:
+        """The same at every scheduler, whatever each has heard of the engines, because a resume depends on it."""
+        field = "messages" if chat else "prompt"
+        if not self._has_real_engines:
+            return _max_tokens(options, prompt_tokens, field)
+        if not is_resume:
+            _max_tokens(options, prompt_tokens, field, self._window_tokens())
+        limit = _max_tokens(options, prompt_tokens, field)
+        is_limited = options.max_completion_tokens or options.max_tokens
+        return limit if chat or is_limited else min(limit, _VLLM_COMPLETION_TOKENS)
 
     def _tokenize(self, options: Options, chat: bool, cache_domain: str) -> bytes:
         if options.model not in (None, self._model):
@@ -164,11 +194,11 @@ def _allowed_ms(header: bytes | None) -> int:
     return int(min(allowed_ms, MAX_DEADLINE_MS))
 
 
-def _max_tokens(options: Options, prompt_tokens: int, prompt_field: str) -> int:
-    room = MAX_CONTEXT_TOKENS - prompt_tokens
-    rule = (
-        f"prompt and reply together may have {MAX_CONTEXT_TOKENS} tokens, and the prompt has {prompt_tokens}"
-    )
+def _max_tokens(
+    options: Options, prompt_tokens: int, prompt_field: str, window_tokens: int = MAX_CONTEXT_TOKENS
+) -> int:
+    room = window_tokens - prompt_tokens
+    rule = f"prompt and reply together may have {window_tokens} tokens, and the prompt has {prompt_tokens}"
     if not prompt_tokens:
         raise invalid(prompt_field, "is empty")
     if room < 1:

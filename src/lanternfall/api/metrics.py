@@ -22,7 +22,7 @@ _BOUNDS = (*map(str, _SECONDS), "+Inf")
 # Each table gives an attribute of `Metrics`, its series' name, and what it means.
 _COUNTS = (
     ("prompt_tokens", "vllm:prompt_tokens", "Prompt tokens of accepted requests"),
-    ("prompt_tokens", "vllm:prefix_cache_queries", "Prompt tokens looked for in the cache"),
+    ("cache_queries", "vllm:prefix_cache_queries", "Prompt tokens of requests whose hit is known"),
     ("cache_hits", "vllm:prefix_cache_hits", "Prompt tokens that pods really had"),
     ("generation_tokens", "vllm:generation_tokens", "Tokens delivered by pods"),
     ("deliveries", "lanternfall_deliveries", "Batches of tokens handed to a stream"),
@@ -73,10 +73,10 @@ class Metrics(Collector):
 
     def __init__(self, model: str) -> None:
         self.prompt_tokens = self.cache_hits = self.generation_tokens = self.deliveries = self.resumes = 0
-        self.dropped_records = self.dropped_lines = 0
+        self.cache_queries = self.dropped_records = self.dropped_lines = 0
         self.exported_traces = self.lost_traces = self.skipped_traces = 0
         self.queue_s, self.first_token_s, self.token_s, self.whole_s = (Durations() for _ in range(4))
-        self.transports: dict[Transport, int] = dict.fromkeys(get_args(Transport), 0)
+        self.transports = defaultdict[str, int](int, dict.fromkeys(get_args(Transport), 0))
         self._model = model
         # An alert on an increase cannot see the first one unless the series began at 0.
         self._completed = defaultdict(int, stop=0, length=0)

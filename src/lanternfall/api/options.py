@@ -1,11 +1,15 @@
 """What a request's body may say.
 
-An option that would change the reply, and that is not implemented, is refused. One that cannot change it is
-accepted, and so is any field not named here, since SDKs, routers and benchmarks all add their own. The
-sampling options cannot change it: the reference model gives all its probability to one token.
+Every option of OpenAI's and vLLM's requests is in one of three places here. `Options` has those that are
+honoured, `_LABELS` those that ask for nothing, and `_UNSUPPORTED` the rest, which are refused by name. A test
+holds this against vLLM's own schema.
+
+A field that is in none of them means nothing to a simulated engine, and SDKs and routers add many, so there it
+is let through. A real engine may be newer than these lists, and might have acted on it, so there it is refused.
 """
 
 import re
+from collections.abc import Collection
 from typing import Annotated, Any, Literal, TypeVar
 
 import msgspec
@@ -25,7 +29,7 @@ Stop = Annotated[str, Meta(min_length=1, max_length=MAX_STOP_CHARACTERS)]
 # Each option that is not implemented, with the values that ask for nothing.
 _UNSUPPORTED: dict[str, tuple[Any, ...]] = {
     **dict.fromkeys(("n", "best_of", "repetition_penalty", "length_penalty"), (1,)),
-    **dict.fromkeys(("presence_penalty", "frequency_penalty", "logprobs", "top_logprobs"), (0,)),
+    **dict.fromkeys(("presence_penalty", "frequency_penalty", "top_logprobs", "priority"), (0,)),
     **dict.fromkeys(("echo", "use_beam_search", "include_stop_str_in_output", "no_stop_trim"), (False,)),
     **dict.fromkeys(("tools", "functions", "stop_token_ids", "bad_words", "documents"), ([],)),
     **dict.fromkeys(("tool_choice", "function_call"), ("none", "auto")),
@@ -34,12 +38,25 @@ _UNSUPPORTED: dict[str, tuple[Any, ...]] = {
     **dict.fromkeys(("structured_outputs", "json_schema", "allowed_token_ids", "logits_processors"), ()),
     **dict.fromkeys(("audio", "web_search_options", "chat_template", "truncate_prompt_tokens"), ()),
     **dict.fromkeys(("prompt_logprobs", "prompt_embeds", "verbosity"), ()),
-    "continue_final_message": (False,),
+    **dict.fromkeys(("logprob_token_ids", "stop_regex"), ([],)),
+    **dict.fromkeys(("continue_final_message", "store", "watermarking", "early_stopping"), (False,)),
+    **dict.fromkeys(("return_prompt_text", "return_token_offsets", "return_mm_kwargs"), (False,)),
+    **dict.fromkeys(("return_tokens_as_token_ids", "logprobs"), (False,)),  # `logprobs: 0` does ask for some.
+    **dict.fromkeys(("skip_special_tokens", "spaces_between_special_tokens", "include_reasoning"), (True,)),
+    **dict.fromkeys(("vllm_xargs", "mm_processor_kwargs", "media_io_kwargs"), ({},)),
+    **dict.fromkeys(("kv_transfer_params", "ec_transfer_params"), ({},)),
+    **dict.fromkeys(("repetition_detection", "thinking_token_budget", "truncation_side", "request_id"), ()),
+    **dict.fromkeys(("prediction", "prompt_cache_retention", "lora_path", "sampling_seed"), ()),
+    "mm_payload": ("tensors",),
+    "routed_experts_prompt_start": (0,),
+    "stream_interval": (1,),
     "modalities": (["text"],),
     "reasoning_effort": ("none",),
     "response_format": ({"type": "text"},),
     "suffix": ("",),
 }
+# These name a request or its sender. With no tools, `parallel_tool_calls` has nothing to allow or forbid.
+_LABELS = {"user", "metadata", "safety_identifier", "prompt_cache_key", "session_id", "parallel_tool_calls"}
 
 
 class TextPart(Struct, gc=False):
@@ -51,10 +68,20 @@ class ChatMessage(Struct):
     role: Literal["system", "developer", "user", "assistant", "tool"]
     content: str | list[TextPart] | None = None
     tool_calls: Annotated[list[Any], Meta(max_length=0)] | None = None
+    function_call: None = None
+    audio: None = None
+    tools: None = None
+    # The chat template decides what becomes of these.
+    name: str | None = None
+    tool_call_id: str | None = None
+    reasoning: str | None = None
+    reasoning_content: str | None = None
 
 
 class StreamOptions(Struct, frozen=True):
     include_usage: bool | None = None
+    continuous_usage_stats: bool | None = None
+    include_obfuscation: bool | None = None
 
 
 class Options(Struct):
@@ -62,6 +89,9 @@ class Options(Struct):
     messages: Annotated[list[ChatMessage], Meta(min_length=1, max_length=MAX_MESSAGES)] | None = None
     prompt: Any = None
     add_generation_prompt: bool = True
+    add_special_tokens: bool | None = (
+        None  # As in vLLM, the default is true for a prompt and false for a chat.
+    )
     max_tokens: Limit | None = None
     max_completion_tokens: Limit | None = None
     min_tokens: Annotated[int, Meta(ge=0)] = 0
@@ -74,29 +104,50 @@ class Options(Struct):
     return_token_strs: bool = False
     cache_salt: Annotated[str, Meta(max_length=1024)] = ""
     service_tier: Literal["auto", "default", "flex", "priority", "scale"] = "auto"
-    temperature: Annotated[float, Meta(ge=0, le=2)] = 0.0
-    top_p: Share = 1.0
-    min_p: Share = 0.0
-    top_k: Annotated[int, Meta(ge=-1)] = 0
-    seed: int = 0
+    temperature: Annotated[float, Meta(ge=0, le=2)] | None = None
+    top_p: Share | None = None
+    min_p: Share | None = None
+    top_k: Annotated[int, Meta(ge=-1, le=2**31 - 1)] | None = None
+    seed: Annotated[int, Meta(ge=-(2**63), le=2**63 - 1)] | None = None
+    # Only their neutral values are allowed, but even those must reach an engine whose model has other defaults.
+    repetition_penalty: float | None = None
+    presence_penalty: float | None = None
+    frequency_penalty: float | None = None
 
     @property
     def stops(self) -> list[str]:
         return [self.stop] if isinstance(self.stop, str) else self.stop
 
 
-def read_options(body: bytes | bytearray) -> Options:
+KNOWN_FIELDS = frozenset({*Options.__struct_fields__, *_LABELS, *_UNSUPPORTED})
+
+
+def read_options(
+    body: bytes | bytearray, *, refuse_unknown: bool = False, read_elsewhere: Collection[str] = ()
+) -> Options:
     try:
         fields = msgspec.json.decode(body)
     except (ValueError, RecursionError) as error:
         raise ApiError(400, "invalid_json", f"The body is not valid JSON: {error}.") from None
     if not isinstance(fields, dict):
         raise ApiError(400, "invalid_json", "The body must be a JSON object.")
-    given = {name: value for name, value in fields.items() if value is not None}
+    given = {
+        name: value for name, value in fields.items() if value is not None and name not in read_elsewhere
+    }
     for name in sorted(given.keys() & _UNSUPPORTED.keys()):
-        if given[name] not in _UNSUPPORTED[name]:
+        if not any(_is_same(given[name], neutral) for neutral in _UNSUPPORTED[name]):
             raise invalid(name, "would change the reply, and is not supported", "unsupported_parameter")
-    return convert(given, Options)
+    if refuse_unknown and (unknown := given.keys() - KNOWN_FIELDS):
+        raise invalid(min(unknown)[:100], "is not a known option", "unknown_parameter")
+    options = convert(given, Options)
+    if options.stream_options.include_obfuscation:
+        raise invalid("stream_options.include_obfuscation", "is not supported", "unsupported_parameter")
+    return options
+
+
+def _is_same(value: Any, neutral: Any) -> bool:
+    """As in JSON, where 0 is not false."""
+    return value == neutral and isinstance(value, bool) == isinstance(neutral, bool)
 
 
 def convert(value: Any, kind: type[T], field: str = "") -> T:

@@ -60,7 +60,10 @@ class FrontDoor:
         self._operator = f"Bearer {key_for('operator', charter.secret)}".encode()
         self._tenants = [tenant.name for tenant in fleet.tenants]
         self._store, self._clock = connection, FleetClock(scheduler)
-        self._intake = Intake(charter, tokenizer, self._notary, self._clock.now_s)
+        self._window_tokens = (
+            scheduler.view.window_tokens if fleet.has_real_engines else lambda: MAX_CONTEXT_TOKENS
+        )
+        self._intake = Intake(charter, tokenizer, self._notary, self._clock.now_s, self._window_tokens)
         archive = Archive(connection, fleet)
         self._writer = Writer(archive, disk / "ledger", self._metrics)
         name, parts = scheduler.port.me.name, (tokenizer, self._notary, self._writer, self._metrics)
@@ -79,7 +82,6 @@ class FrontDoor:
             "object": "model",
             "created": int(time.time()),
             "owned_by": "lanternfall",
-            "max_model_len": MAX_CONTEXT_TOKENS,
         }
         self._routes: dict[bytes, tuple[bytes, Route]] = {
             b"/v1/chat/completions": (b"POST", partial(self._complete, chat=True)),
@@ -163,11 +165,14 @@ class FrontDoor:
 
     def _list_models(self, connection: Connection, http: HttpRequest) -> None:
         self._account(http)
-        connection.respond(200, to_json({"object": "list", "data": [self._model]}))
+        connection.respond(200, to_json({"object": "list", "data": [self._model_card()]}))
 
     def _show_model(self, connection: Connection, http: HttpRequest) -> None:
         self._account(http)
-        connection.respond(200, to_json(self._model))
+        connection.respond(200, to_json(self._model_card()))
+
+    def _model_card(self) -> dict[str, object]:
+        return self._model | {"max_model_len": self._window_tokens()}
 
     def _tokenize(self, connection: Connection, http: HttpRequest) -> None:
         cache_domain = self._keyring.cache_domain_of(http.headers.get(b"authorization", b""))

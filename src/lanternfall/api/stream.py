@@ -10,6 +10,8 @@ import time
 from array import array
 from typing import Protocol
 
+from msgspec.structs import replace
+
 from lanternfall.api.errors import BUG, ApiError
 from lanternfall.api.http import Connection
 from lanternfall.api.ids import Notary, event_stem
@@ -51,7 +53,7 @@ class Stream:
         mark = order.bookmark
         position, crc, self.end = (mark.position, mark.crc, mark.end) if mark else (0, 0, GOES_ON)
         self.pen = Pen(position, crc, order.request.deadline_s)
-        self.leg, self.cached_tokens = (mark.leg + 1, mark.cached_tokens) if mark else (0, 0)
+        self.leg, self.cached_tokens = (mark.leg + 1, mark.cached_tokens) if mark else (0, None)
         self._owner = owner
         self._shape = Shape(order, owner.model)
         self._characters = owner.tokenizer.characters
@@ -66,7 +68,7 @@ class Stream:
         return len(self.order.request.tokens) // TOKEN_BYTES
 
     def place(self, placement: Placement) -> None:
-        if not self.accepted and not self.order.bookmark:
+        if not (self.accepted or self.order.bookmark or placement.estimated):
             self.cached_tokens = min(placement.cached_tokens, self.prompt_tokens)
         self._placement = placement
         self._outline = Outline(
@@ -76,6 +78,15 @@ class Stream:
         if self.accepted:
             self._owner.ledger.write(self.record("moved", placement=placement))
             self._sign()
+
+    def note_cache_hit(self, cached_tokens: int) -> None:
+        """A real engine's own figure. After a failover it may include some of the reply, which is left out."""
+        self.cached_tokens = min(cached_tokens, self.prompt_tokens)
+        if self._placement:
+            self._placement = self._placement.with_cache_hit(cached_tokens)
+            self._outline = replace(self._outline, transport=self._placement.transport)
+            self.plans[-1] = self.plans[-1][0], self._placement
+        self._sign()
 
     def accept(self) -> None:
         order, mark, plan = self.order, self.order.bookmark, self._placement
@@ -164,14 +175,14 @@ class Stream:
                 self._finish_events()
             elif count := self._characters.whole(self._backlog):
                 connection.send(self._event(count, GOES_ON))
-        is_held_up = connection.congested or self._matcher or self._backlog
+        is_held_up = connection.congested or self._matcher or self._backlog or self.order.with_running_usage
         is_direct = self.first_token_s and connection.chunked and not (is_held_up or self.end)
         self.pen.write = connection.transport.write if is_direct else None
 
     def _finish_events(self) -> None:
         reason = FINISH_REASON_OF[self.end]
         last = self._event(len(self._backlog), self.end) if self._backlog else b""
-        last += self._shape.finish_event(reason)
+        last += self._with_running_usage(self._shape.finish_event(reason))
         if self.order.with_usage:
             last += self._shape.usage_event(usage(self.prompt_tokens, self.cached_tokens, self.pen.position))
         self._close("completed", reason)  # First, so that no client sees an ending that is not on record.
@@ -196,7 +207,14 @@ class Stream:
     def _event(self, count: int, end: int) -> bytes:
         tokens = self._backlog[:count]
         del self._backlog[:count]
-        return self.pen.event(tokens, self._text(tokens, end), end, time.monotonic())
+        event = self.pen.event(tokens, self._text(tokens, end), end, time.monotonic())
+        return self._with_running_usage(event)
+
+    def _with_running_usage(self, event: bytes) -> bytes:
+        if not self.order.with_running_usage:
+            return event
+        used = usage(self.prompt_tokens, self.cached_tokens, self.pen.position)
+        return b'%b,"usage":%b}\n\n' % (event.removesuffix(b"}\n\n"), to_json(used))
 
     def _text(self, tokens: "array[int]", end: int) -> bytes:
         if end and self._matcher and (cut := self._matcher.cut_characters):

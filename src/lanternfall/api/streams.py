@@ -18,6 +18,7 @@ from lanternfall.api.shapes import KEEP_ALIVE, spell
 from lanternfall.api.stream import Stream
 from lanternfall.api.tokenizer import Tokenizer
 from lanternfall.api.witness.core import Witness
+from lanternfall.model.generation import EngineFailure
 from lanternfall.model.request import Desk, Ending, Placement, Refusal, Request, Shelved
 from lanternfall.model.token_rows import AT_LENGTH, SLOT, STOPPED, Rows
 from lanternfall.native.events import Pen, write_rows
@@ -88,6 +89,8 @@ class Streams:
         if not stream.accepted:
             return
         self.ledger.write(stream.record(event, reason))
+        if stream.cached_tokens is None and not request.resume:
+            metrics.transports[stream.plans[0][1].transport] += 1
         metrics.count_ending(event == "completed", reason)
         if event == "completed" and not request.resume:
             now_s = time.monotonic()
@@ -131,8 +134,8 @@ class Streams:
             metrics = self._metrics
             metrics.queue_s.observe(stream.accepted_s - request.arrived_s)
             metrics.prompt_tokens += stream.prompt_tokens
-            metrics.cache_hits += stream.cached_tokens
-            metrics.transports[stream.plans[-1][1].transport] += 1
+            if stream.cached_tokens is not None:
+                self._count_cache_hit(stream, stream.cached_tokens)
 
     def placed(self, request: Request, placement: Placement) -> None:
         if stream := request.client:
@@ -166,6 +169,23 @@ class Streams:
             stream.take([], STOPPED if ending is Ending.STOP else AT_LENGTH)
         else:
             stream.fail(errors.DEADLINE if ending is Ending.DEADLINE else errors.MISMATCH)
+
+    def measured(self, request: Request, cached_tokens: int) -> None:
+        if (stream := request.client) and stream.cached_tokens is None:
+            stream.note_cache_hit(cached_tokens)
+            if not request.resume:
+                self._count_cache_hit(stream, min(cached_tokens, stream.prompt_tokens))
+
+    def failed(self, request: Request, failure: EngineFailure) -> None:
+        if stream := request.client:
+            stream.fail(errors.ApiError(failure.status, failure.code, failure.message, failure.param))
+
+    def _count_cache_hit(self, stream: Stream, cached_tokens: int) -> None:
+        """Only a hit that is known is counted, and only its prompt counts as looked for."""
+        metrics = self._metrics
+        metrics.cache_queries += stream.prompt_tokens
+        metrics.cache_hits += cached_tokens
+        metrics.transports[stream.plans[-1][1].transport] += 1
 
     def _first_token(self, stream: Stream, now_s: float) -> None:
         stream.first_token_s = now_s

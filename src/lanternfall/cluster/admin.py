@@ -62,7 +62,8 @@ class AdminDoor:
             await runner.cleanup()
 
     async def _get_health(self, request: web.Request) -> web.Response:
-        return json_response({"status": "ok"} | await _result_of(self._health))
+        facts = {"status": "ok"} | await _result_of(self._health)
+        return json_response(facts, 200 if facts["status"] == "ok" else 503)
 
     async def _get_metrics(self, request: web.Request) -> web.Response:
         return web.Response(

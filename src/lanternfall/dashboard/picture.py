@@ -20,7 +20,7 @@ from lanternfall.world.link import Reading
 
 _LISTED_REQUESTS = 12
 
-PodState = Literal["serving", "booting", "leaving", "silent"]
+PodState = Literal["serving", "booting", "leaving", "failing", "silent"]
 
 
 @dataclass
@@ -43,6 +43,7 @@ class Pod(Struct, frozen=True):
     busy_fraction: float = 0.0
     memory_fraction: float = 0.0
     streams: int = 0
+    fault: str = ""  # Why a pod that is failing cannot serve.
 
 
 class RegionPicture(Struct, frozen=True):
@@ -154,6 +155,8 @@ def _pod(name: str, rented: Instance | None, heard: PodGlance | None) -> Pod:
     role = ("decode" if heard.decodes else "prefill") if heard else rented.order.role if rented else "decode"
     if not (heard and heard.answering):
         return Pod(name, role, "booting" if rented and rented.state == "booting" else "silent", on_demand)
+    if heard.fault:
+        return Pod(name, role, "failing", on_demand, streams=heard.streams, fault=heard.fault)
     state: PodState = "leaving" if not heard.open or (rented and rented.state == "noticed") else "serving"
     loads = round(heard.busy_fraction, 3), round(heard.memory_fraction, 3)
     return Pod(name, role, state, on_demand, *loads, heard.streams)

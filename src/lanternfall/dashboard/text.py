@@ -24,6 +24,9 @@ def print_status(picture: Picture) -> None:
         f"Not answering: {', '.join(down)}" if down else "Every node that was asked answers",
         style="red" if down else "green",
     )
+    for pod in pods:
+        if pod.state == "failing":
+            console.print(f"{pod.name} cannot serve: {pod.fault}", style="red", markup=False)
     accepted_per_s = sum(figures.transports.values())
     mix = [f"{name} {per_s / accepted_per_s:.0%}" for name, per_s in figures.transports.items() if per_s]
     console.print(
@@ -57,9 +60,8 @@ def print_story(story: dict[str, Any]) -> None:
     ending = story["finish_reason"] or story["error"]
     console.print(f"{story['id']}: {story['status']}" + (f" ({ending})" if ending else ""), style="bold")
     cached = usage["prompt_tokens_details"]["cached_tokens"]
-    console.print(
-        f"{usage['prompt_tokens']:,} tokens in, {cached:,} of them cached; {usage['completion_tokens']:,} out\n"
-    )
+    hit = "cache hit unknown" if cached is None else f"{cached:,} of them cached"
+    console.print(f"{usage['prompt_tokens']:,} tokens in, {hit}; {usage['completion_tokens']:,} out\n")
     for step in steps:
         where = [
             f"{words} {step[key]}"
@@ -76,6 +78,7 @@ def print_story(story: dict[str, Any]) -> None:
         console.print(
             f"At the decode pod, {won['reused_tokens']:,} tokens were held, {won['moved_tokens']:,} moved "
             f"and {won['recomputed_tokens']:,} computed{fetched}"
+            + (" (estimated)" if won.get("estimated") else "")
         )
         plans = _table("", "Prefill", "Decode", "Transport", "Predicted", "Cost")
         for plan in (won, *won["alternatives"]):

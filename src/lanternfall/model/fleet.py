@@ -116,6 +116,10 @@ class Fleet(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True, dict=
         return {(link.source, link.target): link for link in self.links}
 
     @property
+    def has_real_engines(self) -> bool:
+        return any(region.engines for region in self.regions)
+
+    @property
     def default_profile(self) -> Profile:
         """The profile that latency limits are stated in."""
         return self.profiles[DEFAULT_PROFILE]

@@ -5,12 +5,16 @@ from enum import Enum
 from typing import Any, Literal, Protocol
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from lanternfall.model.blocks import TOKEN_BYTES
+from lanternfall.model.generation import EngineFailure, Sampling
 from lanternfall.model.token_rows import Rows
 from lanternfall.native.narrowing import narrow, widen
 
 Transport = Literal["reuse", "recompute", "ship", "stream"]
+# Whether a real engine reused or recomputed a prompt is unknown until it says how much it had cached.
+ReportedTransport = Transport | Literal["unknown"]
 
 
 @dataclass(slots=True, frozen=True)
@@ -62,6 +66,7 @@ class Request:
     flex: bool = False
     resume: Resume | None = None
     client: Any = None  # The door's own.
+    sampling: Sampling | None = None  # Only where the engines are real.
 
     @property
     def give_up_s(self) -> float:
@@ -86,7 +91,7 @@ class Placement(Struct, frozen=True, gc=False):
     source_pod: str | None  # Where a prefix was fetched from, if anywhere.
     prefill_pod: str
     decode_pod: str
-    transport: Transport
+    transport: ReportedTransport
     cached_tokens: int  # Prompt tokens that nobody computed for this attempt.
     reused_tokens: int  # This and the next two add up to the context: already at the decode pod,
     moved_tokens: int  # moved there,
@@ -97,6 +102,21 @@ class Placement(Struct, frozen=True, gc=False):
     offers: int  # How many offers this request has taken so far.
     alternatives: tuple[Alternative, ...] = ()
     expected_tokens: int = 0  # What the plan believed `cached_tokens` would be, at least.
+    estimated: bool = False  # A real engine has not said what it had, so the counts of tokens are estimates.
+
+    def with_cache_hit(self, cached_tokens: int) -> "Placement":
+        """This plan, once the engine has said what it really had."""
+        if self.transport != "unknown":  # How much of a hand-off really moved is still an estimate.
+            return replace(self, cached_tokens=cached_tokens)
+        recomputed_tokens = self.reused_tokens + self.recomputed_tokens - cached_tokens
+        return replace(
+            self,
+            transport="reuse" if cached_tokens >= recomputed_tokens else "recompute",
+            cached_tokens=cached_tokens,
+            reused_tokens=cached_tokens,
+            recomputed_tokens=recomputed_tokens,
+            estimated=False,
+        )
 
 
 class Refusal(Enum):
@@ -132,6 +152,14 @@ class Door(Protocol):
         """
 
     def ended(self, request: Request, ending: Ending) -> None: ...
+
+    def measured(self, request: Request, cached_tokens: int) -> None:
+        """A real engine has said how much of the context it had cached. This comes just before the ending."""
+        return  # A door whose engines are all simulated inherits this and the next.
+
+    def failed(self, request: Request, failure: EngineFailure) -> None:
+        """In place of `refused` or `ended`, when real engines will not or cannot finish the request."""
+        return
 
 
 class Desk(Protocol):

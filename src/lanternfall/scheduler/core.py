@@ -10,6 +10,7 @@ from random import Random
 
 from lanternfall.model.blocks import TOKEN_BYTES
 from lanternfall.model.messages.control import Demand, Prices
+from lanternfall.model.messages.engines import CacheHit, Regenerating
 from lanternfall.model.messages.serving import Attach, Cancel, Listening, Replay, TokenFrame
 from lanternfall.model.node import Charter, Node, Port
 from lanternfall.model.request import Door, Ending, Request
@@ -45,6 +46,7 @@ class Scheduler(Node):
         self.started_s = self._watched_s = port.now_s()
         self._prices_term = 0
         self.handlers |= {TokenFrame: self._on_frame, Replay: self._on_replay, Prices: self._on_prices}
+        self.handlers |= {Regenerating: self._on_regenerating, CacheHit: self._on_cache_hit}
 
     @property
     def door(self) -> Door:
@@ -143,6 +145,14 @@ class Scheduler(Node):
             and replay.end == GOES_ON
         ):
             self.placer.fail_over(stream, None)
+
+    def _on_regenerating(self, _: str, news: Regenerating) -> None:
+        if (stream := self.outlet.find(news.attempt)) and stream.live == news.attempt:
+            self.outlet.renew(stream, self.port.now_s())
+
+    def _on_cache_hit(self, _: str, hit: CacheHit) -> None:
+        if (stream := self.outlet.find(hit.attempt)) and stream.live == hit.attempt:
+            self.door.measured(stream.request, hit.cached_tokens)
 
     def _end(self, stream: Stream, ending: Ending) -> None:
         if ending in (Ending.STOP, Ending.LENGTH):

@@ -27,8 +27,10 @@ def offer_for(
         request.sim_output_tokens,
         request.deadline_s - now_s,
         plan.keeper,
+        request.sampling,
     )
-    tokens = (bytes(request.tokens) + so_far)[plan.first_block * BLOCK_TOKENS * TOKEN_BYTES :]
+    first_byte, end_byte = plan.first_block * BLOCK_TOKENS * TOKEN_BYTES, trial.context_tokens * TOKEN_BYTES
+    tokens = (bytes(request.tokens) + so_far)[first_byte:end_byte]
     return Offer(
         trial.attempt,
         scheduler,
@@ -55,11 +57,12 @@ def placement_of(trial: Trial, granted: Granted, offers: int) -> Placement:
         moved, recomputed = granted.cached_tokens - reused, length - granted.cached_tokens
     else:
         reused, moved, recomputed = granted.reused_tokens, length - granted.reused_tokens, 0
+    transport = name_of(reused, moved, recomputed, layered=prefill.layered)
     return Placement(
         plan.route[-1].pod if granted.fetched else None,
         prefill.pod,
         decode.pod,
-        name_of(reused, moved, recomputed, layered=prefill.layered),
+        "unknown" if granted.estimated and prefill is decode else transport,
         granted.cached_tokens,
         reused,
         moved,
@@ -70,4 +73,5 @@ def placement_of(trial: Trial, granted: Granted, offers: int) -> Placement:
         offers,
         plan.alternatives,
         max(prefill.expected_blocks, plan.route[-1].expected_blocks) * BLOCK_TOKENS,
+        granted.estimated,
     )

@@ -78,6 +78,11 @@ class Outlet:
     def expect_by(self, stream: Stream, at_s: float) -> None:
         self._expect_by_s[stream.slot] = at_s
 
+    def renew(self, stream: Stream, now_s: float) -> None:
+        """Its attempt has shown that it is working, so it gets as long again as after a token."""
+        slot = stream.slot
+        self._expect_by_s[slot] = max(self._expect_by_s[slot], now_s + self._patience_s[slot])
+
     def extend_all(self, by_s: float) -> None:
         self._expect_by_s += by_s
 

@@ -1,11 +1,12 @@
 """Finds each stream a home: offers, bounded waits and refusal for a new one; failover and moves later.
 
 Failover is just another attempt, on the prompt plus what was delivered. An accepted stream is never refused:
-it keeps trying until its deadline.
+it keeps trying until its deadline, unless real engines reject it or fail it again and again.
 """
 
 from lanternfall.model.blocks import BLOCK_TOKENS, HASH_BYTES, TOKEN_BYTES, PrefixHasher, reusable_blocks
 from lanternfall.model.cost import DELIVERY_INTERVAL_S, TOKEN_INTERVAL_S
+from lanternfall.model.generation import EngineFailure
 from lanternfall.model.messages.serving import Attach, Cancel, Declined, Granted, Move, Shortage, Urgency
 from lanternfall.model.node import Node
 from lanternfall.model.request import Refusal
@@ -32,6 +33,8 @@ _DELIVERY_MARGIN_S = DELIVERY_INTERVAL_S + 0.03
 # A full pod starts each prefill at the last moment, so time lost in a busy scheduler must be set aside too.
 _LAGS_ON_THE_WAY = 2
 _MOST_LAG_MARGIN_S = 0.12
+MAX_ENGINE_FAILURES = 7  # With no new token between them. The pauses add up to about three seconds.
+_ENGINE_BACKOFF_S = 0.05  # It doubles with each of those failures.
 
 
 class Placer:
@@ -123,12 +126,14 @@ class Placer:
         """False if there was no plan, and the stream is still waiting for one."""
         request = stream.request
         so_far = self._outlet.reply(stream) if stream.accepted else b""
+        # A reply that cannot be continued is made again from its prompt, and `so_far` only checks it.
+        given = so_far if request.sampling is None or request.sampling.can_continue else b""
         hashes = (
-            self._hasher.extend(request.root, request.hashes, bytes(request.tokens) + so_far)
-            if so_far
+            self._hasher.extend(request.root, request.hashes, bytes(request.tokens) + given)
+            if given
             else request.hashes
         )
-        length = (len(request.tokens) + len(so_far)) // TOKEN_BYTES
+        length = (len(request.tokens) + len(given)) // TOKEN_BYTES
         reusable = hashes[: reusable_blocks(length) * HASH_BYTES]
         output_tokens = self._tally.expected_output_tokens(request)
         need = Need(request, length, reusable, due_s - now_s, urgency, stream.avoid, output_tokens)
@@ -195,7 +200,10 @@ class Placer:
         stream = self._outlet.find(declined.attempt)
         if not stream:
             return
-        if stream.trial and stream.trial.attempt == declined.attempt:
+        is_pending = stream.trial is not None and stream.trial.attempt == declined.attempt
+        if declined.failure and (stream.live == declined.attempt or (is_pending and not stream.live)):
+            self._on_engine_failure(stream, declined.pod, declined.failure)
+        elif stream.trial and is_pending:
             trial, stream.trial = stream.trial, None
             self._learn(stream, trial, declined)
             if not stream.live:
@@ -205,6 +213,24 @@ class Placer:
             self._tally.declines[declined.shortage] += 1
             # A revoked transfer left whole blocks at the decode pod, which is no worse a choice for it.
             self.fail_over(stream, None if declined.pod == stream.pods[0] else declined.pod)
+
+    def _on_engine_failure(self, stream: Stream, pod: str, failure: EngineFailure) -> None:
+        """Passes a permanent failure on. Others are retried a few times, elsewhere if possible, with backoff."""
+        self._tally.declines[Shortage.BROKEN] += 1
+        if (position := self._outlet.position(stream)) > stream.failed_at_position:
+            stream.failed_at_position, stream.engine_failures = position, 0
+        stream.engine_failures += 1
+        self.abandon(stream)
+        if failure.is_permanent or stream.engine_failures >= MAX_ENGINE_FAILURES:
+            self._outlet.remove(stream)
+            self._outlet.door.failed(stream.request, failure)
+            return
+        stream.engine_failure = failure
+        stream.failovers += stream.accepted
+        self._tally.failovers += stream.accepted
+        stream.avoid.add(pod)
+        pause_s = _ENGINE_BACKOFF_S * 2 ** (stream.engine_failures - 1) * (0.5 + self._port.rng.random())
+        self._port.call_at(self._port.now_s() + pause_s, self.place, stream)
 
     def _time_answer(self, sender: str, attempt: int) -> None:
         if pod := self._view.pods.get(sender):
@@ -259,7 +285,10 @@ class Placer:
         self.abandon(stream)
         self._outlet.remove(stream)
         self._tally.refused += 1
-        self._outlet.door.refused(stream.request, Refusal.BUSY if self.has_pods() else Refusal.NO_PODS)
+        if stream.engine_failure:  # To say that the fleet is busy would hide the reason.
+            self._outlet.door.failed(stream.request, stream.engine_failure)
+        else:
+            self._outlet.door.refused(stream.request, Refusal.BUSY if self.has_pods() else Refusal.NO_PODS)
 
     def has_pods(self) -> bool:
         return any(pod.up for region in self._view.regions.values() for pod in region.decoders)

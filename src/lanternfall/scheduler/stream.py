@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass, field
 
+from lanternfall.model.generation import EngineFailure
 from lanternfall.model.messages.serving import Urgency
 from lanternfall.model.request import Request
 from lanternfall.scheduler.plan import Plan
@@ -36,6 +37,9 @@ class Stream:
     offers: int = 0
     waits: int = 0  # Since it last had a grant.
     failovers: int = 0
+    engine_failure: EngineFailure | None = None  # The latest.
+    engine_failures: int = 0  # How many there have been while the reply stood at `failed_at_position`.
+    failed_at_position: int = 0
     held_back: bool = False  # Its tenant is over its share.
     gave_up_on_good: bool = False
     avoid: set[str] = field(default_factory=set)

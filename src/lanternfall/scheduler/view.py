@@ -147,6 +147,11 @@ class FleetView:
         pod.wait_s = load.next_lane_s + queue_s
         return pod
 
+    def window_tokens(self) -> int:
+        """The smallest context window that a pod has reported, so that any stream can fail over to any pod."""
+        pods = list(self.pods.values())  # A copy, because long prompts are checked on another thread.
+        return min([MAX_CONTEXT_TOKENS, *filter(None, [pod.load.window_tokens for pod in pods])])
+
     def room_tokens(self, urgency: Urgency, now_s: float) -> dict[RegionView, float]:
         """The most that an offer may carry to each region whose road is jammed."""
         rooms = {region: region.road.room_tokens(urgency, now_s) for region in self.regions.values()}

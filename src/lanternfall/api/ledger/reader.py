@@ -174,6 +174,8 @@ def _view(ticket: Ticket, records: list[Record], outcome: Record, is_final: bool
     in_order = sorted(dict.fromkeys(records), key=lambda record: (record.leg, record.at_ms))
     plans = [record.placement for record in in_order if record.placement]
     plan = plans[-1] if plans else None
+    if plan and plan.estimated and outcome.cached_tokens is not None and len(plans) == 1:
+        plan = plan.with_cache_hit(outcome.cached_tokens)
     outline = plan or next((record.inherited for record in reversed(in_order) if record.inherited), None)
     return {
         "id": ticket.id,

@@ -37,7 +37,7 @@ class Record(Struct, frozen=True, array_like=True, gc=False):
     scheduler: str = ""
     leg: int = 0
     prompt_tokens: int = 0
-    cached_tokens: int = 0
+    cached_tokens: int | None = None
     completion_tokens: int = 0  # From the start of the reply, so a resume counts nothing twice.
     first_token_ms: int = 0
     reason: str = ""

@@ -16,7 +16,7 @@ class Visit:
     event: Event
     reason: str
     prompt_tokens: int
-    cached_tokens: int
+    cached_tokens: int | None
     completion_tokens: int
     arrived_s: float  # Times are monotonic, and 0 for what never happened.
     accepted_s: float

@@ -15,6 +15,7 @@ import numpy as np
 
 from lanternfall.bench.campaign.traffic import GENEROUS_DEADLINE_S, Ask
 from lanternfall.bench.score import SILENCE_S
+from lanternfall.model import request as request_model
 from lanternfall.model.blocks import PrefixHasher
 from lanternfall.model.node import Charter, Node, Port
 from lanternfall.model.request import Ending, Placement, Refusal, Request, Resume
@@ -140,7 +141,7 @@ class Clients:
             self.reconnect(client)
 
 
-class Door:
+class Door(request_model.Door):
     """The connections to one incarnation of one scheduler."""
 
     def __init__(self, clients: Clients, host: Host, scheduler: Scheduler) -> None:

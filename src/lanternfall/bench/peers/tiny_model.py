@@ -47,6 +47,20 @@ def write_model(folder: Path) -> Path:
     return folder
 
 
+def write_lora_adapter(folder: Path) -> Path:
+    """An adapter for that model, strong enough to change its replies."""
+    rng, rank, weights = np.random.default_rng(1), 8, {}
+    for layer in range(_LAYERS):
+        name = f"base_model.model.model.layers.{layer}.self_attn.o_proj"
+        weights[f"{name}.lora_A.weight"] = rng.standard_normal((rank, _WIDTH), np.float32)
+        weights[f"{name}.lora_B.weight"] = rng.standard_normal((_WIDTH, rank), np.float32)
+    config = {"peft_type": "LORA", "r": rank, "lora_alpha": rank, "target_modules": ["o_proj"]}
+    folder.mkdir(parents=True, exist_ok=True)
+    (folder / "adapter_config.json").write_text(json.dumps(config))
+    _write_safetensors(folder / "adapter_model.safetensors", weights)
+    return folder
+
+
 def _weights(vocabulary_size: int) -> dict[str, np.ndarray]:
     rng = np.random.default_rng(0)
 

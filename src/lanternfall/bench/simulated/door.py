@@ -9,7 +9,7 @@ import numpy as np
 from lanternfall.bench.score import Tally, Verdict, judge_timing
 from lanternfall.bench.simulated.stream_table import NO_STREAM, Progress, StreamTable
 from lanternfall.bench.workloads.compose import Call, Recipe
-from lanternfall.model.request import Desk, Ending, Placement, Refusal, Request
+from lanternfall.model.request import Desk, Door, Ending, Placement, Refusal, Request
 from lanternfall.model.token_rows import SLOT, Rows
 from lanternfall.native.clock import Clock
 from lanternfall.sim.host import Host
@@ -57,7 +57,7 @@ class Client:
         )
 
 
-class VirtualDoor:
+class VirtualDoor(Door):
     def __init__(
         self,
         host: Host,

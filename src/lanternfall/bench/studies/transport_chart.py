@@ -77,7 +77,8 @@ def chosen_transport(fleet: Fleet, conditions: Conditions) -> Transport | None:
     )
     fetched = not plan.route[-1].computes
     granted = Granted(0, 0.0, 0, cached_tokens, reused_tokens, fetched)
-    return placement_of(Trial(0, plan, Urgency.NEW, PROMPT_TOKENS, limit_s), granted, 1).transport
+    transport = placement_of(Trial(0, plan, Urgency.NEW, PROMPT_TOKENS, limit_s), granted, 1).transport
+    return None if transport == "unknown" else transport
 
 
 def _view(fleet: Fleet, conditions: Conditions, hashes: bytes) -> FleetView:

@@ -108,6 +108,7 @@ async def _run_behind_admin_door(setup: Setup, station: Station, line: Line, sto
             facts["capacity_bytes_per_s"] = {s.to_region: s.capacity_bytes_per_s for s in node.states()}
         if isinstance(node, EnginePod):
             facts["open"] = node.is_open
+            facts |= {"status": "unavailable", "fault": node.fault} if node.fault else {}
         return facts | {"store": station.membership.in_touch}
 
     me, door = station.port.me, AdminDoor(setup, health)

@@ -43,12 +43,15 @@ function drawHealth(picture, pods) {
   const down = [...new Set([...picture.down, ...pods.filter((pod) => pod.state === "silent").map((pod) => pod.name)])];
   const cut = picture.links.filter((link) => link.estimated_gbps === 0).length;
   const who = down.length > MOST_NAMED_DOWN ? count(down.length, "node") : down.join(", ");
+  const failing = pods.filter((pod) => pod.state === "failing");
   const troubles = [
     down.length && `Not answering: ${who}`,
+    failing.length && `Cannot serve: ${failing.length > MOST_NAMED_DOWN ? count(failing.length, "pod") : failing.map((pod) => pod.name).join(", ")}`,
+    !pods.some((pod) => pod.state === "serving") && "No pod is serving",
     cut && `${count(cut, "link")} cut`,
     (picture.figures.good_fraction ?? 1) < LEAST_GOOD && "Requests are refused, late or unfinished",
   ].filter(Boolean);
-  draw("health", html`<span class="pill ${troubles.length ? "bad" : "good"}" title="${down.join("\n")}">
+  draw("health", html`<span class="pill ${troubles.length ? "bad" : "good"}" title="${[...down, ...failing.map((pod) => `${pod.name}: ${pod.fault}`)].join("\n")}">
     ● ${troubles.join(" · ") || "Healthy"}</span>`);
 }
 

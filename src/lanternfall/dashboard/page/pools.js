@@ -41,7 +41,7 @@ export function drawPools({ regions }, picked, chatting) {
 function describe(pod) {
   const load = [`${percent(pod.busy_fraction)} busy`, count(pod.streams, "stream"), `${percent(pod.memory_fraction)} of memory held`];
   const measured = pod.state === "serving" || pod.state === "leaving";
-  return [pod.role, pod.on_demand ? "on demand" : "spot", pod.state, ...(measured ? load : [])].join(" · ");
+  return [pod.role, pod.on_demand ? "on demand" : "spot", pod.state, ...(measured ? load : []), ...(pod.fault ? [pod.fault] : [])].join(" · ");
 }
 
 export function drawController({ controller }) {

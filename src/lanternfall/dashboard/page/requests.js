@@ -8,7 +8,7 @@ export function drawRequests({ requests, unlocked }, picked) {
   const row = (request) => html`<tr data-request="${request.id}" class="${request.id === picked && "picked"}">
     <td><button>${new Date(1000 * request.at_s).toLocaleTimeString("en-GB")}</button>
     <td class="left">${request.scheduler.replace(/-scheduler-.*/, "")}
-    <td>${whole(request.prompt_tokens)}<td>${percent(request.cached_tokens / request.prompt_tokens)}
+    <td>${whole(request.prompt_tokens)}<td>${request.cached_tokens === null ? "unknown" : percent(request.cached_tokens / request.prompt_tokens)}
     <td class="left"><i class="${request.transport}"></i>${request.transport}
     <td class="${TONES[request.status]}">${request.moved && html`<span class="warn">moved, </span>`}${request.status}`;
   draw("requests", requests.length
@@ -20,11 +20,12 @@ export function drawRequests({ requests, unlocked }, picked) {
 export const drawNoRequest = (why) => draw("request", html`<p class="empty">${why}</p>`);
 
 export function drawRequest({ status, error, usage, plan, earlier_plans, timeline }) {
+  const cached = usage.prompt_tokens_details.cached_tokens;
   const step = (event) => html`<li><time>${duration(Math.max(event.at - timeline[0].at, 0))}</time>
     <p class="${TONES[event.event]}"><b>${event.event.replace("_", " ")}</b> <span>${detail(event)}</span></p>`;
   draw("request", html`
     <p><span class="pill ${TONES[status]}">${status}${error && `: ${error}`}</span>
-      <span class="dim">${count(usage.prompt_tokens, "token")} in, ${whole(usage.prompt_tokens_details.cached_tokens)} cached ·
+      <span class="dim">${count(usage.prompt_tokens, "token")} in, ${cached === null ? "cache hit unknown" : `${whole(cached)} cached`} ·
       ${whole(usage.completion_tokens)} out</span></p>
     <h3>Timeline</h3><ol class="timeline">${timeline.map(step)}</ol>${plan && [...earlier_plans, plan].map(choice)}`);
 }
@@ -48,5 +49,5 @@ function choice(won, index) {
       <th title="Lane time at congestion prices, egress and delay">Cost<th></thead>
       <tbody>${[won, ...won.alternatives].map(row)}</tbody></table>
     <div class="stack">${parts.map(([kind, tokens]) => tokens > 0 && html`<span class="${kind}" style="flex:${tokens}"></span>`)}</div>
-    <p class="legend">At the decode pod, tokens: ${parts.map(([kind, tokens, words]) => html`<span><i class="${kind}"></i>${whole(tokens)} ${words}</span>`)}</p>`;
+    <p class="legend">At the decode pod, ${won.estimated && "estimated "}tokens: ${parts.map(([kind, tokens, words]) => html`<span><i class="${kind}"></i>${whole(tokens)} ${words}</span>`)}</p>`;
 }

@@ -31,6 +31,7 @@ from lanternfall.model.cost import MAX_CONTEXT_TOKENS
 from lanternfall.model.token_rows import FINISH_REASON_OF
 
 _MOST_REQUESTS = 10_000
+_ROUTERS_FIELDS = ("kv_transfer_params", "request_id")  # With these a router pairs a prefill with its decode.
 _GAVE_UP = ApiError(503, "pod_unavailable", "This pod is full, is closed, or had to stop the request.")
 
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
@@ -83,7 +84,7 @@ class PodDoor:
     async def _complete(self, http: web.Request, chat: bool) -> web.StreamResponse:
         account = self._keyring.account_for(_authorization(http))
         asked = HttpRequest(time.monotonic(), body=bytearray(await http.read()))
-        order, handoff = self._intake.order(asked, account, chat), _read_handoff(asked.body)
+        order, handoff = self._intake.order(asked, account, chat, _ROUTERS_FIELDS), _read_handoff(asked.body)
         if order.stops:
             raise invalid("stop", "is not supported at a pod's own door", "unsupported_parameter")
         if self._open >= _MOST_REQUESTS:

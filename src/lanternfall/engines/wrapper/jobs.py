@@ -12,17 +12,17 @@ A job leaves through `_close` alone, which hangs up on the engine, and expires i
 
 import asyncio
 import logging
-from array import array
 from collections.abc import Callable
 from contextlib import aclosing
-from typing import Any
 
-from msgspec import Raw
 from msgspec.structs import replace
 
-from lanternfall.engines.wrapper.client import Engine, EngineAway, EngineError
+from lanternfall.engines.vllm.client import Engine
+from lanternfall.engines.vllm.errors import EngineError
+from lanternfall.engines.wrapper.continuation import Continuation, given_in_context, window_failure
+from lanternfall.engines.wrapper.health import EngineHealth
 from lanternfall.engines.wrapper.mirror import Mirror
-from lanternfall.engines.wrapper.outflow import Outflow
+from lanternfall.engines.wrapper.outflow import FLUSH_INTERVAL_S, Outflow
 from lanternfall.engines.wrapper.work import Job, Work
 from lanternfall.model.blocks import (
     BLOCK_BYTES,
@@ -32,20 +32,24 @@ from lanternfall.model.blocks import (
     blocks_for,
     reusable_blocks,
 )
-from lanternfall.model.messages.engines import Prefilled
+from lanternfall.model.generation import EngineFailure
+from lanternfall.model.messages.engines import CacheHit, Prefilled, Regenerating
 from lanternfall.model.messages.serving import EXPIRY_GRACE_S, Cancel, Declined, Granted, Offer, Shortage
 from lanternfall.model.node import Node
-from lanternfall.model.token_rows import AT_LENGTH, GOES_ON
+from lanternfall.model.token_rows import GOES_ON
 from lanternfall.pod.scrutiny import is_whole
 
 log = logging.getLogger(__name__)
 
+# A grant becomes the client's `200`, so it waits this long for the engine to accept or reject the request.
+_AWAIT_ACCEPTANCE_S = 0.25
+
 
 class Jobs:
-    def __init__(self, pod: Node, engine: Engine, mirror: Mirror, on_engine_away: Callable[[], None]) -> None:
+    def __init__(self, pod: Node, engine: Engine, mirror: Mirror, health: EngineHealth) -> None:
         self._pod, self._port, self._engine, self._mirror = pod, pod.port, engine, mirror
         self._profile = pod.charter.fleet.profile_of(pod.port.me.region, pod.port.me.role)
-        self._hasher, self._on_engine_away = PrefixHasher(pod.charter.secret), on_engine_away
+        self._hasher, self._health = PrefixHasher(pod.charter.secret), health
         self.open = False
         self.work = Work(self._profile)
         self.outflow = Outflow(pod, self.work)
@@ -74,6 +78,11 @@ class Jobs:
     def _on_offer(self, asker: str, offer: Offer) -> None:
         if offer.attempt in self.work.by_attempt or not is_whole(offer):
             return
+        if self.open and (failure := window_failure(offer, self._engine.window_tokens)):
+            self._port.send(
+                asker, Declined(offer.attempt, self._port.me.name, Shortage.BROKEN, failure=failure)
+            )
+            return
         length, computes = offer.context_tokens, offer.route[0].computes
         cached = self._mirror.prefix(offer.hashes)[: reusable_blocks(length) * BLOCK_BYTES]
         cached_tokens = len(cached) // TOKEN_BYTES
@@ -90,8 +99,13 @@ class Jobs:
         job.sent_bytes = len(job.reply)
         self.work.by_attempt[offer.attempt] = job
         if computes:
-            grant = Granted(offer.attempt, ready_in_s, blocks_for(length), cached_tokens, cached_tokens)
-            self._port.send(asker, grant)
+            job.grant = Granted(
+                offer.attempt, ready_in_s, blocks_for(length), cached_tokens, cached_tokens, estimated=True
+            )
+            if offer.reply:
+                self._port.call_at(self._port.now_s() + _AWAIT_ACCEPTANCE_S, self._grant, job)
+            else:
+                self._grant(job)
         else:
             job.supplier = offer.route[1].pod
             self._port.send(job.supplier, replace(offer, route=offer.route[1:], reply=None))
@@ -104,57 +118,68 @@ class Jobs:
             return Shortage.CLOSED
         if computes[0] and cached_tokens < offer.first_block * BLOCK_TOKENS:
             return Shortage.STALE
-        if offer.context_tokens >= self._engine.window_tokens:
-            return Shortage.MEMORY
+        if not self._health.hands_off and not (computes[0] and offer.reply):
+            return Shortage.CLOSED
         return self.work.shortage(offer, prefill_s)
 
+    def _grant(self, job: Job) -> None:
+        if job.grant and self.work.by_attempt.get(job.attempt) is job:
+            self._port.send(job.asker, job.grant)
+            job.grant = None
+
     async def _run(self, job: Job, omitted: bytes, quoted_s: float) -> None:
-        offer, started_s, options = job.offer, self._port.now_s(), dict[str, Any]()
+        offer, started_s = job.offer, self._port.now_s()
 
         def note_prefilled() -> None:
             if job.prefill_s:
                 self.work.note_prefill(quoted_s, self._port.now_s() - started_s)
                 job.prefill_s = 0.0
 
-        if job.supplier:
-            prefilled = await job.prefilled
-            omitted, options["kv_transfer_params"] = prefilled.omitted, Raw(prefilled.transfer_params)
-        prompt = omitted + offer.tokens
-        self._remember(offer, prompt)  # At once, so that requests which share it come here too.
+        prefilled = await job.prefilled if job.supplier else None
+        context = (prefilled.omitted if prefilled else omitted) + offer.tokens
+        self._remember(offer, context)  # At once, so that requests which share it come here too.
         try:
             if offer.reply:
-                await self._decode(job, prompt, options, note_prefilled)
-                self._remember(offer, prompt + job.reply[len(offer.reply.so_far) :])
+                await self._decode(job, context, prefilled, note_prefilled)
+                self._remember(offer, context + job.reply[len(given_in_context(offer.reply)) :])
             else:
-                params = await self._engine.prefill(prompt, offer.root)
+                params, cached_tokens = await self._engine.prefill(context, offer.root)
+                if params is None:
+                    raise EngineError("it gave no `kv_transfer_params` for a prefill")
                 note_prefilled()
-                self._port.send(job.asker, Prefilled(job.attempt, params, omitted))
+                self._port.send(job.asker, Prefilled(job.attempt, params, omitted, cached_tokens))
         except EngineError as error:
             log.warning("the engine failed a request: %s", error)
-            if isinstance(error, EngineAway):
-                self._on_engine_away()
-            self._fail(job)
+            if not error.failure.is_permanent:
+                self._health.note_failure(error)
+            self._fail(job, failure=error.failure)
         self._close(job)
 
     async def _decode(
-        self, job: Job, prompt: bytes, options: dict[str, Any], note_prefilled: Callable[[], None]
+        self, job: Job, context: bytes, prefilled: Prefilled | None, note_prefilled: Callable[[], None]
     ) -> None:
-        offer, reply, made = job.offer, job.offer.reply, job.position
+        reply, told_s = job.offer.reply, float("-inf")
         assert reply is not None
-        limit = min(reply.max_tokens, made + self._engine.window_tokens - offer.context_tokens)
-        options |= {"max_tokens": limit - made, "ignore_eos": reply.ignore_eos}
-        if reply.sim_output_tokens > made:  # Only a simulated pod's door reads it.
-            options["sim_output_tokens"] = reply.sim_output_tokens - made
+        continuation = Continuation(reply, context, job.offer.root, self._engine.window_tokens)
+        generation = continuation.generation._replace(
+            transfer_params=prefilled.transfer_params if prefilled else None
+        )
         job.expires_s = self._port.now_s() + reply.deadline_in_s
-        async with aclosing(self._engine.generate(prompt, offer.root, options)) as runs:
-            async for tokens, end in runs:
-                if job.end != GOES_ON:
-                    continue
-                is_first = job.position == made and bool(tokens)
-                job.reply += array("I", tokens[: limit - job.position]).tobytes()
-                job.end = AT_LENGTH if job.position == limit else end
-                if is_first:
+        async with aclosing(self._engine.generate(generation)) as outputs:
+            async for output in outputs:
+                self._grant(job)
+                tokens = continuation.new_tokens(output)
+                is_first = bool(tokens) and len(job.reply) == len(reply.so_far)
+                job.reply, job.end = job.reply + tokens, output.end
+                if output.tokens:
                     note_prefilled()
+                if output.tokens and not tokens and self._port.now_s() - told_s > FLUSH_INTERVAL_S:
+                    told_s = self._port.now_s()
+                    self._port.send(job.asker, Regenerating(job.attempt))
+                # A decode engine may count what it fetched as cached, though another has just computed it.
+                cached_tokens = prefilled.cached_tokens if prefilled else output.cached_tokens
+                if job.end != GOES_ON and cached_tokens is not None:
+                    self._port.send(job.asker, CacheHit(job.attempt, cached_tokens))
                 if is_first or job.end != GOES_ON:
                     self.outflow.flush(job)
 
@@ -186,10 +211,13 @@ class Jobs:
         job = self.work.by_attempt.get(attempt)
         return job if job and job.supplier == sender else None
 
-    def _fail(self, job: Job, blame: str | None = None) -> None:
+    def _fail(self, job: Job, blame: str | None = None, failure: EngineFailure | None = None) -> None:
         if job.end == GOES_ON:
             self.outflow.flush(job)
-            self._port.send(job.asker, Declined(job.attempt, blame or self._port.me.name, Shortage.BROKEN))
+            self._port.send(
+                job.asker,
+                Declined(job.attempt, blame or self._port.me.name, Shortage.BROKEN, failure=failure),
+            )
         self._close(job)
 
     def _close(self, job: Job) -> None:

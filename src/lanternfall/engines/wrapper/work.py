@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 from lanternfall.model.blocks import TOKEN_BYTES
 from lanternfall.model.cost import Profile
 from lanternfall.model.messages.engines import Prefilled
-from lanternfall.model.messages.serving import Offer, Shortage, Urgency
+from lanternfall.model.messages.serving import Granted, Offer, Shortage, Urgency
 from lanternfall.model.messages.status import Load
 from lanternfall.model.node import Member
 from lanternfall.model.token_rows import GOES_ON
@@ -29,6 +29,7 @@ class Job:
     attempt: int  # This and `asker` change when a client resumes through another scheduler.
     expires_s: float
     prefill_s: float = 0.0  # Modelled work that the engine has yet to finish.
+    grant: Granted | None = None  # Until it has been sent.
     supplier: str | None = None  # The pod that prefills for it, until that is done.
     prefilled: asyncio.Future[Prefilled] = field(default_factory=asyncio.Future)
     reply: bytes = b""  # From its first token, whoever made that.
@@ -51,6 +52,10 @@ class Work:
         """Until a prefill of that much work would be done."""
         lanes, running = self._profile.lanes, self._prefills_s()
         return self.pace * (prefill_s + (sum(running) / lanes if len(running) >= lanes else 0.0))
+
+    def queued_s(self) -> float:
+        """How long all the prefills that it has been given should take, one after another."""
+        return self.pace * sum(self._prefills_s())
 
     def shortage(self, offer: Offer, prefill_s: float) -> Shortage | None:
         decode_fill, memory_fill = self._fills(offer)

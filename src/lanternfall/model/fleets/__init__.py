@@ -72,7 +72,7 @@ def problems(fleet: Fleet) -> Iterator[str]:
     for key in ("decode_pods", "schedulers"):
         if not any(getattr(region, key) for region in fleet.regions):
             yield f"`regions` has no `{key}` anywhere"
-    if any(region.engines for region in fleet.regions):
+    if fleet.has_real_engines:
         yield from _engine_problems(fleet)
     if not fleet.tenants:
         yield "`tenants` is empty"

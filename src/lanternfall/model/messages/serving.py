@@ -15,6 +15,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from lanternfall.model.cost import MAX_CONTEXT_TOKENS
+from lanternfall.model.generation import EngineFailure, Sampling
 from lanternfall.model.messages.base import Amount, Bulk, Id, Message, Quantity, Seconds
 
 TokenCount = Annotated[int, Meta(ge=0, le=MAX_CONTEXT_TOKENS)]
@@ -37,7 +38,7 @@ class Shortage(IntEnum):
     LINK = 3
     STALE = 4  # The prefix that the plan counted on is gone.
     CLOSED = 5  # Draining, or not in that role.
-    BROKEN = 6  # A transfer failed its check, or a hold expired.
+    BROKEN = 6  # A transfer failed its check, a hold expired, or an engine failed.
 
 
 class Leg(Struct, frozen=True, array_like=True, gc=False):
@@ -54,12 +55,13 @@ class Reply(Struct, frozen=True, array_like=True, gc=False):
     """What the decode pod is to make. Counts include `so_far`."""
 
     request_id: str
-    so_far: bytes  # Tokens that earlier attempts delivered. They are the end of the context.
+    so_far: bytes  # What earlier attempts delivered. It ends the context, unless `sampling` cannot continue.
     max_tokens: TokenCount
     ignore_eos: bool
     sim_output_tokens: Amount
     deadline_in_s: Seconds
     keeper: str  # The pod that should hold the conversation for its next turn.
+    sampling: Sampling | None = None
 
 
 class Offer(Message):
@@ -87,6 +89,7 @@ class Granted(Message):
     fetched: bool = False  # Whether the plan's source pod was needed.
     ahead: bytes = b""  # In a takeover: tokens made beyond the offer's context, and their cache.
     ahead_cache: bytes = b""
+    estimated: bool = False  # The counts of cached tokens are the pod's guess at what its engine has.
 
 
 class Declined(Message):
@@ -96,6 +99,7 @@ class Declined(Message):
     pod: str  # Who was short.
     shortage: Shortage
     hit_blocks: TokenCount = 0
+    failure: EngineFailure | None = None  # If a real engine rejected or failed the request.
 
 
 class Cancel(Message):

@@ -1,0 +1,74 @@
+"""How an engine carries on with a reply of which a client already has some.
+
+A greedy reply is continued: what was delivered becomes the end of the prompt. A sampled one cannot be, because
+an engine seeds its random numbers once for each request. It is made again from its start with the same seed, and
+each token is checked against what was delivered. Nothing new is released until all of those have matched, so
+the client gets the reply that one undisturbed engine would have made, or an error.
+"""
+
+from array import array
+
+from msgspec.structs import replace
+
+from lanternfall.engines.vllm.client import Generation, Output
+from lanternfall.engines.vllm.errors import EngineError
+from lanternfall.model.blocks import TOKEN_BYTES
+from lanternfall.model.generation import EngineFailure, Sampling
+from lanternfall.model.messages.serving import Offer, Reply
+from lanternfall.model.token_rows import GOES_ON
+
+# A scheduler that sends no sampling settings is from the time when every reply was greedy.
+_GREEDY = Sampling(seed=0, temperature=0.0, fills_window=True)
+_DIVERGED = EngineFailure(
+    409,
+    "resume_mismatch",
+    "The engine was lost, and the reply that another made differs from what was delivered.",
+)
+
+
+def sampling_of(reply: Reply) -> Sampling:
+    return reply.sampling or _GREEDY
+
+
+def given_in_context(reply: Reply) -> bytes:
+    """The part of the reply with which the offer's context ends."""
+    return reply.so_far if sampling_of(reply).can_continue else b""
+
+
+def window_failure(offer: Offer, window_tokens: int) -> EngineFailure | None:
+    """Schedulers check this too, but one that has only just started may not have heard of the window yet."""
+    reply = offer.reply
+    prompt_tokens = offer.context_tokens - (len(given_in_context(reply)) // TOKEN_BYTES if reply else 0)
+    if offer.context_tokens >= window_tokens:
+        param = "prompt"
+    elif reply and not sampling_of(reply).fills_window and prompt_tokens + reply.max_tokens > window_tokens:
+        param = "max_tokens"
+    else:
+        return None
+    rule = f"Prompt and reply together may have {window_tokens} tokens, and the prompt has {prompt_tokens}."
+    return EngineFailure(400, "context_length_exceeded", rule, param)
+
+
+class Continuation:
+    def __init__(self, reply: Reply, context: bytes, salt: bytes, window_tokens: int) -> None:
+        given, sampling = given_in_context(reply), sampling_of(reply)
+        self._unverified, given_tokens = reply.so_far[len(given) :], len(given) // TOKEN_BYTES
+        max_tokens = min(reply.max_tokens - given_tokens, window_tokens - len(context) // TOKEN_BYTES)
+        sampling = replace(sampling, min_tokens=min(max(sampling.min_tokens - given_tokens, 0), max_tokens))
+        self.generation = Generation(context, salt, max_tokens, reply.ignore_eos, sampling)
+        self._left_tokens = max_tokens
+
+    def new_tokens(self, output: Output) -> bytes:
+        """Those that the client does not have yet, packed."""
+        self._left_tokens -= len(output.tokens)
+        if self._left_tokens < 0:
+            raise EngineError("it made more tokens than it was asked for")
+        tokens = array("I", output.tokens).tobytes()
+        repeated, tokens = tokens[: len(self._unverified)], tokens[len(self._unverified) :]
+        has_matched, self._unverified = (
+            self._unverified.startswith(repeated),
+            self._unverified[len(repeated) :],
+        )
+        if not has_matched or (self._unverified and output.end != GOES_ON):
+            raise EngineError("a reply that was made again differs from what was delivered", _DIVERGED)
+        return tokens

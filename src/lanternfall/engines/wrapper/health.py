@@ -1,0 +1,95 @@
+"""Decides whether a pod's engine can serve, and says why not.
+
+vLLM's `/health` shows only that its HTTP server is up and its engine has not exited. So the proof that it can
+serve is a token: one that it made lately for anybody, or else one that it is asked for now. The first probe
+after each start also shows whether it has a KV connector, whatever the fleet file claims.
+"""
+
+import asyncio
+import logging
+import time
+from collections.abc import Callable
+
+from lanternfall.engines.vllm.client import Engine
+from lanternfall.engines.vllm.errors import EngineAway, EngineError
+
+log = logging.getLogger(__name__)
+
+CHECK_INTERVAL_S = 0.5
+SLOW_ANSWER_S = 1.0  # An engine that takes this long over a health check is given no new work meanwhile.
+QUIET_S = 3.0  # After this long with no token, it is asked for one.
+HUNG_S = 5.0  # For that token, beyond the time that the prefills ahead of it should take.
+_NO_CONNECTOR = "its engine has no KV connector, so a prefill pod has no way to hand over its work"
+
+
+class EngineHealth:
+    def __init__(
+        self,
+        engine: Engine,
+        *,
+        expects_handoff: bool,
+        only_prefills: bool,
+        queued_s: Callable[[], float],
+        on_change: Callable[[], None],
+        on_restart: Callable[[], None],
+    ) -> None:
+        self.fault = "its engine has not answered yet"  # Empty while it can serve.
+        self.hands_off = False
+        self._engine, self._expects_handoff, self._only_prefills = engine, expects_handoff, only_prefills
+        self._queued_s, self._on_change, self._on_restart = queued_s, on_change, on_restart
+        self._is_known = (
+            False  # Whether this start of the engine has been asked for its device and connector.
+        )
+
+    def note_failure(self, error: EngineError) -> None:
+        """A request failed, and not by its own fault. The next check must prove the engine again."""
+        self._is_known = False
+        if isinstance(error, EngineAway):
+            self._set_fault(f"its engine is away: {error}")
+
+    async def keep_watching(self) -> None:
+        while True:
+            try:
+                await self._check()
+            except EngineError as error:
+                self._is_known = False
+                self._on_restart()  # It has probably restarted by the time that it answers again.
+                self._set_fault(f"its engine is not serving: {error}")
+            else:
+                self._set_fault(_NO_CONNECTOR if self._only_prefills and not self.hands_off else "")
+            await asyncio.sleep(CHECK_INTERVAL_S)
+
+    async def _check(self) -> None:
+        slow = "its engine is slow to answer a health check"
+        suspicion = asyncio.get_running_loop().call_later(
+            SLOW_ANSWER_S, lambda: self._set_fault(self.fault or slow)
+        )
+        try:
+            await self._engine.check()
+        finally:
+            suspicion.cancel()
+        if not self._is_known:
+            self._is_known = True  # First, so that a failure during the probe asks for another.
+            await self._engine.learn_device()
+            self.hands_off = await self._probe(ask_for_handoff=self._expects_handoff)
+        elif time.monotonic() - self._engine.last_token_s > QUIET_S:
+            await self._probe(ask_for_handoff=False)
+
+    async def _probe(self, *, ask_for_handoff: bool) -> bool:
+        within_s = HUNG_S + 2 * self._queued_s()
+        try:
+            async with asyncio.timeout(within_s):
+                return await self._engine.probe(ask_for_handoff=ask_for_handoff) and ask_for_handoff
+        except TimeoutError:
+            if time.monotonic() - self._engine.last_token_s > within_s:
+                raise EngineError(f"it made no token in {within_s:.0f} s") from None
+            self._is_known = False  # It is only busy, so the probe is tried again.
+            return self.hands_off
+
+    def _set_fault(self, fault: str) -> None:
+        if fault == self.fault:
+            return
+        self.fault = fault
+        if fault:
+            log.warning("this pod cannot serve from %s: %s", self._engine.url, fault)
+        self._on_change()

@@ -1,0 +1,46 @@
+"""What a real engine is asked beyond its prompt, and how it can fail.
+
+A simulated engine gives all its probability to one token and fails no request, so its requests carry neither.
+"""
+
+from msgspec import Struct
+
+
+class Sampling(Struct, frozen=True, array_like=True, gc=False):
+    """How each token is chosen. `None` leaves a setting to the engine, whose default may be the model's own."""
+
+    seed: int  # Fixed at admission, so that every attempt draws the same random numbers.
+    temperature: float | None = None
+    top_p: float | None = None
+    top_k: int | None = None
+    min_p: float | None = None
+    repetition_penalty: float | None = None
+    presence_penalty: float | None = None
+    frequency_penalty: float | None = None
+    min_tokens: int = 0
+    fills_window: bool = (
+        False  # The client set no token limit, so the engine's context window ends the reply.
+    )
+
+    @property
+    def can_continue(self) -> bool:
+        """Whether an engine that is given the prompt and part of the reply would make the rest of that reply.
+
+        An engine seeds its random numbers once for each request, so a sampled reply can only be made again
+        from its start. The same will hold for a reply that follows a grammar.
+        """
+        return self.temperature == 0
+
+
+class EngineFailure(Struct, frozen=True, array_like=True, gc=False):
+    """Why an engine did not finish a request, in the terms that its client will be given."""
+
+    status: int
+    code: str
+    message: str
+    param: str | None = None
+
+    @property
+    def is_permanent(self) -> bool:
+        """Whether another attempt would fail in the same way."""
+        return self.status < 500

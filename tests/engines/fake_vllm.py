@@ -1,0 +1,114 @@
+"""A server with the habits of vLLM 0.32 that a pod must cope with. `tests/real` shows that vLLM has them.
+
+Each token depends on the whole context and, unless the request is greedy, on random numbers that are seeded once
+for each request. Like the CPU build, it dies if it has to split the prefill of a seeded request.
+"""
+
+import asyncio
+import json
+from contextlib import suppress
+from random import Random
+from typing import Any
+from zlib import crc32
+
+from aiohttp import web
+
+WINDOW_TOKENS, STEP_TOKENS, BLOCK_TOKENS = 4096, 2048, 128
+
+
+def reply_to(body: dict[str, Any], quirk: int = 0) -> list[int]:
+    rng, context = Random(body.get("seed")), list(body["prompt"])
+    settings = [body.get(name) for name in ("temperature", "top_p", "top_k", "min_p")]
+    for _ in range(body["max_tokens"]):
+        noise = () if body.get("temperature") == 0 else (rng.random(), settings, quirk)
+        context.append(1000 + crc32(repr((sum(context), len(context), noise)).encode()) % 5000)
+    return context[len(body["prompt"]) :]
+
+
+class FakeVllm:
+    def __init__(self) -> None:
+        self.reset()
+
+    def reset(self) -> None:
+        self.calls: list[dict[str, Any]] = []  # All but the pod's probes.
+        self.token_s = 0.0
+        self.quirk = 0  # Engines with different quirks sample differently.
+        self.fails_with = 0  # The status of every answer but a probe's.
+        self.breaks_after: int | None = None  # It hangs up on a stream after this many tokens, once.
+        self.has_connector = self.is_dead = self.is_hung = False
+        self.reports_hits = True
+        self._cached: set[tuple[int, ...]] = set()
+
+    async def start(self) -> str:
+        app = web.Application()
+        app.add_routes([web.get("/{page:.*}", self._get), web.post("/v1/completions", self._complete)])
+        self.runner = web.AppRunner(app, handler_cancellation=True, shutdown_timeout=0.1)
+        await self.runner.setup()
+        await web.TCPSite(self.runner, "127.0.0.1", 0).start()
+        return f"http://127.0.0.1:{self.runner.addresses[0][1]}"
+
+    async def _get(self, http: web.Request) -> web.Response:
+        if self.is_dead:
+            return web.Response(status=503)
+        if http.path == "/metrics":
+            return web.Response(text='vllm:cache_config_info{block_size="128",engine="0"} 1.0')
+        adapter = {"id": "adapter", "parent": "base", "max_model_len": None}
+        return web.json_response(
+            {"data": [adapter, {"id": "base", "parent": None, "max_model_len": WINDOW_TOKENS}]}
+        )
+
+    async def _complete(self, http: web.Request) -> web.StreamResponse:
+        body = await http.json()
+        prompt, is_probe = body["prompt"], body["prompt"] == [0]
+        self.calls += [] if is_probe else [body]
+        while self.is_hung:
+            await asyncio.sleep(0.01)
+        ends = range(BLOCK_TOKENS, len(prompt), BLOCK_TOKENS)
+        cached_tokens = max((end for end in ends if tuple(prompt[:end]) in self._cached), default=0)
+        is_seeded = "seed" in body and body.get("temperature") != 0
+        self.is_dead |= is_seeded and len(prompt) - cached_tokens > STEP_TOKENS
+        if body["model"] != "base" or self.is_dead or (self.fails_with and not is_probe):
+            return web.json_response(_error("a secret of the operator's"), status=self.fails_with or 500)
+        if body.get("top_p") == 0:
+            return web.json_response(_error("top_p must be in (0, 1]", "top_p"), status=400)
+        self._cached |= {tuple(prompt[:end]) for end in ends}
+        usage = {"prompt_tokens_details": {"cached_tokens": cached_tokens} if self.reports_hits else None}
+        if body.get("stream"):
+            return await self._stream(http, body, usage)
+        hands_off = self.has_connector and "kv_transfer_params" in body
+        params = {"prompt_tokens": len(prompt)} if hands_off else None
+        return web.json_response({"choices": [{}], "usage": usage, "kv_transfer_params": params})
+
+    async def _stream(self, http: web.Request, body: dict[str, Any], usage: Any) -> web.StreamResponse:
+        async def send(event: Any) -> None:
+            await response.write(b"data: %b\n\n" % json.dumps(event).encode())
+
+        response = web.StreamResponse()
+        await response.prepare(http)
+        if max(body["prompt"]) > 100_000:
+            await send(_error("Token id is out of vocabulary"))
+            return response
+        fetched = body.get("kv_transfer_params", {}).get("prompt_tokens", len(body["prompt"]))
+        tokens = reply_to(body, self.quirk + fetched - len(body["prompt"]))  # Another prompt's KV spoils it.
+        with suppress(ConnectionError):
+            for count, token in enumerate(tokens, start=1):
+                await asyncio.sleep(self.token_s)
+                await send(
+                    {
+                        "choices": [
+                            {
+                                "token_ids": [token],
+                                "finish_reason": "length" if count == len(tokens) else None,
+                            }
+                        ]
+                    }
+                )
+                if count == self.breaks_after and http.transport:
+                    self.breaks_after = None
+                    http.transport.close()
+            await send({"choices": [], "usage": usage})
+        return response
+
+
+def _error(message: str, param: str | None = None) -> dict[str, Any]:
+    return {"error": {"message": message, "param": param, "code": 400}}
