@@ -214,7 +214,7 @@ async def fuzz(site: Site, requests: int, seed: int, clients: int = 8) -> Counte
         assert not complaints, handler.format(complaints[0])
     door = site.door
     await eventually(lambda: len(door.listener.connections) <= 1 and not door.streams.open)
-    assert not site.core.jobs and not door.listener.buffered_bytes
+    assert not site.core.jobs and not door.quotas.buffered_bytes.used
     assert (await site.run(completion(9))).tokens == first.tokens
     return statuses
 

@@ -174,7 +174,7 @@ async def test_a_long_prompt_is_tokenised_aside_while_other_requests_go_on(site,
     prompt, encode, may_finish = expected([7], 60_000), TOKENIZER.encoder.encode, threading.Event()
     monkeypatch.setattr(TOKENIZER.encoder, "encode", lambda text: may_finish.wait(30) and encode(text))
     long = asyncio.create_task(site.run(completion(prompt=TOKENIZER.decode(prompt))))
-    await eventually(lambda: site.door._prompts.tasks)
+    await eventually(lambda: site.door._errands.tasks)
     assert (await site.run(completion())).ending == "length" and not long.done()
     may_finish.set()
     assert (await long).tokens == expected(prompt, 20)
@@ -274,13 +274,13 @@ async def test_abuse_gets_an_answer_and_is_shown_out(site, sent, status):
     reader, writer = await dial(site)
     writer.write(sent)
     if status == 408:
-        await eventually(lambda: site.door.listener.buffered_bytes)
+        await eventually(lambda: site.door.quotas.buffered_bytes.used)
         site.door.listener.sweep(float("inf"))
     answer = await reader.read()
     assert answer.startswith(b"HTTP/1.1 %d" % status) and b"X-Request-Id: " in answer
     writer.close()
     await eventually(lambda: not site.door.listener.connections)
-    assert site.door.listener.buffered_bytes == 0
+    assert site.door.quotas.buffered_bytes.used == 0
 
 
 async def test_pipelined_requests_and_old_proxies_are_served_and_idlers_are_not_kept(site):

@@ -6,7 +6,6 @@ import httpx2
 import openai
 import pytest
 
-from lanternfall.api.http import MAX_BUFFERED_BYTES
 from lanternfall.client import Patience, connect, connect_async
 from lanternfall.model.request import Ending, Refusal
 from tests.api.rig import PLACEMENT, TOKENIZER, completion, eventually, expected
@@ -36,15 +35,11 @@ async def test_a_stream_resumes_from_every_event_at_a_full_scheduler(rig, fields
     assert second.core.last.deadline_s == pytest.approx(first.core.last.deadline_s, abs=0.02)
 
 
-@pytest.mark.parametrize("limit", ["connections", "uploads"])
-async def test_a_resume_never_gets_429_even_from_a_scheduler_with_no_room_to_read_it(rig, limit, monkeypatch):
-    monkeypatch.setattr("lanternfall.api.http._SURPLUS_S", 60.0)  # However busy the machine is.
+@pytest.mark.parametrize("pool", ["connections", "buffered_bytes", "prompt_bytes"])
+async def test_a_resume_never_gets_429_even_from_a_scheduler_with_no_room_to_read_it(rig, pool):
     first, full = await rig.start("a"), await rig.start("b")
     event_id = (await first.run(completion())).marks[1][0]
-    if limit == "connections":
-        full.door.listener.max_connections = 0
-    else:
-        full.door.listener.buffered_bytes = MAX_BUFFERED_BYTES + 1
+    getattr(full.door.quotas, pool).capacity = 0
     assert (await full.open(completion())).response.status_code == 429
     assert (await full.open(completion(), last_event_id=event_id)).response.status_code == 503
 

@@ -1,51 +1,87 @@
-"""The few requests that cannot be dealt with in one turn of the event loop."""
+"""The few requests that cannot be dealt with in one turn of the event loop: look-ups, and large bodies.
+
+Each quota has a thread of its own for large bodies. Tokenising cannot be interrupted, so on a shared thread one
+caller's worst case would be everybody's wait.
+"""
 
 import asyncio
 import logging
+import time
+from collections import defaultdict
 from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from typing import TypeVar
 
-from lanternfall.api.errors import BUG, ApiError
+from lanternfall.api.errors import BUG, CROWDED, ApiError
 from lanternfall.api.http import Connection
+from lanternfall.api.quotas import Quota, Usage
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
 
 # Tokenising one endless word of this size took 52 ms, and one of 4 MiB 3.3 s, which no stream may wait for.
 INLINE_BODY_BYTES = 256 * 1024
+_MAX_WAIT_FOR_THREAD_S = 20.0
+
+
+class _Worker:
+    """A thread that rests after each job for long enough to keep to its quota's share of a core."""
+
+    def __init__(self) -> None:
+        self._thread, self._turn = ThreadPoolExecutor(1), asyncio.Lock()
+        self._rested_s = 0.0
+
+    async def run(self, connection: Connection, quota: Quota, work: Callable[[], T]) -> T:
+        def timed() -> T:
+            started_s = time.thread_time()
+            try:
+                return work()
+            finally:
+                rest_s = (time.thread_time() - started_s) * (1 / quota.cpu.share - 1)
+                self._rested_s = time.monotonic() + rest_s
+
+        give_up_s = time.monotonic() + _MAX_WAIT_FOR_THREAD_S
+        async with self._turn:
+            if connection.closing or max(self._rested_s, time.monotonic()) > give_up_s:
+                raise replace(CROWDED)
+            await asyncio.sleep(self._rested_s - time.monotonic())
+            return await asyncio.wrap_future(self._thread.submit(timed))
 
 
 class Errands:
-    """A bounded number of tasks, each of which owes a connection its answer."""
+    """Tasks, each of which owes a connection its answer, and is charged to a quota until it has given it."""
 
-    def __init__(self, limit: int, when_full: ApiError) -> None:
+    def __init__(self) -> None:
         self.tasks: set[asyncio.Task[None]] = set()
-        self._limit, self._when_full = limit, when_full
-        self._thread = ThreadPoolExecutor(1)  # Not started until it is needed.
+        self._workers: defaultdict[Quota, _Worker] = defaultdict(_Worker)
 
-    def start(self, connection: Connection, errand: Callable[[], Awaitable[None]]) -> None:
-        if len(self.tasks) >= self._limit:
-            raise replace(self._when_full)
+    def start(
+        self, connection: Connection, usage: Usage, amount: int, errand: Callable[[], Awaitable[None]]
+    ) -> None:
+        if not usage.has_room(amount):
+            raise replace(CROWDED)
+        usage.add(amount)
         task = asyncio.create_task(_answer(connection, errand))
         self.tasks.add(task)
         task.add_done_callback(self.tasks.discard)
+        task.add_done_callback(lambda _: usage.add(-amount))
 
     def read(
         self, connection: Connection, size_bytes: int, work: Callable[[], T], then: Callable[[T], None]
     ) -> None:
         """Works on a body at once if it is small, and otherwise on a thread: the tokenizer frees the GIL."""
+        if size_bytes <= INLINE_BODY_BYTES:
+            then(work())
+            return
+        quota = connection.quota
 
         async def aside() -> None:
-            result = await asyncio.wrap_future(self._thread.submit(work))
+            result = await self._workers[quota].run(connection, quota, work)
             if not connection.closing:
                 then(result)
 
-        if size_bytes <= INLINE_BODY_BYTES:
-            then(work())
-        else:
-            self.start(connection, aside)
+        self.start(connection, quota.buffered_bytes, size_bytes, aside)
 
 
 async def _answer(connection: Connection, errand: Callable[[], Awaitable[None]]) -> None:

@@ -49,6 +49,7 @@ def invalid(param: str, problem: str, code: str = "invalid_value") -> ApiError:
 
 BUSY = ApiError(429, "overloaded", "No pod can serve this request in time. Try again shortly.")
 NO_PODS = ApiError(503, "no_pods", "No pod is in service. Try again shortly.")
+OVER_QUOTA = ApiError(429, "overloaded", "This caller is using its whole share of this scheduler. Try again.")
 CROWDED = ApiError(503, "scheduler_busy", "This scheduler has too many requests of this kind. Try again.")
 DRAINING = ApiError(503, "scheduler_draining", "This scheduler is shutting down. Carry on at another.")
 DEADLINE = ApiError(504, "deadline_exceeded", "The reply did not finish within `X-Deadline-Ms`.")

@@ -2,6 +2,11 @@
 
 A stream is a transport that others write to: there is no task, future or timer for a connection or a request.
 Everything that a client can make grow has a bound here, and one sweep enforces all the time limits.
+
+A request is routed as soon as its headers are in, which names the quota that pays for it (`quotas.py`). The body
+of one that is refused then is read and thrown away. A connection belongs to the quota of its latest request, and
+to the strangers' before it has had one. While that quota is out of CPU time, the connection is neither served
+nor read beyond a request's headers.
 """
 
 import asyncio
@@ -19,25 +24,31 @@ from typing import Protocol, cast
 
 import httptools
 
-from lanternfall.api.errors import BUG, CROWDED, ApiError
+from lanternfall.api.errors import BUG, CROWDED, OVER_QUOTA, ApiError
+from lanternfall.api.quotas import Quota, Quotas, Usage
 
 log = logging.getLogger(__name__)
 
-MAX_HEAD_BYTES = 32 * 1024
+MAX_HEAD_BYTES, MAX_HEADERS = 32 * 1024, 128
 MAX_BODY_BYTES = 4 * 1024 * 1024
-MAX_BUFFERED_BYTES = 128 * 1024 * 1024  # Of requests not yet handled, over all connections.
 MAX_PIPELINED = 16
 CONGESTED_BYTES = 16 * 1024  # Beyond what the kernel has taken.
 _TICK_MS = 10  # The kernel's coarsest.
 REQUEST_S, IDLE_S, CLOSING_S = 30.0, 75.0, 30.0
-_SURPLUS_S = 0.5  # For a connection over the limit to say what it wants, and read its refusal.
+MAX_WAIT_FOR_CPU_S = 5.0
+# Each chunk of a body is a call from the parser, and one read of one-byte chunks would hold 40,000 of them.
+_FREE_CHUNKS, _MIN_MEAN_CHUNK_BYTES = 2048, 128
+# What a system call and its copy cost, roughly. They happen outside the code that is timed.
+_CALL_S, _COPY_S_PER_BYTE = 20e-6, 0.5e-9
 
 _STATUS_LINES = {s.value: b"HTTP/1.1 %d %b\r\n" % (s.value, s.phrase.encode()) for s in HTTPStatus}
 _MALFORMED = ApiError(400, "malformed_http", "This is not a well-formed HTTP/1.1 request.")
 _TOO_SLOW = ApiError(408, "request_timeout", f"The request did not arrive within {REQUEST_S:.0f} s.")
 _BODY_TOO_LARGE = ApiError(413, "body_too_large", f"The body is over {MAX_BODY_BYTES} bytes.")
-_HEAD_TOO_LARGE = ApiError(431, "headers_too_large", f"The headers are over {MAX_HEAD_BYTES} bytes.")
-_FULL = ApiError(429, "overloaded", "This scheduler has too many connections or uploads. Try again shortly.")
+_HEAD_TOO_LARGE = ApiError(
+    431, "headers_too_large", f"There are over {MAX_HEADERS} headers, or {MAX_HEAD_BYTES} bytes of them."
+)
+_CHUNKS_TOO_SMALL = ApiError(400, "malformed_http", "The body comes in too many small pieces.")
 
 
 @dataclass(slots=True)
@@ -45,16 +56,29 @@ class HttpRequest:
     arrived_s: float
     method: bytes = b""
     target: bytes = b""
-    headers: dict[bytes, bytes] = field(default_factory=dict)  # Names are in lower case.
+    headers: dict[bytes, bytes] = field(
+        default_factory=dict
+    )  # Names are in lower case. Trailers are not here.
     body: bytearray = field(default_factory=bytearray)
     keep_alive: bool = False
     chunked: bool = True  # Whether the client can read a chunked response.
     unread_s: float = 0.0  # How long it lay in the kernel first. Asked only if its deadline is short.
+    head_bytes: int = 0
+
+
+@dataclass(slots=True)
+class Routed:
+    """What is to be done with a request, decided from its headers alone."""
+
+    quota: Quota
+    serve: Callable[["Connection", HttpRequest], None] | ApiError
+    keeps_body: bool = False
+    is_urgent: bool = False  # It costs less than its connection did, so the first on each need not wait.
 
 
 def _no_room_for(request: HttpRequest) -> ApiError:
     """A resume is not new work, so it never gets 429. Its client should try another scheduler."""
-    return replace(CROWDED if request.headers.get(b"last-event-id") else _FULL)
+    return replace(CROWDED if request.headers.get(b"last-event-id") else OVER_QUOTA)
 
 
 def _unread_s(transport: asyncio.Transport) -> float:
@@ -90,16 +114,24 @@ class Responder(Protocol):
 class Listener:
     """What the connections of one server share."""
 
-    handle: Callable[["Connection", HttpRequest], None]
+    route: Callable[[HttpRequest], Routed]
     count_response: Callable[[int], None]
-    max_connections: int
+    quotas: Quotas
     connections: set["Connection"] = field(default_factory=set)
-    buffered_bytes: int = 0
+    strangers: dict["Connection", None] = field(default_factory=dict)  # The longest silent comes first.
     draining: bool = False
 
     def sweep(self, now_s: float) -> None:
         for connection in [c for c in self.connections if c.expires_s < now_s and not c.busy]:
             connection.expire()
+
+    def add_stranger(self, connection: "Connection") -> None:
+        """A newcomer may be about to show a key, so it is never the one that has to go."""
+        if len(self.strangers) >= self.quotas.max_stranger_connections:
+            oldest = next(iter(self.strangers))
+            del self.strangers[oldest]
+            oldest.transport.abort()
+        self.strangers[connection] = None
 
 
 class Connection(asyncio.Protocol):
@@ -111,12 +143,15 @@ class Connection(asyncio.Protocol):
         self.busy = self.congested = self.closing = False
         self.chunked = True
         self.expires_s = time.monotonic() + IDLE_S
+        self.quota = listener.quotas.strangers
         self._listener = listener
         self._parser = httptools.HttpRequestParser(self)
-        self._waiting: deque[HttpRequest | ApiError] = deque()
-        self._keep_alive = self._head_only = self._receiving = self._deaf = False
-        self._buffered_bytes = self._unparsed_bytes = self._head_bytes = 0
-        self._surplus_until_s = 0.0  # Set if it is over the limit, and so is kept only to be refused.
+        self._routed: Routed | None = None  # Of the incoming request, once its headers are in.
+        self._waiting: deque[tuple[HttpRequest, Routed]] = deque()
+        self._keep_alive = self._head_only = self._receiving = self._deaf = self._paused = False
+        self._is_new = True
+        self._unparsed_bytes = self._headers = self._body_bytes = self._chunks = 0
+        self._unread: tuple[Usage, int] | None = None  # A whole response that the kernel had no room for.
 
     # Responding.
 
@@ -130,6 +165,9 @@ class Connection(asyncio.Protocol):
     ) -> None:
         headers += b"Content-Type: %b\r\nContent-Length: %d\r\n" % (content_type, len(body))
         self._write(self._head(status, request_id, headers) + (b"" if self._head_only else body))
+        if self.congested and not self._unread:
+            self._unread = self.quota.buffered_bytes, len(body)
+            self.quota.buffered_bytes.add(len(body))
         self._finish()
 
     def refuse(self, error: ApiError, request_id: str = "") -> None:
@@ -154,6 +192,10 @@ class Connection(asyncio.Protocol):
     def expire(self) -> None:
         if self.closing or self.congested:
             self.transport.abort()
+        elif self._waiting:  # Its turn has not come.
+            request, routed = self._waiting[0]
+            _refuse_instead(request, routed, _no_room_for(request))
+            self._serve_next(in_turn=True)
         elif self._receiving:
             self._give_up(_TOO_SLOW)
         else:
@@ -181,42 +223,93 @@ class Connection(asyncio.Protocol):
     def _close(self) -> None:
         if self.closing:
             return
-        self.closing, self.expires_s = True, self._surplus_until_s or time.monotonic() + CLOSING_S
+        self.closing, self.expires_s = True, time.monotonic() + CLOSING_S
         if self.transport.can_write_eof():
             self.transport.write_eof()  # Closing on a client that is still sending would reset the answer.
         else:
             self.transport.close()
 
-    def _serve_next(self) -> None:
+    def _serve_next(self, in_turn: bool = False) -> None:
         if self.busy or self.congested or self.closing or not self._waiting:
             return
-        self.busy, request = True, self._waiting.popleft()
-        if isinstance(request, ApiError):
-            self._keep_alive = self._head_only = False
-            self.refuse(request)
+        request, routed = self._waiting[0]
+        if routed.quota is not self.quota:
+            self._change_hands(request, routed)
+            in_turn = False
+        cpu, started_s = self.quota.cpu, time.monotonic()
+        if not (in_turn or cpu.is_free(started_s) or (routed.is_urgent and self._is_new)):
+            self.expires_s = min(self.expires_s, started_s + MAX_WAIT_FOR_CPU_S)
+            cpu.wait(self._take_turn)
             return
-        self._buffer(-len(request.body))
+        self._waiting.popleft()
+        routed.quota.buffered_bytes.add(-len(request.body))
+        self.busy, self._is_new = True, False
         self._keep_alive, self.chunked = request.keep_alive, request.chunked
         self._head_only = request.method == b"HEAD"
         try:
-            self._listener.handle(self, request)
+            if isinstance(routed.serve, ApiError):
+                self.refuse(routed.serve)
+            else:
+                routed.serve(self, request)
         except ApiError as error:
             self.refuse(error)
         except Exception:
             log.exception("a request could not be handled")
             self._keep_alive = False
             self.refuse(BUG)
+        cpu.charge(started_s, _CALL_S)
+
+    def _take_turn(self) -> None:
+        self._read_on()
+        self._serve_next(in_turn=True)
+
+    def _read_on(self) -> None:
+        if self._paused and not self.transport.is_closing():
+            self._paused = False
+            self.transport.resume_reading()
+            self.quota.cpu.charge(time.monotonic(), _CALL_S)
+
+    def _change_hands(self, request: HttpRequest, routed: Routed) -> None:
+        """Charges the connection to the request's quota. If that has no room, both go to the strangers'."""
+        self._leave_quota()
+        self._read_on()
+        if (held := routed.quota.connections) and not held.has_room():
+            _refuse_instead(request, routed, _no_room_for(request))
+            request.keep_alive, routed.quota = False, self._listener.quotas.strangers
+        self.quota = routed.quota
+        if held := self.quota.connections:
+            held.add(1)
+        else:
+            self._listener.add_stranger(self)
+
+    def _leave_quota(self) -> None:
+        self.quota.cpu.waiting.pop(self._take_turn, None)
+        if held := self.quota.connections:
+            held.add(-1)
+        else:
+            self._listener.strangers.pop(self, None)
 
     def _give_up(self, error: ApiError | None) -> None:
         """Reads nothing more. Requests that came whole are answered first."""
         if error and not self._deaf:
-            self._waiting.append(error)
+            self._waiting.append((HttpRequest(0.0), Routed(self.quota, error)))
         self._deaf = True
+        self._drop_incoming()
         self._serve_next()
+
+    def _drop_incoming(self) -> None:
+        if self._routed:
+            self._routed.quota.buffered_bytes.add(-len(self._incoming.body))
+        self._incoming, self._routed = HttpRequest(0.0), None
+
+    def _release_unread(self) -> None:
+        if self._unread:
+            (usage, size_bytes), self._unread = self._unread, None
+            usage.add(-size_bytes)
 
     def _ignore_upgrade(self, rest: bytes) -> None:
         """Some clients offer HTTP/2 with every request. The parser then skips the body, so it starts again."""
-        request = cast(HttpRequest, self._waiting[-1])
+        request, _ = self._waiting[-1]
         if request.headers.pop(b"upgrade", None) is None or not request.chunked:  # CONNECT, or HTTP/1.0.
             self._give_up(None)
             return
@@ -224,11 +317,7 @@ class Connection(asyncio.Protocol):
         request.headers.pop(b"expect", None)  # It has been answered.
         fields = b"".join(b"%b: %b\r\n" % field for field in request.headers.items())
         self._parser = httptools.HttpRequestParser(self)
-        self.data_received(b"%b %b HTTP/1.1\r\n%b\r\n%b" % (request.method, request.target, fields, rest))
-
-    def _buffer(self, size_bytes: int) -> None:
-        self._buffered_bytes += size_bytes
-        self._listener.buffered_bytes += size_bytes
+        self._parse(b"%b %b HTTP/1.1\r\n%b\r\n%b" % (request.method, request.target, fields, rest))
 
     # What the event loop calls.
 
@@ -236,22 +325,32 @@ class Connection(asyncio.Protocol):
         self.transport = cast(asyncio.Transport, transport)
         self.transport.set_write_buffer_limits(CONGESTED_BYTES)
         self._listener.connections.add(self)
-        if len(self._listener.connections) > self._listener.max_connections:
-            self._surplus_until_s = self.expires_s = time.monotonic() + _SURPLUS_S
+        self._listener.add_stranger(self)
 
     def data_received(self, data: bytes) -> None:
-        if self._deaf or self.closing:
-            return
+        started_s = time.monotonic()
+        if not (self._deaf or self.closing):
+            self._parse(data)
+        self.quota.cpu.charge(started_s, _CALL_S + len(data) * _COPY_S_PER_BYTE)
+        # A lone, whole request leaves nothing more to read, and reading on is how a disconnect is seen.
+        is_sending = self._routed or self._deaf or self.closing or len(self._waiting) + self.busy > 1
+        self._serve_next()
+        if is_sending and not (self.quota.cpu.is_free(started_s) or self.transport.is_closing()):
+            self._paused = True
+            self.transport.pause_reading()
+            self.quota.cpu.wait(self._take_turn)
+
+    def _parse(self, data: bytes) -> None:
         self._unparsed_bytes += len(data)  # The parser gathers a header for as long as it goes on.
         try:
             self._parser.feed_data(data)
         except httptools.HttpParserUpgrade as upgrade:
             self._ignore_upgrade(data[upgrade.args[0] :])
         except httptools.HttpParserError as error:
-            self._give_up(error.__context__ if isinstance(error.__context__, ApiError) else _MALFORMED)
+            cause = error.__context__
+            self._give_up(replace(cause) if isinstance(cause, ApiError) else _MALFORMED)
         if self._unparsed_bytes > MAX_HEAD_BYTES:
             self._give_up(_HEAD_TOO_LARGE)
-        self._serve_next()
 
     def pause_writing(self) -> None:
         self.congested = True
@@ -260,6 +359,7 @@ class Connection(asyncio.Protocol):
 
     def resume_writing(self) -> None:
         self.congested = False
+        self._release_unread()
         asyncio.get_running_loop().call_soon(self._carry_on)  # uvloop may be inside one of our writes.
 
     def _carry_on(self) -> None:
@@ -270,9 +370,12 @@ class Connection(asyncio.Protocol):
     def connection_lost(self, exc: Exception | None) -> None:
         self.closing = True
         self._listener.connections.discard(self)
-        self._buffer(-self._buffered_bytes)
+        self._leave_quota()
+        for request, routed in self._waiting:
+            routed.quota.buffered_bytes.add(-len(request.body))
         self._waiting.clear()
-        self._incoming = HttpRequest(0.0)
+        self._drop_incoming()
+        self._release_unread()
         del self._parser  # It points back here, and the collector seldom runs.
         responder, self.responder = self.responder, None
         if responder:
@@ -281,21 +384,31 @@ class Connection(asyncio.Protocol):
     # What the parser calls.
 
     def on_message_begin(self) -> None:
-        if len(self._waiting) >= MAX_PIPELINED:
+        if self._waiting and (
+            len(self._waiting) >= MAX_PIPELINED
+            or sum([request.head_bytes for request, _ in self._waiting]) > MAX_HEAD_BYTES
+        ):
             raise ApiError(429, "too_many_pipelined", "Too many requests are waiting on this connection.")
         now_s = time.monotonic()
-        self._incoming, self._receiving, self._head_bytes = HttpRequest(now_s), True, 0
-        self.expires_s = self._surplus_until_s or now_s + REQUEST_S
+        self._incoming, self._receiving = HttpRequest(now_s), True
+        self._headers = self._body_bytes = self._chunks = 0
+        if not self._waiting:
+            self.expires_s = now_s + REQUEST_S
 
     def on_url(self, part: bytes) -> None:
         self._incoming.target += part
-        self._head_bytes += len(part)
+        self._incoming.head_bytes += len(part)
 
     def on_header(self, name: bytes, value: bytes) -> None:
-        self._head_bytes += len(name) + len(value) + 4
-        if self._head_bytes > MAX_HEAD_BYTES:
+        request = self._incoming
+        request.head_bytes += len(name) + len(value) + 4
+        self._headers += 1
+        if request.head_bytes > MAX_HEAD_BYTES or self._headers > MAX_HEADERS:
             raise replace(_HEAD_TOO_LARGE)
-        self._incoming.headers[name.lower()] = value
+        if (
+            not self._routed
+        ):  # A trailer comes after a proxy has checked the headers, and may not replace them.
+            request.headers[name.lower()] = value
 
     def on_headers_complete(self) -> None:
         request, parser = self._incoming, self._parser
@@ -304,24 +417,44 @@ class Connection(asyncio.Protocol):
         self._unparsed_bytes = 0
         if 0 < len(request.headers.get(b"x-deadline-ms", b"")) < 6:  # Under 100 s, so worth a system call.
             request.unread_s = _unread_s(self.transport)
-        if self._head_bytes > MAX_HEAD_BYTES:
+        if request.head_bytes > MAX_HEAD_BYTES:
             raise replace(_HEAD_TOO_LARGE)
-        if self._surplus_until_s:
-            raise _no_room_for(request)
-        awaits_leave = request.headers.get(b"expect", b"").lower() == b"100-continue"
-        if awaits_leave and not (self.busy or self._waiting):
+        routed = self._routed = self._listener.route(request)
+        if self.busy or self._waiting:
+            return
+        if routed.quota is not self.quota or not self.quota.connections:  # A stranger goes to the back.
+            self._change_hands(request, routed)
+        if request.headers.get(b"expect", b"").lower() == b"100-continue":
+            if isinstance(routed.serve, ApiError):
+                raise replace(routed.serve)
             self._write(b"HTTP/1.1 100 Continue\r\n\r\n")
 
     def on_body(self, part: bytes) -> None:
-        if len(self._incoming.body) + len(part) > MAX_BODY_BYTES:
-            raise replace(_BODY_TOO_LARGE)
-        if self._listener.buffered_bytes > MAX_BUFFERED_BYTES:
-            raise _no_room_for(self._incoming)
-        self._incoming.body += part
-        self._buffer(len(part))
+        request, routed = self._incoming, cast(Routed, self._routed)
         self._unparsed_bytes = 0
+        self._body_bytes += len(part)
+        self._chunks += 1
+        if self._body_bytes > MAX_BODY_BYTES:
+            raise replace(_BODY_TOO_LARGE)
+        if self._chunks > _FREE_CHUNKS + self._body_bytes // _MIN_MEAN_CHUNK_BYTES:
+            raise replace(_CHUNKS_TOO_SMALL)
+        if not routed.keeps_body:
+            return
+        if routed.quota.buffered_bytes.has_room(len(part)):
+            routed.quota.buffered_bytes.add(len(part))
+            request.body += part
+        else:
+            _refuse_instead(request, routed, _no_room_for(request))
 
     def on_message_complete(self) -> None:
-        self._waiting.append(self._incoming)
-        self._receiving = False
+        self._waiting.append((self._incoming, cast(Routed, self._routed)))
+        self._receiving, self._routed = False, None
         del self._incoming  # An open stream must not keep its body.
+
+
+def _refuse_instead(request: HttpRequest, routed: Routed, error: ApiError) -> None:
+    """Frees the body. A request that was to be refused anyway keeps its own reason."""
+    routed.quota.buffered_bytes.add(-len(request.body))
+    request.body, routed.keeps_body = bytearray(), False
+    if not isinstance(routed.serve, ApiError):
+        routed.serve = error

@@ -15,7 +15,7 @@ from dataclasses import dataclass
 from hashlib import blake2s
 from hmac import compare_digest
 
-from lanternfall.api.errors import invalid
+from lanternfall.api.errors import ApiError, invalid
 from lanternfall.api.ledger.records import Outline
 
 _TICKET = struct.Struct("<QIQI")  # Page, nonce, arrival, time allowed.
@@ -94,7 +94,16 @@ class Notary:
                 plan = Outline(prefill_pod, decode_pod, transport, reason.replace("_", " "))
                 cached_tokens = int(parts["cached"]) if parts["cached"] else None
                 return Bookmark(ticket, int(parts["leg"]), cached_tokens, plan, *mark)
-        raise invalid("Last-Event-ID", "is not from a stream of this request and key", "invalid_event_id")
+        raise _foreign_event_id()
+
+    def check_owner(self, tenant: str, event_id: bytes) -> None:
+        """As much of `read_bookmark`'s check as needs no body: the id names one of this tenant's requests."""
+        if not self.read_ticket(tenant, event_id.decode(errors="replace").strip().partition(".")[0]):
+            raise _foreign_event_id()
 
     def _ticket_mac(self, tenant: str, facts: bytes) -> bytes:
         return blake2s(facts + tenant.encode(), key=self._key, person=b"ticket").digest()[:_TICKET_MAC_BYTES]
+
+
+def _foreign_event_id() -> ApiError:
+    return invalid("Last-Event-ID", "is not from a stream of this request and key", "invalid_event_id")

@@ -3,14 +3,15 @@
 import asyncio
 import hmac
 import logging
+import socket
 import time
 from collections.abc import Callable, Coroutine
 from dataclasses import replace
+from enum import Enum, auto
 from functools import partial
-from itertools import chain
 from pathlib import Path
 from ssl import SSLContext
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, NamedTuple
 
 import msgspec
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
@@ -20,16 +21,18 @@ from lanternfall.api.clock import FleetClock
 from lanternfall.api.errands import Errands
 from lanternfall.api.errors import ApiError
 from lanternfall.api.glance import GlanceAsk, glance
-from lanternfall.api.http import Connection, HttpRequest, Listener
+from lanternfall.api.http import Connection, HttpRequest, Listener, Routed
 from lanternfall.api.ids import Notary
 from lanternfall.api.intake import Intake
-from lanternfall.api.keys import Account, Keyring
+from lanternfall.api.keys import BAD_KEY, STRANGERS, Account, Keyring
 from lanternfall.api.ledger.archive import Archive
 from lanternfall.api.ledger.reader import NOT_FOUND, Reader
 from lanternfall.api.ledger.writer import Writer
 from lanternfall.api.metrics import Metrics
+from lanternfall.api.quotas import Quotas
 from lanternfall.api.shapes import to_json
 from lanternfall.api.streams import SWEEP_S, Streams
+from lanternfall.api.tls_acceptor import TlsAcceptor
 from lanternfall.api.tokenizer import load_tokenizer
 from lanternfall.api.witness.collector import collector_from
 from lanternfall.api.witness.core import Witness
@@ -43,12 +46,26 @@ if TYPE_CHECKING:
 
 log = logging.getLogger(__name__)
 
-MAX_CONNECTIONS = 50_000
-MAX_LOOKUPS, MAX_LARGE_BODIES = 1024, 32
-_SPARE_DESCRIPTORS = 512  # For pods, peers and the spool: clients must not be able to take them all.
+_SPARE_DESCRIPTORS = 1536  # For pods, peers, the spool, and the 1,024 strangers that the peer port allows.
 _GREETING_S, _FAREWELL_S = 1.5, 2.0
 
-Route = Callable[[Connection, HttpRequest], None]
+_BACKLOG = 4096
+_LOOKUP_CPU_S = 0.0005  # About what a look-up costs in later turns of the loop, here and at its peers.
+_REUSE_METRICS_S = 1.0
+
+
+class Access(Enum):
+    PROBE = auto()  # Anyone, and apart from other strangers, so that those cannot make a scheduler look dead.
+    ANYONE = auto()
+    TENANT = auto()
+    TENANT_OR_OPERATOR = auto()
+    OPERATOR = auto()
+
+
+class Route(NamedTuple):
+    method: bytes
+    access: Access
+    serve: Callable[[Account | None, Connection, HttpRequest], None]
 
 
 class FrontDoor:
@@ -56,7 +73,8 @@ class FrontDoor:
         """Takes a second or two, to load the tokenizer."""
         charter, fleet = scheduler.charter, scheduler.charter.fleet
         tokenizer, self._notary = load_tokenizer(fleet.tokenizer), Notary(charter.secret)
-        self._keyring, self._metrics = Keyring(fleet), Metrics(fleet.model)
+        quotas = self.quotas = Quotas(fleet.tenants, _connection_limit())
+        self._keyring, self._metrics = Keyring(fleet, quotas), Metrics(fleet.model)
         self._operator = f"Bearer {key_for('operator', charter.secret)}".encode()
         self._tenants = [tenant.name for tenant in fleet.tenants]
         self._store, self._clock = connection, FleetClock(scheduler)
@@ -71,28 +89,27 @@ class FrontDoor:
         self.streams = scheduler.door = Streams(scheduler, name, fleet.model, *parts, self._witness)
         self._glance = partial(glance, scheduler, self._metrics, self._writer)
         self._reader = Reader(scheduler, archive, self.streams, self._clock)
-        self.listener = Listener(self._handle, self._metrics.count_response, _connection_limit())
+        self.listener = Listener(self._route, self._metrics.count_response, quotas)
         self._metrics.connections = lambda: len(self.listener.connections)
         self._duties: list[asyncio.Task[None]] = []
-        self._lookups = Errands(MAX_LOOKUPS, errors.CROWDED)
-        # `/tokenize` needs no key, so it must not be able to keep real work waiting.
-        self._prompts, self._previews = (Errands(MAX_LARGE_BODIES, errors.CROWDED) for _ in range(2))
+        self._errands = Errands()
+        self._rendered_metrics, self._rendered_s = b"", float("-inf")
         self._model = {
             "id": fleet.model,
             "object": "model",
             "created": int(time.time()),
             "owned_by": "lanternfall",
         }
-        self._routes: dict[bytes, tuple[bytes, Route]] = {
-            b"/v1/chat/completions": (b"POST", partial(self._complete, chat=True)),
-            b"/v1/completions": (b"POST", partial(self._complete, chat=False)),
-            b"/v1/models": (b"GET", self._list_models),
-            b"/v1/models/" + fleet.model.encode(): (b"GET", self._show_model),
-            b"/v1/requests/": (b"GET", self._show_request),
-            b"/tokenize": (b"POST", self._tokenize),
-            b"/health": (b"GET", self._health),
-            b"/metrics": (b"GET", self._show_metrics),
-            b"/admin/glance": (b"POST", self._show_glance),
+        self._routes = {
+            b"/v1/chat/completions": Route(b"POST", Access.TENANT, partial(self._complete, chat=True)),
+            b"/v1/completions": Route(b"POST", Access.TENANT, partial(self._complete, chat=False)),
+            b"/v1/models": Route(b"GET", Access.TENANT, self._list_models),
+            b"/v1/models/" + fleet.model.encode(): Route(b"GET", Access.TENANT, self._show_model),
+            b"/v1/requests/": Route(b"GET", Access.TENANT_OR_OPERATOR, self._show_request),
+            b"/tokenize": Route(b"POST", Access.ANYONE, self._tokenize),
+            b"/health": Route(b"GET", Access.PROBE, self._health),
+            b"/metrics": Route(b"GET", Access.PROBE, self._show_metrics),
+            b"/admin/glance": Route(b"POST", Access.OPERATOR, self._show_glance),
         }
 
     async def get_in_touch(self) -> None:
@@ -106,21 +123,28 @@ class FrontDoor:
         """Returns the URL that it serves at."""
         loop = asyncio.get_running_loop()
         accept = partial(Connection, self.listener)
-        self._server = await loop.create_server(accept, host, port, ssl=ssl, backlog=4096, reuse_address=True)
+        family, *_, address = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
+        listening = socket.create_server(address, family=family, backlog=_BACKLOG)
+        port = listening.getsockname()[1]
+        self._server: TlsAcceptor | asyncio.Server
+        if ssl:
+            self.quotas.max_stranger_connections //= 2  # The other half is for handshakes.
+            self._server = TlsAcceptor(listening, accept, ssl, self.quotas.max_stranger_connections)
+        else:
+            self._server = await loop.create_server(accept, sock=listening, backlog=_BACKLOG)
         duties = [self._keep_sweeping, self._writer.keep_shipping, self._writer.keep_safe]
         duties += [self._witness.keep_logging, self._witness.keep_exporting, self._clock.keep_asking]
         self._duties = [loop.create_task(_for_ever(duty)) for duty in duties]
-        return f"{'https' if ssl else 'http'}://{host}:{self._server.sockets[0].getsockname()[1]}"
+        return f"{'https' if ssl else 'http'}://{host}:{port}"
 
     async def drain(self, within_s: float) -> None:
         """Takes no more work, lets streams finish for that long, then tells the rest to resume elsewhere."""
         listener = self.listener
         listener.draining = True
         self._server.close()
-        errands = (self._lookups.tasks, self._prompts.tasks, self._previews.tasks)
-        await _until(lambda: not self.streams.open and not any(errands), within_s)
+        await _until(lambda: not self.streams.open and not self._errands.tasks, within_s)
         self.streams.send_away()
-        for task in chain(self._duties, *errands):
+        for task in [*self._duties, *self._errands.tasks]:
             task.cancel()
         for connection in list(listener.connections):
             connection.transport.close()  # After what has been written.
@@ -136,67 +160,84 @@ class FrontDoor:
                 self.streams.sweep(time.monotonic())
             self.listener.sweep(time.monotonic())
 
-    def _handle(self, connection: Connection, http: HttpRequest) -> None:
+    def _route(self, http: HttpRequest) -> Routed:
+        """Decides all that the headers can, so that no body is kept for a request that must be refused."""
         path = http.target = http.target.partition(b"?")[0]
         route = self._routes.get(b"/v1/requests/" if path.startswith(b"/v1/requests/") else path)
+        authorization = http.headers.get(b"authorization", b"")
+        account = self._keyring.find(authorization)
+        is_operator = not account and hmac.compare_digest(authorization, self._operator)
+        quota = account.quota if account else self.quotas.operator if is_operator else self.quotas.strangers
         if route is None:
-            raise ApiError(404, "unknown_url", "Nothing is served at this path.")
-        method, serve = route
-        if http.method != method and (http.method, method) != (b"HEAD", b"GET"):
-            error = ApiError(405, "wrong_method", f"This path takes {method.decode()}.")
-            connection.respond(error.status, error.body, headers=b"Allow: %b\r\n" % method)
-        elif self.listener.draining and serve != self._show_metrics:
+            return Routed(quota, ApiError(404, "unknown_url", "Nothing is served at this path."))
+        if http.method != route.method and (http.method, route.method) != (b"HEAD", b"GET"):
+            return Routed(quota, partial(_refuse_method, route.method))
+        match route.access:
+            case Access.TENANT | Access.TENANT_OR_OPERATOR if not account:
+                if not (is_operator and route.access is Access.TENANT_OR_OPERATOR):
+                    return Routed(quota, BAD_KEY)
+            case Access.OPERATOR if not is_operator:
+                return Routed(quota, ApiError(401, "invalid_api_key", "This needs the operator's key."))
+            case Access.PROBE if quota is self.quotas.strangers:
+                quota = self.quotas.probes
+        has_body = route.method == b"POST"
+        if account and has_body and (event_id := http.headers.get(b"last-event-id")):
+            try:
+                self._notary.check_owner(account.name, event_id)
+            except ApiError as error:
+                return Routed(quota, replace(error))
+        return Routed(quota, partial(self._serve, route, account), has_body, path == b"/health")
+
+    def _serve(
+        self, route: Route, account: Account | None, connection: Connection, http: HttpRequest
+    ) -> None:
+        if self.listener.draining and http.target != b"/metrics":
             connection.refuse(errors.DRAINING)
         else:
-            serve(connection, http)
+            route.serve(account, connection, http)
 
-    def _account(self, http: HttpRequest) -> Account:
-        return self._keyring.account_for(http.headers.get(b"authorization", b""))
-
-    def _is_operator(self, http: HttpRequest) -> bool:
-        return hmac.compare_digest(http.headers.get(b"authorization", b""), self._operator)
-
-    def _complete(self, connection: Connection, http: HttpRequest, chat: bool) -> None:
-        account = self._account(http)
+    def _complete(
+        self, account: Account | None, connection: Connection, http: HttpRequest, chat: bool
+    ) -> None:
+        assert account
         if not http.headers.get(b"last-event-id"):
             account.admit(time.monotonic())  # Before tokenising, so that a refusal costs little.
         order = partial(self._intake.order, http, account, chat)
-        self._prompts.read(connection, len(http.body), order, partial(self.streams.begin, connection))
+        self._errands.read(connection, len(http.body), order, partial(self.streams.begin, connection))
 
-    def _list_models(self, connection: Connection, http: HttpRequest) -> None:
-        self._account(http)
+    def _list_models(self, account: Account | None, connection: Connection, http: HttpRequest) -> None:
         connection.respond(200, to_json({"object": "list", "data": [self._model_card()]}))
 
-    def _show_model(self, connection: Connection, http: HttpRequest) -> None:
-        self._account(http)
+    def _show_model(self, account: Account | None, connection: Connection, http: HttpRequest) -> None:
         connection.respond(200, to_json(self._model_card()))
 
     def _model_card(self) -> dict[str, object]:
         return self._model | {"max_model_len": self._window_tokens()}
 
-    def _tokenize(self, connection: Connection, http: HttpRequest) -> None:
-        cache_domain = self._keyring.cache_domain_of(http.headers.get(b"authorization", b""))
-        preview = partial(self._intake.preview, http, cache_domain)
-        self._previews.read(connection, len(http.body), preview, partial(connection.respond, 200))
+    def _tokenize(self, account: Account | None, connection: Connection, http: HttpRequest) -> None:
+        preview = partial(self._intake.preview, http, account.cache_domain if account else STRANGERS)
+        self._errands.read(connection, len(http.body), preview, partial(connection.respond, 200))
 
-    def _health(self, connection: Connection, http: HttpRequest) -> None:
+    def _health(self, account: Account | None, connection: Connection, http: HttpRequest) -> None:
         connection.respond(200, b"", content_type=b"text/plain")
 
-    def _show_metrics(self, connection: Connection, http: HttpRequest) -> None:
-        connection.respond(200, self._metrics.render(), content_type=CONTENT_TYPE_PLAIN_0_0_4.encode())
+    def _show_metrics(self, account: Account | None, connection: Connection, http: HttpRequest) -> None:
+        """Scrapes that have to queue share one rendering, so that a flood of them does not starve Prometheus."""
+        now_s = time.monotonic()
+        if not connection.quota.cpu.waiting or now_s - self._rendered_s > _REUSE_METRICS_S:
+            self._rendered_metrics, self._rendered_s = self._metrics.render(), now_s
+        connection.respond(200, self._rendered_metrics, content_type=CONTENT_TYPE_PLAIN_0_0_4.encode())
 
-    def _show_glance(self, connection: Connection, http: HttpRequest) -> None:
-        if not self._is_operator(http):
-            raise ApiError(401, "invalid_api_key", "This needs the operator's key.")
+    def _show_glance(self, account: Account | None, connection: Connection, http: HttpRequest) -> None:
         try:
             ask = msgspec.json.decode(http.body, type=GlanceAsk)
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
             raise ApiError(400, "invalid_json", str(error)) from None
         connection.respond(200, msgspec.json.encode(self._glance(ask)))
 
-    def _show_request(self, connection: Connection, http: HttpRequest) -> None:
+    def _show_request(self, account: Account | None, connection: Connection, http: HttpRequest) -> None:
         request_id = http.target.removeprefix(b"/v1/requests/").decode(errors="replace")
-        tenants = self._tenants if self._is_operator(http) else [self._account(http).name]
+        tenants = [account.name] if account else self._tenants
         ticket = next(filter(None, (self._notary.read_ticket(name, request_id) for name in tenants)), None)
         if ticket is None:
             raise replace(NOT_FOUND)
@@ -204,7 +245,13 @@ class FrontDoor:
         async def look_up() -> None:
             connection.respond(200, to_json(await self._reader.describe(ticket)))
 
-        self._lookups.start(connection, look_up)
+        self._errands.start(connection, connection.quota.lookups, 1, look_up)
+        connection.quota.cpu.charge(time.monotonic(), _LOOKUP_CPU_S)
+
+
+def _refuse_method(allowed: bytes, connection: Connection, http: HttpRequest) -> None:
+    error = ApiError(405, "wrong_method", f"This path takes {allowed.decode()}.")
+    connection.respond(error.status, error.body, headers=b"Allow: %b\r\n" % allowed)
 
 
 async def _for_ever(duty: Callable[[], Coroutine[None, None, None]]) -> None:
@@ -225,4 +272,4 @@ async def _until(condition: Callable[[], bool], within_s: float) -> None:
 
 def _connection_limit() -> int:
     files = allow_many_files()
-    return min(MAX_CONNECTIONS, max(files - _SPARE_DESCRIPTORS, files // 2))
+    return max(files - _SPARE_DESCRIPTORS, files // 2)

@@ -16,6 +16,7 @@ from lanternfall.api.ledger.writer import Writer
 from lanternfall.api.metrics import Metrics
 from lanternfall.api.shapes import KEEP_ALIVE, spell
 from lanternfall.api.stream import Stream
+from lanternfall.api.stream_limits import StreamLimits
 from lanternfall.api.tokenizer import Tokenizer
 from lanternfall.api.witness.core import Witness
 from lanternfall.model.generation import EngineFailure
@@ -47,6 +48,7 @@ class Streams:
         self._texts = spell(tokenizer.characters)
         self.open: dict[Pen, Stream] = {}  # By pen, which is all that a sweep need read of most.
         self._desk, self._metrics, self._witness = desk, metrics, witness
+        self._limits = StreamLimits(desk)
         self._slots: dict[int, Stream] = {}
         self._pens: dict[int, Pen] = {}  # Of those same streams.
         self._legs: dict[str, list[Stream]] = {}
@@ -55,12 +57,14 @@ class Streams:
 
     def begin(self, connection: Connection, order: Order) -> None:
         request = order.request
-        if len(legs := self._legs.get(request.id, [])) >= MAX_LEGS:
+        legs = self._legs.get(request.id)
+        # A resume must not wait for its own earlier connection, which may be dead without our knowing.
+        if legs and (len(legs) >= MAX_LEGS or order.account.is_at_stream_limit):
             legs[0].fail(errors.SUPERSEDED, "cancelled")
+        self._limits.open(order)
         stream = request.client = connection.responder = Stream(self, connection, order)
         self.open[stream.pen] = stream
         self._legs.setdefault(request.id, []).append(stream)
-        order.account.open_streams += 1
         if order.bookmark:
             self._metrics.resumes += 1
             # An earlier leg may have been given up, and nothing may be added to a reply that has ended.
@@ -69,7 +73,7 @@ class Streams:
                 if not stream.closed:
                     stream.fail(errors.DEADLINE)
                 return
-        self._desk.submit(request)
+        self._limits.submit(stream)
 
     def withdraw(self, stream: Stream) -> None:
         """Takes back a request that the core may still be serving."""
@@ -83,7 +87,7 @@ class Streams:
         self._legs[request.id].remove(stream)
         if not self._legs[request.id]:
             del self._legs[request.id]
-        stream.order.account.open_streams -= 1
+        self._limits.close(stream)
         request.client = None
         self._witness.note(stream, event, reason)
         if not stream.accepted:
@@ -128,7 +132,8 @@ class Streams:
     def accepted(self, request: Request, slot: int) -> None:
         stream: Stream = request.client
         stream.slot, self._slots[slot], self._pens[slot] = slot, stream, stream.pen
-        stream.accept()
+        if not stream.accepted:  # A resume that had to wait has had its `200`.
+            stream.accept()
         request.tokens = Shelved(bytes(request.tokens))
         if not request.resume:
             metrics = self._metrics

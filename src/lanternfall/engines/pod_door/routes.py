@@ -10,8 +10,9 @@ Prefill and decode part as with vLLM's NIXL connector. An unstreamed reply of on
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import aclosing, suppress
+from dataclasses import replace
 from functools import partial
-from typing import Any
+from typing import Any, TypeVar
 
 import msgspec
 from aiohttp import HttpVersion11, web
@@ -22,13 +23,16 @@ from lanternfall.api.errors import ApiError, invalid
 from lanternfall.api.http import HttpRequest, reset_on_close
 from lanternfall.api.ids import Notary
 from lanternfall.api.intake import Intake, Order
-from lanternfall.api.keys import Keyring
+from lanternfall.api.keys import STRANGERS, Keyring
+from lanternfall.api.quotas import Quota, Quotas
 from lanternfall.api.shapes import DONE, to_json, usage
 from lanternfall.api.tokenizer import load_tokenizer
 from lanternfall.engines.pod_door.local_desk import LocalDesk, Progress, Unserved
 from lanternfall.model.blocks import TOKEN_BYTES
 from lanternfall.model.cost import MAX_CONTEXT_TOKENS
 from lanternfall.model.token_rows import FINISH_REASON_OF
+
+T = TypeVar("T")
 
 _MOST_REQUESTS = 10_000
 _ROUTERS_FIELDS = ("kv_transfer_params", "request_id")  # With these a router pairs a prefill with its decode.
@@ -55,7 +59,8 @@ class PodDoor:
         """Takes a second or two, to load the tokenizer."""
         charter = desk.pod.charter
         self._desk, self._model = desk, charter.fleet.model
-        self._tokenizer, self._keyring = load_tokenizer(charter.fleet.tokenizer), Keyring(charter.fleet)
+        self._tokenizer, self._quotas = load_tokenizer(charter.fleet.tokenizer), Quotas(charter.fleet.tenants)
+        self._keyring = Keyring(charter.fleet, self._quotas)
         self._intake = Intake(charter, self._tokenizer, Notary(charter.secret))
         self._open = 0
 
@@ -78,13 +83,18 @@ class PodDoor:
         return _json(to_json({"object": "list", "data": [model]}))
 
     async def _tokenize(self, http: web.Request) -> web.Response:
-        asked = HttpRequest(time.monotonic(), body=bytearray(await http.read()))
-        return _json(self._intake.preview(asked, self._keyring.cache_domain_of(_authorization(http))))
+        account = self._keyring.find(_authorization(http))
+        quota = account.quota if account else self._quotas.strangers
+        preview = partial(self._intake.preview, cache_domain=account.cache_domain if account else STRANGERS)
+        return _json(await _work_on_body(http, quota, preview))
 
     async def _complete(self, http: web.Request, chat: bool) -> web.StreamResponse:
         account = self._keyring.account_for(_authorization(http))
-        asked = HttpRequest(time.monotonic(), body=bytearray(await http.read()))
-        order, handoff = self._intake.order(asked, account, chat, _ROUTERS_FIELDS), _read_handoff(asked.body)
+
+        def read(asked: HttpRequest) -> tuple[Order, Handoff]:
+            return self._intake.order(asked, account, chat, _ROUTERS_FIELDS), _read_handoff(asked.body)
+
+        order, handoff = await _work_on_body(http, account.quota, read)
         if order.stops:
             raise invalid("stop", "is not supported at a pod's own door", "unsupported_parameter")
         if self._open >= _MOST_REQUESTS:
@@ -157,6 +167,25 @@ class PodDoor:
         if order.with_token_ids:
             choice["token_ids"] = progress.tokens
         return choice
+
+
+async def _work_on_body(http: web.Request, quota: Quota, work: Callable[[HttpRequest], T]) -> T:
+    """The pod's lanes run on this loop too, so a caller that is out of memory or CPU time is refused."""
+    size_bytes = min(http.content_length or http.client_max_size, http.client_max_size)
+    if not quota.buffered_bytes.has_room(size_bytes):
+        raise replace(errors.OVER_QUOTA)
+    quota.buffered_bytes.add(size_bytes)
+    try:
+        body = bytearray(await http.read())
+    finally:
+        quota.buffered_bytes.add(-size_bytes)
+    started_s = time.monotonic()
+    if not quota.cpu.is_free(started_s):
+        raise replace(errors.OVER_QUOTA)
+    try:
+        return work(HttpRequest(started_s, body=body))
+    finally:
+        quota.cpu.charge(started_s)
 
 
 def _read_handoff(body: bytearray) -> Handoff:

@@ -1,0 +1,50 @@
+"""Accepts TLS connections, with a bound on those that have not finished their handshake.
+
+The event loop's own server shows a connection to nobody until then, so strangers who connect and say nothing
+could take every descriptor. Here the oldest unfinished handshake makes way for a new one.
+"""
+
+import asyncio
+import socket
+from collections.abc import Callable
+from contextlib import suppress
+from ssl import SSLContext
+
+_HANDSHAKE_S = 10.0
+
+
+class TlsAcceptor:
+    def __init__(
+        self, listening: socket.socket, accept: Callable[[], asyncio.Protocol], ssl: SSLContext, limit: int
+    ) -> None:
+        self._listening, self._accept, self._ssl, self._limit = listening, accept, ssl, limit
+        self._handshakes: dict[asyncio.Task[None], None] = {}  # Oldest first.
+        self._loop = asyncio.get_running_loop()
+        listening.setblocking(False)
+        self._loop.add_reader(listening.fileno(), self._on_connection)
+
+    def close(self) -> None:
+        if self._listening.fileno() >= 0:
+            self._loop.remove_reader(self._listening.fileno())
+            self._listening.close()
+        for handshake in self._handshakes:
+            handshake.cancel()
+
+    def _on_connection(self) -> None:
+        try:
+            client, _ = self._listening.accept()
+        except OSError:  # The client has already gone.
+            return
+        if len(self._handshakes) >= self._limit:
+            oldest = next(iter(self._handshakes))
+            del self._handshakes[oldest]
+            oldest.cancel()
+        handshake = self._loop.create_task(self._shake_hands(client))
+        self._handshakes[handshake] = None
+        handshake.add_done_callback(lambda _: self._handshakes.pop(handshake, None))
+
+    async def _shake_hands(self, client: socket.socket) -> None:
+        with suppress(OSError):
+            await self._loop.connect_accepted_socket(
+                self._accept, client, ssl=self._ssl, ssl_handshake_timeout=_HANDSHAKE_S
+            )
