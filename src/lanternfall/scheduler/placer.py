@@ -158,7 +158,8 @@ class Placer:
         )
         self._port.send(plan.route[0].pod, offer)
         if (region := route[0].region) is not self._view.home:
-            region.road.note_offer(trial.attempt, urgency, self._view.answer_s(route) + self.lag_s, now_s)
+            answer_s = self._view.answer_s(route) + self.lag_s
+            region.road.note_offer(trial.attempt, urgency, answer_s, now_s, len(offer.tokens) // TOKEN_BYTES)
         if not stream.live:
             self._outlet.expect_by(stream, now_s + patience_s + 2 * sum(rtts_s))
         return True

@@ -8,10 +8,14 @@ So each scheduler times the answers to its own offers. When they are late it lea
 in proportion to the lateness and to the prompt's size. The longer the queue, the less everyone adds to it, so it
 settles short however many schedulers share the link. Small offers fit soonest, and those are mostly the ones
 whose prefix is cached over there. What does not fit is served elsewhere, waits, or is refused.
+
+A sudden flood makes the pause far too long. But offers that queued together are answered at the pace at which the
+link carries them, so once the queue has gone, the pause need be no longer than what keeps to that pace.
 """
 
 from itertools import islice
 from math import inf
+from typing import NamedTuple
 
 from lanternfall.model.messages.serving import Urgency
 
@@ -25,19 +29,26 @@ _MOST_ONCE_CLEAR_S = 0.5  # After an answer on time, or the link would stand idl
 _LEAST_PAUSE_S = 0.01
 _MOST_PAUSE_S = 4.0  # Then anything may go, since only an answer can show that the way is clear again.
 _MOST_UNANSWERED = 1000
+_PACE_SMOOTHING = 0.3
+
+
+class _Pending(NamedTuple):
+    due_s: float  # For its answer.
+    tokens: int
 
 
 class Road:
     def __init__(self) -> None:
-        self._due_s: dict[int, float] = {}  # When each missing answer was due, in the order of the offers.
+        self._pending: dict[int, _Pending] = {}  # In the order of the offers.
         self._last_late_s = 0.0
         self._pause_s, self._answered_s = 0.0, -inf
         self._offered_s = self._recovered_s = -inf
+        self._link_pause_s = _MOST_ONCE_CLEAR_S  # The pause that would just keep the link busy.
 
     def pause_s(self, now_s: float) -> float:
         """0 unless two offers in a row were late. One alone may have lost a packet, or met a frozen pod."""
-        second_due_s = next(islice(self._due_s.values(), 1, None), inf)
-        return _bounded(max(self._remembered_s(now_s), _pause_for(now_s - second_due_s)))
+        second = next(islice(self._pending.values(), 1, None), None)
+        return _bounded(max(self._remembered_s(now_s), _pause_for(now_s - second.due_s) if second else 0.0))
 
     def room_tokens(self, urgency: Urgency, now_s: float) -> float:
         """The most that an offer may carry now. New work waits behind recoveries, and never the reverse."""
@@ -48,23 +59,33 @@ class Road:
             return inf
         return quiet_s / pause_s * _PAUSE_TOKENS - _OVERHEAD_TOKENS
 
-    def note_offer(self, attempt: int, urgency: Urgency, answer_in_s: float, now_s: float) -> None:
-        if len(self._due_s) >= _MOST_UNANSWERED:
-            del self._due_s[next(iter(self._due_s))]
-        self._due_s[attempt] = now_s + answer_in_s
+    def note_offer(
+        self, attempt: int, urgency: Urgency, answer_in_s: float, now_s: float, tokens: int = 0
+    ) -> None:
+        if len(self._pending) >= _MOST_UNANSWERED:
+            del self._pending[next(iter(self._pending))]
+        self._pending[attempt] = _Pending(now_s + answer_in_s, tokens)
         self._offered_s = now_s
         if urgency <= Urgency.MOVE:
             self._recovered_s = now_s
 
     def note_answer(self, attempt: int, now_s: float) -> None:
         """Even one too late to be of use. Earlier offers that it has passed are not held up by the link."""
-        if attempt not in self._due_s:
+        if attempt not in self._pending:
             return
-        while (first := next(iter(self._due_s))) != attempt:
-            del self._due_s[first]
-        late_s = now_s - self._due_s.pop(attempt)
+        while (first := next(iter(self._pending))) != attempt:
+            del self._pending[first]
+        due_s, tokens = self._pending.pop(attempt)
+        late_s = now_s - due_s
+        if due_s < self._answered_s and min(late_s, self._last_late_s) > _USUAL_LATENESS_S:
+            seen_s = (now_s - self._answered_s) * _PAUSE_TOKENS / (tokens + _OVERHEAD_TOKENS)
+            self._link_pause_s += _PACE_SMOOTHING * (seen_s - self._link_pause_s)
+        elif not self._remembered_s(now_s) > _LEAST_PAUSE_S:
+            self._link_pause_s = _MOST_ONCE_CLEAR_S  # The next jam may be another.
         pause_s = max(self._remembered_s(now_s), _pause_for(min(late_s, self._last_late_s)))
-        self._pause_s = _bounded(min(pause_s, _MOST_ONCE_CLEAR_S) if late_s < _USUAL_LATENESS_S else pause_s)
+        if late_s < _USUAL_LATENESS_S:
+            pause_s = min(pause_s, _MOST_ONCE_CLEAR_S, self._link_pause_s)
+        self._pause_s = _bounded(pause_s)
         self._last_late_s, self._answered_s = late_s, now_s
 
     def _remembered_s(self, now_s: float) -> float:
