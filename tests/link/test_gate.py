@@ -1,3 +1,5 @@
+from random import Random
+
 import pytest
 
 from lanternfall.link.gate import TERM_S
@@ -59,6 +61,29 @@ def test_an_idle_link_is_seen_to_fall_too(seed):
     assert rig.gbps() < 1
     rig.run(0.5)
     assert rig.gbps() == pytest.approx(0.4, rel=0.1)
+
+
+@pytest.mark.parametrize("phase_s", [0.0, 0.1, 0.2])
+@pytest.mark.parametrize("gbps", [0.002, 0.02, 0.4])
+def test_a_deep_fall_is_measured_without_much_being_sent_into_it(gbps, phase_s):
+    rig = Rig(two_regions(10))
+    rig.run(phase_s)
+    rig.network.set_capacity("a", "b", gbps)
+    for _ in range(100):
+        rig.run(0.02)
+        assert rig.link.reading().queued_bytes * 8 / GB / gbps < 0.5
+    assert rig.gbps() == pytest.approx(gbps, rel=0.1)
+
+
+def test_a_far_gate_that_is_kept_waiting_for_its_cpu_is_not_taken_for_a_collapse():
+    rig, rng = Rig(two_regions(10)), Random(0)
+    far_gate = rig.cluster.hosts["b-gate-0"]
+    for _ in range(200):
+        far_gate.pause()
+        rig.run(rng.uniform(0.0, 0.06))
+        far_gate.wake()
+        rig.run(rng.uniform(0.0, 0.3))
+        assert rig.gbps() > 2  # A full probe that is held up still reads low.
 
 
 @pytest.mark.parametrize("how", ["no capacity", "cut", "cut on the way back"])

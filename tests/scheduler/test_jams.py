@@ -73,12 +73,7 @@ def flood_and_lose_a_pod(gates):
     return accepted, served / 125  # The link can carry 125 of the 400.
 
 
-PROBE_HOGS = pytest.mark.xfail(
-    strict=True, reason="a probe sized before the fall crowds it: see docs/links.md"
-)
-
-
-@pytest.mark.parametrize("gates", [False, pytest.param(True, marks=PROBE_HOGS)])
+@pytest.mark.parametrize("gates", [False, True])
 def test_a_link_is_well_used_and_what_it_cannot_carry_is_refused(gates):
     _, used = flood_and_lose_a_pod(gates)
     assert 0.6 < used < 1.2
@@ -140,3 +135,14 @@ def test_silence_narrows_a_road_but_never_closes_it_for_good():
     road, now_s = road_after(None, None, None)
     assert road.room_tokens(Urgency.NEW, now_s) < 2000
     assert road.room_tokens(Urgency.NEW, now_s + 4) == inf
+
+
+def test_once_a_flood_has_drained_a_road_is_used_at_the_pace_at_which_it_drained():
+    road = Road()
+    for number in range(20):
+        road.note_offer(number, Urgency.NEW, 0.0, 0.0, tokens=4000)
+    for number in range(20):
+        road.note_answer(number, 0.2 + number * 0.05)
+    road.note_offer(20, Urgency.NEW, 0.0, 2.0, tokens=4000)
+    road.note_answer(20, 2.01)
+    assert road.room_tokens(Urgency.NEW, 2.04) < 4000 < road.room_tokens(Urgency.NEW, 2.06)

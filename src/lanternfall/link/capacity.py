@@ -6,40 +6,55 @@ the receipt before it, whichever is later. Recent bytes over recent time on the 
 
 After a fall no receipt comes for a long while, so silence counts too: a link that has not finished a parcel
 in some time is slower than that parcel over that time.
+
+A parcel too small to be timed still says something if it is late: it gives a *suspected* rate. That changes no
+estimate until a larger probe has confirmed it (see `probing`).
 """
 
 import math
 from collections import deque
 from collections.abc import Hashable
 from dataclasses import dataclass
+from enum import Enum, auto
 
 SLICE_S = 0.025  # Long enough to time on a busy machine, and still under a second after a 25-fold fall.
-_LEAST_BYTES_PER_S = 2_500_000.0
+CONFIRMED_S = 0.03  # A gap this long between the receipts of a pair is taken for the link's doing.
+_MIN_SLICE_BYTES = 40_000  # An emulated link charges about this much for the framing alone.
+_NARROW_BYTES_PER_S = _MIN_SLICE_BYTES / SLICE_S
 _MEMORY_S = 0.12  # Older evidence fades by a factor of e in this time.
 _MOST_GROWTH = 4.0  # For one receipt, since a parcel that crossed in no time says little about how fast.
 _MOVED = 1.25
-_LATE_S = 0.005
+_MIN_NOISE_S = 0.0005
 _OVERDUE_S = 0.15
 _COLLAPSED_S = 0.5  # By then a later probe would have overtaken one that was merely lost.
 _CUT_S = 3.0
+_CUT_BYTES_PER_S = _MIN_SLICE_BYTES / _CUT_S  # A link this slow is not told apart from one that is cut.
 _QUEUE_S = 0.1  # What may be in flight beyond a round trip's worth. It is all that a fall can strand.
 _FORGET_S = 10.0
 
 
+class Kind(Enum):
+    SLICE = auto()  # Of cache, or a full probe in its place.
+    TINY = auto()  # Gauges the round trip, and is late after a deep fall.
+    MARKER = auto()  # Only its place among the receipts matters.
+    CONFIRMING = auto()  # Timed from the receipt of the marker just ahead of it.
+
+
 @dataclass(slots=True)
 class _Parcel:
+    kind: Kind
     size_bytes: int
     sent_at_s: float
     timeable: bool  # Large enough that its time on the wire stands out from noise.
-    gauges_latency: bool
 
 
 class Capacity:
     def __init__(self, ceiling_bytes_per_s: float, round_trip_s: float) -> None:
-        self.measured_bytes_per_s = max(ceiling_bytes_per_s / _MOST_GROWTH**2, _LEAST_BYTES_PER_S)
+        self.measured_bytes_per_s = max(ceiling_bytes_per_s / _MOST_GROWTH**2, _NARROW_BYTES_PER_S)
         self.measured_at_s = -math.inf  # Until then, the figure above only sizes the first probe.
-        self._heard_at_s = -math.inf
+        self.heard_at_s = -math.inf
         self.doubted = True  # Something suggests that the estimate is wrong, so measure again.
+        self.suspected_bytes_per_s: float | None = None
         self.flying_bytes = 0
         self._ceiling_bytes_per_s = ceiling_bytes_per_s
         self._flying: dict[Hashable, _Parcel] = {}  # In the order sent.
@@ -53,12 +68,22 @@ class Capacity:
     def slice_bytes(self) -> int:
         """Where receipts are noisy, slices must be longer to be timed. The pace counts on the ceiling."""
         wire_s = min(max(SLICE_S, 4 * self._jitter_s), 4 * SLICE_S)
-        return int(min(self.measured_bytes_per_s * wire_s, self._ceiling_bytes_per_s * SLICE_S))
+        return int(min(self.sizing_bytes_per_s * wire_s, self._ceiling_bytes_per_s * SLICE_S))
+
+    @property
+    def sizing_bytes_per_s(self) -> float:
+        """Slices shrink no further on a narrow link, or they could never show that it has widened."""
+        return max(self.measured_bytes_per_s, _NARROW_BYTES_PER_S)
+
+    @property
+    def noise_s(self) -> float:
+        """How late a receipt may be without the link being to blame."""
+        return _MIN_NOISE_S + 2 * self._jitter_s
 
     @property
     def timing(self) -> bool:
         """Whether a parcel that can be timed is on its way."""
-        return any(parcel.timeable for parcel in self._flying.values())
+        return any(parcel.timeable or parcel.kind is Kind.CONFIRMING for parcel in self._flying.values())
 
     def bytes_per_s(self, now_s: float) -> float:
         owed_bytes = 0
@@ -69,7 +94,10 @@ class Capacity:
                 if silent_s > owed_bytes / self.measured_bytes_per_s + (0.0 if self._falling else _OVERDUE_S):
                     return owed_bytes / silent_s if silent_s < _CUT_S else 0.0
                 break
-        return self.measured_bytes_per_s
+        return self.measured_bytes_per_s if self.measured_bytes_per_s > _CUT_BYTES_PER_S else 0.0
+
+    def is_narrow(self, now_s: float) -> bool:
+        return self.bytes_per_s(now_s) < _NARROW_BYTES_PER_S
 
     def overdue(self, now_s: float) -> bool:
         first = next(iter(self._flying.values()), None)
@@ -85,10 +113,10 @@ class Capacity:
         """How long a parcel sent now would wait behind those in flight."""
         return max(0.0, self.flying_bytes / bytes_per_s - self._round_trip_s)
 
-    def sent(self, key: Hashable, size_bytes: int, now_s: float, *, probe: bool = False) -> None:
+    def sent(self, key: Hashable, size_bytes: int, now_s: float, kind: Kind = Kind.SLICE) -> None:
         timeable = 2 * size_bytes >= self.slice_bytes
         self.forget(key)
-        self._flying[key] = _Parcel(size_bytes, now_s, timeable, probe and not timeable)
+        self._flying[key] = _Parcel(kind, size_bytes, now_s, timeable)
         self.flying_bytes += size_bytes
 
     def forget(self, key: Hashable) -> None:
@@ -117,17 +145,23 @@ class Capacity:
             self.forget(first)  # Its sender, receiver or receipt failed, which says nothing about the link.
             overtook = True
         self.forget(key)
+        self.suspected_bytes_per_s = None
         if overtook:
             self.doubted = True
-        elif parcel.timeable or self._heard_at_s > parcel.sent_at_s + self._round_trip_s:
+        elif parcel.kind is Kind.CONFIRMING and now_s - self._start_s(parcel) > CONFIRMED_S:
+            parcel.timeable, self._faded_at_s = True, -math.inf  # What came before the fall is no guide.
+            self._measure(parcel, now_s)
+        elif parcel.kind is Kind.CONFIRMING and not parcel.timeable:
+            self._watch(parcel, now_s)
+        elif parcel.timeable or self.heard_at_s > parcel.sent_at_s + self._round_trip_s:
             self._measure(parcel, now_s)
         else:
             self._watch(parcel, now_s)
-        self._heard_at_s = now_s
+        self.heard_at_s = now_s
         return True
 
     def _start_s(self, parcel: _Parcel) -> float:
-        return max(parcel.sent_at_s + self._round_trip_s, self._heard_at_s)
+        return max(parcel.sent_at_s + self._round_trip_s, self.heard_at_s)
 
     def _lateness_s(self, parcel: _Parcel, now_s: float) -> float:
         return now_s - self._start_s(parcel) - parcel.size_bytes / self.measured_bytes_per_s
@@ -143,15 +177,17 @@ class Capacity:
         if not parcel.timeable and self._recent_wire_s < SLICE_S:
             return
         before = self.measured_bytes_per_s
-        seen = min(self._recent_bytes / self._recent_wire_s, before * _MOST_GROWTH, self._ceiling_bytes_per_s)
-        self.measured_bytes_per_s, self.measured_at_s = max(seen, _LEAST_BYTES_PER_S), now_s
+        most = min(self.sizing_bytes_per_s * _MOST_GROWTH, self._ceiling_bytes_per_s)
+        seen = min(self._recent_bytes / self._recent_wire_s, most)
+        self.measured_bytes_per_s, self.measured_at_s = max(seen, _CUT_BYTES_PER_S), now_s
         self.doubted = not before / _MOVED < self.measured_bytes_per_s < before * _MOVED
 
     def _watch(self, parcel: _Parcel, now_s: float) -> None:
         """A small parcel on an idle link cannot give the capacity, but it is late if that has collapsed."""
-        if self._lateness_s(parcel, now_s) > _LATE_S + 2 * self._jitter_s:
-            self.doubted = True
-        if parcel.gauges_latency:
+        is_late = parcel.kind is not Kind.MARKER and self._lateness_s(parcel, now_s) > self.noise_s
+        if is_late and not self.is_narrow(now_s):  # On a narrow link it has only waited for a prompt.
+            self.suspected_bytes_per_s = parcel.size_bytes / (now_s - self._start_s(parcel))
+        if parcel.kind is Kind.TINY:
             wire_s = parcel.size_bytes / self.measured_bytes_per_s
             self._round_trips_s.append(now_s - parcel.sent_at_s - wire_s)
             ranked_s = sorted(self._round_trips_s)

@@ -136,9 +136,10 @@ class Gate(Node):
 
     def _on_delivery(self, parcel: Hashable) -> None:
         """Parcels outlive their transfers, and membership may not list the receiver, so every link looks."""
-        for link in self.links.values():
+        for region, link in self.links.items():
             if link.capacity.delivered(parcel, self.port.now_s()):
                 link.serve()
+                link.probe(self._far_gates[region])
                 return
 
     def _revoke(self, sender: str, transfer: int) -> None:

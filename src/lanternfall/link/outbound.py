@@ -76,11 +76,14 @@ class OutboundLink:
     def probe(self, far_gates: Sequence[str]) -> None:
         now_s = self._port.now_s()
         self.capacity.review_stragglers(now_s)
-        if far_gates and now_s >= self._pace.free_at_s and (size_bytes := self._probing.next_bytes(now_s)):
+        if not far_gates or now_s < self._pace.free_at_s or not self._owned():
+            return
+        if probes := self._probing.next_probes(now_s):
             self._far_gate += self.capacity.overdue(now_s)  # It may be that gate, not the link.
+            self._pace.take(sum(size for _, size in probes), self.capacity.sizing_bytes_per_s, now_s)
+        for kind, size_bytes in probes:
             number = self._port.rng.getrandbits(48)  # So that no receipt for an earlier owner's probe fits.
-            self._pace.take(size_bytes, self.capacity.measured_bytes_per_s, now_s)
-            self.capacity.sent(number, size_bytes, now_s, probe=True)
+            self.capacity.sent(number, size_bytes, now_s, kind)
             self._port.send(far_gates[self._far_gate % len(far_gates)], Probe(size_bytes, number))
 
     def state(self) -> LinkState | None:
