@@ -47,6 +47,8 @@ happens only while shipping is behind, or before a scheduler vouches for a recor
 
 ## What is left
 
+(Verdicts have since changed: see [saying unknown](saying-unknown.md).)
+
 A stale `running` is possible when the only scheduler that knows is dead or frozen within half a second of the ending. The
 reader now asks twice before saying so, which narrows this but cannot close it; the answer is marked not final. Closing it
 means holding `[DONE]` back until the store has the record, which would put the store on the serving path.

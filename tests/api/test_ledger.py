@@ -3,15 +3,19 @@
 import asyncio
 import gc
 import os
+import shutil
 import subprocess
 import sysconfig
+import time
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 from nats.aio.subscription import Subscription
 
-from lanternfall.api.ledger import archive, reader, spool, writer
+from lanternfall.api.clock import FleetClock
+from lanternfall.api.ledger import archive, coverage, reader, spool, writer
 from lanternfall.api.ledger.records import Record, pack, unpack
 from lanternfall.cluster.ports import FreePorts
 from lanternfall.model.request import Ending
@@ -41,7 +45,12 @@ class Store:
 
 @pytest.fixture(autouse=True)
 async def store(rig, tmp_path, monkeypatch):
-    monkeypatch.setattr(reader, "STEADY_S", 0)
+    monkeypatch.setattr(coverage, "fleet_schedulers", lambda node: set())  # The rig's have other names.
+    monkeypatch.setattr(coverage, "REPORT_S", 0.05)
+    monkeypatch.setattr(coverage, "CACHED_S", 0)
+    monkeypatch.setattr(FleetClock, "has_heard_most", True)
+    monkeypatch.setattr(FleetClock, "ahead_s", 0, raising=False)
+    monkeypatch.setattr(FleetClock, "now_s", lambda self: time.time() + self.ahead_s)
     monkeypatch.setattr(writer, "SHIP_S", 0.05)
     store = Store(tmp_path / "store")
     rig.store, keeping = store.connection, asyncio.create_task(store.connection.keep())
@@ -57,7 +66,7 @@ async def shipped(site):
 
 async def outcome(site, heard):
     answer = (await site.look_up(heard.id)).json()
-    return answer["status"], answer["final"], answer["usage"]["completion_tokens"]
+    return answer["status"], answer["final"], answer["usage"] and answer["usage"]["completion_tokens"]
 
 
 async def begun(site, tokens=0):
@@ -67,8 +76,54 @@ async def begun(site, tokens=0):
     return await heard.until(lambda heard: heard.marks and len(heard.tokens) == tokens)
 
 
-def let_deadlines_pass(monkeypatch):
-    monkeypatch.setattr(reader, "GRACE_S", -1e6)
+async def let_deadlines_pass(monkeypatch, *reporting):
+    """Returns once those sites have vouched for the time since."""
+    later_s = time.time() + 1000
+    monkeypatch.setattr(FleetClock, "ahead_s", 1000)
+    await vouched(later_s, *reporting)
+
+
+async def vouched(through_s, *sites):
+    def has_vouched(site):
+        reported = site.door.streams.ledger.coverage._reported
+        return reported and reported.through_ms > 1000 * through_s
+
+    await eventually(lambda: all(map(has_vouched, sites)))
+
+
+async def registered(rig, *names):
+    """Sites whose cores step, and which the store knows of."""
+    sites = [await rig.start(name, stepping=True) for name in names]
+    await vouched(time.time(), *sites)
+    return sites
+
+
+async def hang_up(site, heard):
+    await heard.response.aclose()
+    await eventually(lambda: not site.door.streams.progress(heard.id))
+
+
+def cut_off(rig, site):
+    """From the store, and from the others, who drop it. Returns what heals that."""
+    ledger, name = site.door.streams.ledger, site.core.me.name
+    away = Connection([], b"", 1)
+    ledger._archive.connection = ledger.coverage._table.connection = away
+    del rig._cores[name]
+
+    def list_members():
+        for core in rig._cores.values():
+            core.on_members({peer.me.name: peer.me for peer in rig._cores.values()})
+
+    def heal():
+        ledger._archive.connection = ledger.coverage._table.connection = rig.store
+        rig._cores[name] = site.core
+        list_members()
+
+    list_members()
+    return heal
+
+
+UNKNOWN = ("unknown", False, None)
 
 
 async def test_any_scheduler_knows_at_once_and_only_the_tenant_may_ask(rig):
@@ -96,6 +151,7 @@ async def test_any_scheduler_knows_at_once_and_only_the_tenant_may_ask(rig):
 
 async def test_a_resume_supersedes_cancelled_and_is_counted_once(rig, monkeypatch):
     first, second = await rig.start("a", stepping=True), await rig.start("b")
+    await vouched(time.time(), first, second)
     resumed, abandoned = await begun(first, 5), await begun(first)
     for heard in (resumed, abandoned):
         await heard.response.aclose()
@@ -105,7 +161,7 @@ async def test_a_resume_supersedes_cancelled_and_is_counted_once(rig, monkeypatc
     for _ in range(2):
         await second.run(completion(), last_event_id=resumed.marks[-1][0])
     assert await outcome(first, resumed) == ("completed", True, 20)
-    let_deadlines_pass(monkeypatch)
+    await let_deadlines_pass(monkeypatch, first, second)
     assert await outcome(second, abandoned) == ("cancelled", True, 0)
 
 
@@ -143,19 +199,6 @@ async def test_an_outcome_has_its_plan_though_every_earlier_scheduler_is_lost_wi
         assert answer[name] == getattr(plan, name)
 
 
-async def test_a_new_scheduler_gives_a_verdict_only_if_another_vouches_for_the_store(rig, monkeypatch):
-    monkeypatch.setattr(reader, "STEADY_S", 1000)
-    old = await rig.start("a", stepping=True)
-    abandoned = await begun(old)
-    await abandoned.response.aclose()
-    await eventually(lambda: not old.core.jobs)
-    let_deadlines_pass(monkeypatch)
-    new = await rig.start("b")
-    assert await outcome(new, abandoned) == ("cancelled", False, 0)
-    old.door._reader._archive._trouble_s -= 1000
-    assert await outcome(new, abandoned) == ("cancelled", True, 0)
-
-
 async def test_what_the_store_has_is_soon_forgotten_but_nothing_else(rig, store, monkeypatch):
     monkeypatch.setattr(writer, "RECENT_S", 0)
     monkeypatch.setattr(writer, "KEPT_REQUESTS", 0)
@@ -190,8 +233,9 @@ async def test_reading_the_store_leaves_nothing_for_the_collector_which_seldom_r
         gc.enable()
 
 
-async def test_a_frozen_schedulers_late_failure_does_not_undo_a_completion(rig):
+async def test_a_frozen_schedulers_late_failure_does_not_undo_a_completion(rig, monkeypatch):
     frozen, second = await rig.start("a", stepping=True), await rig.start("b")
+    await vouched(time.time(), frozen, second)
     heard = await begun(frozen, 5)
     frozen.core.end(frozen.core.last, Ending.DEADLINE)
     await shipped(frozen)
@@ -199,13 +243,15 @@ async def test_a_frozen_schedulers_late_failure_does_not_undo_a_completion(rig):
     assert await outcome(frozen, heard) == ("completed", True, 20)
     doomed = await begun(frozen, 5)
     frozen.core.end(frozen.core.last, Ending.DEADLINE)
+    assert await outcome(second, doomed) == ("failed", False, 5)
+    await let_deadlines_pass(monkeypatch, frozen, second)
     assert await outcome(second, doomed) == ("failed", True, 5)
 
 
 @pytest.mark.parametrize("fails", ["the first leg", "a replay"])
 async def test_a_failure_does_not_undo_a_completion_in_a_region_that_is_cut_off(rig, fails):
     near, far = await rig.start("a", stepping=True), await rig.start("b")
-    await shipped(far)
+    await vouched(time.time(), near, far)
     far.door._duties[1].cancel()
     if fails == "a replay":
         heard = await far.run(completion())
@@ -217,25 +263,172 @@ async def test_a_failure_does_not_undo_a_completion_in_a_region_that_is_cut_off(
         await far.run(completion(), last_event_id=heard.marks[-1][0])
         rig.kill(far)
     near.core.end(near.core.last, Ending.DEADLINE)
-    assert (await outcome(near, heard))[:2] == ("failed", False)
+    assert await outcome(near, heard) == UNKNOWN
     await shipped(await rig.start("b"))
     assert await outcome(near, heard) == ("completed", True, 20)
 
 
-async def test_a_verdict_on_a_lost_scheduler_stands_even_if_it_returns(rig, monkeypatch):
+async def test_a_lost_schedulers_requests_are_unknown_until_it_returns_with_the_truth(rig, monkeypatch):
     lost, other = await rig.start("a"), await rig.start("b")
-    await shipped(lost)
+    await vouched(time.time(), lost, other)
     lost.door._duties[1].cancel()
     heard = await lost.run(completion())
     rig.kill(lost)
-    await other.run(completion())
-    await shipped(other)
-    assert await outcome(other, heard) == ("running", False, 0)
-    let_deadlines_pass(monkeypatch)
-    assert await outcome(other, heard) == ("failed", True, 0)
-    returned = await rig.start("a")
-    await shipped(returned)
-    assert await outcome(returned, heard) == ("failed", True, 0)
+    assert await outcome(other, heard) == UNKNOWN
+    await let_deadlines_pass(monkeypatch, other)
+    assert await outcome(other, heard) == UNKNOWN
+    assert (await other.look_up(heard.id)).json()["unaccounted_for"] == ["a"]
+    await shipped(await rig.start("a"))
+    assert await outcome(other, heard) == ("completed", True, 20)
+
+
+async def test_a_hang_up_is_not_final_while_a_scheduler_that_may_have_resumed_it_is_cut_off(rig, monkeypatch):
+    near, far = await registered(rig, "a", "b")
+    heal = cut_off(rig, far)
+    resumed, abandoned = await begun(near, 5), await begun(near)
+    for heard in (resumed, abandoned):
+        await hang_up(near, heard)
+    far.core.stepping = False
+    await far.run(completion(), last_event_id=resumed.marks[-1][0])
+    await let_deadlines_pass(monkeypatch, near)
+    assert [await outcome(near, heard) for heard in (resumed, abandoned)] == [UNKNOWN] * 2
+    last_known = (await near.look_up(resumed.id)).json()["last_known"]
+    assert (last_known["status"], last_known["usage"]["completion_tokens"]) == ("cancelled", 5)
+    heal()
+    await let_deadlines_pass(monkeypatch, near, far)
+    assert await outcome(near, resumed) == ("completed", True, 20)
+    assert await outcome(near, abandoned) == ("cancelled", True, 0)
+
+
+@pytest.mark.parametrize("loss", ["wiped", "rolled back", "deleted under it", "overflowed"])
+async def test_a_completion_that_is_lost_with_a_disk_leaves_the_outcome_unknown(
+    rig, tmp_path, monkeypatch, loss
+):
+    near, far = await registered(rig, "a", "b")
+    heard = await begun(near, 5)
+    await hang_up(near, heard)
+    heal, disk = cut_off(rig, far), tmp_path / "b"
+    shutil.copytree(disk, tmp_path / "backup")
+    far.core.stepping = False
+    with monkeypatch.context() as full_disk:
+        if loss == "overflowed":
+            full_disk.setattr(spool.Spool, "append", lambda self, record: False)
+            full_disk.setattr(writer, "_MAX_UNSPOOLED", 0)
+        await far.run(completion(), last_event_id=heard.marks[-1][0])
+    far.door.streams.ledger._recent.clear()
+    if loss != "overflowed":
+        shutil.rmtree(disk)
+    heal()
+    if loss in ("wiped", "rolled back"):
+        rig.kill(far)
+        if loss == "rolled back":
+            shutil.copytree(tmp_path / "backup", disk)
+        far = await rig.start("b")
+    await vouched(time.time(), far)
+    assert await outcome(near, heard) == UNKNOWN
+    await let_deadlines_pass(monkeypatch, near, far)
+    assert await outcome(near, heard) == UNKNOWN
+    later = await begun(near, 5)  # The gap casts no doubt on what comes after it.
+    await hang_up(near, later)
+    assert await outcome(far, later) == ("cancelled", False, 5)
+
+
+async def test_a_store_that_lost_its_disks_does_not_pass_for_complete(rig, store, tmp_path, monkeypatch):
+    first, second = await registered(rig, "a", "b")
+    heard = await begun(first, 5)
+    second.core.stepping = False
+    await second.run(completion(), last_event_id=heard.marks[-1][0])
+    await shipped(second)
+    second.door.streams.ledger._recent.clear()
+    await store.kill()
+    shutil.rmtree(tmp_path / "store")
+    await hang_up(first, heard)
+    await store.start()
+    await vouched(time.time(), first, second)
+    await let_deadlines_pass(monkeypatch, first, second)
+    assert await outcome(first, heard) == UNKNOWN
+
+
+async def test_usage_is_that_of_the_furthest_connection_and_waits_for_any_still_open(rig, monkeypatch):
+    first, second = await registered(rig, "a", "b")
+    heard = await begun(first, 11)
+    await hang_up(first, heard)
+    rewound = [await second.open(completion(), last_event_id=heard.marks[0][0]) for _ in range(2)]
+    await rewound[1].response.aclose()
+    await eventually(lambda: len(second.core.jobs) == 1)
+    assert await outcome(first, heard) == ("running", False, 11)
+    await let_deadlines_pass(monkeypatch, first, second)
+    heal = cut_off(
+        rig, second
+    )  # It has vouched for the whole time, but one of its connections has no ending.
+    assert await outcome(first, heard) == UNKNOWN
+    heal()
+    await hang_up(second, rewound[0])
+    await shipped(second)
+    assert await outcome(first, heard) == ("cancelled", True, 11)
+
+
+async def test_a_final_answer_is_the_same_in_every_field_after_later_records_arrive(rig):
+    first, second = await rig.start("a"), await rig.start("b")
+    heard = await first.run(completion())
+    answer = (await first.look_up(heard.id)).json()
+    await second.run(completion(), last_event_id=heard.marks[1][0])
+    await shipped(second)
+    assert answer["final"] and (await second.look_up(heard.id)).json() == answer
+
+
+async def test_a_scheduler_that_was_added_and_has_stopped_in_good_order_is_not_waited_for(rig, monkeypatch):
+    staying, leaving = await registered(rig, "a", "b")
+    heard = await begun(staying, 5)
+    await hang_up(staying, heard)
+    await leaving.door.drain(0)
+    rig.kill(leaving)
+    staying.core.on_members({"a": staying.core.me})
+    await let_deadlines_pass(monkeypatch, staying)
+    assert await outcome(staying, heard) == ("cancelled", True, 5)
+    monkeypatch.setattr(staying.door._reader._census, "_in_fleet", {"never started"})
+    later = await begun(staying, 5)
+    await hang_up(staying, later)
+    assert await outcome(staying, later) == UNKNOWN
+
+
+async def test_a_reply_that_cannot_be_resumed_is_final_as_soon_as_it_fails(rig):
+    owner, other = await registered(rig, "a", "b")
+    rig.kill(other)
+    asking = asyncio.create_task(owner.open(completion(stream=False)))
+    await eventually(lambda: owner.core.jobs)
+    owner.core.end(owner.core.last, Ending.DEADLINE)
+    assert await outcome(owner, await asking) == ("failed", True, 0)
+
+
+async def test_a_scheduler_that_wakes_after_the_deadline_does_not_complete_the_reply(rig):
+    (frozen,) = await registered(rig, "a")
+    heard = await begun(frozen, 11)
+    (pen,) = frozen.door.streams.open
+    frozen.door.streams.open[pen].order.request.deadline_s = 0.0
+    frozen.core.emit(9)
+    assert (await heard.until()).ending == "deadline_exceeded"
+    assert await outcome(frozen, heard) == ("failed", False, 11)
+
+
+async def test_records_that_a_full_disk_refused_reach_it_once_it_has_room(rig, store, monkeypatch):
+    def no_room(*_):
+        raise OSError(28, "No space left on device")
+
+    await store.kill()
+    with monkeypatch.context() as full_disk:
+        full_disk.setattr(spool, "os", SimpleNamespace(**vars(os) | {"open": no_room}))
+        owner = await rig.start("a")
+        heard = await owner.run(completion())
+        metrics = (await rig.http.get(f"{owner.url}/metrics")).text
+    assert 'lanternfall_ledger_unspooled_records{model_name="lanternfall"} 2.0' in metrics
+    assert 'lanternfall_store_writable{model_name="lanternfall"} 0.0' in metrics
+    await eventually(lambda: not owner.door.streams.ledger._unspooled)
+    rig.kill(owner)
+    await store.start()
+    owner = await rig.start("a")
+    assert await outcome(owner, heard) == ("completed", True, 20)
+    await eventually(lambda: owner.door.streams.ledger.store_is_writable)
 
 
 async def test_records_wait_on_disk_through_an_outage_and_a_crash(rig, store, tmp_path):
@@ -292,7 +485,7 @@ async def test_an_outcome_dropped_to_make_room_is_unknown_rather_than_failed(rig
     rig.kill(owner)
     for _ in range(100):
         await archive.Archive(rig.store, FLEET).append(0, os.urandom(1000))
-    let_deadlines_pass(monkeypatch)
+    await let_deadlines_pass(monkeypatch, other)
     assert (await other.look_up(heard.id)).status_code == 404
 
 

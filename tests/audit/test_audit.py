@@ -109,7 +109,7 @@ def test_a_spoiled_outcome_is_named(check, number, changes):
     assert check.__doc__ in broken(record)
 
 
-def test_a_wiped_disk_excuses_only_an_outcome_that_could_not_have_reached_the_store():
+def test_a_wiped_disk_may_leave_an_outcome_unknown_but_never_excuses_a_false_one():
     def judged(faults, **changes):
         record = honest()
         record.faults = faults
@@ -117,11 +117,27 @@ def test_a_wiped_disk_excuses_only_an_outcome_that_could_not_have_reached_the_st
             lookup.body |= changes
         return broken(record)
 
-    wipe, untrue = Fault("wipe scheduler", 30, 33, ["b"]), {outcomes.is_true.__doc__}
-    assert not judged([Fault("kill store", 0, 25, []), wipe], status="failed")
-    assert judged([Fault("kill store", 0, 5, []), wipe], status="failed") == untrue
-    assert judged([Fault("kill store", 0, 25, []), wipe], transport=None) == untrue
-    assert judged([Fault("kill store", 0, 25, []), wipe], final=False) == {outcomes.is_known.__doc__}
+    wipe, unknown = Fault("wipe scheduler", 30, 33, ["b"]), {"status": "unknown", "final": False}
+    before_shipping, after_shipping = ([Fault("kill store", 0, until_s, []), wipe] for until_s in (25, 5))
+    assert judged(before_shipping, status="failed") == {
+        outcomes.is_true.__doc__,
+        outcomes.never_denies.__doc__,
+    }
+    assert outcomes.never_denies.__doc__ in judged(before_shipping, status="cancelled", final=False)
+    assert not judged(before_shipping, **unknown)
+    assert judged(after_shipping, **unknown) == {outcomes.is_known.__doc__}
+    assert judged(before_shipping, transport=None) == {outcomes.is_true.__doc__}
+    assert judged(before_shipping, final=False) == {outcomes.is_known.__doc__}
+
+
+def test_final_usage_below_what_was_delivered_is_named():
+    record = honest()
+    exchange = record.exchanges[0]
+    del exchange.attempts[1]
+    for tokens, is_named in ((2, False), (1, True)):
+        for lookup in exchange.lookups:
+            lookup.body |= {"status": "cancelled", "usage": {"prompt_tokens": 3, "completion_tokens": tokens}}
+        assert bool(list(outcomes.is_true(record, exchange))) == is_named
 
 
 def test_an_excess_a_leak_and_an_idle_blackout_are_named():

@@ -70,6 +70,10 @@ class Lookup:
     def final(self) -> bool:
         return bool(self.body.get("final"))
 
+    @property
+    def unknown(self) -> bool:
+        return self.body.get("status") == "unknown"
+
 
 @dataclass(slots=True)
 class Exchange:

@@ -4,7 +4,7 @@ from typing import TYPE_CHECKING
 
 from msgspec import Struct
 
-from lanternfall.api.ledger.records import Status, latest, unpack
+from lanternfall.api.ledger.records import Status, summarize, unpack
 from lanternfall.api.ledger.writer import Writer
 from lanternfall.api.metrics import Metrics
 from lanternfall.model.messages.links import LinkState
@@ -103,7 +103,7 @@ def _pod(pod: PodView) -> PodGlance:
 
 def _request(packed: bytes) -> RequestGlance:
     records = unpack(packed)
-    first, last = records[0], latest(records) or records[0]
+    first, last = records[0], summarize(records) or records[0]
     return RequestGlance(
         first.id,
         first.at_ms / 1000,

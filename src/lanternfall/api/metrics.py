@@ -38,6 +38,12 @@ _LEVELS = (
     ("waiting", "vllm:num_requests_waiting", "Requests that wait for admission"),
     ("connections", "lanternfall_http_connections", "Open client connections"),
     ("spooled_bytes", "lanternfall_ledger_spooled_bytes", "Records not yet in the store"),
+    (
+        "unspooled_records",
+        "lanternfall_ledger_unspooled_records",
+        "Held in memory, since the disk refused them",
+    ),
+    ("store_writable", "lanternfall_store_writable", "1 while the store confirms this scheduler's writes"),
 )
 _DURATIONS = (
     ("queue_s", "vllm:request_queue_time_seconds", "From arrival to acceptance"),
@@ -70,6 +76,8 @@ class Metrics(Collector):
     waiting: Callable[[], int]
     connections: Callable[[], int]
     spooled_bytes: Callable[[], int]
+    unspooled_records: Callable[[], int]
+    store_writable: Callable[[], bool]
 
     def __init__(self, model: str) -> None:
         self.prompt_tokens = self.cache_hits = self.generation_tokens = self.deliveries = self.resumes = 0

@@ -26,6 +26,7 @@ from lanternfall.api.ids import Notary
 from lanternfall.api.intake import Intake
 from lanternfall.api.keys import BAD_KEY, STRANGERS, Account, Keyring
 from lanternfall.api.ledger.archive import Archive
+from lanternfall.api.ledger.coverage import Census
 from lanternfall.api.ledger.reader import NOT_FOUND, Reader
 from lanternfall.api.ledger.writer import Writer
 from lanternfall.api.metrics import Metrics
@@ -83,12 +84,12 @@ class FrontDoor:
         )
         self._intake = Intake(charter, tokenizer, self._notary, self._clock.now_s, self._window_tokens)
         archive = Archive(connection, fleet)
-        self._writer = Writer(archive, disk / "ledger", self._metrics)
+        self._writer = Writer(scheduler, archive, self._clock, disk / "ledger", self._metrics)
         name, parts = scheduler.port.me.name, (tokenizer, self._notary, self._writer, self._metrics)
         self._witness = Witness(scheduler.port.me, fleet.model, self._metrics, collector_from())
         self.streams = scheduler.door = Streams(scheduler, name, fleet.model, *parts, self._witness)
         self._glance = partial(glance, scheduler, self._metrics, self._writer)
-        self._reader = Reader(scheduler, archive, self.streams, self._clock)
+        self._reader = Reader(scheduler, archive, Census(scheduler, connection), self.streams, self._clock)
         self.listener = Listener(self._route, self._metrics.count_response, quotas)
         self._metrics.connections = lambda: len(self.listener.connections)
         self._duties: list[asyncio.Task[None]] = []
@@ -118,6 +119,7 @@ class FrontDoor:
         while not (self._store.is_up and self._clock.has_heard_most) and time.monotonic() < give_up_s:
             self._clock.ask()
             await asyncio.sleep(0.05)
+        await self._writer.coverage.register()
 
     async def start(self, host: str, port: int, ssl: SSLContext | None = None) -> str:
         """Returns the URL that it serves at."""
@@ -134,6 +136,7 @@ class FrontDoor:
             self._server = await loop.create_server(accept, sock=listening, backlog=_BACKLOG)
         duties = [self._keep_sweeping, self._writer.keep_shipping, self._writer.keep_safe]
         duties += [self._witness.keep_logging, self._witness.keep_exporting, self._clock.keep_asking]
+        duties += [self._writer.coverage.keep_reporting]
         self._duties = [loop.create_task(_for_ever(duty)) for duty in duties]
         return f"{'https' if ssl else 'http'}://{host}:{port}"
 

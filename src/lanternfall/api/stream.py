@@ -8,11 +8,12 @@ way of a backlog of bare ids, four bytes each. So a slow reader holds up no pod,
 import logging
 import time
 from array import array
+from itertools import count as numbers
 from typing import Protocol
 
 from msgspec.structs import replace
 
-from lanternfall.api.errors import BUG, ApiError
+from lanternfall.api.errors import BUG, DEADLINE, ApiError
 from lanternfall.api.http import Connection
 from lanternfall.api.ids import Notary, event_stem
 from lanternfall.api.intake import Order
@@ -29,6 +30,7 @@ from lanternfall.native.events import Pen
 log = logging.getLogger(__name__)
 
 _EVENT_TOKENS = 512  # More than a stop string can span, so its text is all in the last event.
+_connection_numbers = numbers(1)
 
 
 class Owner(Protocol):
@@ -54,7 +56,7 @@ class Stream:
         position, crc, self.end = (mark.position, mark.crc, mark.end) if mark else (0, 0, GOES_ON)
         self.pen = Pen(position, crc, order.request.deadline_s)
         self.leg, self.cached_tokens = (mark.leg + 1, mark.cached_tokens) if mark else (0, None)
-        self._owner = owner
+        self._owner, self._number = owner, next(_connection_numbers)
         self._shape = Shape(order, owner.model)
         self._characters = owner.tokenizer.characters
         self._matcher = StopMatcher(order.stops, self._characters) if order.stops else None
@@ -102,6 +104,10 @@ class Stream:
 
     def take(self, tokens: list[int], end: int) -> None:
         if self.end or self.closed:
+            return
+        if end and time.monotonic() > self.order.request.deadline_s:
+            # This process was frozen. Its client may have been told elsewhere that the request failed.
+            self.fail(DEADLINE)
             return
         if matcher := self._matcher:
             tokens = matcher.release(tokens, last=bool(end))
@@ -158,7 +164,9 @@ class Stream:
             first_token_ms=now_ms - since_first_ms if self.first_token_s else 0,
             reason=reason,
             placement=placement,
+            verdict=event if event in ("failed", "cancelled") and not self.order.streamed else None,
             inherited=self._outline if event == "resumed" else None,
+            connection=self._number,
         )
 
     def _write_backlog(self) -> None:

@@ -59,9 +59,12 @@ def print_story(story: dict[str, Any]) -> None:
     console, usage, steps = _console(), story["usage"], story["timeline"]
     ending = story["finish_reason"] or story["error"]
     console.print(f"{story['id']}: {story['status']}" + (f" ({ending})" if ending else ""), style="bold")
-    cached = usage["prompt_tokens_details"]["cached_tokens"]
-    hit = "cache hit unknown" if cached is None else f"{cached:,} of them cached"
-    console.print(f"{usage['prompt_tokens']:,} tokens in, {hit}; {usage['completion_tokens']:,} out\n")
+    if usage:
+        cached = usage["prompt_tokens_details"]["cached_tokens"]
+        hit = "cache hit unknown" if cached is None else f"{cached:,} of them cached"
+        console.print(f"{usage['prompt_tokens']:,} tokens in, {hit}; {usage['completion_tokens']:,} out\n")
+    else:
+        console.print(f"Records may be missing from {', '.join(story['unaccounted_for']) or 'the store'}\n")
     for step in steps:
         where = [
             f"{words} {step[key]}"

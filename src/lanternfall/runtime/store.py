@@ -12,7 +12,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Seque
 from contextlib import asynccontextmanager, suppress
 from itertools import cycle
 from typing import Any, TypeVar
-from urllib.parse import quote
+from urllib.parse import quote, unquote
 
 import msgspec
 from nats.aio.client import Client
@@ -172,6 +172,16 @@ class Table:
         if reply["error"].get("err_code") in (_NO_MESSAGE, _NO_STREAM):
             return Entry(b"", 0)
         raise StoreAway
+
+    async def keys(self) -> list[str]:
+        query = msgspec.json.encode({"subjects_filter": f"{self.name}.*"})
+        reply = await self.connection.ask(f"$JS.API.STREAM.INFO.{self.name}", query)
+        if reply.get("error", {}).get("err_code") == _NO_STREAM:
+            return []
+        # Any replica answers while there is no leader, and it may be behind.
+        if "error" in reply or not reply.get("cluster", {"leader": "alone"}).get("leader"):
+            raise StoreAway
+        return [unquote(subject.partition(".")[2]) for subject in reply["state"].get("subjects", ())]
 
     async def put(self, key: str, value: bytes, *, revision: int | None = None, keep_s: int = 0) -> int:
         """The new revision, once a majority has the value on disk; or 0 if the key was not at `revision`."""

@@ -42,21 +42,14 @@ class Page:
 
 class Archive:
     def __init__(self, connection: Connection, fleet: Fleet) -> None:
-        self._connection, self._shards = connection, fleet.stores
+        self.connection, self._shards = connection, fleet.stores
         pods = sum(region.pods for region in fleet.regions)
         self._shard_bytes = RETAINED_BYTES_PER_POD * max(pods, 8) // fleet.stores
         self._pages: dict[int, Page] = {}
-        self._trouble_s, self._connections = time.monotonic(), connection.count
 
     @property
     def is_connected(self) -> bool:
-        return self._connection.is_up
-
-    def steady_s(self) -> float:
-        """For how long the store has answered without fail, as far as this node has noticed."""
-        if self._connections != self._connection.count or not self._connection.is_up:
-            self._trouble_s, self._connections = time.monotonic(), self._connection.count
-        return time.monotonic() - self._trouble_s
+        return self.connection.is_up
 
     async def prepare(self) -> None:
         for shard in range(self._shards):
@@ -64,8 +57,8 @@ class Archive:
 
     async def append(self, page: int, packed: bytes) -> int:
         """The message's sequence number, once a majority has it on disk."""
-        with self._watch():
-            reply = await self._connection.ask(self._subject(page), zlib.compress(packed, 1))
+        with self._errors_as_away():
+            reply = await self.connection.ask(self._subject(page), zlib.compress(packed, 1))
             if error := reply.get("error"):
                 if error.get("err_code") == _NO_STREAM:
                     await self._create(page)
@@ -81,7 +74,7 @@ class Archive:
         page = self._pages[number] = self._pages.pop(number, Page())
         page.read_s = time.monotonic()
         self._forget_pages(unread_since_s=page.read_s - CACHED_S)
-        with self._watch():
+        with self._errors_as_away():
             through = through or await self._last_sequence(number)
             async with page.reading:
                 while page.through < through:
@@ -93,7 +86,7 @@ class Archive:
 
     async def may_have_discarded(self, page: int, since_s: float) -> bool:
         """Whether records written after that wall time might have been dropped to make room."""
-        with self._watch():
+        with self._errors_as_away():
             reply = await self._api("INFO", page, {})
             if "error" in reply:
                 raise StoreAway
@@ -117,7 +110,6 @@ class Archive:
         if reply["error"].get("err_code") == _NO_MESSAGE:
             return 0
         if reply["error"].get("err_code") == _NO_STREAM and may_create:
-            self._trouble_s = time.monotonic()  # No spool can have reached it yet.
             with suppress(StoreAway):  # Another may have been quicker.
                 await self._create(page)
             return await self._last_sequence(page, may_create=False)
@@ -126,7 +118,7 @@ class Archive:
     async def _read_on(self, number: int, page: Page) -> None:
         query = {"seq": page.through + 1, "next_by_subj": self._subject(number), "batch": _READ_MESSAGES}
         subject = f"$JS.API.DIRECT.GET.{self._stream(number)}"
-        async with self._connection.ask_for_batch(subject, query, within_s=1) as next_reply:
+        async with self.connection.ask_for_batch(subject, query, within_s=1) as next_reply:
             while True:
                 message = await next_reply()
                 headers = message.headers or {}
@@ -156,14 +148,13 @@ class Archive:
 
     async def _api(self, call: str, page: int, body: dict[str, Any]) -> dict[str, Any]:
         subject = f"$JS.API.STREAM.{call}.{self._stream(page)}"
-        return await self._connection.ask(subject, msgspec.json.encode(body))
+        return await self.connection.ask(subject, msgspec.json.encode(body))
 
     @contextmanager
-    def _watch(self) -> Iterator[None]:
+    def _errors_as_away(self) -> Iterator[None]:
         try:
             yield
-        except (StoreAway, NatsError, OSError):
-            self._trouble_s = time.monotonic()
+        except (NatsError, OSError):
             raise StoreAway from None
 
     def _stream(self, page: int) -> str:

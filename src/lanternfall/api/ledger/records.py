@@ -1,8 +1,8 @@
 """What is written down about a request, and what it adds up to.
 
 Records may be stored twice, late, or out of order, and a resumed request has them from several schedulers.
-Only two are final: `completed`, and the `verdict` that a reader writes for a request that can no longer
-complete. Whichever the store took first is the outcome.
+Two endings are decisive by themselves: a completion, and any ending of a request that cannot be resumed. Any other
+outcome is a `verdict`, which a reader writes once it is sure that it has every record.
 """
 
 import struct
@@ -18,6 +18,7 @@ from lanternfall.model.request import Placement
 
 Event = Literal["accepted", "resumed", "moved", "progress", "completed", "failed", "cancelled", "verdict"]
 Status = Literal["running", "completed", "failed", "cancelled"]
+ENDINGS = ("completed", "failed", "cancelled")
 
 
 class Outline(Struct, frozen=True, array_like=True, gc=False):
@@ -42,8 +43,9 @@ class Record(Struct, frozen=True, array_like=True, gc=False):
     first_token_ms: int = 0
     reason: str = ""
     placement: Placement | None = None
-    verdict: Status | None = None
+    verdict: Status | None = None  # Also on an ending that no resume can follow.
     inherited: Outline | None = None  # Of a resume: the plan that its event id told of.
+    connection: int = 0  # Unique in its scheduler. Two resumes from one event have the same leg.
 
     @property
     def status(self) -> Status:
@@ -53,21 +55,55 @@ class Record(Struct, frozen=True, array_like=True, gc=False):
         return self.verdict or "running"
 
 
-def final(stored: list[Record]) -> Record | None:
-    return next((record for record in stored if record.event in ("completed", "verdict")), None)
+def decisive(records: list[Record]) -> Record | None:
+    return next((record for record in records if record.event == "completed" or record.verdict), None)
 
 
-def latest(records: list[Record]) -> Record | None:
-    """The best account so far. No clock is compared with another's unless two legs have the same number."""
-    if completed := next((record for record in records if record.event == "completed"), None):
-        return completed
-    return max(records, key=lambda r: (r.leg, r.at_ms, r.status != "running"), default=None)
+def final_prefix(stored: list[Record]) -> list[Record]:
+    """The records that a final answer is made from, or none if there are not yet enough. Later ones never count.
+
+    A resume's completion may be stored before the acceptance, which has the plan. It then waits for that, or for
+    a reader that has looked for it.
+    """
+    is_decided = is_accepted = False
+    for count, record in enumerate(stored, 1):
+        is_decided |= decisive([record]) is not None
+        is_accepted |= record.event == "accepted"
+        if record.event == "verdict" or (is_decided and is_accepted):
+            return stored[:count]
+    return []
 
 
-def verdict_on(last: Record) -> Record:
-    if last.status == "running":
-        return replace(last, event="verdict", verdict="failed", reason="scheduler_lost", placement=None)
-    return replace(last, event="verdict", verdict=last.status)
+def all_have_ended(records: list[Record]) -> bool:
+    """Whether the first connection, and every other that these records mention, has its ending among them."""
+    endings = [record for record in records if record.event in ENDINGS]
+    ended = {(record.scheduler, record.connection) for record in endings}
+    has_first = any(record.leg == 0 for record in endings)
+    return has_first and all((record.scheduler, record.connection) in ended for record in records)
+
+
+def summarize(records: list[Record]) -> Record | None:
+    """What the records add up to, if none is missing.
+
+    An open connection outranks an ending, and an error that was sent outranks a disconnect. The usage is that of
+    the connection that got furthest, which after a resume from an earlier event need not be the last.
+    """
+    if not records:
+        return None
+    if outcome := decisive(records):
+        return outcome
+    ended = {(r.scheduler, r.connection) for r in records if r.event in ENDINGS}
+
+    def rank(record: Record) -> tuple[bool, bool, bool, int, int]:
+        is_open = (record.scheduler, record.connection) not in ended
+        return is_open, record.event == "failed", record.event in ENDINGS, record.leg, record.at_ms
+
+    furthest = max(record.completion_tokens for record in records)
+    return replace(max(records, key=rank), completion_tokens=furthest)
+
+
+def verdict_on(outcome: Record) -> Record:
+    return replace(outcome, event="verdict", verdict=outcome.status, placement=None)
 
 
 # Records lie end to end, on disk and on the wire, each behind its length, checksum and page.
@@ -109,7 +145,7 @@ def find(packed: bytes | bytearray, request_id: str) -> list[Record]:
 _SHOWN_OF_A_PLAN = ("source_pod", "prefill_pod", "decode_pod", "moved_tokens")
 
 
-def timeline(records: list[Record], outcome: Record) -> list[dict[str, Any]]:
+def timeline(records: list[Record]) -> list[dict[str, Any]]:
     def step(event: str, at_ms: int, record: Record) -> dict[str, Any]:
         plan = record.placement
         pod = {name: getattr(plan, name) for name in _SHOWN_OF_A_PLAN} if plan else {}
@@ -124,6 +160,4 @@ def timeline(records: list[Record], outcome: Record) -> list[dict[str, Any]]:
             (r.leg, r.at_ms) <= (first.leg, first.first_token_ms) and not r.first_token_ms for r in shown
         )
         steps.insert(before, step("first_token", first.first_token_ms, replace(first, placement=None)))
-    if outcome.reason == "scheduler_lost":
-        steps.append(step("failed", outcome.at_ms, outcome))
     return steps

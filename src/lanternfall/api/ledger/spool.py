@@ -26,37 +26,40 @@ class Segment:
 
 class Spool:
     def __init__(self, folder: Path) -> None:
-        folder.mkdir(parents=True, exist_ok=True)
         left_over = sorted(folder.glob("*.records"))
         self.closed = deque(Segment(path, path.stat().st_size) for path in left_over)  # Oldest first.
         self.size_bytes = sum(segment.size_bytes for segment in self.closed)
         self._folder = folder
         self._number = int(left_over[-1].stem) if left_over else 0
         self._lock = asyncio.Lock()
-        self._torn = False
         self.current, self._descriptor = self._create()
+        self.is_torn = self._descriptor < 0  # The current file takes no more.
 
     def append(self, record: bytes) -> bool:
         """False if the disk, or the spool, is full."""
-        if self._torn or self.size_bytes > MAX_SPOOL_BYTES:
+        if self.is_torn or self.size_bytes > MAX_SPOOL_BYTES:
             return False
         try:
-            self._torn = os.write(self._descriptor, record) < len(record)
+            self.is_torn = os.write(self._descriptor, record) < len(record)
         except OSError:
-            self._torn = True
-        if not self._torn:  # Otherwise nothing after it could be read, so this file takes no more.
+            self.is_torn = True
+        if not self.is_torn:  # Otherwise nothing after it could be read, so this file takes no more.
             self.current.size_bytes += len(record)
             self.size_bytes += len(record)
-        return not self._torn
+        return not self.is_torn
 
     async def roll(self) -> None:
-        """Closes the current file, if anything has been written to it."""
+        """Closes the current file, if anything has been written to it or it takes no more."""
         async with self._lock:
-            if self.current.size_bytes or self._torn:
+            if self.current.size_bytes or self.is_torn:
                 fresh = await asyncio.to_thread(self._create)
-                os.close(self._descriptor)
-                self.closed.append(self.current)
-                (self.current, self._descriptor), self._torn = fresh, False
+                self.close()
+                full, (self.current, self._descriptor) = self.current, fresh
+                self.is_torn = self._descriptor < 0
+                if full.size_bytes:
+                    self.closed.append(full)
+                else:
+                    await asyncio.to_thread(full.path.unlink, missing_ok=True)
 
     async def sync(self) -> None:
         """On return, all that was appended before the call would survive a power cut."""
@@ -77,12 +80,17 @@ class Spool:
     def close(self) -> None:
         if self._descriptor >= 0:
             os.close(self._descriptor)
-        self._torn, self._descriptor = True, -1
+        self.is_torn, self._descriptor = True, -1
 
     def _create(self) -> tuple[Segment, int]:
+        """The descriptor is -1 if the disk has no room, so that the last file can be shipped all the same."""
         self._number += 1
         path = self._folder / f"{self._number:012}.records"
-        return Segment(path), os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
+        try:
+            self._folder.mkdir(parents=True, exist_ok=True)
+            return Segment(path), os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
+        except OSError:
+            return Segment(path), -1
 
 
 def read(segment: Segment) -> bytes:

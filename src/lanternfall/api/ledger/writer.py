@@ -6,17 +6,21 @@ The spool is synced only while shipping is behind: otherwise the store's disks a
 
 import asyncio
 import logging
+import math
 import os
 import time
 from collections import OrderedDict
 from contextlib import suppress
-from itertools import islice
+from itertools import islice, takewhile
 from pathlib import Path
 
+from lanternfall.api.clock import FleetClock
 from lanternfall.api.ledger import spool
 from lanternfall.api.ledger.archive import Archive
+from lanternfall.api.ledger.coverage import WRITABLE_FOR_S, Reporter
 from lanternfall.api.ledger.records import Record, pack, split, unpack
 from lanternfall.api.metrics import Metrics
+from lanternfall.model.node import Node
 from lanternfall.runtime.rest import rest
 from lanternfall.runtime.store import StoreAway
 
@@ -29,7 +33,7 @@ KEPT_REQUESTS = 100  # However old, for the dashboard's list.
 RECENT_S = 90.0  # Once the store has them, records are kept only in case it is about to go away.
 _MESSAGE_RECORDS = 1000
 _SEGMENT_BYTES = 1024 * 1024
-_MAX_UNSPOOLED = 20_000
+_MAX_UNSPOOLED = 100_000  # A minute's worth at full load.
 _NOTHING = (0.0, b"")
 
 
@@ -52,16 +56,28 @@ class Pages:
 
 
 class Writer:
-    def __init__(self, archive: Archive, folder: Path, metrics: Metrics) -> None:
+    def __init__(
+        self, node: Node, archive: Archive, clock: FleetClock, folder: Path, metrics: Metrics
+    ) -> None:
         self.spool = spool.Spool(folder)
         self._recent: OrderedDict[str, tuple[float, bytes]] = OrderedDict()  # By when last written.
         self._archive, self._metrics = archive, metrics
         self._unspooled: list[bytes] = []  # What a full disk would not take.
-        self._caught_up_s = time.monotonic()
+        self._caught_up_s = time.monotonic()  # The store has all that this process wrote before then.
+        self._failing_since_s = math.inf  # Of shipping.
+        self._forgotten_s = 0.0  # When the newest record that `_recent` had no room for was written.
+        self.coverage = Reporter(node, archive.connection, clock, lambda: self._caught_up_s)
+        metrics.store_writable = lambda: self.store_is_writable
+        metrics.unspooled_records = lambda: len(self._unspooled)
         metrics.spooled_bytes = lambda: self.spool.size_bytes
         for segment in list(self.spool.closed)[-32:]:
             for record in unpack(spool.read(segment)):
                 self._remember(record.id, pack(record))
+
+    @property
+    def store_is_writable(self) -> bool:
+        """Coverage is written even when there is nothing to ship, but to another stream than the records."""
+        return self.coverage.is_reporting and time.monotonic() < self._failing_since_s + WRITABLE_FOR_S
 
     def write(self, record: Record) -> None:
         packed = pack(record)
@@ -71,10 +87,15 @@ class Writer:
                 self._unspooled.append(packed)
             else:
                 self._metrics.dropped_records += 1
+                self.coverage.note_loss(since_s=time.monotonic())
 
     def recall(self, request_id: str) -> bytes:
         """A recent request's records, for readers who ask before the store knows."""
         return self._recent.get(request_id, _NOTHING)[1]
+
+    def recalls_all_unstored(self, from_ms: int, until_ms: int) -> bool:
+        """Whether each record written between those times is in the store, or can be recalled."""
+        return self._forgotten_s < self._caught_up_s and not self.coverage.may_have_lost(from_ms, until_ms)
 
     def newest(self, requests: int) -> list[bytes]:
         return [packed for _, packed in islice(reversed(self._recent.values()), requests)]
@@ -87,8 +108,11 @@ class Writer:
                     await self._archive.prepare()
                     prepared = True
                 await self._ship()
+                self._failing_since_s = math.inf
             except StoreAway:
-                pass
+                self._failing_since_s = min(self._failing_since_s, time.monotonic())
+                with suppress(OSError):
+                    await self._spool_again()
             except OSError as error:
                 log.error("the ledger's spool cannot be used: %s", error)
             await rest(SHIP_S)
@@ -96,7 +120,6 @@ class Writer:
     async def keep_safe(self) -> None:
         while True:
             await asyncio.sleep(SHIP_S)
-            self._archive.steady_s()  # So that it notices an outage even while there is nothing to ship.
             if time.monotonic() - self._caught_up_s > 1.5 * SHIP_S:
                 with suppress(OSError):  # Shipping reports it.
                     if self.spool.current.size_bytes > _SEGMENT_BYTES:
@@ -105,7 +128,9 @@ class Writer:
 
     async def close(self, within_s: float) -> None:
         with suppress(StoreAway, OSError):  # A timeout is one of those.
-            await asyncio.wait_for(self._ship(), within_s)
+            async with asyncio.timeout(within_s):
+                await self._ship()
+                await self.coverage.report_stop()
         with suppress(OSError):
             await self.spool.sync()
         self.spool.close()
@@ -124,11 +149,22 @@ class Writer:
         ):
             self._recent.popitem(last=False)
 
+    async def _spool_again(self) -> None:
+        """Moves records out of memory, if the disk has room again while the store is still away."""
+        if self.spool.is_torn:
+            await self.spool.roll()
+        spooled = sum(1 for _ in takewhile(self.spool.append, self._unspooled))
+        del self._unspooled[:spooled]
+
     async def _ship_closed(self) -> None:
         while self.spool.closed:
             if not self._archive.is_connected:  # Spares reading the file twice a second for a whole outage.
                 raise StoreAway
-            await self._publish(await asyncio.to_thread(spool.read, self.spool.closed[0]))
+            segment = self.spool.closed[0]
+            packed = await asyncio.to_thread(spool.read, segment)
+            if len(packed) < segment.size_bytes:  # The disk was wiped or replaced under this process.
+                self.coverage.note_loss(since_s=self._caught_up_s)
+            await self._publish(packed)
             await self.spool.drop_oldest()
 
     async def _publish(self, packed: bytes) -> None:
@@ -147,4 +183,4 @@ class Writer:
     def _remember(self, request_id: str, packed: bytes) -> None:
         self._recent[request_id] = time.monotonic(), self._recent.pop(request_id, _NOTHING)[1] + packed
         if len(self._recent) > RECENT_REQUESTS:
-            self._recent.popitem(last=False)
+            _, (self._forgotten_s, _) = self._recent.popitem(last=False)

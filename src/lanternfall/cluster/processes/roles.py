@@ -75,14 +75,22 @@ async def _run(setup: Setup, spec: Spec, line: Line) -> None:
         return
     station = Station(setup.site(spec), setup.charter)
     REGISTRY.register(StationMetrics(station))
-    seating: asyncio.Future[Any] = asyncio.ensure_future(station.take_seat())
-    await asyncio.wait([seating, stopping], return_when=asyncio.FIRST_COMPLETED)
-    if stopping.done():
+    if not await _unless_stopped(station.take_seat(), stopping):
         return
-    seating.result()
     run = _run_scheduler if spec.role == "scheduler" else _run_behind_admin_door
     await run(setup, station, line, stopping)
     log.info("stopped")
+
+
+async def _unless_stopped(step: Coroutine[None, None, None], stopping: Stopping) -> bool:
+    """Runs a step that may wait long for the store. False if the node was told to stop first."""
+    running: asyncio.Future[Any] = asyncio.ensure_future(step)
+    await asyncio.wait([running, stopping], return_when=asyncio.FIRST_COMPLETED)
+    if stopping.done():
+        running.cancel()
+        return False
+    running.result()
+    return True
 
 
 async def _run_scheduler(setup: Setup, station: Station, line: Line, stopping: Stopping) -> None:
@@ -92,7 +100,8 @@ async def _run_scheduler(setup: Setup, station: Station, line: Line, stopping: S
     scheduler.inflow.table_rows = ROWS_AT_ONCE
     door = FrontDoor(scheduler, station.connection, site.disk)
     async with station.running(scheduler):
-        await door.get_in_touch()
+        if not await _unless_stopped(door.get_in_touch(), stopping):
+            return
         await door.start(site.bind_host, site.http_port, site.tls.for_http if site.tls else None)
         quieten_collector()
         async with _meanwhile(_report_ready(station, line)):

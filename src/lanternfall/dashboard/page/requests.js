@@ -2,7 +2,7 @@
 
 import { count, dollars, draw, duration, html, percent, whole } from "./draw.js";
 
-const TONES = { completed: "good", failed: "bad", cancelled: "dim", moved: "warn", resumed: "warn" };
+const TONES = { completed: "good", failed: "bad", cancelled: "dim", unknown: "warn", moved: "warn", resumed: "warn" };
 
 export function drawRequests({ requests, unlocked }, picked) {
   const row = (request) => html`<tr data-request="${request.id}" class="${request.id === picked && "picked"}">
@@ -19,14 +19,16 @@ export function drawRequests({ requests, unlocked }, picked) {
 
 export const drawNoRequest = (why) => draw("request", html`<p class="empty">${why}</p>`);
 
-export function drawRequest({ status, error, usage, plan, earlier_plans, timeline }) {
-  const cached = usage.prompt_tokens_details.cached_tokens;
+export function drawRequest({ status, error, usage, unaccounted_for, plan, earlier_plans, timeline }) {
+  const cached = usage?.prompt_tokens_details.cached_tokens ?? null;
   const step = (event) => html`<li><time>${duration(Math.max(event.at - timeline[0].at, 0))}</time>
     <p class="${TONES[event.event]}"><b>${event.event.replace("_", " ")}</b> <span>${detail(event)}</span></p>`;
+  const used = usage
+    ? `${count(usage.prompt_tokens, "token")} in, ${cached === null ? "cache hit unknown" : `${whole(cached)} cached`} · ${whole(usage.completion_tokens)} out`
+    : `Records may be missing from ${unaccounted_for.join(", ") || "the store"}`;
   draw("request", html`
     <p><span class="pill ${TONES[status]}">${status}${error && `: ${error}`}</span>
-      <span class="dim">${count(usage.prompt_tokens, "token")} in, ${cached === null ? "cache hit unknown" : `${whole(cached)} cached`} ·
-      ${whole(usage.completion_tokens)} out</span></p>
+      <span class="dim">${used}</span></p>
     <h3>Timeline</h3><ol class="timeline">${timeline.map(step)}</ol>${plan && [...earlier_plans, plan].map(choice)}`);
 }
 

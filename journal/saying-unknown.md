@@ -1,0 +1,35 @@
+# Saying `unknown`: a verdict needs every scheduler's word
+
+**Problem.** The first reader 20 s after a deadline took silence for failure, and wrote that down for good. A test from outside cut a region off
+for 50 s, and 25 of 25 completed requests became `failed` and final. Usage was the last connection's, so a resume from an earlier event, or a frozen
+scheduler that woke with an old resume in its socket, turned 398 tokens into 20. We had known that a wiped disk did the first, and had
+written it down as a limit and taught the audit to excuse it.
+
+**The wrong guess** was that the request's own scheduler is the one to wait for. A resume goes to any scheduler, which tells nobody. So
+"it did not complete" is a claim about all of them, including those that membership has dropped.
+
+## Options
+
+Only the last was built, so the others were rejected by argument.
+
+| Option | Why not |
+|---|---|
+| Wait longer | Any wait is too short for some partition |
+| Write each resume to the store before serving it | Puts the store on the serving path, and resumes matter most when things are broken |
+| Never call `failed` or `cancelled` final | Safe and simple, but a calm cluster could then never settle a bill for a hang-up |
+| Ask every member, and finalize if all answer | A region that has been cut off for 15 s has no members. A wiped scheduler answers, wrongly |
+| **Each scheduler keeps an entry in the store: shipped through this time, but for these gaps** | |
+
+It costs each scheduler one read and one write every 2 s, and each request a connection number in its records. That write also
+tells an operator whether the store can take one.
+
+## What it costs in answers
+
+Every restart is a gap, even with the disk intact. So hang-ups and failures whose lifetime (600 s by default) spans any scheduler's restart stay
+`unknown`, with what is known under `last_known`. We looked for a sound way to trust the disk. A boot id misses a volume that was rolled back, a marker
+on the disk is rolled back with it, and a counter in shared memory does not outlive a container. And a killed scheduler never wrote down how far its open
+streams had got, so their usage is unknown anyway. A witness outside the disk would narrow this, and is the next thing to try.
+
+A failure used to be final at once if every scheduler answered. That raced with a resume that arrived between two of the answers, so it now waits for the deadline.
+
+A final answer's `plan` and `timeline` used to grow as late records came. It is now made from a fixed beginning of the page, so a plan that was cut off at that moment stays `null`.
