@@ -3,7 +3,9 @@
     client = lanternfall.client.connect(["http://10.0.0.1:8000", "http://10.0.0.2:8000"], api_key)
 
 The SDK is handed only whole events, and only up to one with an id, so it cannot tell where one connection
-ended and the next began. `Journey` decides everything; the two transports only wait in their own ways.
+ended and the next began. `Journey` decides everything, by the rules in `failover`; the two transports only wait in
+their own ways. A request has one deadline, however many schedulers and SDK retries it takes, and the SDK raises
+when that passes even if no scheduler is left to say so.
 
 Any exception from the layers below counts as a broken connection. They promise `TransportError`, but a peer that
 dies at the wrong moment gets others through: under uvloop, an `AttributeError` if it is just after connecting.
@@ -11,99 +13,136 @@ dies at the wrong moment gets others through: under uvloop, an `AttributeError` 
 
 import asyncio
 import json
+import math
 import random
-import time
-from collections.abc import AsyncIterator, Iterator, Sequence
+import socket
+import threading
+from collections.abc import AsyncIterator, Callable, Iterator, Mapping, Sequence
+from concurrent import futures
 from contextlib import suppress
+from contextvars import ContextVar
 from dataclasses import dataclass
+from time import monotonic, sleep
 from typing import Any
 
 import httpx2
 from openai import AsyncOpenAI, OpenAI
 
+from lanternfall.failover import (
+    DEFAULT_DEADLINE_S,
+    PROBE_TIMEOUT_S,
+    Endpoint,
+    Endpoints,
+    Patience,
+    ProbeT,
+    Search,
+    last_try_s,
+)
+
 __all__ = ["AsyncResumingTransport", "Patience", "ResumingTransport", "connect", "connect_async"]
 
+Urls = Sequence[str] | Mapping[str, Sequence[str]]
+
 _LIMITS = httpx2.Limits(max_connections=None, max_keepalive_connections=100)
-
-
-@dataclass(frozen=True)
-class Patience:
-    silence_s: float = 1.5  # A live scheduler says something every second.
-    admission_s: float = 15.0  # For the 200 of a new stream.
-    outage_s: float = 60.0  # For any scheduler to take a broken stream back.
-
-
-class Schedulers:
-    """Every request starts at the scheduler that last worked."""
-
-    def __init__(self, urls: Sequence[str]) -> None:
-        if isinstance(urls, str) or not urls:
-            raise ValueError("give a list of one or more scheduler URLs, nearest first")
-        self.urls = [httpx2.URL(url) for url in urls]
-        self.preferred = 0
+_MAX_SDK_BACKOFF_S = 8.0
+_DEADLINE = {"message": "The reply did not finish within `X-Deadline-Ms`.", "code": "deadline_exceeded"}
+# The SDK builds a new request for each of its own retries, in the same thread or task as the first.
+_call_began_s: ContextVar[float] = ContextVar("call_began_s")
 
 
 class Journey:
     """One request, across however many connections it takes."""
 
-    def __init__(self, request: httpx2.Request, schedulers: Schedulers, patience: Patience) -> None:
+    def __init__(self, request: httpx2.Request, endpoints: Endpoints, patience: Patience) -> None:
         self.over = False
         self.streamed = _asks_for_stream(request)
-        self._request, self._schedulers, self._patience = request, schedulers, patience
-        self._at = schedulers.preferred
-        self._failures, self._failing_since_s = 0, 0.0
+        self.endpoint = endpoints.choose()  # If there is none, the transport must probe for one.
+        self.silence_s = patience.between_bytes_s(None)
+        self._request, self._endpoints, self._patience = request, endpoints, patience
+        self._allowed_s = _allowed_s(request)
+        self._deadline_s = _first_sent_s(request) + self._allowed_s
+        self._failures = self._timeouts = 0
+        self._failing_since_s = 0.0
         self._begun = False
         self._event_id = self._partial = self._unconfirmed = b""
         self._timeout: dict[str, float | None] = {}
 
-    def next_request(self) -> httpx2.Request:
-        first, url, patience = self._request, self._schedulers.urls[self._at], self._patience
+    @property
+    def left_s(self) -> float:
+        return self._deadline_s - monotonic()
+
+    @property
+    def last_try_s(self) -> float:
+        return last_try_s(self._deadline_s, self._allowed_s, accepted=self._begun)
+
+    def search(self, probe: Callable[[Endpoint], ProbeT]) -> Search[ProbeT]:
+        return Search(self._endpoints, self._patience, probe, self.last_try_s)
+
+    def next_request(self, endpoint: Endpoint) -> httpx2.Request:
+        first, url, left_s = self._request, httpx2.URL(endpoint.url), max(self.left_s, 0.001)
         self._partial = self._unconfirmed = b""
         headers = first.headers.copy()
         del headers["host"]
-        self._timeout = {**first.extensions.get("timeout", {}), "connect": patience.silence_s}
+        wait_s = self._patience.first_byte_s(self._timeouts, left_s)
+        limits = {**first.extensions.get("timeout", {}), "connect": max(wait_s, self.silence_s)}
         if self.streamed:
-            wait_s = patience.silence_s if self._event_id else patience.admission_s
-            self._timeout |= {"read": wait_s, "write": wait_s}
+            limits |= {"connect": wait_s, "read": wait_s, "write": wait_s}
+            headers["Connection"] = "keep-alive, heartbeat"
+        if left_s < math.inf:
+            limits |= {step: min(limits.get(step) or left_s, left_s) for step in ("connect", "read", "write")}
+            headers["X-Deadline-Ms"] = str(math.ceil(left_s * 1000))
         if self._event_id:
             headers["Last-Event-ID"] = self._event_id.decode()
+        self._timeout = limits
         return httpx2.Request(
             first.method,
             first.url.copy_with(scheme=url.scheme, netloc=url.netloc),
             headers=headers,
             content=first.content,
-            extensions={**first.extensions, "timeout": self._timeout},
+            extensions={**first.extensions, "timeout": limits},
         )
 
     def takes(self, response: httpx2.Response) -> bool:
         """Whether this is the answer, or another scheduler should be asked."""
-        if self._begun and (response.status_code in (408, 429) or response.status_code >= 500):
+        status = response.status_code
+        if self._begun and (status in (408, 429) or status >= 500):
             return False
-        if response.status_code == 503 and self._failures + 1 < len(self._schedulers.urls):
+        if status == 503 and self._failures + 1 < len(self._endpoints.all):
             return False
-        self._schedulers.preferred = self._at
-        if self.streamed and response.status_code == 200:
+        if status >= 400 and self.left_s < _MAX_SDK_BACKOFF_S:
+            retry_after_s = _seconds(response.headers.get("retry-after-ms")) or _MAX_SDK_BACKOFF_S
+            if monotonic() + retry_after_s >= self.last_try_s:  # The SDK would sleep through the deadline.
+                response.headers["X-Should-Retry"] = "false"
+        if self.streamed and status == 200:
             self._begun = True
-            self._timeout["read"] = self._patience.silence_s  # Looked up again when the body is first read.
+            self.silence_s = self._patience.between_bytes_s(_seconds(response.headers.get("x-heartbeat-ms")))
+            self._timeout["read"] = self.silence_s  # Looked up again when the body is first read.
         return True
 
     def move_on(self, error: Exception | None = None) -> float:
-        """Chooses the next scheduler, and says how long to wait first. Raises if it is time to give up."""
-        count, now_s = len(self._schedulers.urls), time.monotonic()
+        """Leaves the scheduler, and says how long to wait before trying again. Raises if it is time to give up."""
+        count, now_s = len(self._endpoints.all), monotonic()
         if not self._failures:
             self._failing_since_s = now_s
-        self._failures += 1
-        self._at = self._schedulers.preferred = (self._at + 1) % count
-        # A request that has not begun gets one round: the SDK has its own retries.
-        if (
-            now_s - self._failing_since_s > self._patience.outage_s
-            if self._begun
-            else self._failures >= count
-        ):
+        # A search that found nobody has tried them all.
+        self._failures += 1 if self.endpoint else count - self._failures % count
+        self._timeouts += isinstance(error, httpx2.TimeoutException)
+        if self.endpoint and self.left_s > 0:
+            self.endpoint.eject(now_s)
+        self.endpoint = None
+        if self._begun:
+            gives_up = now_s - self._failing_since_s > self._patience.outage_s
+        elif self.streamed and isinstance(error, httpx2.TimeoutException):
+            gives_up = now_s - self._failing_since_s > self._patience.outage_s / 4
+        else:  # It gets one round, since the SDK has its own retries, unless those could outlast the deadline.
+            gives_up = self._failures >= count and self.left_s > _MAX_SDK_BACKOFF_S
+        if gives_up:
             if isinstance(error, httpx2.TransportError):
                 raise error
             raise httpx2.ReadError("no scheduler would take the request") from error
-        return 0.0 if self._failures % count else random.uniform(0.1, 0.5)
+        if self._failures % count or self._failures == 1:
+            return 0.0
+        return max(min(random.uniform(0.1, 0.5), self.left_s / 8), 0.0)
 
     def sift(self, data: bytes) -> bytes:
         """What can be passed on, of all that has arrived. An ending is passed on whole or not at all."""
@@ -127,59 +166,91 @@ class ResumingTransport(httpx2.BaseTransport):
     """For `OpenAI(http_client=httpx2.Client(transport=...))`. `inner` is where TLS settings go."""
 
     def __init__(
-        self, urls: Sequence[str], patience: Patience | None = None, inner: httpx2.BaseTransport | None = None
+        self, urls: Urls, patience: Patience | None = None, inner: httpx2.BaseTransport | None = None
     ) -> None:
-        self._schedulers, self._patience = Schedulers(urls), patience or Patience()
+        self._endpoints, self._patience = Endpoints.of(urls, random.Random()), patience or Patience()
         self._inner = inner or httpx2.HTTPTransport(limits=_LIMITS)
+        self._threads = futures.ThreadPoolExecutor(len(self._endpoints.all), "lanternfall-probe")
+        self._probes: dict[Endpoint, futures.Future[bool]] = {}  # Requests that fail together share them.
 
     def handle_request(self, request: httpx2.Request) -> httpx2.Response:
         request.read()
-        journey = Journey(request, self._schedulers, self._patience)
+        for endpoint in self._endpoints.due_for_probe(monotonic()):
+            self._probe(endpoint)
+        journey = Journey(request, self._endpoints, self._patience)
         response = self.reach(journey)
         if not journey.streamed or response.status_code != 200:
             return response
         return httpx2.Response(200, headers=response.headers, stream=_Events(self, journey, response))
 
     def reach(self, journey: Journey) -> httpx2.Response:
-        while True:
+        while monotonic() < journey.last_try_s:
+            endpoint = journey.endpoint = journey.endpoint or self._search(journey)
+            if endpoint is None:
+                sleep(journey.move_on())
+                continue
             try:
-                response = self._inner.handle_request(journey.next_request())
+                response = self._inner.handle_request(journey.next_request(endpoint))
             except Exception as error:
-                time.sleep(journey.move_on(error))
+                sleep(journey.move_on(error))
                 continue
             if journey.takes(response):
                 return response
             _close(response)
-            time.sleep(journey.move_on())
+            sleep(journey.move_on())
+        return _out_of_time()
 
     def close(self) -> None:
+        self._threads.shutdown(wait=False, cancel_futures=True)
         self._inner.close()
+
+    def _search(self, journey: Journey) -> Endpoint | None:
+        search = journey.search(self._probe)
+        while (wait_s := search.advance(monotonic())) is not None:
+            futures.wait(search.pending, wait_s, futures.FIRST_COMPLETED)
+        return search.found
+
+    def _probe(self, endpoint: Endpoint) -> futures.Future[bool]:
+        def ask() -> bool:
+            with suppress(Exception):
+                response = self._inner.handle_request(_probe_request(endpoint))
+                response.read()
+                return endpoint.note_probe(monotonic(), is_healthy=response.status_code == 200)
+            return False
+
+        if endpoint not in self._probes or self._probes[endpoint].done():
+            self._probes[endpoint] = self._threads.submit(ask)
+        return self._probes[endpoint]
 
 
 class AsyncResumingTransport(httpx2.AsyncBaseTransport):
     """For `AsyncOpenAI(http_client=httpx2.AsyncClient(transport=...))`."""
 
     def __init__(
-        self,
-        urls: Sequence[str],
-        patience: Patience | None = None,
-        inner: httpx2.AsyncBaseTransport | None = None,
+        self, urls: Urls, patience: Patience | None = None, inner: httpx2.AsyncBaseTransport | None = None
     ) -> None:
-        self._schedulers, self._patience = Schedulers(urls), patience or Patience()
+        self._endpoints, self._patience = Endpoints.of(urls, random.Random()), patience or Patience()
         self._inner = inner or httpx2.AsyncHTTPTransport(limits=_LIMITS)
+        self._probes: dict[Endpoint, asyncio.Task[bool]] = {}
 
     async def handle_async_request(self, request: httpx2.Request) -> httpx2.Response:
         await request.aread()
-        journey = Journey(request, self._schedulers, self._patience)
+        for endpoint in self._endpoints.due_for_probe(monotonic()):
+            self._probe(endpoint)
+        journey = Journey(request, self._endpoints, self._patience)
         response = await self.reach(journey)
         if not journey.streamed or response.status_code != 200:
             return response
         return httpx2.Response(200, headers=response.headers, stream=_AsyncEvents(self, journey, response))
 
     async def reach(self, journey: Journey) -> httpx2.Response:
-        while True:
+        while monotonic() < journey.last_try_s:
+            endpoint = journey.endpoint = journey.endpoint or await self._search(journey)
+            if endpoint is None:
+                await asyncio.sleep(journey.move_on())
+                continue
             try:
-                response = await self._inner.handle_async_request(journey.next_request())
+                response = await self._inner.handle_async_request(journey.next_request(endpoint))
             except Exception as error:
                 await asyncio.sleep(journey.move_on(error))
                 continue
@@ -187,22 +258,41 @@ class AsyncResumingTransport(httpx2.AsyncBaseTransport):
                 return response
             await _aclose(response)
             await asyncio.sleep(journey.move_on())
+        return _out_of_time()
 
     async def aclose(self) -> None:
+        for probe in self._probes.values():
+            probe.cancel()
         await self._inner.aclose()
 
+    async def _search(self, journey: Journey) -> Endpoint | None:
+        search = journey.search(self._probe)
+        while (wait_s := search.advance(monotonic())) is not None:
+            await asyncio.wait(search.pending, timeout=wait_s, return_when=asyncio.FIRST_COMPLETED)
+        return search.found
 
-def connect(urls: Sequence[str], api_key: str, patience: Patience | None = None, **options: Any) -> OpenAI:
+    def _probe(self, endpoint: Endpoint) -> asyncio.Task[bool]:
+        async def ask() -> bool:
+            with suppress(Exception):
+                response = await self._inner.handle_async_request(_probe_request(endpoint))
+                await response.aread()
+                return endpoint.note_probe(monotonic(), is_healthy=response.status_code == 200)
+            return False
+
+        if endpoint not in self._probes or self._probes[endpoint].done():
+            self._probes[endpoint] = asyncio.create_task(ask())
+        return self._probes[endpoint]
+
+
+def connect(urls: Urls, api_key: str, patience: Patience | None = None, **options: Any) -> OpenAI:
     """An ordinary SDK client that resumes by itself. `options` go to `OpenAI`."""
     http = httpx2.Client(transport=ResumingTransport(urls, patience))
-    return OpenAI(base_url=httpx2.URL(urls[0]).join("/v1"), api_key=api_key, http_client=http, **options)
+    return OpenAI(base_url=_base_url(urls), api_key=api_key, http_client=http, **options)
 
 
-def connect_async(
-    urls: Sequence[str], api_key: str, patience: Patience | None = None, **options: Any
-) -> AsyncOpenAI:
+def connect_async(urls: Urls, api_key: str, patience: Patience | None = None, **options: Any) -> AsyncOpenAI:
     http = httpx2.AsyncClient(transport=AsyncResumingTransport(urls, patience))
-    return AsyncOpenAI(base_url=httpx2.URL(urls[0]).join("/v1"), api_key=api_key, http_client=http, **options)
+    return AsyncOpenAI(base_url=_base_url(urls), api_key=api_key, http_client=http, **options)
 
 
 @dataclass
@@ -213,16 +303,36 @@ class _Events(httpx2.SyncByteStream):
 
     def __iter__(self) -> Iterator[bytes]:
         while self.response.status_code == 200:
-            yield from filter(None, map(self.journey.sift, _until_broken(self.response)))
+            yield from filter(None, map(self.journey.sift, self._until_broken()))
             self.close()
             if self.journey.over:
                 return
-            time.sleep(self.journey.move_on())
+            sleep(self.journey.move_on())
             self.response = self.transport.reach(self.journey)
-        yield _refusal_event(b"".join(_until_broken(self.response)))
+        yield _error_event(self.journey, b"".join(self._until_broken()))
 
     def close(self) -> None:
         _close(self.response)
+
+    def _until_broken(self) -> Iterator[bytes]:
+        """A blocking read cannot be shortened once the body has begun, so a timer cuts the last one off."""
+        journey, chunks = self.journey, self.response.iter_raw()
+        with suppress(Exception):
+            while (left_s := journey.left_s) > 0 or journey.over:
+                if left_s > journey.silence_s or journey.over:
+                    yield next(chunks)
+                    continue
+                timer = threading.Timer(left_s, self._cut_off)
+                timer.start()
+                try:
+                    data = next(chunks)
+                finally:
+                    timer.cancel()
+                yield data
+
+    def _cut_off(self) -> None:
+        with suppress(Exception):
+            self.response.extensions["network_stream"].get_extra_info("socket").shutdown(socket.SHUT_RDWR)
 
 
 @dataclass
@@ -233,7 +343,7 @@ class _AsyncEvents(httpx2.AsyncByteStream):
 
     async def __aiter__(self) -> AsyncIterator[bytes]:
         while self.response.status_code == 200:
-            async for data in _auntil_broken(self.response):
+            async for data in self._until_broken():
                 if events := self.journey.sift(data):
                     yield events
             await self.aclose()
@@ -241,21 +351,18 @@ class _AsyncEvents(httpx2.AsyncByteStream):
                 return
             await asyncio.sleep(self.journey.move_on())
             self.response = await self.transport.reach(self.journey)
-        yield _refusal_event(b"".join([data async for data in _auntil_broken(self.response)]))
+        yield _error_event(self.journey, b"".join([data async for data in self._until_broken()]))
 
     async def aclose(self) -> None:
         await _aclose(self.response)
 
-
-def _until_broken(response: httpx2.Response) -> Iterator[bytes]:
-    with suppress(Exception):
-        yield from response.iter_raw()
-
-
-async def _auntil_broken(response: httpx2.Response) -> AsyncIterator[bytes]:
-    with suppress(Exception):
-        async for data in response.aiter_raw():
-            yield data
+    async def _until_broken(self) -> AsyncIterator[bytes]:
+        journey, chunks = self.journey, self.response.aiter_raw()
+        with suppress(Exception):
+            while (left_s := journey.left_s) > 0 or journey.over:
+                async with asyncio.timeout(None if left_s > journey.silence_s or journey.over else left_s):
+                    data = await anext(chunks)
+                yield data
 
 
 def _close(response: httpx2.Response) -> None:
@@ -268,6 +375,15 @@ async def _aclose(response: httpx2.Response) -> None:
         await response.aclose()
 
 
+def _base_url(urls: Urls) -> httpx2.URL:
+    return httpx2.URL(Endpoints.of(urls, random.Random()).all[0].url).join("/v1")
+
+
+def _probe_request(endpoint: Endpoint) -> httpx2.Request:
+    timeout = httpx2.Timeout(PROBE_TIMEOUT_S).as_dict()
+    return httpx2.Request("GET", httpx2.URL(endpoint.url).join("/health"), extensions={"timeout": timeout})
+
+
 def _asks_for_stream(request: httpx2.Request) -> bool:
     if not request.url.path.endswith("/completions"):
         return False
@@ -277,7 +393,34 @@ def _asks_for_stream(request: httpx2.Request) -> bool:
         return False
 
 
-def _refusal_event(body: bytes) -> bytes:
+def _seconds(milliseconds: str | None) -> float | None:
+    with suppress(ValueError):
+        if milliseconds and 1 <= float(milliseconds) < math.inf:
+            return float(milliseconds) / 1000
+    return None
+
+
+def _allowed_s(request: httpx2.Request) -> float:
+    """There is no limit on other routes, or if the header is invalid, which is for the scheduler to refuse."""
+    if not request.url.path.endswith("/completions"):
+        return math.inf
+    header = request.headers.get("x-deadline-ms")
+    return DEFAULT_DEADLINE_S if header is None else _seconds(header) or math.inf
+
+
+def _first_sent_s(request: httpx2.Request) -> float:
+    if request.headers.get("x-stainless-retry-count", "0") == "0":
+        _call_began_s.set(monotonic())
+    return _call_began_s.get(monotonic())
+
+
+def _out_of_time() -> httpx2.Response:
+    """The answer that a scheduler would have given."""
+    return httpx2.Response(504, headers={"X-Should-Retry": "false"}, json={"error": _DEADLINE})
+
+
+def _error_event(journey: Journey, body: bytes) -> bytes:
     """Whatever refused a resume, perhaps a proxy, the SDK must raise rather than see a short reply."""
-    error = {"message": f"The stream could not be resumed: {body.decode(errors='replace')[:500]}"}
-    return b"data: %b\n\n" % json.dumps({"error": error | {"code": "resume_refused"}}).encode()
+    message = f"The stream could not be resumed: {body.decode(errors='replace')[:500]}"
+    error = {"message": message, "code": "resume_refused"} if journey.left_s > 0 else _DEADLINE
+    return b"data: %b\n\n" % json.dumps({"error": error}).encode()

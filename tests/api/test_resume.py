@@ -72,7 +72,7 @@ async def test_a_slow_clock_does_not_extend_the_deadline_and_a_late_resume_is_an
 
 
 async def test_a_resume_adds_nothing_once_the_reply_may_have_been_given_up(site, monkeypatch):
-    """The core gives up a second early, and the ledger calls that failure final."""
+    """The core gives up over a second early, and the ledger calls that failure final."""
     event_id = (await site.run(completion(), x_deadline_ms="9000")).marks[1][0]
     now = time.time()
     monkeypatch.setattr(time, "time", lambda: now + 8.05)
@@ -96,7 +96,7 @@ async def test_a_late_resume_keeps_the_whole_margin_for_its_error_to_arrive_in(s
     monkeypatch.setattr(time, "time", lambda: now + 5)
     await site.run(completion(), last_event_id=event_id)
     request = site.core.last
-    assert request.resume and request.deadline_s - request.give_up_s == pytest.approx(1)
+    assert request.resume and request.deadline_s - request.give_up_s == pytest.approx(0.75 + 0.045 * 9)
 
 
 async def test_one_id_cannot_be_multiplied_into_unlimited_work(rig):
@@ -129,7 +129,7 @@ async def test_the_client_outlasts_a_kill_a_freeze_and_a_drain(rig, read):
     killed, frozen, drained = [await rig.start(name, stepping=True) for name in "abc"]
     urls = ["http://127.0.0.1:1", killed.url, frozen.url, drained.url, (await rig.start("d")).url]
     said = []
-    reading = asyncio.create_task(read(urls, said, Patience(admission_s=100)))
+    reading = asyncio.create_task(read(urls, said, Patience(admission_s=100, stagger_s=100)))
     for number, site in enumerate((killed, frozen, drained), start=1):
         await eventually(lambda site=site: site.core.jobs)
         site.core.emit(3)

@@ -94,6 +94,15 @@ def test_time_spent_connecting_is_shown_and_is_excused_only_if_something_was_sta
     assert not broken(record) and judge.findings(record)[streams.ends_in_time.__doc__]
 
 
+def test_a_deadline_that_falls_at_a_frozen_scheduler_is_excused_only_if_no_other_runs():
+    record = honest()
+    del record.exchanges[0].attempts[1], record.pulses["a"][8:]
+    record.exchanges[0].attempts[0].closed = "silent"
+    assert streams.ends_in_time.__doc__ in broken(record)
+    del record.pulses["b"][150:]
+    assert streams.ends_in_time.__doc__ not in broken(record)
+
+
 SPOILED_OUTCOMES = {
     "not final in time": (outcomes.is_known, 1, {"final": False}),
     "changed after it was final": (outcomes.is_settled, 1, {"status": "failed"}),

@@ -41,7 +41,8 @@ CASES = {
     "a sound stream": (["0 1 2 3 done"], "good"),
     "a reset, then a resume": (["0 1 reset", "2 3 done"], "good"),
     "a drain, then a resume": (["0 scheduler_draining", "1 2 3 done"], "good"),
-    "silence, then a resume": (["0 freeze", "1 2 3 done"], "stalled"),
+    "silence, then a resume": (["0 freeze", "1 2 3 done"], "fell_behind"),
+    "a long pause, silent at its end": (["0 wait keep-alive freeze", "1 2 3 done"], "stalled"),
     "a slow start": (["wait 0 1 2 3 done"], "late_first_token"),
     "a slow middle": (["0 wait 1 2 3 done"], "fell_behind"),
     "a refusal": (["429"], "refused"),
@@ -99,6 +100,8 @@ def event(step, speech, call):
         return f": \nid: after-{step}\n" + data(
             delta={"content": speech.text_of(tokens).decode()}, token_ids=tokens
         )
+    if step == "keep-alive":
+        return ": keep-alive\n"
     if step == "done":
         return data(finish_reason="stop") + "data: [DONE]\n\n"
     if step == "babble":

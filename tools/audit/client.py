@@ -10,6 +10,34 @@ from tools.audit.record import Attempt, Bookmark, Chunk, Exchange, Json
 from tools.audit.site import NETWORK_ERRORS, Site
 
 SILENCE_S = 2.5  # A keep-alive is due every second, so by now the scheduler is frozen.
+GRACE_S = 0.1  # Beyond `X-Heartbeat-Ms`, as in the shipped client.
+PROBE_S = 1.0
+
+
+def silence_s(exchange: Exchange, promised_s: float) -> float:
+    """With time to spare the auditor sits a silence out, to see how long it lasts. Near the deadline it leaves."""
+    if exchange.manner in ("plain", "quitting") or exchange.ending:  # It would go nowhere else.
+        return SILENCE_S
+    spare_s = exchange.deadline_s - monotonic() - 2
+    return min(max(spare_s, promised_s + GRACE_S), SILENCE_S)
+
+
+async def first_to_answer(site: Site, schedulers: list[Json]) -> Json | None:
+    """Several may be frozen, and there is no time to try them in turn."""
+
+    async def probe(scheduler: Json) -> Json | None:
+        status, _ = await site.fetch(scheduler["url"] + "/health", within_s=PROBE_S)
+        return scheduler if status == 200 else None
+
+    probes = [asyncio.create_task(probe(scheduler)) for scheduler in schedulers]
+    try:
+        for answer in asyncio.as_completed(probes):
+            if scheduler := await answer:
+                return scheduler
+        return None
+    finally:
+        for task in probes:
+            task.cancel()
 
 
 async def attempt(
@@ -28,7 +56,7 @@ async def attempt(
 
     try:
         # New work may be kept waiting at admission. A resume is answered at once.
-        async with asyncio.timeout(SILENCE_S if after else exchange.allowed_s + 1):
+        async with asyncio.timeout(silence_s(exchange, 0.4) if after else exchange.allowed_s + 1):
             url = scheduler["url"] + exchange.path
             response = await site.http.post(
                 url, json=exchange.body, headers=headers, trace_request_ctx={"on_leaving": on_leaving}
@@ -38,7 +66,7 @@ async def attempt(
             made.request_id = response.headers.get("X-Request-Id")
             made.retry_after = response.headers.get("Retry-After")
             if response.content_type == "text/event-stream":
-                made.closed = await read_events(response, made, leave_after_chunks)
+                made.closed = await read_events(response, exchange, made, leave_after_chunks)
             else:
                 note(made, None, json.loads(await asyncio.wait_for(response.read(), SILENCE_S)))
                 made.done, made.closed = made.status == 200, "cleanly"
@@ -50,12 +78,15 @@ async def attempt(
     return made
 
 
-async def read_events(response: aiohttp.ClientResponse, made: Attempt, leave_after_chunks: int | None) -> str:
+async def read_events(
+    response: aiohttp.ClientResponse, exchange: Exchange, made: Attempt, leave_after_chunks: int | None
+) -> str:
+    promised_s = float(response.headers.get("X-Heartbeat-Ms", 1000)) / 1000
     event_id, data = None, None
     while leave_after_chunks is None or len(made.chunks) < leave_after_chunks:
         since_s = monotonic()
         try:
-            async with asyncio.timeout(SILENCE_S):
+            async with asyncio.timeout(silence_s(exchange, promised_s)):
                 line = (await response.content.readline()).decode()
         finally:
             if monotonic() - since_s > 1:

@@ -12,6 +12,7 @@ from tools.audit.record import Attempt, Exchange, Record
 
 EXCUSED = "(a documented limit) "
 PULSE_GAP_S = 0.6
+MIN_DEADLINE_S = 2  # From here up, an ending is owed as long as any scheduler runs.
 
 
 def awake(record: Record, scheduler: str, from_s: float, until_s: float) -> bool:
@@ -83,7 +84,12 @@ def ends_in_time(record: Record, exchange: Exchange) -> Iterator[str]:
     ):
         return  # It saw its scheduler fail, which is all that it can be told.
     how = f"ended {last.closed_s - exchange.deadline_s:.2f} s late" if last.ended else "never ended"
-    yield EXCUSED * troubled + f"{how}, at {last.scheduler}"
+    any_ran = any(
+        awake(record, name, exchange.deadline_s - PULSE_GAP_S, exchange.deadline_s + PULSE_GAP_S)
+        for name in record.pulses
+    )
+    is_owed = any_ran and exchange.allowed_s >= MIN_DEADLINE_S
+    yield EXCUSED * (troubled and not is_owed) + f"{how}, at {last.scheduler}"
 
 
 def never_closes_quietly(record: Record, exchange: Exchange) -> Iterator[str]:

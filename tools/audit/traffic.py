@@ -103,8 +103,8 @@ class Traffic:
         marks: list[Bookmark] = []
         after = None
         shunned: set[str] = set()
+        scheduler = self.pick(shunned)
         while True:
-            scheduler = self.pick(shunned)
             made = await client.attempt(
                 self.site, exchange, scheduler, after, (hops and rng.randint(1, 9)) or None
             )
@@ -121,12 +121,22 @@ class Traffic:
             else:
                 after = marks[-1]
                 shunned.add(made.scheduler)
-                await asyncio.sleep(0.05)
+                await asyncio.sleep(0.05 if made.after and made.closed != "silent" else 0)
+            scheduler = await self.pick_in_time(shunned, exchange)
         if manner == "hurried" and made.ended and marks:
             await client.attempt(self.site, exchange, self.pick(set()), marks[-1], None)
         if manner == "replaying" and made.completed and marks:
             for after in (marks[-1], rng.choice(marks)):
                 await client.attempt(self.site, exchange, self.pick(set()), after, None)
+
+    async def pick_in_time(self, shunned: set[str], exchange: Exchange) -> Json:
+        """With time to spare it goes anywhere, frozen or not."""
+        while 0 < exchange.deadline_s - monotonic() < 2 + 2 * client.SILENCE_S:
+            schedulers = self.site.nodes("scheduler")
+            if found := await client.first_to_answer(self.site, self.rng.sample(schedulers, len(schedulers))):
+                return found
+            await asyncio.sleep(0.05)
+        return self.pick(shunned)
 
     def pick(self, shunned: set[str]) -> Json:
         schedulers = self.site.nodes("scheduler")

@@ -142,6 +142,7 @@ class Connection(asyncio.Protocol):
         self.responder: Responder | None = None
         self.busy = self.congested = self.closing = False
         self.chunked = True
+        self.responses = 0  # How many it has begun.
         self.expires_s = time.monotonic() + IDLE_S
         self.quota = listener.quotas.strangers
         self._listener = listener
@@ -203,6 +204,7 @@ class Connection(asyncio.Protocol):
 
     def _head(self, status: int, request_id: str, headers: bytes) -> bytes:
         self._listener.count_response(status)
+        self.responses += 1
         self._keep_alive &= not self._listener.draining
         name = request_id.encode() or b"%032x" % random.getrandbits(128)
         close = b"" if self._keep_alive else b"Connection: close\r\n"

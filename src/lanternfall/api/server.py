@@ -21,6 +21,7 @@ from lanternfall.api.clock import FleetClock
 from lanternfall.api.errands import Errands
 from lanternfall.api.errors import ApiError
 from lanternfall.api.glance import GlanceAsk, glance
+from lanternfall.api.heartbeats import EarlyHeartbeats
 from lanternfall.api.http import Connection, HttpRequest, Listener, Routed
 from lanternfall.api.ids import Notary
 from lanternfall.api.intake import Intake
@@ -92,6 +93,7 @@ class FrontDoor:
         self._reader = Reader(scheduler, archive, Census(scheduler, connection), self.streams, self._clock)
         self.listener = Listener(self._route, self._metrics.count_response, quotas)
         self._metrics.connections = lambda: len(self.listener.connections)
+        self._heartbeats = EarlyHeartbeats(time.monotonic())
         self._duties: list[asyncio.Task[None]] = []
         self._errands = Errands()
         self._rendered_metrics, self._rendered_s = b"", float("-inf")
@@ -158,10 +160,26 @@ class FrontDoor:
 
     async def _keep_sweeping(self) -> None:
         while True:
-            for _ in range(5):
+            for _ in range(round(1 / SWEEP_S)):
                 await asyncio.sleep(SWEEP_S)
-                self.streams.sweep(time.monotonic())
+                self._send_heartbeats(time.monotonic())
             self.listener.sweep(time.monotonic())
+
+    def _send_heartbeats(self, now_s: float) -> None:
+        self._heartbeats.sweep(now_s)
+        self.streams.sweep(now_s)
+
+    def _is_wanted(self, connection: Connection, http: HttpRequest) -> bool:
+        """Keeps a request's client informed until its status line, unless the client has already gone."""
+        now_s = time.monotonic()
+        # A frozen neighbour's clients all come in one turn of the loop. Silence now would drive ours away too.
+        if now_s - self._heartbeats.swept_s > 2 * SWEEP_S:
+            self._send_heartbeats(now_s)
+        if self._heartbeats.is_abandoned(connection, now_s):
+            connection.transport.abort()
+            return False
+        self._heartbeats.watch(connection, http)
+        return True
 
     def _route(self, http: HttpRequest) -> Routed:
         """Decides all that the headers can, so that no body is kept for a request that must be refused."""
@@ -203,6 +221,8 @@ class FrontDoor:
         self, account: Account | None, connection: Connection, http: HttpRequest, chat: bool
     ) -> None:
         assert account
+        if not self._is_wanted(connection, http):
+            return
         if not http.headers.get(b"last-event-id"):
             account.admit(time.monotonic())  # Before tokenising, so that a refusal costs little.
         order = partial(self._intake.order, http, account, chat)

@@ -99,7 +99,8 @@ class Stream:
             # SDKs add up the deltas, so a second role would be appended to the first.
             usual, self.pen.pattern = self.pen.pattern, self._shape.event_pattern(stem, with_role=not mark)
             opening, self.pen.pattern = self._event(0, self.end), usual
-            self.connection.begin_events(order.ticket.id, self._plan_header(), opening)
+            heartbeat = b"X-Heartbeat-Ms: %d\r\n" % round(order.request.heartbeat_s * 1000)
+            self.connection.begin_events(order.ticket.id, self._plan_header() + heartbeat, opening)
         self.on_flow()
 
     def take(self, tokens: list[int], end: int) -> None:

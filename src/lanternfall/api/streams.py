@@ -20,13 +20,22 @@ from lanternfall.api.stream_limits import StreamLimits
 from lanternfall.api.tokenizer import Tokenizer
 from lanternfall.api.witness.core import Witness
 from lanternfall.model.generation import EngineFailure
-from lanternfall.model.request import Desk, Ending, Placement, Refusal, Request, Shelved
+from lanternfall.model.request import (
+    FAST_HEARTBEAT_S,
+    FAST_QUIET_S,
+    QUIET_S,
+    Desk,
+    Ending,
+    Placement,
+    Refusal,
+    Request,
+    Shelved,
+)
 from lanternfall.model.token_rows import AT_LENGTH, SLOT, STOPPED, Rows
 from lanternfall.native.events import Pen, write_rows
 
 ROWS_AT_ONCE = 32  # Half a millisecond of writes. A first token may wait that long at each of its hops.
-SWEEP_S = 0.2
-QUIET_S = 0.38  # With a sweep's delay, this leaves 0.4 s of the promised second for a busy loop.
+SWEEP_S = 0.05
 MAX_LEGS = 4  # Resumes are never refused, so this is what stops one request from becoming many.
 _CLOCKS_AGREE_S = 0.2  # Two schedulers can compare their clocks only to within half a round trip.
 
@@ -47,6 +56,7 @@ class Streams:
         self.tokenizer, self.notary, self.ledger = tokenizer, notary, ledger
         self._texts = spell(tokenizer.characters)
         self.open: dict[Pen, Stream] = {}  # By pen, which is all that a sweep need read of most.
+        self._hurried: set[Pen] = set()  # Of those that were promised the fast heartbeat.
         self._desk, self._metrics, self._witness = desk, metrics, witness
         self._limits = StreamLimits(desk)
         self._slots: dict[int, Stream] = {}
@@ -64,6 +74,8 @@ class Streams:
         self._limits.open(order)
         stream = request.client = connection.responder = Stream(self, connection, order)
         self.open[stream.pen] = stream
+        if request.heartbeat_s == FAST_HEARTBEAT_S:
+            self._hurried.add(stream.pen)
         self._legs.setdefault(request.id, []).append(stream)
         if order.bookmark:
             self._metrics.resumes += 1
@@ -84,6 +96,7 @@ class Streams:
         request, metrics = stream.order.request, self._metrics
         self._vacate(stream)
         del self.open[stream.pen]
+        self._hurried.discard(stream.pen)
         self._legs[request.id].remove(stream)
         if not self._legs[request.id]:
             del self._legs[request.id]
@@ -106,10 +119,11 @@ class Streams:
         return [stream.record("progress") for stream in self._legs.get(request_id, ()) if stream.accepted]
 
     def sweep(self, now_s: float) -> None:
+        """A stream past its deadline has no tokens coming, so it is soon among the quiet ones."""
         quiet_since_s = now_s - QUIET_S
-        for stream in [
-            self.open[p] for p in self.open if p.written_s < quiet_since_s or p.deadline_s < now_s
-        ]:
+        quiet = [pen for pen in self.open if pen.written_s < quiet_since_s]
+        quiet += [pen for pen in self._hurried if quiet_since_s <= pen.written_s < now_s - FAST_QUIET_S]
+        for stream in [self.open[pen] for pen in quiet]:
             if stream.closed:
                 continue
             if stream.pen.deadline_s < now_s:  # The core is done with a reply that waits for a slow reader.

@@ -19,7 +19,6 @@ Histogram = dict[int, int]  # Counts by whole milliseconds, rounded up.
 BANDS = ("under 2k", "2-8k", "8-32k", "over 32k")
 COMPLETED = ("good", "late_first_token", "fell_behind", "stalled")
 HELD_OVERALL, HELD_IN_EACH_PART, HELD_GAP_P99_MS = 0.99, 0.95, 250
-SILENCE_S = 2.5  # A client that hears nothing for this long, not even a keep-alive, tries another scheduler.
 
 
 def band_of(prompt_tokens: int) -> str:

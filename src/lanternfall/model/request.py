@@ -16,6 +16,13 @@ Transport = Literal["reuse", "recompute", "ship", "stream"]
 # Whether a real engine reused or recomputed a prompt is unknown until it says how much it had cached.
 ReportedTransport = Transport | Literal["unknown"]
 
+# A stream that has been quiet for this long gets a keep-alive. Tokens come every 0.2 s, so one that is flowing
+# needs none. The heartbeat that is promised adds a sweep's delay, and some slack for a busy event loop.
+QUIET_S, HEARTBEAT_S = 0.25, 0.4
+# A short deadline has a short margin, so its client must notice sooner. That costs a write between frames.
+FAST_QUIET_S, FAST_HEARTBEAT_S = 0.1, 0.2
+_SHORT_DEADLINE_S = 7.0
+
 
 @dataclass(slots=True, frozen=True)
 class Resume:
@@ -69,10 +76,25 @@ class Request:
     sampling: Sampling | None = None  # Only where the engines are real.
 
     @property
+    def allowed_s(self) -> float:
+        return self.deadline_s - self.arrived_s + (self.resume.spent_s if self.resume else 0.0)
+
+    @property
     def give_up_s(self) -> float:
-        """Early enough for the error to reach the client in time, and the same instant for every resume."""
-        allowed_s = self.deadline_s - self.arrived_s + (self.resume.spent_s if self.resume else 0.0)
-        return self.deadline_s - min(0.15 * allowed_s, 1.0)
+        """When the request is ended with an error. It is the same instant for every resume.
+
+        The scheduler may freeze just before then. From a deadline of 2 s up, the margin covers a missed heartbeat
+        and two round trips across the world: one to find a running scheduler, and one to hear the ending from it.
+        """
+        allowed_s = self.allowed_s
+        if allowed_s < 1.0:  # There is no time to move, so the margin is only for the error's way back.
+            return self.deadline_s - 0.15 * allowed_s
+        return self.deadline_s - min(0.5 * allowed_s, 0.75 + 0.045 * allowed_s, 1.25)
+
+    @property
+    def heartbeat_s(self) -> float:
+        """The longest that a running scheduler promises to stay silent on this stream."""
+        return FAST_HEARTBEAT_S if self.allowed_s < _SHORT_DEADLINE_S else HEARTBEAT_S
 
 
 class Alternative(Struct, frozen=True, gc=False):

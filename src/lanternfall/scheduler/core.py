@@ -180,8 +180,8 @@ class Scheduler(Node):
             self.placer.had_pods_s = now_s
         if stood_still_s > _WATCH_INTERVAL_S:  # The frames are probably waiting to be read.
             self.outlet.extend_all(stood_still_s)
-        for stream in self.outlet.out_of_time(now_s):
-            self._run_out(stream)
+        for stream in self.outlet.out_of_time(now_s + _WATCH_INTERVAL_S):  # Its client needs all the margin.
+            self.port.call_at(max(stream.request.give_up_s, now_s), self._run_out, stream)
         for stream in self.outlet.overdue(now_s):
             if self.outlet.holds(stream):
                 route = stream.pods or tuple(

@@ -1,8 +1,8 @@
 """Clients that read every token as it comes and compare it with the reference, the slow and obvious way.
 
 They stand where the HTTP door would, and so also hold a scheduler to the `Door` protocol. A client whose
-scheduler dies or freezes resumes at another. It is owed an ending by its deadline unless, just then, it has
-no running scheduler to hear it from.
+scheduler dies or freezes resumes at another, after the shipped client's wait. It is owed an ending by its deadline
+if any scheduler is running.
 """
 
 import zlib
@@ -14,7 +14,7 @@ from typing import cast
 import numpy as np
 
 from lanternfall.bench.campaign.traffic import GENEROUS_DEADLINE_S, Ask
-from lanternfall.bench.score import SILENCE_S
+from lanternfall.failover import MIN_DEADLINE_S, Patience, last_try_s
 from lanternfall.model import request as request_model
 from lanternfall.model.blocks import PrefixHasher
 from lanternfall.model.node import Charter, Node, Port
@@ -24,7 +24,9 @@ from lanternfall.scheduler.core import Scheduler
 from lanternfall.sim.cluster import Build, VirtualCluster
 from lanternfall.sim.host import Host
 
-_WATCH_S = 0.25
+_WATCH_S = 0.05
+_PATIENCE = Patience()
+_JUST_FROZEN_S = 2.5
 
 
 @dataclass(eq=False)
@@ -39,6 +41,7 @@ class Client:
     outcome: str = ""  # An `Ending`'s or a `Refusal`'s value, `cancelled`, or `unheard`.
     ended_s: float = 0.0
     connection: "tuple[Door, Request] | None" = None
+    connected_s: float = 0.0
 
     @property
     def deadline_s(self) -> float:
@@ -53,6 +56,7 @@ class Clients:
         self.clock = cluster.clock
         self._rng, self._hasher = rng, PrefixHasher(cluster.charter.secret)
         self._doors: list[Door] = []
+        self._none_ran_s = float("-inf")  # When there was last no scheduler running anywhere.
         self._watch()
 
     def at_the_door_of(self, build: Build) -> Build:
@@ -93,16 +97,22 @@ class Clients:
         self.breaches.append(f"{check}: at {self.clock.now_s:.3f} s, {client.id} {what}")
 
     def _connect(self, client: Client) -> None:
-        doors = [door for door in self._doors if door.answers]
+        """A new request may land on a frozen scheduler. A client that has had to move probes first."""
+        is_new = self.clock.now_s == client.sent_s
+        doors = [door for door in self._doors if door.answers or (is_new and door.has_just_frozen)]
         doors = [door for door in doors if door.host.me.region == client.ask.region] or doors
-        if not doors:
+        if not doors or self.clock.now_s > last_try_s(
+            client.deadline_s, client.ask.deadline_s, accepted=client.accepted
+        ):
             return
         door, ask = self._rng.choice(doors), client.ask
         root, prompt, resume = self._hasher.root("campaign"), ask.prompt.tobytes(), None
         if client.accepted:
             self.seen["resumes"] += 1
             crc = zlib.crc32(np.array(client.tokens, np.uint32).tobytes())
-            resume = Resume(len(client.tokens), crc, client.placements[-1].decode_pod)
+            resume = Resume(
+                len(client.tokens), crc, client.placements[-1].decode_pod, self.clock.now_s - client.sent_s
+            )
         request = Request(
             id=client.id,
             tenant=ask.tenant,
@@ -118,7 +128,7 @@ class Clients:
             resume=resume,
             client=client,
         )
-        client.connection = door, request
+        client.connection, client.connected_s = (door, request), self.clock.now_s
         door.host.run(door.submit, (request,))
 
     def _hang_up(self, client: Client) -> None:
@@ -127,7 +137,12 @@ class Clients:
             door.host.run(door.cancel, (request,))
 
     def _on_deadline(self, client: Client) -> None:
-        if client.connection and client.connection[0].host.running:
+        if client.outcome:
+            return
+        could_move = (
+            client.ask.deadline_s >= MIN_DEADLINE_S and self._none_ran_s < self.clock.now_s - 2 * _WATCH_S
+        )
+        if (client.accepted and could_move) or (client.connection and client.connection[0].host.running):
             self.breach("lost", client, "has heard no ending by its deadline")
         self.finish(client, "unheard")
 
@@ -137,8 +152,22 @@ class Clients:
         for door in self._doors:
             if door.host.running:
                 door.heard_s = self.clock.now_s
-        for client in [c for c in self.open if not (c.connection and c.connection[0].answers)]:
+        if not any(door.answers for door in self._doors):
+            self._none_ran_s = self.clock.now_s
+        for client in [client for client in self.open if self._must_move(client)]:
             self.reconnect(client)
+
+    def _must_move(self, client: Client) -> bool:
+        if not client.connection:
+            return True
+        door, request = client.connection
+        if door.host.running or not door.host.alive:
+            return not door.host.alive
+        if client.accepted:
+            wait_s = _PATIENCE.between_bytes_s(request.heartbeat_s)
+        else:
+            wait_s = _PATIENCE.first_byte_s(0, client.deadline_s - client.connected_s)
+        return self.clock.now_s - max(door.heard_s, client.connected_s) >= wait_s
 
 
 class Door(request_model.Door):
@@ -152,8 +181,13 @@ class Door(request_model.Door):
 
     @property
     def answers(self) -> bool:
-        is_silent = self._clients.clock.now_s - self.heard_s > SILENCE_S
-        return self.host.alive and bool(self._scheduler.members) and not is_silent
+        return self.host.running and bool(self._scheduler.members)
+
+    @property
+    def has_just_frozen(self) -> bool:
+        """Whether it is so recent that a client with nothing open there could not know."""
+        is_recent = self._clients.clock.now_s - self.heard_s < _JUST_FROZEN_S
+        return self.host.alive and bool(self._scheduler.members) and is_recent
 
     def submit(self, request: Request) -> None:
         self._slots[request] = None

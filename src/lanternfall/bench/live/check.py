@@ -90,8 +90,9 @@ def _ending(exchange: Exchange) -> Iterator[Breach]:
         yield 3, "a stream closed cleanly with neither an ending nor an error"
     last = exchange.attempts[-1]
     if last.ended_s is None or not (last.completed or (last.error and last.status == 200)):
-        yield 3, "it was accepted and never ended"
-    elif last.ended_s > exchange.deadline_s:
+        if not exchange.no_scheduler_ran:
+            yield 3, "it was accepted and never ended"
+    elif last.ended_s > exchange.deadline_s and not exchange.no_scheduler_ran:
         yield 3, f"it ended {last.ended_s - exchange.deadline_s:.3f} s after its deadline"
     for before, after in pairwise(accepted):
         if after.resumed_after is not None and after.request_id != before.request_id:

@@ -1,8 +1,12 @@
-"""Clients that see a request through to its end, at whichever scheduler will have it."""
+"""Clients that see a request through to its end, at whichever scheduler will have it.
+
+They wait, eject and probe by the shipped client's own rules, from `lanternfall.failover`.
+"""
 
 import asyncio
 import ssl
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
+from contextlib import suppress
 from dataclasses import dataclass, field
 from random import Random
 from time import monotonic
@@ -10,16 +14,16 @@ from urllib.parse import urlsplit
 
 from lanternfall.bench.live.connection import Connection, Transcript
 from lanternfall.bench.live.history import Attempt
-from lanternfall.bench.score import SILENCE_S
+from lanternfall.bench.schedulers import tiers_from
 from lanternfall.bench.workloads.compose import Call
+from lanternfall.failover import PROBE_TIMEOUT_S, Endpoint, Endpoints, Patience, Search, last_try_s
 from lanternfall.model.fleet import Fleet
 
 _DRAINING = "scheduler_draining"  # The one error that asks for a resume.
-_AVOID_S = 5.0  # How long a scheduler that failed us is passed over.
-_WATCH_S = 0.25
+_WATCH_S = 0.025
 _FREE_ATTEMPTS = 3  # After these, a client pauses between tries.
-_PAUSE_S = 0.5
 _MOST_IDLE = 1024  # Connections to each scheduler. Any more are closed.
+_PROBE = b"GET /health HTTP/1.1\r\nHost: lanternfall\r\n\r\n"
 
 
 @dataclass(slots=True, eq=False)
@@ -29,19 +33,13 @@ class Client:
     due_s: float  # When it was meant to be sent, which is what latency is counted from.
     deadline_s: float
     transcript: Transcript = field(default_factory=Transcript)
-    patience_s: float = SILENCE_S  # For a status line. There are no keep-alives before one.
+    timeouts: int = 0  # How often it has waited in vain for a status line.
+    failures: int = 0  # Since it last had a token.
+    searched_until_s: float = 0.0  # The last moment at which it knew of no scheduler that answers.
 
     @property
     def accepted(self) -> bool:
         return any(attempt.status == 200 for attempt in self.transcript.attempts)
-
-
-@dataclass(slots=True, eq=False)
-class _Scheduler:
-    url: str
-    region: str
-    idle: list[Connection] = field(default_factory=list)
-    avoid_until_s: float = 0.0
 
 
 class Clients:
@@ -54,119 +52,161 @@ class Clients:
         tls: ssl.SSLContext | None,
         rng: Random,
         on_end: Callable[[Client], None],
-        silence_s: float = SILENCE_S,
+        patience: Patience | None = None,
     ) -> None:
         """`schedulers` are URLs with their regions, `nearby` are those to prefer, and `keys` are by tenant."""
         self.open = 0
-        self._tls, self._rng, self._on_end, self._silence_s = tls, rng, on_end, silence_s
+        self._tls, self._rng, self._on_end, self._patience = tls, rng, on_end, patience or Patience()
         self._loop = asyncio.get_running_loop()
-        known = [_Scheduler(url, region) for url, region in schedulers]
-        self._nearby = [scheduler for scheduler in known if scheduler.url in nearby]
-        self._nearest_first = {
-            home: sorted(known, key=lambda scheduler: fleet.rtt_s(home, scheduler.region))
-            for home in fleet.region_named
+        known = [Endpoint(url, region) for url, region in schedulers]
+        preferred = [endpoint for endpoint in known if endpoint.url in nearby]
+        self._endpoints_of = {
+            home: Endpoints([preferred, *tiers_from(home, known, fleet)], rng) for home in fleet.region_named
         }
         self._heads = {
             tenant: b"POST /v1/chat/completions HTTP/1.1\r\nHost: lanternfall\r\n"
+            b"Connection: keep-alive, heartbeat\r\n"
             b"Content-Type: application/json\r\nAuthorization: Bearer %s\r\n" % key.encode()
             for tenant, key in keys.items()
         }
-        self._asking: dict[Connection, tuple[Client, _Scheduler]] = {}
-        self._dialling: set[asyncio.Task[None]] = set()
+        self._idle: dict[Endpoint, list[Connection]] = {endpoint: [] for endpoint in known}
+        self._asking: dict[Connection, tuple[Client, Endpoint]] = {}
+        self._probes: dict[Endpoint, asyncio.Task[bool]] = {}
+        self._tasks: set[asyncio.Task[None]] = set()
         self._watch(monotonic())
 
     def send(self, call: Call, body: bytes, due_s: float) -> None:
         self.open += 1
-        self._try(Client(call, body, due_s, monotonic() + call.arrival.deadline_s))
-
-    def _try(self, client: Client) -> None:
-        now_s, transcript = monotonic(), client.transcript
-        scheduler = self._choose(client.call.arrival.region, now_s)
-        have = sum(len(attempt.tokens) for attempt in transcript.attempts)
-        transcript.attempts.append(Attempt(scheduler.url, now_s, have if transcript.last_event_id else None))
-        while scheduler.idle:
-            if (connection := scheduler.idle.pop()).open:
-                self._ask(client, scheduler, connection)
-                return
-        task = self._loop.create_task(self._dial(client, scheduler))
-        self._dialling.add(task)
-        task.add_done_callback(self._dialling.discard)
-
-    def _choose(self, home: str, now_s: float) -> _Scheduler:
-        if nearby := [scheduler for scheduler in self._nearby if scheduler.avoid_until_s <= now_s]:
-            return self._rng.choice(nearby)
-        known = self._nearest_first[home]
-        trusted = [scheduler for scheduler in known if scheduler.avoid_until_s <= now_s]
-        return self._rng.choice([s for s in trusted if s.region == trusted[0].region] or known)
-
-    async def _dial(self, client: Client, scheduler: _Scheduler) -> None:
-        address = urlsplit(scheduler.url)
-        tls = (self._tls or True) if address.scheme == "https" else None
-        try:
-            async with asyncio.timeout(SILENCE_S):
-                _, connection = await self._loop.create_connection(
-                    Connection, address.hostname or "", address.port or (443 if tls else 80), ssl=tls
-                )
-            if not connection.open:
-                raise ConnectionResetError
-        except OSError:
-            scheduler.avoid_until_s = monotonic() + _AVOID_S
-            self._go_on(client)
+        client = Client(call, body, due_s, monotonic() + call.arrival.deadline_s)
+        if endpoint := self._endpoints_of[call.arrival.region].choose():
+            self._try(client, endpoint)
         else:
-            self._ask(client, scheduler, connection)
+            self._start(self._search(client))
 
-    def _ask(self, client: Client, scheduler: _Scheduler, connection: Connection) -> None:
-        left_ms = max((client.deadline_s - monotonic()) * 1000, 1)
+    def _start(self, work: Coroutine[None, None, None]) -> None:
+        task = self._loop.create_task(work)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+
+    def _try(self, client: Client, endpoint: Endpoint) -> None:
+        transcript, idle = client.transcript, self._idle[endpoint]
+        have = sum(len(attempt.tokens) for attempt in transcript.attempts)
+        transcript.attempts.append(
+            Attempt(endpoint.url, monotonic(), have if transcript.last_event_id else None)
+        )
+        while idle:
+            if (connection := idle.pop()).open:
+                self._ask(client, endpoint, connection)
+                return
+        self._start(self._dial_and_ask(client, endpoint))
+
+    async def _dial(self, endpoint: Endpoint) -> Connection:
+        address = urlsplit(endpoint.url)
+        tls = (self._tls or True) if address.scheme == "https" else None
+        _, connection = await self._loop.create_connection(
+            Connection, address.hostname or "", address.port or (443 if tls else 80), ssl=tls
+        )
+        if not connection.open:
+            raise ConnectionResetError
+        return connection
+
+    async def _dial_and_ask(self, client: Client, endpoint: Endpoint) -> None:
+        left_s = client.deadline_s - monotonic()
+        try:
+            async with asyncio.timeout(self._patience.first_byte_s(client.timeouts, left_s)):
+                connection = await self._dial(endpoint)
+        except OSError as error:
+            client.timeouts += isinstance(error, TimeoutError)
+            self._leave(client, endpoint)
+        else:
+            self._ask(client, endpoint, connection)
+
+    def _ask(self, client: Client, endpoint: Endpoint, connection: Connection) -> None:
+        left_s = max(client.deadline_s - monotonic(), 0.001)
         head = self._heads[client.call.arrival.tenant]
         if event_id := client.transcript.last_event_id:
             head += b"Last-Event-ID: %s\r\n" % event_id.strip()
-        head += b"X-Deadline-Ms: %d\r\nContent-Length: %d\r\n\r\n" % (left_ms, len(client.body))
-        self._asking[connection] = client, scheduler
+        head += b"X-Deadline-Ms: %d\r\nContent-Length: %d\r\n\r\n" % (left_s * 1000, len(client.body))
+        self._asking[connection] = client, endpoint
+        connection.wait_s = self._patience.first_byte_s(client.timeouts, left_s)
+        connection.patience, connection.deadline_s = self._patience, client.deadline_s
         connection.ask(head, client.body, client.transcript, lambda: self._on_answer(connection))
 
     def _on_answer(self, connection: Connection) -> None:
-        client, scheduler = self._asking.pop(connection)
+        client, endpoint = self._asking.pop(connection)
         attempt = client.transcript.attempts[-1]
-        if connection.open and len(scheduler.idle) < _MOST_IDLE:
-            scheduler.idle.append(connection)
-        elif connection.open:
-            connection.abort()
-        if attempt.error == _DRAINING or (attempt.status == 200 and not attempt.closed_cleanly):
-            scheduler.avoid_until_s = monotonic() + _AVOID_S
+        self._put_back(endpoint, connection)
         if _is_final(client, attempt):
             self._end(client)
-        else:
-            self._go_on(client)
+            return
+        if attempt.tokens:
+            client.failures = 0
+        self._leave(client, endpoint)
 
-    def _go_on(self, client: Client) -> None:
-        pause_s = _PAUSE_S * self._rng.random() * 2 if len(client.transcript.attempts) > _FREE_ATTEMPTS else 0
-        if monotonic() + pause_s >= client.deadline_s:
+    def _put_back(self, endpoint: Endpoint, connection: Connection) -> None:
+        if connection.open and len(self._idle[endpoint]) < _MOST_IDLE:
+            self._idle[endpoint].append(connection)
+        elif connection.open:
+            connection.abort()
+
+    def _leave(self, client: Client, endpoint: Endpoint) -> None:
+        if monotonic() >= client.deadline_s:
             self._end(client)
-        else:
-            self._loop.call_later(pause_s, self._try, client)
+            return
+        endpoint.eject(monotonic())
+        client.failures += 1
+        self._start(self._search(client))
+
+    async def _search(self, client: Client) -> None:
+        endpoints = self._endpoints_of[client.call.arrival.region]
+        until_s = last_try_s(client.deadline_s, client.call.arrival.deadline_s, accepted=client.accepted)
+        while (left_s := until_s - monotonic()) > 0:
+            if client.failures > _FREE_ATTEMPTS:
+                await asyncio.sleep(min(self._rng.uniform(0.1, 0.5), left_s / 8))
+            search = Search(endpoints, self._patience, self._probe, until_s)
+            while (wait_s := search.advance(monotonic())) is not None:
+                await asyncio.wait(search.pending, timeout=wait_s, return_when=asyncio.FIRST_COMPLETED)
+            client.searched_until_s = monotonic()
+            if search.found:
+                self._try(client, search.found)
+                return
+            client.failures = _FREE_ATTEMPTS + 1
+        self._end(client)
+
+    def _probe(self, endpoint: Endpoint) -> asyncio.Task[bool]:
+        if endpoint not in self._probes or self._probes[endpoint].done():
+            self._probes[endpoint] = self._loop.create_task(self._ask_health(endpoint))
+        return self._probes[endpoint]
+
+    async def _ask_health(self, endpoint: Endpoint) -> bool:
+        attempt, answered = Attempt(endpoint.url, monotonic()), asyncio.Event()
+        with suppress(OSError):
+            async with asyncio.timeout(PROBE_TIMEOUT_S):
+                connection = await self._dial(endpoint)
+                connection.ask(_PROBE, b"", Transcript([attempt]), answered.set)
+                try:
+                    await answered.wait()
+                finally:
+                    if answered.is_set():
+                        self._put_back(endpoint, connection)
+                    else:
+                        connection.abort()
+        return endpoint.note_probe(monotonic(), is_healthy=attempt.status == 200)
 
     def _end(self, client: Client) -> None:
         self.open -= 1
         self._on_end(client)
 
     def _watch(self, due_s: float) -> None:
+        """Silence is judged as of when this was due. If we are late, what came meanwhile is still unread."""
         now_s = monotonic()
         self._loop.call_later(_WATCH_S, self._watch, now_s + _WATCH_S)
-        if now_s - due_s > _WATCH_S:  # It is we who were deaf. Read what has come before blaming anyone.
-            return
-        quiet_since_s = now_s - self._silence_s
-        for connection, (client, scheduler) in [
-            item
-            for item in self._asking.items()
-            if item[0].heard_s < quiet_since_s or item[1][0].deadline_s < now_s
-        ]:
-            if client.deadline_s >= now_s:
-                if client.transcript.attempts[-1].status is None:
-                    if now_s - connection.heard_s < client.patience_s:
-                        continue
-                    client.patience_s *= 2  # It may only have been waiting for admission.
-                scheduler.avoid_until_s = now_s + _AVOID_S
+        for connection in [c for c in self._asking if c.heard_s + c.wait_s < due_s or c.deadline_s < due_s]:
+            client, _ = self._asking[connection]
+            client.timeouts += client.transcript.attempts[-1].status is None
             connection.abort()
+        for endpoint in next(iter(self._endpoints_of.values())).due_for_probe(now_s):
+            self._probe(endpoint)
 
 
 def _is_final(client: Client, attempt: Attempt) -> bool:

@@ -19,6 +19,7 @@ from httptools import HttpParserError, HttpResponseParser
 from msgspec import Struct
 
 from lanternfall.bench.live.history import Attempt
+from lanternfall.failover import Patience
 from lanternfall.native.skimming import BETWEEN_TEXT_AND_IDS, skim
 
 
@@ -50,6 +51,7 @@ class _Chunk(Struct, gc=False):
     error: _Error | None = None
 
 
+_DEFAULT_PATIENCE = Patience()
 _LAST_CHUNK = b"0\r\n\r\n"
 _decode_chunk = msgspec.json.Decoder(_Chunk).decode
 _EVENT_ENDS_CHUNK = b"\n\n\r\n"
@@ -84,6 +86,10 @@ class Connection(asyncio.Protocol):
     def __init__(self) -> None:
         self.open = False
         self.heard_s = 0.0
+        # Its client leaves after `wait_s` of silence, which `patience` sets anew at the 200, or at the deadline.
+        self.wait_s = self.deadline_s = 0.0
+        self.patience = _DEFAULT_PATIENCE
+        self._heartbeat_s: float | None = None
         self._parser = HttpResponseParser(self)
         self._transcript = Transcript()
         self._attempt = Attempt("", 0.0)
@@ -98,7 +104,7 @@ class Connection(asyncio.Protocol):
         """Fills in the transcript's last attempt, and calls `then` once, however that ends."""
         self._transcript, self._attempt, self._then = transcript, transcript.attempts[-1], then
         self._unread, self._streaming, self.heard_s = b"", False, monotonic()
-        self._shape = None
+        self._shape = self._heartbeat_s = None
         self._transport.writelines((head, body))
 
     def abort(self) -> None:
@@ -154,14 +160,17 @@ class Connection(asyncio.Protocol):
         match name.lower():
             case b"x-request-id":
                 self._attempt.request_id = value.decode()
+            case b"x-heartbeat-ms":
+                self._heartbeat_s = int(value) / 1000
             case b"retry-after":
                 self._attempt.retry_after = value.decode()
             case b"x-lanternfall-transport":
                 self._transcript.transport = self._transcript.transport or value.decode()
 
     def on_headers_complete(self) -> None:
-        self._attempt.status = self._parser.get_status_code()
-        self._streaming = self._attempt.status == 200
+        if (status := self._parser.get_status_code()) >= 200:  # Anything less is a heartbeat.
+            self._attempt.status, self._streaming = status, status == 200
+            self.wait_s = self.patience.between_bytes_s(self._heartbeat_s)
 
     def on_body(self, body: bytes) -> None:
         if not self._streaming:
@@ -179,6 +188,8 @@ class Connection(asyncio.Protocol):
                 self._transcript.last_event_id = event_id
 
     def on_message_complete(self) -> None:
+        if self._attempt.status is None:
+            return
         self._attempt.closed_cleanly = True
         if not self._streaming:
             self._attempt.error = str(self._attempt.status)

@@ -14,6 +14,7 @@ import sys
 import time
 from collections import deque
 from collections.abc import Callable
+from functools import partial
 from random import Random
 from time import monotonic
 
@@ -25,6 +26,7 @@ from lanternfall.bench.live.clients import Client, Clients
 from lanternfall.bench.live.judge import Effort, Judge
 from lanternfall.bench.live.speech import Speech
 from lanternfall.bench.options import Options, prepare
+from lanternfall.bench.schedulers import may_all_be_down
 from lanternfall.bench.score import Tally, record
 from lanternfall.bench.workloads.compose import Call
 from lanternfall.bench.workloads.scenario import Shard
@@ -61,7 +63,10 @@ class Generator:
         self._brief, self._fleet = brief, scenario.fleet
         self._speech = Speech(scenario.fleet, brief.frames, exact=scenario.exact)
         history = files.enter_context(open(brief.history, "wb")) if brief.history else None  # noqa: SIM115
-        self._judge = Judge(self._speech, self._fleet.default_profile, brief.options.measure_from_s, history)
+        all_down = partial(may_all_be_down, scenario.events, scenario.fleet)
+        self._judge = Judge(
+            self._speech, self._fleet.default_profile, brief.options.measure_from_s, history, all_down
+        )
         arrivals = (each for each in scenario.arrivals(brief.shard) if brief.region in (None, each.region))
         self._calls = self._speech.composer.calls(arrivals)
         self._ready: deque[Call] = deque()

@@ -44,6 +44,7 @@ class Exchange(Struct, tag="request", tag_field="kind", kw_only=True, gc=False):
     sim_output_tokens: int | None = None
     deadline_s: float
     text_agrees: bool = True  # Whether the text that came was the text of the ids that came.
+    no_scheduler_ran: bool = False  # Whether its deadline fell while every scheduler was stopped.
     attempts: list[Attempt]
 
 

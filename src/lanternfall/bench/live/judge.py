@@ -1,5 +1,6 @@
 """Scores what each live client saw, and keeps the generator's own figures."""
 
+from collections.abc import Callable
 from itertools import pairwise
 from typing import BinaryIO
 
@@ -9,6 +10,7 @@ from msgspec import Struct
 from lanternfall.bench.live.clients import Client
 from lanternfall.bench.live.history import Exchange, line_of
 from lanternfall.bench.live.speech import Speech
+from lanternfall.bench.schedulers import REACH_S
 from lanternfall.bench.score import Histogram, Tally, Verdict, add_counts, judge_timing, record
 from lanternfall.model.cost import TOKEN_INTERVAL_S, Profile
 from lanternfall.model.reference import state_of
@@ -31,8 +33,15 @@ class Effort(Struct):
 
 class Judge:
     def __init__(
-        self, speech: Speech, profile: Profile, measure_from_s: float, history: BinaryIO | None
+        self,
+        speech: Speech,
+        profile: Profile,
+        measure_from_s: float,
+        history: BinaryIO | None,
+        may_all_be_down: Callable[[float], bool] = lambda _: False,
     ) -> None:
+        """`may_all_be_down` says whether the run's events could have stopped every scheduler at a given time."""
+        self._may_all_be_down = may_all_be_down
         self.tally, self.effort = Tally(measure_from_s), Effort()
         self._speech, self._profile, self._history = speech, profile, history
 
@@ -49,6 +58,14 @@ class Judge:
         exact_so_far = text_agrees and tokens == call.reply[: len(tokens)].tolist()
         timing = self._time(client, deliveries)
         verdict = (_failure(client, len(tokens)) or timing) if exact_so_far else "wrong"
+        # A client's own timeout is an ending only if nobody answered its probes, and the events explain why.
+        no_scheduler_ran = (
+            verdict == "lost"
+            and client.searched_until_s > client.deadline_s - REACH_S / 2
+            and self._may_all_be_down(arrival.at_s + arrival.deadline_s)
+        )
+        if no_scheduler_ran:
+            verdict = "error"
 
         ttft_s = deliveries[0][0] - client.due_s if deliveries else None
         self.tally.count(verdict, arrival.at_s, arrival.region, call.prompt_tokens, ttft_s)
@@ -73,6 +90,7 @@ class Judge:
                 sim_output_tokens=len(call.reply),
                 deadline_s=client.deadline_s,
                 text_agrees=text_agrees,
+                no_scheduler_ran=no_scheduler_ran,
                 attempts=transcript.attempts,
             )
             self._history.write(line_of(exchange))
@@ -102,6 +120,8 @@ class Judge:
 
 
 def _failure(client: Client, tokens: int) -> Verdict | None:
+    if not client.transcript.attempts:
+        return "error"
     last = client.transcript.attempts[-1]
     if not client.accepted:
         return "refused" if last.status in (429, 503) else "error"

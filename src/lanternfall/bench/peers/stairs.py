@@ -20,6 +20,7 @@ from lanternfall.bench.workloads.chat import conversations
 from lanternfall.bench.workloads.peak import MEAN_REPLY_TOKENS, REQUESTS_PER_S, chat_mix
 from lanternfall.bench.workloads.scenario import TENANT_SHARES, Shard
 from lanternfall.bench.workloads.shapes import LogNormal
+from lanternfall.failover import Patience
 from lanternfall.model.fleet import Fleet
 
 # Seconds, and the load. The first is the warm-up, and the second is where CPU and memory are read.
@@ -47,7 +48,14 @@ async def climb(stand: Stand, fleet: Fleet, seed: int) -> dict[str, float]:
     calls = [call for call in speech.composer.calls(conversations(mix, rate, setting, Shard())) if call]
     keys = dict.fromkeys(TENANT_SHARES, stand.key)
     clients = Clients(
-        fleet, [(stand.urls[0], REGION)], [], keys, None, Random(seed), ended.append, silence_s=_PATIENCE_S
+        fleet,
+        [(stand.urls[0], REGION)],
+        [],
+        keys,
+        None,
+        Random(seed),
+        ended.append,
+        Patience(_PATIENCE_S, _PATIENCE_S),
     )
     start_s, lag_s = monotonic(), 0.0
     meter = asyncio.create_task(_meter(stand))

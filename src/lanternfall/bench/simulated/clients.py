@@ -1,29 +1,34 @@
 """The simulator's clients.
 
-They act as a real client would. Each picks a scheduler of its region at random. When that one dies, or is
-silent for too long, the client goes to another, in another region if it must, and resumes. Clients reach
-schedulers over the internet, so a partition of our own links does not cut them off.
+They wait, eject and probe by the shipped client's own rules, from `lanternfall.failover`. Those of one region share
+what they learn, as the requests of one process do. Clients reach schedulers over the internet, so a partition of
+our own links does not cut them off. Connections cost no round trips to set up.
 """
 
 import zlib
+from bisect import bisect
 from collections.abc import Callable, Iterator
-from functools import lru_cache
+from functools import lru_cache, partial
 from random import Random
 from typing import cast
 
 from lanternfall.bench.options import CACHE_DOMAIN
-from lanternfall.bench.score import SILENCE_S, Tally, add_counts
+from lanternfall.bench.schedulers import REACH_S, tiers_from
+from lanternfall.bench.score import Tally, add_counts
 from lanternfall.bench.simulated.door import Client, VirtualDoor
+from lanternfall.bench.simulated.prober import Prober
 from lanternfall.bench.simulated.stream_table import NO_STREAM, Progress, StreamTable
 from lanternfall.bench.workloads.compose import CONTEXTS_KEPT, STAND_IN, Call, Composer, Recipe
 from lanternfall.bench.workloads.scenario import Scenario, Shard, Text
+from lanternfall.failover import Endpoint, Endpoints, Patience, last_try_s
 from lanternfall.model.blocks import PrefixHasher
 from lanternfall.model.node import Charter, Node, Port
-from lanternfall.model.request import Desk, Request, Resume
+from lanternfall.model.request import FAST_HEARTBEAT_S, FAST_QUIET_S, QUIET_S, Desk, Request, Resume
 from lanternfall.sim.cluster import Build, VirtualCluster
 from lanternfall.sim.host import Host
 
-_WATCH_S = 0.1
+_WATCH_S = 0.025
+_RETRY_S = 0.1
 _SECONDS_BETWEEN_SWEEPS = 10  # For missed deadlines. A late ending is lost too, so these can be rare.
 
 
@@ -39,10 +44,12 @@ class VirtualClients:
         self._hasher = PrefixHasher(cluster.charter.secret)
         self._root = self._hasher.root(CACHE_DOMAIN)
         self._opening_hashes = lru_cache(CONTEXTS_KEPT)(self._hash_opening)
+        self.patience = Patience()  # It may be replaced before the run starts.
+        self._hosts = cluster.hosts
         self._doors: list[VirtualDoor] = []
-        # Those that seem to answer, nearest to each region.
-        self._doors_in: dict[str, list[VirtualDoor]] = {}
-        self._stranded: list[Client] = []  # With no scheduler to go to.
+        self._door_of: dict[str, VirtualDoor] = {}  # Each scheduler's latest.
+        self._probers: dict[str, Prober] = {}  # By the clients' region.
+        self._none_ran_s: list[float] = []  # The moments at which no scheduler was running anywhere.
         self._ended: list[Client] = []
         self._streams = StreamTable(tally.gap_ms)
         self._sent = 0
@@ -55,25 +62,34 @@ class VirtualClients:
             self._doors.append(
                 VirtualDoor(host, desk, self.clock, self._streams, self.tally, self._ended.append)
             )
-            scheduler.door = self._doors[-1]  # type: ignore[attr-defined]
+            self._door_of[host.me.name] = scheduler.door = self._doors[-1]  # type: ignore[attr-defined]
             return scheduler
 
         return build_with_door
 
     def start(self) -> None:
         self._start_s = self.clock.now_s
+        for home in self._fleet.region_named:
+            known = [Endpoint(name, door.host.me.region) for name, door in self._door_of.items()]
+            endpoints, rtt_s = (
+                Endpoints(tiers_from(home, known, self._fleet), self._rng),
+                partial(self._fleet.rtt_s, home),
+            )
+            self._probers[home] = Prober(endpoints, self.patience, self.clock, self._hosts, rtt_s)
         self._watch()
         self._await_next()
 
     def settle(self) -> None:
         """Call each second. Checks the tokens that have come, and judges the requests that are over."""
         for door in self._doors if round(self.clock.now_s) % _SECONDS_BETWEEN_SWEEPS == 0 else ():
-            now_s = door.host.now_s()
+            now_s = door.host.now_s() if door.host.running else float("-inf")  # The watch has the others.
             self._ended += [door.abandon(r) for r in [r for r in door.requests if r.deadline_s < now_s]]
         self._streams.check()
         for client in self._ended:
             self._catch_up(client)
             call, seen = client.call, client.progress
+            if moments := bisect(self._none_ran_s, client.deadline_s):
+                client.no_scheduler_ran = self._none_ran_s[moments - 1] > client.deadline_s - REACH_S
             ttft_s = seen.first_s - client.sent_s if seen.tokens else None
             self.tally.count(
                 client.verdict(), call.arrival.at_s, call.arrival.region, call.prompt_tokens, ttft_s
@@ -110,24 +126,36 @@ class VirtualClients:
         self._sent += 1
         self.open += 1
         recipe = Recipe(self._composer, call)
-        self._connect(
-            Client(f"sim-{self._sent}", call, recipe, hashes, now_s, due_s, Progress(due_s)), tokens
-        )
+        client = Client(f"sim-{self._sent}", call, recipe, hashes, now_s, due_s, Progress(due_s))
+        if endpoint := self._probers[call.arrival.region].endpoints.choose():
+            self._connect(client, endpoint, tokens)
+        else:
+            self._search(client)
         self._await_next()
 
     def _hash_opening(self, context: Text) -> bytes:
         return self._hasher.chain(self._root, self._composer.opening(context))
 
-    def _connect(self, client: Client, tokens: bytes = b"") -> None:
-        home = client.call.arrival.region
-        if not (doors := self._doors_in[home]):
-            self._stranded.append(client)
+    def _search(self, client: Client) -> None:
+        until_s = last_try_s(client.deadline_s, client.call.arrival.deadline_s, accepted=client.accepted)
+
+        def on_found(endpoint: Endpoint | None) -> None:
+            if self.clock.now_s >= until_s:
+                self._ended.append(client)
+            elif endpoint:
+                self._connect(client, endpoint)
+            else:
+                self.clock.call_at(min(self.clock.now_s + _RETRY_S, until_s), self._search, client)
+
+        self._probers[client.call.arrival.region].search(until_s, on_found)
+
+    def _connect(self, client: Client, endpoint: Endpoint, tokens: bytes = b"") -> None:
+        home, door, now_s = client.call.arrival.region, self._door_of[endpoint.url], self.clock.now_s
+        if not (door.host.alive and door.host.node.members):
+            endpoint.eject(now_s)
+            self.clock.call_at(now_s + self._fleet.rtt_s(home, endpoint.region) + 0.001, self._search, client)
             return
-        door = doors[int(self._rng.random() * len(doors))]
-        if not door.host.alive:
-            self._survey()
-            self._connect(client, tokens)
-            return
+        client.endpoint, client.asked_s = endpoint, now_s
         there = door.host.me.region
         client.delay_s = self._fleet.delay_s(there, home)
         request = self._request(client, tokens or bytes(client.recipe), door.host.skew_s)
@@ -139,6 +167,7 @@ class VirtualClients:
             self.clock.call_at(at_s, door.host.run, door.submit, (request,))
 
     def _request(self, client: Client, tokens: bytes, skew_s: float) -> Request:
+        arrived_s = self.clock.now_s
         call, arrival, have = client.call, client.call.arrival, client.progress.tokens
         return Request(
             id=client.id,
@@ -147,11 +176,13 @@ class VirtualClients:
             root=self._root,
             hashes=client.hashes,
             max_tokens=call.max_tokens,
-            arrived_s=(self.clock.now_s if client.accepted else client.sent_s) + skew_s,
+            arrived_s=arrived_s + skew_s,
             deadline_s=client.deadline_s - client.delay_s + skew_s,
             sim_output_tokens=len(call.reply),
             flex=arrival.flex,
-            resume=Resume(have, zlib.crc32(call.reply[:have].data), client.decode_pod)
+            resume=Resume(
+                have, zlib.crc32(call.reply[:have].data), client.decode_pod, arrived_s - client.sent_s
+            )
             if client.accepted
             else None,
             client=client,
@@ -161,29 +192,42 @@ class VirtualClients:
         """Clients leave schedulers that have died or fallen silent."""
         now_s = self.clock.now_s
         self.clock.call_at(now_s + _WATCH_S, self._watch)
-        leaving, self._stranded = self._stranded, []
+        stopped = [door for door in self._doors if not door.host.running]
         for door in self._doors:
             if door.host.running:
                 door.heard_s = now_s
-            elif not door.host.alive or now_s - door.heard_s > SILENCE_S:
-                left = [door.abandon(request) for request in list(door.requests)]
-                self.tally.resumes += sum(client.accepted for client in left)
-                leaving += left
-        self._doors = [door for door in self._doors if door.host.alive]
-        self._survey()
-        for client in leaving:
-            self._catch_up(client)
-            if client.progress.wrong or now_s > client.deadline_s:
-                self._ended.append(client)
-            else:
-                self._connect(client)
+        if not any(door.host.running and door.host.node.members for door in self._doors):
+            self._none_ran_s.append(now_s)
+        if stopped:
+            self._streams.check()
+            self._doors = [door for door in self._doors if door.host.alive]
+        for door in stopped:
+            for request in list(door.requests):
+                if not door.host.alive or self._leaves_s(door, request) <= now_s:
+                    self._leave(door.abandon(request))
+        for prober in self._probers.values():
+            prober.probe_the_ejected()
 
-    def _survey(self) -> None:
-        answering: dict[str, list[VirtualDoor]] = {}
-        for door in self._doors:
-            host = door.host
-            if host.alive and host.node.members and self.clock.now_s - door.heard_s <= SILENCE_S:
-                answering.setdefault(host.me.region, []).append(door)
-        for home in self._fleet.region_named:
-            nearest = min(answering, key=lambda there: self._fleet.rtt_s(home, there), default="")
-            self._doors_in[home] = answering.get(home) or answering.get(nearest, [])
+    def _leaves_s(self, door: VirtualDoor, request: Request) -> float:
+        """When the client of a frozen scheduler will have waited long enough since it last heard anything."""
+        client: Client = request.client
+        if client.stream == NO_STREAM:
+            quiet_s, written_s = QUIET_S, client.asked_s - client.delay_s
+            wait_s = self.patience.first_byte_s(client.timeouts, client.deadline_s - client.asked_s)
+        else:
+            quiet_s = FAST_QUIET_S if request.heartbeat_s == FAST_HEARTBEAT_S else QUIET_S
+            written_s = max(self._streams.last_delivery_s(client.stream) - client.delay_s, client.asked_s)
+            wait_s = self.patience.between_bytes_s(request.heartbeat_s)
+        keep_alives = max(door.heard_s - written_s, 0.0) // quiet_s
+        return min(written_s + keep_alives * quiet_s + client.delay_s + wait_s, client.deadline_s)
+
+    def _leave(self, client: Client) -> None:
+        self.tally.resumes += client.accepted
+        client.timeouts += client.stream == NO_STREAM
+        self._catch_up(client)
+        if client.endpoint:
+            client.endpoint.eject(self.clock.now_s)
+        if client.progress.wrong:
+            self._ended.append(client)
+        else:
+            self._search(client)

@@ -9,6 +9,7 @@ import numpy as np
 from lanternfall.bench.score import Tally, Verdict, judge_timing
 from lanternfall.bench.simulated.stream_table import NO_STREAM, Progress, StreamTable
 from lanternfall.bench.workloads.compose import Call, Recipe
+from lanternfall.failover import Endpoint
 from lanternfall.model.request import Desk, Door, Ending, Placement, Refusal, Request
 from lanternfall.model.token_rows import SLOT, Rows
 from lanternfall.native.clock import Clock
@@ -32,6 +33,10 @@ class Client:
     stream: int = NO_STREAM  # and in the `StreamTable`, once it has been accepted there.
     ending: Ending | Refusal | None = None  # Stays None if it heard none.
     ended_s: float = 0.0
+    endpoint: Endpoint | None = None  # Its present scheduler.
+    asked_s: float = 0.0  # When it sent its request there.
+    timeouts: int = 0  # How often it has waited in vain for a status line.
+    no_scheduler_ran: bool = False  # Whether its deadline fell while every scheduler was stopped.
 
     @property
     def deadline_s(self) -> float:
@@ -44,7 +49,7 @@ class Client:
         if not self.accepted:
             return "refused" if self.ending else "error"
         if not isinstance(self.ending, Ending) or self.ended_s > self.deadline_s:
-            return "lost"
+            return "error" if self.no_scheduler_ran else "lost"
         if self.ending not in (Ending.STOP, Ending.LENGTH):
             return "error"
         if seen.tokens != len(call.reply) or self.ending.value != call.finish_reason:

@@ -68,6 +68,11 @@ class StreamTable:
     def deliver(self, streams: NDArray[np.intp], rows: Rows, now_s: float) -> None:
         self._unchecked.append((streams, rows, now_s))
 
+    def last_delivery_s(self, stream: int) -> float:
+        """When its client last had tokens, as of the last `check`, or 0 if it has had none."""
+        last_s = float(self._table[stream, RECORD.index("last_s")])
+        return last_s if last_s < np.inf else 0.0
+
     def close(self, stream: int, progress: Progress) -> None:
         """Brings `progress` up to date. Close many in a row: only the first has rows to check."""
         if self._unchecked:

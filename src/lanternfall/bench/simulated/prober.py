@@ -1,0 +1,89 @@
+"""Probes of `/health` in virtual time, for `failover.Search` to run on as it does on sockets."""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from lanternfall.failover import PROBE_TIMEOUT_S, Endpoint, Endpoints, Patience, Search
+from lanternfall.native.clock import Clock
+from lanternfall.sim.host import Host
+
+
+@dataclass(slots=True, eq=False)
+class VirtualProbe:
+    is_healthy: bool | None = None
+    waiters: list[Callable[[], None]] = field(default_factory=list)
+
+    def done(self) -> bool:
+        return self.is_healthy is not None
+
+    def result(self) -> bool:
+        return bool(self.is_healthy)
+
+
+class Prober:
+    """The schedulers as the clients of one region know them. An endpoint's URL is its scheduler's name."""
+
+    def __init__(
+        self,
+        endpoints: Endpoints,
+        patience: Patience,
+        clock: Clock,
+        hosts: dict[str, Host],
+        rtt_s: Callable[[str], float],
+    ) -> None:
+        """`rtt_s` gives the clients' round trip to a region."""
+        self.endpoints = endpoints
+        self._patience, self._clock, self._hosts, self._rtt_s = patience, clock, hosts, rtt_s
+        self._probes: dict[Endpoint, VirtualProbe] = {}
+
+    def probe_the_ejected(self) -> None:
+        for endpoint in self.endpoints.due_for_probe(self._clock.now_s):
+            self._probe(endpoint)
+
+    def search(self, deadline_s: float, then: Callable[[Endpoint | None], None]) -> None:
+        """Calls `then` once, perhaps before this returns."""
+        search = Search(self.endpoints, self._patience, self._probe, deadline_s)
+        awaited: set[VirtualProbe] = set()
+        is_over = False
+
+        def advance() -> None:
+            nonlocal is_over
+            if is_over:
+                return
+            if (wait_s := search.advance(self._clock.now_s)) is None:
+                is_over = True
+                then(search.found)
+                return
+            self._clock.call_at(self._clock.now_s + wait_s + 1e-6, advance)
+            for probe in [probe for probe in search.pending if probe not in awaited]:
+                awaited.add(probe)
+                probe.waiters.append(advance)
+
+        advance()
+
+    def _probe(self, endpoint: Endpoint) -> VirtualProbe:
+        if endpoint in self._probes:
+            return self._probes[endpoint]
+        clock, one_way_s = self._clock, self._rtt_s(endpoint.region) / 2
+        probe = self._probes[endpoint] = VirtualProbe()
+
+        def arrive() -> None:
+            host = self._hosts.get(endpoint.url)
+            if host and host.alive and host.node.members:
+                host.run(answer, (True,))
+            else:
+                answer(False)
+
+        def answer(is_healthy: bool) -> None:
+            clock.call_at(clock.now_s + one_way_s, settle, is_healthy)
+
+        def settle(is_healthy: bool) -> None:
+            if not probe.done():
+                del self._probes[endpoint]
+                probe.is_healthy = endpoint.note_probe(clock.now_s, is_healthy=is_healthy)
+                for waiter in probe.waiters:
+                    waiter()
+
+        clock.call_at(clock.now_s + one_way_s, arrive)
+        clock.call_at(clock.now_s + PROBE_TIMEOUT_S, settle, False)
+        return probe

@@ -1,0 +1,132 @@
+"""Heartbeats, and what the shipped client does with its time."""
+
+import asyncio
+import json
+import socket
+import time
+from contextlib import ExitStack
+from random import Random
+
+import httpx2
+import openai
+import pytest
+
+from lanternfall.client import Patience, connect, connect_async
+from lanternfall.failover import Endpoints
+from lanternfall.model.request import Refusal
+from tests.api.rig import completion, eventually
+
+pytestmark = pytest.mark.filterwarnings("ignore:deprecated")  # The SDK's `completions`.
+
+
+@pytest.fixture
+def frozen():
+    """Makes URLs where the kernel accepts connections, and nobody reads them."""
+    with ExitStack() as sockets:
+
+        def listen():
+            server = sockets.enter_context(socket.create_server(("127.0.0.1", 0)))
+            return f"http://127.0.0.1:{server.getsockname()[1]}"
+
+        yield listen
+
+
+def ask(deadline_ms):
+    return {
+        "model": "lanternfall",
+        "prompt": [1, 2, 3],
+        "max_tokens": 20,
+        "stream": True,
+        "extra_headers": {"X-Deadline-Ms": str(deadline_ms)},
+    }
+
+
+async def read_async(urls, deadline_ms, patience=None):
+    async with connect_async(urls, "ada", patience) as client:
+        return [chunk async for chunk in await client.completions.create(**ask(deadline_ms))]
+
+
+async def read_sync(urls, deadline_ms, patience=None):
+    def read():
+        with connect(urls, "ada", patience) as client:
+            return list(client.completions.create(**ask(deadline_ms)))
+
+    return await asyncio.to_thread(read)
+
+
+def raw_request(headers=b""):
+    body = json.dumps(completion()).encode()
+    head = b"POST /v1/completions HTTP/1.1\r\nAuthorization: Bearer ada\r\nContent-Length: %d\r\n" % len(body)
+    return head + headers + b"\r\n" + body
+
+
+@pytest.mark.parametrize(("deadline_ms", "heartbeat_ms"), [("2000", "200"), ("60000", "400")])
+async def test_the_heartbeat_that_is_promised_is_kept(rig, deadline_ms, heartbeat_ms):
+    site = await rig.start(stepping=True)
+    heard = await site.open(completion(), x_deadline_ms=deadline_ms)
+    pen = site.core.last.client.pen
+    due_s = pen.written_s + int(heartbeat_ms) / 1000 - 0.09  # A sweep may be that much later.
+    site.door.streams.sweep(due_s)
+    assert (heard.response.headers["x-heartbeat-ms"], pen.written_s) == (heartbeat_ms, due_s)
+
+
+async def test_only_a_client_that_asks_gets_heartbeats_before_the_status_line(site):
+    site.core.submit = lambda request: None
+    address = ("127.0.0.1", httpx2.URL(site.url).port)
+    (plain, first), (asking, second) = [await asyncio.open_connection(*address) for _ in range(2)]
+    first.write(raw_request())
+    second.write(raw_request(b"Connection: keep-alive, heartbeat\r\n"))
+    for _ in range(2):
+        assert await asking.readuntil(b"\r\n\r\n") == b"HTTP/1.1 102 Processing\r\n\r\n"
+    site.door.streams.send_away()
+    assert (await plain.readline()).startswith(b"HTTP/1.1 503")
+    first.close()
+    second.close()
+
+
+async def test_a_scheduler_that_wakes_does_not_serve_clients_that_left_meanwhile(site):
+    with socket.create_connection(("127.0.0.1", httpx2.URL(site.url).port)) as gone:
+        gone.sendall(raw_request())
+    time.sleep(0.3)  # This freezes the scheduler, which shares the event loop.
+    await site.run(completion(7))
+    await eventually(lambda: len(site.door.listener.connections) == 1)
+    assert site.door._metrics.prompt_tokens == 3
+
+
+@pytest.mark.parametrize("read", [read_sync, read_async])
+async def test_one_wait_takes_the_client_past_any_number_of_frozen_schedulers(site, frozen, read):
+    """Tried in turn, they would use up its deadline. The one that serves it is told only what is left."""
+    assert await read([*[frozen() for _ in range(12)], site.url], 6000)
+    assert site.core.last.allowed_s <= 6 - Patience().admission_s
+
+
+@pytest.mark.parametrize("read", [read_sync, read_async])
+@pytest.mark.parametrize("stage", ["before the 200", "in the stream"])
+async def test_the_client_raises_by_itself_at_its_deadline(rig, frozen, read, stage):
+    site = await rig.start(stepping=True)
+    site.door.streams.sweep = lambda now_s: None
+    urls = [site.url] if stage == "in the stream" else [frozen(), frozen()]
+    with pytest.raises(openai.APIError) as raised:
+        async with asyncio.timeout(20):
+            await read(urls, 400, Patience(silence_s=30, admission_s=30))
+    assert raised.value.code == "deadline_exceeded"
+
+
+async def test_the_retries_of_the_sdk_do_not_restart_the_deadline(site, monkeypatch):
+    monkeypatch.setattr("lanternfall.api.errors._RETRY_AFTER_MS", (100, 100))
+    site.core.refusal = Refusal.BUSY
+    with pytest.raises(openai.RateLimitError):
+        await read_async([site.url], 60_000)
+    assert site.core.last.allowed_s <= 59.81
+
+
+def test_an_ejected_scheduler_is_let_back_in_only_by_a_probe_and_later_each_time():
+    endpoints = Endpoints.of(["near", "far"], Random(0))
+    near, far = endpoints.all
+    near.eject(0)
+    assert (endpoints.choose(), endpoints.due_for_probe(0.5), endpoints.due_for_probe(1)) == (far, [], [near])
+    assert endpoints.choose() is far
+    near.note_probe(1, is_healthy=True)
+    assert endpoints.choose() is near
+    near.eject(2)
+    assert (endpoints.due_for_probe(5), endpoints.due_for_probe(6)) == ([], [near])
