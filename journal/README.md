@@ -12,6 +12,7 @@ describes the code as it was when it was written. [The docs](../docs/README.md) 
 - [eviction](eviction.md): what to drop, when memory turns over about as fast as people reply.
 - [directory-race](directory-race.md): ways to know which pods hold a prefix, raced against each other.
 - [running-nearly-full](running-nearly-full.md): how close to 100% lanes can run while requests stay on time.
+- [objectives-and-shedding](objectives-and-shedding.md): latency objectives in the fleet file, and why nothing is shed by default.
 - [recovering-from-a-lost-pod](recovering-from-a-lost-pod.md): moving 3,000 live streams at once.
 
 ## Links

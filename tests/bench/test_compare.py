@@ -55,7 +55,7 @@ def pretend(goodput):
             load=load, held=bool(result), result=result, missed_share=max(1 - goodput / load, 0)
         )
 
-    return run
+    return lambda loads: [run(load) for load in loads]
 
 
 @pytest.mark.parametrize("goodput", [0.1, 0.62, 0.99, 1.07, 8])
@@ -63,6 +63,19 @@ def test_the_search_ends_within_a_rung_of_goodput(goodput):
     runs = search(pretend(goodput), 1.0)
     assert goodput / 1.021 < max(run.load for run in runs if run.held) <= goodput
     assert len(runs) <= 10
+
+
+@pytest.mark.parametrize("goodput", [0.62, 0.99, 1.07, 2])
+def test_a_search_of_several_rungs_at_once_finds_the_same_load_in_few_rounds(goodput):
+    rounds = []
+
+    def run(loads):
+        rounds.append(loads)
+        return pretend(goodput)(loads)
+
+    assert goodput / 1.021 < max(each.load for each in search(run, 1.0, width=5) if each.held) <= goodput
+    assert len(rounds) <= 4
+    assert max(map(len, rounds)) == 5
 
 
 def test_the_search_gives_up_on_a_policy_that_holds_nothing():
@@ -83,7 +96,7 @@ def test_a_run_that_serves_nothing_has_missed_all_and_no_more(tmp_path):
 
 def test_events_reach_every_run_are_named_in_the_report_and_may_be_edited(tmp_path, monkeypatch):
     monkeypatch.setattr(contest, "ProcessPoolExecutor", lambda *_, **__: ThreadPoolExecutor(1))  # Quicker.
-    monkeypatch.setattr(contest, "search", lambda run, _: [run(1.0)])
+    monkeypatch.setattr(contest, "search", lambda run, *_: run([1.0]))
     trace, events = (
         write_trace(tmp_path / "trace.jsonl", [[n] for n in range(1, 20)], 50),
         tmp_path / "e.jsonl",

@@ -38,6 +38,26 @@ def test_a_trace_with_faults_leaves_a_history_that_passes_the_check(tmp_path):
     assert start("check history", tmp_path).wait() == 0
 
 
+def test_a_live_run_counts_what_was_shed_and_what_was_disaggregated(tmp_path):
+    (tmp_path / "fleet.toml").write_text(
+        'name = "small"\nstores = 1\ncontrollers = 0\nprofiles.default.lanes = 1\n'
+        'regions = [{ name = "us-east", cloud = "aws", prefill_pods = 1, decode_pods = 1, schedulers = 1 }]'
+    )
+    cold = [
+        {"input_length": 500 if n % 3 else 4000, "output_length": 2, "timestamp": 25 * n} for n in range(240)
+    ]
+    write_lines(
+        tmp_path / "trace", [line | {"hash_ids": [*range(8 * n, 8 * n + 8)]} for n, line in enumerate(cold)]
+    )
+    command = (
+        "bench --fleet fleet.toml --trace trace --policy dynamo,prefill_share=0.5 --shed 0.25 --json out"
+    )
+    assert start(command, tmp_path).wait() == 0
+    result = json.loads((tmp_path / "out").read_text())
+    assert 0 < result["shed"] <= 60 < result["refused"]
+    assert result["disaggregated_share"] == 1
+
+
 def test_shards_merge_into_one_result(cluster, tmp_path, capfd):
     write_lines(tmp_path / "trace", trace(11))
     for lead_s in (20, 60, 120):  # On busy cores getting ready has taken a minute. A late shard says so.

@@ -57,11 +57,19 @@ def test_only_pods_that_confirm_a_hit_never_start_on_one_that_is_gone(tmp_path):
     assert simulate(stale).gone_hits == 0
 
 
-def test_without_triage_an_overload_refuses_more_requests_and_shorter_ones():
+def test_without_shedding_an_overload_refuses_more_requests_and_shorter_ones():
     overload = Options(load=1.2, warmup_s=5, seconds=5, seed=1)
-    ours, without = simulate(overload), simulate(replace(overload, policy="no-triage"))
+    ours, without = simulate(replace(overload, shed=0.1)), simulate(overload)
+    assert ours.shed > without.shed == 0
     assert without.refused > ours.refused
     assert without.good_by_band["under 2k"] < ours.good_by_band["under 2k"]
+
+
+@pytest.mark.parametrize("policy", ["lanternfall", "dynamo,prefill_share=0.67"])
+def test_every_policy_sheds_in_an_overload_but_no_more_than_it_may(policy):
+    result = simulate(Options(load=2, warmup_s=0, seconds=6, seed=1, shed=0.02, policy=policy))
+    assert 0 < result.shed <= 0.02 * result.offered < result.refused
+    assert (result.disaggregated_share > 0.9) == (policy != "lanternfall")
 
 
 def candidates(*hits_and_requests):

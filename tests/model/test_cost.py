@@ -1,6 +1,8 @@
 from pytest import approx
 
+from lanternfall.bench.limits import ttft_limit_s
 from lanternfall.model.cost import Profile
+from lanternfall.model.objectives import Objectives
 
 POD = Profile()
 
@@ -18,4 +20,4 @@ def test_a_decode_step_follows_the_formula():
 
 
 def test_the_first_token_limit_is_half_a_second_and_twice_the_cold_prefill():
-    assert POD.first_token_limit_s(6000) == approx(1.5257, abs=1e-4)
+    assert ttft_limit_s(POD, 6000) == Objectives().ttft_s(POD, 6000) == approx(1.5257, abs=1e-4)

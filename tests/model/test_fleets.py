@@ -3,7 +3,7 @@ import json
 import pytest
 
 from lanternfall.model.errors import InputError
-from lanternfall.model.fleets import BUILT_IN, load_fleet
+from lanternfall.model.fleets import BUILT_IN, load_fleet, with_shed
 
 LAPTOP = BUILT_IN["laptop"].read_text()
 
@@ -17,6 +17,14 @@ MISTAKES = {
     "an unknown profile": ('cloud = "aws"', 'cloud = "aws"\ndecode_profile = "big"', "names no profile: big"),
     "a quota below the start": ('cloud = "aws"', 'cloud = "aws"\nmax_pods = 1', "max_pods` is below"),
     "an even store": ('name = "laptop"', 'name = "laptop"\nstores = 2', "must be odd"),
+    "a share above 1": ("links =", "objectives.shed = 2\nlinks =", "objectives.shed`"),
+    "an objective that is no number": ("links =", "objectives.tpot_ms = nan\nlinks =", "objectives.tpot_ms`"),
+    "a TPOT below one step": ("links =", "objectives.tpot_ms = 20\nlinks =", "tpot_ms` must be above 23.36"),
+    "a tenant's impossible TTFT": (
+        "links =",
+        'tenants = [{ name = "a", objectives.ttft_base_ms = 100 }]\nlinks =',
+        r"tenants\[0\].objectives.ttft_base_ms` must be above 300",
+    ),
     "a server with many lanes": (
         "links =",
         'profiles.default.engine = "server"\nlinks =',
@@ -59,6 +67,29 @@ def test_servers_are_the_same_gpus_as_racks_at_every_scale(scale, tier):
     assert 18 * server.spot_usd_per_hour == rack.spot_usd_per_hour
     assert rack.host_memory_bytes == pytest.approx(18 * server.host_memory_bytes) == (11e12 if tier else 0)
     assert (server.host_read_bytes_per_s, server.host_write_bytes_per_s) == (200e9, 160e9)
+
+
+def test_a_tenant_has_the_fleets_objectives_except_where_it_gives_its_own(tmp_path):
+    path = tmp_path / "fleet.toml"
+    path.write_text(f"""{LAPTOP}
+        [objectives]
+        ttft_base_ms = 1000
+        shed = 0.02
+        [[tenants]]
+        name = "chat"
+        objectives = {{ shed = 0 }}
+        [[tenants]]
+        name = "batch"
+        objectives = {{ ttft_base_ms = 5000, shed = 0.2 }}
+    """)
+    fleet = load_fleet(str(path))
+    assert fleet.ttft_s("batch", 6000) - 4 == pytest.approx(fleet.ttft_s("chat", 6000))
+    assert fleet.ttft_s("chat", 6000) == pytest.approx(2.0257, abs=1e-4)
+    for option, shares in {None: [0, 0.2, 0.02], 0.1: [0, 0.1, 0.1], 0: [0, 0, 0]}.items():
+        limited = with_shed(fleet, option)
+        assert [limited.objectives_of(name).shed for name in ("chat", "batch", "other")] == shares
+    with pytest.raises(InputError, match="--shed"):
+        with_shed(fleet, float("nan"))
 
 
 def test_scaling_cannot_put_simulated_pods_among_real_engines(tmp_path):

@@ -48,6 +48,9 @@ def invalid(param: str, problem: str, code: str = "invalid_value") -> ApiError:
 
 
 BUSY = ApiError(429, "overloaded", "No pod can serve this request in time. Try again shortly.")
+SHED = ApiError(
+    429, "shed", "The fleet is full, and this request was among its costliest. Try again shortly."
+)
 NO_PODS = ApiError(503, "no_pods", "No pod is in service. Try again shortly.")
 OVER_QUOTA = ApiError(429, "overloaded", "This caller is using its whole share of this scheduler. Try again.")
 CROWDED = ApiError(503, "scheduler_busy", "This scheduler has too many requests of this kind. Try again.")

@@ -207,11 +207,10 @@ class Stream:
         self.connection.respond(200, body, self.order.ticket.id, self._plan_header())
 
     def _plan_header(self) -> bytes:
-        return (
-            b"X-Lanternfall-Transport: %b\r\n" % self._placement.transport.encode()
-            if self._placement
-            else b""
-        )
+        if not (plan := self._placement):
+            return b""
+        fields = plan.transport.encode(), b"true" if plan.is_disaggregated else b"false"
+        return b"X-Lanternfall-Transport: %b\r\nX-Lanternfall-Disaggregated: %b\r\n" % fields
 
     def _event(self, count: int, end: int) -> bytes:
         tokens = self._backlog[:count]

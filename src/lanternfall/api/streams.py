@@ -38,6 +38,7 @@ ROWS_AT_ONCE = 32  # Half a millisecond of writes. A first token may wait that l
 SWEEP_S = 0.05
 MAX_LEGS = 4  # Resumes are never refused, so this is what stops one request from becoming many.
 _CLOCKS_AGREE_S = 0.2  # Two schedulers can compare their clocks only to within half a round trip.
+_REFUSAL_ERRORS = {Refusal.BUSY: errors.BUSY, Refusal.SHED: errors.SHED, Refusal.NO_PODS: errors.NO_PODS}
 
 
 class Streams:
@@ -141,7 +142,7 @@ class Streams:
 
     def refused(self, request: Request, why: Refusal) -> None:
         if stream := request.client:
-            stream.fail(errors.BUSY if why is Refusal.BUSY else errors.NO_PODS)
+            stream.fail(_REFUSAL_ERRORS[why])
 
     def accepted(self, request: Request, slot: int) -> None:
         stream: Stream = request.client

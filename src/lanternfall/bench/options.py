@@ -13,16 +13,14 @@ from lanternfall.bench.workloads.scenario import Scenario, Setting
 from lanternfall.bench.workloads.traces import read_events, replay
 from lanternfall.model.errors import InputError
 from lanternfall.model.fleet import Fleet, Tenant
-from lanternfall.model.fleets import load_fleet
+from lanternfall.model.fleets import load_fleet, with_shed
 from lanternfall.model.fleets.derived import DERIVED
 from lanternfall.world.market import MEDIAN_PREEMPTIONS_PER_POD_HOUR
 
 _FULL_SIZE_PODS = 480
-_FULL_SIZE_FLEETS = (
-    "lanternfall",
-    "small-kv",
-    *DERIVED,
-)  # Their rates follow the scale, however pods are rounded.
+_SERVERS_A_RACK = 18
+# The rates of these fleets follow the scale, however their pods are rounded.
+_FULL_SIZE_FLEETS = ("lanternfall", "small-kv", *DERIVED)
 _DEFAULT_WARMUP_S = 20.0
 _DEFAULT_SECONDS = 60.0
 CACHE_DOMAIN = "bench"
@@ -45,6 +43,7 @@ class Options(Struct, frozen=True, kw_only=True):
     policy: str = "lanternfall"
     sizer: str = "fixed"
     seed: int = 0
+    shed: float | None = None  # By default, as the fleet file says.
 
     @property
     def measure_from_s(self) -> float:
@@ -70,11 +69,14 @@ def prepare(options: Options, fleet: Fleet | None = None) -> Scenario:
             tenants.get(name, Tenant(name=name)), cache_domain=CACHE_DOMAIN
         )
     fleet = msgspec.structs.replace(scenario.fleet, tenants=tuple(tenants.values()))
+    fleet = with_shed(fleet, options.shed)
     return replace(scenario, fleet=fleet, events=sorted(events, key=lambda event: event.at_s))
 
 
 def setting_of(options: Options, fleet: Fleet) -> Setting:
-    pods = sum(region.pods for region in fleet.regions)
+    pods: float = sum(region.pods for region in fleet.regions)
+    if fleet.default_profile.engine == "server":
+        pods /= _SERVERS_A_RACK
     return Setting(
         fleet=fleet,
         size=fleet.scale if fleet.name in _FULL_SIZE_FLEETS else pods / _FULL_SIZE_PODS,

@@ -10,7 +10,13 @@ from typing import Any, Literal, get_args
 
 from msgspec import Struct
 
-from lanternfall.model.cost import MAX_GAP_S, PROMPT_BAND_TOKENS
+from lanternfall.bench.limits import (
+    HELD_GAP_P99_MS,
+    HELD_IN_EACH_PART,
+    HELD_OVERALL,
+    MAX_GAP_S,
+    PROMPT_BAND_TOKENS,
+)
 from lanternfall.model.request import Transport
 
 Verdict = Literal["good", "late_first_token", "fell_behind", "stalled", "refused", "error", "wrong", "lost"]
@@ -18,7 +24,6 @@ Histogram = dict[int, int]  # Counts by whole milliseconds, rounded up.
 
 BANDS = ("under 2k", "2-8k", "8-32k", "over 32k")
 COMPLETED = ("good", "late_first_token", "fell_behind", "stalled")
-HELD_OVERALL, HELD_IN_EACH_PART, HELD_GAP_P99_MS = 0.99, 0.95, 250
 
 
 def band_of(prompt_tokens: int) -> str:
@@ -44,6 +49,9 @@ class Tally(Struct):
     gap_ms: Histogram = {}
     stall_ms: Histogram = {}  # The longest gap of each watched request that completed.
     watched: int = 0
+    shed: int = 0
+    disaggregated: int = 0
+    colocated: int = 0
     prompt_tokens: int = 0
     cached_tokens: int = 0
     gone_hits: int = 0
@@ -66,12 +74,24 @@ class Tally(Struct):
         if verdict in COMPLETED:
             record(self.stall_ms, longest_gap_s)
 
-    def count_plan(self, at_s: float, transport: str | None, prompt_tokens: int, cached_tokens: int) -> None:
+    def count_plan(
+        self,
+        at_s: float,
+        transport: str | None,
+        is_disaggregated: bool | None,
+        prompt_tokens: int,
+        cached_tokens: int,
+    ) -> None:
         if at_s >= self.measure_from_s:
             if transport:
                 self.transports[transport] = self.transports.get(transport, 0) + 1
+            self.disaggregated += is_disaggregated is True
+            self.colocated += is_disaggregated is False
             self.prompt_tokens += prompt_tokens
             self.cached_tokens += min(cached_tokens, prompt_tokens)
+
+    def count_shed(self, at_s: float) -> None:
+        self.shed += at_s >= self.measure_from_s
 
     def add(self, other: "Tally") -> None:
         for name in ("cells", "transports", "ttft_ms", "gap_ms", "stall_ms", "verdicts"):
@@ -81,6 +101,9 @@ class Tally(Struct):
         self.gone_hits += other.gone_hits
         self.resumes += other.resumes
         self.watched += other.watched
+        self.shed += other.shed
+        self.disaggregated += other.disaggregated
+        self.colocated += other.colocated
 
 
 class Books(Struct, kw_only=True):
@@ -107,6 +130,7 @@ class Result(Struct, kw_only=True):
     good: int
     completed: int
     refused: int
+    shed: int  # Among those refused.
     errors: int
     wrong: int
     lost: int
@@ -120,6 +144,7 @@ class Result(Struct, kw_only=True):
     usd: float
     usd_per_million_good: float | None  # None when nothing was good.
     transports: dict[str, int]
+    disaggregated_share: float | None  # Of accepted requests. None when no plan is known.
     seconds: float
     offered_per_s: float
     good_per_s: float
@@ -149,6 +174,7 @@ def score(
     by_minute = dict(sorted(_good_shares(cells, 2).items(), key=lambda item: int(item[0])))
     by_band = dict(sorted(_good_shares(cells, 3).items(), key=lambda item: BANDS.index(item[0])))
     wrong, lost = tally.verdicts.get("wrong", 0), tally.verdicts.get("lost", 0)
+    plans = tally.disaggregated + tally.colocated
     gap_p99_ms = percentile(tally.gap_ms, 0.99)
 
     failings = ["a promise was broken"] if wrong or lost or books.limit_violations else []
@@ -164,6 +190,7 @@ def score(
         good=good,
         completed=sum(verdicts[verdict] for verdict in COMPLETED),
         refused=verdicts["refused"],
+        shed=tally.shed,
         errors=verdicts["error"],
         wrong=wrong,
         lost=lost,
@@ -177,6 +204,7 @@ def score(
         usd=books.usd,
         usd_per_million_good=books.usd / good * 1e6 if good else None,
         transports=dict.fromkeys(get_args(Transport), 0) | tally.transports,
+        disaggregated_share=tally.disaggregated / plans if plans else None,
         seconds=seconds,
         offered_per_s=offered / seconds if seconds else 0.0,
         good_per_s=good / seconds if seconds else 0.0,

@@ -11,8 +11,9 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from lanternfall.calibration.points import Points
-from lanternfall.model.cost import STEP_TARGET_S, Profile
+from lanternfall.model.cost import Profile
 from lanternfall.model.errors import InputError
+from lanternfall.model.objectives import Objectives
 
 FOLDS = 5
 _POOR_ERROR_PCT = 15.0
@@ -47,8 +48,9 @@ def cautions(fits: dict[str, Fit]) -> list[str]:
     said = [f"No {phase} timings were given." for phase in ("prefill", "decode") if phase not in fits]
     poor = [phase for phase, fit in fits.items() if fit.held_out_mean_pct > _POOR_ERROR_PCT]
     said += [f"The model fits {phase} poorly, so plans will mispredict it." for phase in poor]
-    if "decode" in fits and fits["decode"].coefficients["decode_d_ms"] >= 1000 * STEP_TARGET_S:
-        said.append("A decode step is too slow for any stream to keep the pace of 50 ms a token.")
+    tpot_ms = Objectives().tpot_ms
+    if "decode" in fits and fits["decode"].coefficients["decode_d_ms"] >= tpot_ms:
+        said.append(f"A decode step is too slow for {tpot_ms:g} ms a token, so raise `objectives.tpot_ms`.")
     return said
 
 

@@ -39,11 +39,16 @@ def compare(
     warmup_s: Annotated[float, typer.Option("--warmup", help="Caches need about 150 s.")] = 150,
     reusable: o.Reusable = 0.7,
     events: o.Events = None,
+    shed: o.Shed = None,
     out: Annotated[
         Path, typer.Option(help="For the report, and every run. Runs found here are reused.")
     ] = Path("results/compare"),
     again: Annotated[list[str] | None, _many("--again", "A policy whose kept runs are out of date.")] = None,
     jobs: Annotated[int | None, typer.Option(min=1, help="Runs at once. By default, as many as fit.")] = None,
+    rungs: Annotated[int, typer.Option(min=1, help="Loads that each search tries at once.")] = 1,
+    first_load: Annotated[
+        float | None, typer.Option(min=0.001, help="Where searches start. By default, from the bound.")
+    ] = None,
 ) -> None:
     """Find each policy's goodput by search in the simulator, and write a report with charts."""
     from rich.console import Console
@@ -65,18 +70,19 @@ def compare(
             warmup_s=warmup_s,
             reusable=reusable,
             events=events,
+            shed=shed,
         )
         for fleet in fleets or ["lanternfall"]
         for name in workloads or ([] if traces else ["peak"])
     ]
-    cases += [Options(fleet=trace_fleet, trace=trace, events=events) for trace in traces or []]
+    cases += [Options(fleet=trace_fleet, trace=trace, events=events, shed=shed) for trace in traces or []]
     for case in cases:  # So that a mistake is reported once, before anything starts.
         prepare(case)
     for policy in [*policies, *(again or [])]:
         cores_for(policy)
 
     largest_scale = scale if any(case.workload for case in cases) else 0
-    contest = Contest(out, jobs or _jobs_that_fit(largest_scale), _show)
+    contest = Contest(out, jobs or _jobs_that_fit(largest_scale), _show, rungs, first_load)
     for policy in again or []:
         contest.forget(policy)
     markdown = write_report(contest.run(cases, policies, seeds or [11, 12, 13]), out)
@@ -96,8 +102,9 @@ def _show(run: "Probe") -> None:
     options = run.options
     traffic = options.workload or Path(options.trace or "").name
     verdict = "held" if run.held else "not held" if run.result else "stopped early"
+    extra = f", p99 TTFT {run.extra_ttft_p99_ms} ms above ideal prefill" if run.result else ""
     typer.echo(
         f"{traffic} on {options.fleet}, {options.policy}, seed {options.seed}, "
-        f"load {options.load:g}: {verdict}, {run.missed_share:.1%} missed ({run.cpu_s:.0f} CPU-s)",
+        f"load {options.load:g}: {verdict}, {run.missed_share:.1%} missed{extra} ({run.cpu_s:.0f} CPU-s)",
         err=True,
     )

@@ -15,6 +15,7 @@ from lanternfall.cli.shared.node_options import (
     TlsDirectory,
     chosen_cores,
 )
+from lanternfall.cli.shared.run_options import Shed
 from lanternfall.model.errors import InputError
 
 if TYPE_CHECKING:
@@ -30,6 +31,7 @@ def up(
     state: State = DEFAULT_STATE,
     policy: Policy = "lanternfall",
     sizer: Sizer = "dpp",
+    shed: Shed = None,
     schedulers: Annotated[str, Option(metavar="N[,N...]", help="In every region, or in each in turn.")] = "",
     tokenizer: Annotated[Path | None, Option(metavar="FILE", help="A tokenizer.json.")] = None,
     tls: TlsDirectory = None,
@@ -49,9 +51,9 @@ def up(
     from lanternfall.cluster.certificates import tls_from
     from lanternfall.cluster.setup import make_state_directory, read_secret
     from lanternfall.dashboard.server import run_dashboard
-    from lanternfall.model.fleets import load_fleet
+    from lanternfall.model.fleets import load_fleet, with_shed
 
-    chosen, hosts = load_fleet(fleet, scale), [host.strip() for host in machines.split(",")]
+    chosen, hosts = with_shed(load_fleet(fleet, scale), shed), [host.strip() for host in machines.split(",")]
     if schedulers:
         chosen = _with_schedulers(chosen, schedulers)
     if tokenizer:

@@ -1,4 +1,4 @@
-"""What work costs on one lane of a pod, and how long a client will wait for it.
+"""What work costs on one lane of a pod.
 
 One iteration of a lane takes, in milliseconds:
 
@@ -18,9 +18,6 @@ NotNegative = Annotated[float, Meta(ge=0)]
 Count = Annotated[int, Meta(ge=1)]
 
 MAX_CONTEXT_TOKENS = 128_000
-TOKEN_INTERVAL_S = 0.050  # Token i of a good reply arrives within the first-token limit plus i of these.
-PROMPT_BAND_TOKENS = (2000, 8000, 32_001)  # Prompts of every length between these must be served well.
-MAX_GAP_S = 2.0  # No gap between the tokens of a good reply is longer.
 # Decode lanes are packed up to this step, since each one pays `d` whatever it carries.
 STEP_TARGET_S = 0.0495
 DELIVERY_INTERVAL_S = 0.2  # A busy pod sends a stream its tokens this often.
@@ -65,10 +62,6 @@ class Profile(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
 
     def step_s(self, streams: float, context_tokens: float) -> float:
         return self.decode_d_ms / 1000 + self.decode_load_s(streams, context_tokens)
-
-    def first_token_limit_s(self, prompt_tokens: int) -> float:
-        """How long a good request may wait for its first token."""
-        return 0.5 + 2 * self.prefill_s(prompt_tokens)
 
     def decode_room_s(self, pace: float = 1.0) -> float:
         """How much decode load one lane can carry and still keep its streams on time."""

@@ -8,7 +8,7 @@ from msgspec import Meta, Struct, field
 from msgspec.structs import replace
 
 from lanternfall.model.cost import Count, NotNegative, Positive, Profile
-from lanternfall.model.objectives import Objectives
+from lanternfall.model.objectives import Objectives, TenantObjectives
 
 BYTES_PER_S_PER_GBPS = 125_000_000
 DEFAULT_PROFILE = "default"
@@ -78,6 +78,7 @@ class Tenant(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     cache_domain: str | None = None  # Tenants of one domain share prefixes. By default each has its own.
     max_requests_per_s: Positive | None = None  # At each scheduler.
     max_streams: Count | None = None  # At each scheduler.
+    objectives: TenantObjectives = TenantObjectives()
 
 
 class Sizing(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
@@ -114,6 +115,17 @@ class Fleet(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True, dict=
     @cached_property
     def link_between(self) -> dict[tuple[str, str], Link]:
         return {(link.source, link.target): link for link in self.links}
+
+    @cached_property
+    def _tenant_objectives(self) -> dict[str, Objectives]:
+        return {tenant.name: tenant.objectives.over(self.objectives) for tenant in self.tenants}
+
+    def objectives_of(self, tenant: str) -> Objectives:
+        return self._tenant_objectives.get(tenant, self.objectives)
+
+    def ttft_s(self, tenant: str, prompt_tokens: int) -> float:
+        """How long that tenant's request may wait for its first token."""
+        return self.objectives_of(tenant).ttft_s(self.default_profile, prompt_tokens)
 
     @property
     def has_real_engines(self) -> bool:

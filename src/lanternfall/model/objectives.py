@@ -8,11 +8,12 @@ belong to a batch that tenants share, so the whole fleet has one of each.
 from typing import Annotated
 
 from msgspec import Meta, Struct
+from msgspec.structs import asdict, replace
 
 from lanternfall.model.cost import Profile
 
 Milliseconds = Annotated[float, Meta(gt=0, le=3_600_000)]
-PrefillFactor = Annotated[float, Meta(ge=1, le=1000)]
+Factor = Annotated[float, Meta(ge=1, le=1000)]
 Share = Annotated[float, Meta(ge=0, le=1)]
 
 # Decode steps aim a little below the TPOT objective, so that a stream which was held up catches up again.
@@ -21,10 +22,12 @@ _STEP_SHARE_OF_TPOT = 0.99
 
 class Objectives(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     ttft_base_ms: Milliseconds = 500.0
-    ttft_prefill_factor: PrefillFactor = 2.0  # Times the prompt's cold prefill time, added to the base.
+    ttft_prefill_factor: Factor = 2.0  # Times the prompt's cold prefill time, added to the base.
     tpot_ms: Milliseconds = 50.0
-    delivery_interval_ms: Milliseconds = 200.0  # A busy pod sends a stream its tokens this often.
+    # A busy pod sends a stream its tokens this often. Silence is also how a lost pod is noticed.
+    delivery_interval_ms: Annotated[float, Meta(ge=1, le=1000)] = 200.0
     shed: Share = 0.0  # The largest share of requests that may be refused to make room for cheaper ones.
+    shed_length_factor: Factor = 4.0  # Prompts of any one length may lose this many times that share.
 
     @property
     def tpot_s(self) -> float:
@@ -39,6 +42,15 @@ class Objectives(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
         """The decode step that batches are packed up to, since a step has a large fixed cost."""
         return _STEP_SHARE_OF_TPOT * self.tpot_s
 
+    @property
+    def first_step_s(self) -> float:
+        """The usual time to a new stream's first token: it waits for the step in progress, then takes one."""
+        return 1.5 * self.step_target_s
+
+    @property
+    def shed_of_one_length(self) -> float:
+        return min(self.shed * self.shed_length_factor, 1.0)
+
     def ttft_s(self, profile: Profile, prompt_tokens: int) -> float:
         """How long a request may wait for its first token."""
         return self.ttft_base_ms / 1000 + self.ttft_prefill_factor * profile.prefill_s(prompt_tokens)
@@ -47,3 +59,14 @@ class Objectives(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
         """How much decode load one lane can carry and still keep its streams on time."""
         fixed_s = profile.decode_d_ms / 1000
         return max(self.step_target_s / slowdown - fixed_s, 0.05 * fixed_s)
+
+
+class TenantObjectives(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
+    """What a tenant leaves out is as for the whole fleet."""
+
+    ttft_base_ms: Milliseconds | None = None
+    ttft_prefill_factor: Factor | None = None
+    shed: Share | None = None
+
+    def over(self, usual: Objectives) -> Objectives:
+        return replace(usual, **{key: value for key, value in asdict(self).items() if value is not None})

@@ -140,9 +140,14 @@ class Placement(Struct, frozen=True, gc=False):
             estimated=False,
         )
 
+    @property
+    def is_disaggregated(self) -> bool:
+        return self.prefill_pod != self.decode_pod
+
 
 class Refusal(Enum):
     BUSY = "busy"  # 429
+    SHED = "shed"  # 429, although it had a plan on time.
     NO_PODS = "no_pods"  # 503
 
 

@@ -38,6 +38,7 @@ def _of_scheduler(scheduler: Scheduler) -> Iterator[Metric]:
     tally = scheduler.tally
     yield _count("scheduler_offered", "New requests that reached the planner.", tally.offered)
     yield _count("scheduler_refused", "Those refused for want of capacity or pods.", tally.refused)
+    yield _count("scheduler_shed", "Those refused to make room for cheaper ones.", tally.shed)
     yield _count("scheduler_late", "Accepted, but the first token missed its limit.", scheduler.outlet.late)
     yield _count("scheduler_forwarded", "Placed in another region.", tally.forwarded)
     yield _count("scheduler_offers", "Plans put to pods.", tally.offers)

@@ -68,7 +68,7 @@ class Scheduler(Node):
 
     def submit(self, request: Request) -> None:
         prompt_tokens = len(request.tokens) // TOKEN_BYTES
-        limit_s = request.arrived_s + self.charter.fleet.default_profile.first_token_limit_s(prompt_tokens)
+        limit_s = request.arrived_s + self.charter.fleet.ttft_s(request.tenant, prompt_tokens)
         stream = Stream(request, limit_s)
         self.outlet.add(stream, request.give_up_s)
         if request.deadline_s - request.arrived_s < 5:  # The watch is too coarse for so small a margin.

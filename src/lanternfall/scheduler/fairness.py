@@ -17,7 +17,7 @@ _EASING = 1.03
 _HARDEST_CUT = 0.3
 _MOST_HELD_BACK = 0.97
 # Ordinary traffic is never less than this share of what is served, and a smaller share in a deeper overload.
-# Holding back knows less of costs than triage does, and left to overshoot it kept an overload going.
+# Holding back knows less of costs than shedding does, and left to overshoot it kept an overload going.
 _LEAST_ORDINARY = 0.9
 _MEAN_WEIGHT = 0.02
 

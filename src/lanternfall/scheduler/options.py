@@ -8,12 +8,10 @@ of filling it gets a cost, and the least wins.
 from msgspec import Struct
 
 from lanternfall.model.blocks import BLOCK_TOKENS, LAYER_GROUPS
-from lanternfall.model.cost import STEP_TARGET_S
 from lanternfall.model.messages.links import MOST_BACKLOG_S, URGENT_S
 from lanternfall.model.request import Transport
 from lanternfall.scheduler.view import FleetView, PodView
 
-FIRST_STEP_S = 1.5 * STEP_TARGET_S  # A stream waits for the step in progress, then takes one.
 _STREAM_IF_SAVES_S = 0.03  # Less is a tie: even a complete cache has one short iteration left to overlap.
 
 

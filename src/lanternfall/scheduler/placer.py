@@ -5,7 +5,6 @@ it keeps trying until its deadline, unless real engines reject it or fail it aga
 """
 
 from lanternfall.model.blocks import BLOCK_TOKENS, HASH_BYTES, TOKEN_BYTES, PrefixHasher, reusable_blocks
-from lanternfall.model.cost import DELIVERY_INTERVAL_S, TOKEN_INTERVAL_S
 from lanternfall.model.generation import EngineFailure
 from lanternfall.model.messages.serving import Attach, Cancel, Declined, Granted, Move, Shortage, Urgency
 from lanternfall.model.node import Node
@@ -13,9 +12,9 @@ from lanternfall.model.request import Refusal
 from lanternfall.scheduler.fairness import Fairness
 from lanternfall.scheduler.holdings import Holdings
 from lanternfall.scheduler.offers import offer_for, placement_of
-from lanternfall.scheduler.options import FIRST_STEP_S
 from lanternfall.scheduler.outlet import Outlet
 from lanternfall.scheduler.plan import Need, Plan, Planner
+from lanternfall.scheduler.shedding import LoadShedder
 from lanternfall.scheduler.stream import Stream, Trial
 from lanternfall.scheduler.tally import Tally
 
@@ -28,8 +27,8 @@ _MOST_PATIENCE_S = 16.0
 _MOST_QUEUED_S = 20.0  # Work that can wait still has a due time, so that a lost attempt is noticed.
 # A scheduler that has just started, or just lost its last pod, may simply not have heard of the others yet.
 _AWAIT_NEWS_S = 3.0
-# The first token must beat its limit by enough for later ones to wait for their frames.
-_DELIVERY_MARGIN_S = DELIVERY_INTERVAL_S + 0.03
+# The first token must beat its objective by a delivery interval, for which later tokens wait, and by this.
+_DELIVERY_MARGIN_S = 0.03
 # A full pod starts each prefill at the last moment, so time lost in a busy scheduler must be set aside too.
 _LAGS_ON_THE_WAY = 2
 _MOST_LAG_MARGIN_S = 0.12
@@ -40,6 +39,7 @@ _ENGINE_BACKOFF_S = 0.05  # It doubles with each of those failures.
 class Placer:
     def __init__(self, node: Node, planner: Planner, outlet: Outlet, tally: Tally) -> None:
         self.fairness = Fairness(node.charter.fleet, node.port.rng)
+        self._shedder, self._objectives = LoadShedder(node.charter.fleet), node.charter.fleet.objectives
         self._port, self.planner, self._view = node.port, planner, planner.view
         self._outlet, self._tally = outlet, tally
         self._hasher = PrefixHasher(node.charter.secret)
@@ -111,14 +111,15 @@ class Placer:
         request = stream.request
         if stream.accepted and not (request.flex and not self._outlet.position(stream)):
             return Urgency.RECOVERY, request.deadline_s
-        reply_s = self._tally.expected_output_tokens(request) * TOKEN_INTERVAL_S
+        reply_s = self._tally.expected_output_tokens(request) * self._objectives.tpot_s
         left_s = request.deadline_s - now_s
         if request.flex or stream.gave_up_on_good:
             longest_s = _MOST_QUEUED_S + stream.limit_s - request.arrived_s
             due_s = now_s + min(max(left_s - reply_s, left_s / 2) * 0.8, longest_s)
         else:
             lag_margin_s = min(_LAGS_ON_THE_WAY * self.lag_s, _MOST_LAG_MARGIN_S)
-            due_s = min(stream.limit_s - _DELIVERY_MARGIN_S - lag_margin_s, request.deadline_s)
+            margin_s = self._objectives.delivery_interval_s + _DELIVERY_MARGIN_S + lag_margin_s
+            due_s = min(stream.limit_s - margin_s, request.deadline_s)
         is_thrifty = stream.gave_up_on_good or stream.held_back
         return Urgency.THRIFTY if is_thrifty else Urgency.NEW, due_s
 
@@ -138,12 +139,15 @@ class Placer:
         output_tokens = self._tally.expected_output_tokens(request)
         need = Need(request, length, reusable, due_s - now_s, urgency, stream.avoid, output_tokens)
         need.room_tokens = self._view.room_tokens(urgency, now_s)
-        need.is_first = urgency is Urgency.NEW and not (stream.offers or stream.waits or request.flex)
         plan = self._plan(stream, need)
         if plan is None:
-            if need.turned_away:
-                self.refuse(stream)
-            return need.turned_away
+            return False
+        is_first_plan = urgency is Urgency.NEW and not (stream.offers or request.flex)
+        if is_first_plan and self._shedder.sheds(
+            request.tenant, length, plan.prefill_s, self._view.occupancy, self._view.idle
+        ):
+            self.refuse(stream, is_shed=True)
+            return True
         if urgency <= Urgency.MOVE:
             due_s = now_s + plan.predicted_s + _ANSWER_S / 2
         trial = stream.trial = Trial(self._next_attempt(stream), plan, urgency, length, due_s)
@@ -151,7 +155,7 @@ class Placer:
         self._tally.offers += 1
         route = [self._view.pods[leg.pod] for leg in plan.route]
         rtts_s = [pod.region.rtt_s for pod in route]
-        due_in_s = due_s - now_s - rtts_s[0] - FIRST_STEP_S * 4 / 3
+        due_in_s = due_s - now_s - rtts_s[0] - 2 * self._objectives.step_target_s
         name, patience_s = self._port.me.name, self._patience_s(stream)
         offer = offer_for(
             stream, trial, name, so_far, hashes, due_in_s=due_in_s, patience_s=patience_s, now_s=now_s
@@ -278,18 +282,20 @@ class Placer:
             self.place(stream)
         else:
             if not stream.held_back:
-                self.planner.note_no_room()
+                self._shedder.note_no_room()
             self.refuse(stream, is_stranded=not stream.held_back)
 
-    def refuse(self, stream: Stream, *, is_stranded: bool = False) -> None:
+    def refuse(self, stream: Stream, *, is_stranded: bool = False, is_shed: bool = False) -> None:
         self.fairness.note_refused(is_stranded=is_stranded)
         self.abandon(stream)
         self._outlet.remove(stream)
         self._tally.refused += 1
+        self._tally.shed += is_shed
         if stream.engine_failure:  # To say that the fleet is busy would hide the reason.
             self._outlet.door.failed(stream.request, stream.engine_failure)
         else:
-            self._outlet.door.refused(stream.request, Refusal.BUSY if self.has_pods() else Refusal.NO_PODS)
+            why = Refusal.SHED if is_shed else Refusal.BUSY if self.has_pods() else Refusal.NO_PODS
+            self._outlet.door.refused(stream.request, why)
 
     def has_pods(self) -> bool:
         return any(pod.up for region in self._view.regions.values() for pod in region.decoders)
@@ -312,7 +318,9 @@ class Placer:
             stream.trial = None
 
     def _patience_s(self, stream: Stream) -> float:
-        return min(_PATIENCE_S * 2.0 ** min(max(stream.failovers - 1, 0), 10), _MOST_PATIENCE_S)
+        frame_gap_s = self._objectives.delivery_interval_s + self._objectives.tpot_s
+        first_s = max(_PATIENCE_S, 2 * frame_gap_s)
+        return min(first_s * 2.0 ** min(max(stream.failovers - 1, 0), 10), max(_MOST_PATIENCE_S, first_s))
 
     def _next_attempt(self, stream: Stream) -> int:
         self._serial = self._serial % (2**31 - 1) + 1

@@ -18,8 +18,6 @@ class Need:
     avoid: set[str]  # Pods that have declined or failed it.
     expected_output_tokens: float  # From recent replies; never from the request's simulated length.
     room_tokens: dict[RegionView, float] = field(default_factory=dict)  # Only where a road is jammed.
-    is_first: bool = False  # The first try for a new request that must be good.
-    turned_away: bool = False  # Set by a planner that wants it refused, with no further tries.
 
     def can_reach(self, region: RegionView, cached_tokens: int) -> bool:
         """Whether the road there has room for the rest of the context."""
@@ -36,6 +34,7 @@ class Plan:
     cost_usd: float
     reason: str
     alternatives: tuple[Alternative, ...] = ()
+    prefill_s: float = 0.0  # The lane time that it takes. Load shedding ranks requests by this.
 
 
 class Planner:
@@ -47,9 +46,6 @@ class Planner:
     def plan(self, need: Need) -> Plan | None:
         """The best plan that may meet the need, counted into the view; or `None`."""
         raise NotImplementedError
-
-    def note_no_room(self) -> None:
-        """A new request was refused because no pod would take it."""
 
     def plan_move(self, need: Need, leaving: PodView, attempt: int) -> Plan | None:
         """Hands a running stream, cache and all, to another pod of its region."""

@@ -16,7 +16,6 @@ from lanternfall.scheduler.holdings import Holdings
 from lanternfall.scheduler.options import Option, PrefillOption
 from lanternfall.scheduler.plan import Need, Plan, Planner
 from lanternfall.scheduler.pricing import Pricing
-from lanternfall.scheduler.triage import Triage
 from lanternfall.scheduler.verdict import plan_from
 from lanternfall.scheduler.view import FleetView, PodView, RegionView
 
@@ -26,12 +25,10 @@ _MOST_FILL = {Urgency.RECOVERY: 1e9, Urgency.MOVE: 1.0, Urgency.NEW: 0.97, Urgen
 
 class JointPlanner(Planner):
     pricing_kind = Pricing
-    triage_kind = Triage
 
     def __init__(self, view: FleetView, rng: Random) -> None:
         super().__init__(view, rng)
         self.pricing = self.pricing_kind(view)
-        self._triage = self.triage_kind()
 
     def plan(self, need: Need) -> Plan | None:
         view, held = self.view, Holdings(self.view, need.hashes)
@@ -51,17 +48,9 @@ class JointPlanner(Planner):
             return None
         options.sort(key=attrgetter("cost_usd"))
         prefill = options[0].prefill
-        if need.is_first and self._triage.turns_away(
-            need.context_tokens, prefill.work_s, view.occupancy, view.idle
-        ):
-            need.turned_away = True
-            return None
         prefill.pod.add_prefill(prefill.work_s)
         options[0].decode.add_stream(need.context_tokens)
         return plan_from(options, need.context_tokens, view.home)
-
-    def note_no_room(self) -> None:
-        self._triage.note_no_room()
 
     def _some(self, pods: list[PodView]) -> list[PodView]:
         """Two at random, so that replicas with the same view do not all pick the same."""

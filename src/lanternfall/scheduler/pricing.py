@@ -8,11 +8,10 @@ send more of the prompt than a jammed road has room for.
 """
 
 from lanternfall.model.blocks import BLOCK_TOKENS, TOKEN_BYTES
-from lanternfall.model.cost import STEP_TARGET_S
 from lanternfall.model.messages.links import URGENT_S
 from lanternfall.model.messages.serving import Urgency
 from lanternfall.scheduler.holdings import WORTH_FETCHING_BLOCKS, Holdings
-from lanternfall.scheduler.options import FIRST_STEP_S, NO_CROSSING, Crossing, Option, PrefillOption, crossing
+from lanternfall.scheduler.options import NO_CROSSING, Crossing, Option, PrefillOption, crossing
 from lanternfall.scheduler.plan import Need
 from lanternfall.scheduler.view import FleetView, PodView
 
@@ -93,13 +92,15 @@ class Pricing:
         handoff = NO_CROSSING if stays else self._handoff(need, prefill, decode, decode_blocks)
         if handoff is None:
             return None
-        after_s = handoff.seconds + FIRST_STEP_S + decode.region.rtt_s
+        objectives = decode.objectives
+        after_s = handoff.seconds + objectives.first_step_s + decode.region.rtt_s
         if prefill.soonest_s + after_s > need.budget_s:
             return None
-        share_of_lane = profile.decode_load_s(1, need.context_tokens) / profile.decode_room_s(
-            decode.load.pace
+        share_of_lane = profile.decode_load_s(1, need.context_tokens) / objectives.decode_room_s(
+            profile, decode.load.pace
         )
-        decode_usd = share_of_lane * STEP_TARGET_S * need.expected_output_tokens * decode.decode_usd_per_s
+        reply_s = objectives.step_target_s * need.expected_output_tokens
+        decode_usd = share_of_lane * reply_s * decode.decode_usd_per_s
         predicted_s = prefill.likely_s + after_s
         usd = prefill.usd + handoff.usd + decode_usd + predicted_s * self.delay_usd_per_s
         if decode.region is not self._view.home:

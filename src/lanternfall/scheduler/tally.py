@@ -11,6 +11,7 @@ from lanternfall.model.request import Placement, Request
 class Tally:
     offered: int = 0
     refused: int = 0
+    shed: int = 0  # Among those refused.
     forwarded: int = 0
     prompt_tokens: int = 0
     cached_tokens: int = 0

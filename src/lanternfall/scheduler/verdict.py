@@ -21,6 +21,7 @@ def plan_from(options: list[Option], context_tokens: int, home: RegionView) -> P
         cost_usd=best.cost_usd,
         reason=_reason(options, home),
         alternatives=tuple([_loser(lost, context_tokens) for lost in options[1 : 1 + _LOSERS_KEPT]]),
+        prefill_s=best.prefill.work_s,
     )
 
 

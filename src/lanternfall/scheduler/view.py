@@ -10,11 +10,12 @@ from itertools import pairwise
 from operator import attrgetter
 
 from lanternfall.model.blocks import BLOCK_TOKENS
-from lanternfall.model.cost import MAX_CONTEXT_TOKENS, STEP_TARGET_S, Profile
+from lanternfall.model.cost import MAX_CONTEXT_TOKENS, Profile
 from lanternfall.model.fleet import Fleet, Region
 from lanternfall.model.messages.links import LinkState
 from lanternfall.model.messages.serving import Shortage, Urgency
 from lanternfall.model.messages.status import Load
+from lanternfall.model.objectives import Objectives
 from lanternfall.native.buckets import POD_BITS
 from lanternfall.scheduler.directory import Directory
 from lanternfall.scheduler.road import Road
@@ -57,6 +58,7 @@ class PodView:
     region: RegionView
     load: Load
     heard_s: float
+    objectives: Objectives
     status_number: int = 0
     resynced_s: float = float("-inf")
     up: bool = True
@@ -94,7 +96,8 @@ class PodView:
         """How many times longer than on an idle lane a prefill takes there."""
         if self.load.prefill_lanes:
             return self.load.pace
-        return STEP_TARGET_S / max((1 - self.decode_fill) * self.profile.decode_room_s(), 0.002)
+        room_s = self.objectives.decode_room_s(self.profile)
+        return self.objectives.step_target_s / max((1 - self.decode_fill) * room_s, 0.002)
 
     def add_prefill(self, work_s: float) -> None:
         lanes = max(self.load.prefill_lanes, 1)
@@ -112,8 +115,8 @@ class PodView:
             self.decode_fill = max(self.decode_fill, 0.96)
 
     def add_stream(self, context_tokens: int) -> None:
-        profile = self.profile
-        self.decode_fill += profile.decode_load_s(1, context_tokens) / profile.decode_room_s() / profile.lanes
+        profile, room_s = self.profile, self.objectives.decode_room_s(self.profile)
+        self.decode_fill += profile.decode_load_s(1, context_tokens) / room_s / profile.lanes
 
 
 class FleetView:
@@ -210,7 +213,8 @@ class FleetView:
         while (number := self._last_number % (2**POD_BITS - 1) + 1) in self.by_number:
             self._last_number = number
         self._last_number = number
-        pod = self.pods[load.pod] = self.by_number[number] = PodView(load.pod, number, region, load, now_s)
+        pod = PodView(load.pod, number, region, load, now_s, self.fleet.objectives)
+        self.pods[load.pod] = self.by_number[number] = pod
         self._set_profile(pod, load)
         return pod
 

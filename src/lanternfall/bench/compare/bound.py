@@ -13,9 +13,10 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from lanternfall.bench.compare.ideal import Reuse, ideal_requests
+from lanternfall.bench.limits import HELD_IN_EACH_PART, HELD_OVERALL, TPOT_LIMIT_S
 from lanternfall.bench.options import Options, prepare
-from lanternfall.bench.score import BANDS, HELD_IN_EACH_PART, HELD_OVERALL, band_of
-from lanternfall.model.cost import TOKEN_INTERVAL_S, Profile
+from lanternfall.bench.score import BANDS, band_of
+from lanternfall.model.cost import Profile
 from lanternfall.model.fleet import Fleet
 
 _MOST_ROUNDS = 4
@@ -78,20 +79,21 @@ def bound_at(options: Options) -> Bound:
 
 
 def _capacity(fleet: Fleet) -> tuple[int, int]:
-    """Lanes and bytes. Every lane is taken to run as the default profile says."""
+    """Lanes, and bytes in both tiers. Every lane is taken to run as the default profile says."""
     pools = [
         (pods, fleet.profile_of(region.name, role))
         for region in fleet.regions
         for role, pods in (("prefill", region.prefill_pods), ("decode", region.decode_pods))
     ]
-    return sum(n * kind.lanes for n, kind in pools), sum(n * kind.memory_bytes for n, kind in pools)
+    memory_bytes = sum(n * (kind.memory_bytes + kind.host_memory_bytes) for n, kind in pools)
+    return sum(n * kind.lanes for n, kind in pools), memory_bytes
 
 
 def _decode_s(profile: Profile, prompt_tokens: int, reply_tokens: int) -> float:
     share_of_lane = profile.decode_load_s(1, prompt_tokens + reply_tokens / 2) / (
-        TOKEN_INTERVAL_S - profile.decode_d_ms / 1000
+        TPOT_LIMIT_S - profile.decode_d_ms / 1000
     )
-    return share_of_lane * (reply_tokens - 1) * TOKEN_INTERVAL_S
+    return share_of_lane * (reply_tokens - 1) * TPOT_LIMIT_S
 
 
 def _less_the_dearest(costs_s: list[float], bands: list[str]) -> float:

@@ -62,8 +62,16 @@ class Race(Struct):
 
 
 class Contest:
-    def __init__(self, folder: Path, jobs: int, on_run: Callable[[Probe], None]) -> None:
-        self._folder, self._jobs, self._on_run = folder, jobs, on_run
+    def __init__(
+        self,
+        folder: Path,
+        jobs: int,
+        on_run: Callable[[Probe], None],
+        rungs: int = 1,
+        first_load: float | None = None,
+    ) -> None:
+        self._folder, self._jobs, self._on_run, self._rungs = folder, jobs, on_run, rungs
+        self._first_load = first_load
 
     def forget(self, policy: str) -> None:
         """Kept runs know nothing of the code that made them, so a changed policy must be forgotten."""
@@ -85,11 +93,12 @@ class Contest:
 
         def enter(policy: str) -> Entry:
             def find(first_load: float, options: Options) -> list[Probe]:
-                return search(
-                    lambda load: self._probe(pool, replace(options, policy=policy, load=load)), first_load
-                )
+                def run(load: float) -> Probe:
+                    return self._probe(pool, replace(options, policy=policy, load=load))
 
-            first = find(_FIRST_SHARE_OF_BOUND * bounds[0].pooled.load, seeded[0])
+                return search(partial(_side_by_side, run), first_load, self._rungs)
+
+            first = find(self._first_load or _FIRST_SHARE_OF_BOUND * bounds[0].pooled.load, seeded[0])
             found_load = (_highest_held(first) or first[-1]).options.load  # The other seeds start from it.
             return Entry(policy, [first, *_side_by_side(partial(find, found_load), seeded[1:])])
 

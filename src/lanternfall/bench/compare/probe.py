@@ -6,8 +6,9 @@ from bisect import bisect, bisect_left
 from msgspec import Struct
 
 from lanternfall.bench.compare.ideal import ideal_requests
+from lanternfall.bench.limits import HELD_OVERALL
 from lanternfall.bench.options import Options, prepare
-from lanternfall.bench.score import HELD_OVERALL, Histogram, Result, Tally, Verdict, percentile, record
+from lanternfall.bench.score import Histogram, Result, Tally, Verdict, percentile, record
 from lanternfall.bench.simulated.run import Simulation
 
 # Caches are cold at first, so only the last third of the warm-up can condemn a run, and only by this much.

@@ -72,10 +72,11 @@ def table_of(race: Race) -> Table:
     rows = [_row(entry, best, pooled) for entry in race.entries]
     span = f"{case.seconds:g} s" if case.seconds else "the whole trace, sped up,"
     events = f"With the events of {Path(case.events).name}, which the bound ignores. " if case.events else ""
+    shedding = f"Every policy may shed up to {100 * case.shed:g}% of requests. " if case.shed else ""
     return Table(
         title=f"{Path(case.trace).name if case.trace else case.workload} on {case.fleet}",
         setting=f"Simulated at scale {case.scale:g}, for {span} after {case.measure_from_s:g} s of warm-up. "
-        f"{events}Seeds {', '.join(map(str, race.seeds))}.",
+        f"{events}{shedding}Seeds {', '.join(map(str, race.seeds))}.",
         infinite_bound=median(bound.infinite.requests_per_s for bound in race.bounds),
         pooled_bound=pooled,
         best_baseline=best.policy if best else None,

@@ -78,6 +78,7 @@ class Transcript:
     texts: list[str] = field(default_factory=list)
     last_event_id: bytes | None = None
     transport: str | None = None
+    is_disaggregated: bool | None = None  # None if the server did not say.
     cached_tokens: int | None = None
     garbled: bool = False  # Whether anything came that was not HTTP, or not a chunk.
 
@@ -166,6 +167,8 @@ class Connection(asyncio.Protocol):
                 self._attempt.retry_after = value.decode()
             case b"x-lanternfall-transport":
                 self._transcript.transport = self._transcript.transport or value.decode()
+            case b"x-lanternfall-disaggregated" if self._transcript.is_disaggregated is None:
+                self._transcript.is_disaggregated = value == b"true"
 
     def on_headers_complete(self) -> None:
         if (status := self._parser.get_status_code()) >= 200:  # Anything less is a heartbeat.

@@ -7,12 +7,13 @@ from typing import BinaryIO
 import numpy as np
 from msgspec import Struct
 
+from lanternfall.bench.limits import TPOT_LIMIT_S, ttft_limit_s
 from lanternfall.bench.live.clients import Client
 from lanternfall.bench.live.history import Exchange, line_of
 from lanternfall.bench.live.speech import Speech
 from lanternfall.bench.schedulers import REACH_S
 from lanternfall.bench.score import Histogram, Tally, Verdict, add_counts, judge_timing, record
-from lanternfall.model.cost import TOKEN_INTERVAL_S, Profile
+from lanternfall.model.cost import Profile
 from lanternfall.model.reference import state_of
 
 
@@ -75,8 +76,14 @@ class Judge:
         if client.accepted:
             known_tokens = 0 if transcript.cached_tokens is None else call.prompt_tokens
             self.tally.count_plan(
-                arrival.at_s, transcript.transport, known_tokens, transcript.cached_tokens or 0
+                arrival.at_s,
+                transcript.transport,
+                transcript.is_disaggregated,
+                known_tokens,
+                transcript.cached_tokens or 0,
             )
+        elif transcript.attempts[-1].error == "shed":
+            self.tally.count_shed(arrival.at_s)
         self.tally.resumes += sum(
             a.resumed_after is not None and a.status == 200 for a in transcript.attempts
         )
@@ -99,7 +106,7 @@ class Judge:
         """Counts the gaps, and gives the verdict that the timing alone deserves."""
         if not deliveries:
             return "error"
-        due_s = client.due_s + self._profile.first_token_limit_s(client.call.prompt_tokens)
+        due_s = client.due_s + ttft_limit_s(self._profile, client.call.prompt_tokens)
         last_s = deliveries[0][0]
         first_late_s = worst_late_s = last_s - due_s
         longest_gap_s = 0.0
@@ -112,7 +119,7 @@ class Judge:
                 if gap_s > longest_gap_s:
                     longest_gap_s = gap_s
             last_s = at_s
-            due_s += count * TOKEN_INTERVAL_S
+            due_s += count * TPOT_LIMIT_S
         flex = client.call.arrival.flex
         return judge_timing(
             flex=flex, first_late_s=first_late_s, worst_late_s=worst_late_s, longest_gap_s=longest_gap_s

@@ -14,7 +14,7 @@ from lanternfall.bench.workloads.scenario import Scenario
 from lanternfall.cluster.handle import Cluster, ClusterError
 from lanternfall.model.errors import InputError
 from lanternfall.model.fleet import Fleet
-from lanternfall.model.fleets import load_fleet
+from lanternfall.model.fleets import load_fleet, with_shed
 
 
 @dataclass(frozen=True)
@@ -54,6 +54,10 @@ def running_cluster(options: Options, path: Path) -> Iterator[Target]:
     scenario = prepare(options, cluster.fleet)
     if scenario.fleet.regions != cluster.fleet.regions:
         raise InputError(f"workload {options.workload} brings its own fleet, so it cannot use --cluster")
+    if with_shed(cluster.fleet, options.shed) != cluster.fleet:
+        raise InputError(
+            f"--shed {options.shed} is not what cluster {path} was started with: give it to `up`"
+        )
     if scenario.staging:
         raise InputError(f"workload {options.workload} places streams itself, so it cannot use --cluster")
     yield Target(cluster, cluster.fleet, scenario, dict.fromkeys(scenario.tenants, cluster.api_key))

@@ -10,12 +10,13 @@ from bisect import bisect
 from random import Random
 from time import monotonic
 
+from lanternfall.bench.limits import HELD_OVERALL
 from lanternfall.bench.live.clients import Client, Clients
 from lanternfall.bench.live.judge import Judge
 from lanternfall.bench.live.speech import Speech, template_frames
 from lanternfall.bench.options import Options, setting_of
 from lanternfall.bench.peers.stands import REGION, Stand
-from lanternfall.bench.score import HELD_OVERALL, Books, Result, score
+from lanternfall.bench.score import Books, Result, score
 from lanternfall.bench.workloads.chat import conversations
 from lanternfall.bench.workloads.peak import MEAN_REPLY_TOKENS, REQUESTS_PER_S, chat_mix
 from lanternfall.bench.workloads.scenario import TENANT_SHARES, Shard

@@ -1,24 +1,11 @@
-"""Ours without triage, learned eviction or backing off from a jam, to measure what each is worth."""
-
-from functools import partial
+"""Ours without learned eviction or backing off from a jam, to measure what each is worth."""
 
 from lanternfall.model.node import Charter, Port
 from lanternfall.pod.core import Pod
 from lanternfall.pod.retention import Retention
 from lanternfall.runtime.cores import Cores
 from lanternfall.scheduler.core import Scheduler
-from lanternfall.scheduler.planner import JointPlanner
 from lanternfall.scheduler.road import Road
-from lanternfall.scheduler.triage import Triage
-
-
-class _NoTriage(Triage):
-    def turns_away(self, prompt_tokens: int, prefill_s: float, occupancy: float, idle: float) -> bool:
-        return False
-
-
-class _NoTriagePlanner(JointPlanner):
-    triage_kind = _NoTriage
 
 
 class _RecencyPod(Pod):
@@ -38,7 +25,6 @@ def _heedless_scheduler(port: Port, charter: Charter) -> Scheduler:
 
 
 OMISSIONS = {
-    "no-triage": Cores(scheduler=partial(Scheduler, planner=_NoTriagePlanner)),
     "lru-eviction": Cores(pod=_RecencyPod),
     "no-back-off": Cores(scheduler=_heedless_scheduler),
 }

@@ -17,7 +17,6 @@ from lanternfall.model.blocks import BLOCK_TOKENS
 from lanternfall.model.fleet import Fleet
 from lanternfall.model.messages.serving import Leg, Urgency
 from lanternfall.model.messages.status import Load
-from lanternfall.scheduler.options import FIRST_STEP_S
 from lanternfall.scheduler.plan import Need, Plan, Planner
 from lanternfall.scheduler.view import FleetView, PodView, RegionView
 
@@ -56,9 +55,9 @@ class Router(Planner):
         self._turn = rng.randrange(1000)
 
     def plan(self, need: Need) -> Plan | None:
-        limit_s = self.view.fleet.default_profile.first_token_limit_s(need.context_tokens)
+        limit_s = self.view.fleet.ttft_s(need.request.tenant, need.context_tokens)
         if need.urgency is Urgency.THRIFTY and need.budget_s > limit_s and not need.request.flex:
-            # It is being given longer since it cannot be good. Shedding it keeps the rest on time.
+            # It is being given longer since it cannot be good. Refusing it keeps the rest on time.
             return None
         hits: dict[PodView, int] = {}
         deepest: dict[RegionView, PodView] = {}
@@ -120,7 +119,8 @@ class Router(Planner):
 
         def takes_s(pod: PodView) -> float:
             cached = cached_at(pod)
-            return pod.wait_s + pod.profile.prefill_s(tokens - cached, cached) + FIRST_STEP_S + region.rtt_s
+            after_s = pod.objectives.first_step_s + region.rtt_s
+            return pod.wait_s + pod.profile.prefill_s(tokens - cached, cached) + after_s
 
         def can_prefill(pod: PodView) -> bool:
             most_wait_s = rule.most_wait_s + rule.patience * pod.profile.work_s(cached_at(pod), 0)
@@ -145,7 +145,8 @@ class Router(Planner):
         if holder and cached > hits.get(pod, 0):
             route.append(Leg(holder.name, False, cached // BLOCK_TOKENS))
         self._count(pod, decode, tokens, cached)
-        return Plan(tuple(route), 0, decode.name, predicted_s, 0.0, f"the {type(rule).__name__} rule")
+        reason, prefill_s = f"the {type(rule).__name__} rule", pod.profile.prefill_s(tokens - cached, cached)
+        return Plan(tuple(route), 0, decode.name, predicted_s, 0.0, reason, prefill_s=prefill_s)
 
     def _has_room(self, need: Need, pod: PodView) -> bool:
         is_full = pod.decode_fill >= _MOST_FILL and need.urgency is not Urgency.RECOVERY

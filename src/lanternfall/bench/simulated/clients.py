@@ -12,6 +12,7 @@ from functools import lru_cache, partial
 from random import Random
 from typing import cast
 
+from lanternfall.bench.limits import ttft_limit_s
 from lanternfall.bench.options import CACHE_DOMAIN
 from lanternfall.bench.schedulers import REACH_S, tiers_from
 from lanternfall.bench.score import Tally, add_counts
@@ -122,7 +123,7 @@ class VirtualClients:
             thread.hashes = hashes
         call.history.clear()  # These are views, which would keep a whole batch's replies in memory.
         call.reply = call.reply.copy()
-        due_s = now_s + self._fleet.default_profile.first_token_limit_s(call.prompt_tokens)
+        due_s = now_s + ttft_limit_s(self._fleet.default_profile, call.prompt_tokens)
         self._sent += 1
         self.open += 1
         recipe = Recipe(self._composer, call)

@@ -90,6 +90,8 @@ class VirtualDoor(Door):
         return self._hang_up(request)
 
     def refused(self, request: Request, why: Refusal) -> None:
+        if why is Refusal.SHED:
+            self._tally.count_shed(request.client.call.arrival.at_s)
         self.ended(request, why)
 
     def accepted(self, request: Request, slot: int) -> None:
@@ -109,7 +111,11 @@ class VirtualDoor(Door):
         if not client.accepted:
             call = client.call
             self._tally.count_plan(
-                call.arrival.at_s, placement.transport, call.prompt_tokens, placement.cached_tokens
+                call.arrival.at_s,
+                placement.transport,
+                placement.is_disaggregated,
+                call.prompt_tokens,
+                placement.cached_tokens,
             )
             if call.arrival.at_s >= self._tally.measure_from_s:
                 self._tally.gone_hits += placement.cached_tokens < placement.expected_tokens

@@ -12,8 +12,8 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
+from lanternfall.bench.limits import TPOT_LIMIT_S
 from lanternfall.bench.score import Histogram, add_counts
-from lanternfall.model.cost import TOKEN_INTERVAL_S
 from lanternfall.model.reference import Tokens
 from lanternfall.model.token_rows import ROW_TOKENS, Rows
 from lanternfall.native.checking import RECORD, check_rows
@@ -96,9 +96,7 @@ class StreamTable:
         streams, rows = np.concatenate(numbers), np.concatenate(tables)
         at_s = np.repeat(times_s, [len(table) for table in tables])
         gaps_s = np.zeros(len(rows))
-        wrong = streams[
-            check_rows(self._table, self._expected, streams, rows, at_s, gaps_s, TOKEN_INTERVAL_S)
-        ]
+        wrong = streams[check_rows(self._table, self._expected, streams, rows, at_s, gaps_s, TPOT_LIMIT_S)]
         self._wrong.update(wrong.tolist())
         self.strays += int((wrong == NO_STREAM).sum())
         # Rows that reach a stream in one instant are one delivery.

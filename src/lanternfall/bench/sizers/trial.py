@@ -7,8 +7,9 @@ from functools import cache
 from msgspec import Struct
 from msgspec.structs import replace
 
+from lanternfall.bench.limits import HELD_IN_EACH_PART, HELD_OVERALL
 from lanternfall.bench.options import Options, prepare, setting_of
-from lanternfall.bench.score import HELD_IN_EACH_PART, HELD_OVERALL, Result, Tally
+from lanternfall.bench.score import Result, Tally
 from lanternfall.bench.simulated.run import Simulation
 from lanternfall.bench.sizers import controller_for
 from lanternfall.bench.sizers.fluid import FluidFleet

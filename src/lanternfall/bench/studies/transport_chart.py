@@ -67,7 +67,7 @@ def chosen_transport(fleet: Fleet, conditions: Conditions) -> Transport | None:
     """`None` if no plan would be on time."""
     hashes = Random(0).randbytes(reusable_blocks(PROMPT_TOKENS) * HASH_BYTES)
     request = Request("chart", "default", bytes(PROMPT_TOKENS * TOKEN_BYTES), b"", hashes, 300, 0.0, 600.0)
-    limit_s = fleet.default_profile.first_token_limit_s(PROMPT_TOKENS)
+    limit_s = fleet.objectives.ttft_s(fleet.default_profile, PROMPT_TOKENS)
     need = Need(request, PROMPT_TOKENS, hashes, limit_s, Urgency.NEW, set(), 300)
     plan = JointPlanner(_view(fleet, conditions, hashes), Random(0)).plan(need)
     if plan is None:

@@ -15,6 +15,7 @@ from heapq import heappop, heappush
 from itertools import accumulate
 from math import ceil
 
+from lanternfall.bench.limits import TPOT_LIMIT_S
 from lanternfall.bench.workloads.scenario import (
     DEFAULT_DEADLINE_S,
     KEY_BITS,
@@ -28,7 +29,7 @@ from lanternfall.bench.workloads.scenario import (
     length_of,
 )
 from lanternfall.bench.workloads.shapes import TABLE_BITS, Catalogue, LogNormal, Zipf
-from lanternfall.model.cost import MAX_CONTEXT_TOKENS, TOKEN_INTERVAL_S
+from lanternfall.model.cost import MAX_CONTEXT_TOKENS
 
 Rates = Callable[[str, float], float]  # Requests a second from a region at a time, follow-ups included.
 
@@ -99,7 +100,7 @@ class _Talkers:
         odds, bits = self._mix.follow_up_odds, self._rng.getrandbits
         for at_s in self._poisson(self._rates(region, second) * (1 - odds) * burst, second):
             self._open(at_s, region, past_turns=0)
-        if second < self._think_s[-1] + self._reply_tokens[-1] * TOKEN_INTERVAL_S:
+        if second < self._think_s[-1] + self._reply_tokens[-1] * TPOT_LIMIT_S:
             for at_s in self._poisson(self._rates(region, 0) * odds, second):
                 if self._gap_s(self._reply_tokens[bits(TABLE_BITS)]) > at_s:
                     past_turns = 1
@@ -166,4 +167,4 @@ class _Talkers:
         return ((bits(KEY_BITS), self._message_tokens[bits(TABLE_BITS)]),)
 
     def _gap_s(self, reply_tokens: int) -> float:
-        return 1.0 + reply_tokens * TOKEN_INTERVAL_S + self._think_s[self._rng.getrandbits(TABLE_BITS)]
+        return 1.0 + reply_tokens * TPOT_LIMIT_S + self._think_s[self._rng.getrandbits(TABLE_BITS)]

@@ -11,11 +11,11 @@ from functools import partial
 from heapq import merge
 from itertools import islice
 
+from lanternfall.bench.limits import TPOT_LIMIT_S
 from lanternfall.bench.workloads.chat import conversations
 from lanternfall.bench.workloads.peak import REQUESTS_PER_S, chat_mix
 from lanternfall.bench.workloads.scenario import KEY_BITS, TENANT_SHARES, Arrival, Scenario, Setting, Shard
 from lanternfall.bench.workloads.weather import skewed_rates, wandering_links
-from lanternfall.model.cost import TOKEN_INTERVAL_S
 from lanternfall.world.events import Preempt
 
 CROWD = "crowd"  # The tenant, and the staging that places its streams.
@@ -32,7 +32,7 @@ _RECOVERS_S = 4.0
 def preemption(setting: Setting, notice_s: float = 0.0) -> Scenario:
     """The crowd starts to gather when the warm-up ends. The run lasts at least until the pod has gone."""
     setting = replace(setting, seconds=max(setting.seconds, _GATHERS_S + _SETTLES_S + notice_s + _RECOVERS_S))
-    reply_tokens = _REPLY_TOKENS + round(notice_s / TOKEN_INTERVAL_S)
+    reply_tokens = _REPLY_TOKENS + round(notice_s / TPOT_LIMIT_S)
     home, strikes_s = setting.fleet.regions[0].name, setting.warmup_s + _GATHERS_S + _SETTLES_S
     strike = Preempt(at_s=strikes_s, region=home, role="decode", pick="busiest", notice_s=notice_s)
 

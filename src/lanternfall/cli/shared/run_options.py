@@ -13,7 +13,7 @@ def _traffic(text: str, *names: str) -> Any:
     return typer.Option(*names, help=text, rich_help_panel="Traffic")
 
 
-Fleet = Annotated[str, typer.Option(help="laptop, lanternfall, small-kv, or a fleet file.")]
+Fleet = Annotated[str, typer.Option(help="A fleet file, or a built-in fleet (docs/fleet-file.md).")]
 Scale = Annotated[float, typer.Option(help="Multiplies pods, schedulers and a built-in workload's rate.")]
 Policy = Annotated[str, typer.Option(help="Who places requests: lanternfall, or a baseline.")]
 Sizer = Annotated[
@@ -21,6 +21,10 @@ Sizer = Annotated[
     typer.Option(help="Who sizes the pools: fixed, dpp, threshold or forecast, with any settings: dpp,v=2."),
 ]
 Seed = Annotated[int, typer.Option(help="Chooses the traffic and the victims of events.")]
+Shed = Annotated[
+    float | None,
+    typer.Option(help="The largest share of requests that may be shed. By default the fleet file's, or 0."),
+]
 Json = Annotated[Path | None, typer.Option("--json", help="Write the result here.")]
 Workload = Annotated[str | None, _traffic("A built-in workload (docs/workloads.md). By default, peak.")]
 Seconds = Annotated[float | None, _traffic("Time after the warm-up. By default 60, or the whole trace.")]
@@ -57,6 +61,7 @@ class _OfEveryRun:
     policy: Policy = "lanternfall"
     sizer: Sizer = "fixed"
     seed: Seed = 0
+    shed: Shed = None
 
 
 def takes_run_options(command: Callable[..., None]) -> Callable[..., None]:

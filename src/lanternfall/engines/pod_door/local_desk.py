@@ -11,7 +11,6 @@ from typing import Any, NamedTuple
 
 from lanternfall.model import reference
 from lanternfall.model.blocks import TOKEN_BYTES, blocks_for, reusable_blocks
-from lanternfall.model.cost import DELIVERY_INTERVAL_S
 from lanternfall.model.messages import Message
 from lanternfall.model.messages.serving import (
     Blocks,
@@ -82,7 +81,8 @@ class LocalDesk:
     def _offer(self, request: Request, source: str | None, is_first: bool) -> Offer:
         """The first offer asks to be on time, and later ones only for a place in the queue."""
         length, now_s = len(request.tokens) // TOKEN_BYTES, self._port.now_s()
-        limit_s = request.arrived_s + self._charter.fleet.default_profile.first_token_limit_s(length)
+        limit_s = request.arrived_s + self._charter.fleet.ttft_s(request.tenant, length)
+        due_s = limit_s - self._charter.fleet.objectives.delivery_interval_s
         route = [Leg(self._name, True)]
         if source and request.max_tokens > 1 and source != self._name and source in self.pod.members:
             # Pods keep only whole blocks, so the source makes the last again. Lanes here are the scarcer.
@@ -100,7 +100,7 @@ class LocalDesk:
             first_block=0,
             tokens=bytes(request.tokens),
             urgency=Urgency.NEW,
-            due_in_s=limit_s - DELIVERY_INTERVAL_S - now_s + (0 if is_first else _MOST_QUEUED_S),
+            due_in_s=due_s - now_s + (0 if is_first else _MOST_QUEUED_S),
             patience_s=_PATIENCE_S,
             reply=reply if request.max_tokens > 1 else None,
             have_blocks=blocks_for(length) - 1,  # The last block says that a prefill is done, and its token.

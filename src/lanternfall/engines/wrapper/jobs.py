@@ -51,7 +51,7 @@ class Jobs:
         self._profile = pod.charter.fleet.profile_of(pod.port.me.region, pod.port.me.role)
         self._hasher, self._health = PrefixHasher(pod.charter.secret), health
         self.open = False
-        self.work = Work(self._profile)
+        self.work = Work(self._profile, pod.charter.fleet.objectives)
         self.outflow = Outflow(pod, self.work)
         pod.handlers |= {
             Offer: self._on_offer,

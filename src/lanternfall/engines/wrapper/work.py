@@ -13,6 +13,7 @@ from lanternfall.model.messages.engines import Prefilled
 from lanternfall.model.messages.serving import Granted, Offer, Shortage, Urgency
 from lanternfall.model.messages.status import Load
 from lanternfall.model.node import Member
+from lanternfall.model.objectives import Objectives
 from lanternfall.model.token_rows import GOES_ON
 from lanternfall.pod.admission import DECODE_LIMIT
 
@@ -43,10 +44,10 @@ class Job:
 
 
 class Work:
-    def __init__(self, profile: Profile) -> None:
+    def __init__(self, profile: Profile, objectives: Objectives) -> None:
         self.by_attempt: dict[int, Job] = {}
         self.pace = 1.0  # Measured time over modelled time.
-        self._profile = profile
+        self._profile, self._objectives = profile, objectives
 
     def quote_s(self, prefill_s: float) -> float:
         """Until a prefill of that much work would be done."""
@@ -107,5 +108,5 @@ class Work:
         profile, offers = self._profile, [*(job.offer for job in self.by_attempt.values()), *more]
         streams = [offer.context_tokens for offer in offers if offer.reply]
         held_bytes = sum([offer.context_tokens for offer in offers]) * profile.kv_bytes_per_token
-        lanes = profile.decode_load_s(len(streams), sum(streams)) / profile.decode_room_s()
+        lanes = profile.decode_load_s(len(streams), sum(streams)) / self._objectives.decode_room_s(profile)
         return lanes / profile.lanes, held_bytes / profile.memory_bytes

@@ -46,6 +46,21 @@ def checked(fleet: Fleet, source: str) -> Fleet:
     return fleet
 
 
+def with_shed(fleet: Fleet, share: float | None) -> Fleet:
+    """Applies `--shed`, if it was given. It replaces the fleet's limit, and caps each tenant's own."""
+    if share is None:
+        return fleet
+    if not 0 <= share <= 1:
+        raise InputError(f"--shed must be a share from 0 to 1, not {share}")
+    tenants = tuple(
+        replace(tenant, objectives=replace(tenant.objectives, shed=share))
+        if (tenant.objectives.shed or 0) > share
+        else tenant
+        for tenant in fleet.tenants
+    )
+    return replace(fleet, objectives=replace(fleet.objectives, shed=share), tenants=tenants)
+
+
 def problems(fleet: Fleet) -> Iterator[str]:
     """What is wrong between fields. The types have already checked each field alone."""
     yield from _repeats("regions", (region.name for region in fleet.regions))
@@ -74,10 +89,32 @@ def problems(fleet: Fleet) -> Iterator[str]:
             yield f"`regions` has no `{key}` anywhere"
     if fleet.has_real_engines:
         yield from _engine_problems(fleet)
+    yield from _unmeetable_objectives(fleet)
     if not fleet.tenants:
         yield "`tenants` is empty"
     if fleet.stores % 2 == 0:
         yield "`stores` must be odd, so that a majority exists"
+
+
+def _unmeetable_objectives(fleet: Fleet) -> Iterator[str]:
+    usual = fleet.objectives
+    for name, profile in fleet.profiles.items():
+        if usual.tpot_ms <= profile.decode_d_ms:
+            yield (
+                f"`objectives.tpot_ms` must be above {profile.decode_d_ms:g}, "
+                f"the shortest decode step of the profile {name}"
+            )
+    least_ms = usual.delivery_interval_ms + 2 * usual.tpot_ms
+    keys = {"objectives": usual} | {
+        f"tenants[{index}].objectives": fleet.objectives_of(tenant.name)
+        for index, tenant in enumerate(fleet.tenants)
+    }
+    for key, objectives in keys.items():
+        if objectives.ttft_base_ms <= least_ms:
+            yield (
+                f"`{key}.ttft_base_ms` must be above {least_ms:g}, to leave time for "
+                "one `delivery_interval_ms` and two steps of `tpot_ms`"
+            )
 
 
 def _engine_problems(fleet: Fleet) -> Iterator[str]:

@@ -9,6 +9,7 @@ from typing import Any
 
 from aiohttp import ClientError, ClientSession
 
+from lanternfall.bench.limits import MAX_GAP_S, TPOT_LIMIT_S, ttft_limit_s
 from lanternfall.bench.live.history import Exchange, read_history
 from lanternfall.bench.live.result import summarise
 from lanternfall.bench.live.run import LiveRun
@@ -17,7 +18,6 @@ from lanternfall.bench.options import Options
 from lanternfall.bench.score import Result
 from lanternfall.bench.studies.herding.findings import SAMPLE_S, Findings, Story, judge
 from lanternfall.bench.workloads.herding import FLEX_TENANT, RECEIVER, SENDER
-from lanternfall.model.cost import MAX_GAP_S, TOKEN_INTERVAL_S
 
 _GENERATOR_READY_S = 20.0
 
@@ -62,7 +62,7 @@ async def _story(http: ClientSession, target: Target, exchange: Exchange, start_
             story.note_plan(at_s, step["source_pod"], step["prefill_pod"], step["moved_tokens"])
     if deliveries := [at_s for attempt in exchange.attempts for at_s, _ in attempt.deliveries]:
         story.first_token_s = deliveries[0] - start_s
-    limit_s = target.scenario.fleet.default_profile.first_token_limit_s(exchange.prompt_tokens)
+    limit_s = ttft_limit_s(target.scenario.fleet.default_profile, exchange.prompt_tokens)
     story.good = story.completed and (tenant == FLEX_TENANT or _on_time(exchange, first.sent_s + limit_s))
     return story
 
@@ -70,7 +70,7 @@ async def _story(http: ClientSession, target: Target, exchange: Exchange, start_
 def _on_time(exchange: Exchange, first_due_s: float) -> bool:
     tokens, before_s = 0, None
     for at_s, count in (delivery for attempt in exchange.attempts for delivery in attempt.deliveries):
-        if at_s > first_due_s + tokens * TOKEN_INTERVAL_S or at_s - (before_s or at_s) > MAX_GAP_S:
+        if at_s > first_due_s + tokens * TPOT_LIMIT_S or at_s - (before_s or at_s) > MAX_GAP_S:
             return False
         tokens, before_s = tokens + count, at_s
     return True
