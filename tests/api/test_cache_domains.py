@@ -24,9 +24,9 @@ def send(site, monkeypatch):
     readings = []
     for kind in (Fastokens, HuggingFace):
 
-        def watched(self, texts, untrusted, encode=kind._encode):
+        def watched(self, texts, *how, encode=kind._encode):
             readings.append((id(self.engine), texts))
-            return encode(self, texts, untrusted)
+            return encode(self, texts, *how)
 
         monkeypatch.setattr(kind, "_encode", watched)
 

@@ -71,13 +71,12 @@ def test_a_file_that_fastokens_rejects_goes_to_hugging_face(tmp_path):
         "model": {"type": "WordLevel", "vocab": vocabulary, "unk_token": "?"},
     }
     (path := tmp_path / "tokenizer.json").write_text(json.dumps(spec))
-    (tmp_path / "chat.jinja").write_text("{% for m in messages %}<s>{{ m.content | trim }}{% endfor %}")
     with pytest.raises(ValueError):
         fastokens.Tokenizer.from_file(str(path))
     small = Tokenizer(path)
     assert (small.alphabet.tolist(), small.decode([1, 3])) == ([1, 2], " one no")
-    template = ChatTemplate(small.encoder, str(tmp_path / "chat.jinja"))
-    assert ids(template.encode(("user", "user"), [" two one", "<s>"])) == [4, 2, 1, 4, 0]
+    assert ids(small.encoder.encode("<s> two one")) == [4, 2, 1]
+    assert [ids(each) for each in small.encoder.encode_untrusted([" two one", "<s>"])] == [[2, 1], [0]]
 
 
 @pytest.mark.parametrize("content", ["", "[]", "{}", '{"model": {"vocab": {"a": 0}}}'])

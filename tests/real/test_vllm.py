@@ -6,40 +6,17 @@ import time
 from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
-from random import Random
 
 import pytest
 
 from lanternfall.api.tokenizer import load_tokenizer
-from lanternfall.bench.peers.processes import HOST, await_reply, free_port, kill, program, running
-from lanternfall.model.cost import Profile
+from lanternfall.bench.peers.processes import kill
 from tests.cluster.live import eventually
 from tests.engines.rig import Reply, ask, await_engines, counted, plan_of, wrapping
+from tests.real.servers import CPU_ENGINE, prompt_of, vllm_servers
 
 pytestmark = pytest.mark.timeout(900)
 
-# Roughly the tiny model on one core, with 1 GiB for its cache.
-CPU_ENGINE = Profile(
-    lanes=1,
-    layers=2,
-    kv_bytes_per_token=2048,
-    memory_bytes=2**30,
-    prefill_a_ms=30,
-    prefill_b_ms=0.1,
-    prefill_c_ms=2e-5,
-    decode_d_ms=10,
-    decode_e_ms=1,
-)
-SETTINGS = {
-    "VLLM_CPU_KVCACHE_SPACE": "1",
-    "VLLM_CPU_OMP_THREADS_BIND": "nobind",
-    "OMP_NUM_THREADS": "1",
-    "VLLM_HOST_IP": HOST,
-    "GLOO_SOCKET_IFNAME": "lo",
-    "UCX_NET_DEVICES": "lo",
-    "VLLM_NO_USAGE_STATS": "1",
-}
 CONNECTOR = {"kv_connector": "NixlConnector", "kv_role": "kv_both", "kv_buffer_device": "cpu"}
 HITS, FETCHED = "vllm:prefix_cache_hits_total", "vllm:external_prefix_cache_hits_total"
 
@@ -47,23 +24,9 @@ HITS, FETCHED = "vllm:prefix_cache_hits_total", "vllm:external_prefix_cache_hits
 @pytest.fixture(scope="module")
 def engines(tools, model, tmp_path_factory) -> Iterator[dict[str, int]]:
     """Each one's URL and process id."""
-    command = [program(tools, "vllm"), "-m", "vllm.entrypoints.openai.api_server", f"--model={model}"]
-    command += ["--served-model-name=tiny", "--enforce-eager", "--max-model-len=8192", f"--host={HOST}"]
-    command += ["--dtype=float32", f"--kv-transfer-config={json.dumps(CONNECTOR)}"]
-    log, pids = tmp_path_factory.mktemp("vllm") / "log", {}
-    with ExitStack() as stack:
-        for port in (free_port(), free_port()):
-            env = SETTINGS | {"VLLM_NIXL_SIDE_CHANNEL_PORT": str(free_port())}
-            pids[f"http://{HOST}:{port}"] = stack.enter_context(
-                running([*command, f"--port={port}"], log, env)
-            )
-        for url in pids:
-            await_reply(url, "none", "tiny", log)
+    flags = [f"--kv-transfer-config={json.dumps(CONNECTOR)}", "--enable-prompt-tokens-details"]
+    with vllm_servers(tools, model, tmp_path_factory.mktemp("vllm") / "log", flags, flags) as pids:
         yield pids
-
-
-def prompt_of(seed: int, length: int) -> list[int]:
-    return Random(seed).choices(range(1000, 100_000), k=length)
 
 
 def test_each_turn_goes_to_the_engine_that_has_its_conversation(engines, start_cluster):
@@ -86,6 +49,7 @@ def test_each_turn_goes_to_the_engine_that_has_its_conversation(engines, start_c
     hits = counted(engines, HITS) - hits_before
     print(f"\nreusable {sum(reusable)}, hit {hits:.0f}, reported {sum(reported)}", Counter(map(tuple, pods)))
     assert len(set.union(*pods)) == 2
+    assert sum(reported) == hits
     assert hits > 0.85 * sum(reusable)  # Routing at random would hit about 0.6.
 
 
@@ -104,6 +68,23 @@ def test_one_engine_prefills_and_the_other_decodes(engines, start_cluster):
     assert shipped and fetched >= shipped * 2900
     assert [reply.tokens for reply in replies] == [
         ask(next(iter(engines)), "", p, 30).tokens for p in prompts
+    ]
+
+
+def test_a_sampled_reply_is_the_same_when_another_engine_prefills(engines, start_cluster):
+    cluster = start_cluster(wrapping(list(engines), CPU_ENGINE, prefill_pods=1))
+    await_engines(cluster)
+    url, prompts = cluster.nodes("scheduler")[0].url, [prompt_of(seed, 3000) for seed in range(150, 162)]
+    sampled = {"temperature": 0.9, "seed": 5}
+    with ThreadPoolExecutor(3) as threads:
+        replies = list(
+            threads.map(lambda p: eventually(lambda: ask(url, cluster.api_key, p, 30, **sampled)), prompts)
+        )
+    shipped = [reply for reply in replies if plan_of(cluster, reply)["transport"] == "ship"]
+    assert shipped and {reply.cached_tokens for reply in shipped} == {0}
+    # The decode engine now has each prompt cached, so it is safe to send it a seed.
+    assert [reply.tokens for reply in replies] == [
+        ask(list(engines)[1], "", p, 30, **sampled).tokens for p in prompts
     ]
 
 

@@ -32,16 +32,19 @@ _BUILDERS = 4
 class Encoder(ABC):
     engine: Any
 
-    def encode(self, text: str) -> bytes:
-        """Packed ids. Control tokens spelled out in the text become control tokens, and none is added."""
-        return self._encode([text], untrusted=False)[0]
+    def encode(self, text: str, *, add_special_tokens: bool = False) -> bytes:
+        """Packed ids. Control tokens spelled out in the text become control tokens.
+
+        `add_special_tokens` adds those that the tokenizer's file puts around any text, such as BOS.
+        """
+        return self._encode([text], False, add_special_tokens)[0]
 
     def encode_untrusted(self, texts: list[str]) -> list[bytes]:
         """Packed ids for each text alone. Nothing in them can become a control token."""
-        return self._encode(texts, untrusted=True)
+        return self._encode(texts, True, False)
 
     @abstractmethod
-    def _encode(self, texts: list[str], untrusted: bool) -> list[bytes]: ...
+    def _encode(self, texts: list[str], untrusted: bool, add_special_tokens: bool) -> list[bytes]: ...
 
 
 class Fastokens(Encoder):
@@ -50,8 +53,8 @@ class Fastokens(Encoder):
 
         self.engine = fastokens.Tokenizer.from_json_str(source)
 
-    def _encode(self, texts: list[str], untrusted: bool) -> list[bytes]:
-        ids, offsets = self.engine.encode_batch_flat(texts, False, untrusted)
+    def _encode(self, texts: list[str], untrusted: bool, add_special_tokens: bool) -> list[bytes]:
+        ids, offsets = self.engine.encode_batch_flat(texts, add_special_tokens, untrusted)
         return [ids[a * TOKEN_BYTES : b * TOKEN_BYTES] for a, b in pairwise(memoryview(offsets).cast("Q"))]
 
 
@@ -59,9 +62,12 @@ class HuggingFace(Encoder):
     def __init__(self, parsed: Any) -> None:
         self.engine = parsed.compile()  # Those from one parse share 45 MB of vocabulary, and add 10 each.
 
-    def _encode(self, texts: list[str], untrusted: bool) -> list[bytes]:
+    def _encode(self, texts: list[str], untrusted: bool, add_special_tokens: bool) -> list[bytes]:
         encode = self.engine.encode
-        coded = (encode(text, add_special_tokens=False, encode_special_tokens=untrusted) for text in texts)
+        coded = (
+            encode(text, add_special_tokens=add_special_tokens, encode_special_tokens=untrusted)
+            for text in texts
+        )
         return [np.from_dlpack(encoding.ids_dlpack).astype(np.uint32).tobytes() for encoding in coded]
 
 

@@ -14,11 +14,11 @@ from msgspec import Meta
 from lanternfall.api.errors import ApiError, invalid
 from lanternfall.api.http import HttpRequest
 from lanternfall.api.ids import Bookmark, Notary, Ticket
-from lanternfall.api.keys import STRANGERS, Account
+from lanternfall.api.keys import Account
 from lanternfall.api.ledger.writer import Pages
 from lanternfall.api.options import Options, convert, read_options
 from lanternfall.api.sampling import sampling_for
-from lanternfall.api.template import ChatTemplate
+from lanternfall.api.template import template_for
 from lanternfall.api.tokenizer import Tokenizer
 from lanternfall.model.blocks import BLOCK_TOKENS, HASH_BYTES, TOKEN_BYTES, PrefixHasher
 from lanternfall.model.cost import MAX_CONTEXT_TOKENS
@@ -61,10 +61,8 @@ class Intake:
         self._model, self._tokenizer, self._notary = charter.fleet.model, tokenizer, notary
         self._encoders = tokenizer.encoders_for(charter.fleet)
         self._templates = {
-            domain: ChatTemplate(encoder, charter.fleet.chat_template)
-            for domain, encoder in self._encoders.items()
+            domain: template_for(charter.fleet, encoder) for domain, encoder in self._encoders.items()
         }
-        self._templates[STRANGERS].encode(("user",), [""])  # Finds a broken template now.
         self._hasher = PrefixHasher(charter.secret)
         self._pages = Pages()
         self._token_ids: Any = list[Annotated[int, Meta(ge=0, lt=tokenizer.vocabulary_size)]]
@@ -77,7 +75,9 @@ class Intake:
         )
         allowed_ms = _allowed_ms(http.headers.get(b"x-deadline-ms"))
         allowed_ms = max(1, allowed_ms - int(http.unread_s * 1000))
-        tokens = self._tokenize(options, chat, account.cache_domain)
+        arrived_ms = int((self._wall_s() - (time.monotonic() - http.arrived_s)) * 1000)
+        first_arrived_s = self._first_arrived_ms(http, account, arrived_ms) / 1000
+        tokens = self._tokenize(options, chat, account.cache_domain, first_arrived_s)
         max_tokens = self._token_limit(
             options, len(tokens) // TOKEN_BYTES, chat, b"last-event-id" in http.headers
         )
@@ -89,7 +89,6 @@ class Intake:
         asked = sampling_for(options, max_tokens, request_id="") if self._has_real_engines else None
         facts = (chat, root, hashes[-HASH_BYTES:], unhashed, ending, asked)
         fingerprint = blake2s(msgspec.msgpack.encode(facts)).digest()
-        arrived_ms = int((self._wall_s() - (time.monotonic() - http.arrived_s)) * 1000)
         bookmark = resume = None
         if event_id := http.headers.get(b"last-event-id"):
             if not options.stream:
@@ -130,7 +129,7 @@ class Intake:
         """The answer to `/tokenize`."""
         options = read_options(http.body)
         chat = options.messages is not None
-        tokens = memoryview(self._tokenize(options, chat, cache_domain)).cast("I")
+        tokens = memoryview(self._tokenize(options, chat, cache_domain, self._wall_s())).cast("I")
         if len(tokens) > 4 * MAX_CONTEXT_TOKENS:  # Enough to tell a caller how much to cut.
             raise invalid("messages" if chat else "prompt", "is far too long", "context_length_exceeded")
         texts = [self._tokenizer.texts[token] for token in tokens] if options.return_token_strs else None
@@ -148,31 +147,33 @@ class Intake:
         is_limited = options.max_completion_tokens or options.max_tokens
         return limit if chat or is_limited else min(limit, _VLLM_COMPLETION_TOKENS)
 
-    def _tokenize(self, options: Options, chat: bool, cache_domain: str) -> bytes:
+    def _first_arrived_ms(self, http: HttpRequest, account: Account, arrived_ms: int) -> int:
+        """A template may print the date, and a resume after midnight must still get the same prompt."""
+        request_id = http.headers.get(b"last-event-id", b"").strip().partition(b".")[0]
+        ticket = request_id and self._notary.read_ticket(account.name, request_id.decode(errors="replace"))
+        return ticket.arrived_ms if ticket else arrived_ms
+
+    def _tokenize(self, options: Options, chat: bool, cache_domain: str, now_s: float) -> bytes:
         if options.model not in (None, self._model):
             raise ApiError(404, "model_not_found", f"`model` must be {self._model}.", "model")
-        return (
-            self._conversation(options, cache_domain) if chat else self._prompt(options.prompt, cache_domain)
-        )
+        if chat:
+            return self._conversation(options, cache_domain, now_s)
+        return self._prompt(options.prompt, cache_domain, options.add_special_tokens is not False)
 
-    def _conversation(self, options: Options, cache_domain: str) -> bytes:
+    def _conversation(self, options: Options, cache_domain: str, now_s: float) -> bytes:
         if options.messages is None:
             raise invalid("messages", "is required", "missing_parameter")
-        contents = []
         for number, message in enumerate(options.messages):
-            content = message.content
-            if content is None and message.role != "assistant":
+            if message.content is None and message.role != "assistant":
                 raise invalid(f"messages[{number}].content", "is required", "missing_parameter")
-            contents.append(content if isinstance(content, str) else "\n".join(p.text for p in content or ()))
-        roles = tuple(
-            "system" if message.role == "developer" else message.role for message in options.messages
-        )
         try:
-            return self._templates[cache_domain].encode(roles, contents, options.add_generation_prompt)
+            return self._templates[cache_domain].encode_chat(
+                options.messages, options.add_generation_prompt, bool(options.add_special_tokens), now_s
+            )
         except TemplateError as error:
-            raise invalid("messages", f"does not suit the chat template: {error}") from None
+            raise invalid("messages", f"does not suit the chat template: {str(error)[:500]}") from None
 
-    def _prompt(self, prompt: Any, cache_domain: str) -> bytes:
+    def _prompt(self, prompt: Any, cache_domain: str, add_special_tokens: bool) -> bytes:
         if prompt is None:
             raise invalid("prompt", "is required", "missing_parameter")
         if isinstance(prompt, list) and prompt and isinstance(prompt[0], str | list):
@@ -180,7 +181,7 @@ class Intake:
                 raise invalid("prompt", "must be one prompt, not a batch", "unsupported_parameter")
             prompt = prompt[0]
         if isinstance(prompt, str):
-            return self._encoders[cache_domain].encode(prompt)
+            return self._encoders[cache_domain].encode(prompt, add_special_tokens=add_special_tokens)
         return array("I", convert(prompt, self._token_ids, "prompt")).tobytes()
 
 

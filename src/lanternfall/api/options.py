@@ -77,6 +77,11 @@ class ChatMessage(Struct):
     reasoning: str | None = None
     reasoning_content: str | None = None
 
+    @property
+    def text(self) -> str:
+        content = self.content
+        return content if isinstance(content, str) else "\n".join([part.text for part in content or ()])
+
 
 class StreamOptions(Struct, frozen=True):
     include_usage: bool | None = None

@@ -1,47 +1,77 @@
-"""Turns a conversation into a prompt.
+"""Chooses a fleet's chat template, and holds the quick way to apply the built-in one.
 
-The template never sees what anyone wrote. It is rendered with a marker in place of each message, and the
-messages are tokenised apart from it and from each other. So no text can pose as a control token, a reply that
-comes back in the next turn gets the very ids that it was generated with (and so hits the cache), and the
-rendering depends only on the roles, which makes it worth remembering. That memory can be timed, like
-the encoder's, so each cache domain has a template of its own.
+The built-in template never looks at what anyone wrote, and puts a control token on each side of it. So it is
+rendered with a marker in place of each message, and the messages are tokenised apart from it and from each other.
+No text can then pose as a control token, and the rendering depends only on the roles, which makes it worth
+remembering. That memory can be timed, like the encoder's, so each cache domain has a template of its own.
+
+Any other template, and any fleet of real engines, gets Hugging Face's prompt from a `ModelTemplate`.
 """
 
 import re
 from functools import lru_cache
 from pathlib import Path
-from typing import NoReturn
+from typing import Protocol
 
-from jinja2 import TemplateError
-from jinja2.sandbox import ImmutableSandboxedEnvironment
+from jinja2 import Template, TemplateError
 
 from lanternfall.api.encoders import Encoder
+from lanternfall.api.model_template import ModelFiles, ModelTemplate, read_template
+from lanternfall.api.options import ChatMessage
+from lanternfall.api.tokenizer import load_tokenizer
 from lanternfall.model.errors import InputError
+from lanternfall.model.fleet import Fleet
 
 DEFAULT_TEMPLATE = Path(__file__).with_name("chat_template.jinja")
 _MARKER = re.compile("\0([0-9]+)\0")
 _REMEMBERED_LAYOUTS = 256
+_NO_TEMPLATE = "{{ raise_exception('the model has none, and the fleet file names none') }}"
+
+
+class ChatEncoder(Protocol):
+    def encode_chat(
+        self, messages: list[ChatMessage], add_generation_prompt: bool, add_special_tokens: bool, now_s: float
+    ) -> bytes: ...
+
+
+def template_for(fleet: Fleet, encoder: Encoder) -> ChatEncoder:
+    """The fleet file's template, or else the one in the tokenizer's folder, or else the built-in one."""
+    files = ModelFiles(load_tokenizer(fleet.tokenizer).path)
+    source = read_template(Path(fleet.chat_template)) if fleet.chat_template else files.template_source
+    if source is None:
+        if not fleet.has_real_engines:
+            return ChatTemplate(encoder)
+        source = _NO_TEMPLATE if fleet.tokenizer else read_template(DEFAULT_TEMPLATE)
+    files.check_that_it_suits(source)
+    try:
+        return ModelTemplate(encoder, source, files.special_tokens)
+    except TemplateError as error:
+        raise InputError(f"chat template {fleet.chat_template or 'of the tokenizer'}: {error}") from None
 
 
 class ChatTemplate:
-    def __init__(self, encoder: Encoder, path: str | None = None) -> None:
+    """The built-in template."""
+
+    def __init__(self, encoder: Encoder) -> None:
         self._encoder = encoder
-        # The settings that Hugging Face's templates are written for.
-        jinja = ImmutableSandboxedEnvironment(
-            trim_blocks=True, lstrip_blocks=True, extensions=["jinja2.ext.loopcontrols"]
-        )
-        try:
-            source = Path(path or DEFAULT_TEMPLATE).read_text(encoding="utf-8")
-            self._template = jinja.from_string(source, {"raise_exception": _raise_exception})
-        except (OSError, UnicodeDecodeError, TemplateError) as error:
-            raise InputError(f"chat template {path}: {error}") from None
+        self._template = Template(read_template(DEFAULT_TEMPLATE), trim_blocks=True, lstrip_blocks=True)
         self._layout = lru_cache(_REMEMBERED_LAYOUTS)(self._lay_out)
         self._encode_own_text = lru_cache(_REMEMBERED_LAYOUTS)(encoder.encode)
+
+    def encode_chat(
+        self, messages: list[ChatMessage], add_generation_prompt: bool, add_special_tokens: bool, now_s: float
+    ) -> bytes:
+        if add_special_tokens and self._encoder.encode("", add_special_tokens=True):
+            raise TemplateError(
+                "the built-in one adds its own special tokens, so `add_special_tokens` must be false"
+            )
+        roles = tuple(["system" if message.role == "developer" else message.role for message in messages])
+        return self.encode(roles, [message.text for message in messages], add_generation_prompt)
 
     def encode(
         self, roles: tuple[str, ...], contents: list[str], add_generation_prompt: bool = True
     ) -> bytes:
-        """Packed ids. Raises `TemplateError` if the template rejects these roles."""
+        """Packed ids."""
         said = self._encoder.encode_untrusted(contents)
         layout = self._layout(roles, add_generation_prompt)
         return b"".join([said[part] if isinstance(part, int) else part for part in layout])
@@ -51,7 +81,3 @@ class ChatTemplate:
         messages = [{"role": role, "content": f"\0{number}\0"} for number, role in enumerate(roles)]
         text = self._template.render(messages=messages, add_generation_prompt=add_generation_prompt)
         return [int(p) if n % 2 else self._encode_own_text(p) for n, p in enumerate(_MARKER.split(text))]
-
-
-def _raise_exception(message: str) -> NoReturn:
-    raise TemplateError(message)

@@ -1,6 +1,7 @@
 """`lanternfall reference`."""
 
 import json
+import time
 from typing import Annotated
 
 import typer
@@ -22,7 +23,8 @@ def reference(
     """Print, as JSON, what one machine with no faults would reply."""
     import numpy as np
 
-    from lanternfall.api.template import ChatTemplate
+    from lanternfall.api.options import ChatMessage
+    from lanternfall.api.template import template_for
     from lanternfall.api.tokenizer import load_tokenizer
     from lanternfall.model.fleets import load_fleet
     from lanternfall.model.reference import reply
@@ -34,8 +36,11 @@ def reference(
     if not prompt:
         print(json.dumps(tokenizer.alphabet.tolist()))
         return
-    template = ChatTemplate(tokenizer.encoder, chosen.chat_template)
-    packed = template.encode(("user",), [prompt]) if chat else tokenizer.encoder.encode(prompt)
+    if chat:
+        template = template_for(chosen, tokenizer.encoder)
+        packed = template.encode_chat([ChatMessage("user", prompt)], True, False, time.time())
+    else:
+        packed = tokenizer.encoder.encode(prompt, add_special_tokens=True)
     ids = np.frombuffer(packed, np.uint32)
     tokens, finish_reason = reply(ids, tokenizer.alphabet, max_tokens, ignore_eos=ignore_eos)
     answer = {"text": tokenizer.decode(tokens), "token_ids": tokens, "finish_reason": finish_reason}

@@ -5,11 +5,14 @@ English averages, so text can be cut from a corpus exactly as ids are.
 """
 
 import json
+import time
+from typing import Any
 
 import numpy as np
 from numpy.typing import ArrayLike
 
-from lanternfall.api.template import ChatTemplate
+from lanternfall.api.options import ChatMessage
+from lanternfall.api.template import template_for
 from lanternfall.api.tokenizer import load_tokenizer
 from lanternfall.bench.workloads.compose import Call, Composer, Dialect, cut
 from lanternfall.model.errors import InputError
@@ -22,15 +25,18 @@ _FEWEST_WORDS = 64
 def template_frames(fleet: Fleet) -> list[bytes]:
     """What the fleet's chat template puts around messages, in the order of `Dialect`'s fields."""
     tokenizer = load_tokenizer(fleet.tokenizer)
-    template = ChatTemplate(tokenizer.encoder, fleet.chat_template)
+    template = template_for(fleet, tokenizer.encoder)
     word = tokenizer.decode([int(tokenizer.alphabet[0])]) * 3
 
-    def frames(*roles: str) -> list[bytes]:
-        return template.encode(roles, [word] * len(roles)).split(tokenizer.encoder.encode(word))
+    def frames(*roles: Any) -> list[bytes]:
+        messages = [ChatMessage(role, word) for role in roles]
+        return template.encode_chat(messages, True, False, time.time()).split(tokenizer.encoder.encode(word))
 
     long, short = frames("system", "user", "assistant", "user"), frames("user")
     if len(long) != 5 or len(short) != 2 or not long[2] == long[4] == short[1]:
-        raise InputError("bench needs a chat template that only adds to a conversation with each turn")
+        raise InputError(
+            "bench needs a chat template that changes no message, and only adds to a conversation with each turn"
+        )
     if sum(len(tokenizer.texts[token]) == _WORD_BYTES for token in tokenizer.alphabet) < _FEWEST_WORDS:
         raise InputError(f"bench needs a tokenizer with at least {_FEWEST_WORDS} three-letter words")
     return [long[0], long[1], short[0], long[2], long[3]]

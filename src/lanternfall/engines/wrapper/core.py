@@ -90,7 +90,7 @@ class EnginePod(Node):
         if self._moves_from_s is not None and self._moves_from_s <= self.port.now_s():
             for job in self._jobs.work.by_attempt.values():
                 # A sampled reply would have to start again, so it stays for as long as it can.
-                if job.offer.reply and (sampling_of(job.offer.reply).can_continue or not job.reply):
+                if job.offer.reply and sampling_of(job.offer.reply).can_continue:
                     self.port.send(job.asker, Move([job.attempt]))
 
     def _on_resync(self, scheduler: str, _: Resync) -> None:

@@ -1,0 +1,140 @@
+"""A model's own template, in small. `tests/real` holds the stock ones against `transformers` itself."""
+
+import json
+import time
+from array import array
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from lanternfall.api.errors import ApiError
+from lanternfall.api.http import HttpRequest
+from lanternfall.api.ids import Notary, event_stem
+from lanternfall.api.intake import Intake
+from lanternfall.api.keys import Keyring
+from lanternfall.api.ledger.records import Outline
+from lanternfall.api.model_template import ModelTemplate
+from lanternfall.api.options import ChatMessage
+from lanternfall.api.quotas import Quotas
+from lanternfall.api.shapes import Shape
+from lanternfall.api.template import DEFAULT_TEMPLATE, ChatTemplate, template_for
+from lanternfall.api.tokenizer import load_tokenizer
+from lanternfall.model.errors import InputError
+from lanternfall.model.node import Charter
+from lanternfall.native.events import Pen
+from tests.api.rig import FLEET, TENANTS, TOKENIZER
+
+EACH = "{%% for m in messages %%}%s{%% endfor %%}"
+PARTS = [{"type": "text", "text": "one"}, {"type": "text", "text": "two"}]
+CASES = {
+    "BOS comes from the model's files": ("{{ bos_token }}" + EACH % "{{ m.content }}", "a", "<s>a"),
+    "it trims": (EACH % "{{ m.content | trim }}", " a\n", "a"),
+    "it inspects": (EACH % "{{ m.content.split('</think>')[-1] }}", "a</think>b", "b"),
+    "a token spans the edge of a message": (EACH % "in{{ m.content }}", "side", "inside"),
+    "generation tags print their body": (
+        EACH % "{% generation %}{{ m.content }}{% endgeneration %}",
+        "a",
+        "a",
+    ),
+    "tojson escapes nothing": (EACH % "{{ m | tojson }}", "<é>", '{"role": "user", "content": "<é>"}'),
+    "no tools are none, not undefined": ("{{ tools is none }}", "", "True"),
+    "parts are joined for a template of strings": (EACH % "{{ m.content }}", PARTS, "one\ntwo"),
+    "parts stay for one of parts": (
+        EACH % "{% for p in m.content %}[{{ p.text }}]{% endfor %}",
+        PARTS,
+        "[one][two]",
+    ),
+    "and a string becomes a part": (
+        EACH % "{% for p in m.content %}[{{ p.text }}]{% endfor %}",
+        "ab",
+        "[ab]",
+    ),
+}
+
+
+def encode(template, *messages: dict) -> bytes:
+    return template.encode_chat(msgspec.convert(messages, list[ChatMessage]), True, False, 0.0)
+
+
+@pytest.mark.parametrize(("source", "content", "prompt"), CASES.values(), ids=CASES)
+def test_a_template_sees_the_real_text(source, content, prompt):
+    template = ModelTemplate(TOKENIZER.encoder, source, {"bos_token": "<s>"})
+    assert encode(template, {"role": "user", "content": content}) == TOKENIZER.encoder.encode(prompt)
+
+
+def test_the_quick_way_gives_the_same_prompt_as_the_general_one():
+    said = {"system": " Be brief.\n", "user": "\nWhy ", "assistant": None, "tool": PARTS}
+    messages = [{"role": role, "content": content} for role, content in said.items()]
+    general = ModelTemplate(TOKENIZER.encoder, DEFAULT_TEMPLATE.read_text(encoding="utf-8"), {})
+    assert isinstance(quick := template_for(FLEET, TOKENIZER.encoder), ChatTemplate)
+    assert encode(quick, *messages) == encode(general, *messages)
+
+
+@pytest.fixture
+def fleet(tmp_path):
+    """Its model has five words, and a tokenizer that adds BOS."""
+    flags = dict.fromkeys(("single_word", "lstrip", "rstrip", "normalized"), False)
+    bos, text = {"SpecialToken": {"id": "<s>", "type_id": 0}}, {"Sequence": {"id": "A", "type_id": 0}}
+    spec = {
+        "version": "1.0",
+        "added_tokens": [{"id": 4, "content": "<s>", "special": True, **flags}],
+        "pre_tokenizer": {"type": "WhitespaceSplit"},
+        "post_processor": {
+            "type": "TemplateProcessing",
+            "single": [bos, text],
+            "pair": [bos, text, {"Sequence": {"id": "B", "type_id": 0}}],
+            "special_tokens": {"<s>": {"id": "<s>", "ids": [4], "tokens": ["<s>"]}},
+        },
+        "model": {"type": "WordLevel", "vocab": {"?": 0, "hi": 1, "2026": 2, "2027": 3}, "unk_token": "?"},
+    }
+    (tmp_path / "tokenizer.json").write_text(json.dumps(spec))
+    (tmp_path / "chat_template.jinja").write_text(
+        "{{ bos_token }}{{ strftime_now('%Y') }} {{ messages[0].content }}"
+        "{% if messages[1] %}{{ raise_exception('One at a time') }}{% endif %}"
+        "{% if messages[0].name %}{{ messages[0].name + 1 }}{% endif %}"
+    )
+    (tmp_path / "tokenizer_config.json").write_text(
+        '{"bos_token": {"content": "<s>"}, "add_bos_token": true}'
+    )
+    return replace(FLEET, tokenizer=str(tmp_path / "tokenizer.json"), tenants=TENANTS[:1])
+
+
+def test_a_models_folder_decides_its_prompts_and_a_resume_keeps_the_first_date(fleet):
+    notary, now_s = Notary(b"secret"), time.mktime((2026, 12, 31, 23, 59, 50, 0, 0, -1))
+    intake = Intake(
+        Charter(fleet, b"secret", TOKENIZER.alphabet), load_tokenizer(fleet.tokenizer), notary, lambda: now_s
+    )
+    account, hi = (
+        Keyring(fleet, Quotas(fleet.tenants)).account_for(b"Bearer ada"),
+        {"role": "user", "content": "hi"},
+    )
+
+    def order(headers={}, **body):  # noqa: B006
+        http = HttpRequest(time.monotonic(), headers=headers, body=bytearray(json.dumps(body).encode()))
+        return intake.order(http, account, "messages" in body)
+
+    def prompt(**body) -> list[int]:
+        return memoryview(order(**body).request.tokens).cast("I").tolist()
+
+    assert (prompt(prompt="hi"), prompt(prompt="hi", add_special_tokens=False)) == ([4, 1], [1])
+    assert prompt(messages=[hi]) == [4, 2, 1]
+    for messages, words in (([hi, hi], "One at a time"), ([hi | {"name": "ada"}], "TypeError")):
+        with pytest.raises(ApiError) as refusal:
+            order(messages=messages)
+        assert (refusal.value.status, words in refusal.value.message) == (400, True)
+
+    first = order(messages=[hi], stream=True)
+    stem = event_stem(first.ticket.id, 0, None, Outline("", "", "", ""))
+    pen = Pen(0, 0, time.monotonic() + 600)
+    pen.key, pen.pattern = notary.event_key(first.fingerprint, stem), Shape(first, "m").event_pattern(stem)
+    event_id = pen.event(array("I"), b"", 0, time.monotonic()).split()[1]
+    now_s += 20
+    assert prompt(messages=[hi]) == [4, 3, 1]
+    assert prompt(headers={b"last-event-id": event_id}, messages=[hi], stream=True) == [4, 2, 1]
+
+
+def test_a_template_that_needs_bos_is_not_run_without_it(fleet, tmp_path):
+    (tmp_path / "tokenizer_config.json").unlink()
+    with pytest.raises(InputError, match=r"tokenizer_config\.json"):
+        template_for(fleet, TOKENIZER.encoder)
