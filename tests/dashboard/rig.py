@@ -1,5 +1,7 @@
 """Answers as a cluster's processes would give them, at any size."""
 
+from msgspec.structs import replace
+
 from lanternfall.api.glance import Glance, PodGlance, RegionGlance
 from lanternfall.cluster.roster import NodeEntry
 from lanternfall.dashboard.picture import Answers
@@ -35,3 +37,10 @@ def answers_of(fleet: Fleet, at_s: float = 0.0) -> Answers:
     rented = [Instance(Order(pod.name, pod.region, pod.role, True), "running", at_s) for pod in pods]
     listing = Listing(0, 0, rented, {}, dict.fromkeys(fleet.region_named, Quote(360, 1025)))
     return Answers(at_s, nodes, glances, listing, pods_usd=0.1 * len(pods) * at_s)
+
+
+def with_a_failing_pod(answers: Answers) -> Answers:
+    for each in answers.glances.values():
+        if view := each.regions.get("us-east"):
+            view.pods[0] = replace(view.pods[0], open=False, fault="its engine is away")
+    return answers

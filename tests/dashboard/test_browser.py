@@ -14,7 +14,7 @@ from lanternfall.dashboard.picture import Painter
 from lanternfall.dashboard.server import history_point
 from lanternfall.model.fleets import load_fleet
 from tests.cluster.live import eventually, fetch
-from tests.dashboard.rig import answers_of
+from tests.dashboard.rig import answers_of, with_a_failing_pod
 
 CHROMIUM = next(filter(None, map(shutil.which, ("chromium", "chromium-browser", "google-chrome"))), None)
 PATIENCE_MS = 60_000
@@ -87,11 +87,15 @@ def test_480_pods_fit_one_screen_and_no_name_is_taken_for_markup(cluster, page):
     fleet = load_fleet("lanternfall")
     launches = [f"launch us-east-pod-{serial} (decode, spot)" for serial in range(80, 120)]
     decisions = Decision(1, launches, []), Decision(2, [], ["<img src=x>"])
-    picture = replace(Painter(fleet).paint(answers_of(fleet)), controller=Snapshot("c", {}, {}, decisions))
+    picture = replace(
+        Painter(fleet).paint(with_a_failing_pod(answers_of(fleet))),
+        controller=Snapshot("c", {}, {}, decisions),
+    )
     body = msgspec.json.encode(asdict(picture) | {"history": [history_point(picture)], "unlocked": True})
     page.route("**/api/picture", lambda route: route.fulfill(body=body))
     page.goto(link_to(cluster))
     expect(page.locator("#pools .pod")).to_have_count(480)
+    expect(page.locator("#health")).to_contain_text("Cannot serve: us-east-pod-0")
     expect(page.locator("#matrix .link")).to_have_count(30)
     expect(page.locator("#pools .pod").last).to_be_in_viewport()
     assert page.evaluate("document.documentElement.scrollWidth <= innerWidth")

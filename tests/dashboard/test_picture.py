@@ -7,7 +7,7 @@ from lanternfall.dashboard.text import print_status
 from lanternfall.model.fleets import load_fleet
 from lanternfall.model.messages.cloud import Instance, Order
 from lanternfall.world.link import Reading
-from tests.dashboard.rig import answers_of, glance
+from tests.dashboard.rig import answers_of, glance, with_a_failing_pod
 
 LAPTOP = load_fleet("laptop")
 
@@ -86,3 +86,10 @@ def test_when_nothing_answers_nothing_old_is_shown(capsys):
     )
     print_status(picture)
     assert "Not answering: eu-west-pod-0" in capsys.readouterr().out
+
+
+def test_a_pod_whose_engine_cannot_serve_is_failing_and_says_why(capsys):
+    picture = Painter(LAPTOP).paint(with_a_failing_pod(answers_of(LAPTOP)))
+    assert [pod.state for pod in picture.regions[0].pods].count("failing") == 1
+    print_status(picture)
+    assert "us-east-pod-0 cannot serve: its engine is away" in capsys.readouterr().out

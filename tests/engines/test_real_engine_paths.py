@@ -168,19 +168,19 @@ async def test_the_seed_survives_the_loss_of_both_scheduler_and_pod(rig):
 
 async def test_the_engines_window_is_known_before_any_engine_is_called(rig):
     site, long = await rig.start(), [5] * WINDOW_TOKENS
-    for has_heard_of_it in (True, False):
-        for body, name in ((completion(prompt=long), "prompt"), (completion(WINDOW_TOKENS), "max_tokens")):
-            response = (await site.open(body)).response
-            error = response.json()["error"]
-            assert (response.status_code, error["code"], error["param"]) == (
-                400,
-                "context_length_exceeded",
-                name,
-            )
-        if has_heard_of_it:
-            site.door._intake._window_tokens = lambda: 128_000
+
+    async def refusal_of(body: dict[str, Any]) -> tuple[int, str, str]:
+        response = (await site.open(body)).response
+        return response.status_code, response.json()["error"]["code"], response.json()["error"]["param"]
+
+    assert await refusal_of(completion(prompt=long)) == (400, "context_length_exceeded", "prompt")
+    assert await refusal_of(completion(WINDOW_TOKENS + 1)) == (400, "context_length_exceeded", "max_tokens")
+    site.door._intake._window_tokens = lambda: 128_000  # As if it had not heard from the pods yet.
+    assert await refusal_of(completion(prompt=long)) == (400, "context_length_exceeded", "prompt")
     models = await site.http.get(f"{site.url}/v1/models", headers={"Authorization": "Bearer ada"})
     assert (models.json()["data"][0]["max_model_len"], rig.calls) == (WINDOW_TOKENS, [])
+    to_the_brim = await site.run(completion(prompt=long[3:]))
+    assert (len(to_the_brim.tokens), to_the_brim.ending) == (3, "length")
 
 
 async def test_a_permanent_error_is_passed_on_and_others_are_retried_a_few_times(rig, monkeypatch):

@@ -141,11 +141,15 @@ class Intake:
         field = "messages" if chat else "prompt"
         if not self._has_real_engines:
             return _max_tokens(options, prompt_tokens, field)
-        if not is_resume:
-            _max_tokens(options, prompt_tokens, field, self._window_tokens())
-        limit = _max_tokens(options, prompt_tokens, field)
-        is_limited = options.max_completion_tokens or options.max_tokens
-        return limit if chat or is_limited else min(limit, _VLLM_COMPLETION_TOKENS)
+        asked = options.max_completion_tokens or options.max_tokens
+        window_tokens = MAX_CONTEXT_TOKENS if is_resume else self._window_tokens()
+        _check_prompt_length(prompt_tokens, field, window_tokens)
+        if asked and asked > window_tokens:
+            problem = f"is above the model's context window of {window_tokens} tokens"
+            raise invalid(_limit_field(options), problem, "context_length_exceeded")
+        # As in vLLM, a smaller limit is allowed even if the window will end the reply first.
+        room = MAX_CONTEXT_TOKENS - prompt_tokens
+        return min(asked or (room if chat else _VLLM_COMPLETION_TOKENS), room)
 
     def _first_arrived_ms(self, http: HttpRequest, account: Account, arrived_ms: int) -> int:
         """A template may print the date, and a resume after midnight must still get the same prompt."""
@@ -195,20 +199,31 @@ def _allowed_ms(header: bytes | None) -> int:
     return int(min(allowed_ms, MAX_DEADLINE_MS))
 
 
-def _max_tokens(
-    options: Options, prompt_tokens: int, prompt_field: str, window_tokens: int = MAX_CONTEXT_TOKENS
-) -> int:
-    room = window_tokens - prompt_tokens
-    rule = f"prompt and reply together may have {window_tokens} tokens, and the prompt has {prompt_tokens}"
-    if not prompt_tokens:
-        raise invalid(prompt_field, "is empty")
-    if room < 1:
-        raise invalid(prompt_field, f"is too long: {rule}", "context_length_exceeded")
+def _max_tokens(options: Options, prompt_tokens: int, prompt_field: str) -> int:
+    _check_prompt_length(prompt_tokens, prompt_field, MAX_CONTEXT_TOKENS)
+    room = MAX_CONTEXT_TOKENS - prompt_tokens
     limit = options.max_completion_tokens or options.max_tokens or room
     if limit > room:
-        field = "max_completion_tokens" if options.max_completion_tokens else "max_tokens"
-        raise invalid(field, f"is too large for this `{prompt_field}`: {rule}", "context_length_exceeded")
+        problem = f"is too large for this `{prompt_field}`: {_window_rule(prompt_tokens, MAX_CONTEXT_TOKENS)}"
+        raise invalid(_limit_field(options), problem, "context_length_exceeded")
     return limit
+
+
+def _check_prompt_length(prompt_tokens: int, field: str, window_tokens: int) -> None:
+    if not prompt_tokens:
+        raise invalid(field, "is empty")
+    if prompt_tokens >= window_tokens:
+        raise invalid(
+            field, f"is too long: {_window_rule(prompt_tokens, window_tokens)}", "context_length_exceeded"
+        )
+
+
+def _window_rule(prompt_tokens: int, window_tokens: int) -> str:
+    return f"prompt and reply together may have {window_tokens} tokens, and the prompt has {prompt_tokens}"
+
+
+def _limit_field(options: Options) -> str:
+    return "max_completion_tokens" if options.max_completion_tokens else "max_tokens"
 
 
 def _ignores_eos(options: Options, max_tokens: int) -> bool:

@@ -33,5 +33,4 @@ def sampling_for(options: Options, max_tokens: int, request_id: str) -> Sampling
         presence_penalty=options.presence_penalty,
         frequency_penalty=options.frequency_penalty,
         min_tokens=options.min_tokens,
-        fills_window=not (options.max_completion_tokens or options.max_tokens),
     )

@@ -18,9 +18,6 @@ class Sampling(Struct, frozen=True, array_like=True, gc=False):
     presence_penalty: float | None = None
     frequency_penalty: float | None = None
     min_tokens: int = 0
-    fills_window: bool = (
-        False  # The client set no token limit, so the engine's context window ends the reply.
-    )
 
     @property
     def can_continue(self) -> bool:

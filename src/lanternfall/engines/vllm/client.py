@@ -216,7 +216,6 @@ def _options_for(generation: Generation) -> dict[str, Any]:
         for name, value in msgspec.structs.asdict(generation.sampling).items()
         if value is not None
     }
-    del options["fills_window"]
     options |= {"max_tokens": generation.max_tokens, "ignore_eos": generation.ignore_eos}
     if generation.transfer_params:
         options["kv_transfer_params"] = Raw(generation.transfer_params)

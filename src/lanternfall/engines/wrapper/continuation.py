@@ -14,11 +14,11 @@ from lanternfall.engines.vllm.client import Generation, Output
 from lanternfall.engines.vllm.errors import EngineError
 from lanternfall.model.blocks import TOKEN_BYTES
 from lanternfall.model.generation import EngineFailure, Sampling
-from lanternfall.model.messages.serving import Offer, Reply
+from lanternfall.model.messages.serving import Reply
 from lanternfall.model.token_rows import GOES_ON
 
 # A scheduler that sends no sampling settings is from the time when every reply was greedy.
-_GREEDY = Sampling(seed=0, temperature=0.0, fills_window=True)
+_GREEDY = Sampling(seed=0, temperature=0.0)
 _DIVERGED = EngineFailure(
     409,
     "resume_mismatch",
@@ -35,18 +35,12 @@ def given_in_context(reply: Reply) -> bytes:
     return reply.so_far if sampling_of(reply).can_continue else b""
 
 
-def window_failure(offer: Offer, window_tokens: int) -> EngineFailure | None:
+def window_failure(context_tokens: int, window_tokens: int) -> EngineFailure | None:
     """Schedulers check this too, but one that has only just started may not have heard of the window yet."""
-    reply = offer.reply
-    prompt_tokens = offer.context_tokens - (len(given_in_context(reply)) // TOKEN_BYTES if reply else 0)
-    if offer.context_tokens >= window_tokens:
-        param = "prompt"
-    elif reply and not sampling_of(reply).fills_window and prompt_tokens + reply.max_tokens > window_tokens:
-        param = "max_tokens"
-    else:
+    if context_tokens < window_tokens:
         return None
-    rule = f"Prompt and reply together may have {window_tokens} tokens, and the prompt has {prompt_tokens}."
-    return EngineFailure(400, "context_length_exceeded", rule, param)
+    rule = f"Prompt and reply together may have {window_tokens} tokens, and the prompt has {context_tokens}."
+    return EngineFailure(400, "context_length_exceeded", rule, "prompt")
 
 
 class Continuation:

@@ -78,7 +78,7 @@ class Jobs:
     def _on_offer(self, asker: str, offer: Offer) -> None:
         if offer.attempt in self.work.by_attempt or not is_whole(offer):
             return
-        if self.open and (failure := window_failure(offer, self._engine.window_tokens)):
+        if self.open and (failure := window_failure(offer.context_tokens, self._engine.window_tokens)):
             self._port.send(
                 asker, Declined(offer.attempt, self._port.me.name, Shortage.BROKEN, failure=failure)
             )
