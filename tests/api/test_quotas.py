@@ -11,8 +11,8 @@ import pytest
 from lanternfall.api import http, quotas
 from lanternfall.api.errands import INLINE_BODY_BYTES
 from lanternfall.api.quotas import CpuBudget
-from lanternfall.api.tls_acceptor import TlsAcceptor
 from lanternfall.cluster.certificates import tls_from
+from lanternfall.runtime.listening import TlsAcceptor
 from tests.api.rig import completion, eventually, expected
 
 BODY = json.dumps(completion()).encode()

@@ -2,14 +2,19 @@
 
 import hashlib
 import json
+import socket
+from contextlib import ExitStack
+from urllib.parse import urlsplit
 
 import httpx2
 import pytest
 from msgspec.structs import replace
 
+from lanternfall.cluster.admin import MAX_IDLE_CONNECTIONS
 from lanternfall.cluster.roster import read_roster
 from lanternfall.dashboard.server import PAGE
 from lanternfall.model.fleet import Tenant
+from lanternfall.runtime.open_files import allow_many_files
 from tests.cluster.live import eventually, fetch, small_fleet
 
 pytestmark = pytest.mark.live
@@ -85,3 +90,18 @@ def test_only_the_operator_sees_into_a_scheduler_or_across_tenants(start_cluster
     for wrong in (cluster.api_key, key):
         with pytest.raises(OSError, match="401"):
             fetch(cluster, f"{scheduler}/admin/glance", {"regions": []}, key=wrong)
+
+
+def test_idle_connections_make_way_at_a_nodes_own_port(cluster):
+    """They would take the descriptors that the node needs for its peers."""
+    allow_many_files()
+    url = cluster.nodes("decode")[0].url
+    address = urlsplit(url).hostname, urlsplit(url).port
+    with ExitStack() as stack:
+        idle = [
+            stack.enter_context(socket.create_connection(address, 20))
+            for _ in range(MAX_IDLE_CONNECTIONS + 50)
+        ]
+        assert fetch(cluster, f"{url}/health")
+        idle[0].settimeout(3)  # Sooner than any limit on idleness.
+        assert idle[0].recv(1) == b""

@@ -43,7 +43,7 @@ _CALL_S, _COPY_S_PER_BYTE = 20e-6, 0.5e-9
 
 _STATUS_LINES = {s.value: b"HTTP/1.1 %d %b\r\n" % (s.value, s.phrase.encode()) for s in HTTPStatus}
 _MALFORMED = ApiError(400, "malformed_http", "This is not a well-formed HTTP/1.1 request.")
-_TOO_SLOW = ApiError(408, "request_timeout", f"The request did not arrive within {REQUEST_S:.0f} s.")
+TOO_SLOW = ApiError(408, "request_timeout", f"The request did not arrive within {REQUEST_S:.0f} s.")
 _BODY_TOO_LARGE = ApiError(413, "body_too_large", f"The body is over {MAX_BODY_BYTES} bytes.")
 _HEAD_TOO_LARGE = ApiError(
     431, "headers_too_large", f"There are over {MAX_HEADERS} headers, or {MAX_HEAD_BYTES} bytes of them."
@@ -198,7 +198,7 @@ class Connection(asyncio.Protocol):
             _refuse_instead(request, routed, _no_room_for(request))
             self._serve_next(in_turn=True)
         elif self._receiving:
-            self._give_up(_TOO_SLOW)
+            self._give_up(TOO_SLOW)
         else:
             self._close()
 

@@ -3,7 +3,6 @@
 import asyncio
 import hmac
 import logging
-import socket
 import time
 from collections.abc import Callable, Coroutine
 from dataclasses import replace
@@ -34,13 +33,13 @@ from lanternfall.api.metrics import Metrics
 from lanternfall.api.quotas import Quotas
 from lanternfall.api.shapes import to_json
 from lanternfall.api.streams import SWEEP_S, Streams
-from lanternfall.api.tls_acceptor import TlsAcceptor
 from lanternfall.api.tokenizer import load_tokenizer
 from lanternfall.api.witness.collector import collector_from
 from lanternfall.api.witness.core import Witness
 from lanternfall.model.cost import MAX_CONTEXT_TOKENS
 from lanternfall.runtime import store
 from lanternfall.runtime.keys import key_for
+from lanternfall.runtime.listening import listen
 from lanternfall.runtime.open_files import allow_many_files
 
 if TYPE_CHECKING:
@@ -51,7 +50,6 @@ log = logging.getLogger(__name__)
 _SPARE_DESCRIPTORS = 1536  # For pods, peers, the spool, and the 1,024 strangers that the peer port allows.
 _GREETING_S, _FAREWELL_S = 1.5, 2.0
 
-_BACKLOG = 4096
 _LOOKUP_CPU_S = 0.0005  # About what a look-up costs in later turns of the loop, here and at its peers.
 _REUSE_METRICS_S = 1.0
 
@@ -127,15 +125,9 @@ class FrontDoor:
         """Returns the URL that it serves at."""
         loop = asyncio.get_running_loop()
         accept = partial(Connection, self.listener)
-        family, *_, address = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
-        listening = socket.create_server(address, family=family, backlog=_BACKLOG)
-        port = listening.getsockname()[1]
-        self._server: TlsAcceptor | asyncio.Server
         if ssl:
             self.quotas.max_stranger_connections //= 2  # The other half is for handshakes.
-            self._server = TlsAcceptor(listening, accept, ssl, self.quotas.max_stranger_connections)
-        else:
-            self._server = await loop.create_server(accept, sock=listening, backlog=_BACKLOG)
+        self._server, port = await listen(accept, host, port, ssl, self.quotas.max_stranger_connections)
         duties = [self._keep_sweeping, self._writer.keep_shipping, self._writer.keep_safe]
         duties += [self._witness.keep_logging, self._witness.keep_exporting, self._clock.keep_asking]
         duties += [self._writer.coverage.keep_reporting]

@@ -1,28 +1,35 @@
 """The small HTTP door of every process that is not a scheduler.
 
 `/health` and `/metrics` are open. Everything under `/admin/` takes and returns JSON, by POST, and needs the
-operator's key.
+operator's key. Connections here take descriptors that the node needs for its peers, so only so many may be open
+without a keyed request in progress, and the oldest of those makes way for a new one.
 """
 
+import asyncio
 import hmac
 import inspect
+import resource
 import socket
 from collections.abc import AsyncIterator, Callable
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, closing
+from functools import partial
 from typing import Any
 
 import aiohttp
 import msgspec
 from aiohttp import web
 from aiohttp.abc import AbstractResolver, ResolveResult
+from aiohttp.typedefs import Handler
 from prometheus_client import CONTENT_TYPE_LATEST, REGISTRY, CollectorRegistry, generate_latest
 
 from lanternfall.cluster.roster import Roster
 from lanternfall.cluster.setup import Setup
 from lanternfall.model.errors import InputError
+from lanternfall.runtime.listening import listen
 
 _IDLE_S = 30.0
 _CALL_S = 2.0
+MAX_IDLE_CONNECTIONS = 1024
 
 
 class AdminDoor:
@@ -30,7 +37,8 @@ class AdminDoor:
         self, setup: Setup, health: Callable[[], Any] = dict, registry: CollectorRegistry = REGISTRY
     ) -> None:
         self._setup, self._health, self._registry = setup, health, registry
-        self.app = web.Application()
+        self._keyed: set[web.RequestHandler] = set()
+        self.app = web.Application(middlewares=[self._note_keyed])
         self.app.add_routes([web.get("/health", self._get_health), web.get("/metrics", self._get_metrics)])
 
     def offer(self, name: str, act: Callable[..., Any], body_type: Any = None) -> None:
@@ -56,10 +64,34 @@ class AdminDoor:
         await runner.setup()
         try:
             tls = setup.tls.for_http if setup.tls else None
-            await web.TCPSite(runner, setup.bind_host, port, ssl_context=tls, reuse_address=True).start()
-            yield
+            files, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+            limit = min(MAX_IDLE_CONNECTIONS, files // 4) if files > 0 else MAX_IDLE_CONNECTIONS
+            assert runner.server
+            accept = partial(self._accept, runner.server, limit)
+            server, _ = await listen(accept, setup.bind_host, port, tls, max_handshakes=limit)
+            with closing(server):
+                yield
         finally:
             await runner.cleanup()
+
+    def _accept(self, server: web.Server, limit: int) -> asyncio.Protocol:
+        connections = server.connections  # Oldest first.
+        if len(connections) - len(self._keyed) >= limit:
+            idle = (each.transport for each in connections if each.transport and each not in self._keyed)
+            if oldest := next((transport for transport in idle if not transport.is_closing()), None):
+                oldest.abort()
+        return server()
+
+    @web.middleware
+    async def _note_keyed(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        """The key need not be checked here: a handler that is given a wrong one is soon done."""
+        if "Authorization" not in request.headers:
+            return await handler(request)
+        self._keyed.add(request.protocol)
+        try:
+            return await handler(request)
+        finally:
+            self._keyed.discard(request.protocol)
 
     async def _get_health(self, request: web.Request) -> web.Response:
         facts = {"status": "ok"} | await _result_of(self._health)

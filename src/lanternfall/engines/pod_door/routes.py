@@ -7,6 +7,7 @@ Prefill and decode part as with vLLM's NIXL connector. An unstreamed reply of on
 `kv_transfer_params`, and the pod that is sent those with the same prompt fetches its cache from this one.
 """
 
+import asyncio
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import aclosing, suppress
@@ -20,7 +21,7 @@ from msgspec import Struct
 
 from lanternfall.api import errors
 from lanternfall.api.errors import ApiError, invalid
-from lanternfall.api.http import HttpRequest, reset_on_close
+from lanternfall.api.http import MAX_HEAD_BYTES, REQUEST_S, TOO_SLOW, HttpRequest, reset_on_close
 from lanternfall.api.ids import Notary
 from lanternfall.api.intake import Intake, Order
 from lanternfall.api.keys import STRANGERS, Keyring
@@ -171,12 +172,15 @@ class PodDoor:
 
 async def _work_on_body(http: web.Request, quota: Quota, work: Callable[[HttpRequest], T]) -> T:
     """The pod's lanes run on this loop too, so a caller that is out of memory or CPU time is refused."""
-    size_bytes = min(http.content_length or http.client_max_size, http.client_max_size)
+    size_bytes = MAX_HEAD_BYTES + min(http.content_length or http.client_max_size, http.client_max_size)
     if not quota.buffered_bytes.has_room(size_bytes):
         raise replace(errors.OVER_QUOTA)
     quota.buffered_bytes.add(size_bytes)
     try:
-        body = bytearray(await http.read())
+        async with asyncio.timeout(REQUEST_S):
+            body = bytearray(await http.read())
+    except TimeoutError:
+        raise replace(TOO_SLOW) from None
     finally:
         quota.buffered_bytes.add(-size_bytes)
     started_s = time.monotonic()

@@ -1,4 +1,4 @@
-"""Accepts TLS connections, with a bound on those that have not finished their handshake.
+"""Listens for clients, with a bound on TLS connections that have not finished their handshake.
 
 The event loop's own server shows a connection to nobody until then, so strangers who connect and say nothing
 could take every descriptor. Here the oldest unfinished handshake makes way for a new one.
@@ -11,6 +11,19 @@ from contextlib import suppress
 from ssl import SSLContext
 
 _HANDSHAKE_S = 10.0
+_BACKLOG = 4096
+
+
+async def listen(
+    accept: Callable[[], asyncio.Protocol], host: str, port: int, ssl: SSLContext | None, max_handshakes: int
+) -> tuple["asyncio.Server | TlsAcceptor", int]:
+    """Gives what to close, and the port. The name is looked up without a thread, in case the process forks."""
+    family, *_, address = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
+    listening = socket.create_server(address, family=family, backlog=_BACKLOG)
+    port = listening.getsockname()[1]
+    if ssl:
+        return TlsAcceptor(listening, accept, ssl, max_handshakes), port
+    return await asyncio.get_running_loop().create_server(accept, sock=listening, backlog=_BACKLOG), port
 
 
 class TlsAcceptor:
