@@ -18,7 +18,7 @@ from lanternfall.model.token_rows import GOES_ON, ROW_BYTES, ROW_TOKENS, TOKENS,
 from lanternfall.scheduler.gossip import Gossip
 from lanternfall.scheduler.inflow import Inflow, Table
 from lanternfall.scheduler.outlet import Outlet
-from lanternfall.scheduler.placer import Placer
+from lanternfall.scheduler.placer import RESUME_YIELDS_S, Placer
 from lanternfall.scheduler.plan import Planner
 from lanternfall.scheduler.planner import JointPlanner
 from lanternfall.scheduler.stream import Stream
@@ -138,12 +138,13 @@ class Scheduler(Node):
             return
         self._take(sender, replay.attempt, replay.position, replay.tokens, replay.end)
         stream = self.outlet.find(replay.attempt)
-        if (
-            stream
-            and stream.live == replay.attempt
-            and not (replay.running or stream.trial)
-            and replay.end == GOES_ON
-        ):
+        if not stream or stream.live != replay.attempt:
+            return
+        if replay.running:
+            stream.was_granted = True
+        elif not stream.trial and replay.end == GOES_ON:
+            # The pod is well, so if this is a resume, it was probably the client that hung up.
+            stream.yields_until_s = self.port.now_s() + RESUME_YIELDS_S
             self.placer.fail_over(stream, None)
 
     def _on_regenerating(self, _: str, news: Regenerating) -> None:
@@ -197,6 +198,7 @@ class Scheduler(Node):
 
     def _each_second(self) -> None:
         self.placer.fairness.review()
+        self.placer.dominance.review()
         tally, outlet = self.tally, self.outlet
         demand = Demand(
             incarnation=self.port.me.incarnation,

@@ -9,6 +9,7 @@ from lanternfall.model.generation import EngineFailure
 from lanternfall.model.messages.serving import Attach, Cancel, Declined, Granted, Move, Shortage, Urgency
 from lanternfall.model.node import Node
 from lanternfall.model.request import Refusal
+from lanternfall.scheduler.dominance import Dominance, Standing
 from lanternfall.scheduler.fairness import Fairness
 from lanternfall.scheduler.holdings import Holdings
 from lanternfall.scheduler.offers import offer_for, placement_of
@@ -32,6 +33,7 @@ _DELIVERY_MARGIN_S = 0.03
 # A full pod starts each prefill at the last moment, so time lost in a busy scheduler must be set aside too.
 _LAGS_ON_THE_WAY = 2
 _MOST_LAG_MARGIN_S = 0.12
+RESUME_YIELDS_S = 2.0  # Long enough for word of a flood to come from the other schedulers.
 MAX_ENGINE_FAILURES = 7  # With no new token between them. The pauses add up to about three seconds.
 _ENGINE_BACKOFF_S = 0.05  # It doubles with each of those failures.
 
@@ -40,6 +42,7 @@ class Placer:
     def __init__(self, node: Node, planner: Planner, outlet: Outlet, tally: Tally) -> None:
         self.fairness = Fairness(node.charter.fleet, node.port.rng)
         self._shedder, self._objectives = LoadShedder(node.charter.fleet), node.charter.fleet.objectives
+        self.dominance = Dominance(node, planner.view, outlet)
         self._port, self.planner, self._view = node.port, planner, planner.view
         self._outlet, self._tally = outlet, tally
         self._hasher = PrefixHasher(node.charter.secret)
@@ -57,14 +60,25 @@ class Placer:
             cached_blocks = max(Holdings(self._view, hashes).blocks.values(), default=0)
             cold_tokens = max(tokens - cached_blocks * BLOCK_TOKENS, 1)
             stream.held_back = self.fairness.holds_back(request.tenant, cold_tokens)
-        self.place(stream)
+        self.dominance.note_asked(request.tenant)
+        standing = self.dominance.standing(request.tenant)
+        stream.held_back |= standing is Standing.DOMINANT
+        if standing is Standing.FULL:
+            self.refuse(stream)
+        else:
+            self.place(stream)
 
     def place(self, stream: Stream) -> None:
         if not self._outlet.holds(stream) or stream.trial or stream.live:
             return
         now_s = self._port.now_s()
         urgency, due_s = self._terms(stream, now_s)
-        if self._offer(stream, urgency, due_s, now_s):
+        may_start = True
+        if urgency is Urgency.RECOVERY and stream.request.resume and not stream.was_granted:
+            standing = self.dominance.standing(stream.request.tenant)
+            urgency, due_s = self._terms_of_resume(stream, standing, now_s)
+            may_start = standing is not Standing.FULL
+        if may_start and self._offer(stream, urgency, due_s, now_s):
             return
         if stream.accepted:
             stream.avoid.clear()
@@ -79,6 +93,7 @@ class Placer:
 
     def reattach(self, stream: Stream, decode_pod: str) -> None:
         """A resume: asks the pod that was decoding for what it has."""
+        self.dominance.note_asked(stream.request.tenant)
         pod = self._view.pods.get(decode_pod)
         if pod is None or not pod.up:
             self.place(stream)
@@ -123,6 +138,21 @@ class Placer:
         is_thrifty = stream.gave_up_on_good or stream.held_back
         return Urgency.THRIFTY if is_thrifty else Urgency.NEW, due_s
 
+    def _terms_of_resume(self, stream: Stream, standing: Standing, now_s: float) -> tuple[Urgency, float]:
+        """A client can hang up and resume at will, so that must not put its work ahead of other tenants'.
+
+        It asks as a new request would, and waits where that would be refused. Only a tenant that has stayed
+        within its share for a while gets the headroom. So does one whose pod has failed, which is not its doing.
+        """
+        request = stream.request
+        due_s = now_s + stream.limit_s - request.arrived_s
+        if standing in (Standing.DOMINANT, Standing.FULL):
+            stream.yields_until_s = now_s + RESUME_YIELDS_S
+            return Urgency.THRIFTY, due_s
+        if standing is Standing.WITHIN_SHARE and now_s < stream.yields_until_s:
+            return Urgency.NEW, due_s
+        return Urgency.RECOVERY, request.deadline_s
+
     def _offer(self, stream: Stream, urgency: Urgency, due_s: float, now_s: float) -> bool:
         """False if there was no plan, and the stream is still waiting for one."""
         request = stream.request
@@ -142,7 +172,7 @@ class Placer:
         plan = self._plan(stream, need)
         if plan is None:
             return False
-        is_first_plan = urgency is Urgency.NEW and not (stream.offers or request.flex)
+        is_first_plan = urgency is Urgency.NEW and not (stream.offers or request.flex or stream.accepted)
         if is_first_plan and self._shedder.sheds(
             request.tenant, length, plan.prefill_s, self._view.occupancy, self._view.idle
         ):
@@ -191,6 +221,9 @@ class Placer:
         self._outlet.listen_to(stream, trial.attempt, patience_s)
         self._outlet.expect_by(stream, max(trial.due_s, now_s + 1.5 * granted.ready_in_s) + patience_s)
         placement = placement_of(trial, granted, stream.offers)
+        stream.was_granted = True
+        if trial.urgency is not Urgency.MOVE:
+            self.dominance.note_granted(stream.request.tenant, trial.context_tokens, granted.cached_tokens)
         self._outlet.door.placed(stream.request, placement)
         if not stream.accepted and self._outlet.holds(stream):
             stream.accepted = True

@@ -41,6 +41,8 @@ class Stream:
     engine_failures: int = 0  # How many there have been while the reply stood at `failed_at_position`.
     failed_at_position: int = 0
     held_back: bool = False  # Its tenant is over its share.
+    was_granted: bool = False  # A pod has taken it on, or kept it, for this connection.
+    yields_until_s: float = float("-inf")  # A resume asks for no more than a new request would, until then.
     gave_up_on_good: bool = False
     avoid: set[str] = field(default_factory=set)
 

@@ -68,3 +68,10 @@ class Summary(Message):
     loads: list[Load]  # Every pod there that is answering.
     changes: list[KeyChanges]
     links: list[LinkState]  # Outbound from there.
+
+
+class TenantUsage(Message):
+    """From each scheduler to every other, each second, in a fleet of several tenants."""
+
+    prefill_s: dict[str, Quantity]  # Lane time granted since the last report, to each tenant that has asked.
+    decode_lanes: dict[str, Quantity]  # What its running streams need, by the cost model.
