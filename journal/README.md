@@ -36,6 +36,7 @@ describes the code as it was when it was written. [The docs](../docs/README.md) 
 - [a-cheaper-scheduler](a-cheaper-scheduler.md): native delivery, shelved prompts, and first tokens at 70% CPU.
 - [a-tokenizer-for-each-domain](a-tokenizer-for-each-domain.md): closing a timing leak inside a library.
 - [the-outcome-ledger](the-outcome-ledger.md): one final answer for each request, without a write for each.
+- [a-full-disk](a-full-disk.md): a store that stayed dead, and green, after its disk had room again.
 - [saying-unknown](saying-unknown.md): completed replies that were recorded as failed, and why a verdict needs every scheduler.
 - [wrapping-a-real-engine](wrapping-a-real-engine.md): making a vLLM server look like any other pod.
 - [the-socket-port](the-socket-port.md): what a message costs, and keeping the link's share on real sockets.

@@ -52,6 +52,13 @@ groups:
         annotations:
           summary: "Most nodes in {{ $labels.region }} cannot reach the store."
 
+      - alert: LanternfallStoreUnwritable
+        expr: avg by (region) (lanternfall_store_writable) < 0.5
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "The store confirms no writes from {{ $labels.region }}."
+
       - alert: LanternfallNoControllerLeads
         expr: absent(lanternfall_controller_leader == 1)
         for: 5m
@@ -139,6 +146,20 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} has outcomes that the store has not taken."
+
+      - alert: LanternfallStoreDiskLow
+        expr: lanternfall_store_disk_free_bytes < 256 * 2^20
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is nearly full."
+
+      - alert: LanternfallSchedulerDiskFull
+        expr: max_over_time(lanternfall_ledger_unspooled_records[2m]) > 0
+        for: 3m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} refuses its outcomes."
 
       - alert: LanternfallMessagesDropped
         expr: rate(lanternfall_node_troubles_total{kind=~"over_link_share|full_queue|protocol_error"}[5m]) > 0.1

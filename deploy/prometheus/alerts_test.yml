@@ -157,6 +157,69 @@ tests:
           - exp_labels: { region: us-east, severity: page }
             exp_annotations: { summary: "Most nodes in us-east cannot reach the store." }
 
+  - name: StoreUnwritable stays quiet
+    interval: 1m
+    input_series:
+      - series: 'lanternfall_store_writable{job="lanternfall",region="us-east",instance="a"}'
+        values: 1x19 0x20
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: LanternfallStoreUnwritable
+
+  - name: StoreUnwritable fires
+    interval: 1m
+    input_series:
+      - series: 'lanternfall_store_writable{job="lanternfall",region="us-east",instance="a"}'
+        values: 1x16 0x20
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: LanternfallStoreUnwritable
+        exp_alerts:
+          - exp_labels: { region: us-east, severity: page }
+            exp_annotations: { summary: "The store confirms no writes from us-east." }
+
+  - name: StoreDiskLow stays quiet
+    interval: 1m
+    input_series:
+      - series: 'lanternfall_store_disk_free_bytes{job="lanternfall",region="us-east",instance="a"}'
+        values: 1000000000x40
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: LanternfallStoreDiskLow
+
+  - name: StoreDiskLow fires
+    interval: 1m
+    input_series:
+      - series: 'lanternfall_store_disk_free_bytes{job="lanternfall",region="us-east",instance="a"}'
+        values: 1000000000x16 1000000x20
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: LanternfallStoreDiskLow
+        exp_alerts:
+          - exp_labels: { job: lanternfall, region: us-east, instance: a, severity: ticket }
+            exp_annotations: { summary: "The disk of a is nearly full." }
+
+  - name: SchedulerDiskFull stays quiet
+    interval: 1m
+    input_series:
+      - series: 'lanternfall_ledger_unspooled_records{job="lanternfall",region="us-east",instance="a"}'
+        values: 0x18 5 0x20
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: LanternfallSchedulerDiskFull
+
+  - name: SchedulerDiskFull fires
+    interval: 1m
+    input_series:
+      - series: 'lanternfall_ledger_unspooled_records{job="lanternfall",region="us-east",instance="a"}'
+        values: 0x10 5 0 5 0 5 0 5 0 5 0
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: LanternfallSchedulerDiskFull
+        exp_alerts:
+          - exp_labels: { job: lanternfall, region: us-east, instance: a, severity: ticket }
+            exp_annotations: { summary: "The disk of a refuses its outcomes." }
+
   - name: NoControllerLeads stays quiet
     interval: 1m
     input_series:

@@ -74,6 +74,22 @@ def test_a_pod_is_what_the_cloud_and_its_schedulers_say_together():
     assert [pod.state for pod in pods] == ["leaving", "silent", "serving", "booting"]
 
 
+def test_a_store_that_takes_no_writes_and_a_full_disk_are_named(capsys):
+    def troubles():
+        return Painter(LAPTOP).paint(answers).storage_troubles
+
+    answers = answers_of(LAPTOP)
+    assert not troubles()
+    answers.unwritable_stores.add("store-1")
+    assert troubles() == ["No writes through store-1"]
+    name = "eu-west-scheduler-0"
+    answers.glances[name] = replace(answers.glances[name], store_writable=False, unspooled_records=3)
+    assert troubles() == ["The store takes no writes from eu-west", f"Disk refuses writes at {name}"]
+    answers.glances = {name: replace(each, store_writable=False) for name, each in answers.glances.items()}
+    print_status(Painter(LAPTOP).paint(answers))
+    assert "The store takes no writes\n" in capsys.readouterr().out
+
+
 def test_when_nothing_answers_nothing_old_is_shown(capsys):
     painter, earlier = Painter(LAPTOP), answers_of(LAPTOP, 1)
     painter.paint(answers_of(LAPTOP))

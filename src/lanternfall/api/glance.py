@@ -59,6 +59,8 @@ class Glance(Struct, frozen=True):
     first_tokens: dict[str, float]  # How many came within each number of seconds.
     regions: dict[str, RegionGlance]
     requests: list[RequestGlance]
+    store_writable: bool | None = None
+    unspooled_records: int = 0  # Which its own disk has refused.
 
 
 def glance(scheduler: "Scheduler", metrics: Metrics, ledger: Writer, ask: GlanceAsk) -> Glance:
@@ -90,6 +92,8 @@ def glance(scheduler: "Scheduler", metrics: Metrics, ledger: Writer, ask: Glance
         metrics.first_token_s.buckets(),
         regions,
         [_request(packed) for packed in ledger.newest(_LISTED_REQUESTS)],
+        metrics.store_writable(),
+        metrics.unspooled_records(),
     )
 
 

@@ -5,7 +5,7 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
-from lanternfall.runtime.files import read_if_present, write_atomically
+from lanternfall.runtime.files import read_if_present, write_if_room
 
 
 class Tally(Struct):
@@ -15,7 +15,7 @@ class Tally(Struct):
     egress_usd: float = 0.0
 
     def write(self, path: Path) -> None:
-        write_atomically(path, msgspec.json.encode(self))
+        write_if_room(path, msgspec.json.encode(self))
 
 
 def read_tally(path: Path) -> Tally:

@@ -17,7 +17,7 @@ from lanternfall.api.tokenizer import load_tokenizer
 from lanternfall.cluster.layout import Layout
 from lanternfall.model.errors import InputError
 from lanternfall.model.fleet import Fleet
-from lanternfall.runtime.files import read_if_present, write_atomically
+from lanternfall.runtime.files import read_if_present, write_if_room
 from lanternfall.runtime.rest import rest
 from lanternfall.runtime.station import CONTROL_TABLE
 from lanternfall.runtime.store import Connection, StoreAway, Table
@@ -64,7 +64,7 @@ def fetch(stores: Sequence[str], secret: bytes, tls: Tls | None, copy: Path) -> 
         raise InputError(
             f"--store {','.join(stores)}: no store there answers to this secret, or no fleet is published in it"
         )
-    write_atomically(copy, content, durably=True)
+    write_if_room(copy, content, durably=True)
     return _decode(content)
 
 

@@ -12,6 +12,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from lanternfall.api.ledger.archive import retained_bytes
 from lanternfall.api.tokenizer import load_tokenizer
 from lanternfall.api.witness.collector import collector_from
 from lanternfall.cluster.children import Line
@@ -22,6 +23,7 @@ from lanternfall.cluster.ports import CountedPorts, FreePorts
 from lanternfall.cluster.processes.roles import run_core
 from lanternfall.cluster.roster import ROSTER_FILE, Roster
 from lanternfall.cluster.setup import Setup, bind_host_for, lock, lock_for_up, own_secret
+from lanternfall.cluster.store.space import require_capacity
 from lanternfall.engines.wrapper.core import EnginePod
 from lanternfall.model.errors import InputError
 from lanternfall.model.fleet import Fleet
@@ -63,6 +65,9 @@ def up(
     layout = lay_out(fleet, hosts, ports.take, wire_machines)
     if isinstance(ports, CountedPorts):
         ports.keep_share(machine, len(hosts))
+    for store in layout.stores:
+        if store.machine == machine:
+            require_capacity(state / "disks" / store.name, retained_bytes(fleet))
     unfinished_run = _begin_run(state, layout)
     alphabet = load_tokenizer(fleet.tokenizer).alphabet
     setup = Setup(layout, secret or own_secret(state), alphabet, cores, state, machine, tls)

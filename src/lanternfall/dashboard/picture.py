@@ -33,6 +33,7 @@ class Answers:
     readings: list[Reading] = field(default_factory=list)
     controller: Snapshot | None = None
     silent: set[str] = field(default_factory=set)  # Asked, and did not answer.
+    unwritable_stores: set[str] = field(default_factory=set)
 
 
 class Pod(Struct, frozen=True):
@@ -79,6 +80,7 @@ class Picture(Struct, frozen=True):
     links: list[LinkPicture]
     controller: Snapshot | None
     down: list[str]
+    storage_troubles: list[str]  # Each is a phrase for an operator.
     requests: list[RequestGlance]  # Newest first.
 
 
@@ -115,6 +117,7 @@ class Painter:
             ],
             controller=answers.controller,
             down=sorted(answers.silent | {node.name for node in answers.nodes if not node.running}),
+            storage_troubles=_storage_troubles(answers),
             requests=sorted(requests.values(), key=lambda request: -request.at_s)[:_LISTED_REQUESTS],
         )
 
@@ -144,6 +147,19 @@ class Painter:
             quote.spot_usd_per_hour if quote else None,
             quote.on_demand_usd_per_hour if quote else None,
         )
+
+
+def _storage_troubles(answers: Answers) -> list[str]:
+    glances, troubles = answers.glances, []
+    if refused := [name for name, glance in glances.items() if glance.store_writable is False]:
+        regions = sorted({node.region for node in answers.nodes if node.name in refused})
+        where = "" if len(refused) == len(glances) else f" from {', '.join(regions)}"
+        troubles.append(f"The store takes no writes{where}")
+    elif answers.unwritable_stores:  # The other nodes may still have a majority.
+        troubles.append(f"No writes through {', '.join(sorted(answers.unwritable_stores))}")
+    if full := sorted(name for name, glance in glances.items() if glance.unspooled_records):
+        troubles.append(f"Disk refuses writes at {', '.join(full)}")
+    return troubles
 
 
 def _views_by_region(answers: Answers) -> dict[str, RegionGlance]:

@@ -27,6 +27,8 @@ def print_status(picture: Picture) -> None:
     for pod in pods:
         if pod.state == "failing":
             console.print(f"{pod.name} cannot serve: {pod.fault}", style="red", markup=False)
+    for trouble in picture.storage_troubles:
+        console.print(trouble, style="red")
     accepted_per_s = sum(figures.transports.values())
     mix = [f"{name} {per_s / accepted_per_s:.0%}" for name, per_s in figures.transports.items() if per_s]
     console.print(

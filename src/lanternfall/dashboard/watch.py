@@ -19,6 +19,7 @@ from lanternfall.model.messages.cloud import CLOUD_NODE, Listing
 from lanternfall.world.link import Reading
 
 _CONNECT_S, _READ_S = 1.5, 6.0
+_STORE_WRITE = aiohttp.ClientTimeout(total=2.0)  # As long as any node waits for one.
 
 
 class NoAnswer(Exception):
@@ -93,6 +94,15 @@ class Watch:
         except (aiohttp.ClientError, OSError):
             raise NoAnswer("the emulated world does not answer") from None
 
+    async def _is_unwritable(self, store: NodeEntry) -> bool:
+        try:
+            async with self.session.get(f"{store.url}/health", timeout=_STORE_WRITE) as response:
+                return not response.ok
+        except TimeoutError:
+            return True
+        except (aiohttp.ClientError, OSError):
+            raise Unreachable(may_have_acted=False) from None
+
     async def _ask(self, node: NodeEntry, regions: list[str], answers: Answers) -> None:
         call, url = self._admin.call, node.url
         if node.role == "scheduler":
@@ -100,6 +110,9 @@ class Watch:
         elif node.role == "controller":
             snapshot = await call(url, "snapshot", None, Snapshot | None)
             answers.controller = snapshot or answers.controller
+        elif node.role == "store":
+            if await self._is_unwritable(node):
+                answers.unwritable_stores.add(node.name)
         elif node.is_wire:
             readings = await call(url, "readings", None, list[Reading])
             answers.readings += readings

@@ -1,7 +1,10 @@
 """Files that a reader, or a crash, never finds half written."""
 
+import logging
 import os
 from pathlib import Path
+
+log = logging.getLogger(__name__)
 
 
 def write_atomically(path: Path, content: bytes, *, durably: bool = False) -> None:
@@ -19,6 +22,14 @@ def write_atomically(path: Path, content: bytes, *, durably: bool = False) -> No
             os.fsync(directory)
         finally:
             os.close(directory)
+
+
+def write_if_room(path: Path, content: bytes, *, durably: bool = False) -> None:
+    """For a copy that only a restart would read. On a full disk the older copy stays, and the caller carries on."""
+    try:
+        write_atomically(path, content, durably=durably)
+    except OSError as error:
+        log.warning("could not save %s: %s", path.name, error.strerror)
 
 
 def read_if_present(path: Path) -> bytes | None:

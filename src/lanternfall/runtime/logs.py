@@ -36,6 +36,14 @@ class _JsonFormatter(logging.Formatter):
         return msgspec.json.encode(line, enc_hook=str).decode()
 
 
+class _LogFile(RotatingFileHandler):
+    """Drops the lines that a full disk refuses. It is opened at the first line, so a node can start on one."""
+
+    def handleError(self, record: logging.LogRecord) -> None:
+        if not isinstance(sys.exception(), OSError):
+            super().handleError(record)
+
+
 class _Echo(logging.Handler):
     """Copies lines to standard output from a thread, and drops them if whatever reads that has stopped."""
 
@@ -65,7 +73,7 @@ class _Echo(logging.Handler):
 
 def log_to(path: Path, node: str, *, and_stdout: bool = False) -> None:
     """Keeps this file and one older, so a log cannot fill the disk."""
-    handlers: list[logging.Handler] = [RotatingFileHandler(path, maxBytes=_MAX_FILE_BYTES, backupCount=1)]
+    handlers: list[logging.Handler] = [_LogFile(path, maxBytes=_MAX_FILE_BYTES, backupCount=1, delay=True)]
     if and_stdout:
         handlers.append(_Echo())
     for handler in handlers:

@@ -25,11 +25,18 @@ log = logging.getLogger(__name__)
 
 RETENTION_S = 48 * 3600  # Twice the longest deadline.
 RETAINED_BYTES_PER_POD = 32 * 1024 * 1024
+_MIN_PODS = 8
+MIN_RETAINED_BYTES = RETAINED_BYTES_PER_POD * _MIN_PODS
 _CACHED_PAGES, _CACHED_BYTES = 1024, 32 * 1024 * 1024
 CACHED_S = 60.0  # Since a page was last read. By size alone, a quiet fleet's memory would grow for hours.
 _READ_MESSAGES = 256
 _NO_MESSAGE, _NO_STREAM = 10037, 10059
 _CLOCK_SLACK_S = 60
+
+
+def retained_bytes(fleet: Fleet) -> int:
+    """The most that the store keeps of the request log. With three nodes, each has all of it."""
+    return RETAINED_BYTES_PER_POD * max(sum(region.pods for region in fleet.regions), _MIN_PODS)
 
 
 @dataclass
@@ -43,8 +50,8 @@ class Page:
 class Archive:
     def __init__(self, connection: Connection, fleet: Fleet) -> None:
         self.connection, self._shards = connection, fleet.stores
-        pods = sum(region.pods for region in fleet.regions)
-        self._shard_bytes = RETAINED_BYTES_PER_POD * max(pods, 8) // fleet.stores
+        self._shard_bytes = retained_bytes(fleet) // fleet.stores
+        self._last_refusal = ""
         self._pages: dict[int, Page] = {}
 
     @property
@@ -143,8 +150,18 @@ class Archive:
         if reply.get("error", {}).get("err_code") == _NO_STREAM:
             reply = await self._api("CREATE", page, config | {"first_seq": time.time_ns() // 1000})
         if error := reply.get("error"):
-            log.info("the ledger's stream is not ready: %s", error.get("description", "no answer"))
+            self._explain(error.get("description", "no answer"))
             raise StoreAway
+
+    def _explain(self, refusal: str) -> None:
+        if refusal == self._last_refusal:
+            return
+        self._last_refusal = refusal
+        if "insufficient storage" in refusal:
+            needed_mib = self._shard_bytes * min(3, self._shards) >> 20
+            log.error("a store node's disk is too small for this fleet: each needs %d MiB", needed_mib)
+        else:
+            log.info("the ledger's stream is not ready: %s", refusal)
 
     async def _api(self, call: str, page: int, body: dict[str, Any]) -> dict[str, Any]:
         subject = f"$JS.API.STREAM.{call}.{self._stream(page)}"

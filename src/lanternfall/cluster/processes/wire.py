@@ -17,7 +17,7 @@ from lanternfall.cluster.accounts import Tally
 from lanternfall.cluster.admin import AdminDoor
 from lanternfall.cluster.layout import Spec
 from lanternfall.cluster.setup import Setup
-from lanternfall.runtime.files import read_if_present, write_atomically
+from lanternfall.runtime.files import read_if_present, write_if_room
 from lanternfall.runtime.outbox import split_address
 from lanternfall.world.emulator import Emulator
 from lanternfall.world.events import Partition, SetLink
@@ -73,7 +73,7 @@ class Wire(Collector):
             return
         for source, _ in links_cut_by(event, self._setup.layout.fleet) & set(self._far.items()):
             self._cut_until[source] = max(self._cut_until.get(source, 0), time.time() + event.for_s)
-        write_atomically(self._cuts_file, msgspec.json.encode(self._cut_until))
+        write_if_room(self._cuts_file, msgspec.json.encode(self._cut_until))
         self._set_cuts()
 
     def _set_cuts(self) -> None:
@@ -87,7 +87,7 @@ class Wire(Collector):
             asyncio.get_running_loop().call_later(left_s + 0.001, self._heal_when_due, source, target)
 
     def _save(self, saved: bytes) -> None:
-        write_atomically(self._meters_file, saved)
+        write_if_room(self._meters_file, saved)
         readings = msgspec.json.decode(saved, type=list[Reading])
         Tally(sum(r.violations for r in readings), sum(r.egress_usd for r in readings)).write(
             self._tally_file

@@ -18,7 +18,7 @@ from lanternfall.cluster.processes.faults import Faults, Notice
 from lanternfall.cluster.setup import Setup
 from lanternfall.model.messages.cloud import PodRole
 from lanternfall.model.messages.control import Drain
-from lanternfall.runtime.files import read_if_present, write_atomically
+from lanternfall.runtime.files import read_if_present, write_if_room
 from lanternfall.runtime.rest import rest
 from lanternfall.runtime.station import Station
 from lanternfall.runtime.store import StoreAway
@@ -53,7 +53,7 @@ class World:
             time.time,
             Random(),
             saved,
-            lambda new: write_atomically(books, new, durably=True),
+            lambda new: write_if_room(books, new, durably=True),
         )
         if saved is None:
             for instance in self._cloud.listing().instances:

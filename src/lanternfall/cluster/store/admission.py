@@ -27,6 +27,8 @@ from lanternfall.cluster.store.disk import (
     standing_of,
 )
 from lanternfall.cluster.store.server import Apprentice, StoreSite, apprentice, become_server
+from lanternfall.cluster.store.space import wait_for_room
+from lanternfall.cluster.store.watchdog import watch_this_process
 from lanternfall.runtime.rest import rest
 from lanternfall.runtime.store import TIMEOUT_S, Connection, StoreAway
 
@@ -39,6 +41,8 @@ _PURGE_NOTHING = b'{"filter": "nothing", "seq": 2}'
 
 
 def become_store(site: StoreSite) -> NoReturn:
+    wait_for_room(site.disk)
+    watch_this_process(site.log_file)
     me = Word(*examine(site.disk))
     if site.peers and me.standing != Standing.SOUND:
         log.warning("waiting for the other store nodes, since this disk is %s", me.standing)

@@ -6,9 +6,11 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import NoReturn
 
+from lanternfall.api.ledger.archive import MIN_RETAINED_BYTES
 from lanternfall.cluster.setup import bind_host_for
 from lanternfall.cluster.store.admission import become_store
 from lanternfall.cluster.store.server import StoreSite
+from lanternfall.cluster.store.space import require_capacity
 from lanternfall.model.errors import InputError
 from lanternfall.runtime.logs import log_to
 from lanternfall.runtime.tls import Tls
@@ -37,6 +39,8 @@ def run_alone(
         tls,
         monitor_port=monitor_port,
     )
+    if not (disk / "nats.conf").exists():  # Once it has run here, a disk that has filled up is waited for.
+        require_capacity(disk, MIN_RETAINED_BYTES)
     log_to(disk / "admission.log", name, and_stdout=True)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit())  # A container's first process ignores it by default.
     try:

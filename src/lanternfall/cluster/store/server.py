@@ -120,8 +120,13 @@ def _settings(site: StoreSite, dials_all: bool = False) -> dict[str, Any]:
         "authorization": {"user": "node", "password": key_for("store-client", site.secret), "timeout": 5},
         "max_payload": 8 * 2**20,
         "ping_interval": "20s",
-        # By default NATS acknowledges a write up to two minutes before it syncs it.
-        "jetstream": {"store_dir": str(site.disk), "sync_interval": "always"},
+        "jetstream": {
+            "store_dir": str(site.disk),
+            # By default NATS acknowledges a write up to two minutes before it syncs it.
+            "sync_interval": "always",
+            # By default this goes by what is free at the start, so a restart on a fuller disk would refuse streams.
+            "max_file_store": shutil.disk_usage(site.disk).total,
+        },
     }
     cluster = {
         "name": "lanternfall",
@@ -134,8 +139,6 @@ def _settings(site: StoreSite, dials_all: bool = False) -> dict[str, Any]:
         "pool_size": -1,
         "ping_interval": "2s",
     }
-    if site.log_file:
-        settings |= {"log_file": str(site.log_file), "logfile_size_limit": 16 * 2**20, "logfile_max_num": 2}
     if site.monitor_port:
         settings["http"] = f"{site.bind_host}:{site.monitor_port}"
     if tls := site.tls:

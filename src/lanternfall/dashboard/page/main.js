@@ -48,6 +48,7 @@ function drawHealth(picture, pods) {
     down.length && `Not answering: ${who}`,
     failing.length && `Cannot serve: ${failing.length > MOST_NAMED_DOWN ? count(failing.length, "pod") : failing.map((pod) => pod.name).join(", ")}`,
     !pods.some((pod) => pod.state === "serving") && "No pod is serving",
+    ...picture.storage_troubles,
     cut && `${count(cut, "link")} cut`,
     (picture.figures.good_fraction ?? 1) < LEAST_GOOD && "Requests are refused, late or unfinished",
   ].filter(Boolean);
