@@ -21,6 +21,11 @@ The price is one small Python process beside each server.
 
 Health is now a real write through that node. Schedulers write their coverage every 2 s anyway, so they report the same for the store as a whole, on Kubernetes too.
 
+## Measured (live)
+
+Two clusters on a 1 GiB tmpfs, with the store audit's nine writers. The disk was filled ten times each, for up to 6 s and once for 70 s. The audit found no confirmed write missing,
+of 19,415 attempted. Some fills were too brief to fail a write. After the others the store was whole, and checked, 8 to 15 s after there was room.
+
 ## Relatives
 
 - NATS took its storage limit from the space that was free at its start, and our streams reserve their whole size. We inferred that a restart on a fuller disk could refuse them, and set the limit to the disk's size.

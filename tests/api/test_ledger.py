@@ -349,6 +349,28 @@ async def test_a_store_that_lost_its_disks_does_not_pass_for_complete(rig, store
     assert await outcome(first, heard) == UNKNOWN
 
 
+async def test_records_that_the_store_confirmed_and_then_lost_are_missed(rig, store, tmp_path, monkeypatch):
+    first, second = await registered(rig, "a", "b")
+    heard = await begun(first, 5)
+    await hang_up(first, heard)
+    await shipped(first)
+    stream = tmp_path / "store/jetstream/$G/streams/outcomes-0"
+    await store.kill()
+    shutil.copytree(stream, tmp_path / "backup")
+    await store.start()
+    second.core.stepping = False
+    await second.run(completion(), last_event_id=heard.marks[-1][0])
+    await shipped(second)
+    second.door.streams.ledger._recent.clear()
+    await store.kill()
+    shutil.rmtree(stream)
+    shutil.copytree(tmp_path / "backup", stream)  # The coverage, in another stream, is as it was.
+    await store.start()
+    await vouched(time.time(), first, second)
+    await let_deadlines_pass(monkeypatch, first, second)
+    assert await outcome(first, heard) == UNKNOWN
+
+
 async def test_usage_is_that_of_the_furthest_connection_and_waits_for_any_still_open(rig, monkeypatch):
     first, second = await registered(rig, "a", "b")
     heard = await begun(first, 11)

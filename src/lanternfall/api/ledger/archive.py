@@ -5,14 +5,15 @@ only how far that page goes.
 """
 
 import asyncio
+import base64
 import logging
 import time
 import zlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from datetime import datetime
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 from nats.errors import Error as NatsError
@@ -47,12 +48,22 @@ class Page:
     reading: asyncio.Lock = field(default_factory=asyncio.Lock)
 
 
+class Confirmed(NamedTuple):
+    sequence: int
+    crc: int
+    at_s: float  # Wall time.
+
+
 class Archive:
     def __init__(self, connection: Connection, fleet: Fleet) -> None:
         self.connection, self._shards = connection, fleet.stores
         self._shard_bytes = retained_bytes(fleet) // fleet.stores
         self._last_refusal = ""
         self._pages: dict[int, Page] = {}
+        self.on_lost_writes: Callable[[], None] = lambda: None
+        self._confirmed: dict[int, Confirmed] = {}  # Our last message in each shard.
+        self._verified_on = 0  # Which connection, or 0 after any failure.
+        self._verifying = asyncio.Lock()
 
     @property
     def is_connected(self) -> bool:
@@ -64,13 +75,33 @@ class Archive:
 
     async def append(self, page: int, packed: bytes) -> int:
         """The message's sequence number, once a majority has it on disk."""
+        await self.verify()
         with self._errors_as_away():
-            reply = await self.connection.ask(self._subject(page), zlib.compress(packed, 1))
+            message = zlib.compress(packed, 1)
+            reply = await self.connection.ask(self._subject(page), message)
             if error := reply.get("error"):
                 if error.get("err_code") == _NO_STREAM:
                     await self._create(page)
                 raise StoreAway
-            return int(reply["seq"])
+        shard, confirmed = page % self._shards, Confirmed(int(reply["seq"]), zlib.crc32(message), time.time())
+        self._confirmed[shard] = max(confirmed, self._confirmed.get(shard, confirmed))
+        return confirmed.sequence
+
+    async def verify(self) -> None:
+        """After an outage, checks that the store still has what it confirmed, which several lost disks can undo.
+
+        A stream loses only its end, so our last message in each stands for all.
+        """
+        async with self._verifying:
+            if self._verified_on == (connection := self.connection.count):
+                return
+            for shard, confirmed in list(self._confirmed.items()):
+                if await self._has_lost(shard, confirmed):
+                    log.error("the store no longer has records that it confirmed", extra={"shard": shard})
+                    del self._confirmed[shard]
+                    self._pages.clear()  # Their sequence numbers may be used again.
+                    self.on_lost_writes()
+            self._verified_on = connection
 
     def known(self, page: int, request_id: str) -> list[Record]:
         """What has been read already."""
@@ -101,6 +132,17 @@ class Archive:
         if state["bytes"] < 0.9 * reply["config"]["max_bytes"]:
             return False
         return datetime.fromisoformat(state["first_ts"]).timestamp() > since_s - _CLOCK_SLACK_S
+
+    async def _has_lost(self, shard: int, confirmed: Confirmed) -> bool:
+        reply = await self._api("MSG.GET", shard, {"seq": confirmed.sequence})
+        if message := reply.get("message"):
+            return zlib.crc32(base64.b64decode(message["data"])) != confirmed.crc
+        if reply["error"].get("err_code") == _NO_STREAM:
+            return True
+        if reply["error"].get("err_code") != _NO_MESSAGE:
+            raise StoreAway
+        has_expired = time.time() > confirmed.at_s + RETENTION_S - _CLOCK_SLACK_S
+        return not has_expired and not await self.may_have_discarded(shard, confirmed.at_s)
 
     def _forget_pages(self, unread_since_s: float) -> None:
         cached_bytes = sum(len(page.packed) for page in self._pages.values())
@@ -171,7 +213,8 @@ class Archive:
     def _errors_as_away(self) -> Iterator[None]:
         try:
             yield
-        except (NatsError, OSError):
+        except (StoreAway, NatsError, OSError):
+            self._verified_on = 0
             raise StoreAway from None
 
     def _stream(self, page: int) -> str:

@@ -89,6 +89,9 @@ class Reporter:
             since_s = min(since_s, self._losses_s.pop()[0])
         self._losses_s.append((since_s, time.monotonic()))
 
+    def note_loss_at_any_time(self) -> None:
+        self.note_loss(since_s=time.monotonic() - RETENTION_S)
+
     def may_have_lost(self, from_ms: int, until_ms: int) -> bool:
         known = self._reported or Coverage().with_gap(0, self._fleet_ms(self._started_s))
         return self._with_losses(known).has_gap(from_ms, until_ms)

@@ -67,6 +67,7 @@ class Writer:
         self._failing_since_s = math.inf  # Of shipping.
         self._forgotten_s = 0.0  # When the newest record that `_recent` had no room for was written.
         self.coverage = Reporter(node, archive.connection, clock, lambda: self._caught_up_s)
+        archive.on_lost_writes = self.coverage.note_loss_at_any_time
         metrics.store_writable = lambda: self.store_is_writable
         metrics.unspooled_records = lambda: len(self._unspooled)
         metrics.spooled_bytes = lambda: self.spool.size_bytes
@@ -137,6 +138,7 @@ class Writer:
 
     async def _ship(self) -> None:
         started_s = time.monotonic()
+        await self._archive.verify()
         if count := len(self._unspooled):
             await self._publish(b"".join(self._unspooled))
             del self._unspooled[:count]
