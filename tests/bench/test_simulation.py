@@ -10,7 +10,7 @@ from lanternfall.bench.options import Options, prepare
 from lanternfall.bench.simulated.run import READY_S, Simulation, simulate
 from lanternfall.bench.workloads.scenario import Shard
 from lanternfall.model.token_rows import TOKENS
-from lanternfall.world.events import Kill, Pause
+from lanternfall.world.events import Kill, Partition, Pause, Preempt, SetLink
 
 LIGHT = Options(workload="light", warmup_s=2, seconds=10)
 
@@ -99,3 +99,29 @@ def test_a_seed_repeats_a_run_whatever_the_hash_seed(tmp_path):
         return json.loads((tmp_path / "out").read_text()) | {"options": None}
 
     assert run(1, "1") == run(1, "2") != run(2, "1")
+
+
+def test_events_that_do_nothing_are_reported():
+    events = (
+        Pause(at_s=1, role="scheduler", for_s=0.1),
+        Preempt(at_s=2, role="prefill", region="us-east"),
+        Preempt(at_s=3, role="prefill", region="us-east"),
+        Partition(at_s=4, regions=("us-east", "eu-west", "us-west"), for_s=1),
+        Kill(at_s=900),
+    )
+    idle = with_events(*events).run().events_without_effect
+    assert [(event["event"], event["at_s"]) for event in idle] == [
+        ("preempt", 3),
+        ("partition", 4),
+        ("kill", 900),
+    ]
+
+
+def test_outages_are_those_of_the_full_size_run_with_the_count_scaled():
+    for scale, count in ((1, 8), (0.1, 1)):
+        options = Options(fleet="lanternfall", scale=scale, workload="outages", warmup_s=60, seconds=300)
+        assert [event for event in prepare(options).events if not isinstance(event, SetLink)] == [
+            Preempt(at_s=130, region="us-east", role="decode", count=count, notice_s=0, pick="busiest"),
+            Pause(at_s=190, role="scheduler", fraction=0.1, for_s=8),
+            Partition(at_s=250, regions=("eu-west",), for_s=20),
+        ]

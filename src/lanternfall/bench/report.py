@@ -69,7 +69,8 @@ def show_result(result: Result, costs: Mapping[str, Any]) -> None:
         "disaggregated": "" if r.disaggregated_share is None else f"{r.disaggregated_share:.1%}",
         "lane time": _listed(r.lane_time, ".1%"),
         "a million good": dollars,
-        "resumes": f"{r.resumes:,}" if r.resumes else "",
+        "resumes": f"{r.resumes:,}, with a p99 pause of {r.resume_pause_p99_ms:,} ms" if r.resumes else "",
+        "idle events": _idle_events(r.events_without_effect),
         "truncated": f"{r.truncated:,} prompts" if r.truncated else "",
         **{name: f"{value:,.2f}" for name, value in costs.items()},
         "promises": f"{r.wrong} wrong, {r.lost} lost, {r.limit_violations} over a limit",
@@ -95,6 +96,11 @@ def write_file(path: Path, content: bytes) -> None:
         path.write_bytes(content)
     except OSError as error:
         raise InputError(f"cannot write {path}: {error.strerror}") from None
+
+
+def _idle_events(events: list[dict[str, object]]) -> str:
+    named = ", ".join(f"{event['event']} at {event['at_s']:g} s" for event in events[:6])
+    return f"[bold yellow]{len(events)} had no effect:[/] {named}" if events else ""
 
 
 def _listed(values: Mapping[str, float], style: str) -> str:

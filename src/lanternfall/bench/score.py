@@ -48,6 +48,7 @@ class Tally(Struct):
     ttft_ms: Histogram = {}
     gap_ms: Histogram = {}
     stall_ms: Histogram = {}  # The longest gap of each watched request that completed.
+    pause_ms: Histogram = {}  # The same, of each whose client had to change scheduler.
     watched: int = 0
     shed: int = 0
     disaggregated: int = 0
@@ -74,6 +75,10 @@ class Tally(Struct):
         if verdict in COMPLETED:
             record(self.stall_ms, longest_gap_s)
 
+    def count_moved(self, verdict: Verdict, longest_gap_s: float) -> None:
+        if verdict in COMPLETED:
+            record(self.pause_ms, longest_gap_s)
+
     def count_plan(
         self,
         at_s: float,
@@ -94,7 +99,7 @@ class Tally(Struct):
         self.shed += at_s >= self.measure_from_s
 
     def add(self, other: "Tally") -> None:
-        for name in ("cells", "transports", "ttft_ms", "gap_ms", "stall_ms", "verdicts"):
+        for name in ("cells", "transports", "ttft_ms", "gap_ms", "stall_ms", "pause_ms", "verdicts"):
             add_counts(getattr(self, name), getattr(other, name).items())
         self.prompt_tokens += other.prompt_tokens
         self.cached_tokens += other.cached_tokens
@@ -112,6 +117,7 @@ class Books(Struct, kw_only=True):
     usd: float = 0.0  # After the warm-up, egress included.
     limit_violations: int = 0
     lane_time: dict[str, float] = {}  # Shares of all lanes' time after the warm-up.
+    events_without_effect: list[dict[str, object]] = []
 
 
 class Watched(Struct):
@@ -149,6 +155,8 @@ class Result(Struct, kw_only=True):
     offered_per_s: float
     good_per_s: float
     resumes: int
+    resume_pause_p99_ms: int = 0  # Of the longest gaps of the streams that were resumed.
+    events_without_effect: list[dict[str, object]] = []
     truncated: int
     not_good: dict[str, int]
     good_by_region: dict[str, float]
@@ -209,6 +217,8 @@ def score(
         offered_per_s=offered / seconds if seconds else 0.0,
         good_per_s=good / seconds if seconds else 0.0,
         resumes=tally.resumes,
+        resume_pause_p99_ms=percentile(tally.pause_ms, 0.99),
+        events_without_effect=books.events_without_effect,
         truncated=truncated,
         not_good={verdict: count for verdict, count in verdicts.items() if count and verdict != "good"},
         good_by_region=by_region,

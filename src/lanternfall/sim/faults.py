@@ -45,9 +45,12 @@ class Faults:
             case Partition():
                 self._hold(self._partitions, event, event.for_s, self._cut_links)
             case Evict():
-                for host, pod in self._world.pods():
-                    if event.region in (None, host.me.region):
-                        host.run(pod.evict, (event.fraction,))
+                pods = [
+                    (host, pod) for host, pod in self._world.pods() if event.region in (None, host.me.region)
+                ]
+                for host, pod in pods:
+                    host.run(pod.evict, (event.fraction,))
+                return [host.me.name for host, _ in pods]
             case Preempt():
                 names = self._pick(event)
                 self._world.cloud.preempt(names, event.notice_s)

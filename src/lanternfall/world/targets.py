@@ -1,12 +1,12 @@
 """Whom an event falls on. Both runtimes choose here, so an event means the same in each."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from random import Random
 
 from lanternfall.model.fleet import Fleet
 from lanternfall.model.node import POD_ROLES
-from lanternfall.world.events import OnNodes, Partition, Preempt, Slow
+from lanternfall.world.events import Event, Evict, OnNodes, Partition, Preempt, Slow
 
 
 def candidates(event: OnNodes, nodes: Iterable[tuple[str, str, str]], rng: Random) -> list[str]:
@@ -24,6 +24,13 @@ def candidates(event: OnNodes, nodes: Iterable[tuple[str, str, str]], rng: Rando
 
 def first_few(event: OnNodes, names: list[str]) -> list[str]:
     return names[: event.count or (math.ceil(event.fraction * len(names) - 1e-9) if event.fraction else 1)]
+
+
+def had_no_effect(event: Event, picked: Sequence[str], fleet: Fleet) -> bool:
+    """Whether an event fell on no node or link, given the nodes that it picked."""
+    if isinstance(event, Partition):
+        return not links_cut_by(event, fleet)
+    return isinstance(event, OnNodes | Evict) and not picked
 
 
 def links_cut_by(partition: Partition, fleet: Fleet) -> set[tuple[str, str]]:

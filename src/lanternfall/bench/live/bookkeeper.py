@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
 
+from lanternfall.bench.event_log import EventLog
 from lanternfall.bench.live.result import Footprint
 from lanternfall.bench.score import Books, lane_shares
 from lanternfall.bench.workloads.scenario import Scenario
@@ -28,6 +29,7 @@ class Bookkeeper:
     def __init__(self, cluster: Cluster, scenario: Scenario, measure_from_s: float, seed: int) -> None:
         self.books, self.footprint = Books(), Footprint()
         self._cluster, self._scenario = cluster, scenario
+        self._events = EventLog(scenario)
         self._measure_from_s, self._seed = measure_from_s, seed
 
     async def keep(self, start_unix_s: float, loads: Sequence[asyncio.Task[Any]]) -> None:
@@ -42,7 +44,10 @@ class Bookkeeper:
         await asyncio.sleep(_LAST_TALLIES_S)
         violations = await asyncio.to_thread(self._cluster.violations) - violations_before
         self.books = Books(
-            usd=closing.usd - first.usd, limit_violations=violations, lane_time=_lane_time(first, closing)
+            usd=closing.usd - first.usd,
+            limit_violations=violations,
+            lane_time=_lane_time(first, closing),
+            events_without_effect=self._events.without_effect(),
         )
 
         # After a warm-up, the streams that run into the window stand for those that run out of it.
@@ -58,7 +63,7 @@ class Bookkeeper:
         await asyncio.to_thread(self._cluster.seed_faults, self._seed)
         for event in self._scenario.events:
             await asyncio.sleep(start_unix_s + event.at_s - time.time())
-            await asyncio.to_thread(self._cluster.apply, event)
+            self._events.note(event, await asyncio.to_thread(self._cluster.apply, event))
 
     async def _read_at(self, unix_s: float) -> _Reading:
         await asyncio.sleep(unix_s - time.time())

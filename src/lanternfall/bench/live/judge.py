@@ -71,8 +71,9 @@ class Judge:
         ttft_s = deliveries[0][0] - client.due_s if deliveries else None
         self.tally.count(verdict, arrival.at_s, arrival.region, call.prompt_tokens, ttft_s)
         if arrival.watched:
-            gaps_s = (later[0] - earlier[0] for earlier, later in pairwise(deliveries))
-            self.tally.count_watched(verdict, max(gaps_s, default=0.0))
+            self.tally.count_watched(verdict, _longest_gap_s(deliveries))
+        if any(attempt.resumed_after is not None for attempt in transcript.attempts):
+            self.tally.count_moved(verdict, _longest_gap_s(deliveries))
         if client.accepted:
             known_tokens = 0 if transcript.cached_tokens is None else call.prompt_tokens
             self.tally.count_plan(
@@ -124,6 +125,10 @@ class Judge:
         return judge_timing(
             flex=flex, first_late_s=first_late_s, worst_late_s=worst_late_s, longest_gap_s=longest_gap_s
         )
+
+
+def _longest_gap_s(deliveries: list[tuple[float, int]]) -> float:
+    return max((later[0] - earlier[0] for earlier, later in pairwise(deliveries)), default=0.0)
 
 
 def _failure(client: Client, tokens: int) -> Verdict | None:

@@ -97,6 +97,8 @@ class VirtualClients:
             )
             if call.arrival.watched:
                 self.tally.count_watched(client.verdict(), seen.longest_gap_s)
+            if client.was_resumed:
+                self.tally.count_moved(client.verdict(), seen.longest_gap_s)
             if self.on_judged:
                 self.on_judged(client)
         self.open -= len(self._ended)
@@ -224,6 +226,7 @@ class VirtualClients:
 
     def _leave(self, client: Client) -> None:
         self.tally.resumes += client.accepted
+        client.was_resumed |= client.accepted
         client.timeouts += client.stream == NO_STREAM
         self._catch_up(client)
         if client.endpoint:

@@ -36,6 +36,7 @@ class Client:
     endpoint: Endpoint | None = None  # Its present scheduler.
     asked_s: float = 0.0  # When it sent its request there.
     timeouts: int = 0  # How often it has waited in vain for a status line.
+    was_resumed: bool = False
     no_scheduler_ran: bool = False  # Whether its deadline fell while every scheduler was stopped.
 
     @property

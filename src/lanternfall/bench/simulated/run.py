@@ -4,6 +4,7 @@ import gc
 from collections.abc import Callable
 from random import Random
 
+from lanternfall.bench.event_log import EventLog
 from lanternfall.bench.options import Options, prepare
 from lanternfall.bench.policies import cores_for
 from lanternfall.bench.score import Books, Result, Tally, lane_shares, score
@@ -62,8 +63,9 @@ class Simulation:
         readings: list[tuple[float, dict[str, float]]] = []
         for at_s in (self.tally.measure_from_s, scenario.duration_s):
             clock.call_at(READY_S + at_s, lambda: readings.append((self.world.usd(), self.world.lane_s())))
+        events = EventLog(scenario)
         for event in scenario.events:
-            clock.call_at(READY_S + event.at_s, self.faults.apply, event)
+            clock.call_at(READY_S + event.at_s, lambda due: events.note(due, self.faults.apply(due)), event)
         clock.call_at(READY_S, clients.start)
 
         collecting = gc.isenabled()
@@ -87,6 +89,7 @@ class Simulation:
             usd=usd_after - usd_before,
             limit_violations=self.world.limit_violations,
             lane_time=lane_shares(lanes_before, lanes_after),
+            events_without_effect=events.without_effect(),
         )
         seconds = scenario.duration_s - self.tally.measure_from_s
         return score(self.tally, books, "simulated", seconds, scenario.truncated)

@@ -19,6 +19,7 @@ from lanternfall.bench.workloads.others import (
     surge,
     tool_loops,
 )
+from lanternfall.bench.workloads.outages import outages
 from lanternfall.bench.workloads.peak import peak
 from lanternfall.bench.workloads.preemption import preemption, preemption_with_notice
 from lanternfall.bench.workloads.scenario import Scenario, Setting
@@ -34,6 +35,7 @@ WORKLOADS: dict[str, Callable[[Setting], Scenario]] = {
     "flex-batch": flex_batch,
     "surge": surge,
     "light": light,
+    "outages": outages,
     "herding": herding,
     "stale-directory": stale_directory,
     "preemption": preemption,

@@ -76,9 +76,10 @@ class Faults:
                 for wire in {layout.wire_between(*link) for link in links_cut_by(event, layout.fleet)}:
                     self.deliver(url_of(wire), "event", event)
             case Evict():
-                for node in self.nodes():
-                    if node.role in POD_ROLES and node.running and event.region in (None, node.region):
-                        self.deliver(node.url, "evict", event)
+                pods = [node for node in self.nodes() if node.role in POD_ROLES and node.running]
+                victims = [node for node in pods if event.region in (None, node.region)]
+                for node in victims:
+                    self.deliver(node.url, "evict", event)
             case Slow():
                 for node in victims:
                     self.deliver(node.url, "slow", event)
