@@ -104,7 +104,8 @@ def test_rule(variant, holder, holder_wins):
 
 
 def test_a_stock_queue_ignores_deadlines_and_keeps_a_prefills_place_between_chunks():
-    queue, patient, hurried = FirstCome(), Prefill(0, 9, 1.0, 99.0, print), Prefill(0, 9, 1.0, 1.0, print)
+    queue = FirstCome()
+    patient, hurried = Prefill(None, 0, 9, 1.0, 99.0, print), Prefill(None, 0, 9, 1.0, 1.0, print)
     queue.add(patient, 1.0)
     queue.add(hurried, 1.0)
     queue.remove(patient)

@@ -4,6 +4,7 @@ import subprocess
 import sys
 from dataclasses import replace
 
+import msgspec
 import pytest
 
 from lanternfall.bench.options import Options, prepare
@@ -78,7 +79,7 @@ def test_an_ending_that_never_comes_is_lost():
 def test_a_pod_that_holds_too_much_is_caught():
     def tamper(hosts):
         pod = hosts["us-east-pod-1"].node
-        pod.count_resident_bytes = lambda: pod.profile.memory_bytes + 1
+        pod.hardware.profile = msgspec.structs.replace(pod.profile, memory_bytes=1)
 
     assert tampered(tamper).limit_violations > 0
 

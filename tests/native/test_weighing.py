@@ -2,8 +2,8 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from lanternfall.engine.simulated.extent import Extent
 from lanternfall.native.weighing import total_length
-from lanternfall.pod.extent import Extent
 from tests.native.twins import twin_of
 
 

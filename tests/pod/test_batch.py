@@ -2,10 +2,10 @@ import numpy as np
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from lanternfall.engine.simulated.batch import Batch
 from lanternfall.model import reference
 from lanternfall.model.messages.serving import Reply
 from lanternfall.model.token_rows import AT_LENGTH, COUNT, END, GOES_ON, SLOT, STOPPED, TOKENS, unpack_rows
-from lanternfall.pod.batch import Batch
 from tests.scheduler.rig import text
 
 ALPHABET = reference.STAND_IN_ALPHABET

@@ -4,13 +4,22 @@ from random import Random
 
 from pytest import approx
 
+from lanternfall.engine.announcer import Announcer
+from lanternfall.engine.simulated import shares
+from lanternfall.engine.simulated.kinds import simulated_engine
+from lanternfall.model.blocks import PrefixHasher, blocks_for
 from lanternfall.model.cost import Profile
-from lanternfall.model.node import Member
+from lanternfall.model.fleets import load_fleet
+from lanternfall.model.messages.serving import Offer
+from lanternfall.model.node import Charter, Member
+from lanternfall.model.objectives import Objectives
+from lanternfall.model.reference import STAND_IN_ALPHABET
 from lanternfall.native.clock import Clock
-from lanternfall.pod.lanes import Lanes
 from lanternfall.pod.prefill_queue import Prefill, PrefillQueue
+from lanternfall.pod.prefill_scheduler import PrefillScheduler
 from lanternfall.sim.host import Host
 
+FLEET = load_fleet("laptop")
 A, B, C, D, E, F = (ms / 1000 for ms in (20.47, 0.07696, 1.701e-6, 23.36, 0.06814, 1.668e-5))
 
 
@@ -19,19 +28,39 @@ def work(new, cached=0):
 
 
 class Engine:
-    def __init__(self, lanes):
+    """A simulated engine under the agent's prefill scheduler."""
+
+    def __init__(self, lanes, kind="rack"):
         self.clock, self.done_s = Clock(), {}
         self.port = Host(Member("pod", "decode", "here", 1), self.clock, None, Random(0))
-        self.lanes = Lanes(self.port, Profile(lanes=lanes), PrefillQueue())
+        charter = Charter(FLEET, b"", STAND_IN_ALPHABET)
+        announcer = Announcer("pod", "us-east", FLEET)
+        self.engine = simulated_engine(self.port, charter, Profile(lanes=lanes, engine=kind), announcer)
+        self.lanes = self.engine.lanes
+        self.prefills = PrefillScheduler(self.port, self.engine, Objectives(), PrefillQueue())
 
     def prefill(self, name, new, cached=0, due_in_s=100.0, urgent=False):
         def on_done():
             self.done_s[name] = self.clock.now_s
 
-        task = Prefill(cached, cached + new, work(new, cached), self.port.now_s() + due_in_s, on_done)
+        length = cached + new
+        tokens = name.encode().ljust(4 * length)
+        hashes = PrefixHasher(b"").chain(bytes(8), tokens)
+        sequence = self.engine.open(
+            Offer(1, "", (), b"", hashes, length, 0, tokens, 0, 0, 0), prefix_is_used=True
+        )
+        assert self.engine.reserve(sequence, blocks_for(length), 1.0, receives=False)
+        if cached:
+            sequence.rows, sequence.computed_tokens = shares.compute(tokens[: 4 * cached], 0, b""), cached
+        task = Prefill(sequence, cached, length, work(new, cached), self.port.now_s() + due_in_s, on_done)
         task.urgent = urgent
-        self.lanes.enqueue(task)
+        self.prefills.enqueue(task)
+        self.prefills.release(task, cached)
         return task
+
+    def decode(self, streams, context_tokens):
+        self.lanes.add_decode(streams, context_tokens)
+        self.prefills.on_decode_changed()
 
     def run(self):
         self.clock.run_until(100)
@@ -41,8 +70,8 @@ class Engine:
 def test_a_prefill_on_an_idle_lane_takes_a_plus_its_work():
     engine = Engine(18)
     engine.prefill("cold", 6000)
-    engine.prefill("warm", 1000, cached=5000)
-    assert engine.run() == approx({"cold": A + work(6000), "warm": A + work(1000, 5000)})
+    engine.prefill("warm", 1000, cached=5120)
+    assert engine.run() == approx({"cold": A + work(6000), "warm": A + work(1000, 5120)})
 
 
 def test_a_long_prompt_pays_a_for_each_chunk_and_never_uses_two_lanes_at_once():
@@ -55,14 +84,14 @@ def test_a_long_prompt_pays_a_for_each_chunk_and_never_uses_two_lanes_at_once():
 
 def test_decode_steps_at_the_pace_of_the_fullest_lane():
     engine = Engine(2)
-    engine.lanes.add_decode(201, 201 * 3000)
+    engine.decode(201, 201 * 3000)
     engine.clock.run_until(10)
     assert engine.lanes.steps() == approx(10 / (D + E * 101 + F * 101 * 3000))
 
 
 def test_a_lane_that_prefills_leaves_its_streams_to_the_others():
     engine = Engine(2)
-    engine.lanes.add_decode(100, 300_000)
+    engine.decode(100, 300_000)
     engine.prefill("new", 1000)
     assert engine.lanes.step_s == approx(D + E * 100 + F * 300_000)
     assert engine.run() == approx({"new": A + work(1000)})
@@ -70,7 +99,7 @@ def test_a_lane_that_prefills_leaves_its_streams_to_the_others():
 
 def test_on_a_lane_that_decodes_a_prefill_delays_the_streams_by_its_work():
     engine = Engine(1)
-    engine.lanes.add_decode(10, 30_000)
+    engine.decode(10, 30_000)
     engine.prefill("rider", 3000)
     assert engine.run()["rider"] > work(3000) + D
     assert engine.lanes.steps() == approx((100 - work(3000)) / (D + E * 10 + F * 30_000))
@@ -90,9 +119,9 @@ def test_a_slowdown_stretches_what_is_left_and_is_then_measured():
     engine.prefill("caught", 6000)
     engine.clock.run_until(0.2)
     engine.lanes.set_slowdown(3)
-    assert engine.lanes.pace == 1
+    assert engine.prefills.pace == 1
     assert engine.run() == approx({"caught": 0.2 + 3 * (A + work(6000) - 0.2)})
-    assert engine.lanes.pace > 1
+    assert engine.prefills.pace > 1
 
 
 def test_a_slowdown_does_not_reach_back_to_work_that_ended_during_a_pause():
@@ -104,12 +133,12 @@ def test_a_slowdown_does_not_reach_back_to_work_that_ended_during_a_pause():
     engine.lanes.set_slowdown(1000)
     engine.port.wake()
     engine.run()
-    assert engine.lanes.pace == approx(1)
+    assert engine.prefills.pace == approx(1)
 
 
 def test_a_cancelled_prefill_never_finishes():
     engine = Engine(1)
-    engine.lanes.cancel(engine.prefill("cancelled", 50_000))
+    engine.prefills.cancel(engine.prefill("cancelled", 50_000))
     engine.prefill("next", 100)
     assert list(engine.run()) == ["next"]
     assert engine.done_s["next"] < 0.5

@@ -4,13 +4,13 @@ from hypothesis import settings
 from hypothesis import strategies as st
 from hypothesis.stateful import RuleBasedStateMachine, invariant, precondition, rule
 
+from lanternfall.engine.announcer import Announcer
+from lanternfall.engine.simulated import shares
+from lanternfall.engine.simulated.memory import Memory
+from lanternfall.engine.simulated.retention import LearnedRetention
 from lanternfall.model.blocks import PrefixHasher
 from lanternfall.model.cost import Profile
 from lanternfall.model.fleets import load_fleet
-from lanternfall.pod import shares
-from lanternfall.pod.announcer import Announcer
-from lanternfall.pod.memory import Memory
-from lanternfall.pod.retention import LearnedRetention
 from tests.scheduler.rig import memory_of
 
 CAPACITY_BLOCKS = 12
@@ -19,8 +19,12 @@ FLEET = load_fleet("laptop")
 HASHER = PrefixHasher(b"")
 
 
-def empty_memory():
-    return Memory(PROFILE, LearnedRetention(PROFILE), Announcer("pod", "us-east", FLEET))
+def empty_memory(profile=PROFILE):
+    return Memory(profile, LearnedRetention(profile), Announcer("pod", "us-east", FLEET))
+
+
+def pin(memory, hashes, blocks, now_s):
+    return memory.pin(memory.find(hashes, blocks, now_s, is_hit=True)[0], now_s)
 
 
 def context(blocks):
@@ -30,22 +34,24 @@ def context(blocks):
 
 
 class Ledger(RuleBasedStateMachine):
+    profile = PROFILE
+
     def __init__(self):
         super().__init__()
-        self.memory, self.holds, self.now_s = empty_memory(), [], 0.0
+        self.memory, self.holds, self.now_s = empty_memory(self.profile), [], 0.0
 
-    @rule(blocks=st.text("ab", min_size=1, max_size=6), ahead=st.integers(0, 2))
-    def admit(self, blocks, ahead):
+    @rule(blocks=st.text("ab", min_size=1, max_size=6), ahead=st.integers(0, 2), loads=st.booleans())
+    def admit(self, blocks, ahead, loads):
         self.now_s += 1
         hashes, rows = context(blocks)
-        hold = self.memory.pin(hashes, len(blocks), self.now_s)
-        if self.memory.reserve_to(hold, len(blocks) + ahead, self.now_s):
+        hold = pin(self.memory, hashes, len(blocks), self.now_s)
+        if self.memory.reserve_to(hold, len(blocks) + ahead, self.now_s, load=hashes if loads else b""):
             self.holds.append((hold, hashes, rows))
         else:
             self.memory.release(hold, self.now_s)
 
     @precondition(lambda self: self.holds)
-    @rule(which=st.integers(0), act=st.sampled_from(["commit", "keep", "catch up", "demote", "release"]))
+    @rule(which=st.integers(0), act=st.sampled_from(["commit", "keep", "catch up", "disown", "release"]))
     def go_on(self, which, act):
         memory, (hold, hashes, rows) = self.memory, self.holds[which % len(self.holds)]
         if act in ("commit", "keep"):
@@ -54,8 +60,8 @@ class Ledger(RuleBasedStateMachine):
             memory.keep(hold, 1, self.now_s)
         elif act == "catch up":
             memory.catch_up(hold, hashes, len(hashes) // 8)
-        elif act == "demote":
-            memory.cache.demote(hold.tip)
+        elif act == "disown":
+            memory.cache.disown(hold.tip)
         elif act == "release":
             memory.release(self.holds.pop(which % len(self.holds))[0], self.now_s)
 
@@ -74,6 +80,14 @@ class Ledger(RuleBasedStateMachine):
         assert cache.blocks + memory.reserved_blocks <= CAPACITY_BLOCKS
 
     @invariant()
+    def host_memory_holds_only_the_ends_of_branches(self):
+        cache = self.memory.cache
+        on_host = [extent for extent in cache.extents.values() if extent.on_host]
+        assert cache.host_blocks * shares.ROW_BYTES == sum(len(extent.host_rows) for extent in on_host)
+        assert cache.host_blocks * self.memory.block_bytes <= self.profile.host_memory_bytes
+        assert all(extent.children == extent.host_children and not extent.pins for extent in on_host)
+
+    @invariant()
     def each_hold_sees_its_own_prefix(self):
         for hold, _, rows in self.holds:
             assert self.memory.cache.rows_to(hold.tip) == rows[: hold.tip.end * shares.ROW_BYTES]
@@ -82,18 +96,27 @@ class Ledger(RuleBasedStateMachine):
         for hold, _, _ in self.holds:
             self.memory.release(hold, self.now_s)
         self.memory.cache.evict(CAPACITY_BLOCKS, self.now_s)
+        self.memory.cache.evict_from_host(CAPACITY_BLOCKS, self.now_s)
         assert (self.memory.cache.extents, self.memory.held_fraction) == ({}, 0)
 
 
-TestLedger = Ledger.TestCase
-TestLedger.settings = settings(max_examples=100, deadline=None, derandomize=True, database=None)
+class TieredLedger(Ledger):
+    profile = Profile(
+        memory_bytes=memory_of(CAPACITY_BLOCKS), host_memory_bytes=memory_of(CAPACITY_BLOCKS // 2)
+    )
+
+
+TestLedger, TestTieredLedger = Ledger.TestCase, TieredLedger.TestCase
+TestLedger.settings = TestTieredLedger.settings = settings(
+    max_examples=100, deadline=None, derandomize=True, database=None
+)
 
 
 def test_a_shared_prefix_is_counted_once():
     memory = empty_memory()
     for blocks in ("aaab", "aaac"):
         hashes, rows = context(blocks)
-        hold = memory.pin(hashes, 4, 0.0)
+        hold = pin(memory, hashes, 4, 0.0)
         assert memory.reserve_to(hold, 4, 0.0)
         memory.commit(hold, hashes, rows)
     assert memory.held_fraction == 5 / CAPACITY_BLOCKS
@@ -101,8 +124,8 @@ def test_a_shared_prefix_is_counted_once():
 
 def test_hashes_that_are_no_chain_leave_the_tree_whole():
     memory, (hashes, rows) = empty_memory(), context("abcd")
-    hold = memory.pin(hashes, 4, 0.0)
+    hold = pin(memory, hashes, 4, 0.0)
     memory.reserve_to(hold, 4, 0.0)
     memory.commit(hold, hashes, rows)
-    memory.pin(hashes[:8] + bytes(8) + hashes[16:], 4, 0.0)
+    pin(memory, hashes[:8] + bytes(8) + hashes[16:], 4, 0.0)
     assert all(extent.hashes for extent in memory.cache.extents.values())

@@ -4,11 +4,11 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from lanternfall.engine.simulated import shares
+from lanternfall.engine.simulated.pieces import Inbound, cut
+from lanternfall.engine.simulated.shares import ROW_BYTES
 from lanternfall.model.blocks import LAYER_GROUPS
 from lanternfall.model.reference import state_of
-from lanternfall.pod import shares
-from lanternfall.pod.pieces import Inbound, cut
-from lanternfall.pod.shares import ROW_BYTES
 from tests.pod.test_memory import context
 from tests.scheduler.rig import text
 

@@ -4,12 +4,12 @@ from random import Random
 
 import pytest
 
+from lanternfall.engine.announcer import Announcer
+from lanternfall.engine.simulated.memory import Memory
+from lanternfall.engine.simulated.retention import LearnedRetention, Retention
+from lanternfall.engine.simulated.shares import ROW_BYTES
 from lanternfall.model.cost import Profile
 from lanternfall.model.fleets import load_fleet
-from lanternfall.pod.announcer import Announcer
-from lanternfall.pod.memory import Memory
-from lanternfall.pod.retention import LearnedRetention, Retention
-from lanternfall.pod.shares import ROW_BYTES
 from tests.scheduler.rig import memory_of
 
 
@@ -20,7 +20,7 @@ def hit_share(kind, capacity_blocks, visits):
     hit = asked = 0
     for n, (now_s, text, blocks) in enumerate(sorted(visits)):
         hashes = Random(text).randbytes(8 * blocks)
-        hold = memory.pin(hashes, blocks, now_s)
+        hold = memory.pin(memory.find(hashes, blocks, now_s, is_hit=True)[0], now_s)
         if n > len(visits) / 2:
             hit, asked = hit + hold.tip.end, asked + blocks
         assert memory.reserve_to(hold, blocks, now_s)

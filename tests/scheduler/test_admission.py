@@ -40,7 +40,7 @@ def test_a_disconnect_frees_memory_at_once(after_s):
     rig = Rig(prefill=1)
     rig.ask(8000, 1000, cancels_after_s=after_s)
     rig.run_for(after_s + 0.01)
-    assert [pod.memory.held_fraction for _, pod in rig.world.pods()] == [0, 0, 0]
+    assert [pod.engine.occupancy().held for _, pod in rig.world.pods()] == [0, 0, 0]
     assert rig.schedulers()[0].open_streams == 0
 
 

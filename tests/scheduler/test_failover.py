@@ -8,7 +8,7 @@ LOSSES = {
     "killed": (lambda rig, pod: rig.cluster.kill(pod), 0.4),
     "vanished": (lambda rig, pod: rig.cluster.kill(pod, silently=True), 1.6),
     "frozen": (lambda rig, pod: rig.cluster.hosts[pod].pause(), 1.6),
-    "a thousand times slower": (lambda rig, pod: rig.pod(pod).set_slowdown(1000), 1.6),
+    "a thousand times slower": (lambda rig, pod: rig.pod(pod).hardware.set_slowdown(1000), 1.6),
 }
 
 
@@ -81,7 +81,7 @@ def test_a_silently_slowed_pod_hands_its_streams_over_without_a_stall():
     client = rig.ask(3000, 400)
     rig.run_for(1)
     slow = pod_of(client)
-    rig.pod(slow).set_slowdown(4)
+    rig.pod(slow).hardware.set_slowdown(4)
     rig.run_for(2)
     assert pod_of(client) != slow
     rig.finish()

@@ -44,3 +44,16 @@ class PrefixHasher:
         """The hashes of all of `tokens`, given `hashes` for some prefix of them (or none)."""
         hashed_bytes = len(hashes) // HASH_BYTES * BLOCK_BYTES
         return hashes + chain(self._key, hashes[-HASH_BYTES:] or root, tokens[hashed_bytes:])
+
+
+def shared_blocks(one: bytes, other: bytes) -> int:
+    """How many leading hashes agree. A hash covers all before it, so bisection finds the first that differs."""
+    low, high = 0, min(len(one), len(other)) // HASH_BYTES
+    while low < high:
+        middle = (low + high) // 2
+        at = middle * HASH_BYTES
+        if one[at : at + HASH_BYTES] == other[at : at + HASH_BYTES]:
+            low = middle + 1
+        else:
+            high = middle
+    return low

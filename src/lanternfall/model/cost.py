@@ -56,6 +56,10 @@ class Profile(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
         """One chunk alone on an idle lane."""
         return self.prefill_a_ms / 1000 + self.work_s(new_tokens, cached_tokens)
 
+    def host_load_s(self, tokens: float) -> float:
+        """Loading that many tokens' KV cache from host memory, with the link free."""
+        return self.host_load_ms / 1000 + tokens * self.kv_bytes_per_token / self.host_read_bytes_per_s
+
     def decode_load_s(self, streams: float, context_tokens: float) -> float:
         """The part of a decode step that grows with the batch. `context_tokens` is summed over it."""
         return (self.decode_e_ms * streams + self.decode_f_ms * context_tokens) / 1000

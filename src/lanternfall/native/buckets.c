@@ -2,7 +2,7 @@
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 
-enum { POD_BITS = 13, POD_MASK = (1 << POD_BITS) - 1, WAYS = 4, AHEAD = 16 };
+enum { POD_BITS = 15, POD_MASK = (1 << POD_BITS) - 1, WAYS = 4, AHEAD = 16 };
 
 typedef struct {
     uint32_t *buckets;

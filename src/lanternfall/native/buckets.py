@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from lanternfall.native import compiled
 from lanternfall.native.hashing import HASH_BYTES
 
-POD_BITS = 13
+POD_BITS = 15
 WAYS = 4
 _POD_MASK = np.uint32(2**POD_BITS - 1)
 _FINGERPRINT_MASK = ~_POD_MASK

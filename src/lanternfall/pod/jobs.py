@@ -1,58 +1,61 @@
-"""Takes offers, and brings each job's context into memory: from the cache, from the next pod, or by prefill.
+"""Takes offers, and brings each job's context into the engine: from its cache, from the next pod, or by prefill.
 
-A job goes one way: `_on_offer`, `_grant`, `_proceed` once what it waits for is here, `_finish`. It leaves
-through `_close` alone, and expires if nothing else closes it, so no lost message can leak what it holds.
+A job goes one way, through the phases of `Job`. It leaves through `_close` or becomes a stream, and expires if
+nothing else closes it, so no lost message can leak what it holds.
 """
 
 from functools import partial
 
 from msgspec.structs import replace
 
-from lanternfall.model.blocks import BLOCK_TOKENS, LAYER_GROUPS, TOKEN_BYTES, blocks_for, reusable_blocks
+from lanternfall.model.blocks import BLOCK_TOKENS, LAYER_GROUPS, blocks_for
+from lanternfall.model.messages.engines import CacheHit
+from lanternfall.model.messages.links import Receipt
 from lanternfall.model.messages.serving import (
     EXPIRY_GRACE_S,
+    Blocks,
     Cancel,
     Declined,
+    FarBlocks,
     Granted,
     Leg,
     Offer,
+    Piece,
     Shortage,
     Urgency,
 )
-from lanternfall.pod import shares
 from lanternfall.pod.admission import Admission
-from lanternfall.pod.arrivals import Arrivals
 from lanternfall.pod.far_sender import FarTransfer
 from lanternfall.pod.followers import Followers
-from lanternfall.pod.job import Job
+from lanternfall.pod.job import Job, Phase
+from lanternfall.pod.node import PodNode
 from lanternfall.pod.outbound import Outbound
-from lanternfall.pod.pieces import Inbound
 from lanternfall.pod.prefill_queue import Prefill
-from lanternfall.pod.rack import Rack
 from lanternfall.pod.scrutiny import grant_fits, is_whole
 from lanternfall.pod.streams import Streams
 
 # One pod may be both an attempt's decode pod and its source, so a source's job is named with this bit added.
 _SOURCE_BIT = 1 << 31
-_MOST_COUNTED_S = 0.5  # One huge prompt that was declined does not make a pod look overrun.
+_MAX_COUNTED_S = 0.5  # One huge prompt that was declined does not make a pod look overrun.
 
 
 class Jobs:
-    inbound_kind = Inbound
     outbound_kind = Outbound
 
-    def __init__(self, rack: Rack, streams: Streams, admission: Admission) -> None:
+    def __init__(self, pod: PodNode, streams: Streams, admission: Admission) -> None:
         self.by_attempt: dict[int, Job] = {}
-        self._rack, self._streams, self._admission = rack, streams, admission
-        self._port, self._memory, self._lanes = rack.port, rack.memory, rack.lanes
-        self._outbound = self.outbound_kind(rack, rack.lanes, self._is_live)
-        self._followers = Followers(rack.lanes, rack.announcer)
-        self._arrivals = Arrivals(rack, self._supplied_by, self._check_inbound, self._blame_supplier)
-        rack.handlers |= {
+        self._pod, self._streams, self._admission = pod, streams, admission
+        self._port, self._engine, self._prefills = pod.port, pod.engine, pod.prefills
+        self._outbound = self.outbound_kind(pod)
+        self._followers = Followers(pod.prefills, pod.announcer)
+        pod.handlers |= {
             Offer: self._on_offer,
             Granted: self._on_granted,
             Declined: self._on_declined,
             Cancel: self._on_cancel,
+            Blocks: self._on_blocks,
+            FarBlocks: self._on_far_blocks,
+            CacheHit: self._on_cache_hit,
         }
 
     def expire(self) -> None:
@@ -61,10 +64,12 @@ class Jobs:
             self._fail(job, Shortage.BROKEN)
 
     def on_peer_down(self, name: str) -> None:
-        for job in [job for job in self.by_attempt.values() if name in (job.asker, job.supplier)]:
+        for job in [job for job in self.by_attempt.values() if name in (job.downstream, job.upstream)]:
             self._fail(job, Shortage.BROKEN, blame=name)
 
-    def _on_offer(self, asker: str, offer: Offer) -> None:
+    # From the offer to the grant.
+
+    def _on_offer(self, downstream: str, offer: Offer) -> None:
         if (
             offer.attempt in self.by_attempt
             or offer.attempt in self._streams.by_attempt
@@ -72,125 +77,140 @@ class Jobs:
         ):
             return
         leg, onward = offer.route[0], offer.route[1:]
-        only_supplies = not (offer.reply or leg.computes)
-        if not only_supplies and not (self._rack.open and (self._rack.role == "decode" or not offer.reply)):
-            self._port.send(asker, Declined(offer.attempt, self._port.me.name, Shortage.CLOSED))
+        takes_work = offer.reply or leg.computes
+        if takes_work and not (self._pod.open and (self._pod.role == "decode" or not offer.reply)):
+            self._port.send(downstream, Declined(offer.attempt, self._port.me.name, Shortage.CLOSED))
             return
-        job = self._open(asker, offer, is_hit=leg.computes or only_supplies)
+        job = self._open(downstream, offer)
         if leg.takes_over:
             self._hand_over(job)
             return
-        if onward and leg.computes and job.hold.tip.end >= onward[0].expected_blocks:
+        if onward and leg.computes and job.sequence.cached_blocks >= onward[0].expected_blocks:
             onward = ()  # It has the prefix itself.
         cached_blocks = onward[0].expected_blocks if onward else self._followers.follow(job)
         if not onward and cached_blocks < offer.first_block:
             self._fail(job, Shortage.STALE)
-            return
-        job.answer.cached_tokens = cached_blocks * BLOCK_TOKENS
-        if only_supplies:
-            job.answer.supplies_blocks = cached_blocks
-        elif (shortage := self._admit(job, onward)) is not None:
+        elif (shortage := self._admit(job, cached_blocks, onward)) is not None:
             self._fail(job, shortage)
-            return
-        if onward:
+        elif onward:
             self._pass_on(job, onward)
         elif self._grant(job) and not job.leader:
             self._proceed(job)
 
-    def _open(self, asker: str, offer: Offer, *, is_hit: bool) -> Job:
-        now_s = self._port.now_s()
-        hold = self._memory.pin(offer.hashes, reusable_blocks(offer.context_tokens), now_s, is_hit=is_hit)
-        answer = Granted(offer.attempt, 0.0, blocks_for(offer.context_tokens), 0, hold.tip.end * BLOCK_TOKENS)
+    def _open(self, downstream: str, offer: Offer) -> Job:
+        now_s, leg = self._port.now_s(), offer.route[0]
+        sequence = self._engine.open(
+            offer, prefix_is_used=leg.computes or not (offer.reply or leg.takes_over)
+        )
+        reused_tokens = sequence.cached_blocks * BLOCK_TOKENS
+        answer = Granted(offer.attempt, 0.0, blocks_for(offer.context_tokens), 0, reused_tokens)
+        answer.host_tokens = sequence.host_blocks * BLOCK_TOKENS
         expires_s = now_s + offer.patience_s + EXPIRY_GRACE_S  # Until it is granted, however late it is due.
-        audience = self._rack.announcer.audience_for(self._rack.region_of(offer.scheduler))
-        job = self.by_attempt[offer.attempt] = Job(offer, asker, hold, now_s, answer, expires_s, audience)
-        job.sent_blocks = offer.have_blocks
+        audience = self._pod.announcer.audience_for(self._pod.region_of(offer.scheduler))
+        job = Job(offer, downstream, sequence, now_s, answer, expires_s, audience, offer.have_blocks)
+        self.by_attempt[offer.attempt] = job
         return job
 
-    def _admit(self, job: Job, onward: tuple[Leg, ...]) -> Shortage | None:
-        offer, leg, profile = job.offer, job.offer.route[0], self._lanes.profile
+    def _admit(self, job: Job, cached_blocks: int, onward: tuple[Leg, ...]) -> Shortage | None:
+        offer, leg = job.offer, job.offer.route[0]
+        job.answer.cached_tokens = cached_blocks * BLOCK_TOKENS
         if leg.computes:
-            cached_tokens = job.answer.cached_tokens
-            work_s = profile.work_s(offer.context_tokens - cached_tokens, cached_tokens)
-            on_done = partial(self._finish, job)
-            job.task = Prefill(
-                cached_tokens, offer.context_tokens, work_s, job.due_s - leg.transfer_s, on_done
-            )
-            job.task.urgent = offer.urgency is Urgency.RECOVERY
-            if onward:
-                job.answer.ready_in_s = onward[0].transfer_s
-        if offer.reply:
-            job.decode_load_s = profile.decode_load_s(1, offer.context_tokens)
-        shortage = self._admission.shortage(job)
-        if shortage is not None:
-            job.decode_load_s = 0.0
+            job.task = self._task_for(job, job.answer.cached_tokens, offer.context_tokens)
+            job.answer.ready_in_s += onward[0].transfer_s if onward else 0.0
+        elif job.only_supplies:
+            job.answer.supplies_blocks = cached_blocks
+            if cached_blocks > offer.have_blocks:
+                job.task = self._export_task_for(job, job.answer.cached_tokens)
+        load_s = self._prefills.profile.decode_load_s(1, offer.context_tokens) if offer.reply else 0.0
+        if (shortage := self._admission.shortage(job, load_s, receives=bool(onward))) is not None:
             if job.task and shortage is Shortage.PREFILL and offer.urgency is Urgency.NEW:
-                self._rack.turned_away_s += min(job.task.work_s, _MOST_COUNTED_S)
+                self._pod.turned_away_s += min(job.task.work_s, _MAX_COUNTED_S)
             return shortage
-        self._lanes.promised_s += job.decode_load_s
+        job.decode_load_s = load_s
+        self._prefills.promised_s += load_s
         if job.task:
-            self._followers.lead(job)
+            if leg.computes:
+                self._followers.lead(job)
+            else:  # Downstream has its own queue to get through, so an export takes only half of the slack.
+                job.task.due_s = max(job.ready_s, (job.offered_s + job.task.due_s) / 2)
+            self._prefills.enqueue(job.task)
         return None
 
+    def _task_for(self, job: Job, cached_tokens: int, end_tokens: int) -> Prefill:
+        work_s = self._prefills.profile.work_s(end_tokens - cached_tokens, cached_tokens)
+        due_s = job.due_s - job.offer.route[0].transfer_s
+        task = Prefill(job.sequence, cached_tokens, end_tokens, work_s, due_s, partial(self._finish, job))
+        task.urgent = job.offer.urgency is Urgency.RECOVERY
+        return task
+
+    def _export_task_for(self, job: Job, end_tokens: int) -> Prefill | None:
+        """The one-token request that a stock engine needs before it can export what it holds."""
+        if self._engine.capabilities.exports_at_once:
+            return None
+        return self._task_for(job, end_tokens - 1, end_tokens)
+
     def _hand_over(self, job: Job) -> None:
-        handed = self._streams.hand_over(job.offer)
+        handed = self._streams.hand_over(job.offer.route[0].takes_over, job.sequence)
         if handed is None:
             self._fail(job, Shortage.STALE)
             return
-        job.rows, job.answer.ahead, job.answer.ahead_cache = handed
+        job.answer.ahead, job.answer.ahead_cache = handed
         job.answer.cached_tokens = job.offer.context_tokens
         self._answer(job)
-        self._outbound.send_whole(job, job.answer.supplies_blocks)
-        self._close(job)
+        if task := self._export_task_for(job, job.offer.context_tokens):
+            job.task, job.phase, task.urgent = task, Phase.PREFILLING, True
+            self._prefills.enqueue(task)
+            self._prefills.release(task, task.done_tokens)
+        else:
+            self._finish(job)
 
     def _pass_on(self, job: Job, onward: tuple[Leg, ...]) -> None:
-        offer, have_blocks = job.offer, job.hold.tip.end
-        job.supplier = onward[0].pod
-        job.inbound = self.inbound_kind(offer.hashes, have_blocks, blocks_for(offer.context_tokens))
-        own_s = self._lanes.alone_s(job.task) + offer.route[0].transfer_s if job.task else 0.0
-        due_in_s = offer.due_in_s - own_s - self._rack.delay_to_s(job.supplier)
-        tokens = offer.tokens if onward[0].computes else b""
-        job.supplier_attempt = offer.attempt if onward[0].computes else offer.attempt | _SOURCE_BIT
+        offer = job.offer
+        job.phase, job.upstream = Phase.ASKING, onward[0].pod
+        job.upstream_attempt = offer.attempt if onward[0].computes else offer.attempt | _SOURCE_BIT
+        own_s = self._prefills.alone_s(job.task) + offer.route[0].transfer_s if job.task else 0.0
         passed = replace(
             offer,
-            attempt=job.supplier_attempt,
+            attempt=job.upstream_attempt,
             route=onward,
-            tokens=tokens,
-            due_in_s=due_in_s,
+            tokens=offer.tokens if onward[0].computes else b"",
+            due_in_s=offer.due_in_s - own_s - self._pod.delay_to_s(job.upstream),
             reply=None,
-            have_blocks=have_blocks,
+            have_blocks=job.sequence.cached_blocks,
         )
-        self._port.send(job.supplier, passed)
+        self._port.send(job.upstream, passed)
 
     def _on_granted(self, sender: str, granted: Granted) -> None:
         job = self._supplied_by(sender, granted.attempt)
-        if not job or job.supplied_blocks is not None:
+        if not job or job.phase is not Phase.ASKING:
             return
         if not grant_fits(granted, job.offer):
-            self._blame_supplier(job)
+            self._fail(job, Shortage.BROKEN, blame=sender)
             return
-        job.supplied_blocks = max(granted.supplies_blocks, job.hold.tip.end)
+        job.phase = Phase.RECEIVING
+        job.upstream_blocks = max(granted.supplies_blocks, job.sequence.cached_blocks)
         answer = job.answer
         answer.cached_tokens = max(granted.cached_tokens, answer.reused_tokens if job.task else 0)
+        answer.host_tokens = min(answer.host_tokens + granted.host_tokens, answer.cached_tokens)
         answer.fetched = granted.fetched or job.task is not None
         answer.ahead, answer.ahead_cache = granted.ahead, granted.ahead_cache
         supplied_in_s = self._port.now_s() - job.offered_s + granted.ready_in_s
-        own_s = self._lanes.alone_s(job.task) if job.task else 0.0
+        own_s = self._prefills.alone_s(job.task) if job.task else 0.0
         answer.ready_in_s = max(answer.ready_in_s, supplied_in_s + own_s)
         if self._grant(job):
-            self._check_inbound(job)
+            self._check_received(job)
 
     def _grant(self, job: Job) -> bool:
-        """Answers the asker, after asking the gate if the cache must cross a link. False if the job failed."""
-        region = self._rack.region_of(job.asker)
-        size_bytes = self._outbound.size_bytes(job.answer.supplies_blocks - job.sent_blocks)
-        if job.offer.reply or region == self._port.me.region or size_bytes <= 0:
+        """Answers downstream, after asking the gate if the cache must cross a link. False if the job failed."""
+        region = self._pod.region_of(job.downstream)
+        blocks = job.answer.supplies_blocks - job.sent_blocks
+        if job.offer.reply or region == self._port.me.region or blocks <= 0:
             self._answer(job)
             return True
         job.far = FarTransfer(
             job.offer.attempt,
-            job.asker,
-            size_bytes,
+            job.downstream,
+            blocks * BLOCK_TOKENS * self._engine.profile.kv_bytes_per_token,
             on_granted=partial(self._answer, job),
             on_arrived=partial(self._close, job),
             on_refused=partial(self._fail, job, Shortage.LINK),
@@ -198,86 +218,117 @@ class Jobs:
         now_s = self._port.now_s()
         head_start_s = 0.0
         if job.task and job.offer.route[0].layered:  # Its first layer is ready long before its last.
-            head_start_s = self._lanes.alone_s(job.task) * (1 - 1 / LAYER_GROUPS)
+            head_start_s = self._prefills.alone_s(job.task) * (1 - 1 / LAYER_GROUPS)
         ready_in_s = max(job.ready_s - head_start_s - now_s, 0.0)
         if not self._outbound.far.open(job.far, region, ready_in_s, job.due_s - now_s):
             self._fail(job, Shortage.LINK)
-        return self._is_live(job)
+        return job.phase is not Phase.CLOSED
 
     def _answer(self, job: Job, arrives_in_s: float = 0.0) -> None:
         now_s = self._port.now_s()
         ready_in_s = max(job.ready_s - now_s, arrives_in_s)
         job.expires_s = max(job.due_s, now_s + 1.5 * ready_in_s) + job.offer.patience_s + EXPIRY_GRACE_S
-        self._port.send(job.asker, replace(job.answer, ready_in_s=ready_in_s))
+        self._port.send(job.downstream, replace(job.answer, ready_in_s=ready_in_s))
 
-    def _blame_supplier(self, job: Job) -> None:
-        self._fail(job, Shortage.BROKEN, blame=job.supplier)
+    # Receiving KV cache.
 
-    def _check_inbound(self, job: Job) -> None:
-        inbound = job.inbound
-        if not inbound or job.supplied_blocks is None:
+    def _on_blocks(self, sender: str, blocks: Blocks) -> None:
+        self._receive(sender, blocks.attempt, [blocks.piece], blocks.lands_in_s)
+
+    def _on_far_blocks(self, sender: str, blocks: FarBlocks) -> None:
+        """The gate measures its link by receipts, so even bytes that nobody wants any more get one."""
+        receipt = Receipt(sender, blocks.attempt, blocks.number, blocks.charged_bytes, self._port.now_s())
+        self._port.send(blocks.gate, receipt)
+        self._receive(sender, blocks.attempt, blocks.pieces, None)
+
+    def _receive(self, sender: str, attempt: int, pieces: list[Piece], fabric_s: float | None) -> None:
+        if not (job := self._supplied_by(sender, attempt)):
             return
-        if (rows := inbound.rows_if_complete(job.supplied_blocks)) is None:
-            return
-        job.rows, job.supplier = self._memory.cache.rows_to(job.hold.tip) + rows, None
-        if job.task:
-            self._port.call_at(inbound.lands_s, self._proceed, job)
+        if all(self._engine.receive(job.sequence, piece, fabric_s) for piece in pieces):
+            self._check_received(job)
         else:
-            self._finish(job)
+            self._fail(job, Shortage.BROKEN, blame=sender)
+
+    def _check_received(self, job: Job) -> None:
+        """Pieces may pass the grant that says how many there will be, so either can be the last to come."""
+        if job.phase is Phase.RECEIVING and self._engine.has_received(job.sequence, job.upstream_blocks):
+            job.phase, job.upstream = Phase.WAITING, None
+            if job.task:
+                self._proceed(job)
+            else:
+                self._finish(job)
+
+    # From the prefix to the whole context.
 
     def _proceed(self, job: Job) -> None:
-        """Everything that the job was waiting for is here."""
-        if not self._is_live(job):
+        """Its prefix is here, or is landing."""
+        if job.phase is not Phase.WAITING:
             return
-        offer, task = job.offer, job.task
-        job.rows = job.rows or self._memory.cache.rows_to(job.hold.tip)
-        cached_blocks = len(job.rows) // shares.ROW_BYTES
-        if cached_blocks < (offer.first_block if task else job.answer.supplies_blocks):
+        offer, task, sequence = job.offer, job.task, job.sequence
+        if sequence.cached_blocks < (job.answer.supplies_blocks if job.only_supplies else offer.first_block):
             self._fail(job, Shortage.STALE)  # Its leader was cancelled.
-            return
-        if not task:
+        elif sequence.ready_s > self._port.now_s() + 1e-6:
+            self._port.call_at(sequence.ready_s, self._proceed, job)
+        elif not task:
             self._finish(job)
-            return
-        task.done_tokens = cached_blocks * BLOCK_TOKENS
-        task.work_s = self._lanes.profile.work_s(task.end_tokens - task.done_tokens, task.done_tokens)
-        tokens = offer.tokens[(cached_blocks - offer.first_block) * BLOCK_TOKENS * TOKEN_BYTES :]
-        job.rows += shares.compute(tokens, task.done_tokens, job.rows)
-        if offer.route[0].layered and not offer.reply:
-            self._outbound.send_whole(job, cached_blocks)
-            task.on_chunk = partial(self._outbound.send_layers, job)
-        self._lanes.enqueue(task)
+        elif job.only_supplies:
+            job.phase = Phase.PREFILLING
+            self._prefills.release(task, task.done_tokens)
+        else:
+            capabilities, job.phase = self._engine.capabilities, Phase.PREFILLING
+            task.on_slice = partial(self._followers.advance, job)
+            if offer.route[0].layered and capabilities.by_layer and not offer.reply:
+                task.on_layer = partial(self._outbound.send_layer, job)
+                if capabilities.exports_at_once:
+                    self._outbound.send_whole(job, sequence.cached_blocks)
+            self._prefills.release(task, sequence.cached_blocks * BLOCK_TOKENS)
 
     def _finish(self, job: Job) -> None:
-        """The whole context is in memory, or on the fabric."""
-        offer, now_s = job.offer, self._port.now_s()
-        if offer.reply or job.task:
-            self._memory.commit(job.hold, offer.hashes, job.rows)
-            if not offer.reply or offer.reply.keeper == self._port.me.name:
-                self._memory.keep(job.hold, job.audience, now_s)
-                job.foretold = b""
-        self._release_followers(job)
-        if offer.reply:
-            if self._streams.start(job):
-                self._forget(job)
-            else:
-                self._fail(job, Shortage.MEMORY)
+        """The whole context is in the engine, or on the fabric."""
+        offer, sequence = job.offer, job.sequence
+        if sequence.failure is not None:
+            self._fail(job, sequence.failure)
             return
+        if offer.reply.keeper == self._port.me.name if offer.reply else offer.route[0].computes:
+            self._engine.publish(sequence, job.audience)
+            job.foretold = b""
+        self._release_followers(job)
+        cached_tokens = max(offer.context_tokens - sequence.prefilled_tokens, 0)
+        if offer.route[0].computes and cached_tokens != job.answer.cached_tokens:
+            self._port.send(job.downstream, CacheHit(offer.attempt, cached_tokens))
+        if offer.reply:
+            self._start_stream(job)
+            return
+        job.phase = Phase.SENDING
         sent_s = self._outbound.send_whole(job, job.answer.supplies_blocks)
         if offer.route[0].gives_up:
-            self._memory.cache.demote(job.hold.tip)
+            self._engine.disown(sequence)
         if not job.far:
             self._port.call_at(sent_s, self._close, job)
 
+    def _on_cache_hit(self, sender: str, hit: CacheHit) -> None:
+        """The prefill pod's engine had more or less cached than it was granted with."""
+        if job := self._supplied_by(sender, hit.attempt):
+            self._port.send(job.downstream, hit)
+
+    def _start_stream(self, job: Job) -> None:
+        if (shortage := self._streams.start(job)) is None:
+            self._forget(job)
+            self._prefills.on_decode_changed()
+        else:
+            self._fail(job, shortage, blame=job.offer.route[-1].pod if shortage is Shortage.BROKEN else None)
+
     def _release_followers(self, job: Job) -> None:
         for follower in self._followers.step_down(job):
-            limit_blocks = reusable_blocks(follower.offer.context_tokens)
-            self._memory.catch_up(follower.hold, follower.offer.hashes, limit_blocks)
+            self._engine.catch_up(follower.sequence)
             self._port.call_at(self._port.now_s(), self._proceed, follower)
+
+    # Endings.
 
     def _on_declined(self, sender: str, declined: Declined) -> None:
         if job := self._supplied_by(sender, declined.attempt):
-            job.supplier = None
-            self._port.send(job.asker, replace(declined, attempt=job.offer.attempt))
+            job.upstream = None
+            self._port.send(job.downstream, replace(declined, attempt=job.offer.attempt))
             self._close(job)
 
     def _on_cancel(self, sender: str, cancel: Cancel) -> None:
@@ -287,40 +338,36 @@ class Jobs:
             self._streams.cancel(cancel.attempt)
 
     def _fail(self, job: Job, shortage: Shortage, blame: str | None = None) -> None:
-        if self._is_live(job):
+        if job.phase is not Phase.CLOSED:
+            pod = blame or self._port.me.name
             self._port.send(
-                job.asker,
-                Declined(job.offer.attempt, blame or self._port.me.name, shortage, job.hold.tip.end),
+                job.downstream, Declined(job.offer.attempt, pod, shortage, job.sequence.cached_blocks)
             )
             self._close(job)
 
     def _close(self, job: Job) -> None:
-        if not self._is_live(job):
+        if job.phase is Phase.CLOSED:
             return
-        now_s = self._port.now_s()
-        if job.supplier:
-            self._port.send(job.supplier, Cancel(job.supplier_attempt))
-        if job.inbound and not job.rows and (rows := job.inbound.whole_rows()):
-            # What did arrive is good cache, and the next attempt need not move or compute it again.
-            self._memory.commit(job.hold, job.offer.hashes, rows, job.inbound.first_block)
-            self._memory.keep(job.hold, job.audience, now_s)
+        if job.upstream:
+            self._port.send(job.upstream, Cancel(job.upstream_attempt))
         if job.task:
-            self._lanes.cancel(job.task)
+            self._prefills.cancel(job.task)
         if job.far:
             self._outbound.far.close(job.far)
         self._release_followers(job)
-        self._memory.release(job.hold, now_s)
+        self._engine.close(job.sequence, job.audience)
         self._forget(job)
 
     def _forget(self, job: Job) -> None:
         del self.by_attempt[job.offer.attempt]
-        self._lanes.promised_s = self._lanes.promised_s - job.decode_load_s if self.by_attempt else 0.0
+        promised_s = self._prefills.promised_s - job.decode_load_s
+        self._prefills.promised_s = (
+            promised_s if promised_s > 1e-9 else 0.0
+        )  # Rounding must not leave a trace.
         self._followers.unfollow(job)
+        job.phase = Phase.CLOSED
         job.task = job.far = None  # They refer back to the job, and cycles are never collected.
 
     def _supplied_by(self, sender: str, attempt: int) -> Job | None:
         job = self.by_attempt.get(attempt & ~_SOURCE_BIT)
-        return job if job and (sender, attempt) == (job.supplier, job.supplier_attempt) else None
-
-    def _is_live(self, job: Job) -> bool:
-        return self.by_attempt.get(job.offer.attempt) is job
+        return job if job and (sender, attempt) == (job.upstream, job.upstream_attempt) else None

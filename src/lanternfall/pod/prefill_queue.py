@@ -1,7 +1,9 @@
-"""Prefills that have not finished, in order of the latest moment at which each can start.
+"""Prefills that have not finished, in order of slack.
 
 A long prompt has seconds of slack and a short one has a few tenths, so this order lets a pod run nearly full
-without making short ones late. A newcomer is admitted by playing the queue forward over the lanes.
+without making short ones late. With many lanes it is the order of latest starts, since a prompt can use only one
+lane. With one lane it is the order of deadlines, which is optimal there. A newcomer is admitted by playing the
+queue forward over the lanes.
 """
 
 from bisect import bisect_right
@@ -10,20 +12,24 @@ from dataclasses import dataclass
 from heapq import heapify, heappop, heappushpop
 from operator import attrgetter
 
-_start_by = attrgetter("start_by_s")
+from lanternfall.engine.interface import Sequence
+
+_rank = attrgetter("rank_s")
 
 
 @dataclass(slots=True, eq=False)
 class Prefill:
-    done_tokens: int  # Cached, or in a chunk that has started.
+    sequence: Sequence
+    done_tokens: int  # Cached, or in a slice that has started.
     end_tokens: int
     work_s: float  # What is left after `done_tokens`, by the cost model.
     due_s: float
-    on_done: Callable[[], None]
-    # A chunk up to that token starts, to last that long.
-    on_chunk: Callable[[int, float], None] | None = None
+    on_done: Callable[[], None]  # Also after a failure, which the sequence then shows.
+    on_slice: Callable[[], None] | None = None  # After each slice but the last.
+    on_layer: Callable[[int, int], None] | None = None  # As in `Slice`.
     urgent: bool = False  # Ahead of everything that is not.
-    start_by_s: float = 0.0
+    rank_s: float = 0.0
+    ready: bool = False  # Until its prefix is here, it only holds its place.
     running: bool = False
     cancelled: bool = False
 
@@ -32,28 +38,41 @@ class PrefillQueue:
     def __init__(self) -> None:
         self.tasks: list[Prefill] = []
 
-    @property
-    def work_s(self) -> float:
-        """Leaves out the later chunks of a running prefill: they wait for themselves, not for a lane."""
-        return sum([task.work_s for task in self.tasks if not task.running])
+    def work_s(self, lanes: int, after_s: float = float("-inf")) -> float:
+        """The work that a newcomer could wait behind. With `after_s`, only what need not start until then.
 
-    def work_after_s(self, at_s: float) -> float:
-        """The part of `work_s` that need not start until then, and so waits for any task that must."""
-        later = self.tasks[bisect_right(self.tasks, at_s, key=_start_by) :]
-        return sum([task.work_s for task in later if not task.running])
+        With another lane to use, that leaves out the later slices of running prefills.
+        """
+        later = self.tasks[bisect_right(self.tasks, after_s, key=_rank) :]
+        return sum([task.work_s for task in later if lanes <= 1 or not task.running])
 
-    def order_of(self, task: Prefill, duration_s: float) -> float:
-        return task.due_s - duration_s - (1e6 if task.urgent else 0.0)
+    def order_of(self, task: Prefill, lead_s: float) -> float:
+        """`lead_s` is how long before its due time the task must start, or 0 to order by due times."""
+        return task.due_s - lead_s - (1e6 if task.urgent else 0.0)
 
-    def add(self, task: Prefill, duration_s: float) -> None:
-        task.start_by_s = self.order_of(task, duration_s)
-        self.tasks.insert(bisect_right(self.tasks, task.start_by_s, key=_start_by), task)
+    def add(self, task: Prefill, lead_s: float) -> None:
+        task.rank_s = self.order_of(task, lead_s)
+        self.tasks.insert(bisect_right(self.tasks, task.rank_s, key=_rank), task)
 
     def remove(self, task: Prefill) -> None:
         self.tasks.remove(task)
 
+    def slack_s(self, free_at_s: float, fixed_s: float, stretch: float) -> float:
+        """How much longer one lane could be kept from the queue with everything still on time."""
+        end_s, slack_s = free_at_s + fixed_s, float("inf")
+        for task in self.tasks:
+            end_s += stretch * task.work_s
+            slack_s = min(slack_s, task.due_s - end_s)
+        return slack_s
+
     def play(
-        self, task: Prefill, free_at_s: list[float], fixed_s: float, stretch: float, batch_s: float
+        self,
+        task: Prefill,
+        lead_s: float,
+        free_at_s: list[float],
+        fixed_s: float,
+        stretch: float,
+        batch_s: float,
     ) -> tuple[float, bool]:
         """When `task` would finish, and whether those behind it would still be on time.
 
@@ -61,7 +80,7 @@ class PrefillQueue:
         task that would have to wait joins the iteration before it, if that stays short and on time.
         """
         heapify(free_at_s)
-        place = bisect_right(self.tasks, self.order_of(task, fixed_s + stretch * task.work_s), key=_start_by)
+        place = bisect_right(self.tasks, self.order_of(task, lead_s), key=_rank)
         finish_s = end_s = latest_s = 0.0
         start_s = heappop(free_at_s)
         for index, each in enumerate([*self.tasks[:place], task, *self.tasks[place:]]):

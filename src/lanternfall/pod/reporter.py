@@ -4,9 +4,9 @@ from collections.abc import Mapping
 
 from lanternfall.model.messages.control import Usage
 from lanternfall.model.messages.links import URGENT_S
-from lanternfall.model.messages.status import AllKeys, Load, Resync, Status
+from lanternfall.model.messages.status import MAX_SLACK_S, AllKeys, Load, Resync, Status
 from lanternfall.model.node import Member
-from lanternfall.pod.rack import Rack
+from lanternfall.pod.node import PodNode
 
 STATUS_INTERVAL_S = 0.2
 USAGE_INTERVAL_S = 1.0
@@ -15,17 +15,17 @@ _ALL_KEYS_FRESH_S = 1.0  # Listing them takes milliseconds, and schedulers that 
 
 
 class Reporter:
-    def __init__(self, rack: Rack) -> None:
-        self._rack, self._port = rack, rack.port
-        self._started_s = rack.port.now_s()
+    def __init__(self, pod: PodNode) -> None:
+        self._pod, self._port = pod, pod.port
+        self._started_s = pod.port.now_s()
         self._number = 0
         self._sent_s = self._rode_s = float("-inf")
         self._turned_away = 0.0
         self._schedulers: list[str] = []
         self._controllers: list[str] = []
         self._members: Mapping[str, Member] = {}
-        self._all_keys, self._all_keys_s = b"", float("-inf")
-        rack.handlers[Resync] = self._on_resync
+        self._all_keys, self._all_keys_s = (b"", b""), float("-inf")
+        pod.handlers[Resync] = self._on_resync
 
     def on_frames_sent(self) -> None:
         """A status that goes with them shares their write, and wakes no scheduler a second time."""
@@ -42,68 +42,74 @@ class Reporter:
         self._sent_s = self._port.now_s()
         self._look_up_listeners()
         self._number += 1
-        share = self._rack.turned_away_s / since_s / self._rack.profile.lanes
+        share = self._pod.turned_away_s / since_s / self._pod.profile.lanes
         self._turned_away += _SMOOTHING * (share - self._turned_away)
-        self._rack.turned_away_s = 0.0
+        self._pod.turned_away_s = 0.0
         self._port.broadcast(
-            self._schedulers, Status(self._number, self.load(), self._rack.announcer.take_changes())
+            self._schedulers, Status(self._number, self.load(), self._pod.announcer.take_changes())
         )
 
     def load(self) -> Load:
-        rack, lanes, me = self._rack, self._rack.lanes, self._port.me
-        prefill_lanes = lanes.prefill_lanes()
+        pod, prefills, me, now_s = self._pod, self._pod.prefills, self._port.me, self._port.now_s()
+        prefill_lanes, tasks, occupancy = (
+            prefills.prefill_lanes(),
+            prefills.queue.tasks,
+            pod.engine.occupancy(),
+        )
+        streams, context_tokens = pod.engine.decode_batch()
         return Load(
             pod=me.name,
             incarnation=me.incarnation,
-            decodes=rack.role == "decode",
-            open=rack.open,
+            decodes=pod.role == "decode",
+            open=pod.open,
             prefill_lanes=prefill_lanes,
-            busy_lanes=len(lanes.running),
-            next_lane_s=max(min(lanes.free_at_s(prefill_lanes)) - self._port.now_s(), 0.0),
-            queued_s=lanes.queue.work_s,
-            decode_fill=max(lanes.decode_fill(), 0.0),
-            memory_fill=rack.memory.held_fraction,
-            pace=lanes.pace,
-            waiting=len(lanes.queue.tasks),
-            queued_tokens=sum([task.end_tokens - task.done_tokens for task in lanes.queue.tasks]),
-            streams=lanes.streams,
-            context_tokens=lanes.context_tokens,
+            busy_lanes=len(prefills.running),
+            next_lane_s=max(min(prefills.free_at_s(prefill_lanes)) - now_s, 0.0),
+            queued_s=prefills.queued_s() if tasks else 0.0,
+            decode_fill=max(prefills.decode_fill(), 0.0),
+            memory_fill=occupancy.held,
+            pace=prefills.pace,
+            waiting=len(tasks),
+            queued_tokens=sum([task.end_tokens - task.done_tokens for task in tasks]),
+            streams=streams,
+            context_tokens=context_tokens,
             turned_away=self._turned_away,
-            deferrable_s=lanes.queue.work_after_s(self._port.now_s() + URGENT_S),
+            deferrable_s=prefills.queued_s(now_s + URGENT_S) if tasks else 0.0,
+            slack_s=min(max(prefills.slack_s(), 0.0), MAX_SLACK_S) if tasks else MAX_SLACK_S,
+            host_fill=occupancy.host,
+            by_layer=pod.engine.capabilities.by_layer,
+            exports_at_once=pod.engine.capabilities.exports_at_once,
         )
 
     def send_usage(self, usage: Usage) -> None:
         self._port.broadcast(self._controllers, usage)
 
     def usage(self, jobs: int) -> Usage:
-        rack, lanes, memory = self._rack, self._rack.lanes, self._rack.memory
-        lanes.steps()
+        pod, prefills, occupancy = self._pod, self._pod.prefills, self._pod.engine.occupancy()
+        prefills.settle()
         return Usage(
             incarnation=self._port.me.incarnation,
-            role=rack.role,
-            draining=not rack.open,
+            role=pod.role,
+            draining=not pod.open,
             uptime_s=self._port.now_s() - self._started_s,
-            prefill_lane_s=lanes.prefill_lane_s,
-            decode_lane_s=lanes.decode_lane_s,
-            queued_s=lanes.queue.work_s,
+            prefill_lane_s=prefills.prefill_lane_s,
+            decode_lane_s=prefills.decode_lane_s,
+            queued_s=prefills.queued_s(),
             jobs=jobs,
-            held_fraction=memory.held_fraction,
-            cached_fraction=(memory.cache.blocks - memory.cache.pinned_blocks)
-            / max(memory.capacity_blocks, 1),
+            held_fraction=occupancy.held,
+            cached_fraction=occupancy.cached,
         )
 
     def _look_up_listeners(self) -> None:
-        rack = self._rack
-        if self._members is not rack.members:
-            self._members = rack.members
+        pod = self._pod
+        if self._members is not pod.members:
+            self._members = pod.members
             # With no scheduler here to speak for it, a pod speaks to all of them.
-            self._schedulers = rack.names_of("scheduler", self._port.me.region) or rack.names_of("scheduler")
-            self._controllers = rack.names_of("controller")
+            self._schedulers = pod.names_of("scheduler", self._port.me.region) or pod.names_of("scheduler")
+            self._controllers = pod.names_of("controller")
 
     def _on_resync(self, scheduler: str, _: Resync) -> None:
         now_s = self._port.now_s()
         if now_s - self._all_keys_s > _ALL_KEYS_FRESH_S:
-            extents, keys_in = self._rack.memory.cache.extents.values(), self._rack.announcer.keys_in
-            self._all_keys = b"".join([keys_in(each.hashes, each.start) for each in extents if each.audience])
-            self._all_keys_s = now_s
-        self._port.send(scheduler, AllKeys(self._port.me.incarnation, self._all_keys))
+            self._all_keys, self._all_keys_s = self._pod.engine.published_keys(), now_s
+        self._port.send(scheduler, AllKeys(self._port.me.incarnation, *self._all_keys))

@@ -3,7 +3,6 @@
 from lanternfall.model.blocks import BLOCK_TOKENS, HASH_BYTES, TOKEN_BYTES, blocks_for, reusable_blocks
 from lanternfall.model.cost import MAX_CONTEXT_TOKENS
 from lanternfall.model.messages.serving import Granted, Offer
-from lanternfall.pod.shares import ROW_BYTES
 
 
 def is_whole(offer: Offer) -> bool:
@@ -26,14 +25,11 @@ def is_whole(offer: Offer) -> bool:
 def grant_fits(granted: Granted, offer: Offer) -> bool:
     """Whether the next pod on the route promises what this one asked it for."""
     length = offer.context_tokens
+    if granted.ahead and not offer.route[1].takes_over:
+        return False
     if offer.route[0].computes:
         return granted.supplies_blocks <= reusable_blocks(length) and not granted.ahead
-    ahead_blocks = blocks_for(length + len(granted.ahead) // TOKEN_BYTES) - length // BLOCK_TOKENS
-    return (
-        granted.supplies_blocks == blocks_for(length)
-        and len(granted.ahead_cache) == (ahead_blocks * ROW_BYTES if granted.ahead else 0)
-        and _has_tokens_left(offer, granted.ahead)
-    )
+    return granted.supplies_blocks == blocks_for(length) and _has_tokens_left(offer, granted.ahead)
 
 
 def _has_tokens_left(offer: Offer, ahead: bytes) -> bool:

@@ -77,13 +77,14 @@ class Gossip:
         pod.status_number = status.number
         for changes in status.changes:
             if changes.audience == self._port.me.region:
-                view.directory.note(pod.number, changes.added, changes.removed)
+                view.directory.note(pod.number + changes.on_host, changes.added, changes.removed)
             elif changes.audience in view.regions:
                 self._to_relay[changes.audience].append(changes)
 
     def _on_all_keys(self, sender: str, keys: AllKeys) -> None:
         if (pod := self._view.pods.get(sender)) and pod.load.incarnation == keys.incarnation:
             self._view.directory.note(pod.number, keys.keys, b"")
+            self._view.directory.note(pod.number + 1, keys.host_keys, b"")
 
     def _on_link_report(self, _: str, report: LinkReport) -> None:
         self._note_links(self._view.home, report.links)
@@ -170,4 +171,4 @@ class Gossip:
         self._note_links(region, summary.links)
         for changes in summary.changes:
             if holder := view.pods.get(changes.pod):
-                view.directory.note(holder.number, changes.added, changes.removed)
+                view.directory.note(holder.number + changes.on_host, changes.added, changes.removed)

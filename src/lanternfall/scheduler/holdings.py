@@ -11,11 +11,16 @@ _MOST_HOLDERS = 3
 class Holdings:
     def __init__(self, view: FleetView, hashes: bytes) -> None:
         self.blocks: dict[PodView, int] = {}  # Deepest first, as are the lists.
+        self.gpu_blocks: dict[PodView, int] = {}  # The rest of `blocks` are in host memory.
         self.by_region: dict[RegionView, list[PodView]] = {}
         found = view.directory.holders(hashes) if hashes else {}
         for number, blocks in sorted(found.items(), key=itemgetter(1), reverse=True):
             pod = view.by_number.get(number)
-            if pod and pod.up:
+            if not (pod and pod.up):
+                continue
+            if number == pod.number:
+                self.gpu_blocks[pod] = blocks
+            if pod not in self.blocks:
                 self.blocks[pod] = blocks
                 self.by_region.setdefault(pod.region, []).append(pod)
 

@@ -286,6 +286,7 @@ class Placer:
             )
             if gone := hashes[declined.hit_blocks * HASH_BYTES :]:
                 self._view.directory.forget(pod.number, gone)
+                self._view.directory.forget(pod.number + 1, gone)
             return
         stream.avoid.add(declined.pod)
         if pod and trial.urgency is not Urgency.THRIFTY:

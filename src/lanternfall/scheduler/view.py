@@ -54,7 +54,7 @@ class RegionView:
 @dataclass(slots=True, eq=False)
 class PodView:
     name: str
-    number: int  # In the directory. A new incarnation gets a new one.
+    number: int  # In the directory, and even: its host memory is the next. A new incarnation gets a new one.
     region: RegionView
     load: Load
     heard_s: float
@@ -129,9 +129,11 @@ class FleetView:
         self.delay_factor = 1.0
         self.occupancy, self.idle = 0.0, 1.0  # Of the whole fleet, as far as it can be reached.
         profile = fleet.default_profile
-        pod_blocks = profile.memory_bytes / profile.kv_bytes_per_token / BLOCK_TOKENS
+        pod_blocks = (
+            (profile.memory_bytes + profile.host_memory_bytes) / profile.kv_bytes_per_token / BLOCK_TOKENS
+        )
         pods = max(region.pods for region in fleet.regions)
-        self.directory = Directory(int(pods * min(pod_blocks, 200_000) * _KEYS_PER_BLOCK))
+        self.directory = Directory(int(pods * min(pod_blocks, 400_000) * _KEYS_PER_BLOCK))
         self._last_number = 0
 
     def report(self, region: RegionView, load: Load, now_s: float) -> PodView:
@@ -169,7 +171,7 @@ class FleetView:
     def drop(self, pod: PodView) -> None:
         """Its directory entries die with its number."""
         pod.up = False
-        del self.pods[pod.name], self.by_number[pod.number]
+        del self.pods[pod.name], self.by_number[pod.number], self.by_number[pod.number + 1]
 
     def rank(self, region: RegionView, pods: list[PodView]) -> None:
         """Redraws a region's short lists and prices from all of its pods."""
@@ -210,11 +212,11 @@ class FleetView:
     def _add(self, region: RegionView, load: Load, now_s: float) -> PodView:
         if old := self.pods.get(load.pod):
             self.drop(old)
-        while (number := self._last_number % (2**POD_BITS - 1) + 1) in self.by_number:
+        while (number := self._last_number % (2**POD_BITS - 2) + 2) in self.by_number:
             self._last_number = number
         self._last_number = number
         pod = PodView(load.pod, number, region, load, now_s, self.fleet.objectives)
-        self.pods[load.pod] = self.by_number[number] = pod
+        self.pods[load.pod] = self.by_number[number] = self.by_number[number + 1] = pod
         self._set_profile(pod, load)
         return pod
 

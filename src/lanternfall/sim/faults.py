@@ -49,7 +49,7 @@ class Faults:
                     (host, pod) for host, pod in self._world.pods() if event.region in (None, host.me.region)
                 ]
                 for host, pod in pods:
-                    host.run(pod.evict, (event.fraction,))
+                    host.run(pod.hardware.evict, (event.fraction,))
                 return [host.me.name for host, _ in pods]
             case Preempt():
                 names = self._pick(event)
@@ -108,7 +108,7 @@ class Faults:
 
     def _set_speed(self, host: Host) -> None:
         factors = [factor for slowed, factor in self._slowdowns if slowed is host]
-        host.run(cast(Pod, host.node).set_slowdown, (max(factors, default=1.0),))
+        host.run(cast(Pod, host.node).hardware.set_slowdown, (max(factors, default=1.0),))
 
     def _cut_links(self) -> None:
         cut = self._cluster.network.cut

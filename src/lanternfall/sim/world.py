@@ -76,7 +76,7 @@ class VirtualWorld:
         self.cloud.tick()
         self._ticks += 1
         for host, pod in self.pods()[self._ticks % self._ticks_an_audit :: self._ticks_an_audit]:
-            self._memory_violations += pod.count_resident_bytes() > pod.profile.memory_bytes
+            self._memory_violations += pod.hardware.is_over_its_memory()
             self._read_usage(host, pod)
         self._last_usage = {host: usage for host, usage in self._last_usage.items() if host.alive}
 

@@ -3,6 +3,8 @@
 from itertools import permutations
 from random import Random
 
+from msgspec.structs import replace
+
 from lanternfall.model.blocks import BLOCK_TOKENS
 from lanternfall.model.cost import Profile
 from lanternfall.model.fleet import DEFAULT_PROFILE, Fleet, Link, Region, Sizing, Tenant
@@ -59,7 +61,7 @@ def _region(rng: Random, name: str, *, is_first: bool) -> Region:
 
 
 def _profile(rng: Random, kv_bytes: int) -> Profile:
-    return Profile(
+    profile = Profile(
         lanes=rng.choice((1, 1, 2, 18)),
         kv_bytes_per_token=kv_bytes,
         memory_bytes=rng.choice((12, 40, 150, 2000)) * BLOCK_TOKENS * kv_bytes,
@@ -67,4 +69,13 @@ def _profile(rng: Random, kv_bytes: int) -> Profile:
         prefill_b_ms=rng.choice((0.02, 0.077, 0.077, 0.3)),
         decode_d_ms=rng.choice((5.0, 5.0, 10.0, 23.36)),
         decode_e_ms=rng.choice((0.068, 0.068, 3.0)),
+    )
+    # A generator of their own leaves the rest of each seed's draws as they were before there were servers.
+    kinds = Random(repr(rng.getstate()))
+    return replace(
+        profile,
+        engine=kinds.choice(("rack", "server", "server")) if profile.lanes == 1 else "rack",
+        host_memory_bytes=kinds.choice((0, 0, 10, 60, 3000)) * BLOCK_TOKENS * kv_bytes,
+        host_read_bytes_per_s=kinds.choice((2e9, 2e11)),
+        host_write_bytes_per_s=kinds.choice((2e9, 1.6e11)),
     )

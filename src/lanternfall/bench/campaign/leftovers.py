@@ -10,34 +10,40 @@ from collections.abc import Iterator
 from functools import partial
 from types import MethodType
 
+from lanternfall.engine.simulated.engine import Context
+from lanternfall.engine.simulated.memory import Hold
 from lanternfall.link.backlog import Transfer
 from lanternfall.model.node import Node
 from lanternfall.pod.core import Pod
 from lanternfall.pod.far_sender import FarTransfer
 from lanternfall.pod.job import Job
-from lanternfall.pod.memory import Hold
 from lanternfall.pod.prefill_queue import Prefill
 from lanternfall.pod.stream import Stream as PodStream
 from lanternfall.scheduler.stream import Stream
 
-_PER_REQUEST = (Stream, PodStream, Job, Hold, Prefill, FarTransfer, Transfer)
+_PER_REQUEST = (Stream, PodStream, Job, Context, Hold, Prefill, FarTransfer, Transfer)
 _CONTAINERS = (dict, list, tuple, set, deque, MethodType, partial)
-_CORES = tuple(f"lanternfall.{package}." for package in ("scheduler", "pod", "link", "bench.policies"))
+_CORES = tuple(
+    f"lanternfall.{package}." for package in ("scheduler", "pod", "engine", "link", "bench.policies")
+)
 
 
 def leftovers(node: Node) -> dict[str, float]:
     found: dict[str, float] = dict(Counter(type(each).__name__ for each in _per_request_objects(node)))
     if isinstance(node, Pod):
-        memory, lanes, extents = node.memory, node.lanes, node.memory.cache.extents.values()
+        memory, lanes = node.hardware.memory, node.hardware.lanes
+        extents = memory.cache.extents.values()
         found |= {
             "reserved blocks": memory.reserved_blocks,
             "pinned blocks": memory.cache.pinned_blocks,
             "pins": sum(abs(extent.pins) for extent in extents),
-            "uncounted blocks": sum(extent.end - extent.start for extent in extents) - memory.cache.blocks,
+            "uncounted blocks": sum(extent.end - extent.start for extent in extents)
+            - memory.cache.blocks
+            - memory.cache.host_blocks,
             "streams on lanes": lanes.streams,
             "tokens on lanes": lanes.context_tokens,
-            "promised seconds": lanes.promised_s,
-            "queued seconds": lanes.queue.work_s,
+            "promised seconds": node.prefills.promised_s,
+            "queued seconds": node.prefills.queued_s(),
         }
     return {what: amount for what, amount in found.items() if amount}
 

@@ -18,7 +18,6 @@ RULES: dict[str, Rule] = {
     "llm-d": LlmD(),
     "mooncake": Mooncake(),
     "skywalker": SkyWalker(),
-    "colocated": Dynamo(prefill_share=0, mixed_steps=1),
     "colocated-packed": Dynamo(prefill_share=0),
 }
 

@@ -9,10 +9,10 @@ from collections.abc import Container
 import numpy as np
 from numpy.typing import NDArray
 
+from lanternfall.engine.announcer import Announcer
+from lanternfall.engine.simulated.cache import PrefixCache
 from lanternfall.model.messages.status import KeyChanges
 from lanternfall.model.node import Charter, Port
-from lanternfall.pod.announcer import Announcer
-from lanternfall.pod.cache import PrefixCache
 from lanternfall.pod.core import Pod
 from lanternfall.scheduler.directory import Directory
 
@@ -58,7 +58,7 @@ class FilterPod(Pod):
     def __init__(self, port: Port, charter: Charter) -> None:
         super().__init__(port, charter)
         assert isinstance(self.announcer, _FilterAnnouncer)
-        self.announcer.cache = self.memory.cache
+        self.announcer.cache = self.hardware.memory.cache
         self.announcer.statuses = port.rng.randrange(_STATUSES_PER_FILTER)  # So that pods take turns.
 
 

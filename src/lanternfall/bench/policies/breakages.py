@@ -58,7 +58,13 @@ class _NoExpiry(Pod):
 
 def _overbooked_pod(port: Port, charter: Charter) -> Pod:
     pod = Pod(port, charter)
-    pod.memory.capacity_blocks += pod.memory.capacity_blocks // 4
+    pod.hardware.memory.capacity_blocks += pod.hardware.memory.capacity_blocks // 4
+    return pod
+
+
+def _overbooked_host_pod(port: Port, charter: Charter) -> Pod:
+    pod = Pod(port, charter)
+    pod.hardware.memory.cache.host_capacity_blocks += pod.hardware.memory.cache.host_capacity_blocks // 4
     return pod
 
 
@@ -68,4 +74,5 @@ BREAKAGES = {
     "no-positions": Cores(scheduler=_NoPositions),
     "no-expiry": Cores(pod=_NoExpiry),
     "overbooked-memory": Cores(pod=_overbooked_pod),
+    "overbooked-host-memory": Cores(pod=_overbooked_host_pod),
 }

@@ -2,7 +2,7 @@
 
 from collections.abc import Container
 
-from lanternfall.pod.announcer import Announcer
+from lanternfall.engine.announcer import Announcer
 from lanternfall.scheduler.directory import Directory
 
 _APPLIES_BETWEEN_SWEEPS = 1500  # About five minutes.

@@ -11,9 +11,9 @@ from zlib import crc32
 
 from msgspec.structs import replace
 
+from lanternfall.engine.announcer import Announcer
 from lanternfall.model.messages.status import KeyChanges
 from lanternfall.model.reference import mix
-from lanternfall.pod.announcer import Announcer
 from lanternfall.pod.core import Pod
 from lanternfall.scheduler.directory import Directory
 from lanternfall.scheduler.plan import Need, Plan

@@ -1,15 +1,13 @@
 """Ours without learned eviction or backing off from a jam, to measure what each is worth."""
 
+from functools import partial
+
+from lanternfall.bench.policies.stock_pods import recency_engine
 from lanternfall.model.node import Charter, Port
 from lanternfall.pod.core import Pod
-from lanternfall.pod.retention import Retention
 from lanternfall.runtime.cores import Cores
 from lanternfall.scheduler.core import Scheduler
 from lanternfall.scheduler.road import Road
-
-
-class _RecencyPod(Pod):
-    retention_kind = Retention
 
 
 class _OpenRoad(Road):
@@ -25,6 +23,6 @@ def _heedless_scheduler(port: Port, charter: Charter) -> Scheduler:
 
 
 OMISSIONS = {
-    "lru-eviction": Cores(pod=_RecencyPod),
+    "lru-eviction": Cores(pod=partial(Pod, build_engine=recency_engine)),
     "no-back-off": Cores(scheduler=_heedless_scheduler),
 }

@@ -63,7 +63,7 @@ class Router(Planner):
         deepest: dict[RegionView, PodView] = {}
         for number, blocks in self.view.directory.holders(need.hashes).items():  # Deepest first.
             if (pod := self.view.by_number.get(number)) and pod.up:
-                hits[pod] = blocks * BLOCK_TOKENS
+                hits.setdefault(pod, blocks * BLOCK_TOKENS)
                 deepest.setdefault(pod.region, pod)
         self._turn += 1
         for region in self._regions(need, {region: hits[pod] for region, pod in deepest.items()}):
@@ -103,8 +103,6 @@ class Router(Planner):
         return pools
 
     def _busy(self, pod: PodView) -> float:
-        if self._rule.mixed_steps:
-            return min(pod.load.busy_lanes / max(pod.load.prefill_lanes, 1) + 2 * pod.wait_s, 2.0)
         return min(pod.occupancy, 2.0)
 
     def _plan_in(

@@ -33,7 +33,6 @@ class Rule:
     overflow_slope: float = 0.0  # and how fast.
     local_tokens: float = 0.0  # A prefill shorter than this stays on the decode pod.
     every_block: float = 1.0  # 0 indexes only our few keys of each extent, in much less memory.
-    mixed_steps: float = 0.0  # 1 for `MixedLanes`.
 
     def choose(self, candidates: list[Candidate], tokens: int) -> Candidate:
         """The pod to prefill on."""

@@ -5,13 +5,15 @@ from collections.abc import Callable
 import numpy as np
 from msgspec.structs import replace
 
+from lanternfall.engine.interface import ALL_LAYERS
+from lanternfall.engine.simulated.pieces import Inbound, blocks_in
 from lanternfall.model.messages.serving import Piece
+from lanternfall.model.node import Charter, Port
 from lanternfall.native.mixing import Words
 from lanternfall.pod.core import Pod
 from lanternfall.pod.job import Job
 from lanternfall.pod.jobs import Jobs
 from lanternfall.pod.outbound import Outbound
-from lanternfall.pod.pieces import ALL_LAYERS, Inbound, blocks_in
 from lanternfall.runtime.cores import Cores
 
 
@@ -35,20 +37,24 @@ def _faulty_pods(spoil: Callable[[Words, int], None], inbound: type[Inbound]) ->
 
         _transfers, _attempt = 0, 0
 
-        def send_piece(self, job: Job, piece: Piece) -> None:
+        def send_piece(self, job: Job, piece: Piece, size_bytes: int) -> None:
             self._transfers += job.offer.attempt != self._attempt
             self._attempt = job.offer.attempt
             if self._transfers % 2:
                 table = np.frombuffer(piece.data, np.uint64).copy()
                 spoil(table.reshape(blocks_in(piece.layer_group, piece.data), -1), piece.layer_group)
                 piece = replace(piece, data=table.tobytes())
-            super().send_piece(job, piece)
+            super().send_piece(job, piece, size_bytes)
 
     class FaultyJobs(Jobs):
-        inbound_kind, outbound_kind = inbound, FaultyOutbound
+        outbound_kind = FaultyOutbound
 
     class FaultyPod(Pod):
         jobs_kind = FaultyJobs
+
+        def __init__(self, port: Port, charter: Charter) -> None:
+            super().__init__(port, charter)
+            self.hardware.inbound_kind = inbound
 
     return Cores(pod=FaultyPod)
 

@@ -6,11 +6,11 @@ from weakref import WeakValueDictionary
 
 from lanternfall.bench.policies.exact_index import ExactIndex
 from lanternfall.bench.workloads.stale_directory import LAG_S
+from lanternfall.engine.announcer import Announcer
 from lanternfall.model.blocks import BLOCK_TOKENS
 from lanternfall.model.messages.status import KeyChanges
 from lanternfall.model.node import Charter, Port
 from lanternfall.pod.admission import Admission
-from lanternfall.pod.announcer import Announcer
 from lanternfall.pod.core import Pod
 from lanternfall.pod.job import Job
 from lanternfall.runtime.cores import Cores
@@ -63,7 +63,7 @@ class _TrustingAdmission(Admission):
         """Judges the work that the plan expects. The rest comes to light only when the prefill runs."""
         assert job.task is not None
         believed = max(job.offer.route[0].expected_blocks * BLOCK_TOKENS, job.task.done_tokens)
-        job.task.work_s = self.lanes.profile.work_s(job.task.end_tokens - believed, believed)
+        job.task.work_s = self.prefills.profile.work_s(job.task.end_tokens - believed, believed)
         return super().can_prefill(job)
 
 

@@ -22,15 +22,15 @@ class PodKeeper:
         self._tally_file = setup.directory("tallies") / pod.port.me.name
         self._slowdowns: list[float] = []
         door.offer("slow", self._slow, Slow)
-        door.offer("evict", lambda event: pod.evict(event.fraction), Evict)
+        door.offer("evict", lambda event: pod.hardware.evict(event.fraction), Evict)
         door.offer("usage", pod.usage)
 
     async def run(self) -> None:
         pod, role, tally = self._pod, self._pod.port.me.role, read_tally(self._tally_file)
         while True:
             await asyncio.sleep(_AUDIT_S)
-            if (resident_bytes := pod.count_resident_bytes()) > pod.profile.memory_bytes:
-                log.error("over the memory limit", extra={"resident_bytes": resident_bytes})
+            if pod.hardware.is_over_its_memory():
+                log.error("over the memory limit")
                 tally.violations += 1
                 tally.write(self._tally_file)
             if pod.role != role:
@@ -42,8 +42,8 @@ class PodKeeper:
 
         def recover() -> None:
             self._slowdowns.remove(event.factor)
-            self._pod.set_slowdown(max(self._slowdowns, default=1.0))
+            self._pod.hardware.set_slowdown(max(self._slowdowns, default=1.0))
 
         self._slowdowns.append(event.factor)
-        self._pod.set_slowdown(max(self._slowdowns))
+        self._pod.hardware.set_slowdown(max(self._slowdowns))
         self._pod.port.call_at(monotonic() + event.for_s, recover)

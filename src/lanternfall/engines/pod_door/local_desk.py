@@ -9,6 +9,7 @@ from collections.abc import AsyncGenerator, Callable, Iterable
 from contextlib import aclosing
 from typing import Any, NamedTuple
 
+from lanternfall.engine.simulated import shares
 from lanternfall.model import reference
 from lanternfall.model.blocks import TOKEN_BYTES, blocks_for, reusable_blocks
 from lanternfall.model.messages import Message
@@ -28,7 +29,6 @@ from lanternfall.model.messages.serving import (
 from lanternfall.model.node import Charter, Node, Port, Store
 from lanternfall.model.request import Request
 from lanternfall.model.token_rows import AT_LENGTH, GOES_ON, TOKENS, unpack_rows
-from lanternfall.pod import shares
 
 _SLOT = 2**31 - 1  # No real scheduler has so many streams, so attempts cannot clash with theirs.
 _MOST_QUEUED_S = 20.0

@@ -19,7 +19,7 @@ class Regenerating(Message):
 
 
 class CacheHit(Message):
-    """How much of the context an engine says that it had cached. It is sent just before the last tokens."""
+    """How much of the context an engine says that it had cached. It corrects the figure in `Granted`."""
 
     attempt: Id
     cached_tokens: Amount

@@ -89,6 +89,7 @@ class Granted(Message):
     fetched: bool = False  # Whether the plan's source pod was needed.
     ahead: bytes = b""  # In a takeover: tokens made beyond the offer's context, and their cache.
     ahead_cache: bytes = b""
+    host_tokens: TokenCount = 0  # The part of `cached_tokens` that is loaded from host memory.
     estimated: bool = False  # The counts of cached tokens are the pod's guess at what its engine has.
 
 
@@ -165,6 +166,10 @@ class Replay(Message):
     tokens: bytes
     end: Annotated[int, Meta(ge=0, le=2)]  # As in `token_rows`.
     running: bool  # Whether more will follow.
+
+
+class Vacate(Message):
+    """The region's other decode pods have room for this pod's streams, and it would then prefill at full speed."""
 
 
 class Move(Message):

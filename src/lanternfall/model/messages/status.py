@@ -10,6 +10,8 @@ from msgspec import Meta, Struct
 from lanternfall.model.messages.base import Amount, Id, Message, Quantity
 from lanternfall.model.messages.links import LinkState
 
+MAX_SLACK_S = 100.0
+
 
 class Load(Struct, frozen=True, array_like=True, gc=False):
     pod: str
@@ -33,6 +35,12 @@ class Load(Struct, frozen=True, array_like=True, gc=False):
     deferrable_s: Quantity = 0.0  # The part of `queued_s` that need not start within `URGENT_S`.
     window_tokens: Amount = 0  # A real engine's context window, once it has told us.
     fault: str = ""  # Why its engine cannot serve, if it cannot.
+    slack_s: Quantity = (
+        MAX_SLACK_S  # With one lane: how long a new prefill could run ahead of all that waits.
+    )
+    host_fill: Quantity = 0.0  # The share of its host memory that holds KV cache.
+    by_layer: bool = True  # This and the next are its engine's `Capabilities`.
+    exports_at_once: bool = True
 
 
 class KeyChanges(Struct, frozen=True, array_like=True, gc=False):
@@ -42,6 +50,7 @@ class KeyChanges(Struct, frozen=True, array_like=True, gc=False):
     audience: str
     added: bytes
     removed: bytes
+    on_host: bool = False  # Which of its memories they are about.
 
 
 class Status(Message):
@@ -57,6 +66,7 @@ class Resync(Message):
 class AllKeys(Message):
     incarnation: Id
     keys: bytes
+    host_keys: bytes = b""
 
 
 class Follow(Message):

@@ -1,29 +1,36 @@
-"""What all parts of a pod share: its identity, its memory and its lanes."""
+"""What all parts of a pod's agent share: its identity, its engine, and the scheduler of that engine's prefills."""
 
+from collections.abc import Callable
+from typing import Any
+
+from lanternfall.engine.announcer import Announcer
+from lanternfall.engine.interface import Engine
 from lanternfall.model.cost import Profile
 from lanternfall.model.messages.cloud import PodRole
 from lanternfall.model.node import Charter, Node, Port
-from lanternfall.pod.announcer import Announcer
-from lanternfall.pod.lanes import Lanes
-from lanternfall.pod.memory import Memory
 from lanternfall.pod.prefill_queue import PrefillQueue
-from lanternfall.pod.retention import Retention
+from lanternfall.pod.prefill_scheduler import PrefillScheduler
+
+BuildEngine = Callable[[Port, Charter, Profile, Announcer], Engine[Any]]
 
 
-class Rack(Node):
+class PodNode(Node):
+    # These parts are policy, so a subclass may name others.
     announcer_kind: type[Announcer] = Announcer
-    lanes_kind: type[Lanes] = Lanes
+    queue_kind: type[PrefillQueue] = PrefillQueue
+    prefill_scheduler_kind: type[PrefillScheduler] = PrefillScheduler
 
-    def __init__(self, port: Port, charter: Charter, retention: Retention, queue: PrefillQueue) -> None:
+    def __init__(self, port: Port, charter: Charter, build_engine: BuildEngine) -> None:
         super().__init__(port, charter)
+        self.objectives = charter.fleet.objectives
         self.role: PodRole = "prefill" if port.me.role == "prefill" else "decode"
         self.open = True  # To new work.
         self.empty_by_s = 0.0  # While it is not open: when its streams must have gone.
-        self.turned_away_s = 0.0  # Prefill work declined since the last report.
         self.moves_from_s = float("inf")  # From then on, a draining pod hands its streams to others.
+        self.turned_away_s = 0.0  # Prefill work declined since the last report.
         self.announcer = self.announcer_kind(port.me.name, port.me.region, charter.fleet)
-        self.memory = Memory(self.profile, retention, self.announcer)
-        self.lanes = self.lanes_kind(port, self.profile, queue)
+        self.engine = build_engine(port, charter, self.profile, self.announcer)
+        self.prefills = self.prefill_scheduler_kind(port, self.engine, self.objectives, self.queue_kind())
 
     @property
     def profile(self) -> Profile:

@@ -1,7 +1,7 @@
 """One node of the prefix cache's tree."""
 
+from lanternfall.engine.simulated.shares import ROW_BYTES
 from lanternfall.model.blocks import HASH_BYTES
-from lanternfall.pod.shares import ROW_BYTES
 
 
 class Extent:
@@ -12,8 +12,12 @@ class Extent:
         "end",
         "forks",
         "hashes",
+        "host_children",
+        "host_rows",
         "kept",
         "kind",
+        "loaded_s",
+        "on_host",
         "parent",
         "pins",
         "push",
@@ -25,9 +29,13 @@ class Extent:
     )
 
     def __init__(self, hashes: bytes, rows: bytes, start: int, parent: "Extent | None") -> None:
-        self.hashes, self.rows, self.parent = hashes, rows, parent
+        self.hashes, self.parent = hashes, parent
+        # The KV cache is in one of these two, so what is in host memory cannot be computed on by mistake.
+        self.rows, self.host_rows, self.on_host = rows, b"", False
+        self.loaded_s = 0.0  # When its last load from host memory ends.
         self.start, self.end = start, start + len(hashes) // HASH_BYTES  # In blocks.
         self.children = 0
+        self.host_children = 0  # Those of them that are in host memory.
         self.pins = 0  # Jobs that use it or anything below it.
         self.kept = False
         self.used_s = 0.0
@@ -35,7 +43,7 @@ class Extent:
         self.forks = 0  # Those of them that began a branch of their own at its end.
         self.turn = 0  # How many turns of its conversation came before it, as far as can be told.
         self.kind = 0  # What `Retention` makes of those.
-        self.push = 0  # Which of its entries in the eviction heap is current.
+        self.push = 0  # Which of its entries in the eviction heaps is current.
         self.audience = 0  # A bit for each region whose schedulers have been told of it.
         self.announced_s = 0.0
 
@@ -51,9 +59,12 @@ class Extent:
         """Makes the first blocks a new parent."""
         hash_bytes, row_bytes = blocks * HASH_BYTES, blocks * ROW_BYTES
         upper = Extent(self.hashes[:hash_bytes], self.rows[:row_bytes], self.start, self.parent)
-        upper.children, upper.pins, upper.kept = 1, self.pins, self.kept
+        upper.children, upper.pins, upper.kept, upper.loaded_s = 1, self.pins, self.kept, self.loaded_s
         upper.uses, upper.forks, upper.turn, upper.kind = self.uses, self.forks, self.turn, self.kind
         upper.used_s, upper.audience, upper.announced_s = self.used_s, self.audience, self.announced_s
+        if self.on_host:
+            upper.on_host, upper.host_children = True, 1
+            upper.host_rows, self.host_rows = self.host_rows[:row_bytes], self.host_rows[row_bytes:]
         self.hashes, self.rows = self.hashes[hash_bytes:], self.rows[row_bytes:]
         self.start, self.parent = upper.end, upper
         return upper

@@ -8,11 +8,11 @@ from zlib import crc32
 
 import numpy as np
 
+from lanternfall.engine.interface import ALL_LAYERS
+from lanternfall.engine.simulated.shares import ROW_BYTES, ROW_WORDS, as_table
 from lanternfall.model.blocks import HASH_BYTES, LAYER_GROUPS
 from lanternfall.model.messages.serving import Piece
-from lanternfall.pod.shares import ROW_BYTES, ROW_WORDS, as_table
 
-ALL_LAYERS = -1
 _LAYER_BYTES = 16  # A piece of one layer group holds, for each block, the state before it and one share.
 
 

@@ -1,15 +1,20 @@
-"""Which kept extent to evict next."""
+"""Which extent to evict next.
+
+On a rack, a copy is either *kept* or *spare*. A conversation passes through several pods, but only one keeps it;
+the others' copies go first when room is needed. That is what makes a region's memory one cache.
+"""
 
 from bisect import bisect
 from collections.abc import Iterable
 
 import numpy as np
 
+from lanternfall.engine.simulated.extent import Extent
+from lanternfall.engine.simulated.odds import Odds
 from lanternfall.model.blocks import BLOCK_TOKENS
 from lanternfall.model.cost import Profile
-from lanternfall.pod.extent import Extent
-from lanternfall.pod.odds import Odds
 
+_SPARE_RANK = -1e12
 _FORK_STEPS = (1, 2, 3, 6)  # Between families: from one person's conversation to everyone's system prompt.
 _SIZE_STEPS_BLOCKS = (9, 49)
 _SIZES = len(_SIZE_STEPS_BLOCKS) + 1
@@ -18,8 +23,8 @@ _KINDS_IN_FAMILY = (_MOST_TURNS + 1) * _SIZES
 _BLOCKS_IN_A_COUNT = 64  # Rests count by their size. Otherwise short replies drown out long documents.
 
 
-class Retention:
-    """Least recently used."""
+class Lru:
+    """Least recently used, as in a stock engine."""
 
     def __init__(self, profile: Profile) -> None:
         self.profile = profile
@@ -40,6 +45,19 @@ class Retention:
     def rank(self, extent: Extent, now_s: float) -> float:
         """The lowest goes first."""
         return extent.used_s
+
+    def is_worth_offloading(self, extent: Extent) -> bool:
+        return True
+
+
+class Retention(Lru):
+    """Spare copies first, and then the least recently used."""
+
+    def rank(self, extent: Extent, now_s: float) -> float:
+        return extent.used_s if extent.kept else _SPARE_RANK + extent.used_s
+
+    def is_worth_offloading(self, extent: Extent) -> bool:
+        return extent.kept
 
 
 class LearnedRetention(Retention):
@@ -71,7 +89,8 @@ class LearnedRetention(Retention):
         extent.kind = _kind_of(extent)
 
     def on_evicted(self, extent: Extent, now_s: float) -> None:
-        self._end_rest(extent, now_s, is_hit=False)
+        if extent.kept:
+            self._end_rest(extent, now_s, is_hit=False)
 
     def review(self, extents: Iterable[Extent], now_s: float) -> bool:
         resting = [each for each in extents if each.kept and not each.pins]
@@ -83,6 +102,8 @@ class LearnedRetention(Retention):
         return True
 
     def rank(self, extent: Extent, now_s: float) -> float:
+        if not extent.kept:
+            return super().rank(extent, now_s)
         cost = 1 + self._depth_weight * (extent.start + extent.end)
         return cost * self._odds.hits_per_s(extent.kind, now_s - extent.used_s)
 

@@ -6,20 +6,35 @@ key that a prompt shares with a pod then understates the hit by little, and neve
 
 Another region hears all that of what its own clients used. Of the rest it hears one block in 32, which
 is enough to find a long document that would cost seconds to compute again.
+
+A key is announced with its tier, so moving an extent to host memory withdraws it and announces it again.
 """
 
 from collections import defaultdict
+from typing import Protocol
 
 from lanternfall.model.blocks import HASH_BYTES
 from lanternfall.model.fleet import Fleet
 from lanternfall.model.messages.status import KeyChanges
-from lanternfall.pod.extent import Extent
 
 KEY_SPACING_BLOCKS = 8
 _FAR_SPACING_BLOCKS = 32
 _FAR_SPACING_PODS = 1000  # A larger fleet spaces them wider, so that no scheduler hears more.
 # A directory has room for only a few holders of one key, so those that use it say so again.
 _REPEAT_AFTER_S = 5.0
+_ON_HOST = 1 << 32  # Added to an audience's bits. A fleet has at most 32 regions.
+
+
+class Extent(Protocol):
+    """A run of cached blocks. `audience` and `announced_s` are the announcer's to write."""
+
+    hashes: bytes
+    start: int
+    end: int
+    children: int
+    on_host: bool
+    audience: int
+    announced_s: float
 
 
 class Announcer:
@@ -50,7 +65,7 @@ class Announcer:
             audience &= ~extent.audience
         if audience:
             extent.audience |= audience
-            self._added[audience].append(self.keys_in(extent.hashes, extent.start))
+            self._added[audience | _tier_of(extent)].append(self.keys_in(extent.hashes, extent.start))
 
     def foretell(self, keys: bytes, audience: int) -> None:
         """For blocks still being computed, so that requests which share them come and wait for them."""
@@ -61,32 +76,40 @@ class Announcer:
 
     def on_split(self, upper: Extent, lower: Extent) -> None:
         if upper.audience:
-            self._added[upper.audience].append(upper.hashes[-HASH_BYTES:] + lower.hashes[:HASH_BYTES])
+            keys = upper.hashes[-HASH_BYTES:] + lower.hashes[:HASH_BYTES]
+            self._added[upper.audience | _tier_of(upper)].append(keys)
 
     def withdraw(self, extent: Extent) -> None:
         if extent.audience:
-            self._removed[extent.audience].append(self.keys_in(extent.hashes, extent.start))
+            self._removed[extent.audience | _tier_of(extent)].append(
+                self.keys_in(extent.hashes, extent.start)
+            )
             self._tell_the_rest(self._removed, extent, extent.audience)
             extent.audience = 0
 
     def _tell_the_rest(self, changes: dict[int, list[bytes]], extent: Extent, audience: int) -> None:
         if extent.start // self._far_spacing != extent.end // self._far_spacing:
-            changes[self._everyone & ~audience].append(_every(self._far_spacing, extent.hashes, extent.start))
+            keys = _every(self._far_spacing, extent.hashes, extent.start)
+            changes[self._everyone & ~audience | _tier_of(extent)].append(keys)
 
     def take_changes(self) -> list[KeyChanges]:
-        changes = []
-        for region, bit in self._bit.items():
-            added, removed = _heard_by(bit, self._added), _heard_by(bit, self._removed)
-            if added or removed:
-                changes.append(KeyChanges(self._pod, region, added, removed))
-        self._added.clear()
-        self._removed.clear()
-        return changes
+        changes: dict[tuple[str, bool], tuple[list[bytes], list[bytes]]] = {}
+        for side, pending in enumerate((self._added, self._removed)):
+            for audience, runs in pending.items():
+                keys, on_host = b"".join(runs), audience >= _ON_HOST
+                for region, bit in self._bit.items():
+                    if audience & bit:
+                        changes.setdefault((region, on_host), ([], []))[side].append(keys)
+            pending.clear()
+        return [
+            KeyChanges(self._pod, region, b"".join(added), b"".join(removed), on_host)
+            for (region, on_host), (added, removed) in changes.items()
+        ]
 
 
 def _every(spacing: int, hashes: bytes, start: int) -> bytes:
     return memoryview(hashes).cast("Q")[(-start - 1) % spacing :: spacing].tobytes()
 
 
-def _heard_by(bit: int, keys: dict[int, list[bytes]]) -> bytes:
-    return b"".join([b"".join(runs) for audience, runs in keys.items() if audience & bit])
+def _tier_of(extent: Extent) -> int:
+    return _ON_HOST if extent.on_host else 0

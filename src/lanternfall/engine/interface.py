@@ -1,0 +1,198 @@
+"""What a pod's agent may ask of its engine.
+
+The agent decides and the engine carries out. Admission, the order of prefills, how they are sliced and batched,
+where KV cache goes, draining and reports are the agent's, so a gain on one engine is a gain on all. The engine
+holds KV cache, takes time, and makes tokens. It declares its `Capabilities`, and is asked for nothing more.
+
+One request's stay in an engine is a `Sequence`:
+
+    open ─▶ reserve ─▶ receive ─▶ prefill ─┬▶ export ─────────────────────────┬▶ close
+                       (either may be left │                                  │
+                       out, or repeated)   └▶ decode ─▶ poll ─▶ stop_decoding ┘
+
+`close` may come at any point. No method blocks, and no callback is made before the call that gave it returns.
+"""
+
+from abc import ABC, abstractmethod
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Generic, NamedTuple, TypeVar
+
+from lanternfall.model.cost import Profile
+from lanternfall.model.messages.serving import Keep, Offer, Piece, Shortage
+from lanternfall.native.decoding import Frames
+
+ALL_LAYERS = -1  # In place of a layer group's number.
+
+
+@dataclass(frozen=True, kw_only=True)
+class Capabilities:
+    transfers: bool  # It can export KV cache to another engine, and receive it.
+    by_layer: bool  # It can export each layer of a prefill as soon as that layer is computed.
+    # It can export whatever it holds at once. Otherwise only a finished request's KV cache can leave, so a
+    # cached prefix or a running context must first have a one-token request run on it.
+    exports_at_once: bool
+
+
+@dataclass(slots=True, eq=False)
+class Sequence:
+    """The agent reads these fields, and only the engine writes them."""
+
+    attempt: int
+    cached_blocks: int  # How much of the context is here. A stock engine may evict it before it is used.
+    host_blocks: int = 0  # Those of them that were found in host memory.
+    ready_s: float = 0.0  # A prefill cannot start sooner, since KV cache is still being loaded or received.
+    prefilled_tokens: int = 0  # How many the engine has really had to compute.
+    failure: Shortage | None = None  # Why its last slice could not be computed.
+
+
+S = TypeVar("S", bound=Sequence)
+
+
+@dataclass(slots=True)
+class Slice(Generic[S]):
+    """A prefill of the context up to `end_tokens`. To a stock engine, it is a one-token request."""
+
+    sequence: S
+    end_tokens: int  # A whole number of blocks, unless it is the whole context.
+    is_last: bool  # The sequence will be exported or decoded next, so its KV cache must stay.
+    on_layer: Callable[[int, int], None] | None = None  # Takes `end_tokens`, and the layer group just made.
+
+
+class Progress(NamedTuple, Generic[S]):
+    frames: Frames  # New tokens, as `token_rows`, by owner.
+    starved: list[S]  # These stand still for want of memory.
+    ended: list[tuple[S, int]]  # Each with its `token_rows` ending.
+
+
+class Occupancy(NamedTuple):
+    """Shares of the declared memories."""
+
+    held: float  # GPU memory that cannot be evicted.
+    cached: float  # GPU memory that can.
+    host: float
+
+
+class Engine(ABC, Generic[S]):
+    profile: Profile
+    capabilities: Capabilities
+
+    # Memory.
+
+    @abstractmethod
+    def open(self, offer: Offer, *, prefix_is_used: bool) -> S:
+        """Looks the context up. Unless `prefix_is_used`, it is all on its way, so host memory is passed over."""
+
+    @abstractmethod
+    def reserve(self, sequence: S, end_block: int, max_fraction: float, *, receives: bool) -> bool:
+        """Makes room for that many blocks, and starts loading any that are in host memory.
+
+        False if more than `max_fraction` of memory would then be held.
+        """
+
+    @abstractmethod
+    def catch_up(self, sequence: S) -> None:
+        """Looks again, for blocks that another sequence has computed since."""
+
+    @abstractmethod
+    def publish(self, sequence: S, audience: int) -> None:
+        """Makes this pod the place where those regions' schedulers find the context."""
+
+    @abstractmethod
+    def disown(self, sequence: S) -> None:
+        """Says that another pod keeps the context from now on. An engine need not act on it."""
+
+    @abstractmethod
+    def close(self, sequence: S, audience: int) -> None:
+        """Aborts whatever is left. KV cache that had arrived whole is published to `audience`."""
+
+    # Transfers.
+
+    @abstractmethod
+    def export(self, sequence: S, first_block: int, end_block: int, layer_group: int) -> tuple[Piece, int]:
+        """Gives what another engine needs to receive those blocks, and the bytes that it stands for."""
+
+    @abstractmethod
+    def send_on_fabric(self, sequence: S, size_bytes: int) -> float:
+        """When an export to a pod of this region will have left."""
+
+    @abstractmethod
+    def receive(self, sequence: S, piece: Piece, fabric_s: float | None) -> bool:
+        """False if the piece fails its check. `fabric_s` is the sender's time, or `None` after a link."""
+
+    @abstractmethod
+    def has_received(self, sequence: S, end_block: int) -> bool:
+        """Whether every layer is here up to that block. If so, the sequence goes on from there."""
+
+    @abstractmethod
+    def store(self, reply: Keep, audience: int) -> None:
+        """Adds a reply's KV cache to its prompt's, if that is still here."""
+
+    # Prefill.
+
+    @abstractmethod
+    def prefill(self, slices: list[Slice[S]], on_done: Callable[[float], None], *, mixed: bool) -> None:
+        """Runs the slices as one iteration: alone on a free lane, or `mixed` into a decode step.
+
+        `on_done` is told how many times longer that took than the cost model says.
+        """
+
+    # Decode.
+
+    @abstractmethod
+    def decode(
+        self,
+        sequence: S,
+        owner: int,
+        ahead: bytes,
+        ahead_kv: bytes,
+        on_first_token: Callable[[S, bytes, int], None],
+    ) -> Shortage | None:
+        """Starts the reply, after any tokens that another pod made `ahead` of the context.
+
+        The first token's row and ending go to the callback at once. The rest wait for `poll`.
+        """
+
+    @abstractmethod
+    def poll(self) -> Progress[S]: ...
+
+    @abstractmethod
+    def reply_of(self, sequence: S) -> bytes:
+        """Its tokens so far, those of earlier attempts included."""
+
+    @abstractmethod
+    def reassign(self, sequence: S, attempt: int, owner: int) -> None:
+        """Its later tokens are for another scheduler."""
+
+    @abstractmethod
+    def hand_over(self, running: S, successor: S) -> tuple[bytes, bytes] | None:
+        """Stops a reply, for `successor` to export. Gives the tokens beyond its context, and their KV cache."""
+
+    @abstractmethod
+    def stop_decoding(self, sequence: S, *, finished: bool, export: bool) -> Keep | None:
+        """With `export`, gives the reply's KV cache for the pod that keeps its prompt, if the engine can."""
+
+    # Load.
+
+    @abstractmethod
+    def decode_batch(self) -> tuple[int, int]:
+        """How many streams are decoding, and their contexts' tokens in all."""
+
+    @abstractmethod
+    def steps(self) -> float:
+        """How many tokens a stream would have by now, had it been decoding from the start."""
+
+    @abstractmethod
+    def decode_slowdown(self) -> float:
+        """How many times longer its decode steps now take than the cost model says."""
+
+    @abstractmethod
+    def occupancy(self) -> Occupancy: ...
+
+    @abstractmethod
+    def published_keys(self) -> tuple[bytes, bytes]:
+        """Every key that schedulers have been told of: in GPU memory, and in host memory."""
+
+    @abstractmethod
+    def refit(self, profile: Profile) -> None:
+        """Takes up another role's profile, while it holds nothing but cache."""

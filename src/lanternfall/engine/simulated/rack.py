@@ -1,0 +1,17 @@
+"""A rack's engine: many lanes over one memory, and full control of its prefix cache.
+
+It pins a prefix as soon as it is asked about it, exports without running anything, and evicts by what it has
+learned. No stock engine can do these things, so nothing that the agent relies on may need them.
+"""
+
+from lanternfall.engine.interface import Capabilities
+from lanternfall.engine.simulated.engine import Context, SimulatedEngine
+from lanternfall.engine.simulated.retention import LearnedRetention, Lru
+
+
+class RackEngine(SimulatedEngine):
+    capabilities = Capabilities(transfers=True, by_layer=True, exports_at_once=True)
+    retention_kind: type[Lru] = LearnedRetention
+
+    def disown(self, sequence: Context) -> None:
+        self.memory.cache.disown(sequence.hold.tip)

@@ -1,0 +1,114 @@
+"""A stock server's engine: what vLLM offers with a connector that sends by layer, and no more.
+
+Everything that it does is a request, and costs what a request costs:
+
+- A slice is a one-token request on the start of a prompt. Its blocks are held while it runs, and are then left to
+  the prefix cache, which evicts the least recently used and takes no advice.
+- A prefix is held only by a request that is running on it, or waiting for its KV cache to be loaded, received or
+  sent. The agent can refresh one with a one-token request, but may still find it gone.
+- Only a finished request's KV cache is exported. A reply is stored by a one-token request that receives it.
+- With any stream decoding, a prefill shares a decode step and slows it.
+
+Memory that the agent has counted on for waiting work is only noted here, as its adapter for a real engine would.
+"""
+
+from collections.abc import Callable
+
+from lanternfall.engine.announcer import Announcer
+from lanternfall.engine.interface import Capabilities, Occupancy, Slice
+from lanternfall.engine.simulated.engine import Context, SimulatedEngine
+from lanternfall.engine.simulated.extent import Extent
+from lanternfall.engine.simulated.memory import Hold
+from lanternfall.model.blocks import BLOCK_TOKENS, HASH_BYTES, blocks_for, reusable_blocks
+from lanternfall.model.cost import Profile
+from lanternfall.model.messages.serving import Keep, Shortage
+from lanternfall.model.node import Charter, Port
+
+_SUBMIT_S = 0.001  # The agent sees a batch end only when its requests return, so the lane idles for a moment.
+
+
+class ServerEngine(SimulatedEngine):
+    capabilities = Capabilities(transfers=True, by_layer=True, exports_at_once=False)
+
+    def __init__(self, port: Port, charter: Charter, profile: Profile, announcer: Announcer) -> None:
+        super().__init__(port, charter, profile, announcer)
+        self.waiting: dict[
+            Context, int
+        ] = {}  # Sequences with no request in the engine, and their new blocks.
+        self._owed_s = 0.0  # The work of one-token requests that will join the next prefill.
+
+    def _hold_on_open(self, tip: Extent, now_s: float) -> Hold:
+        return Hold(self.memory.cache.root)
+
+    def reserve(self, sequence: Context, end_block: int, max_fraction: float, *, receives: bool) -> bool:
+        memory, sequence.promised_blocks = self.memory, end_block
+        max_fraction -= sum(self.waiting.values()) / max(memory.capacity_blocks, 1)
+        if receives or sequence.host_blocks:
+            return self._submit(sequence, sequence.cached_blocks, end_block, max_fraction)
+        if not self._submit(sequence, sequence.cached_blocks, 0, max_fraction):
+            return False
+        new_fraction = (end_block - sequence.hold.tip.end) / max(memory.capacity_blocks, 1)
+        fits = memory.held_fraction + new_fraction <= max_fraction
+        self._owed_s += self.profile.work_s(1, sequence.cached_blocks * BLOCK_TOKENS)
+        self._leave(sequence)
+        return fits
+
+    def catch_up(self, sequence: Context) -> None:
+        if sequence in self.waiting:
+            limit_blocks = reusable_blocks(sequence.context_tokens)
+            sequence.cached_blocks = self.memory.cache.match(sequence.hashes, limit_blocks, host=True).end
+        else:
+            super().catch_up(sequence)
+
+    def disown(self, sequence: Context) -> None:
+        """It cannot be told what to evict."""
+
+    def close(self, sequence: Context, audience: int) -> None:
+        self.waiting.pop(sequence, None)
+        super().close(sequence, audience)
+
+    def store(self, reply: Keep, audience: int) -> None:
+        self._owed_s += self.profile.work_s(1, len(reply.hashes) // HASH_BYTES * BLOCK_TOKENS)
+        super().store(reply, audience)
+
+    def prefill(self, slices: list[Slice[Context]], on_done: Callable[[float], None], *, mixed: bool) -> None:
+        work_s, self._owed_s = self._owed_s + _SUBMIT_S * (not mixed), 0.0
+        for part in slices:
+            context = part.sequence
+            if self.waiting.pop(context, None) is not None:
+                limit_blocks = min(part.end_tokens // BLOCK_TOKENS, reusable_blocks(context.context_tokens))
+                end_block = blocks_for(part.end_tokens)
+                if part.is_last or part.on_layer:
+                    end_block = max(end_block, context.promised_blocks)
+                if not self._submit(context, limit_blocks, end_block, 1.0):
+                    context.failure = Shortage.MEMORY
+                    continue
+            work_s += self._compute(part)
+        self._run(slices, work_s, on_done, mixed=self.lanes.streams > 0)
+
+    def _after_slice(self, part: Slice[Context]) -> None:
+        context = part.sequence
+        if context.failure is None:
+            self.memory.commit(context.hold, context.hashes, context.rows)
+            context.cached_blocks = context.hold.tip.end
+            if not (part.is_last or part.on_layer):  # KV cache that is being sent stays until it has gone.
+                self._leave(context)
+
+    def occupancy(self) -> Occupancy:
+        held, cached, host = super().occupancy()
+        return Occupancy(
+            held + sum(self.waiting.values()) / max(self.memory.capacity_blocks, 1), cached, host
+        )
+
+    def _submit(self, context: Context, limit_blocks: int, end_block: int, max_fraction: float) -> bool:
+        """A request starts: it holds whatever is cached of its prefix now, and takes memory for the rest."""
+        memory, now_s = self.memory, self.port.now_s()
+        tip, host_blocks = memory.find(context.hashes, limit_blocks, now_s, is_hit=True)
+        context.hold, context.cached_blocks = memory.pin(tip, now_s), tip.end + host_blocks
+        return super().reserve(context, end_block, max_fraction, receives=False)
+
+    def _leave(self, context: Context) -> None:
+        """Its request has finished, and the next is not yet submitted."""
+        self.waiting[context] = max(context.promised_blocks - context.hold.tip.end, 0)
+        self.memory.release(context.hold, self.port.now_s())
+        context.rows = b""

@@ -1,0 +1,326 @@
+"""Decides what an engine prefills next, and how many of its lanes that may take from decode.
+
+An engine serves requests in its own order and cannot pause one. So the agent holds prefills back in its own queue,
+and submits only what it wants run now: one batch for each free lane, with long prompts cut into slices. A request
+with little slack then waits for one slice, and not for a whole prompt. Each iteration has a fixed cost, so batches
+are made as long as the slack of what is in them allows.
+
+A lane that decodes pays a fixed cost at every step too. So prefill takes every lane that the streams can spare,
+and runs there alone at full speed. Only when the streams need every lane, as any stream does on a server, are small
+slices mixed into decode steps, at a rate that keeps the streams within their TPOT.
+"""
+
+import math
+from dataclasses import dataclass
+from functools import partial
+from typing import Any
+
+from lanternfall.engine.interface import Engine, Slice
+from lanternfall.model.blocks import BLOCK_TOKENS
+from lanternfall.model.node import Port
+from lanternfall.model.objectives import Objectives
+from lanternfall.pod.prefill_queue import Prefill, PrefillQueue
+
+_MIN_SPARE_S = 0.002  # A mixed prefill gets at least this much of each step, so that it ends.
+_MIXED_STEPS = 2  # A slice waits for the step under way, and so has the spare time of two.
+_TINY_S = 0.002  # A task this small only exports, and goes at once.
+_SMALL_BATCH_S = 0.15
+_MIN_BATCH_S = 0.05
+_ONE_LANE_BATCH_S = 0.3
+_OVERRUN = 1.3  # A batch may be this much longer than usual to finish a prompt, and save it an iteration.
+_MAX_LEAD_S, _MAX_LAG_S = 0.01, 0.5  # A stream that joins later has no share in the lead.
+_MAX_SQUEEZE = 1.15
+_PACE_WEIGHT = 0.3
+_PACE_MEMORY_S = 5.0
+
+
+@dataclass(slots=True, eq=False)
+class Batch:
+    tasks: list[Prefill]
+    lane_s: float  # By the cost model. For a mixed batch, only what it adds to its step.
+    ends_s: float  # As expected.
+    mixed: bool
+
+
+class PrefillScheduler:
+    def __init__(self, port: Port, engine: Engine[Any], objectives: Objectives, queue: PrefillQueue) -> None:
+        self.port, self.engine, self.profile, self.queue = port, engine, engine.profile, queue
+        self.running: list[Batch] = []
+        self.promised_s = 0.0  # The decode load of streams that were granted and have not started.
+        self.pace = 1.0  # Measured time over modelled time.
+        self.prefill_lane_s = self.decode_lane_s = 0.0  # Totals, as is the next.
+        self.batches_alone = 0
+        self._objectives, self._step_target_s = objectives, objectives.step_target_s
+        self._room_s = objectives.decode_room_s(self.profile)
+        self._streams, self._load_s = 0, 0.0
+        self._lead_s = 0.0  # How far recent steps are ahead of the target pace.
+        self._steps, self._steps_at_s = engine.steps(), port.now_s()
+        self._paced_at_s = self._mix_from_s = self._wakes_s = port.now_s()
+
+    # Decode.
+
+    def on_decode_changed(self) -> None:
+        """Streams have started, grown or stopped."""
+        self.settle()
+        self._streams, context_tokens = self.engine.decode_batch()
+        self._load_s = self.profile.decode_load_s(self._streams, context_tokens)
+        self._dispatch()
+
+    def settle(self) -> None:
+        """Brings the lead and the totals up to now."""
+        now_s, steps = self.port.now_s(), self.engine.steps()
+        elapsed_s = now_s - self._steps_at_s
+        lead_s = self._lead_s + (steps - self._steps) * self._step_target_s - elapsed_s
+        self._lead_s = min(max(lead_s, -_MAX_LAG_S), _MAX_LEAD_S) if self._streams else 0.0
+        self.decode_lane_s += elapsed_s * min(self._load_s / self._room_s, self.profile.lanes)
+        self._steps, self._steps_at_s = steps, now_s
+
+    def decode_fill(self, extra_s: float = 0.0) -> float:
+        """The share of all lanes that decode needs, counting what has been promised."""
+        return (self._load_s + self.promised_s + extra_s) / self._room_s / self.profile.lanes
+
+    def nominal_fill(self, extra_s: float) -> float:
+        """`decode_fill`, were this pod running at its proper speed."""
+        return self.decode_fill(extra_s) * self._room_s / self._objectives.decode_room_s(self.profile)
+
+    @property
+    def too_slow(self) -> bool:
+        """Whether even an empty lane would now fall behind."""
+        return self.pace > 1.5 and self.pace * self.profile.decode_d_ms / 1000 > self._step_target_s
+
+    def refit(self) -> None:
+        """After the engine has changed its profile."""
+        self.profile = self.engine.profile
+        self._room_s = self._objectives.decode_room_s(self.profile, self.pace)
+
+    def measure_pace(self) -> None:
+        """Called now and then."""
+        if self._streams:
+            self._observe(self.engine.decode_slowdown())
+        elif not self.running and self.port.now_s() - self._paced_at_s > _PACE_MEMORY_S:
+            self._observe(
+                1.0
+            )  # A pod that looks slow gets no work, and could never show that it has recovered.
+
+    def _observe(self, pace: float) -> None:
+        self._paced_at_s = self.port.now_s()
+        if abs(pace - self.pace) > 1e-3:
+            self.pace += _PACE_WEIGHT * (pace - self.pace)
+            self._room_s = self._objectives.decode_room_s(self.profile, self.pace)
+
+    # Estimates.
+
+    def prefill_lanes(self, extra_decode_s: float = 0.0) -> int:
+        lanes = self.profile.lanes
+        return max(lanes - math.ceil(self.decode_fill(extra_decode_s) * lanes - 1e-6), 0)
+
+    def queued_s(self, after_s: float = float("-inf")) -> float:
+        return self.queue.work_s(self.profile.lanes, after_s)
+
+    def quote(self, task: Prefill) -> tuple[float, bool]:
+        """When it would finish, and whether everything else would still be on time."""
+        lanes = self.prefill_lanes()
+        terms = *self._terms(lanes), self._batch_s(lanes)
+        return self.queue.play(task, self._lead_of(task), self.free_at_s(lanes), *terms)
+
+    def alone_s(self, task: Prefill) -> float:
+        """How long it would take with no wait."""
+        fixed_s, stretch = self._terms(self.prefill_lanes())
+        return fixed_s + stretch * task.work_s
+
+    def slack_s(self) -> float:
+        """On a pod with one lane, how long a newcomer could run ahead of everything that is queued."""
+        lanes = self.prefill_lanes()
+        return self.queue.slack_s(min(self.free_at_s(lanes)), *self._terms(lanes))
+
+    def free_at_s(self, lanes: int) -> list[float]:
+        """When each prefill lane is next free. If decode needs some back, it takes the earliest."""
+        now_s = self.port.now_s()
+        ends_s = [max(batch.ends_s, now_s) for batch in self.running]
+        if not lanes:
+            return [max(now_s, self._mix_from_s, *ends_s)]
+        if len(ends_s) > lanes:
+            return sorted(ends_s)[-lanes:]
+        return ends_s + [now_s] * (lanes - len(ends_s))
+
+    def _terms(self, lanes: int) -> tuple[float, float]:
+        """A prefill takes the first, plus the second times its work."""
+        if lanes:
+            fixed_s = self.profile.prefill_a_ms / 1000
+            return fixed_s * self.pace, (1 + fixed_s / self._slice_s(lanes)) * self.pace
+        return self._step_target_s, self._step_target_s / self._spare_s()
+
+    def _spare_s(self) -> float:
+        """How much prefill each decode step has room for."""
+        return max(self._room_s - (self._load_s + self.promised_s) / self.profile.lanes, _MIN_SPARE_S)
+
+    def _slice_s(self, lanes: int) -> float:
+        """Long slices pay the fixed cost less often, but with few lanes they keep urgent work waiting."""
+        if self.profile.lanes == 1:  # A stream that is on its way must wait for the slice too.
+            return _SMALL_BATCH_S if self.promised_s else _ONE_LANE_BATCH_S
+        return min(max(0.1 * lanes, 0.2), 1.5)
+
+    def _batch_s(self, lanes: int) -> float:
+        """The most work that prefills may share. Sharing delays the first, so it grows only with the queue."""
+        if not lanes:
+            return 0.0
+        if self.profile.lanes == 1:
+            return self._slice_s(lanes)
+        return min(max(2 * self.queued_s() / lanes, _SMALL_BATCH_S), self._slice_s(lanes))
+
+    # The queue.
+
+    def enqueue(self, task: Prefill) -> None:
+        """Gives it a place. It runs only after `release`."""
+        self.queue.add(task, self._lead_of(task))
+
+    def release(self, task: Prefill, cached_tokens: int) -> None:
+        """Its prefix is here, up to that token."""
+        if cached_tokens != task.done_tokens:
+            self.queue.remove(task)
+            self._advance(task, cached_tokens)
+            self.enqueue(task)
+        task.ready = True
+        self._dispatch()
+
+    def hasten(self, task: Prefill, due_s: float) -> None:
+        if due_s < task.due_s and task in self.queue.tasks:
+            self.queue.remove(task)
+            task.due_s = due_s
+            self.enqueue(task)
+
+    def cancel(self, task: Prefill) -> None:
+        """A slice that has started runs to its end, unused."""
+        task.cancelled = True
+        if task in self.queue.tasks:
+            self.queue.remove(task)
+
+    def _lead_of(self, task: Prefill) -> float:
+        return (
+            0.0 if self.profile.lanes == 1 else (self.profile.prefill_a_ms / 1000 + task.work_s) * self.pace
+        )
+
+    def _advance(self, task: Prefill, done_tokens: int) -> None:
+        task.done_tokens = done_tokens
+        task.work_s = self.profile.work_s(task.end_tokens - done_tokens, done_tokens)
+
+    # Batches.
+
+    def _dispatch(self) -> None:
+        if not self.queue.tasks or (self.running and self.running[0].mixed):
+            return
+        self.settle()
+        lanes = self.profile.lanes - self._decode_lanes()
+        while len(self.running) < lanes and (shares := self._next_batch(lanes)):
+            self._submit(shares, mixed=False)
+        if lanes <= 0 and not self.running and (shares := self._next_mixed_batch()):
+            self._submit(shares, mixed=True)
+
+    def _decode_lanes(self) -> int:
+        """Decode needs a fraction of a lane, so it takes one fewer when it is ahead and one more when behind."""
+        needed = self._load_s / self._room_s
+        may_lend = self._lead_s > 0 and needed <= math.floor(needed) * _MAX_SQUEEZE
+        return max(math.floor(needed) if may_lend else math.ceil(needed), self._streams > 0)
+
+    def _next_batch(self, lanes: int) -> dict[Prefill, float]:
+        """The tasks for a free lane, each with about how much of its work to do."""
+        if self.profile.lanes == 1:
+            return self._fill_the_only_lane(self._slice_s(lanes))
+        fixed_s, slice_s = self.profile.prefill_a_ms / 1000, self._slice_s(lanes)
+        batch_s = self._batch_s(lanes) if len(self.running) + 1 == lanes else 0.0  # Or else none need wait.
+        shares: dict[Prefill, float] = {}
+        work_s, room_s, now_s = 0.0, 0.0, self._steps_at_s
+        for task in self.queue.tasks:
+            if task.running or not task.ready:
+                continue
+            slack_s = (task.due_s - now_s) / self.pace - fixed_s
+            if shares and work_s + task.work_s > min(room_s, slack_s):
+                continue
+            room_s = min(room_s if shares else batch_s, slack_s)
+            shares[task] = task.work_s / max(math.ceil(task.work_s / slice_s), 1)
+            work_s += task.work_s
+            if work_s >= room_s:
+                break
+        return shares
+
+    def _fill_the_only_lane(self, usual_s: float) -> dict[Prefill, float]:
+        """Takes tasks in order, and a slice of the first that does not fit. None may end after it is due."""
+        fixed_s, now_s = self.profile.prefill_a_ms / 1000, self._steps_at_s
+        shares: dict[Prefill, float] = {}
+        work_s, passed_s, most_s = 0.0, 0.0, usual_s * _OVERRUN
+        for task in self.queue.tasks:
+            slack_s = (task.due_s - now_s) / self.pace - fixed_s
+            if not task.ready:  # It must have time for an iteration of its own after this one.
+                passed_s += task.work_s
+                most_s = min(most_s, max(slack_s - fixed_s - passed_s, _MIN_BATCH_S))
+            elif work_s + task.work_s <= most_s:
+                shares[task] = task.work_s
+                work_s += task.work_s
+                most_s = min(most_s, slack_s)
+            else:
+                left_s = min(most_s, usual_s) - work_s
+                if not shares or left_s > fixed_s / 2:
+                    shares[task] = left_s
+                break
+        return shares
+
+    def _next_mixed_batch(self) -> dict[Prefill, float]:
+        now_s, ready = self._steps_at_s, [task for task in self.queue.tasks if task.ready]
+        shares = {task: task.work_s for task in ready if task.work_s < _TINY_S}
+        if now_s < self._mix_from_s - 1e-6:
+            if len(shares) < len(ready) and self._wakes_s != self._mix_from_s:
+                self._wakes_s = self._mix_from_s
+                self.port.call_at(self._wakes_s, self._dispatch)
+            return shares
+        left_s = _MIXED_STEPS * self._spare_s()
+        for task in ready:
+            if left_s > 0 and task not in shares:
+                shares[task] = left_s
+                left_s -= task.work_s
+        return shares
+
+    def _submit(self, shares: dict[Prefill, float], *, mixed: bool) -> None:
+        slices, work_s, now_s = [], 0.0, self._steps_at_s
+        for task, share_s in shares.items():
+            end_tokens, left_s = self._end_of_slice(task, share_s), task.work_s
+            is_last, task.running = end_tokens == task.end_tokens, True
+            self.queue.remove(task)
+            self._advance(task, end_tokens)
+            if not is_last:
+                self.enqueue(task)
+            work_s += left_s - task.work_s
+            slices.append(Slice(task.sequence, end_tokens, is_last, task.on_layer))
+        if mixed:
+            self._mix_from_s = max(self._mix_from_s, now_s) + work_s / self._spare_s() * self._step_target_s
+            batch = Batch(list(shares), work_s, now_s + self._step_target_s + work_s * self.pace, mixed)
+        else:
+            lane_s = self.profile.prefill_a_ms / 1000 + work_s
+            batch = Batch(list(shares), lane_s, now_s + lane_s * self.pace, mixed)
+        self.running.append(batch)
+        self.engine.prefill(slices, partial(self._on_done, batch), mixed=mixed)
+
+    @staticmethod
+    def _end_of_slice(task: Prefill, share_s: float) -> int:
+        """A slice ends with a block, since only whole blocks are cached for the next."""
+        if task.work_s <= share_s * 1.001:
+            return task.end_tokens
+        blocks = (task.end_tokens - task.done_tokens) * share_s / task.work_s / BLOCK_TOKENS
+        return min((task.done_tokens // BLOCK_TOKENS + max(round(blocks), 1)) * BLOCK_TOKENS, task.end_tokens)
+
+    def _on_done(self, batch: Batch, slowdown: float) -> None:
+        self.prefill_lane_s += batch.lane_s * slowdown
+        self.batches_alone += not batch.mixed
+        self._observe(slowdown)
+        # The batch keeps its lane meanwhile, so that streams which start here have their claim on it first.
+        for task in batch.tasks:
+            if task.cancelled:
+                continue
+            if task.sequence.failure is not None or task.done_tokens == task.end_tokens:
+                self.cancel(task)
+                task.on_done()
+            elif task.on_slice:
+                task.on_slice()
+        for task in batch.tasks:
+            task.running = False
+        self.running.remove(batch)
+        self._dispatch()
