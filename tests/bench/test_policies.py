@@ -15,6 +15,7 @@ from lanternfall.bench.policies.omissions import OMISSIONS
 from lanternfall.bench.policies.rules import Candidate
 from lanternfall.bench.policies.stock_pods import FirstCome
 from lanternfall.bench.simulated.run import simulate
+from lanternfall.model.cost import Profile
 from lanternfall.model.errors import InputError
 from lanternfall.model.fleets import load_fleet
 from lanternfall.model.messages.status import Load
@@ -100,7 +101,7 @@ CHOICES = {
 @pytest.mark.parametrize(("variant", "holder", "holder_wins"), CHOICES.values(), ids=CHOICES)
 def test_rule(variant, holder, holder_wins):
     pods = candidates(holder, (0, 0))
-    assert (rule_of(variant).choose(pods, 10_000) is pods[0]) == holder_wins
+    assert (rule_of(variant, Profile()).choose(pods, 10_000) is pods[0]) == holder_wins
 
 
 def test_a_stock_queue_ignores_deadlines_and_keeps_a_prefills_place_between_chunks():

@@ -9,7 +9,7 @@ stagings            `crowding` and `staleness` add to any policy what one worklo
 
 from functools import partial
 
-from lanternfall.bench.policies.baselines import RULES, cores_of, rule_of
+from lanternfall.bench.policies.baselines import RULES, cores_of
 from lanternfall.bench.policies.breakages import BREAKAGES
 from lanternfall.bench.policies.crowding import with_crowding
 from lanternfall.bench.policies.directories import DIRECTORY_POLICIES
@@ -26,7 +26,7 @@ from lanternfall.scheduler.core import Scheduler
 
 POLICIES: dict[str, Cores] = {
     "lanternfall": Cores(),
-    **{name: cores_of(rule) for name, rule in RULES.items()},
+    **{name: cores_of(name) for name in RULES},
     "placement-first": Cores(scheduler=partial(Scheduler, planner=PlacementFirst)),
     **OMISSIONS,
     **DIRECTORY_POLICIES,
@@ -43,7 +43,7 @@ def cores_for(policy: str) -> Cores:
     if policy.endswith(f"+{LAG}"):
         return with_lag(cores_for(policy.removesuffix(f"+{LAG}")))
     if "," in policy and is_baseline(policy):
-        return cores_of(rule_of(policy))
+        return cores_of(policy)
     if policy not in POLICIES:
         raise InputError(f"--policy {policy} is unknown; choose from {', '.join(POLICIES)}")
     return POLICIES[policy]

@@ -1,13 +1,18 @@
-"""The policies that ours is measured against. Any setting can follow a name: `dynamo,prefill_share=0.75`."""
+"""The policies that ours is measured against. Any setting can follow a name: `dynamo,prefill_share=0.75`.
+
+A baseline's defaults depend on the kind of pod in the fleet, since each was tuned on `peak` for each kind.
+"""
 
 import dataclasses
-from functools import partial
 
 from lanternfall.bench.policies.router import Router, split
 from lanternfall.bench.policies.rules import Dynamo, LlmD, Mooncake, RoundRobin, Rule, SkyWalker, Smg
 from lanternfall.bench.policies.stock_pods import stock_pod
 from lanternfall.bench.settings import read_settings
+from lanternfall.model.cost import Profile
 from lanternfall.model.errors import InputError
+from lanternfall.model.fleet import Fleet
+from lanternfall.model.node import Charter, Port
 from lanternfall.runtime.cores import Cores
 from lanternfall.scheduler.core import Scheduler
 
@@ -21,19 +26,51 @@ RULES: dict[str, Rule] = {
     "colocated-packed": Dynamo(prefill_share=0),
 }
 
+_ON_EVERY_SERVER = {
+    "prefill_share": 0.76,
+    "takes_turns": 0,
+    "refuses_late": 1,
+    "most_wait_s": 5,
+    "refuse_wait_s": 5,
+    "by_layer": 1,
+    "chunk_s": 0.6,
+    "overflow_slope": 2,
+    "returns_reply": 1,
+}
+_ON_SERVERS: dict[str, dict[str, float]] = {
+    "dynamo": {"overlap_weight": 4},
+    "llm-d": {"prefix_weight": 3, "token_load": 1},
+    "mooncake": {"fetch_weight": 1, "returns_reply": 0},
+    "colocated-packed": {"prefill_share": 0},
+}
+_ON_TIERED_SERVERS: dict[str, dict[str, float]] = {}
 
-def cores_of(rule: Rule) -> Cores:
-    return Cores(
-        scheduler=partial(Scheduler, planner=partial(Router, rule=rule)),
-        pod=stock_pod(rule),
-        split=partial(split, rule.prefill_share),
-    )
 
-
-def rule_of(variant: str) -> Rule:
+def rule_of(variant: str, profile: Profile) -> Rule:
+    """Its defaults for that kind of pod, with the settings that follow its name."""
     name = variant.partition(",")[0]
     settings = read_settings(variant, [field.name for field in dataclasses.fields(RULES[name])])
     for key, value in settings.items():
-        if not 0 <= value <= (1 if key == "prefill_share" else 1e9):
+        if not (0.01 if key == "chunk_s" else 0) <= value <= (1 if key == "prefill_share" else 1e9):
             raise InputError(f"--policy {variant}: {key} is out of range")
-    return dataclasses.replace(RULES[name], **settings)
+    tuned: dict[str, float] = {}
+    if profile.engine == "server":
+        tuned = _ON_EVERY_SERVER | _ON_SERVERS.get(name, {})
+        tuned |= _ON_TIERED_SERVERS.get(name, {}) if profile.host_memory_bytes else {}
+    return dataclasses.replace(RULES[name], **tuned | settings)
+
+
+def cores_of(variant: str) -> Cores:
+    rule_of(variant, Profile())  # So that a bad setting is refused before anything starts.
+
+    def rule_for(fleet: Fleet) -> Rule:
+        return rule_of(variant, fleet.default_profile)
+
+    def scheduler(port: Port, charter: Charter) -> Scheduler:
+        return Scheduler(port, charter, lambda view, rng: Router(view, rng, rule_for(view.fleet), port.now_s))
+
+    return Cores(
+        scheduler=scheduler,
+        pod=lambda port, charter: stock_pod(rule_for(charter.fleet))(port, charter),
+        split=lambda fleet: split(rule_for(fleet).prefill_share, fleet),
+    )

@@ -5,7 +5,8 @@ filter on busy pods, and overflow to other regions that keeps a conversation whe
 real systems have all of these. A plan counts on no hit, since a stock engine just computes whatever it lacks.
 """
 
-from collections.abc import Iterator
+import math
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from random import Random
 
@@ -17,10 +18,11 @@ from lanternfall.model.blocks import BLOCK_TOKENS
 from lanternfall.model.fleet import Fleet
 from lanternfall.model.messages.serving import Leg, Urgency
 from lanternfall.model.messages.status import Load
+from lanternfall.scheduler.holdings import Holdings
 from lanternfall.scheduler.plan import Need, Plan, Planner
 from lanternfall.scheduler.view import FleetView, PodView, RegionView
 
-_MOST_FILL = 0.97
+_MAX_FILL = 0.97
 _SMOOTHING = 0.2
 _DECODE_TOKENS = 1000  # A reply's lane time, as prefill tokens.
 _TOKENS_PER_RTT_S = 2000  # What a saving abroad must be, for each second of round trip.
@@ -31,6 +33,7 @@ class _Sent:
     """To one pod, since its last report."""
 
     load: Load
+    free_at_s: float  # With one lane: when all that it had, and all of this, will be done.
     prefills: int = 0
     prefill_tokens: int = 0
     decode_tokens: int = 0
@@ -44,10 +47,11 @@ class _Pools:
 
 
 class Router(Planner):
-    def __init__(self, view: FleetView, rng: Random, rule: Rule) -> None:
+    def __init__(self, view: FleetView, rng: Random, rule: Rule, now_s: Callable[[], float]) -> None:
         super().__init__(view, rng)
         view.directory = ExactIndex(view.by_number)
-        self._rule = rule
+        self._rule, self._now_s = rule, now_s
+        self._tokens_per_s = 1000 / view.fleet.default_profile.prefill_b_ms
         self._replicas = max(view.home.spec.schedulers, 1)  # Each is taken to send what this one does.
         self._sent: dict[int, _Sent] = {}
         self._pools: dict[RegionView, _Pools] = {}
@@ -59,15 +63,11 @@ class Router(Planner):
         if need.urgency is Urgency.THRIFTY and need.budget_s > limit_s and not need.request.flex:
             # It is being given longer since it cannot be good. Refusing it keeps the rest on time.
             return None
-        hits: dict[PodView, int] = {}
-        deepest: dict[RegionView, PodView] = {}
-        for number, blocks in self.view.directory.holders(need.hashes).items():  # Deepest first.
-            if (pod := self.view.by_number.get(number)) and pod.up:
-                hits.setdefault(pod, blocks * BLOCK_TOKENS)
-                deepest.setdefault(pod.region, pod)
+        held = Holdings(self.view, need.hashes)
+        hits = {region: held.deepest_blocks(region) * BLOCK_TOKENS for region in held.by_region}
         self._turn += 1
-        for region in self._regions(need, {region: hits[pod] for region, pod in deepest.items()}):
-            if plan := self._plan_in(region, need, hits, deepest.get(region)):
+        for region in self._regions(need, hits):
+            if plan := self._plan_in(region, need, held):
                 return plan
         return None
 
@@ -96,88 +96,108 @@ class Router(Planner):
         pressure = 2.0
         if region.decoders:
             fills = [max(pod.decode_fill, pod.load.memory_fill) for pod in region.decoders]
-            pressure = max(sum([self._busy(pod) for pod in prefill]) / len(prefill), sum(fills) / len(fills))
+            pressure = max(
+                sum([min(pod.occupancy, 2.0) for pod in prefill]) / len(prefill), sum(fills) / len(fills)
+            )
             if old:
                 pressure = old.pressure + _SMOOTHING * (pressure - old.pressure)
         pools = self._pools[region] = _Pools(region.pods, prefill, pressure)
         return pools
 
-    def _busy(self, pod: PodView) -> float:
-        return min(pod.occupancy, 2.0)
-
-    def _plan_in(
-        self, region: RegionView, need: Need, hits: dict[PodView, int], holder: PodView | None
-    ) -> Plan | None:
+    def _plan_in(self, region: RegionView, need: Need, held: Holdings) -> Plan | None:
         rule, tokens, pool = self._rule, need.context_tokens, self._pools_of(region).prefill
-        best_hit = hits[holder] if holder else 0
+        if not need.can_reach(region, 0):
+            return None
+        holder = next((pod for pod in held.by_region.get(region, ()) if pod.name not in need.avoid), None)
+        best_hit = held.blocks[holder] * BLOCK_TOKENS if holder else 0
+        after_s = self.view.fleet.objectives.first_step_s + region.rtt_s
 
         def cached_at(pod: PodView) -> int:
-            own = hits.get(pod, 0)
+            own = held.blocks.get(pod, 0) * BLOCK_TOKENS
             return best_hit if rule.fetches(own, best_hit) else own
 
-        def takes_s(pod: PodView) -> float:
-            cached = cached_at(pod)
-            after_s = pod.objectives.first_step_s + region.rtt_s
-            return pod.wait_s + pod.profile.prefill_s(tokens - cached, cached) + after_s
+        def takes_s(each: Candidate) -> float:
+            cached = cached_at(each.pod)
+            return each.wait_s + each.pod.profile.prefill_s(tokens - cached, cached) + after_s
 
-        def can_prefill(pod: PodView) -> bool:
-            most_wait_s = rule.most_wait_s + rule.patience * pod.profile.work_s(cached_at(pod), 0)
-            is_soon = pod.wait_s <= most_wait_s and takes_s(pod) <= need.budget_s
-            return (is_soon or need.urgency <= Urgency.MOVE) and self._has_room(need, pod)
+        def is_soon(each: Candidate) -> bool:
+            over_s = each.wait_s - rule.most_wait_s
+            if over_s > 0 and over_s > rule.patience * each.pod.profile.work_s(cached_at(each.pod), 0):
+                return False
+            return takes_s(each) <= need.budget_s
 
-        decode: PodView | None = None
+        def can_prefill(candidates: list[Candidate]) -> list[Candidate]:
+            return candidates if need.urgency <= Urgency.MOVE else list(filter(is_soon, candidates))
+
+        decode, prefills = None, []
         if pool is not region.decoders:
-            decoders = [pod for pod in region.decoders if self._has_room(need, pod)]
-            if not decoders:
+            if not (decoders := self._candidates(region.decoders, need, held)):
                 return None
-            decode = rule.choose_decode(self._candidates(decoders, hits), tokens).pod
-        if decode and tokens - hits.get(decode, 0) < rule.local_tokens and can_prefill(decode):
-            pod = decode
-        elif pods := [pod for pod in pool if can_prefill(pod)]:
-            pod = rule.choose(self._candidates(pods, hits), tokens).pod
-        else:
+            decode = rule.choose_decode(decoders, tokens)
+            if tokens - held.blocks.get(decode.pod, 0) * BLOCK_TOKENS < rule.local_tokens:
+                prefills = can_prefill([decode])
+        if not (prefills := prefills or can_prefill(self._candidates(pool, need, held))):
             return None
-        decode, cached, predicted_s = decode or pod, cached_at(pod), takes_s(pod)
-        route = [Leg(decode.name, False)] if decode is not pod else []
-        route.append(Leg(pod.name, True, hits.get(pod, 0) // BLOCK_TOKENS))
-        if holder and cached > hits.get(pod, 0):
+        prefill = rule.choose(prefills, tokens)
+        pod, decode_pod, cached = prefill.pod, (decode or prefill).pod, cached_at(prefill.pod)
+        own_blocks, is_split = held.blocks.get(pod, 0), decode_pod is not pod
+        route = [Leg(decode_pod.name, False)] if is_split else []
+        route.append(Leg(pod.name, True, own_blocks, is_split and bool(rule.by_layer)))
+        if holder and cached > own_blocks * BLOCK_TOKENS:
             route.append(Leg(holder.name, False, cached // BLOCK_TOKENS))
-        self._count(pod, decode, tokens, cached)
-        reason, prefill_s = f"the {type(rule).__name__} rule", pod.profile.prefill_s(tokens - cached, cached)
-        return Plan(tuple(route), 0, decode.name, predicted_s, 0.0, reason, prefill_s=prefill_s)
+        self._count(pod, decode_pod, tokens, cached)
+        keeper, reason = pod if rule.returns_reply else decode_pod, f"the {type(rule).__name__} rule"
+        prefill_s = pod.profile.prefill_s(tokens - cached, cached)
+        return Plan(tuple(route), 0, keeper.name, takes_s(prefill), 0.0, reason, prefill_s=prefill_s)
 
-    def _has_room(self, need: Need, pod: PodView) -> bool:
-        is_full = pod.decode_fill >= _MOST_FILL and need.urgency is not Urgency.RECOVERY
-        return pod.usable and not is_full and pod.name not in need.avoid and need.can_reach(pod.region, 0)
-
-    def _candidates(self, pods: list[PodView], hits: dict[PodView, int]) -> list[Candidate]:
-        """In an order that turns, so that ties are shared out."""
-        first, candidates = self._turn % len(pods), []
+    def _candidates(self, pods: list[PodView], need: Need, held: Holdings) -> list[Candidate]:
+        """Those with room, in an order that turns, so that ties are shared out."""
+        max_fill = float("inf") if need.urgency is Urgency.RECOVERY else _MAX_FILL
+        pods = [
+            pod for pod in pods if pod.decode_fill < max_fill and pod.name not in need.avoid and pod.usable
+        ]
+        first, candidates = self._turn % max(len(pods), 1), []
+        now_s, replicas, rule = self._now_s(), self._replicas, self._rule
+        new_tokens = need.context_tokens - (held.deepest_blocks(pods[0].region) if pods else 0) * BLOCK_TOKENS
+        turns = math.ceil(new_tokens / self._tokens_per_s / rule.chunk_s)
         for pod in pods[first:] + pods[:first]:
-            load, sent, replicas = pod.load, self._sent_to(pod), self._replicas
-            running_tokens = load.busy_lanes * self._mean_prefill_tokens
-            prefills = load.waiting + load.busy_lanes + sent.prefills * replicas
+            load, sent, hit_blocks = pod.load, self._sent_to(pod), 0.0
+            if blocks := held.blocks.get(pod):
+                gpu_blocks = held.gpu_blocks.get(pod, 0)
+                hit_blocks = gpu_blocks + rule.host_weight * (blocks - gpu_blocks)
+            if pod.profile.lanes == 1:
+                # A report is as old as a prefill is long, and a real router hears of each one's end at once.
+                wait_s = sent.free_at_s - now_s if sent.free_at_s > now_s else 0.0
+                prefills = load.waiting + load.busy_lanes + sent.prefills if wait_s else 0
+                prefill_tokens = wait_s * self._tokens_per_s
+                if (
+                    rule.takes_turns
+                ):  # It waits for the chunk under way, and for one of each other's in each turn.
+                    wait_s = min(wait_s, rule.chunk_s * (0.5 + turns * (load.waiting + sent.prefills)))
+            else:
+                wait_s, running_tokens = pod.wait_s, load.busy_lanes * self._mean_prefill_tokens
+                prefills = load.waiting + load.busy_lanes + sent.prefills * replicas
+                prefill_tokens = load.queued_tokens + running_tokens + sent.prefill_tokens * replicas
+            requests = prefills + pod.decode_fill * pod.profile.lanes
+            decode_tokens = load.context_tokens + sent.decode_tokens * replicas
             candidates.append(
-                Candidate(
-                    pod,
-                    hits.get(pod, 0),
-                    prefills + pod.decode_fill * pod.profile.lanes,
-                    load.queued_tokens + running_tokens + sent.prefill_tokens * replicas,
-                    load.context_tokens + sent.decode_tokens * replicas,
-                )
+                Candidate(pod, hit_blocks * BLOCK_TOKENS, requests, prefill_tokens, decode_tokens, wait_s)
             )
         return candidates
 
     def _sent_to(self, pod: PodView) -> _Sent:
         sent = self._sent.get(pod.number)
         if sent is None or sent.load is not pod.load:
-            sent = self._sent[pod.number] = _Sent(pod.load)
+            load = pod.load
+            free_at_s = pod.heard_s + load.next_lane_s + load.queued_s * load.pace
+            sent = self._sent[pod.number] = _Sent(load, free_at_s)
         return sent
 
     def _count(self, pod: PodView, decode: PodView, tokens: int, cached_tokens: int) -> None:
         new_tokens, sent = tokens - cached_tokens, self._sent_to(pod)
         sent.prefills += 1
         sent.prefill_tokens += new_tokens
+        sent.free_at_s = max(sent.free_at_s, self._now_s()) + pod.profile.prefill_s(new_tokens, cached_tokens)
         self._sent_to(decode).decode_tokens += tokens
         self._mean_prefill_tokens += 0.01 * (new_tokens - self._mean_prefill_tokens)
         pod.add_prefill(pod.profile.work_s(new_tokens, cached_tokens))

@@ -1,10 +1,12 @@
 """Pods as the published systems run them: our engine and cost model, with a stock server's policies.
 
 A stock server evicts the least recently used block, prefills in order of arrival and knows no deadlines. It
-turns work away only when memory, its decode batch or its waiting queue is full, and the router then retries.
+turns work away only when memory, its decode batch or its waiting queue is full, and the router then retries. A rule
+may also have it refuse what its queue would make late, which is Mooncake's admission with no stale estimate.
 """
 
-from functools import partial
+import math
+from functools import cache, partial
 
 from lanternfall.bench.policies.exact_index import EveryBlock
 from lanternfall.bench.policies.rules import Rule
@@ -17,15 +19,20 @@ from lanternfall.pod.admission import Admission
 from lanternfall.pod.core import Pod
 from lanternfall.pod.job import Job
 from lanternfall.pod.prefill_queue import Prefill, PrefillQueue
+from lanternfall.pod.prefill_scheduler import PrefillScheduler
 
 
 class FirstCome(PrefillQueue):
     _arrivals = 0
 
     def order_of(self, task: Prefill, lead_s: float) -> float:
-        """A prefill keeps its place from chunk to chunk. Recoveries go first here too."""
+        """A prefill keeps its place from chunk to chunk.
+
+        Recoveries go first here too. So do exports of a cached prefix, which in Mooncake never wait for a GPU.
+        """
         self._arrivals += 1
-        return task.rank_s or self._arrivals - (1e12 if task.urgent else 0.0)
+        goes_first = task.urgent or task.end_tokens - task.done_tokens == 1
+        return task.rank_s or self._arrivals - (1e12 if goes_first else 0.0)
 
 
 class TakingTurns(FirstCome):
@@ -43,17 +50,31 @@ class _RecencyRack(RackEngine):
 recency_engine = partial(simulated_engine, rack=_RecencyRack)
 
 
+@cache
 def stock_pod(rule: Rule) -> type[Pod]:
     class QueueBound(Admission):
         def can_prefill(self, job: Job) -> bool:
             assert job.task is not None
             super().can_prefill(job)  # For its quote alone.
             wait_s = job.answer.ready_in_s - self.prefills.alone_s(job.task)
+            if rule.takes_turns and self.prefills.profile.lanes == 1:
+                turns_s = math.ceil(job.task.work_s / rule.chunk_s) * rule.chunk_s
+                passed_s = sum([max(other.work_s - turns_s, 0.0) for other in self.prefills.queue.tasks])
+                job.answer.ready_in_s -= passed_s * (
+                    1 + self.prefills.profile.prefill_a_ms / 1000 / rule.chunk_s
+                )
+            if rule.refuses_late and not job.task.urgent and job.ready_s > job.task.due_s:
+                return False
             saved_s = self.prefills.profile.work_s(job.task.done_tokens, 0)
             return job.task.urgent or wait_s <= rule.refuse_wait_s + rule.patience * saved_s
 
+    class FixedChunks(PrefillScheduler):
+        def _slice_s(self, lanes: int) -> float:
+            is_prefill_server = self.profile.lanes == 1 and not self.promised_s
+            return rule.chunk_s if is_prefill_server else super()._slice_s(lanes)
+
     class StockPod(Pod):
-        admission_kind = QueueBound
+        admission_kind, prefill_scheduler_kind = QueueBound, FixedChunks
         queue_kind = TakingTurns if rule.takes_turns else FirstCome
         announcer_kind = EveryBlock if rule.every_block else Announcer
 
