@@ -1,6 +1,7 @@
 import pytest
 from msgspec.structs import replace
 
+from lanternfall.api.glance import RequestGlance
 from lanternfall.dashboard.picture import Answers, Painter
 from lanternfall.dashboard.rates import Window, figures, quantile_ms
 from lanternfall.dashboard.text import print_status
@@ -88,6 +89,15 @@ def test_a_store_that_takes_no_writes_and_a_full_disk_are_named(capsys):
     answers.glances = {name: replace(each, store_writable=False) for name, each in answers.glances.items()}
     print_status(Painter(LAPTOP).paint(answers))
     assert "The store takes no writes\n" in capsys.readouterr().out
+
+
+def test_a_request_that_completed_after_a_resume_is_not_listed_as_cancelled():
+    answers = answers_of(LAPTOP)
+    for (name, each), status in zip(
+        answers.glances.items(), ("cancelled", "completed", "unknown"), strict=False
+    ):
+        each.requests.append(RequestGlance("one", 0, name, status, 3, 0, "reuse", False))
+    assert [request.status for request in Painter(LAPTOP).paint(answers).requests] == ["completed"]
 
 
 def test_when_nothing_answers_nothing_old_is_shown(capsys):

@@ -1,6 +1,7 @@
 """What a scheduler tells an operator: totals and beliefs that it keeps anyway, read only when asked for."""
 
-from typing import TYPE_CHECKING
+import time
+from typing import TYPE_CHECKING, Literal
 
 from msgspec import Struct
 
@@ -41,7 +42,7 @@ class RequestGlance(Struct, frozen=True, gc=False):
     id: str
     at_s: float
     scheduler: str
-    status: Status
+    status: Status | Literal["unknown"]  # Of its connections to this scheduler.
     prompt_tokens: int
     cached_tokens: int | None
     transport: ReportedTransport | None
@@ -83,6 +84,7 @@ def glance(scheduler: "Scheduler", metrics: Metrics, ledger: Writer, ask: Glance
         for name, region in view.regions.items()
         if name in ask.regions
     }
+    started_ms = 1000 * (time.time() - (scheduler.port.now_s() - scheduler.started_s))
     return Glance(
         scheduler.port.me.incarnation,
         scheduler.port.now_s() - scheduler.started_s,
@@ -91,7 +93,7 @@ def glance(scheduler: "Scheduler", metrics: Metrics, ledger: Writer, ask: Glance
         {**metrics.transports},
         metrics.first_token_s.buckets(),
         regions,
-        [_request(packed) for packed in ledger.newest(_LISTED_REQUESTS)],
+        [_request(packed, started_ms) for packed in ledger.newest(_LISTED_REQUESTS)],
         metrics.store_writable(),
         metrics.unspooled_records(),
     )
@@ -105,14 +107,15 @@ def _pod(pod: PodView) -> PodGlance:
     )
 
 
-def _request(packed: bytes) -> RequestGlance:
+def _request(packed: bytes, started_ms: float) -> RequestGlance:
     records = unpack(packed)
     first, last = records[0], summarize(records) or records[0]
+    was_cut_short = last.status == "running" and last.at_ms < started_ms  # By a crash.
     return RequestGlance(
         first.id,
         first.at_ms / 1000,
         first.scheduler,
-        last.status,
+        "unknown" if was_cut_short else last.status,
         last.prompt_tokens,
         last.cached_tokens,
         next((record.placement.transport for record in records if record.placement), None),

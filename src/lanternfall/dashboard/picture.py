@@ -102,7 +102,10 @@ class Painter:
         overall = figures(self._windows[name] for name in answers.glances)
         spent_usd, usd_per_s = self._spend(answers)
         good_per_s = overall.good_per_s
-        requests = {request.id: request for glance in answers.glances.values() for request in glance.requests}
+        listed = [request for glance in answers.glances.values() for request in glance.requests]
+        # A resumed request is listed by several schedulers. The one that knows most comes last, and wins.
+        listed.sort(key=lambda request: (request.status == "completed", request.status == "running"))
+        requests = {request.id: request for request in listed}
         return Picture(
             fleet=self._fleet.name,
             at_s=answers.at_s,
