@@ -168,7 +168,8 @@ class Faults:
         with suppress(psutil.Error):
             if entry.running:
                 process = psutil.Process(entry.pid)
-                return [process, *process.children()]
+                # An apprentice is a child, and so is the watchdog, which never touches the disk.
+                return [process, *(child for child in process.children() if child.name() == "nats-server")]
         return []
 
     def _order(self, act: str, node: int, for_s: float) -> None:
