@@ -146,3 +146,21 @@ def test_once_a_flood_has_drained_a_road_is_used_at_the_pace_at_which_it_drained
     road.note_offer(20, Urgency.NEW, 0.0, 2.0, tokens=4000)
     road.note_answer(20, 2.01)
     assert road.room_tokens(Urgency.NEW, 2.04) < 4000 < road.room_tokens(Urgency.NEW, 2.06)
+
+
+def test_a_short_burst_says_nothing_of_the_pace_that_a_road_can_keep():
+    road = Road()
+    for number in range(3):
+        road.note_offer(number, Urgency.NEW, 0.0, 0.0, tokens=4000)
+    for number in range(3):
+        road.note_answer(number, 1.0 + number * 0.01)
+    road.note_offer(3, Urgency.NEW, 0.0, 2.0, tokens=4000)
+    road.note_answer(3, 2.01)
+    assert road.room_tokens(Urgency.NEW, 2.2) < 4000
+
+
+def test_the_time_allowed_for_connecting_does_not_hide_a_jam():
+    road = Road()
+    for number, answer_in_s in enumerate((1.0, 1.0, 0.04)):
+        road.note_offer(number, Urgency.NEW, answer_in_s, 0.0)
+    assert road.pause_s(0.3) > 0

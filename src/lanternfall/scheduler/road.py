@@ -9,13 +9,13 @@ in proportion to the lateness and to the prompt's size. The longer the queue, th
 settles short however many schedulers share the link. Small offers fit soonest, and those are mostly the ones
 whose prefix is cached over there. What does not fit is served elsewhere, waits, or is refused.
 
-A sudden flood makes the pause far too long. But offers that queued together are answered at the pace at which the
-link carries them, so once the queue has gone, the pause need be no longer than what keeps to that pace.
+A sudden flood makes the pause far too long. But while a scheduler's offers stand in the queue, they are answered at
+the pace of its share of the link. So once that queue has gone, the pause need be no longer than keeps to that pace.
 """
 
+from dataclasses import dataclass
 from itertools import islice
 from math import inf
-from typing import NamedTuple
 
 from lanternfall.model.messages.serving import Urgency
 
@@ -29,10 +29,11 @@ _MOST_ONCE_CLEAR_S = 0.5  # After an answer on time, or the link would stand idl
 _LEAST_PAUSE_S = 0.01
 _MOST_PAUSE_S = 4.0  # Then anything may go, since only an answer can show that the way is clear again.
 _MOST_UNANSWERED = 1000
-_PACE_SMOOTHING = 0.3
+_MIN_DRAIN_S = 0.5  # Over less, a burst of offers is answered at the pace of the whole link.
 
 
-class _Pending(NamedTuple):
+@dataclass(slots=True)
+class _Pending:
     due_s: float  # For its answer.
     tokens: int
 
@@ -43,7 +44,7 @@ class Road:
         self._last_late_s = 0.0
         self._pause_s, self._answered_s = 0.0, -inf
         self._offered_s = self._recovered_s = -inf
-        self._link_pause_s = _MOST_ONCE_CLEAR_S  # The pause that would just keep the link busy.
+        self._drain_s, self._drain_tokens = 0.0, 0  # Of the queued offers since the last answer on time.
 
     def pause_s(self, now_s: float) -> float:
         """0 unless two offers in a row were late. One alone may have lost a packet, or met a frozen pod."""
@@ -64,7 +65,13 @@ class Road:
     ) -> None:
         if len(self._pending) >= _MOST_UNANSWERED:
             del self._pending[next(iter(self._pending))]
-        self._pending[attempt] = _Pending(now_s + answer_in_s, tokens)
+        due_s = now_s + answer_in_s
+        # Earlier offers may have been given longer, to connect. That must not hide a queue that holds this one.
+        for earlier in reversed(self._pending.values()):
+            if earlier.due_s <= due_s:
+                break
+            earlier.due_s = due_s
+        self._pending[attempt] = _Pending(due_s, tokens)
         self._offered_s = now_s
         if urgency <= Urgency.MOVE:
             self._recovered_s = now_s
@@ -75,16 +82,17 @@ class Road:
             return
         while (first := next(iter(self._pending))) != attempt:
             del self._pending[first]
-        due_s, tokens = self._pending.pop(attempt)
-        late_s = now_s - due_s
-        if due_s < self._answered_s and min(late_s, self._last_late_s) > _USUAL_LATENESS_S:
-            seen_s = (now_s - self._answered_s) * _PAUSE_TOKENS / (tokens + _OVERHEAD_TOKENS)
-            self._link_pause_s += _PACE_SMOOTHING * (seen_s - self._link_pause_s)
-        elif not self._remembered_s(now_s) > _LEAST_PAUSE_S:
-            self._link_pause_s = _MOST_ONCE_CLEAR_S  # The next jam may be another.
+        offer = self._pending.pop(attempt)
+        late_s = now_s - offer.due_s
+        if offer.due_s < self._answered_s and min(late_s, self._last_late_s) > _USUAL_LATENESS_S:
+            self._drain_s += now_s - self._answered_s
+            self._drain_tokens += offer.tokens + _OVERHEAD_TOKENS
         pause_s = max(self._remembered_s(now_s), _pause_for(min(late_s, self._last_late_s)))
         if late_s < _USUAL_LATENESS_S:
-            pause_s = min(pause_s, _MOST_ONCE_CLEAR_S, self._link_pause_s)
+            pause_s = min(pause_s, _MOST_ONCE_CLEAR_S)
+            if self._drain_s > _MIN_DRAIN_S:
+                pause_s = min(pause_s, self._drain_s * _PAUSE_TOKENS / self._drain_tokens)
+            self._drain_s, self._drain_tokens = 0.0, 0
         self._pause_s = _bounded(pause_s)
         self._last_late_s, self._answered_s = late_s, now_s
 
