@@ -82,7 +82,8 @@ def test_a_sampled_reply_is_the_same_when_another_engine_prefills(engines, start
         )
     shipped = [reply for reply in replies if plan_of(cluster, reply)["transport"] == "ship"]
     assert shipped and {reply.cached_tokens for reply in shipped} == {0}
-    # The decode engine now has each prompt cached, so it is safe to send it a seed.
+    for prompt in prompts:  # Only a prompt that it has cached can safely be sent straight to it with a seed.
+        ask(list(engines)[1], "", prompt, 1)
     assert [reply.tokens for reply in replies] == [
         ask(list(engines)[1], "", p, 30, **sampled).tokens for p in prompts
     ]
