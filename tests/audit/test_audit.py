@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from tools.audit import client, judge, outcomes, streams
+from tools.audit import client, judge, outcomes, streams, tenants
 from tools.audit.faults import BLACKOUT
 from tools.audit.oracle import Oracle, state_of
 from tools.audit.record import Attempt, Bookmark, Chunk, Exchange, Fault, Lookup, Reading, Record
@@ -50,7 +50,9 @@ def test_the_oracle_gives_the_published_examples():
 
 
 def test_the_audit_imports_nothing_of_the_system():
-    script = "import sys, tools.audit.judge, tools.audit.probes; sys.exit('lanternfall' in sys.modules)"
+    script = (
+        "import sys; from tools.audit import judge, probes, tenants; sys.exit('lanternfall' in sys.modules)"
+    )
     subprocess.run([sys.executable, "-c", script], cwd=ROOT, check=True)
 
 
@@ -186,3 +188,21 @@ def test_a_real_cluster_keeps_its_promises_under_a_fault_every_three_seconds(tmp
     command = [sys.executable, "-m", "tools.audit", *options, "--out", tmp_path]
     audit = subprocess.run(command, cwd=ROOT, capture_output=True, text=True)
     assert audit.returncode == 0, audit.stdout + audit.stderr
+
+
+@pytest.mark.parametrize(
+    ("spoil", "fault"),
+    [
+        (lambda first, second: None, None),
+        (lambda first, second: setattr(first, "sent_s", -0.5), "late"),
+        (lambda first, second: second.chunks[0].tokens.reverse(), "wrong"),
+        (lambda first, second: second.chunks[0].tokens.pop(), "wrong"),
+        (lambda first, second: setattr(second, "done", False), "cleanly"),
+    ],
+)
+def test_the_honest_tenants_request_is_good_only_if_exact_whole_and_on_time(spoil, fault):
+    (exchange,) = honest().exchanges
+    for made in exchange.attempts:
+        made.chunks = [replace(chunk, at_s=chunk.at_s / 10) for chunk in made.chunks]
+    spoil(*exchange.attempts)
+    assert tenants.fault_of(exchange) == fault

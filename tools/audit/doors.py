@@ -189,13 +189,17 @@ async def audit(file: Path, collector_port: int) -> bool:
     return passed
 
 
+def laptop_with(tenants: dict[str, str], keys: dict[str, str]) -> str:
+    """A fleet file. Each tenant is given with its settings."""
+    return LAPTOP.read_text() + "".join(
+        f'\n[[tenants]]\nname = "{name}"\nkey_sha256 = ["{sha256(keys[name].encode()).hexdigest()}"]\n{more}\n'
+        for name, more in tenants.items()
+    )
+
+
 def main() -> int:
     out = Path(tempfile.mkdtemp(prefix="doors-"))
-    tenants = "".join(
-        f'\n[[tenants]]\nname = "{name}"\nkey_sha256 = ["{sha256(KEYS[name].encode()).hexdigest()}"]\n{more}\n'
-        for name, more in TENANTS.items()
-    )
-    (out / "fleet.toml").write_text(LAPTOP.read_text() + tenants)
+    (out / "fleet.toml").write_text(laptop_with(TENANTS, KEYS))
     with socket.create_server(("127.0.0.1", 0)) as probe:
         port = probe.getsockname()[1]
     os.environ.update(OTEL_EXPORTER_OTLP_ENDPOINT=f"http://127.0.0.1:{port}", OTEL_TRACES_SAMPLER_ARG="1")

@@ -61,10 +61,12 @@ class Site:
 
 
 @contextmanager
-def running(state: Path, options: list[str]) -> Iterator[Path]:
+def running(state: Path, options: list[str], max_files: int | None = None) -> Iterator[Path]:
     """Runs `lanternfall up`, and gives its cluster.json."""
     file = state / "cluster.json"
-    up = subprocess.Popen([COMMAND, "up", "--state", str(state), *options], stdout=subprocess.DEVNULL)
+    limited = ["sh", "-c", f'ulimit -n {max_files} && exec "$@"', "sh"] if max_files else []
+    command = [*limited, COMMAND, "up", "--state", str(state), *options]
+    up = subprocess.Popen(command, stdout=subprocess.DEVNULL)
     try:
         give_up_s = time.monotonic() + 180
         while not file.exists():

@@ -10,6 +10,7 @@ import hmac
 import inspect
 import resource
 import socket
+import time
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, closing
 from functools import partial
@@ -22,6 +23,7 @@ from aiohttp.abc import AbstractResolver, ResolveResult
 from aiohttp.typedefs import Handler
 from prometheus_client import CONTENT_TYPE_LATEST, REGISTRY, CollectorRegistry, generate_latest
 
+from lanternfall.api.quotas import PROBES_CPU_SHARE, CpuBudget
 from lanternfall.cluster.roster import Roster
 from lanternfall.cluster.setup import Setup
 from lanternfall.model.errors import InputError
@@ -37,6 +39,7 @@ class AdminDoor:
         self, setup: Setup, health: Callable[[], Any] = dict, registry: CollectorRegistry = REGISTRY
     ) -> None:
         self._setup, self._health, self._registry = setup, health, registry
+        self._scrapes, self._rendered_metrics = CpuBudget(PROBES_CPU_SHARE), b""
         self._keyed: set[web.RequestHandler] = set()
         self.app = web.Application(middlewares=[self._note_keyed])
         self.app.add_routes([web.get("/health", self._get_health), web.get("/metrics", self._get_metrics)])
@@ -98,9 +101,12 @@ class AdminDoor:
         return json_response(facts, 200 if facts["status"] == "ok" else 503)
 
     async def _get_metrics(self, request: web.Request) -> web.Response:
-        return web.Response(
-            body=generate_latest(self._registry), headers={"Content-Type": CONTENT_TYPE_LATEST}
-        )
+        """A pod's lanes run on this loop too, so a flood of scrapes gets the last rendering again."""
+        started_s = time.monotonic()
+        if self._scrapes.is_free(started_s):
+            self._rendered_metrics = generate_latest(self._registry)
+            self._scrapes.charge(started_s)
+        return web.Response(body=self._rendered_metrics, headers={"Content-Type": CONTENT_TYPE_LATEST})
 
 
 class Unreachable(Exception):
