@@ -33,3 +33,8 @@ streams had got, so their usage is unknown anyway. A witness outside the disk wo
 A failure used to be final at once if every scheduler answered. That raced with a resume that arrived between two of the answers, so it now waits for the deadline.
 
 A final answer's `plan` and `timeline` used to grow as late records came. It is now made from a fixed beginning of the page, so a plan that was cut off at that moment stays `null`.
+
+## Measured (live)
+
+In one audit of 300 s on `laptop`, with 31 faults, four of which restarted schedulers, all 3,125 replies that clients saw complete were `completed` and final. Of the 391 that did not
+complete, 251 became final and 140 stayed `unknown`. Most deadlines there are 40 s. The default of 600 s would leave more.
