@@ -10,7 +10,7 @@ import logging
 import time
 import zlib
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from datetime import datetime
 from typing import Any, NamedTuple
@@ -31,7 +31,7 @@ MIN_RETAINED_BYTES = RETAINED_BYTES_PER_POD * _MIN_PODS
 _CACHED_PAGES, _CACHED_BYTES = 1024, 32 * 1024 * 1024
 CACHED_S = 60.0  # Since a page was last read. By size alone, a quiet fleet's memory would grow for hours.
 _READ_MESSAGES = 256
-_NO_MESSAGE, _NO_STREAM = 10037, 10059
+_NO_MESSAGE, _STREAM_EXISTS, _NO_STREAM = 10037, 10058, 10059
 _CLOCK_SLACK_S = 60
 
 
@@ -159,8 +159,7 @@ class Archive:
         if reply["error"].get("err_code") == _NO_MESSAGE:
             return 0
         if reply["error"].get("err_code") == _NO_STREAM and may_create:
-            with suppress(StoreAway):  # Another may have been quicker.
-                await self._create(page)
+            await self._create(page)
             return await self._last_sequence(page, may_create=False)
         raise StoreAway
 
@@ -191,7 +190,8 @@ class Archive:
         reply = await self._api("INFO", page, {})
         if reply.get("error", {}).get("err_code") == _NO_STREAM:
             reply = await self._api("CREATE", page, config | {"first_seq": time.time_ns() // 1000})
-        if error := reply.get("error"):
+        # Another scheduler may have been quicker, with a first sequence number of its own.
+        if (error := reply.get("error")) and error.get("err_code") != _STREAM_EXISTS:
             self._explain(error.get("description", "no answer"))
             raise StoreAway
 
