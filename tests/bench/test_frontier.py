@@ -70,11 +70,20 @@ def test_dpp_shrinks_a_simulated_fleet_of_real_pods_and_every_request_stays_good
 
 
 def test_the_chart_is_drawn_and_runs_are_not_repeated(tmp_path):
-    command = ["frontier", "fixed", "dpp,v=2", "--fluid", "--seconds=300", "--warmup=30", f"--out={tmp_path}"]
+    command = [
+        "frontier",
+        "fixed",
+        "dpp,v=2",
+        "--fluid",
+        "--seconds=300",
+        "--warmup=30",
+        "--seeds=2",
+        f"--out={tmp_path}",
+    ]
     first = CliRunner().invoke(app, command, catch_exceptions=False)
-    written_ns = (tmp_path / "fixed.json").stat().st_mtime_ns
+    written_ns = (tmp_path / "fixed.1.json").stat().st_mtime_ns
     assert CliRunner().invoke(app, command).output == first.output
-    assert (tmp_path / "fixed.json").stat().st_mtime_ns == written_ns
+    assert (tmp_path / "fixed.1.json").stat().st_mtime_ns == written_ns
     assert "hindsight" in first.output and (tmp_path / "frontier.png").stat().st_size
 
 

@@ -20,7 +20,7 @@ class Rig(FluidFleet):
         regions = tuple(replace(region, prefill_pods=2, decode_pods=6) for region in fleet.regions)
         fleet = replace(fleet, **{"regions": regions} | fleet_changes)
         self.demand_pods = dict.fromkeys(fleet.region_named, demand_pods)
-        serving = serving or Serving(pod_s_per_request=POD_S, cache_elasticity=0)
+        serving = serving or Serving(pod_s_per_request=POD_S, cache_elasticity=0, cold_work=0)
         super().__init__(
             fleet, lambda region, _: self.demand_pods[region] / POD_S, controller_for(sizer), seed, serving
         )

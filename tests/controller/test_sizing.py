@@ -1,4 +1,5 @@
 import pytest
+from msgspec.structs import replace
 
 from lanternfall.bench.sizers.fluid import Serving
 from lanternfall.world.events import Reclaim, SetBootFailures, SetPrice
@@ -77,11 +78,86 @@ def test_with_spot_sold_out_it_rents_on_demand_and_later_goes_back(sizer):
     assert all(instance.order.spot for instance in rig.cloud.listing().instances)
 
 
-def test_misses_that_the_model_did_not_expect_become_debt_and_buy_pods():
-    rig = Rig(serving=Serving(pod_s_per_request=POD_S, cache_elasticity=0, usable=0.7))
+def test_a_fleet_that_saturates_early_is_learned_and_still_gets_its_reserve():
+    rig = Rig(serving=Serving(pod_s_per_request=POD_S, cache_elasticity=0, cold_work=0, usable=0.7))
     rig.run(1200)
-    assert rig.snapshot().gauges["debt"] > 0
+    assert rig.snapshot().gauges["usable"] == pytest.approx(0.75, abs=0.06)
+    assert rig.worst_good_share(200) > 0.995
+    rig.cloud.preempt([name for name in rig.pods if name.startswith("us-west")][::2], notice_s=0)
+    rig.run(200)
     assert rig.worst_good_share(200) > 0.98
+
+
+def test_misses_too_few_to_look_like_saturation_become_debt_and_buy_pods():
+    calm, missing = Rig(), Rig()
+    for host in missing.cluster.hosts.values():
+        if host.me.role == "scheduler":
+            report = host.node.report
+            host.node.report = lambda d, report=report: report(replace(d, late=int(0.009 * d.offered)))
+    calm.run(600)
+    missing.run(600)
+    assert missing.snapshot().gauges["debt"] > 1
+    assert missing.total() > calm.total()
+
+
+@pytest.mark.parametrize(("forwarding_cost", "dear_pods"), [(0.0, [1]), (3.0, range(2, 9))])
+def test_what_forwarding_costs_is_learned_and_keeps_pods_in_a_dear_region(forwarding_cost, dear_pods):
+    rig = Rig(serving=Serving(POD_S, cache_elasticity=0, cold_work=0, forwarding_cost=forwarding_cost))
+    rig.cloud.apply(SetPrice(region="us-west", factor=1.6))
+    rig.run(1500)
+    assert rig.snapshot().gauges["forwarding_cost"] == pytest.approx(forwarding_cost, abs=0.1, rel=0.3)
+    assert rig.rented()["us-west"] in dear_pods
+
+
+def test_pods_gather_where_the_notice_covers_a_boot_and_need_less_reserve_there():
+    warned = Rig()
+    regions = tuple(replace(region, preemption_notice_s=30) for region in warned.fleet.regions)
+    unwarned = Rig(regions=regions)
+    for rig in (warned, unwarned):
+        rig.demand_pods = dict.fromkeys(rig.demand_pods, 2.0)
+        rig.run(300)
+        rig.demand_pods = dict.fromkeys(rig.demand_pods, 5.0)
+        rig.run(900)
+    assert warned.rented()["us-east"] > warned.rented()["us-west"]
+    assert warned.total() < unwarned.total()
+
+
+def test_replacements_are_ordered_elsewhere_while_noticed_pods_fill_their_regions_quota():
+    rig = Rig(demand_pods=5)
+    rig.cloud.apply(SetPrice(region="us-east", factor=0.5))
+    rig.run(600)
+    assert rig.rented()["us-east"] == 16
+    rig.cloud.apply(Reclaim(region="us-east", fraction=0.75, notice_s=120))
+    rig.run(300)
+    assert sum(second.offered - second.good for second in rig.seconds[-300:]) < 2 * rig.seconds[-1].offered
+
+
+@pytest.mark.parametrize(("lanes", "usd_per_hour", "is_bought"), [(36, 400, True), (6, 250, False)])
+def test_hardware_is_bought_by_the_price_of_its_work_and_not_of_a_pod(lanes, usd_per_hour, is_bought):
+    fleet = Rig().fleet
+    other = replace(fleet.default_profile, lanes=lanes, spot_usd_per_hour=usd_per_hour)
+    east = replace(fleet.regions[0], prefill_profile="other", decode_profile="other")
+    rig = Rig(regions=(east, *fleet.regions[1:]), profiles=fleet.profiles | {"other": other})
+    rig.run(900)
+    assert (rig.rented()["us-east"] > 4) == is_bought
+    assert rig.worst_good_share(600) > 0.995
+
+
+def test_a_region_that_keeps_losing_pods_is_left_for_safer_ones():
+    rig = Rig(boot_s=60)
+    for _ in range(12):
+        rig.run(150)
+        rig.cloud.apply(Reclaim(region="us-west", fraction=0.6, notice_s=30))
+    rig.run(150)
+    assert rig.rented()["us-west"] < min(rig.rented()[name] for name in ("us-central", "eu-north"))
+
+
+def test_rent_that_is_already_committed_does_not_steer_requests():
+    rig = Rig()
+    rig.cloud.apply(SetPrice(region="us-west", factor=1.2))
+    rig.run(60)
+    prices = rig.cluster.hosts["us-west-scheduler-0"].node.prices
+    assert prices.factors["us-west"] == pytest.approx(prices.factors["us-east"])
 
 
 def test_fixed_orders_a_replacement_at_the_notice_and_again_when_a_boot_fails():
@@ -100,7 +176,7 @@ def test_fixed_orders_a_replacement_at_the_notice_and_again_when_a_boot_fails():
 
 @pytest.mark.parametrize(("decode_share", "decode_pods"), [(0.9, 8), (0.6, 7), (0.5, 6), (0.03, 6)])
 def test_roles_change_one_at_a_time_and_only_when_decode_is_short(decode_share, decode_pods):
-    rig = Rig("fixed", 6, serving=Serving(POD_S, decode_share, cache_elasticity=0))
+    rig = Rig("fixed", 6, serving=Serving(POD_S, decode_share, cache_elasticity=0, cold_work=0))
     for _ in range(40):
         rig.run(5)
         pods = [pod for name, pod in rig.pods.items() if name.startswith("us-east")]

@@ -101,6 +101,18 @@ def test_with_notice_streams_move_with_their_cache_before_the_pod_goes():
     assert max(stall_s(client) for client in clients) <= 0.25
 
 
+def test_a_pod_with_a_long_notice_prefills_for_its_neighbour_but_takes_no_streams_near_its_end():
+    rig = Rig(lanes=2)
+    (doomed,) = rig.faults.apply(Preempt(role="decode", notice_s=31))
+    rig.run_for(3)
+    clients = [rig.ask(8000, 20) for _ in range(4)]
+    rig.finish()
+    assert doomed in {client.placements[-1].prefill_pod for client in clients}
+    assert doomed not in {pod_of(client) for client in clients}
+    rig.run_for(22)
+    assert not rig.pod(doomed).open
+
+
 def test_a_stream_that_is_out_of_memory_moves_though_its_scheduler_is_far():
     rig = Rig(regions=2, rtt_ms=150, memory_bytes=memory_of(16))
     rig.faults.apply(Preempt(region="r0", fraction=1.0))

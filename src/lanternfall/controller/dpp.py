@@ -13,42 +13,47 @@ import msgspec
 import numpy as np
 from msgspec import Struct, field
 
-from lanternfall.controller.objective import LOSS_FRACTIONS, LOSS_ODDS, Objective, Vector, minimise
+from lanternfall.controller.capacity import Capacity, pod_speed
+from lanternfall.controller.objective import Objective, minimise
 from lanternfall.controller.outlook import Outlook
+from lanternfall.controller.risk import REACTION_S, RiskHistory, Shortfall, Vector
 from lanternfall.controller.sizer import Plan, Size, View, lane_factor, recall
 from lanternfall.model.fleet import Fleet
-from lanternfall.model.messages.control import NOTICE_DRAIN_S
 
 _ALLOWED_MISSES = 0.005  # Half of what a held load may miss.
-_MOST_MISSES = 0.03  # One slot's charge is capped, so that one outage is not paid for all day.
-_MOST_DEBT = 10.0
-_MOST_QUEUE_SLOTS = 0.5
-_REACTION_S = 5.0  # From a notice to its replacement's order, and from a boot to the first request.
-_PRIOR_S = 7200.0  # The stated preemption rate counts as much as this long of watching.
+_MAX_MISSES = 0.03  # One slot's charge is capped, so that one outage is not paid for all day.
+_MAX_DEBT = 10.0
+_MAX_QUEUE_SLOTS = 0.5
+_DRAIN_BOOTS = 0.25  # A retired pod is billed while it drains, for about this share of a boot.
+_MIN_CROWDING = 0.6  # Of the usable share. Below it, work per request falls no further.
 
 
 @dataclass(frozen=True)
 class Tuning:
     """Times are in horizons: a boot and a slot, the time that an order takes to have effect."""
 
-    usable: float = 0.96  # The share of lanes that the planner can fill before requests miss.
-    noise: float = 0.02  # Of demand about its forecast.
     miss_weight: float = 30.0  # At V = 1 and with no debt, a missed request costs this many served ones.
-    local_weight: float = 2.0  # At V = 1, forwarding a share s of local work must save 2s of its rent.
-    smoothing: float = 0.5
-    patience: float = 1.0  # Demand must have stayed low this long before pods go.
+    # A fuller fleet keeps cache less long and decodes more slowly, so work goes as this power of utilisation.
+    crowding: float = 0.25
+    surge_odds: float = 0.01  # The share of time for which demand leaps in a way that nothing foretold.
+    smoothing: float = 0.35
+    patience: float = 0.5  # Demand must have stayed low this long before pods go.
     tenure: float = 3.0  # How long a pod is expected to stay.
-    steering: float = 0.25  # Rent is already committed, so the planner sees only this power of a price.
+
+
+class _Forecast(Struct, array_like=True):
+    age_s: float
+    later_pods: float  # For one horizon after it was made.
 
 
 class _Memory(Struct):
     outlook: Outlook = field(default_factory=Outlook)
+    capacity: Capacity = field(default_factory=Capacity)
+    risks: RiskHistory = field(default_factory=RiskHistory)
     queue_pod_s: dict[str, float] = field(default_factory=dict)
     debt: float = 0.0  # In seconds of all traffic, missed beyond the allowance.
-    # Each forecast's age, and its total.
-    recent_pods: list[tuple[float, float]] = field(default_factory=list)
-    preempted_pods: float = 0.0
-    spot_pod_hours: float = 0.0
+    forecasts: list[_Forecast] = field(default_factory=list)  # Oldest first.
+    serving_pods: float = 0.0
     watched_s: float = 0.0
 
 
@@ -56,100 +61,134 @@ class DriftPlusPenalty:
     def __init__(self, fleet: Fleet, tuning: Tuning | None = None) -> None:
         self._fleet, self._tuning = fleet, tuning or Tuning()
         self._slot_s = fleet.sizing.slot_s
-        self._horizon_s = fleet.boot_s + self._slot_s + _REACTION_S
+        self._horizon_s = fleet.boot_s + self._slot_s + REACTION_S
         self._fewest = np.array([region.min_pods for region in fleet.regions], float)
-        self._most = np.array([region.quota_pods for region in fleet.regions], float)
 
     def decide(self, view: View, memory: bytes) -> tuple[Plan, bytes]:
-        kept = recall(memory, _Memory)
-        kept.outlook.observe(view, self._tuning.smoothing * self._horizon_s, self._slot_s)
-        self._update_queues(view, kept)
-        regions = list(view.regions.values())
+        kept, regions = recall(memory, _Memory), list(view.regions.values())
+        speeds = self._learn(view, kept)
+        self._update_queues(view, kept, speeds)
         rented = _pools([region.rented for region in regions])
         serving = rented - _pools([region.booting for region in regions])
-        later = self._objective(view, kept, rented)
+        later_pods, present_pods = self._forecast(view, kept)
+        later = self._objective(view, kept, speeds, later_pods, rented)
 
         in_stock = np.array([region.spot_in_stock for region in regions])
-        high = np.concatenate([np.where(in_stock, self._most, rented[: len(regions)]), self._most])
+        room = np.array([region.room_pods for region in regions])
+        high = rented + np.concatenate([room * in_stock, room])
+        most = np.array([region.rented.pods for region in regions]) + room
+        fewest = np.minimum(self._fewest, most)
         # Until demand has been watched for a horizon, its absence proves nothing.
         # And a boot that is half paid for is seen through, so that a passing signal cannot undo an order.
         low = rented * ((kept.watched_s < self._horizon_s) | (serving < rented))
         kept.watched_s += view.elapsed_s
-        wanted = minimise(later, low, high, self._fewest, self._most)
-        now = replace(later, start=serving, retire_cost=np.zeros_like(rented))
-        needed = minimise(now, np.minimum(wanted, serving), serving, self._fewest, self._most)
-        spot, on_demand = np.hsplit(np.where(wanted < serving, needed, wanted).astype(int), 2)
+        wanted = minimise(later, low, high, fewest, most)
+        if (wanted < serving).any():
+            now = replace(
+                self._objective(view, kept, speeds, present_pods, serving), retire_cost=np.zeros_like(rented)
+            )
+            needed = minimise(now, np.minimum(wanted, serving), serving, fewest, most)
+            wanted = np.where(wanted < serving, needed, wanted)
+        spot, on_demand = np.hsplit(wanted.astype(int), 2)
         sizes = {name: Size(int(spot[n]), int(on_demand[n])) for n, name in enumerate(view.regions)}
 
-        gauges = {"debt": kept.debt, "demand_pods": later.demand_pods}
+        gauges = {
+            "debt": kept.debt,
+            "demand_pods": later_pods,
+            "usable": kept.capacity.usable(self._fleet),
+            "forwarding_cost": kept.capacity.forwarding_cost,
+            "forecast_error": kept.risks.forecast_error,
+        }
         gauges |= {f"queue_pod_s/{name}": queue for name, queue in kept.queue_pod_s.items()}
-        plan = Plan(sizes, self._factors(view, kept), 1 + kept.debt / _MOST_DEBT, gauges)
+        plan = Plan(sizes, self._factors(view, kept, speeds), 1 + kept.debt / _MAX_DEBT, gauges)
         return plan, msgspec.json.encode(kept)
 
-    def _update_queues(self, view: View, kept: _Memory) -> None:
+    def _learn(self, view: View, kept: _Memory) -> Vector:
+        """Updates every estimate, and answers the speed of each region's pods."""
+        fleet, tuning, regions = self._fleet, self._tuning, view.regions.values()
+        loads = np.array([region.traffic.load_pods for region in regions])
+        speeds = np.array([pod_speed(fleet, name, view.decode_share) for name in view.regions])
+        serving_pods = float(speeds @ [region.serving_pods for region in regions])
+        # Load is a mean over the slot, so it is set against the larger of the fleets at the slot's two ends.
+        utilisation = float(speeds @ loads) / max(serving_pods, kept.serving_pods, 1e-9)
+        crowding = min(max(utilisation / kept.capacity.usable(fleet), _MIN_CROWDING), 1.0)
+        full_load_pods = float(speeds @ loads) / crowding**tuning.crowding
+        kept.outlook.observe(view, full_load_pods, tuning.smoothing * self._horizon_s, self._slot_s)
+        kept.risks.observe_losses(view)
+        kept.capacity.observe_hits(view)
+        # A slot in which pods came or went mixes two fleets, and recoveries miss whatever the utilisation.
+        if abs(serving_pods - kept.serving_pods) <= 0.02 * serving_pods and not kept.outlook.unsettled_s:
+            kept.capacity.observe_utilisation(fleet, view, utilisation)
+        if utilisation < 0.95 * kept.capacity.usable(fleet) and not kept.outlook.unsettled_s:
+            kept.capacity.observe_forwarding(view, tuning.miss_weight / fleet.sizing.v)
+        kept.serving_pods = serving_pods
+        return speeds
+
+    def _update_queues(self, view: View, kept: _Memory, speeds: Vector) -> None:
         """Booting pods count as service, or a queue would go on ordering what is already on its way."""
-        elapsed_s, regions = view.elapsed_s, view.regions.values()
-        for name, region in view.regions.items():
+        elapsed_s, regions, usable = view.elapsed_s, view.regions.values(), kept.capacity.usable(self._fleet)
+        for speed, (name, region) in zip(speeds.tolist(), view.regions.items(), strict=True):
             traffic = region.traffic
-            missed_pods = (traffic.refused_per_s + traffic.late_per_s) * kept.outlook.pod_s_per_request
-            work_pods = traffic.load_pods + missed_pods + traffic.waiting_pod_s / self._slot_s
+            work_pods = speed * (traffic.load_pods + traffic.waiting_pod_s / self._slot_s)
+            work_pods += traffic.missed_per_s * kept.outlook.pod_s_per_request
             queue = kept.queue_pod_s.get(name, 0.0)
-            queue += elapsed_s * (work_pods - self._tuning.usable * region.rented.pods)
-            most = _MOST_QUEUE_SLOTS * self._slot_s * kept.outlook.demand_pods(name)
+            queue += elapsed_s * (work_pods - usable * speed * (region.rented.pods + region.noticed_pods))
+            most = _MAX_QUEUE_SLOTS * self._slot_s * kept.outlook.demand_pods(name)
             kept.queue_pod_s[name] = min(max(queue, 0.0), most)
-            kept.preempted_pods += region.preempted_pods
-            kept.spot_pod_hours += region.rented.spot * elapsed_s / 3600
-        offered = sum(region.traffic.offered_per_s for region in regions)
-        missed = sum(region.traffic.refused_per_s + region.traffic.late_per_s for region in regions)
         coming = sum(r.booting.pods for r in regions) / max(sum(r.rented.pods for r in regions), 1)
-        share = min(max(missed / offered - coming, 0.0), _MOST_MISSES) if offered else 0.0
-        kept.debt = min(max(kept.debt + elapsed_s * (share - _ALLOWED_MISSES), 0.0), _MOST_DEBT)
+        share = min(max(view.miss_share - coming, 0.0), _MAX_MISSES)
+        kept.debt = min(max(kept.debt + elapsed_s * (share - _ALLOWED_MISSES), 0.0), _MAX_DEBT)
 
-    def _objective(self, view: View, kept: _Memory, rented: Vector) -> Objective:
-        tuning, fleet, outlook = self._tuning, self._fleet, kept.outlook
-        demand = np.array([outlook.demand_pods(name, self._horizon_s) for name in view.regions])
-        total = max(float(demand.sum()), sum(outlook.demand_pods(name) for name in view.regions))
-        aged = [(age_s + view.elapsed_s, pods) for age_s, pods in kept.recent_pods]
-        kept.recent_pods = [old for old in aged if old[0] < tuning.patience * self._horizon_s]
-        kept.recent_pods.append((0.0, total))
-        total = max(pods for _, pods in kept.recent_pods)
+    def _forecast(self, view: View, kept: _Memory) -> tuple[float, float]:
+        """The demand to order pods for, and the demand that serving pods must be kept for."""
+        outlook = kept.outlook
+        now_pods = sum(outlook.demand_pods(name) for name in view.regions)
+        # A fall is not forecast: a pod can be retired at once, so there is nothing to gain by foreseeing it.
+        later_pods = max(sum(outlook.demand_pods(name, self._horizon_s) for name in view.regions), now_pods)
+        for forecast in kept.forecasts:
+            forecast.age_s += view.elapsed_s
+        due = [forecast for forecast in kept.forecasts if forecast.age_s >= self._horizon_s]
+        if due and due[-1].later_pods and kept.watched_s > 2 * self._horizon_s:  # The first ones are guesses.
+            actual_pods = view.offered_per_s * outlook.pod_s_per_request
+            kept.risks.observe_forecast(due[-1].later_pods, actual_pods, view.elapsed_s / self._horizon_s)
+        kept.forecasts = [*kept.forecasts[len(due) :], _Forecast(0.0, later_pods)]
+        patience_s = self._tuning.patience * self._horizon_s
+        return later_pods, max(f.later_pods for f in kept.forecasts if f.age_s < patience_s)
 
-        regions = view.regions.values()
+    def _objective(
+        self, view: View, kept: _Memory, speeds: Vector, demand_pods: float, start: Vector
+    ) -> Objective:
+        tuning, fleet, regions = self._tuning, self._fleet, view.regions.values()
+        local = np.array([kept.outlook.demand_pods(name, self._horizon_s) for name in view.regions])
+        queues = np.array([kept.queue_pod_s[name] for name in view.regions])
         prices = np.array(
             [r.spot_usd_per_hour for r in regions] + [r.on_demand_usd_per_hour for r in regions]
         )
         rent = fleet.sizing.v * prices / fleet.default_profile.spot_usd_per_hour
-        queues = np.array([kept.queue_pod_s[name] for name in view.regions])
+        usable_pods = kept.capacity.usable(fleet) * speeds
+        spot_pods = start[: len(speeds)] * usable_pods
+        cache_worth = kept.capacity.cache_worth(view.decode_share)
         return Objective(
             rent=rent,
-            # A new pod is paid for while it boots; one that leaves takes its cache, and drains at our cost.
-            launch_cost=rent / tuning.tenure,
-            retire_cost=rent / tuning.tenure / 2,
-            start=rented,
-            local_pods=demand + queues / self._slot_s,
-            local_weight=tuning.local_weight / demand.clip(min=1),
-            demand_pods=total,
-            noise_pods=max(tuning.noise * total, 0.05),
+            launch_cost=rent / tuning.tenure,  # A new pod is billed while it boots.
+            retire_cost=rent / tuning.tenure * (_DRAIN_BOOTS + cache_worth),
+            start=start,
+            usable_pods=usable_pods,
+            local_pods=local + queues / self._slot_s,
+            forwarding_weight=fleet.sizing.v * kept.capacity.forwarding_cost / local.clip(min=1),
+            shortfall=Shortfall.expected(
+                fleet, kept.risks, demand_pods, spot_pods, cache_worth, tuning.surge_odds
+            ),
             debt_weight=tuning.miss_weight * math.exp(kept.debt),
-            exposure=self._exposure(kept),
-            usable=tuning.usable,
         )
 
-    def _exposure(self, kept: _Memory) -> Vector:
-        fleet = self._fleet
-        prior_pod_hours = sum(region.pods for region in fleet.regions) * _PRIOR_S / 3600
-        losses = kept.preempted_pods + fleet.sizing.preemptions_per_pod_hour * prior_pod_hours
-        per_pod_s = losses / max(kept.spot_pod_hours + prior_pod_hours, 1.0) / 3600
-        reclaims_per_s = per_pod_s / float(LOSS_FRACTIONS @ LOSS_ODDS)
-        warned_s = np.array([region.preemption_notice_s - NOTICE_DRAIN_S for region in fleet.regions])
-        exposure: Vector = reclaims_per_s * (fleet.boot_s + _REACTION_S - warned_s.clip(0, fleet.boot_s))
-        return exposure
-
-    def _factors(self, view: View, kept: _Memory) -> dict[str, float]:
-        factors = {}
-        for name, region in view.regions.items():
-            queue_slots = kept.queue_pod_s[name] / self._slot_s / max(region.rented.pods, 1)
-            factors[name] = lane_factor(self._fleet, name, region, self._tuning.steering) * (1 + queue_slots)
+    def _factors(self, view: View, kept: _Memory, speeds: Vector) -> dict[str, float]:
+        """Rent is already committed, so a lane is worth what one more would cost, and more where work queues."""
+        regions, factors = list(zip(speeds.tolist(), view.regions.items(), strict=True)), {}
+        marginal_usd_per_hour = min(region.lowest_usd_per_hour / speed for speed, (_, region) in regions)
+        for speed, (name, region) in regions:
+            queue_slots = kept.queue_pod_s[name] / self._slot_s / speed / max(region.rented.pods, 1)
+            factors[name] = lane_factor(self._fleet, name, marginal_usd_per_hour * speed) * (1 + queue_slots)
         return factors
 
 

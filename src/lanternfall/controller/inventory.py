@@ -56,6 +56,10 @@ class Inventory:
     def staying(self, region: str) -> list[Rented]:
         return [pod for pod in self.pods.values() if pod.order.region == region and pod.phase != "leaving"]
 
+    def open_but_leaving(self, region: str) -> int:
+        leaving = [p for p in self.pods.values() if p.order.region == region and p.phase == "leaving"]
+        return sum(pod.usage is not None and not pod.usage.draining for pod in leaving)
+
     def update(self, now_s: float, listing: Listing, intents: Intents) -> tuple[Intents, bool]:
         """Answers the intents still to be carried out, and whether a pod that we counted on was lost."""
         listed = {instance.order.name: instance for instance in listing.instances}

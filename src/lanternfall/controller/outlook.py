@@ -23,8 +23,8 @@ class Outlook(Struct):
     pod_s_per_request: float = 0.0
     unsettled_s: float = 0.0
 
-    def observe(self, view: View, smoothing_s: float, slot_s: float) -> None:
-        """Holt's linear method, for uneven steps."""
+    def observe(self, view: View, load_pods: float, smoothing_s: float, slot_s: float) -> None:
+        """Holt's linear method, for uneven steps. `load_pods` is the whole fleet's."""
         elapsed_s = view.elapsed_s
         gain = 1 - math.exp(-elapsed_s / smoothing_s)
         for name, region in view.regions.items():
@@ -42,7 +42,7 @@ class Outlook(Struct):
             return  # Recovering the lost pods' streams is work, but will be over before a new pod could help.
         traffic = [region.traffic for region in view.regions.values()]
         accepted = sum(max(t.offered_per_s - t.refused_per_s, 0.0) for t in traffic)
-        self.load_pods += gain * (sum(t.load_pods for t in traffic) - self.load_pods)
+        self.load_pods += gain * (load_pods - self.load_pods)
         self.accepted_per_s += gain * (accepted - self.accepted_per_s)
         # A pod that finishes old streams says nothing about new requests.
         if accepted * slot_s >= 1 and self.accepted_per_s:

@@ -6,7 +6,6 @@ out safely are the controller's work, and the same for every sizer.
 Load is counted in *pods*: 1.0 keeps every lane of one pod busy.
 """
 
-import math
 from typing import Protocol, TypeVar
 
 import msgspec
@@ -26,6 +25,13 @@ class Traffic(Struct, frozen=True):
     load_pods: float = 0.0
     decode_load_pods: float = 0.0  # The part that only decode pods can carry.
     waiting_pod_s: float = 0.0  # Prefill work in queues now.
+    forwarded_per_s: float = 0.0  # Placed in another region.
+    prompt_tokens_per_s: float = 0.0  # Of accepted requests, as are the cached tokens.
+    cached_tokens_per_s: float = 0.0
+
+    @property
+    def missed_per_s(self) -> float:
+        return self.refused_per_s + self.late_per_s
 
 
 class Size(Struct, frozen=True):
@@ -45,11 +51,38 @@ class RegionView(Struct, frozen=True):
     spot_usd_per_hour: float
     on_demand_usd_per_hour: float
     spot_in_stock: bool
+    noticed_pods: int = 0  # Not in `rented`, since the cloud is taking them back, but still taking work.
+    room_pods: int = (
+        0  # The most that may be ordered now. Pods on their way out still count against the quota.
+    )
+
+    @property
+    def lowest_usd_per_hour(self) -> float:
+        return min(self.spot_usd_per_hour, self.on_demand_usd_per_hour)
+
+    @property
+    def serving_pods(self) -> int:
+        return self.rented.pods - self.booting.pods + self.noticed_pods
 
 
 class View(Struct, frozen=True):
     elapsed_s: float  # Since the last view: a slot, or less if pods were lost meanwhile.
     regions: dict[str, RegionView]
+
+    @property
+    def offered_per_s(self) -> float:
+        return sum(region.traffic.offered_per_s for region in self.regions.values())
+
+    @property
+    def decode_share(self) -> float:
+        """Of all load."""
+        load_pods = sum(region.traffic.load_pods for region in self.regions.values())
+        return sum(r.traffic.decode_load_pods for r in self.regions.values()) / max(load_pods, 1e-9)
+
+    @property
+    def miss_share(self) -> float:
+        missed_per_s = sum(region.traffic.missed_per_s for region in self.regions.values())
+        return missed_per_s / self.offered_per_s if self.offered_per_s else 0.0
 
 
 class Plan(Struct, frozen=True):
@@ -64,11 +97,10 @@ class Sizer(Protocol):
         """A pure function. `memory` is what it last returned, under any leader, or empty."""
 
 
-def lane_factor(fleet: Fleet, name: str, region: RegionView, steering: float) -> float:
-    """The factor that makes the planner see the region's price, to the power `steering`."""
-    usd_per_hour = min(region.spot_usd_per_hour, region.on_demand_usd_per_hour)
-    price = usd_per_hour / fleet.default_profile.spot_usd_per_hour
-    return math.pow(price, steering) / fleet.region_named[name].spot_price_factor
+def lane_factor(fleet: Fleet, region: str, usd_per_pod_hour: float) -> float:
+    """The factor that makes the planner see that price there, in place of the fleet file's."""
+    listed_usd_per_hour = fleet.profile_of(region, "decode").spot_usd_per_hour
+    return usd_per_pod_hour / (listed_usd_per_hour * fleet.region_named[region].spot_price_factor)
 
 
 def recall(memory: bytes, kind: type[Memory]) -> Memory:

@@ -50,6 +50,8 @@ class Survey:
                 spot_usd_per_hour=quote.spot_usd_per_hour,
                 on_demand_usd_per_hour=quote.on_demand_usd_per_hour,
                 spot_in_stock=now_s >= self._sold_out_until_s.get(region.name, now_s),
+                noticed_pods=self._inventory.open_but_leaving(region.name),
+                room_pods=self._room(region, len(pods)),
             )
         self._last = regions
         return View(elapsed_s, regions)
@@ -67,14 +69,14 @@ class Survey:
             spot += short
         else:
             on_demand += short
-        leaving = sum(
-            p.order.region == region.name and p.phase == "leaving" for p in self._inventory.pods.values()
-        )
-        most = max(2 * rented.pods, rented.pods + _LEAST_STEP_PODS, region.pods)
-        room = max(min(most, region.quota_pods - leaving) - rented.pods, 0)
-        spot = min(spot, rented.spot + room)
-        room -= max(spot - rented.spot, 0)
+        spot = min(spot, rented.spot + seen.room_pods)
+        room = seen.room_pods - max(spot - rented.spot, 0)
         return Size(spot, min(on_demand, rented.on_demand + room))
+
+    def _room(self, region: Region, staying: int) -> int:
+        listed = sum(pod.order.region == region.name for pod in self._inventory.pods.values())
+        step = max(staying, _LEAST_STEP_PODS, region.pods - staying)
+        return max(min(step, region.quota_pods - listed), 0)
 
     def _traffic(self, now_s: float, region: Region, serving: list[str]) -> Traffic:
         doubt = self._telemetry.doubt(now_s, region.name, serving)

@@ -27,6 +27,9 @@ class _Totals:
     offered: float = 0.0
     refused: float = 0.0
     late: float = 0.0
+    forwarded: float = 0.0
+    prompt_tokens: float = 0.0
+    cached_tokens: float = 0.0
     prefill_pod_s: float = 0.0
     decode_pod_s: float = 0.0
 
@@ -76,6 +79,12 @@ class Telemetry:
                 totals.offered += offered
                 totals.refused += refused
                 totals.late += late
+                totals.forwarded += max(demand.forwarded - last[1].forwarded, 0)
+                prompt_tokens = max(demand.prompt_tokens - last[1].prompt_tokens, 0)
+                totals.prompt_tokens += prompt_tokens
+                totals.cached_tokens += min(
+                    max(demand.cached_tokens - last[1].cached_tokens, 0), prompt_tokens
+                )
                 self._demand_heard_s[scheduler.region] = now_s
         self._demand[scheduler.name] = now_s, demand
 
@@ -130,6 +139,9 @@ class Telemetry:
             load_pods=max(busy_pods, held_by_decode),
             decode_load_pods=max(decode_pods, held_by_decode),
             waiting_pod_s=sum(u.queued_s / self._fleet.profile_of(region, u.role).lanes for u in reports),
+            forwarded_per_s=sum(t.forwarded for t in ticks) / span_s,
+            prompt_tokens_per_s=sum(t.prompt_tokens for t in ticks) / span_s,
+            cached_tokens_per_s=sum(t.cached_tokens for t in ticks) / span_s,
         )
 
     def _span_s(self) -> float:

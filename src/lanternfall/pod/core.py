@@ -3,7 +3,14 @@
 from lanternfall.engine.simulated.engine import SimulatedEngine
 from lanternfall.engine.simulated.kinds import simulated_engine
 from lanternfall.model.messages.cloud import PodRole
-from lanternfall.model.messages.control import NOTICE_DRAIN_S, NOTICE_MOVES_S, Drain, Prices, Usage
+from lanternfall.model.messages.control import (
+    NOTICE_DRAIN_S,
+    NOTICE_MOVES_S,
+    Drain,
+    Prices,
+    Usage,
+    prefills_for_s,
+)
 from lanternfall.model.node import Charter, Port
 from lanternfall.pod.admission import Admission
 from lanternfall.pod.jobs import Jobs
@@ -68,15 +75,20 @@ class Pod(PodNode):
         self._term = max(self._term, drain.term)
         self._next_role, self._leaving = drain.then_role, drain.then_role is None
         self.empty_by_s = self.port.now_s() + drain.within_s
-        # A long notice covers the replacement's boot, so most of it is worth working through.
-        works_for_s = max(drain.within_s - NOTICE_DRAIN_S, 0.0) if drain.term == 0 else 0.0
+        works_for_s = prefills_for_s(drain.within_s) if drain.term == 0 else 0.0
         self.port.call_at(self.port.now_s() + works_for_s, self._close)
+        if works_for_s:
+            self.port.call_at(self.empty_by_s - NOTICE_DRAIN_S, self._wind_down)
         # Most streams end within a notice. Moving them sooner would only load pods that are already short.
         keeps_for_s = max(drain.within_s - NOTICE_MOVES_S, 0.0) if drain.term == 0 else 0.0
         self.moves_from_s = min(self.moves_from_s, self.port.now_s() + keeps_for_s)
 
     def _could_serve_as(self, role: PodRole) -> bool:
         return self.charter.fleet.profile_of(self.port.me.region, role).engine == self.profile.engine
+
+    def _wind_down(self) -> None:
+        self.winding_down = True
+        self.reporter.send_status()
 
     def _close(self) -> None:
         self.open = False

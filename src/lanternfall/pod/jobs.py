@@ -78,7 +78,7 @@ class Jobs:
             return
         leg, onward = offer.route[0], offer.route[1:]
         takes_work = offer.reply or leg.computes
-        if takes_work and not (self._pod.open and (self._pod.role == "decode" or not offer.reply)):
+        if takes_work and not (self._pod.open and (self._pod.decodes or not offer.reply)):
             self._port.send(downstream, Declined(offer.attempt, self._port.me.name, Shortage.CLOSED))
             return
         job = self._open(downstream, offer)

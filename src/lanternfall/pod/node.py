@@ -25,6 +25,7 @@ class PodNode(Node):
         self.objectives = charter.fleet.objectives
         self.role: PodRole = "prefill" if port.me.role == "prefill" else "decode"
         self.open = True  # To new work.
+        self.winding_down = False  # It is about to go, so it takes no new streams even while it is open.
         self.empty_by_s = 0.0  # While it is not open: when its streams must have gone.
         self.moves_from_s = float("inf")  # From then on, a draining pod hands its streams to others.
         self.turned_away_s = 0.0  # Prefill work declined since the last report.
@@ -35,6 +36,10 @@ class PodNode(Node):
     @property
     def profile(self) -> Profile:
         return self.charter.fleet.profile_of(self.port.me.region, self.role)
+
+    @property
+    def decodes(self) -> bool:
+        return self.role == "decode" and not (self.open and self.winding_down)
 
     def region_of(self, name: str) -> str:
         """Empty for a stranger, who is then treated as far away."""

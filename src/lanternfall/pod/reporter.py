@@ -60,7 +60,7 @@ class Reporter:
         return Load(
             pod=me.name,
             incarnation=me.incarnation,
-            decodes=pod.role == "decode",
+            decodes=pod.decodes,
             open=pod.open,
             prefill_lanes=prefill_lanes,
             busy_lanes=len(prefills.running),

@@ -114,7 +114,7 @@ class Streams:
         if len(self.by_attempt) <= _QUIET_STREAMS:
             return min(_QUIET_INTERVAL_S, interval_s)
         # A stream that moves loses the time since its last frame, so a pod that is emptying sends more often.
-        return interval_s if self._pod.open else interval_s / 2
+        return interval_s if self._pod.open and not self._pod.winding_down else interval_s / 2
 
     def _surplus(self) -> int:
         """How many streams to be rid of this tick, of those that this pod cannot keep on time, or at all."""

@@ -38,7 +38,15 @@ SIZERS: dict[str, tuple[Callable[..., Sizer], list[str]]] = {
     "threshold": (Threshold, _settings_of(Threshold)),
     "forecast": (Forecast, _settings_of(Forecast)),
 }
-_MAY_BE_ZERO = ("steering", "tolerance", "cool_down_s", "floor_share")
+_MAY_BE_ZERO = (
+    "steering",
+    "tolerance",
+    "cool_down_s",
+    "floor_share",
+    "step_down_gap",
+    "crowding",
+    "surge_odds",
+)
 
 
 def parse_sizer(sizer: str) -> tuple[str, dict[str, float]]:

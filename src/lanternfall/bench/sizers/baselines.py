@@ -12,6 +12,7 @@ from dataclasses import dataclass
 import msgspec
 from msgspec import Struct, field
 
+from lanternfall.controller.capacity import pod_speed
 from lanternfall.controller.outlook import Outlook
 from lanternfall.controller.sizer import Plan, RegionView, Size, View, lane_factor, recall
 from lanternfall.model.fleet import Fleet
@@ -26,10 +27,10 @@ class Threshold:
     """Kubernetes' horizontal pod autoscaler, on lane utilisation."""
 
     fleet: Fleet
-    target: float = 0.8
-    cool_down_s: float = 90.0  # Shrinks only to the largest size recommended in this time.
-    tolerance: float = 0.1
-    steering: float = 0.7
+    target: float = 0.68
+    cool_down_s: float = 60.0  # Shrinks only to the largest size recommended in this time.
+    tolerance: float = 0.0
+    steering: float = 0.42
 
     def decide(self, view: View, memory: bytes) -> tuple[Plan, bytes]:
         kept, pods = recall(memory, _Recommendations), {}
@@ -53,23 +54,27 @@ class _Floors(Struct):
 
 @dataclass(frozen=True)
 class Forecast:
-    """Dynamo's planner: a floor from forecast demand now and then, and steps of one pod above it by load.
+    """Dynamo's planner: a floor from forecast demand now and then, and small steps above it by load.
 
     Holt's method, which is ARIMA(0,2,2), stands in for its fitted ARIMA, and the rate that a pod can serve is
     measured as it runs instead of being profiled beforehand.
     """
 
     fleet: Fleet
-    floor_share: float = 0.5  # Of the region's own forecast. The rest may be forwarded, or found by steps.
+    floor_share: float = 0.2  # Of the region's own forecast. The rest may be forwarded, or found by steps.
     interval_s: float = 120.0
     smoothing_s: float = 70.0
-    step_up_at: float = 0.88
-    step_down_at: float = 0.8  # Of the pods that would remain.
-    steering: float = 0.5
+    step_up_at: float = 0.72
+    step_down_gap: float = (
+        0.06  # It steps down if the pods that remain would be this much less busy than that.
+    )
+    step_share: float = 0.03  # Dynamo steps by one pod, which is too slow for a pool of many small ones.
+    steering: float = 0.42
 
     def decide(self, view: View, memory: bytes) -> tuple[Plan, bytes]:
         kept, pods = recall(memory, _Floors), {}
-        kept.outlook.observe(view, self.smoothing_s, self.fleet.sizing.slot_s)
+        load_pods = sum(region.traffic.load_pods for region in view.regions.values())
+        kept.outlook.observe(view, load_pods, self.smoothing_s, self.fleet.sizing.slot_s)
         kept.age_s += view.elapsed_s
         if kept.age_s >= self.interval_s:
             kept.age_s = 0.0
@@ -79,10 +84,11 @@ class Forecast:
                 kept.pods[name] = math.ceil(demand * self.floor_share)
         for name, region in view.regions.items():
             count, load = region.rented.pods + region.preempted_pods, region.traffic.load_pods
+            step = max(math.ceil(self.step_share * count), 1)
             if load > self.step_up_at * count:
-                count += 1
-            elif load < self.step_down_at * (count - 1) and not region.booting.pods:
-                count -= 1
+                count += step
+            elif load < (self.step_up_at - self.step_down_gap) * (count - step) and not region.booting.pods:
+                count -= step
             pods[name] = max(count, kept.pods.get(name, self.fleet.region_named[name].pods))
         return _plan(self.fleet, view, pods, self.steering), msgspec.json.encode(kept)
 
@@ -91,7 +97,10 @@ def _plan(fleet: Fleet, view: View, pods: dict[str, int], steering: float) -> Pl
     sizes, factors = {}, {}
     for name, region in view.regions.items():
         sizes[name] = _buy(region, max(pods[name], fleet.region_named[name].min_pods))
-        factors[name] = lane_factor(fleet, name, region, steering)
+        speed = pod_speed(fleet, name, view.decode_share)
+        usual_usd_per_hour = speed * fleet.default_profile.spot_usd_per_hour
+        dearness = region.lowest_usd_per_hour / usual_usd_per_hour
+        factors[name] = lane_factor(fleet, name, usual_usd_per_hour * math.pow(dearness, steering))
     return Plan(sizes, factors)
 
 

@@ -8,32 +8,48 @@ results.
 
 import math
 from collections import Counter
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from random import Random
 
 from lanternfall.bench.workloads.chat import Rates
 from lanternfall.bench.workloads.compose import STAND_IN
+from lanternfall.controller.capacity import pod_speed
+from lanternfall.model.cost import Profile
 from lanternfall.model.fleet import Fleet
 from lanternfall.model.messages import Message
 from lanternfall.model.messages.cloud import CLOUD_NODE, PodRole
-from lanternfall.model.messages.control import NOTICE_DRAIN_S, Demand, Drain, Prices, Usage
+from lanternfall.model.messages.control import Demand, Drain, Prices, Usage, prefills_for_s
 from lanternfall.model.node import Charter, Node, Port, starting_nodes
 from lanternfall.sim.cluster import Build, VirtualCluster
 from lanternfall.world.cloud import Cloud
 from lanternfall.world.cloud_desk import CloudDesk
 
+STEP_S = 3  # Just often enough for the controller to believe the reports.
 _DRAINING_S = 25.0
+_ONLY_COPY_SHARE = 0.65  # Of the useful cache on a pod that goes, what no other pod has.
+_PROMPT_TOKENS = 6000
 
 
 @dataclass(frozen=True)
 class Serving:
-    pod_s_per_request: float = 0.019  # With the starting fleet's cache, warm.
-    decode_share: float = 0.3
-    cache_elasticity: float = 0.15  # Work per request goes as the warm fleet's size to the minus this.
-    warming_s: float = 150.0
-    usable: float = 0.96  # The share of lanes in use at which requests begin to miss,
+    pod_s_per_request: float = 0.019  # On a full fleet, warm.
+    decode_share: float = 0.25
+    cache_elasticity: float = 0.15  # Work per request goes as the memory for each request to minus this.
+    crowding: float = 0.1  # The share of that work which a fleet with room is spared.
+    hit_ratio: float = 0.6
+    cold_work: float = 0.55  # The extra work, as a share, while caches are empty.
+    warming_s: float = 80.0
+    usable: float = 0.99  # The share of lanes in use at which requests begin to miss,
     softness: float = 0.01  # and how gradually.
-    forwarding_waste: float = 0.3  # Extra work, as a share of what is forwarded.
+    forwarding_cost: float = 0.05  # Forwarding a share `s` adds this times `s**2 / 2` to a region's work.
+
+
+def serving_of(fleet: Fleet) -> Serving:
+    """The constants for this kind of pod."""
+    profile, serving = fleet.default_profile, Serving()
+    if profile.host_memory_bytes:
+        serving = Serving(0.0158, cache_elasticity=0.05, hit_ratio=0.7, cold_work=0.9, warming_s=130)
+    return replace(serving, pod_s_per_request=serving.pod_s_per_request * Profile().lanes / profile.lanes)
 
 
 @dataclass
@@ -46,7 +62,7 @@ class Second:
 class _Reporter(Node):
     def report(self, message: Message) -> None:
         if self.members:
-            self.port.broadcast(self.names_of("controller"), message)
+            self.port.broadcast([f"controller-{n}" for n in range(self.charter.fleet.controllers)], message)
 
 
 class FluidPod(_Reporter):
@@ -63,15 +79,15 @@ class FluidPod(_Reporter):
             self.draining_s, self._next_role = self.draining_s or 0.0, drain.then_role
 
     def step(self, busy: float, decode_share: float) -> None:
-        self.age_s += 1
+        self.age_s += STEP_S
         if self.draining_s is None:
-            lanes = self.charter.fleet.profile_of(self.port.me.region, self.role).lanes
-            self._prefill_s += lanes * busy * (1 - decode_share)
-            self._decode_s += lanes * busy * decode_share
+            busy_s = STEP_S * busy * self.charter.fleet.profile_of(self.port.me.region, self.role).lanes
+            self._prefill_s += busy_s * (1 - decode_share)
+            self._decode_s += busy_s * decode_share
         elif self._next_role and self.draining_s >= _DRAINING_S:
             self.role, self._next_role, self.draining_s = self._next_role, None, None
         else:
-            self.draining_s += 1
+            self.draining_s += STEP_S
         draining, jobs = self.draining_s is not None, int((self.draining_s or 0) < _DRAINING_S)
         lane_s = self._prefill_s, self._decode_s
         self.report(Usage(self.port.me.incarnation, self.role, draining, self.age_s, *lane_s, 0, jobs, 0, 0))
@@ -82,6 +98,9 @@ class _Counts:
     seconds: float = 0.0
     offered: float = 0.0
     refused: float = 0.0
+    forwarded: float = 0.0
+    prompt_tokens: float = 0.0
+    cached_tokens: float = 0.0
 
 
 class FluidScheduler(_Reporter):
@@ -94,13 +113,28 @@ class FluidScheduler(_Reporter):
     def _on_prices(self, sender: str, prices: Prices) -> None:
         self.prices = prices
 
-    def step(self, offered: float, missed_share: float) -> None:
-        counts = self._counts
-        counts.seconds += 1
+    def step(self, offered_per_s: float, missed: float, forwarded: float, uncached: float) -> None:
+        """All but the first are shares."""
+        counts, offered = self._counts, STEP_S * offered_per_s
+        counts.seconds += STEP_S
         counts.offered += offered
-        counts.refused += offered * missed_share
-        totals = int(counts.offered), int(counts.refused)
-        self.report(Demand(self.port.me.incarnation, counts.seconds, *totals, 0, 0, 0, 0, 0, 0))
+        counts.refused += offered * missed
+        counts.forwarded += offered * (1 - missed) * forwarded
+        counts.prompt_tokens += offered * (1 - missed) * _PROMPT_TOKENS
+        counts.cached_tokens += offered * (1 - missed) * _PROMPT_TOKENS * (1 - uncached)
+        demand = Demand(
+            incarnation=self.port.me.incarnation,
+            uptime_s=counts.seconds,
+            offered=int(counts.offered),
+            refused=int(counts.refused),
+            late=0,
+            forwarded=int(counts.forwarded),
+            prompt_tokens=int(counts.prompt_tokens),
+            cached_tokens=int(counts.cached_tokens),
+            output_tokens=0,
+            first_token_s=0,
+        )
+        self.report(demand)
 
 
 @dataclass
@@ -119,7 +153,15 @@ class FluidFleet:
         self.cluster = VirtualCluster(Charter(self.fleet, b"fluid", STAND_IN.alphabet), self.seed)
         self.cloud = Cloud(self.fleet, self, lambda: self.cluster.clock.now_s, Random(self.seed))
         self.pods: dict[str, FluidPod] = {}
+        self._coldness = 1.0  # The share of the useful cache that is missing.
         self._schedulers = {region: self._scheduler(region) for region in self.fleet.region_named}
+        self._speeds = {r: pod_speed(self.fleet, r, self.serving.decode_share) for r in self._schedulers}
+        self._listed_prices = {  # Of a standard pod's work, as the planner reads them from the fleet file.
+            r.name: self.fleet.profile_of(r.name, "decode").spot_usd_per_hour
+            * r.spot_price_factor
+            / self._speeds[r.name]
+            for r in self.fleet.regions
+        }
         home = self.fleet.regions[0].name
         self.cluster.add(
             CLOUD_NODE, "world", home, lambda port, charter: CloudDesk(port, charter, self.cloud)
@@ -139,12 +181,13 @@ class FluidFleet:
         self.launches[name] += 1
 
     def warn(self, name: str, within_s: float) -> None:
-        clock = self.cluster.clock
-        notice = Drain(0, NOTICE_DRAIN_S)
-        clock.call_at(clock.now_s + within_s - NOTICE_DRAIN_S, self.pods[name].on_message, CLOUD_NODE, notice)
+        clock, works_for_s = self.cluster.clock, prefills_for_s(within_s)
+        notice = Drain(0, within_s - works_for_s)
+        clock.call_at(clock.now_s + works_for_s, self.pods[name].on_message, CLOUD_NODE, notice)
 
     def end(self, name: str) -> None:
         if self.pods.pop(name, None):
+            self._coldness += (1 - self._coldness) * _ONLY_COPY_SHARE / (len(self.pods) + 1)
             self.cluster.kill(name, silently=True)
 
     def _scheduler(self, region: str) -> FluidScheduler:
@@ -154,42 +197,57 @@ class FluidFleet:
 
     def _step(self) -> None:
         clock, model = self.cluster.clock, self.serving
-        clock.call_at(clock.now_s + 1, self._step)
+        clock.call_at(clock.now_s + STEP_S, self._step)
         self.cloud.tick()
-        serving = [pod for pod in self.pods.values() if pod.draining_s is None]
-        pods = Counter(pod.port.me.region for pod in serving)
-        warm = sum(1 - math.exp(-pod.age_s / model.warming_s) for pod in serving) + 0.3 * len(serving)
-        full = 1.3 * sum(region.pods for region in self.fleet.regions)
-        pod_s = model.pod_s_per_request * (max(warm, 1) / full) ** -model.cache_elasticity
-        offered = {region: self.rates(region, clock.now_s) for region in self._schedulers}
-        factors = next(iter(self._schedulers.values())).prices.factors
-        demand = {region: rate * pod_s for region, rate in offered.items()}
-        shares = _share_out(demand, pods, factors)
-        total = sum(demand.values())
-        total += model.forwarding_waste * sum(max(demand[r] - shares[r], 0.0) for r in demand)
-        over = (total - model.usable * len(serving)) / max(model.softness * total, 1e-9)
-        missed = min(model.softness * (max(over, 0) + math.log1p(math.exp(-abs(over)))), 1.0)
-        scale = total * (1 - missed) / max(sum(shares.values()), 1e-9)
+        pods: dict[str, float] = dict.fromkeys(self._schedulers, 0.0)  # That serve, in standard pods.
         for pod in self.pods.values():
-            region = pod.port.me.region
-            pod.step(min(scale * shares[region] / max(pods[region], 1), 1.0), model.decode_share)
+            if pod.draining_s is None:
+                pods[pod.port.me.region] += self._speeds[pod.port.me.region]
+        self._coldness *= math.exp(-STEP_S / model.warming_s)
+        offered = {region: self.rates(region, clock.now_s) for region in self._schedulers}
+        offered_per_s, usable_pods = sum(offered.values()), max(model.usable * sum(pods.values()), 1e-9)
+        memory = max(sum(pods.values()), 1) / max(offered_per_s * model.pod_s_per_request, 1)
+        pod_s = model.pod_s_per_request * memory**-model.cache_elasticity
+        pod_s *= 1 + model.cold_work * self._coldness
+        pressure = min(offered_per_s * pod_s / usable_pods, 1.0)
+        relief = 1 - model.crowding * (1 - 1.5 * pressure**8)
+
+        factors = next(iter(self._schedulers.values())).prices.factors
+        lane_prices = {r: factors.get(r, 1.0) * listed for r, listed in self._listed_prices.items()}
+        demand = {region: rate * pod_s * relief for region, rate in offered.items()}
+        loads = _share_out(demand, pods, lane_prices)
+        forwarded = {r: max(1 - loads[r] / demand[r], 0.0) if demand[r] else 0.0 for r in demand}
+        waste = {r: model.forwarding_cost * share**2 / 2 for r, share in forwarded.items()}
+        needed_pods = sum(rate * pod_s * (1 + waste[r]) for r, rate in offered.items())
+        over = (needed_pods - usable_pods) / max(model.softness * needed_pods, 1e-9)
+        missed = min(model.softness * (max(over, 0) + math.log1p(math.exp(-abs(over)))), 1.0)
+        busy_pods = min(needed_pods * relief * (1 - missed), usable_pods)
+
+        scale = busy_pods / max(sum(loads.values()), 1e-9)
+        busy = {r: min(scale * loads[r] / pods[r], 1.0) if pods[r] else 0.0 for r in pods}
+        for pod in self.pods.values():
+            pod.step(busy[pod.port.me.region], model.decode_share)
         for region, scheduler in self._schedulers.items():
-            scheduler.step(offered[region], missed)
-        self.seconds.append(Second(sum(offered.values()), sum(offered.values()) * (1 - missed), total))
+            extra_prefill = (waste[region] + model.cold_work * self._coldness) / (1 - model.decode_share)
+            uncached = min((1 - model.hit_ratio) * (1 + extra_prefill), 1.0)
+            scheduler.step(offered[region], missed, forwarded[region], uncached)
+        self.seconds += [Second(offered_per_s, offered_per_s * (1 - missed), busy_pods)] * STEP_S
 
 
-def _share_out(demand: dict[str, float], pods: Counter[str], factors: dict[str, float]) -> dict[str, float]:
+def _share_out(
+    demand: dict[str, float], pods: dict[str, float], prices: dict[str, float]
+) -> dict[str, float]:
     """The load in each region, once work has moved until no lane is much dearer than another."""
 
     def loads(price: float) -> dict[str, float]:
         def filled(region: str, lane_price: float) -> float:
-            congestion = lane_price / factors.get(region, 1.0) - 1  # The planner's rule, backwards.
-            return pods[region] * min(max(0.55 + min(congestion / 2, 5 * congestion), 0.0), 0.97)
+            congestion = lane_price / prices[region] - 1  # The planner's rule, backwards.
+            return pods[region] * min(max(0.55 + min(congestion / 2, 5 * congestion), 0.0), 0.99)
 
         return {r: min(max(demand[r], filled(r, price / 1.1)), filled(r, price * 1.1)) for r in demand}
 
-    low, high, total = 0.1, 20.0, sum(demand.values())
-    for _ in range(14):
+    low, high, total = min(prices.values()) / 2, max(prices.values()) * 3, sum(demand.values())
+    for _ in range(9):
         price = math.sqrt(low * high)
         low, high = (price, high) if sum(loads(price).values()) < total else (low, price)
     return loads(high)

@@ -1,28 +1,56 @@
-"""Runs several sizers through the same `day`, and sets them beside the hindsight bound.
+"""Runs several sizers through the same days, and sets them beside the hindsight bound.
 
-A simulated day takes most of an hour of CPU, so each trial is kept as a file, and one that is there is not
-run again.
+A few large reclaims decide whether a day is held, so one seed says little, and a setting is judged on many. A
+simulated day takes most of an hour of CPU, so each trial is kept as a file, and one that is there is not run
+again.
 """
 
 import logging
 from collections.abc import Sequence
 from concurrent.futures import ProcessPoolExecutor
+from dataclasses import dataclass
 from functools import partial
 from itertools import pairwise
 from pathlib import Path
+from statistics import fmean
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from lanternfall.bench.options import Options, prepare
 from lanternfall.bench.sizers import parse_sizer
 from lanternfall.bench.sizers.hindsight import hindsight_usd
 from lanternfall.bench.sizers.trial import SAMPLE_S, Trial, fluid_trial, simulated_trial
-from lanternfall.controller.dpp import Tuning
+from lanternfall.bench.workloads.demand import DEMAND_SHAPES
 from lanternfall.model.errors import InputError
 from lanternfall.runtime.files import write_atomically
 
 _REVERSAL_SAMPLES = 10
+_HINDSIGHT_UTILISATION = 0.96
+
+
+@dataclass(frozen=True)
+class Point:
+    """One sizer with its settings, on every seed."""
+
+    trials: list[Trial]
+
+    @property
+    def variant(self) -> str:
+        return self.trials[0].variant
+
+    @property
+    def usd_per_million_good(self) -> float:
+        return fmean(trial.usd_per_million_good for trial in self.trials)
+
+    @property
+    def good_share(self) -> float:
+        return fmean(trial.good_share for trial in self.trials)
+
+    @property
+    def days_held(self) -> int:
+        return sum(trial.held for trial in self.trials)
 
 
 class Bounds(Struct):
@@ -33,22 +61,34 @@ class Bounds(Struct):
 
 
 def run_trials(
-    variants: Sequence[str], options: Options, folder: Path, fluid: bool, jobs: int
-) -> list[Trial]:
+    variants: Sequence[str], options: Options, seeds: int, folder: Path, fluid: bool, jobs: int
+) -> list[Point]:
+    """On that many seeds, from the one in `options`."""
     for variant in variants:
         parse_sizer(variant)
     prepare(options)  # So that a bad option is reported once, before anything starts.
+    if options.workload not in DEMAND_SHAPES:
+        raise InputError(f"--workload must be one of {', '.join(DEMAND_SHAPES)}, not {options.workload}")
     if (options.seconds or 0) % SAMPLE_S:  # Hindsight would pay for a shorter day than the trials did.
         raise InputError(f"--seconds must be a multiple of {SAMPLE_S}, the time between samples")
     folder.mkdir(parents=True, exist_ok=True)
+    runs = [replace(options, sizer=v, seed=options.seed + n) for v in variants for n in range(seeds)]
     with ProcessPoolExecutor(jobs) as pool:
-        return list(pool.map(partial(_run_or_load, options, folder, fluid), variants))
+        trials = list(pool.map(partial(_run_or_load, folder, fluid), runs))
+    return [Point(trials[n : n + seeds]) for n in range(0, len(trials), seeds)]
+
+
+def mean_bounds(points: Sequence[Point], jobs: int) -> Bounds:
+    with ProcessPoolExecutor(jobs) as pool:
+        each = list(pool.map(bounds_for, zip(*(point.trials for point in points), strict=True)))
+    return Bounds(fmean(b.clairvoyant for b in each), fmean(b.with_reserve for b in each))
 
 
 def bounds_for(trials: Sequence[Trial]) -> Bounds:
+    """For trials of one seed."""
     best = min(trials, key=lambda trial: (not trial.held, trial.usd_per_million_good))
     scenario = prepare(best.options)
-    needed_pods = [sample.work_pods / Tuning.usable for sample in best.samples]
+    needed_pods = [sample.work_pods / _HINDSIGHT_UTILISATION for sample in best.samples]
     solve = partial(hindsight_usd, scenario.fleet, scenario.events, best.options.measure_from_s, SAMPLE_S)
     return Bounds(*(solve(needed_pods, reserve=reserve) / best.good * 1e6 for reserve in (False, True)))
 
@@ -62,14 +102,15 @@ def reversals(trial: Trial) -> int:
     return count
 
 
-def _run_or_load(options: Options, folder: Path, fluid: bool, variant: str) -> Trial:
-    path = folder / f"{variant}.json"
+def _run_or_load(folder: Path, fluid: bool, options: Options) -> Trial:
+    name = f"{options.sizer}.{options.seed}"
+    path = folder / f"{name}.json"
     if path.exists():
         trial = msgspec.json.decode(path.read_bytes(), type=Trial)
         if (trial.options, trial.fluid) != (options, fluid):
             raise InputError(f"{path} was run with other options; choose another --out")
         return trial
-    logging.basicConfig(filename=folder / f"{variant}.log", filemode="w", level=logging.INFO, force=True)
-    trial = (fluid_trial if fluid else simulated_trial)(variant, options)
+    logging.basicConfig(filename=folder / f"{name}.log", filemode="w", level=logging.INFO, force=True)
+    trial = (fluid_trial if fluid else simulated_trial)(options.sizer, options)
     write_atomically(path, msgspec.json.encode(trial))
     return trial

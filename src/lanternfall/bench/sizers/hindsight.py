@@ -10,6 +10,7 @@ from collections.abc import Sequence
 
 import highspy
 
+from lanternfall.controller.capacity import pod_speed
 from lanternfall.model.fleet import Fleet
 from lanternfall.world.events import Event, Reclaim, SetPrice
 
@@ -25,8 +26,9 @@ def hindsight_usd(
     needed_pods: Sequence[float],
     *,
     reserve: bool = False,
+    decode_share: float = 0.25,
 ) -> float:
-    """`needed_pods` must serve in each step from `start_s`, before which the fleet may be arranged for free.
+    """`needed_pods` standard pods must serve in each step from `start_s`. Until then arranging them is free.
 
     With `reserve` reclaims are not foreseen, so 95% of the need must outlast the loss of any one region's
     spot pods.
@@ -64,8 +66,9 @@ def hindsight_usd(
             factor = region.spot_price_factor * _mean_factor(events, region.name, from_s, until_s)
             per_hour = profile.spot_usd_per_hour * factor * spot_paid
             usd.append((per_hour + profile.on_demand_usd_per_hour * on_demand_paid) * (step_s / 3600))
-        spot_serving.append(spot)
-        all_serving.append([spot[t] + on_demand[t] for t in steps])
+        speed = pod_speed(fleet, region.name, decode_share)
+        spot_serving.append([speed * spot[t] for t in steps])
+        all_serving.append([speed * (spot[t] + on_demand[t]) for t in steps])
     for t, needed in enumerate(needed_pods):
         serving = solver.qsum(pods[t] for pods in all_serving)
         solver.addConstr(serving >= needed)

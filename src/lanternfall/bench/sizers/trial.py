@@ -2,7 +2,6 @@
 
 import logging
 import math
-from functools import cache
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -12,9 +11,10 @@ from lanternfall.bench.options import Options, prepare, setting_of
 from lanternfall.bench.score import Result, Tally
 from lanternfall.bench.simulated.run import Simulation
 from lanternfall.bench.sizers import controller_for
-from lanternfall.bench.sizers.fluid import FluidFleet
+from lanternfall.bench.sizers.fluid import FluidFleet, serving_of
 from lanternfall.bench.workloads.chat import Rates
-from lanternfall.bench.workloads.demand import day, rates_of
+from lanternfall.bench.workloads.demand import DEMAND_SHAPES, Shape, rates_of
+from lanternfall.bench.workloads.peak import chat_mix
 from lanternfall.bench.workloads.scenario import Setting
 from lanternfall.model.fleet import Fleet
 from lanternfall.world.cloud import Cloud
@@ -23,6 +23,7 @@ from lanternfall.world.events import MarketEvent
 _log = logging.getLogger(__name__)
 
 SAMPLE_S = 30
+_BURST_S = 10
 
 
 class Sample(Struct, array_like=True):
@@ -77,9 +78,9 @@ def simulated_trial(variant: str, options: Options) -> Trial:
 def fluid_trial(variant: str, options: Options) -> Trial:
     scenario = prepare(options)
     setting = setting_of(options, scenario.fleet)
-    model = FluidFleet(
-        replace(scenario.fleet, controllers=1), _bursty(setting), controller_for(variant), options.seed
-    )
+    rates = _arriving(DEMAND_SHAPES[options.workload or "day"], setting)
+    fleet = replace(scenario.fleet, controllers=1)
+    model = FluidFleet(fleet, rates, controller_for(variant), options.seed, serving_of(fleet))
     clock, first = model.cluster.clock, int(setting.warmup_s)
     for event in scenario.events:
         if isinstance(event, MarketEvent):
@@ -90,7 +91,7 @@ def fluid_trial(variant: str, options: Options) -> Trial:
         clock.run_until(end)
         work_pods = sum(second.work_pod_s for second in model.seconds[-SAMPLE_S:]) / SAMPLE_S
         samples.append(Sample(_rented(scenario.fleet, model.cloud), work_pods))
-    seconds = model.seconds[first + 1 :]
+    seconds = model.seconds[first : int(setting.duration_s)]
     minutes = [seconds[n : n + 60] for n in range(0, len(seconds), 60)]
     worst = min(sum(s.good for s in minute) / sum(s.offered for s in minute) for minute in minutes)
     good = sum(second.good for second in seconds)
@@ -105,14 +106,17 @@ def _rented(fleet: Fleet, cloud: Cloud) -> list[int]:
     return [regions.count(name) for name in fleet.region_named]
 
 
-def _bursty(setting: Setting) -> Rates:
-    """`day`'s rates, with about the bursts and the chance variation that its conversations add."""
-    smooth = rates_of(day, setting)
-
-    @cache
-    def factor(region: str, period: int) -> float:
-        rng = setting.rng("fluid", region, period)
-        chance = rng.gauss(0, 1 / math.sqrt(10 * smooth(region, 10 * period)))
-        return max((1.21 if rng.random() < 1 / 8 else 0.97) + chance, 0.0)
-
-    return lambda region, at_s: smooth(region, at_s) * factor(region, int(at_s // 10))
+def _arriving(shape: Shape, setting: Setting) -> Rates:
+    """The requests that a shape's conversations bring: follow-ups lag behind it, and there are bursts."""
+    wanted, mix = rates_of(shape, setting), chat_mix(setting)
+    odds, gain = mix.follow_up_odds, 1 - math.exp(-_BURST_S / mix.think_s.mean)
+    rates: dict[str, list[float]] = {}
+    for region in setting.fleet.region_named:
+        rng, follow_ups = setting.rng("fluid", region), odds * wanted(region, 0)
+        rates[region] = []
+        for period in range(int(setting.duration_s // _BURST_S) + 1):
+            rate = (1 - odds) * wanted(region, period * _BURST_S) + follow_ups
+            follow_ups += gain * (odds * rate - follow_ups)
+            chance = rng.gauss(0, 1 / math.sqrt(_BURST_S * rate))
+            rates[region].append(rate * max((1.21 if rng.random() < 1 / 8 else 0.97) + chance, 0.0))
+    return lambda region, at_s: rates[region][int(at_s // _BURST_S)]

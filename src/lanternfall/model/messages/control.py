@@ -4,8 +4,17 @@ from typing import Literal
 
 from lanternfall.model.messages.base import Amount, Id, Message, Quantity, Seconds
 
-NOTICE_DRAIN_S = 30.0  # A pod works through a preemption notice until this much of it is left.
+NOTICE_DRAIN_S = 30.0  # A pod takes new streams until this much of a preemption notice is left.
 NOTICE_MOVES_S = 12.0  # With this much left, it has the streams that are still running moved elsewhere.
+_NOTICE_PREFILL_S = 6.0  # Enough to finish the prefills that it has taken, and to hand them on.
+
+
+def prefills_for_s(notice_s: float) -> float:
+    """How long a pod goes on prefilling for its neighbours after a notice. That leaves nothing to move.
+
+    Only a long notice is worth working through, since only that can cover its replacement's boot.
+    """
+    return notice_s - _NOTICE_PREFILL_S if notice_s > NOTICE_DRAIN_S else 0.0
 
 
 class Usage(Message):

@@ -1,0 +1,109 @@
+"""What a fleet can serve, learned while it serves.
+
+Work and capacity are counted in *standard pods*: one keeps every lane of a pod of the default profile busy.
+A sizer needs three figures that no fleet file can give, since they depend on the traffic and on the planner:
+
+- the *usable* share of lanes, above which requests miss their SLO;
+- how much work a pod's cache saves, which is lost with the pod;
+- what it costs to serve a request in another region, in lost cache hits and in misses.
+
+Each starts from a cautious prior. A wrong figure must be corrected here and not by the latency debt, because
+a debt settles where the fleet just avoids missing, which would leave nothing in reserve.
+"""
+
+import math
+
+import numpy as np
+from msgspec import Struct
+
+from lanternfall.controller.sizer import View
+from lanternfall.model.cost import Profile
+from lanternfall.model.fleet import Fleet
+
+_REFERENCE_TOKENS = 4096  # The ratio of two profiles' speeds changes little with the prompt.
+# A pod of n lanes must keep about sqrt(n) of this share free to absorb chance: square-root staffing.
+_IDLE_SHARE_OF_ONE_LANE = 0.15
+_MIN_TELLING_UTILISATION = 0.4  # Below this, misses have some cause that more pods would not cure.
+_MIN_TELLING_REQUESTS = 200  # In one slot. Fewer cannot show a miss rate of about one percent.
+_SATURATED_MISS_SHARE = 0.01
+_USABLE_GAIN = 0.3  # For each slot that contradicts the estimate.
+_USABLE_MEMORY_S = 3600.0
+
+_ONLY_COPY_SHARE = 0.3  # Of a pod's hits. The rest are on system prompts and the like, which others hold too.
+_HIT_MEMORY_S = 120.0
+
+_PRIOR_FORWARDING_COST = 0.5
+_MIN_FORWARDING_COST, _MAX_FORWARDING_COST = 0.05, 4.0  # Other things being equal, a request stays at home.
+_FORWARDING_PRIOR_S = 0.25  # As much evidence as a minute in which regions forward 0 or 50% of requests.
+_FORWARDING_MEMORY_S = 1800.0
+
+
+def pod_speed(fleet: Fleet, region: str, decode_share: float) -> float:
+    """How many standard pods one of this region's is worth, for work of which `decode_share` is decode."""
+
+    def lane_s(profile: Profile) -> tuple[float, float]:
+        decode = profile.decode_load_s(1, _REFERENCE_TOKENS) / fleet.objectives.decode_room_s(profile)
+        return profile.prefill_s(_REFERENCE_TOKENS), decode
+
+    own, standard = fleet.profile_of(region, "decode"), fleet.default_profile
+    prefill, decode = np.divide(lane_s(own), lane_s(standard))
+    return float(own.lanes / standard.lanes / ((1 - decode_share) * prefill + decode_share * decode))
+
+
+class Capacity(Struct):
+    hit_ratio: float = 0.0  # Of prompt tokens, smoothed.
+    usable_offset: float = 0.0  # From the prior, towards which it decays.
+    forwarding_xy_s: float = 0.0  # The decaying sums of a regression: see `observe_forwarding`.
+    forwarding_xx_s: float = 0.0
+
+    def usable(self, fleet: Fleet) -> float:
+        return 1 - _IDLE_SHARE_OF_ONE_LANE / math.sqrt(fleet.default_profile.lanes) + self.usable_offset
+
+    @property
+    def forwarding_cost(self) -> float:
+        """The extra work, as a share, that the last request causes if a region forwards all of its own."""
+        weight_s = self.forwarding_xx_s + _FORWARDING_PRIOR_S
+        slope = (self.forwarding_xy_s + _PRIOR_FORWARDING_COST * _FORWARDING_PRIOR_S) / weight_s
+        return min(max(slope, _MIN_FORWARDING_COST), _MAX_FORWARDING_COST)
+
+    def cache_worth(self, decode_share: float) -> float:
+        """The work that losing one pod's cache adds, in pods. It grows steeply with the hit ratio."""
+        hits_for_each_miss = self.hit_ratio / max(1 - self.hit_ratio, 0.1)
+        return _ONLY_COPY_SHARE * (1 - decode_share) * hits_for_each_miss
+
+    def observe_hits(self, view: View) -> None:
+        if prompt_tokens := sum(region.traffic.prompt_tokens_per_s for region in view.regions.values()):
+            cached_tokens = sum(region.traffic.cached_tokens_per_s for region in view.regions.values())
+            gain = 1 - math.exp(-view.elapsed_s / _HIT_MEMORY_S)
+            self.hit_ratio += gain * (cached_tokens / prompt_tokens - self.hit_ratio)
+
+    def observe_utilisation(self, fleet: Fleet, view: View, utilisation: float) -> None:
+        """Misses below the estimate pull it down, and none above it push it up. Other slots say nothing."""
+        self.usable_offset *= math.exp(-view.elapsed_s / _USABLE_MEMORY_S)
+        if view.offered_per_s * fleet.sizing.slot_s < _MIN_TELLING_REQUESTS:
+            return
+        error = min(utilisation, 1.0) - self.usable(fleet)
+        saturated = view.miss_share > _SATURATED_MISS_SHARE
+        if utilisation > _MIN_TELLING_UTILISATION and saturated == (error < 0):
+            self.usable_offset += _USABLE_GAIN * error * min(view.elapsed_s / fleet.sizing.slot_s, 1.0)
+
+    def observe_forwarding(self, view: View, miss_weight: float) -> None:
+        """Compares regions that forward much with those that forward little, at one moment.
+
+        So a change that touches them all, such as cold caches or longer prompts, is not blamed on forwarding.
+        The cost of forwarding a share `s` is taken to be `forwarding_cost * s**2 / 2`, since a planner sends
+        first the requests that lose least. A miss counts as `miss_weight` requests' work.
+        """
+        traffic = [r.traffic for r in view.regions.values() if r.traffic.prompt_tokens_per_s > 0]
+        traffic = [t for t in traffic if t.offered_per_s > 0]
+        if len(traffic) < 2 or view.offered_per_s * view.elapsed_s < _MIN_TELLING_REQUESTS:
+            return
+        weights = np.array([t.offered_per_s for t in traffic]) / view.offered_per_s
+        uncached = np.array([1 - t.cached_tokens_per_s / t.prompt_tokens_per_s for t in traffic])
+        cost = (1 - view.decode_share) * uncached / max(float(weights @ uncached), 0.01)
+        cost += miss_weight * np.array([t.missed_per_s / t.offered_per_s for t in traffic])
+        x = np.array([min(t.forwarded_per_s / t.offered_per_s, 1.0) ** 2 / 2 for t in traffic])
+        x -= weights @ x
+        kept = math.exp(-view.elapsed_s / _FORWARDING_MEMORY_S)
+        self.forwarding_xy_s = kept * self.forwarding_xy_s + view.elapsed_s * float(weights @ (x * cost))
+        self.forwarding_xx_s = kept * self.forwarding_xx_s + view.elapsed_s * float(weights @ x**2)
