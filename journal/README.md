@@ -21,6 +21,7 @@ describes the code as it was when it was written. [The docs](../docs/README.md) 
 - [measuring-a-link](measuring-a-link.md): finding its capacity from receipts alone.
 - [herding](herding.md): thirty schedulers trust one link, and it collapses.
 - [jammed-links](jammed-links.md): prompts fill a link, and the jam outlasts its cause.
+- [collapsed-links](collapsed-links.md): probes that strand little, prompts that fill what is left, and `herding` at twice its load.
 - [strands](strands.md): emulating one link with more sockets than a process may open.
 
 ## Sizing the fleet

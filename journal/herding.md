@@ -16,7 +16,7 @@ schedulers' own timeouts do not save it: they replan after 21 s, onto the same l
 replanned in 0.87 s, but 0 to 4 of about 95 later requests were accepted and then late. On a slightly earlier
 build one seed in six took 5.8 s to replan, and at four times the load that took 3 to 15 s, with 11 to 16 late.
 The gate followed within 0.8 s in all of them. We did not trace those runs; the receiver has only about four
-lanes to recompute on, and a request that cannot be good may be admitted late by design.
+lanes to recompute on, and a request that cannot be good may be admitted late by design. They were [traced later](collapsed-links.md#herding-at-twice-its-load), and the cause was another.
 
 **A transfer stays open until it arrives.** At first the sender closed it on writing the last slice. Slices
 written just after a fall can be stranded for 5 s, and nothing could then revoke them. Now the gate says when the

@@ -55,4 +55,4 @@ half a second late it is itself the measurement. Simulated, from 10 Gb/s:
 | Sees each recover | 2.6, 0.1, 0.1 s | 2.6, 1.5, 0.5 s |
 
 `herding` printed the same figures. The first seconds are no better, because even a tiny probe is 1 MB at 10 Gb/s, and a smaller one would not notice a fall to 400 Mb/s.
-So the audit's test of those seconds still fails, and is marked as expected to.
+So the audit's test of those seconds still failed. That last claim proved wrong: see [collapsed links](collapsed-links.md).

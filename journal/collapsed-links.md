@@ -1,0 +1,74 @@
+# Using a link that has collapsed
+
+**Problem.** After a fall from 10 Gb/s to 2 Mb/s, prompts put only 18% of the link to use, against 67% with no gate running. And
+`herding` missed its targets at twice its load. Figures are simulated unless marked live.
+
+## Probes
+
+The frequent probe was 1 MB, which is 4 s of the fallen link. We had thought that nothing smaller could notice a fall to 400 Mb/s. That
+was true only because lateness under 5 ms was ignored, and it was ignored because each alarm cost a 31 MB probe. So we made alarms cheap.
+A late probe now gives a suspected rate, and a pair of probes, sized for that rate, confirms it by the gap between their receipts. The
+frequent probe is then as small as the path's noise allows: 69 KB with none.
+
+An idle 10 Gb/s link, with the fall at each of 40 moments. "Follows" is until the estimate is within 1.5 times the truth.
+
+| Follows, median and worst | Before | After |
+|---|---|---|
+| To 400 Mb/s, 20 ms round trip | 0.70, 0.90 s | 0.30, 0.46 s |
+| To 400 Mb/s, 80 ms | 0.86, 1.10 s | 0.40, 0.58 s |
+| To 400 Mb/s, 260 ms | 1.14, 1.34 s | 0.76, 0.98 s |
+| To 20 Mb/s, 80 ms | 3.74, 3.98 s | 0.44, 3.10 s |
+| To 2 Mb/s, 80 ms | it read as 0 or as 20 Mb/s | 0.68, 3.10 s |
+| To 2 Gb/s, 80 ms | 2.80, 5.32 s | 2.78, 5.34 s |
+| Idle probing | 0.68% | 0.51% |
+
+The estimate had a floor of 20 Mb/s, so a narrower link was reported as wider than it was. Now only the size of a slice has a floor.
+The worst cases of 3.1 s are the one moment in 40 at which a full probe was in flight. The price of the smaller probe is that an idle
+link must fall tenfold to be noticed at once, where sevenfold used to do.
+
+Live, on the six links of `laptop` and a busy machine, a fall to 400 Mb/s was followed in 0.51 to 1.00 s. Of 48 falls to 2 Mb/s, 45 were
+followed in 0.65 to 1.04 s and read as 1.2 to 2.0 Mb/s. One took 1.66 s, and two read as cut. In 28 calm seconds before them the lowest reading of any
+link was 4.8 Gb/s.
+
+Not built: a pilot ahead of the 1 MB probe, which would still be exposed for a round trip in every 0.3 s; and resetting the probe's
+connection, which recalls nothing that has left the socket.
+
+## Prompts
+
+**A wrong guess:** that probes were the whole cause. With them cut down, use rose only to 49%. The scheduler wasted the rest in two ways.
+Its first offers to a pod are allowed time to connect, and that hid the queue until it was longer than an offer's patience. And once the
+flood had drained, the pause stood at 0.5 s and faded slowly, while the link could take an offer every 0.07 s.
+
+| | Use of 2 Mb/s: least and median over the moments of the fall |
+|---|---|
+| Small probes alone | 0.47, 0.49 |
+| And no offer is due later than one sent after it | 0.53, 0.54 |
+| Small probes, and the pause drops to the pace of every pair of late answers | 0.66, 0.68 |
+| Small probes, and the pause drops once, to the pace of a drain of over 0.5 s | 0.59, 0.66 |
+| That, with the due times, but to two thirds of that pace | 0.50, 0.59 |
+| **Chosen:** the due times, and the whole pace of a long drain | 0.54, 0.68 (0.62 or more at 39 moments of 40) |
+
+The third was best here and looked harmless on `laptop`. On 24 pods it made *dip* 85.6% good against 91.2%, and *narrow* 88.2% against 91.9%
+(one seed; [the set-ups](jammed-links.md), in shorter runs). Probably a burst from one of many schedulers is answered at the pace of the whole link, which is not its
+share. The choice makes no clear difference on 24 pods, at load 0.8 for 25 s:
+
+| Good, by seed | The old pause | Chosen |
+|---|---|---|
+| Dip | 89.3, 88.0, 79.4, 87.2% | 89.9, 87.6, 86.3, 88.6% |
+| Narrow | 95.8, 80.4% | 95.6, 79.8% |
+
+Single runs of *dip* say little: the fourth row, without the due times, gave 83.7% in the run where the old pause gave 91.2%.
+
+## Herding at twice its load
+
+Of 24 seeds, 16 missed a target: 44 of 2,346 later requests were accepted and then late, and two seeds took 5.6 s to replan. We had blamed
+a shortage of lanes. But the pods would have run those short requests at once, ahead of the `flex` prompts that they were recomputing. The planner never
+asked them, because it assumed that a request in a hurry passes only 70% of a queue, and these queues were many seconds long. So it gave up on being on time, and sent each
+over the fallen link.
+
+A pod now reports how much of its queue need not start within 2 s, and a request that is due sooner counts none of that. None of 6,066 later
+requests was late in 60 seeds; [docs/links.md](../docs/links.md#when-a-link-collapses) has the rest. `peak` on 24 pods at load 0.98 went from 97.8% to 98.3% good
+(one seed).
+
+One seed in 60 still misses the 2 s for replanning, since a transfer that had nearly arrived was left to finish. Revoking it would have met the
+target and, judging by its neighbours, made its client wait 11 s longer, so we left it. Four times the load misses in all of 12 seeds, and was not traced.
