@@ -27,7 +27,7 @@ RULES: dict[str, Rule] = {
 }
 
 _ON_EVERY_SERVER = {
-    "prefill_share": 0.76,
+    "prefill_share": 0.75,
     "takes_turns": 0,
     "refuses_late": 1,
     "most_wait_s": 5,
@@ -35,6 +35,7 @@ _ON_EVERY_SERVER = {
     "by_layer": 1,
     "chunk_s": 0.6,
     "overflow_slope": 2,
+    "decode_slope": 6,
     "returns_reply": 1,
 }
 _ON_SERVERS: dict[str, dict[str, float]] = {

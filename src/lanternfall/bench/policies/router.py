@@ -23,6 +23,7 @@ from lanternfall.scheduler.plan import Need, Plan, Planner
 from lanternfall.scheduler.view import FleetView, PodView, RegionView
 
 _MAX_FILL = 0.97
+_EASY_DECODE_FILL = 0.75
 _SMOOTHING = 0.2
 _DECODE_TOKENS = 1000  # A reply's lane time, as prefill tokens.
 _TOKENS_PER_RTT_S = 2000  # What a saving abroad must be, for each second of round trip.
@@ -99,6 +100,7 @@ class Router(Planner):
             pressure = max(
                 sum([min(pod.occupancy, 2.0) for pod in prefill]) / len(prefill), sum(fills) / len(fills)
             )
+            pressure += self._rule.decode_slope * max(sum(fills) / len(fills) - _EASY_DECODE_FILL, 0.0)
             if old:
                 pressure = old.pressure + _SMOOTHING * (pressure - old.pressure)
         pools = self._pools[region] = _Pools(region.pods, prefill, pressure)
@@ -111,6 +113,7 @@ class Router(Planner):
         holder = next((pod for pod in held.by_region.get(region, ()) if pod.name not in need.avoid), None)
         best_hit = held.blocks[holder] * BLOCK_TOKENS if holder else 0
         after_s = self.view.fleet.objectives.first_step_s + region.rtt_s
+        after_s += 0.0 if region is self.view.home else rule.abroad_wait_s
 
         def cached_at(pod: PodView) -> int:
             own = held.blocks.get(pod, 0) * BLOCK_TOKENS

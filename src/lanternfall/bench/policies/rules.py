@@ -21,6 +21,11 @@ class Candidate:
     decode_tokens: float
     wait_s: float = 0.0  # Until a new prefill would start.
 
+    @property
+    def decode_load(self) -> float:
+        """The fuller of its batch and its memory, counting streams that are still in prefill."""
+        return max(self.pod.decode_fill, self.pod.load.memory_fill)
+
 
 @dataclass(frozen=True, kw_only=True)
 class Rule:
@@ -35,11 +40,13 @@ class Rule:
     chunk_s: float = 0.3  # The longest iteration of a server: vLLM's token budget, in seconds of work.
     overflow_from: float = 0.6  # The occupancy above which a region's lanes start to look dear,
     overflow_slope: float = 0.0  # and how fast.
+    decode_slope: float = 0.0  # A region looks this much more occupied for each share of decode above 75%.
+    abroad_wait_s: float = 0.0  # Added to the wait at another region's pod, whose report is older.
     local_tokens: float = 0.0  # A prefill shorter than this stays on the decode pod.
     by_layer: float = 0.0  # Whether KV cache is sent layer by layer, during the prefill.
     returns_reply: float = 0.0  # Whether a reply's KV cache goes back to the prefill pod, for the next turn.
     host_weight: float = 1.0  # What a hit in host memory counts for, where one in GPU memory counts for 1.
-    decode_overlap_weight: float = 0.0  # How much a decode pod's hit counts against its active tokens.
+    decode_overlap_weight: float = 0.0  # How much a decode pod's hit counts against its load.
     every_block: float = 1.0  # 0 indexes only our few keys of each extent, in much less memory.
 
     def choose(self, candidates: list[Candidate], tokens: int) -> Candidate:
@@ -48,7 +55,8 @@ class Rule:
 
     def choose_decode(self, candidates: list[Candidate], tokens: int) -> Candidate:
         return min(
-            candidates, key=lambda each: each.decode_tokens - self.decode_overlap_weight * each.hit_tokens
+            candidates,
+            key=lambda each: each.decode_load - self.decode_overlap_weight * each.hit_tokens / tokens,
         )
 
     def fetches(self, hit_tokens: float, best_hit_tokens: float) -> bool:
@@ -90,7 +98,7 @@ class Smg(Rule):
 class Dynamo(Rule):
     """The least weighted sum of this prefill, the pod's active prefills and its active decodes.
 
-    A prefill pool has no decodes, and a decode pod is chosen by its active tokens alone.
+    A prefill pool has no decodes, and a decode pod is chosen by its load alone.
     """
 
     overlap_weight: float = 128.0  # 1
