@@ -15,11 +15,12 @@ import asyncio
 import json
 import math
 import random
+import re
 import socket
 import threading
-from collections.abc import AsyncIterator, Callable, Iterator, Mapping, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterator, Mapping, Sequence
 from concurrent import futures
-from contextlib import suppress
+from contextlib import aclosing, suppress
 from contextvars import ContextVar
 from dataclasses import dataclass
 from time import monotonic, sleep
@@ -30,12 +31,15 @@ from openai import AsyncOpenAI, OpenAI
 
 from lanternfall.failover import (
     DEFAULT_DEADLINE_S,
+    MAX_REDIRECTS,
     PROBE_TIMEOUT_S,
     Endpoint,
     Endpoints,
+    Hint,
     Patience,
     ProbeT,
     Search,
+    is_worth_moving,
     last_try_s,
 )
 
@@ -45,6 +49,7 @@ Urls = Sequence[str] | Mapping[str, Sequence[str]]
 
 _LIMITS = httpx2.Limits(max_connections=None, max_keepalive_connections=100)
 _MAX_SDK_BACKOFF_S = 8.0
+_HINT = re.compile(rb"^: move-to ([!-~]+)\n", re.MULTILINE)
 _DEADLINE = {"message": "The reply did not finish within `X-Deadline-Ms`.", "code": "deadline_exceeded"}
 # The SDK builds a new request for each of its own retries, in the same thread or task as the first.
 _call_began_s: ContextVar[float] = ContextVar("call_began_s")
@@ -61,7 +66,8 @@ class Journey:
         self._request, self._endpoints, self._patience = request, endpoints, patience
         self._allowed_s = _allowed_s(request)
         self._deadline_s = _first_sent_s(request) + self._allowed_s
-        self._failures = self._timeouts = 0
+        self.hint: Hint | None = None  # One that has come, and that the transport has yet to act on.
+        self._failures = self._timeouts = self._redirects = 0
         self._failing_since_s = 0.0
         self._begun = False
         self._event_id = self._partial = self._unconfirmed = b""
@@ -75,8 +81,20 @@ class Journey:
     def last_try_s(self) -> float:
         return last_try_s(self._deadline_s, self._allowed_s, accepted=self._begun)
 
+    @property
+    def _can_move(self) -> bool:
+        return self._patience.follows_hints and len(self._endpoints.all) > 1
+
     def search(self, probe: Callable[[Endpoint], ProbeT]) -> Search[ProbeT]:
-        return Search(self._endpoints, self._patience, probe, self.last_try_s)
+        return Search(self._endpoints, self._patience, probe, self.last_try_s, self.hint)
+
+    def follow_hint(self, found: Endpoint | None) -> bool:
+        """Takes the outcome of the search that a hint began. If it found nobody, the request stays where it is."""
+        hint, self.hint = self.hint, None
+        if hint and found:
+            hint.note_followed(monotonic())
+            self.endpoint = found
+        return found is not None
 
     def next_request(self, endpoint: Endpoint) -> httpx2.Request:
         first, url, left_s = self._request, httpx2.URL(endpoint.url), max(self.left_s, 0.001)
@@ -91,6 +109,8 @@ class Journey:
         if left_s < math.inf:
             limits |= {step: min(limits.get(step) or left_s, left_s) for step in ("connect", "read", "write")}
             headers["X-Deadline-Ms"] = str(math.ceil(left_s * 1000))
+        if self._can_move and not self._redirects:
+            headers["X-Follows-Hints"] = "1"
         if self._event_id:
             headers["Last-Event-ID"] = self._event_id.decode()
         self._timeout = limits
@@ -104,7 +124,14 @@ class Journey:
 
     def takes(self, response: httpx2.Response) -> bool:
         """Whether this is the answer, or another scheduler should be asked."""
-        status = response.status_code
+        status, move_to = response.status_code, response.headers.get("x-move-to")
+        if move_to and self.endpoint and self._can_move:
+            if status == 200:
+                Hint(move_to, self.endpoint, monotonic()).note_followed(monotonic())
+            elif not self._begun and self._redirects < MAX_REDIRECTS:
+                self._redirects += 1
+                self.hint = Hint(move_to, self.endpoint, monotonic(), is_refusal=True)
+                return False
         if self._begun and (status in (408, 429) or status >= 500):
             return False
         if status == 503 and self._failures + 1 < len(self._endpoints.all):
@@ -129,7 +156,7 @@ class Journey:
         self._timeouts += isinstance(error, httpx2.TimeoutException)
         if self.endpoint and self.left_s > 0:
             self.endpoint.eject(now_s)
-        self.endpoint = None
+        self.endpoint = self.hint = None
         if self._begun:
             gives_up = now_s - self._failing_since_s > self._patience.outage_s
         elif self.streamed and isinstance(error, httpx2.TimeoutException):
@@ -146,6 +173,8 @@ class Journey:
 
     def sift(self, data: bytes) -> bytes:
         """What can be passed on, of all that has arrived. An ending is passed on whole or not at all."""
+        if self.endpoint and self._can_move and (hint := _HINT.search(data)) and is_worth_moving(self.left_s):
+            self.hint = Hint(hint[1].decode(), self.endpoint, monotonic())
         *events, self._partial = (self._partial + data).split(b"\n\n")
         confirmed = b""
         for event in events:
@@ -159,6 +188,8 @@ class Journey:
             if self.over or b"id" in fields:
                 confirmed, self._unconfirmed = confirmed + self._unconfirmed, b""
                 self._event_id, self._failures = fields.get(b"id", self._event_id), 0
+        if self.over:
+            self.hint = None
         return confirmed
 
 
@@ -185,7 +216,7 @@ class ResumingTransport(httpx2.BaseTransport):
 
     def reach(self, journey: Journey) -> httpx2.Response:
         while monotonic() < journey.last_try_s:
-            endpoint = journey.endpoint = journey.endpoint or self._search(journey)
+            endpoint = journey.endpoint = journey.endpoint or self.search(journey)
             if endpoint is None:
                 sleep(journey.move_on())
                 continue
@@ -197,14 +228,17 @@ class ResumingTransport(httpx2.BaseTransport):
             if journey.takes(response):
                 return response
             _close(response)
-            sleep(journey.move_on())
+            if journey.hint:
+                journey.follow_hint(self.search(journey))
+            else:
+                sleep(journey.move_on())
         return _out_of_time()
 
     def close(self) -> None:
         self._threads.shutdown(wait=False, cancel_futures=True)
         self._inner.close()
 
-    def _search(self, journey: Journey) -> Endpoint | None:
+    def search(self, journey: Journey) -> Endpoint | None:
         search = journey.search(self._probe)
         while (wait_s := search.advance(monotonic())) is not None:
             futures.wait(search.pending, wait_s, futures.FIRST_COMPLETED)
@@ -215,8 +249,8 @@ class ResumingTransport(httpx2.BaseTransport):
             with suppress(Exception):
                 response = self._inner.handle_request(_probe_request(endpoint))
                 response.read()
-                return endpoint.note_probe(monotonic(), is_healthy=response.status_code == 200)
-            return False
+                return _note_probe(endpoint, response)
+            return endpoint.note_probe(monotonic(), answered=False)
 
         if endpoint not in self._probes or self._probes[endpoint].done():
             self._probes[endpoint] = self._threads.submit(ask)
@@ -245,7 +279,7 @@ class AsyncResumingTransport(httpx2.AsyncBaseTransport):
 
     async def reach(self, journey: Journey) -> httpx2.Response:
         while monotonic() < journey.last_try_s:
-            endpoint = journey.endpoint = journey.endpoint or await self._search(journey)
+            endpoint = journey.endpoint = journey.endpoint or await self.search(journey)
             if endpoint is None:
                 await asyncio.sleep(journey.move_on())
                 continue
@@ -257,7 +291,10 @@ class AsyncResumingTransport(httpx2.AsyncBaseTransport):
             if journey.takes(response):
                 return response
             await _aclose(response)
-            await asyncio.sleep(journey.move_on())
+            if journey.hint:
+                journey.follow_hint(await self.search(journey))
+            else:
+                await asyncio.sleep(journey.move_on())
         return _out_of_time()
 
     async def aclose(self) -> None:
@@ -265,7 +302,7 @@ class AsyncResumingTransport(httpx2.AsyncBaseTransport):
             probe.cancel()
         await self._inner.aclose()
 
-    async def _search(self, journey: Journey) -> Endpoint | None:
+    async def search(self, journey: Journey) -> Endpoint | None:
         search = journey.search(self._probe)
         while (wait_s := search.advance(monotonic())) is not None:
             await asyncio.wait(search.pending, timeout=wait_s, return_when=asyncio.FIRST_COMPLETED)
@@ -276,8 +313,8 @@ class AsyncResumingTransport(httpx2.AsyncBaseTransport):
             with suppress(Exception):
                 response = await self._inner.handle_async_request(_probe_request(endpoint))
                 await response.aread()
-                return endpoint.note_probe(monotonic(), is_healthy=response.status_code == 200)
-            return False
+                return _note_probe(endpoint, response)
+            return endpoint.note_probe(monotonic(), answered=False)
 
         if endpoint not in self._probes or self._probes[endpoint].done():
             self._probes[endpoint] = asyncio.create_task(ask())
@@ -303,11 +340,17 @@ class _Events(httpx2.SyncByteStream):
 
     def __iter__(self) -> Iterator[bytes]:
         while self.response.status_code == 200:
-            yield from filter(None, map(self.journey.sift, self._until_broken()))
+            journey, has_moved = self.journey, False
+            for data in self._until_broken():
+                if events := journey.sift(data):
+                    yield events
+                if journey.hint and (has_moved := journey.follow_hint(self.transport.search(journey))):
+                    break
             self.close()
-            if self.journey.over:
+            if journey.over:
                 return
-            sleep(self.journey.move_on())
+            if not has_moved:
+                sleep(journey.move_on())
             self.response = self.transport.reach(self.journey)
         yield _error_event(self.journey, b"".join(self._until_broken()))
 
@@ -343,20 +386,27 @@ class _AsyncEvents(httpx2.AsyncByteStream):
 
     async def __aiter__(self) -> AsyncIterator[bytes]:
         while self.response.status_code == 200:
-            async for data in self._until_broken():
-                if events := self.journey.sift(data):
-                    yield events
+            journey, has_moved = self.journey, False
+            async with aclosing(self._until_broken()) as chunks:
+                async for data in chunks:
+                    if events := journey.sift(data):
+                        yield events
+                    if journey.hint and (
+                        has_moved := journey.follow_hint(await self.transport.search(journey))
+                    ):
+                        break
             await self.aclose()
-            if self.journey.over:
+            if journey.over:
                 return
-            await asyncio.sleep(self.journey.move_on())
+            if not has_moved:
+                await asyncio.sleep(journey.move_on())
             self.response = await self.transport.reach(self.journey)
         yield _error_event(self.journey, b"".join([data async for data in self._until_broken()]))
 
     async def aclose(self) -> None:
         await _aclose(self.response)
 
-    async def _until_broken(self) -> AsyncIterator[bytes]:
+    async def _until_broken(self) -> AsyncGenerator[bytes, None]:
         journey, chunks = self.journey, self.response.aiter_raw()
         with suppress(Exception):
             while (left_s := journey.left_s) > 0 or journey.over:
@@ -382,6 +432,11 @@ def _base_url(urls: Urls) -> httpx2.URL:
 def _probe_request(endpoint: Endpoint) -> httpx2.Request:
     timeout = httpx2.Timeout(PROBE_TIMEOUT_S).as_dict()
     return httpx2.Request("GET", httpx2.URL(endpoint.url).join("/health"), extensions={"timeout": timeout})
+
+
+def _note_probe(endpoint: Endpoint, response: httpx2.Response) -> bool:
+    hint, region = response.headers.get("x-move-to"), response.headers.get("x-lanternfall-region", "")
+    return endpoint.note_probe(monotonic(), answered=response.status_code == 200, hint=hint, region=region)
 
 
 def _asks_for_stream(request: httpx2.Request) -> bool:

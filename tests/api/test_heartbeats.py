@@ -126,7 +126,7 @@ def test_an_ejected_scheduler_is_let_back_in_only_by_a_probe_and_later_each_time
     near.eject(0)
     assert (endpoints.choose(), endpoints.due_for_probe(0.5), endpoints.due_for_probe(1)) == (far, [], [near])
     assert endpoints.choose() is far
-    near.note_probe(1, is_healthy=True)
+    near.note_probe(1, answered=True)
     assert endpoints.choose() is near
     near.eject(2)
     assert (endpoints.due_for_probe(5), endpoints.due_for_probe(6)) == ([], [near])

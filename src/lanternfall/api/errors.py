@@ -6,6 +6,8 @@ from http import HTTPStatus
 
 import msgspec
 
+from lanternfall.model.request import ANY_OTHER
+
 _RETRY_AFTER_MS = (1000, 3000)
 
 
@@ -17,6 +19,7 @@ class ApiError(Exception):
     code: str
     message: str
     param: str | None = None
+    move_to: str = ""  # A hint: the region, or `ANY_OTHER` scheduler, where the request would fare better.
 
     @property
     def body(self) -> bytes:
@@ -29,7 +32,8 @@ class ApiError(Exception):
             case HTTPStatus.TOO_MANY_REQUESTS | HTTPStatus.SERVICE_UNAVAILABLE:
                 # SDKs add no jitter to a delay that the server names, so refused clients would return as one.
                 wait_ms = random.randint(*_RETRY_AFTER_MS)
-                return b"Retry-After: %d\r\nRetry-After-Ms: %d\r\n" % (round(wait_ms / 1000), wait_ms)
+                hint = b"X-Move-To: %b\r\n" % self.move_to.encode() if self.move_to else b""
+                return b"Retry-After: %d\r\nRetry-After-Ms: %d\r\n%b" % (round(wait_ms / 1000), wait_ms, hint)
             case HTTPStatus.GATEWAY_TIMEOUT:
                 return b"X-Should-Retry: false\r\n"  # The time that the caller allowed is spent.
             case HTTPStatus.UNAUTHORIZED:
@@ -52,7 +56,9 @@ SHED = ApiError(
     429, "shed", "The fleet is full, and this request was among its costliest. Try again shortly."
 )
 NO_PODS = ApiError(503, "no_pods", "No pod is in service. Try again shortly.")
-OVER_QUOTA = ApiError(429, "overloaded", "This caller is using its whole share of this scheduler. Try again.")
+OVER_QUOTA = ApiError(
+    429, "overloaded", "This caller is using its whole share of this scheduler. Try again.", move_to=ANY_OTHER
+)
 CROWDED = ApiError(503, "scheduler_busy", "This scheduler has too many requests of this kind. Try again.")
 DRAINING = ApiError(503, "scheduler_draining", "This scheduler is shutting down. Carry on at another.")
 DEADLINE = ApiError(504, "deadline_exceeded", "The reply did not finish within `X-Deadline-Ms`.")

@@ -30,7 +30,9 @@ class EarlyHeartbeats:
 
     def watch(self, connection: Connection, http: HttpRequest) -> None:
         if http.chunked and b"heartbeat" in http.headers.get(b"connection", b""):
-            self._waiting[connection] = connection.responses, http.arrived_s
+            responses, _ = self._waiting.get(connection, (None, 0.0))
+            if responses != connection.responses:
+                self._waiting[connection] = connection.responses, http.arrived_s
 
     def sweep(self, now_s: float) -> None:
         if now_s - self.swept_s > _STALL_S:

@@ -120,6 +120,7 @@ class Listener:
     connections: set["Connection"] = field(default_factory=set)
     strangers: dict["Connection", None] = field(default_factory=dict)  # The longest silent comes first.
     draining: bool = False
+    on_queued: Callable[["Connection", HttpRequest], None] = lambda *_: None  # It must wait for CPU time.
 
     def sweep(self, now_s: float) -> None:
         for connection in [c for c in self.connections if c.expires_s < now_s and not c.busy]:
@@ -242,6 +243,7 @@ class Connection(asyncio.Protocol):
         if not (in_turn or cpu.is_free(started_s) or (routed.is_urgent and self._is_new)):
             self.expires_s = min(self.expires_s, started_s + MAX_WAIT_FOR_CPU_S)
             cpu.wait(self._take_turn)
+            self._listener.on_queued(self, request)
             return
         self._waiting.popleft()
         routed.quota.buffered_bytes.add(-len(request.body))

@@ -115,6 +115,7 @@ class Intake:
             sim_output_tokens=options.sim_output_tokens,
             flex=options.service_tier == "flex",
             resume=resume,
+            follows_hints=b"x-follows-hints" in http.headers,
             sampling=asked and sampling_for(options, max_tokens, ticket.id),
         )
         with_usage = bool(options.stream_options.include_usage)

@@ -92,6 +92,8 @@ class FrontDoor:
         self.listener = Listener(self._route, self._metrics.count_response, quotas)
         self._metrics.connections = lambda: len(self.listener.connections)
         self._heartbeats = EarlyHeartbeats(time.monotonic())
+        self._region_header = b"X-Lanternfall-Region: %b\r\n" % scheduler.port.me.region.encode()
+        self.listener.on_queued = self._heartbeats.watch
         self._duties: list[asyncio.Task[None]] = []
         self._errands = Errands()
         self._rendered_metrics, self._rendered_s = b"", float("-inf")
@@ -234,7 +236,10 @@ class FrontDoor:
         self._errands.read(connection, len(http.body), preview, partial(connection.respond, 200))
 
     def _health(self, account: Account | None, connection: Connection, http: HttpRequest) -> None:
-        connection.respond(200, b"", content_type=b"text/plain")
+        """A degraded scheduler still answers 200, since restarting it would not help."""
+        hint = self.streams.health_headers
+        headers = self._region_header + (hint and hint + b"X-Envoy-Degraded: 1\r\n")
+        connection.respond(200, b"", headers=headers, content_type=b"text/plain")
 
     def _show_metrics(self, account: Account | None, connection: Connection, http: HttpRequest) -> None:
         """Scrapes that have to queue share one rendering, so that a flood of them does not starve Prometheus."""

@@ -41,6 +41,7 @@ class Owner(Protocol):
     tokenizer: Tokenizer
     notary: Notary
     ledger: Writer
+    health_headers: bytes
 
     def withdraw(self, stream: "Stream") -> None: ...
     def forget(self, stream: "Stream", event: Event, reason: str) -> None: ...
@@ -52,6 +53,7 @@ class Stream:
         self.slot: int | None = None
         self.accepted = self.closed = False
         self.accepted_s = self.first_token_s = 0.0
+        self.move_to = ""  # The hint that goes with its refusal, if it is refused.
         mark = order.bookmark
         position, crc, self.end = (mark.position, mark.crc, mark.end) if mark else (0, 0, GOES_ON)
         self.pen = Pen(position, crc, order.request.deadline_s)
@@ -100,7 +102,9 @@ class Stream:
             usual, self.pen.pattern = self.pen.pattern, self._shape.event_pattern(stem, with_role=not mark)
             opening, self.pen.pattern = self._event(0, self.end), usual
             heartbeat = b"X-Heartbeat-Ms: %d\r\n" % round(order.request.heartbeat_s * 1000)
-            self.connection.begin_events(order.ticket.id, self._plan_header() + heartbeat, opening)
+            self.connection.begin_events(
+                order.ticket.id, self._plan_header() + self._owner.health_headers + heartbeat, opening
+            )
         self.on_flow()
 
     def take(self, tokens: list[int], end: int) -> None:
@@ -204,7 +208,9 @@ class Stream:
         used = usage(self.prompt_tokens, self.cached_tokens, self.pen.position)
         self._close("completed", reason)
         body = self._shape.whole(text, token_ids, reason, used)
-        self.connection.respond(200, body, self.order.ticket.id, self._plan_header())
+        self.connection.respond(
+            200, body, self.order.ticket.id, self._plan_header() + self._owner.health_headers
+        )
 
     def _plan_header(self) -> bytes:
         if not (plan := self._placement):

@@ -5,7 +5,9 @@ unusual rows come back to their `Stream`. Keep-alives and deadlines are a sweep 
 needs a timer.
 """
 
+import logging
 import time
+from dataclasses import replace
 
 from lanternfall.api import errors
 from lanternfall.api.http import Connection
@@ -21,6 +23,7 @@ from lanternfall.api.tokenizer import Tokenizer
 from lanternfall.api.witness.core import Witness
 from lanternfall.model.generation import EngineFailure
 from lanternfall.model.request import (
+    ANY_OTHER,
     FAST_HEARTBEAT_S,
     FAST_QUIET_S,
     QUIET_S,
@@ -33,6 +36,8 @@ from lanternfall.model.request import (
 )
 from lanternfall.model.token_rows import AT_LENGTH, SLOT, STOPPED, Rows
 from lanternfall.native.events import Pen, write_rows
+
+log = logging.getLogger(__name__)
 
 ROWS_AT_ONCE = 32  # Half a millisecond of writes. A first token may wait that long at each of its hops.
 SWEEP_S = 0.05
@@ -55,6 +60,7 @@ class Streams:
     ) -> None:
         self.name, self.model = name, model
         self.tokenizer, self.notary, self.ledger = tokenizer, notary, ledger
+        self.health_headers = b""  # For every 200, while this scheduler is degraded.
         self._texts = spell(tokenizer.characters)
         self.open: dict[Pen, Stream] = {}  # By pen, which is all that a sweep need read of most.
         self._hurried: set[Pen] = set()  # Of those that were promised the fast heartbeat.
@@ -142,7 +148,21 @@ class Streams:
 
     def refused(self, request: Request, why: Refusal) -> None:
         if stream := request.client:
-            stream.fail(_REFUSAL_ERRORS[why])
+            stream.fail(replace(_REFUSAL_ERRORS[why], move_to=stream.move_to))
+
+    def hint(self, request: Request, move_to: str) -> None:
+        """In a stream it is a comment, which clients that know nothing of hints skip."""
+        stream: Stream = request.client
+        if not stream.accepted:
+            stream.move_to = move_to
+        elif stream.order.streamed and not stream.connection.congested:
+            stream.connection.send(b": move-to %b\n" % move_to.encode())
+
+    def set_degraded(self, is_degraded: bool) -> None:
+        log.warning(
+            "this scheduler is %s its neighbours", "slower than" if is_degraded else "as quick again as"
+        )
+        self.health_headers = b"X-Move-To: %b\r\n" % ANY_OTHER.encode() if is_degraded else b""
 
     def accepted(self, request: Request, slot: int) -> None:
         stream: Stream = request.client

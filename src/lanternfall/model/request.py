@@ -22,6 +22,7 @@ QUIET_S, HEARTBEAT_S = 0.25, 0.4
 # A short deadline has a short margin, so its client must notice sooner. That costs a write between frames.
 FAST_QUIET_S, FAST_HEARTBEAT_S = 0.1, 0.2
 _SHORT_DEADLINE_S = 7.0
+ANY_OTHER = "*"  # A hint that names no region: any other scheduler would do better.
 
 
 @dataclass(slots=True, frozen=True)
@@ -74,6 +75,7 @@ class Request:
     resume: Resume | None = None
     client: Any = None  # The door's own.
     sampling: Sampling | None = None  # Only where the engines are real.
+    follows_hints: bool = False  # Its client would rather be sent to another region at once than wait here.
 
     @property
     def allowed_s(self) -> float:
@@ -179,6 +181,16 @@ class Door(Protocol):
         """
 
     def ended(self, request: Request, ending: Ending) -> None: ...
+
+    def hint(self, request: Request, move_to: str) -> None:
+        """Its client would be served better in that region, or by `ANY_OTHER`. Before `accepted`, it is
+        only passed on if the request is refused.
+        """
+        return
+
+    def set_degraded(self, is_degraded: bool) -> None:
+        """Whether this scheduler is much slower than its neighbours, so that new requests should avoid it."""
+        return
 
     def measured(self, request: Request, cached_tokens: int) -> None:
         """A real engine has said how much of the context it had cached. This comes just before the ending."""

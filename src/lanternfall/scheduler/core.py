@@ -16,8 +16,10 @@ from lanternfall.model.node import Charter, Node, Port
 from lanternfall.model.request import Door, Ending, Request
 from lanternfall.model.token_rows import GOES_ON, ROW_BYTES, ROW_TOKENS, TOKENS, unpack_rows
 from lanternfall.scheduler.gossip import Gossip
+from lanternfall.scheduler.health import Health
 from lanternfall.scheduler.inflow import Inflow, Table
 from lanternfall.scheduler.outlet import Outlet
+from lanternfall.scheduler.partitions import Partitions
 from lanternfall.scheduler.placer import RESUME_YIELDS_S, Placer
 from lanternfall.scheduler.plan import Planner
 from lanternfall.scheduler.planner import JointPlanner
@@ -42,6 +44,8 @@ class Scheduler(Node):
         self.outlet = self.outlet_kind(self._end)
         self.placer = self.placer_kind(self, planner(self.view, port.rng), self.outlet, self.tally)
         self.gossip = Gossip(self, self.view, self._on_pod_lost)
+        self.health = Health(self, self.outlet)
+        self.partitions = Partitions(self, self.view, self.outlet, self.placer, self.gossip.forget_summary)
         self.inflow = Inflow(port, self._release)
         self.started_s = self._watched_s = port.now_s()
         self._prices_term = 0
@@ -63,6 +67,8 @@ class Scheduler(Node):
     def start(self) -> None:
         self.placer.had_pods_s = self.started_s = self._watched_s = self.port.now_s()
         self.gossip.start()
+        self.health.start()
+        self.partitions.start()
         self.every(_WATCH_INTERVAL_S, self._watch)
         self.every(1.0, self._each_second)
 
@@ -75,6 +81,7 @@ class Scheduler(Node):
             self.port.call_at(request.give_up_s, self._run_out, stream)
         if request.resume is None:
             self.tally.offered += 1
+            self.partitions.watch_admission(stream)
             self.placer.admit(stream)
             return
         stream.accepted, stream.silent_until = True, request.resume.position
@@ -103,6 +110,7 @@ class Scheduler(Node):
         return pod in (stream.pods[:1] if is_decoding else stream.pods)
 
     def _on_frame(self, sender: str, frame: TokenFrame) -> None:
+        self.partitions.token_senders.add(sender)
         if frame.wants_answer:
             self.port.send(sender, Listening())
         if not len(frame.rows) % ROW_BYTES:

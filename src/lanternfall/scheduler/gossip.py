@@ -55,6 +55,13 @@ class Gossip:
             pod.up = False
             self._on_pod_lost(pod.name)
 
+    def forget_summary(self, region: str) -> None:
+        """Plans no more work in a far region, until its next summary."""
+        if self._summary_heard_s.pop(region, None) is not None:
+            for pod in self._summarised.pop(region):
+                pod.up = False  # Its streams may be fine; each is watched on its own.
+            self._view.rank(self._view.regions[region], [])
+
     def _on_status(self, sender: str, status: Status) -> None:
         view, now_s = self._view, self._port.now_s()
         known = view.pods.get(sender)
@@ -103,10 +110,7 @@ class Gossip:
             if region.links and now_s - region.links_heard_s > _REGION_SILENT_S:
                 region.links = {}
             if now_s - self._summary_heard_s.get(name, now_s) > _REGION_SILENT_S + region.rtt_s:
-                del self._summary_heard_s[name]
-                for pod in self._summarised.pop(name):
-                    pod.up = False  # Its streams may be fine; each is watched on its own.
-                view.rank(region, [])
+                self.forget_summary(name)
             if name not in self._summary_heard_s and self._direct[name]:
                 for pod in self._direct[name].values():
                     if now_s - pod.heard_s > _POD_SILENT_S:

@@ -16,7 +16,17 @@ from lanternfall.bench.live.connection import Connection, Transcript
 from lanternfall.bench.live.history import Attempt
 from lanternfall.bench.schedulers import tiers_from
 from lanternfall.bench.workloads.compose import Call
-from lanternfall.failover import PROBE_TIMEOUT_S, Endpoint, Endpoints, Patience, Search, last_try_s
+from lanternfall.failover import (
+    MAX_REDIRECTS,
+    PROBE_TIMEOUT_S,
+    Endpoint,
+    Endpoints,
+    Hint,
+    Patience,
+    Search,
+    is_worth_moving,
+    last_try_s,
+)
 from lanternfall.model.fleet import Fleet
 
 _DRAINING = "scheduler_draining"  # The one error that asks for a resume.
@@ -34,12 +44,19 @@ class Client:
     deadline_s: float
     transcript: Transcript = field(default_factory=Transcript)
     timeouts: int = 0  # How often it has waited in vain for a status line.
+    redirects: int = 0
+    is_weighing_hint: bool = False
+    moving_to: Endpoint | None = None  # Set while its connection is closed in order to follow a hint.
     failures: int = 0  # Since it last had a token.
     searched_until_s: float = 0.0  # The last moment at which it knew of no scheduler that answers.
 
     @property
     def accepted(self) -> bool:
         return any(attempt.status == 200 for attempt in self.transcript.attempts)
+
+    @property
+    def last_try_s(self) -> float:
+        return last_try_s(self.deadline_s, self.call.arrival.deadline_s, accepted=self.accepted)
 
 
 class Clients:
@@ -59,6 +76,7 @@ class Clients:
         self._tls, self._rng, self._on_end, self._patience = tls, rng, on_end, patience or Patience()
         self._loop = asyncio.get_running_loop()
         known = [Endpoint(url, region) for url, region in schedulers]
+        self._can_move = self._patience.follows_hints and len(known) > 1
         preferred = [endpoint for endpoint in known if endpoint.url in nearby]
         self._endpoints_of = {
             home: Endpoints([preferred, *tiers_from(home, known, fleet)], rng) for home in fleet.region_named
@@ -124,11 +142,15 @@ class Clients:
     def _ask(self, client: Client, endpoint: Endpoint, connection: Connection) -> None:
         left_s = max(client.deadline_s - monotonic(), 0.001)
         head = self._heads[client.call.arrival.tenant]
+        if self._can_move and not client.redirects:
+            head += b"X-Follows-Hints: 1\r\n"
+
         if event_id := client.transcript.last_event_id:
             head += b"Last-Event-ID: %s\r\n" % event_id.strip()
         head += b"X-Deadline-Ms: %d\r\nContent-Length: %d\r\n\r\n" % (left_s * 1000, len(client.body))
         self._asking[connection] = client, endpoint
         connection.wait_s = self._patience.first_byte_s(client.timeouts, left_s)
+        connection.on_hint = self._on_hint if self._can_move else None
         connection.patience, connection.deadline_s = self._patience, client.deadline_s
         connection.ask(head, client.body, client.transcript, lambda: self._on_answer(connection))
 
@@ -136,12 +158,48 @@ class Clients:
         client, endpoint = self._asking.pop(connection)
         attempt = client.transcript.attempts[-1]
         self._put_back(endpoint, connection)
-        if _is_final(client, attempt):
-            self._end(client)
-            return
+        moving_to, client.moving_to = client.moving_to, None
         if attempt.tokens:
             client.failures = 0
-        self._leave(client, endpoint)
+        if attempt.move_to and self._can_move and not client.accepted and client.redirects < MAX_REDIRECTS:
+            client.redirects += 1
+            self._start(self._redirect(client, Hint(attempt.move_to, endpoint, monotonic(), is_refusal=True)))
+        elif _is_final(client, attempt):
+            self._end(client)
+        elif moving_to:
+            self._try(client, moving_to)
+        else:
+            self._leave(client, endpoint)
+
+    async def _redirect(self, client: Client, hint: Hint) -> None:
+        """If no scheduler suits the hint, the same one is asked again, and told that the client will stay."""
+        if found := await self._find(client, hint):
+            hint.note_followed(monotonic())
+        if monotonic() < client.last_try_s:
+            self._try(client, found or hint.giver)
+        else:
+            self._end(client)
+
+    def _on_hint(self, connection: Connection, move_to: str) -> None:
+        client, endpoint = self._asking[connection]
+        if not client.is_weighing_hint and is_worth_moving(client.deadline_s - monotonic()):
+            client.is_weighing_hint = True
+            self._start(self._move(client, connection, Hint(move_to, endpoint, monotonic())))
+
+    async def _move(self, client: Client, connection: Connection, hint: Hint) -> None:
+        found = await self._find(client, hint)
+        client.is_weighing_hint = False
+        if found and self._asking.get(connection) == (client, hint.giver):
+            hint.note_followed(monotonic())
+            client.moving_to = found
+            connection.abort()
+
+    async def _find(self, client: Client, hint: Hint | None = None) -> Endpoint | None:
+        endpoints = self._endpoints_of[client.call.arrival.region]
+        search = Search(endpoints, self._patience, self._probe, client.last_try_s, hint)
+        while (wait_s := search.advance(monotonic())) is not None:
+            await asyncio.wait(search.pending, timeout=wait_s, return_when=asyncio.FIRST_COMPLETED)
+        return search.found
 
     def _put_back(self, endpoint: Endpoint, connection: Connection) -> None:
         if connection.open and len(self._idle[endpoint]) < _MOST_IDLE:
@@ -158,17 +216,13 @@ class Clients:
         self._start(self._search(client))
 
     async def _search(self, client: Client) -> None:
-        endpoints = self._endpoints_of[client.call.arrival.region]
-        until_s = last_try_s(client.deadline_s, client.call.arrival.deadline_s, accepted=client.accepted)
-        while (left_s := until_s - monotonic()) > 0:
+        while (left_s := client.last_try_s - monotonic()) > 0:
             if client.failures > _FREE_ATTEMPTS:
                 await asyncio.sleep(min(self._rng.uniform(0.1, 0.5), left_s / 8))
-            search = Search(endpoints, self._patience, self._probe, until_s)
-            while (wait_s := search.advance(monotonic())) is not None:
-                await asyncio.wait(search.pending, timeout=wait_s, return_when=asyncio.FIRST_COMPLETED)
+            found = await self._find(client)
             client.searched_until_s = monotonic()
-            if search.found:
-                self._try(client, search.found)
+            if found:
+                self._try(client, found)
                 return
             client.failures = _FREE_ATTEMPTS + 1
         self._end(client)
@@ -191,7 +245,7 @@ class Clients:
                         self._put_back(endpoint, connection)
                     else:
                         connection.abort()
-        return endpoint.note_probe(monotonic(), is_healthy=attempt.status == 200)
+        return endpoint.note_probe(monotonic(), answered=attempt.status == 200, hint=attempt.move_to)
 
     def _end(self, client: Client) -> None:
         self.open -= 1

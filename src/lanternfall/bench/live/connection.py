@@ -52,6 +52,8 @@ class _Chunk(Struct, gc=False):
 
 
 _DEFAULT_PATIENCE = Patience()
+_HINT_MARK = b"\n: move-to "
+_HINT = re.compile(_HINT_MARK + rb"([!-~]+)\n")
 _LAST_CHUNK = b"0\r\n\r\n"
 _decode_chunk = msgspec.json.Decoder(_Chunk).decode
 _EVENT_ENDS_CHUNK = b"\n\n\r\n"
@@ -90,6 +92,7 @@ class Connection(asyncio.Protocol):
         # Its client leaves after `wait_s` of silence, which `patience` sets anew at the 200, or at the deadline.
         self.wait_s = self.deadline_s = 0.0
         self.patience = _DEFAULT_PATIENCE
+        self.on_hint: Callable[[Connection, str], None] | None = None
         self._heartbeat_s: float | None = None
         self._parser = HttpResponseParser(self)
         self._transcript = Transcript()
@@ -128,6 +131,8 @@ class Connection(asyncio.Protocol):
         self._reads.append((now_s, data))
         if not self._streaming or data.endswith(_LAST_CHUNK) or len(data) < len(_LAST_CHUNK):
             self._parse()
+        if _HINT_MARK in data and self.on_hint and self._then and (hint := _HINT.search(data)):
+            self.on_hint(self, hint[1].decode())
 
     def _parse(self) -> None:
         reads, self._reads = self._reads, []
@@ -163,6 +168,8 @@ class Connection(asyncio.Protocol):
                 self._attempt.request_id = value.decode()
             case b"x-heartbeat-ms":
                 self._heartbeat_s = int(value) / 1000
+            case b"x-move-to":
+                self._attempt.move_to = value.decode()
             case b"retry-after":
                 self._attempt.retry_after = value.decode()
             case b"x-lanternfall-transport":

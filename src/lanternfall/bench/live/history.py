@@ -21,6 +21,7 @@ class Attempt(Struct, gc=False):
     status: int | None = None  # None if no status line came.
     request_id: str | None = None
     retry_after: str | None = None
+    move_to: str | None = None  # The response's `X-Move-To`.
     tokens: list[int] = []
     deliveries: list[tuple[float, int]] = []  # The time of each event with tokens, and how many it had.
     finish_reason: str | None = None

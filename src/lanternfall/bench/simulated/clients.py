@@ -21,7 +21,7 @@ from lanternfall.bench.simulated.prober import Prober
 from lanternfall.bench.simulated.stream_table import NO_STREAM, Progress, StreamTable
 from lanternfall.bench.workloads.compose import CONTEXTS_KEPT, STAND_IN, Call, Composer, Recipe
 from lanternfall.bench.workloads.scenario import Scenario, Shard, Text
-from lanternfall.failover import Endpoint, Endpoints, Patience, last_try_s
+from lanternfall.failover import MAX_REDIRECTS, Endpoint, Endpoints, Hint, Patience, is_worth_moving
 from lanternfall.model.blocks import PrefixHasher
 from lanternfall.model.node import Charter, Node, Port
 from lanternfall.model.request import FAST_HEARTBEAT_S, FAST_QUIET_S, QUIET_S, Desk, Request, Resume
@@ -46,7 +46,6 @@ class VirtualClients:
         self._root = self._hasher.root(CACHE_DOMAIN)
         self._opening_hashes = lru_cache(CONTEXTS_KEPT)(self._hash_opening)
         self.patience = Patience()  # It may be replaced before the run starts.
-        self._hosts = cluster.hosts
         self._doors: list[VirtualDoor] = []
         self._door_of: dict[str, VirtualDoor] = {}  # Each scheduler's latest.
         self._probers: dict[str, Prober] = {}  # By the clients' region.
@@ -61,7 +60,7 @@ class VirtualClients:
             scheduler = build(port, charter)
             host, desk = cast(Host, port), cast(Desk, scheduler)
             self._doors.append(
-                VirtualDoor(host, desk, self.clock, self._streams, self.tally, self._ended.append)
+                VirtualDoor(host, desk, self.clock, self._streams, self.tally, self._on_end, self._on_hint)
             )
             self._door_of[host.me.name] = scheduler.door = self._doors[-1]  # type: ignore[attr-defined]
             return scheduler
@@ -76,7 +75,7 @@ class VirtualClients:
                 Endpoints(tiers_from(home, known, self._fleet), self._rng),
                 partial(self._fleet.rtt_s, home),
             )
-            self._probers[home] = Prober(endpoints, self.patience, self.clock, self._hosts, rtt_s)
+            self._probers[home] = Prober(endpoints, self.patience, self.clock, self._door_of, rtt_s)
         self._watch()
         self._await_next()
 
@@ -139,8 +138,48 @@ class VirtualClients:
     def _hash_opening(self, context: Text) -> bytes:
         return self._hasher.chain(self._root, self._composer.opening(context))
 
+    @property
+    def _can_move(self) -> bool:
+        return self.patience.follows_hints and len(self._door_of) > 1
+
+    def _on_end(self, client: Client) -> None:
+        if client.move_to and self._can_move and not client.accepted and client.redirects < MAX_REDIRECTS:
+            self.clock.call_at(client.ended_s, self._redirect, client)
+        else:
+            self._ended.append(client)
+
+    def _redirect(self, client: Client) -> None:
+        """If no scheduler suits the hint, the same one is asked again, and told that the client will stay."""
+        assert client.endpoint
+        hint = Hint(client.move_to, client.endpoint, self.clock.now_s, is_refusal=True)
+        client.move_to, client.redirects = "", client.redirects + 1
+
+        def on_found(endpoint: Endpoint | None) -> None:
+            if self.clock.now_s >= client.last_try_s:
+                self._ended.append(client)
+            else:
+                client.ending = None
+                self._connect(client, endpoint or hint.giver)
+
+        self._probers[client.call.arrival.region].search(client.last_try_s, on_found, hint)
+
+    def _on_hint(self, door: VirtualDoor, request: Request, move_to: str) -> None:
+        client: Client = request.client
+        is_free = self._can_move and request in door.requests and not client.move_to
+        if not (is_free and client.endpoint and is_worth_moving(client.deadline_s - self.clock.now_s)):
+            return
+        client.move_to, hint = move_to, Hint(move_to, client.endpoint, self.clock.now_s)
+
+        def on_found(endpoint: Endpoint | None) -> None:
+            client.move_to = ""
+            if endpoint and request in door.requests:
+                hint.note_followed(self.clock.now_s)
+                self._leave(door.abandon(request), endpoint)
+
+        self._probers[client.call.arrival.region].search(client.last_try_s, on_found, hint)
+
     def _search(self, client: Client) -> None:
-        until_s = last_try_s(client.deadline_s, client.call.arrival.deadline_s, accepted=client.accepted)
+        until_s = client.last_try_s
 
         def on_found(endpoint: Endpoint | None) -> None:
             if self.clock.now_s >= until_s:
@@ -189,6 +228,7 @@ class VirtualClients:
             if client.accepted
             else None,
             client=client,
+            follows_hints=self._can_move and not client.redirects,
         )
 
     def _watch(self) -> None:
@@ -224,14 +264,16 @@ class VirtualClients:
         keep_alives = max(door.heard_s - written_s, 0.0) // quiet_s
         return min(written_s + keep_alives * quiet_s + client.delay_s + wait_s, client.deadline_s)
 
-    def _leave(self, client: Client) -> None:
+    def _leave(self, client: Client, hinted: Endpoint | None = None) -> None:
         self.tally.resumes += client.accepted
         client.was_resumed |= client.accepted
         client.timeouts += client.stream == NO_STREAM
         self._catch_up(client)
-        if client.endpoint:
+        if client.endpoint and not hinted:
             client.endpoint.eject(self.clock.now_s)
         if client.progress.wrong:
             self._ended.append(client)
+        elif hinted:
+            self._connect(client, hinted)
         else:
             self._search(client)

@@ -9,7 +9,7 @@ import numpy as np
 from lanternfall.bench.score import Tally, Verdict, judge_timing
 from lanternfall.bench.simulated.stream_table import NO_STREAM, Progress, StreamTable
 from lanternfall.bench.workloads.compose import Call, Recipe
-from lanternfall.failover import Endpoint
+from lanternfall.failover import Endpoint, last_try_s
 from lanternfall.model.request import Desk, Door, Ending, Placement, Refusal, Request
 from lanternfall.model.token_rows import SLOT, Rows
 from lanternfall.native.clock import Clock
@@ -37,11 +37,17 @@ class Client:
     asked_s: float = 0.0  # When it sent its request there.
     timeouts: int = 0  # How often it has waited in vain for a status line.
     was_resumed: bool = False
+    move_to: str = ""  # The hint that goes with its refusal, or that it is acting on.
+    redirects: int = 0
     no_scheduler_ran: bool = False  # Whether its deadline fell while every scheduler was stopped.
 
     @property
     def deadline_s(self) -> float:
         return self.sent_s + self.call.arrival.deadline_s
+
+    @property
+    def last_try_s(self) -> float:
+        return last_try_s(self.deadline_s, self.call.arrival.deadline_s, accepted=self.accepted)
 
     def verdict(self) -> Verdict:
         call, seen = self.call, self.progress
@@ -72,12 +78,14 @@ class VirtualDoor(Door):
         streams: StreamTable,
         tally: Tally,
         on_end: Callable[[Client], None],
+        on_hint: Callable[["VirtualDoor", Request, str], None],
     ) -> None:
         self.host = host
         self.heard_s = clock.now_s  # When the scheduler was last able to send keep-alives.
         self.requests: dict[Request, None] = {}  # A set that keeps its order, so that runs repeat.
         self._desk, self._clock, self._streams = desk, clock, streams
         self._tally, self._on_end = tally, on_end
+        self.is_degraded, self._on_hint = False, on_hint
         self._stream_in_slot = np.full(64, NO_STREAM, np.intp)
 
     def submit(self, request: Request) -> None:
@@ -95,10 +103,20 @@ class VirtualDoor(Door):
             self._tally.count_shed(request.client.call.arrival.at_s)
         self.ended(request, why)
 
+    def hint(self, request: Request, move_to: str) -> None:
+        client: Client = request.client
+        if client.accepted:
+            self._clock.call_at(self._clock.now_s + client.delay_s, self._on_hint, self, request, move_to)
+        else:
+            client.move_to = move_to
+
+    def set_degraded(self, is_degraded: bool) -> None:
+        self.is_degraded = is_degraded
+
     def accepted(self, request: Request, slot: int) -> None:
         client: Client = request.client
         measured = client.call.arrival.at_s >= self._tally.measure_from_s
-        client.accepted, client.slot = True, slot
+        client.accepted, client.slot, client.move_to = True, slot, ""
         request.tokens = client.recipe  # Only a failover will read it again.
         client.stream = self._streams.open(client.call.reply, client.progress, client.delay_s, measured)
         if slot >= len(self._stream_in_slot):

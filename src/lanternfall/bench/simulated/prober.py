@@ -3,21 +3,21 @@
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from lanternfall.failover import PROBE_TIMEOUT_S, Endpoint, Endpoints, Patience, Search
+from lanternfall.bench.simulated.door import VirtualDoor
+from lanternfall.failover import ANY_OTHER, PROBE_TIMEOUT_S, Endpoint, Endpoints, Hint, Patience, Search
 from lanternfall.native.clock import Clock
-from lanternfall.sim.host import Host
 
 
 @dataclass(slots=True, eq=False)
 class VirtualProbe:
-    is_healthy: bool | None = None
+    answered: bool | None = None
     waiters: list[Callable[[], None]] = field(default_factory=list)
 
     def done(self) -> bool:
-        return self.is_healthy is not None
+        return self.answered is not None
 
     def result(self) -> bool:
-        return bool(self.is_healthy)
+        return bool(self.answered)
 
 
 class Prober:
@@ -28,21 +28,23 @@ class Prober:
         endpoints: Endpoints,
         patience: Patience,
         clock: Clock,
-        hosts: dict[str, Host],
+        doors: dict[str, VirtualDoor],
         rtt_s: Callable[[str], float],
     ) -> None:
         """`rtt_s` gives the clients' round trip to a region."""
         self.endpoints = endpoints
-        self._patience, self._clock, self._hosts, self._rtt_s = patience, clock, hosts, rtt_s
+        self._patience, self._clock, self._doors, self._rtt_s = patience, clock, doors, rtt_s
         self._probes: dict[Endpoint, VirtualProbe] = {}
 
     def probe_the_ejected(self) -> None:
         for endpoint in self.endpoints.due_for_probe(self._clock.now_s):
             self._probe(endpoint)
 
-    def search(self, deadline_s: float, then: Callable[[Endpoint | None], None]) -> None:
+    def search(
+        self, deadline_s: float, then: Callable[[Endpoint | None], None], hint: Hint | None = None
+    ) -> None:
         """Calls `then` once, perhaps before this returns."""
-        search = Search(self.endpoints, self._patience, self._probe, deadline_s)
+        search = Search(self.endpoints, self._patience, self._probe, deadline_s, hint)
         awaited: set[VirtualProbe] = set()
         is_over = False
 
@@ -68,19 +70,19 @@ class Prober:
         probe = self._probes[endpoint] = VirtualProbe()
 
         def arrive() -> None:
-            host = self._hosts.get(endpoint.url)
-            if host and host.alive and host.node.members:
-                host.run(answer, (True,))
+            door = self._doors[endpoint.url]
+            if door.host.alive and door.host.node.members:
+                door.host.run(answer, (door,))
             else:
-                answer(False)
+                clock.call_at(clock.now_s + one_way_s, settle, False)
 
-        def answer(is_healthy: bool) -> None:
-            clock.call_at(clock.now_s + one_way_s, settle, is_healthy)
+        def answer(door: VirtualDoor) -> None:
+            clock.call_at(clock.now_s + one_way_s, settle, True, ANY_OTHER if door.is_degraded else None)
 
-        def settle(is_healthy: bool) -> None:
+        def settle(answered: bool, hint: str | None = None) -> None:
             if not probe.done():
                 del self._probes[endpoint]
-                probe.is_healthy = endpoint.note_probe(clock.now_s, is_healthy=is_healthy)
+                probe.answered = endpoint.note_probe(clock.now_s, answered=answered, hint=hint)
                 for waiter in probe.waiters:
                     waiter()
 

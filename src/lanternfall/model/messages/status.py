@@ -85,3 +85,19 @@ class TenantUsage(Message):
 
     prefill_s: dict[str, Quantity]  # Lane time granted since the last report, to each tenant that has asked.
     decode_lanes: dict[str, Quantity]  # What its running streams need, by the cost model.
+
+
+class Ping(Message):
+    """From one scheduler to another in a far region, to learn whether that region can be reached."""
+
+
+class Pong(Message):
+    """The answer to a `Ping`."""
+
+
+class AskHealth(Message):
+    """From a scheduler whose timers run late, to its neighbours."""
+
+
+class TellHealth(Message):
+    is_on_time: bool

@@ -1,0 +1,97 @@
+"""Finds out whether this scheduler is much slower than its neighbours, and if so tells its clients to move.
+
+A client leaves a scheduler that misses a heartbeat. One that stutters in shorter bursts, or is starved of CPU,
+misses none and still delivers every token late. Tokens wait exactly as long as timers do, so a scheduler measures
+that by how late its own timers fire, whatever the cause.
+
+Being late is not enough. If the whole region is overloaded, or shares a busy machine, moving streams only adds
+work. So a late scheduler asks its neighbours, and calls itself degraded only while at least half of the group
+answer that they are on time. No more than half can therefore be avoided at once, and a calm fleet sends no
+message at all.
+"""
+
+from collections import deque
+
+from lanternfall.model.messages.status import AskHealth, TellHealth
+from lanternfall.model.node import Node
+from lanternfall.model.request import ANY_OTHER
+from lanternfall.scheduler.outlet import Outlet
+
+_TICK_S = 0.1
+_MIN_STALL_S, _MAX_STALL_S = 0.05, 0.4  # A stall counts for no more than this, so one alone is never enough.
+_WINDOW_S = 1.5
+_MAX_STALLED_S = 0.45  # In one window.
+_ASK_EVERY_S, _HINT_EVERY_S = 0.3, 0.5
+_RECOVERY_S = 3.0
+
+
+class Health:
+    def __init__(self, node: Node, outlet: Outlet) -> None:
+        self.is_degraded = False
+        self._node, self._port, self._outlet = node, node.port, outlet
+        self._stalls: deque[tuple[float, float]] = deque()  # When each ended, and how long it was.
+        self._on_time_s: dict[str, float] = {}  # When each neighbour last said that it was on time.
+        self._ticked_s = self._port.now_s()
+        self._late_s = self._asked_s = self._hinted_s = float("-inf")
+        node.handlers |= {AskHealth: self._on_ask, TellHealth: self._on_tell}
+
+    def start(self) -> None:
+        self._ticked_s = self._port.now_s()
+        self._port.call_at(self._ticked_s + _TICK_S, self._tick)
+
+    def _tick(self) -> None:
+        now_s = self._port.now_s()
+        self._port.call_at(now_s + _TICK_S, self._tick)
+        if (stall_s := now_s - self._ticked_s - _TICK_S) > _MIN_STALL_S:
+            self._stalls.append((now_s, min(stall_s, _MAX_STALL_S)))
+        self._ticked_s = now_s
+        while self._stalls and self._stalls[0][0] < now_s - _WINDOW_S:
+            self._stalls.popleft()
+        if sum([stall_s for _, stall_s in self._stalls]) > _MAX_STALLED_S:
+            self._late_s = now_s
+        if self._was_late(now_s) and now_s - self._asked_s > _ASK_EVERY_S:
+            self._asked_s = now_s
+            self._port.broadcast(self._neighbours(), AskHealth())
+        if self.is_degraded:
+            self._judge(now_s)
+
+    def _was_late(self, now_s: float) -> bool:
+        return now_s - self._late_s < _RECOVERY_S
+
+    def _neighbours(self) -> list[str]:
+        """A scheduler that is alone in its region compares itself with all the others."""
+        me = self._port.me
+        group = self._node.names_of("scheduler", me.region)
+        return [
+            name
+            for name in (group if len(group) > 1 else self._node.names_of("scheduler"))
+            if name != me.name
+        ]
+
+    def _on_ask(self, sender: str, _: AskHealth) -> None:
+        stalled_s = sum([stall_s for _, stall_s in self._stalls])
+        stalled_s += max(self._port.now_s() - self._ticked_s - _TICK_S, 0.0)  # It may have only just woken.
+        self._port.send(
+            sender, TellHealth(is_on_time=stalled_s < _MAX_STALLED_S / 3 and not self.is_degraded)
+        )
+
+    def _on_tell(self, sender: str, tell: TellHealth) -> None:
+        now_s = self._port.now_s()
+        if tell.is_on_time and sender in self._node.members:
+            self._on_time_s[sender] = now_s
+        else:
+            self._on_time_s.pop(sender, None)
+        self._judge(now_s)
+
+    def _judge(self, now_s: float) -> None:
+        self._on_time_s = {name: at_s for name, at_s in self._on_time_s.items() if now_s - at_s < _WINDOW_S}
+        is_degraded = self._was_late(now_s) and 2 * len(self._on_time_s) > len(self._neighbours())
+        door = self._outlet.door
+        if is_degraded != self.is_degraded:
+            self.is_degraded = is_degraded
+            door.set_degraded(is_degraded)
+        if is_degraded and now_s - self._hinted_s > _HINT_EVERY_S:
+            self._hinted_s = now_s
+            for request, stream in list(self._outlet.by_request.items()):
+                if stream.accepted and self._outlet.holds(stream):
+                    door.hint(request, ANY_OTHER)
