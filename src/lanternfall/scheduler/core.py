@@ -91,6 +91,8 @@ class Scheduler(Node):
 
     def cancel(self, request: Request) -> None:
         if stream := self.outlet.by_request.get(request):
+            if self.health.is_degraded:  # Its client is probably moving. The pod is told at its next frame,
+                stream.live = 0  # unless another scheduler has claimed the stream by then.
             self.placer.abandon(stream)
             self.outlet.remove(stream)
 

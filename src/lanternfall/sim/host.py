@@ -51,6 +51,15 @@ class Host:
         elif self.alive:
             self._missed.append((callback, args))
 
+    def run_now_and_send_later(self, callback: Callable[..., None], *args: Any) -> None:
+        """Runs the callback even during a pause. What it sends leaves when the node is running."""
+        carry = self._carry
+        self._carry = lambda *sent: self.run(carry, sent)
+        try:
+            callback(*args)
+        finally:
+            self._carry = carry
+
     def pause(self) -> None:
         self.running = False
 

@@ -94,8 +94,9 @@ class VirtualDoor(Door):
 
     def abandon(self, request: Request) -> Client:
         # Even a paused scheduler hears of it first, so it never writes to a slot whose client has gone.
+        # It tells the pods only when it wakes, as a real one would, so they go on decoding for the resume.
         if self.host.alive:
-            self._desk.cancel(request)
+            self.host.run_now_and_send_later(self._desk.cancel, request)
         return self._hang_up(request)
 
     def refused(self, request: Request, why: Refusal) -> None:

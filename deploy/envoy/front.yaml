@@ -1,0 +1,122 @@
+# Envoy as the front of one region. Replace the addresses at the end, and add TLS to the listener.
+#
+#     envoy -c deploy/envoy/front.yaml
+#
+# It keeps new requests away from schedulers that are dead, frozen, draining or degraded, and sends them to another
+# region if too few are left here. It cannot resume a stream that has begun: the client does that, through this front.
+static_resources:
+  listeners:
+    - name: front
+      address:
+        socket_address: {address: 0.0.0.0, port_value: 8000}
+      filter_chains:
+        - filters:
+            - name: envoy.filters.network.http_connection_manager
+              typed_config:
+                "@type": type.googleapis.com/envoy.extensions.filters.network.http_connection_manager.v3.HttpConnectionManager
+                stat_prefix: front
+                # A reply that is not streamed is silent until it is whole. The scheduler enforces the deadline.
+                stream_idle_timeout: 0s
+                request_timeout: 30s
+                http_filters:
+                  # Only the body says whether a reply is streamed, and only a streamed one can be hedged.
+                  - name: envoy.filters.http.json_to_metadata
+                    typed_config:
+                      "@type": type.googleapis.com/envoy.extensions.filters.http.json_to_metadata.v3.JsonToMetadata
+                      request_rules:
+                        rules:
+                          - selectors: [{key: stream}]
+                            on_present: {metadata_namespace: lanternfall, key: stream, type: PROTOBUF_VALUE}
+                  - name: envoy.filters.http.router
+                    typed_config:
+                      "@type": type.googleapis.com/envoy.extensions.filters.http.router.v3.Router
+                route_config:
+                  virtual_hosts:
+                    - name: lanternfall
+                      domains: ["*"]
+                      routes:
+                        # The operator's routes are not for the public.
+                        - match: {prefix: /admin}
+                          direct_response: {status: 404}
+                        - match: {path: /metrics}
+                          direct_response: {status: 404}
+                        # A running scheduler answers a resume at once, so one that does not is passed over.
+                        - match:
+                            prefix: /v1/
+                            headers: [{name: last-event-id, present_match: true}]
+                          route:
+                            cluster: schedulers
+                            timeout: 0s
+                            retry_policy:
+                              # A 429 is the fleet's answer and not one scheduler's, so it is passed on.
+                              retry_on: connect-failure,reset,retriable-status-codes
+                              retriable_status_codes: [503]
+                              num_retries: 3
+                              retry_back_off: {base_interval: 0.005s}
+                              host_selection_retry_max_attempts: 10
+                              retry_host_predicate: &another_host
+                                - name: envoy.retry_host_predicates.previous_hosts
+                                  typed_config:
+                                    "@type": type.googleapis.com/envoy.extensions.retry.host.previous_hosts.v3.PreviousHostsPredicate
+                              per_try_timeout: 0.4s
+                        # A new stream that reached a scheduler just as it froze is tried at a second as well, and
+                        # the loser is cancelled. That would restart a deadline, so a client that sets one must
+                        # retry for itself, as ours does.
+                        - match:
+                            prefix: /v1/
+                            headers: [{name: x-deadline-ms, present_match: false}]
+                            dynamic_metadata:
+                              - {filter: lanternfall, path: [{key: stream}], value: {bool_match: true}}
+                          route:
+                            cluster: schedulers
+                            timeout: 0s
+                            hedge_policy: {hedge_on_per_try_timeout: true}
+                            retry_policy:
+                              retry_on: connect-failure,reset,retriable-status-codes
+                              retriable_status_codes: [503]
+                              num_retries: 3
+                              host_selection_retry_max_attempts: 10
+                              retry_host_predicate: *another_host
+                              per_try_timeout: 0.6s
+                        - match: {prefix: /}
+                          route:
+                            cluster: schedulers
+                            timeout: 0s
+                            retry_policy:
+                              retry_on: connect-failure,reset,retriable-status-codes
+                              retriable_status_codes: [503]
+                              num_retries: 3
+                              host_selection_retry_max_attempts: 10
+                              retry_host_predicate: *another_host
+      per_connection_buffer_limit_bytes: 4259840  # The largest request, so that any can be retried.
+  clusters:
+    - name: schedulers
+      type: STRICT_DNS
+      dns_lookup_family: V4_PREFERRED
+      connect_timeout: 0.6s
+      lb_policy: LEAST_REQUEST
+      common_lb_config:
+        # If every health check fails, the fault is probably ours, so all are tried. Anything less is believed.
+        healthy_panic_threshold: {value: 1}
+      circuit_breakers:  # Each stream is a connection, and all of a scheduler's may need a retry at once.
+        thresholds: [{max_connections: 400000, max_pending_requests: 50000, max_requests: 400000, max_retries: 50000}]
+      health_checks:
+        - http_health_check: {path: /health}  # A degraded scheduler says so with `X-Envoy-Degraded`.
+          interval: 0.1s
+          no_traffic_interval: 0.1s
+          timeout: 0.4s
+          unhealthy_threshold: 1
+          healthy_threshold: 5
+      load_assignment:
+        cluster_name: schedulers
+        # Half of a region's schedulers can carry it, so nothing goes abroad until fewer than that are healthy.
+        policy: {overprovisioning_factor: 200}
+        endpoints:
+          - priority: 0  # This region.
+            lb_endpoints:
+              - endpoint: {address: {socket_address: {address: scheduler-0.us-east.example, port_value: 8000}}}
+              - endpoint: {address: {socket_address: {address: scheduler-1.us-east.example, port_value: 8000}}}
+          - priority: 1  # The nearest other.
+            lb_endpoints:
+              - endpoint: {address: {socket_address: {address: scheduler-0.us-central.example, port_value: 8000}}}
+              - endpoint: {address: {socket_address: {address: scheduler-1.us-central.example, port_value: 8000}}}
