@@ -25,7 +25,7 @@ from lanternfall.scheduler.view import FleetView
 # A tenant's prefill is a leaky bucket that drains at its share of the lanes. These are in seconds of draining.
 _BURST_S, _MAX_BACKLOG_S = 1.0, 30.0
 _ACTIVE_S = 60.0  # A tenant that asked for something this lately is expected back.
-_REPORT_LASTS_S = 3.0
+_REPORT_LASTS_S, _MIN_REPORT_GAP_S = 3.0, 0.5
 _SAMPLED_STREAMS = 500  # To add up all of a busy scheduler's would stall it for milliseconds.
 # Times a tenant's share by weight against the heaviest other. Between equals that is 70% of the fleet: ordinary
 # traffic is uneven, and a tenant with half of it is left to `Fairness`, which holds back no more than it must.
@@ -139,8 +139,10 @@ class Dominance:
 
     def _on_usage(self, sender: str, usage: TenantUsage) -> None:
         now_s = self._node.port.now_s()
+        # After a freeze or a partition many come at once. Their work was done long ago, and has drained.
+        is_backlog = sender in self._reports and now_s - self._reports[sender][0] < _MIN_REPORT_GAP_S
         self._reports[sender] = now_s, usage.decode_lanes
         for tenant, prefill_s in usage.prefill_s.items():
             if tenant in self._weights:
                 self._active_s[tenant] = now_s
-                self._prefill_s[tenant] += prefill_s
+                self._prefill_s[tenant] += 0.0 if is_backlog else prefill_s
