@@ -18,6 +18,9 @@ DECODE_LIMIT = {
     Urgency.THRIFTY: 0.88,
 }
 _THRIFTY_WAIT_S = 0.05
+_LONG_PREFILL_S = (
+    1.0  # Best-effort work this long leaves a lane free, or short prompts would wait out its chunks.
+)
 _RECOVERY_WAIT_S = 1.0  # A longer line of recoveries than this is better spread over other pods.
 
 
@@ -63,7 +66,10 @@ class Admission:
         job.answer.ready_in_s = finish_s - now_s
         if task.urgent:
             return finish_s - now_s - alone_s <= _RECOVERY_WAIT_S
-        is_in_the_way = prefills.queued_s() / max(prefills.prefill_lanes(), 1) > _THRIFTY_WAIT_S
+        lanes = prefills.prefill_lanes()
+        is_in_the_way = prefills.queued_s() / max(lanes, 1) > _THRIFTY_WAIT_S or (
+            task.work_s > _LONG_PREFILL_S and 1 < lanes <= len(prefills.queue.tasks) + 1
+        )
         if job.offer.urgency is Urgency.THRIFTY and is_in_the_way and not job.only_supplies:
             return False
         return others_on_time and finish_s <= task.due_s

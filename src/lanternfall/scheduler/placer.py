@@ -33,6 +33,7 @@ _DELIVERY_MARGIN_S = 0.03
 # A full pod starts each prefill at the last moment, so time lost in a busy scheduler must be set aside too.
 _LAGS_ON_THE_WAY = 2
 _MOST_LAG_MARGIN_S = 0.12
+_SHORT_PROMPT_TOKENS = 2048
 RESUME_YIELDS_S = 2.0  # Long enough for word of a flood to come from the other schedulers.
 MAX_ENGINE_FAILURES = 7  # With no new token between them. The pauses add up to about three seconds.
 _ENGINE_BACKOFF_S = 0.05  # It doubles with each of those failures.
@@ -55,14 +56,16 @@ class Placer:
         """Places a new request."""
         request = stream.request
         tokens = len(request.tokens) // TOKEN_BYTES
-        if self.fairness.note_asked(request.tenant, tokens):
+        if is_rationed := self.fairness.note_asked(request.tenant, tokens):
             hashes = request.hashes[: reusable_blocks(tokens) * HASH_BYTES]
             cached_blocks = max(Holdings(self._view, hashes).blocks.values(), default=0)
             cold_tokens = max(tokens - cached_blocks * BLOCK_TOKENS, 1)
             stream.held_back = self.fairness.holds_back(request.tenant, cold_tokens)
         self.dominance.note_asked(request.tenant)
         standing = self.dominance.standing(request.tenant)
-        stream.held_back |= standing is Standing.DOMINANT
+        # A short prefill commits no lane for long, so where `Fairness` is at work, its finer choice stands.
+        if standing is Standing.DOMINANT and not (is_rationed and tokens <= _SHORT_PROMPT_TOKENS):
+            stream.held_back = True
         if standing is Standing.FULL:
             self.refuse(stream)
         else:
