@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from lanternfall.model.errors import InputError
 from lanternfall.model.fleet import BYTES_PER_S_PER_GBPS, DEFAULT_PROFILE, Fleet
-from lanternfall.model.fleets.derived import BASE, DERIVED
+from lanternfall.model.fleets.derived import BASE, DERIVED, derived_fleet
 from lanternfall.model.shares import Shares
 
 BUILT_IN = {path.stem: path for path in sorted(Path(__file__).parent.glob("*.toml"))}
@@ -20,8 +20,8 @@ def load_fleet(name_or_path: str, scale: float = 1.0) -> Fleet:
     """A built-in fleet, or a TOML or JSON file."""
     if not 0 < scale <= 100:
         raise InputError(f"--scale must be above 0 and at most 100, not {scale}")
-    if derive := DERIVED.get(name_or_path):
-        return checked(replace(derive(load_fleet(BASE, scale)), name=name_or_path), f"fleet {name_or_path}")
+    if name_or_path in DERIVED:
+        return checked(derived_fleet(name_or_path, load_fleet(BASE), scale), f"fleet {name_or_path}")
     path = BUILT_IN.get(name_or_path, Path(name_or_path))
     try:
         text = path.read_bytes()

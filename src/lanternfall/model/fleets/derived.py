@@ -55,3 +55,14 @@ DERIVED: dict[str, Callable[[Fleet], Fleet]] = {
     "servers": as_servers,
     "servers-tiered": lambda racks: as_servers(with_host_memory(racks)),
 }
+
+
+def derived_fleet(name: str, base: Fleet, scale: float) -> Fleet:
+    """Minimums are scaled after deriving, since rounding one up to a whole rack could pin half of a region."""
+    derive = DERIVED[name]
+    fleet, exact = derive(base.scaled(scale)), derive(base).scaled(scale)
+    regions = tuple(
+        replace(region, min_decode_pods=min(other.min_decode_pods, region.decode_pods))
+        for region, other in zip(fleet.regions, exact.regions, strict=True)
+    )
+    return replace(fleet, name=name, regions=regions)
