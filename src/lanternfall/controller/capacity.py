@@ -14,11 +14,13 @@ a debt settles where the fleet just avoids missing, which would leave nothing in
 import math
 
 import numpy as np
-from msgspec import Struct
+from msgspec import Struct, field
 
 from lanternfall.controller.sizer import View
 from lanternfall.model.cost import Profile
 from lanternfall.model.fleet import Fleet
+
+REWARMING_S = 100.0  # Until about half of a lost cache has been computed again, or is no longer wanted.
 
 _REFERENCE_TOKENS = 4096  # The ratio of two profiles' speeds changes little with the prompt.
 # A pod of n lanes must keep about sqrt(n) of this share free to absorb chance: square-root staffing.
@@ -32,7 +34,8 @@ _USABLE_MEMORY_S = 3600.0
 _ONLY_COPY_SHARE = 0.3  # Of a pod's hits. The rest are on system prompts and the like, which others hold too.
 _HIT_MEMORY_S = 120.0
 
-_PRIOR_FORWARDING_COST = 0.5
+_MAX_LOST_CACHE = 0.1
+_PRIOR_FORWARDING_COST = 0.3
 _MIN_FORWARDING_COST, _MAX_FORWARDING_COST = 0.05, 4.0  # Other things being equal, a request stays at home.
 _FORWARDING_PRIOR_S = 0.25  # As much evidence as a minute in which regions forward 0 or 50% of requests.
 _FORWARDING_MEMORY_S = 1800.0
@@ -55,6 +58,8 @@ class Capacity(Struct):
     usable_offset: float = 0.0  # From the prior, towards which it decays.
     forwarding_xy_s: float = 0.0  # The decaying sums of a regression: see `observe_forwarding`.
     forwarding_xx_s: float = 0.0
+    serving_pods: dict[str, int] = field(default_factory=dict)
+    lost_cache: dict[str, float] = field(default_factory=dict)  # The share of each region's, lately.
 
     def usable(self, fleet: Fleet) -> float:
         return 1 - _IDLE_SHARE_OF_ONE_LANE / math.sqrt(fleet.default_profile.lanes) + self.usable_offset
@@ -71,7 +76,12 @@ class Capacity(Struct):
         hits_for_each_miss = self.hit_ratio / max(1 - self.hit_ratio, 0.1)
         return _ONLY_COPY_SHARE * (1 - decode_share) * hits_for_each_miss
 
-    def observe_hits(self, view: View) -> None:
+    def observe_cache(self, view: View) -> None:
+        for name, region in view.regions.items():
+            kept = 1 - self.lost_cache.get(name, 0.0) * math.exp(-view.elapsed_s / REWARMING_S)
+            if region.serving_pods < self.serving_pods.get(name, 0):
+                kept *= region.serving_pods / self.serving_pods[name]
+            self.lost_cache[name], self.serving_pods[name] = 1 - kept, region.serving_pods
         if prompt_tokens := sum(region.traffic.prompt_tokens_per_s for region in view.regions.values()):
             cached_tokens = sum(region.traffic.cached_tokens_per_s for region in view.regions.values())
             gain = 1 - math.exp(-view.elapsed_s / _HIT_MEMORY_S)
@@ -91,14 +101,16 @@ class Capacity(Struct):
         """Compares regions that forward much with those that forward little, at one moment.
 
         So a change that touches them all, such as cold caches or longer prompts, is not blamed on forwarding.
+        A region that has just shrunk is left out, since it forwards more and has also lost its cache.
         The cost of forwarding a share `s` is taken to be `forwarding_cost * s**2 / 2`, since a planner sends
         first the requests that lose least. A miss counts as `miss_weight` requests' work.
         """
-        traffic = [r.traffic for r in view.regions.values() if r.traffic.prompt_tokens_per_s > 0]
-        traffic = [t for t in traffic if t.offered_per_s > 0]
+        warm = [r.traffic for name, r in view.regions.items() if self.lost_cache[name] < _MAX_LOST_CACHE]
+        traffic = [t for t in warm if t.offered_per_s > 0 and t.prompt_tokens_per_s > 0]
         if len(traffic) < 2 or view.offered_per_s * view.elapsed_s < _MIN_TELLING_REQUESTS:
             return
-        weights = np.array([t.offered_per_s for t in traffic]) / view.offered_per_s
+        weights = np.array([t.offered_per_s for t in traffic])
+        weights /= weights.sum()
         uncached = np.array([1 - t.cached_tokens_per_s / t.prompt_tokens_per_s for t in traffic])
         cost = (1 - view.decode_share) * uncached / max(float(weights @ uncached), 0.01)
         cost += miss_weight * np.array([t.missed_per_s / t.offered_per_s for t in traffic])

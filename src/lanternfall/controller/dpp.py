@@ -115,7 +115,7 @@ class DriftPlusPenalty:
         full_load_pods = float(speeds @ loads) / crowding**tuning.crowding
         kept.outlook.observe(view, full_load_pods, tuning.smoothing * self._horizon_s, self._slot_s)
         kept.risks.observe_losses(view)
-        kept.capacity.observe_hits(view)
+        kept.capacity.observe_cache(view)
         # A slot in which pods came or went mixes two fleets, and recoveries miss whatever the utilisation.
         if abs(serving_pods - kept.serving_pods) <= 0.02 * serving_pods and not kept.outlook.unsettled_s:
             kept.capacity.observe_utilisation(fleet, view, utilisation)

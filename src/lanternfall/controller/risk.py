@@ -14,6 +14,7 @@ import numpy as np
 from msgspec import Struct, field
 from numpy.typing import NDArray
 
+from lanternfall.controller.capacity import REWARMING_S
 from lanternfall.controller.sizer import View
 from lanternfall.model.fleet import Fleet
 from lanternfall.model.messages.control import prefills_for_s
@@ -26,7 +27,6 @@ REACTION_S = 5.0  # From a notice to its replacement's order, and from a boot to
 # zones.
 _LOSS_FRACTIONS = np.array([0.15, 0.33, 0.5, 0.67, 0.85, 1.0])
 _LOSS_ODDS = np.array([0.35, 0.31, 0.21, 0.1, 0.024, 0.006])
-_REWARMING_S = 100.0  # Until about half of a lost cache has been computed again, or is no longer wanted.
 _FLEET_PRIOR_S = 2 * 3600.0  # The stated preemption rate counts as much as this long of watching the fleet,
 _REGION_PRIOR_S = 6 * 3600.0  # and the fleet's rate as much as this long of watching one region.
 _LOSS_MEMORY_S = 24 * 3600.0
@@ -110,7 +110,7 @@ class Shortfall:
         demand_pods = max(demand_pods, 1e-3)
         warned_s = np.array([prefills_for_s(region.preemption_notice_s) for region in fleet.regions])
         short_s = fleet.boot_s + REACTION_S - warned_s.clip(0, fleet.boot_s)
-        phases_s = np.array([short_s, (_REWARMING_S - short_s).clip(min=0)])
+        phases_s = np.array([short_s, (REWARMING_S - short_s).clip(min=0)])
         severity = np.outer([1 + cache_worth, cache_worth], _LOSS_FRACTIONS)
         exposure = history.losses_per_pod_hour(fleet) / 3600 / (_LOSS_FRACTIONS @ _LOSS_ODDS) * phases_s
 
