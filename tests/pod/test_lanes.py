@@ -142,3 +142,15 @@ def test_a_cancelled_prefill_never_finishes():
     engine.prefill("next", 100)
     assert list(engine.run()) == ["next"]
     assert engine.done_s["next"] < 0.5
+
+
+def test_slow_decode_is_measured_from_the_steps_that_are_made():
+    engine = Engine(1, "server")
+    engine.decode(50, 200_000)
+    for tick in range(1, 41):
+        engine.clock.run_until(tick * 0.2)
+        engine.prefills.measure_pace()
+        if tick == 10:
+            assert engine.prefills.pace == 1
+            engine.lanes.set_slowdown(1.5)
+    assert engine.prefills.pace == approx(1.5, abs=0.01)

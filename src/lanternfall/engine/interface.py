@@ -131,11 +131,8 @@ class Engine(ABC, Generic[S]):
     # Prefill.
 
     @abstractmethod
-    def prefill(self, slices: list[Slice[S]], on_done: Callable[[float], None], *, mixed: bool) -> None:
-        """Runs the slices as one iteration: alone on a free lane, or `mixed` into a decode step.
-
-        `on_done` is told how many times longer that took than the cost model says.
-        """
+    def prefill(self, slices: list[Slice[S]], on_done: Callable[[], None], *, mixed: bool) -> None:
+        """Runs the slices as one iteration: alone on a free lane, or `mixed` into a decode step."""
 
     # Decode.
 
@@ -181,10 +178,6 @@ class Engine(ABC, Generic[S]):
     @abstractmethod
     def steps(self) -> float:
         """How many tokens a stream would have by now, had it been decoding from the start."""
-
-    @abstractmethod
-    def decode_slowdown(self) -> float:
-        """How many times longer its decode steps now take than the cost model says."""
 
     @abstractmethod
     def occupancy(self) -> Occupancy: ...

@@ -20,6 +20,7 @@ from lanternfall.model.blocks import BLOCK_TOKENS
 from lanternfall.model.node import Port
 from lanternfall.model.objectives import Objectives
 from lanternfall.pod.prefill_queue import Prefill, PrefillQueue
+from lanternfall.pod.slowdown import SlowdownMeter, Stopwatch
 
 _MIN_SPARE_S = 0.002  # A mixed prefill gets at least this much of each step, so that it ends.
 _MIXED_STEPS = 2  # A slice waits for the step under way, and so has the spare time of two.
@@ -40,6 +41,7 @@ class Batch:
     lane_s: float  # By the cost model. For a mixed batch, only what it adds to its step.
     ends_s: float  # As expected.
     mixed: bool
+    stopwatch: Stopwatch | None = None  # Unless it is mixed.
 
 
 class PrefillScheduler:
@@ -55,6 +57,7 @@ class PrefillScheduler:
         self._streams, self._load_s = 0, 0.0
         self._lead_s = 0.0  # How far recent steps are ahead of the target pace.
         self._steps, self._steps_at_s = engine.steps(), port.now_s()
+        self._meter = SlowdownMeter(port, self._observe)
         self._paced_at_s = self._mix_from_s = self._wakes_s = port.now_s()
 
     # Decode.
@@ -73,7 +76,17 @@ class PrefillScheduler:
         lead_s = self._lead_s + (steps - self._steps) * self._step_target_s - elapsed_s
         self._lead_s = min(max(lead_s, -_MAX_LAG_S), _MAX_LEAD_S) if self._streams else 0.0
         self.decode_lane_s += elapsed_s * min(self._load_s / self._room_s, self.profile.lanes)
+        if self._streams and (step_s := self._modelled_step_s()):
+            is_mixing = bool(self.running) and self.running[0].mixed
+            self._meter.note_decode(elapsed_s, (steps - self._steps) * step_s, is_whole=not is_mixing)
         self._steps, self._steps_at_s = steps, now_s
+
+    def _modelled_step_s(self) -> float:
+        """On the fullest of the lanes that are not prefilling, or 0 if there are none."""
+        lanes = self.profile.lanes - sum([not batch.mixed for batch in self.running])
+        if lanes <= 0:
+            return 0.0
+        return self.profile.step_s(0, 0) + self._load_s * math.ceil(self._streams / lanes) / self._streams
 
     def decode_fill(self, extra_s: float = 0.0) -> float:
         """The share of all lanes that decode needs, counting what has been promised."""
@@ -95,12 +108,11 @@ class PrefillScheduler:
 
     def measure_pace(self) -> None:
         """Called now and then."""
-        if self._streams:
-            self._observe(self.engine.decode_slowdown())
-        elif not self.running and self.port.now_s() - self._paced_at_s > _PACE_MEMORY_S:
-            self._observe(
-                1.0
-            )  # A pod that looks slow gets no work, and could never show that it has recovered.
+        self.settle()
+        is_idle = not (self._streams or self.running)
+        # A pod that looks slow gets no work, and could never show that it has recovered.
+        if is_idle and self.port.now_s() - self._paced_at_s > _PACE_MEMORY_S:
+            self._observe(1.0)
 
     def _observe(self, pace: float) -> None:
         self._paced_at_s = self.port.now_s()
@@ -296,6 +308,7 @@ class PrefillScheduler:
         else:
             lane_s = self.profile.prefill_a_ms / 1000 + work_s
             batch = Batch(list(shares), lane_s, now_s + lane_s * self.pace, mixed)
+            batch.stopwatch = self._meter.start_prefill(lane_s)
         self.running.append(batch)
         self.engine.prefill(slices, partial(self._on_done, batch), mixed=mixed)
 
@@ -307,10 +320,17 @@ class PrefillScheduler:
         blocks = (task.end_tokens - task.done_tokens) * share_s / task.work_s / BLOCK_TOKENS
         return min((task.done_tokens // BLOCK_TOKENS + max(round(blocks), 1)) * BLOCK_TOKENS, task.end_tokens)
 
-    def _on_done(self, batch: Batch, slowdown: float) -> None:
-        self.prefill_lane_s += batch.lane_s * slowdown
+    def _on_done(self, batch: Batch) -> None:
+        self.settle()
+        if batch.stopwatch:
+            host_tokens = sum([task.sequence.host_blocks for task in batch.tasks]) * BLOCK_TOKENS
+            loading_s = self.profile.host_load_s(host_tokens) if host_tokens else 0.0
+            self.prefill_lane_s += self._meter.stop_prefill(batch.stopwatch, loading_s)
+        else:
+            self.prefill_lane_s += batch.lane_s * self.pace
+            if self._streams:
+                self._meter.note_decode(0.0, batch.lane_s, is_whole=True)
         self.batches_alone += not batch.mixed
-        self._observe(slowdown)
         # The batch keeps its lane meanwhile, so that streams which start here have their claim on it first.
         for task in batch.tasks:
             if task.cancelled:

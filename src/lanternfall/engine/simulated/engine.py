@@ -182,7 +182,7 @@ class SimulatedEngine(Engine[Context]):
 
     # Prefill.
 
-    def prefill(self, slices: list[Slice[Context]], on_done: Callable[[float], None], *, mixed: bool) -> None:
+    def prefill(self, slices: list[Slice[Context]], on_done: Callable[[], None], *, mixed: bool) -> None:
         self._run(slices, sum([self._compute(each) for each in slices]), on_done, mixed=mixed)
 
     def _compute(self, part: Slice[Context]) -> float:
@@ -205,7 +205,7 @@ class SimulatedEngine(Engine[Context]):
         return self.profile.work_s(new_tokens, position)
 
     def _run(
-        self, slices: list[Slice[Context]], work_s: float, on_done: Callable[[float], None], *, mixed: bool
+        self, slices: list[Slice[Context]], work_s: float, on_done: Callable[[], None], *, mixed: bool
     ) -> None:
         now_s = self.port.now_s()
         # Loads overlap with the work by layer, so only the last layer's work must follow them.
@@ -218,13 +218,11 @@ class SimulatedEngine(Engine[Context]):
                     at_s = now_s + (ends_s - now_s) * (group + 1) / LAYER_GROUPS - _LAYER_LEAD_S
                     self.port.call_at(at_s, part.on_layer, part.end_tokens, group)
 
-    def _on_computed(
-        self, slices: list[Slice[Context]], on_done: Callable[[float], None], slowdown: float
-    ) -> None:
+    def _on_computed(self, slices: list[Slice[Context]], on_done: Callable[[], None]) -> None:
         for part in slices:
             if part.sequence.is_open:
                 self._after_slice(part)
-        on_done(slowdown)
+        on_done()
 
     def _after_slice(self, part: Slice[Context]) -> None:
         if part.is_last and (context := part.sequence).failure is None:
@@ -363,9 +361,6 @@ class SimulatedEngine(Engine[Context]):
 
     def steps(self) -> float:
         return self.lanes.steps()
-
-    def decode_slowdown(self) -> float:
-        return self.lanes.slowdown
 
     def occupancy(self) -> Occupancy:
         memory, cache = self.memory, self.memory.cache

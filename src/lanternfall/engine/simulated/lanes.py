@@ -15,9 +15,7 @@ from lanternfall.model.node import Port
 
 @dataclass(slots=True, eq=False)
 class Iteration:
-    on_done: Callable[[float], None]
-    modelled_s: float
-    started_s: float
+    on_done: Callable[[], None]
     ends_s: float
 
 
@@ -57,7 +55,7 @@ class Lanes:
         self.context_tokens += context_tokens
         self._retime()
 
-    def run(self, work_s: float, wait_s: float, on_done: Callable[[float], None], *, mixed: bool) -> float:
+    def run(self, work_s: float, wait_s: float, on_done: Callable[[], None], *, mixed: bool) -> float:
         """Starts an iteration, in which the lane also waits `wait_s` for KV cache. Returns when it will end."""
         steps, now_s = self.steps(), self._steps_at_s
         if mixed:
@@ -68,7 +66,7 @@ class Lanes:
         else:
             assert len(self._alone) < self.profile.lanes
             modelled_s = self.profile.prefill_a_ms / 1000 + work_s + wait_s
-        iteration = Iteration(on_done, modelled_s, now_s, now_s + modelled_s * self.slowdown)
+        iteration = Iteration(on_done, now_s + modelled_s * self.slowdown)
         if mixed:
             self._mixed = iteration
         else:
@@ -97,7 +95,7 @@ class Lanes:
         else:
             self._alone.remove(iteration)
         self._retime()
-        iteration.on_done((ends_s - iteration.started_s) / iteration.modelled_s)
+        iteration.on_done()
 
     def _retime(self) -> None:
         self.step_s = self._modelled_step_s() * self.slowdown

@@ -71,7 +71,7 @@ class ServerEngine(SimulatedEngine):
         self._owed_s += self.profile.work_s(1, len(reply.hashes) // HASH_BYTES * BLOCK_TOKENS)
         super().store(reply, audience)
 
-    def prefill(self, slices: list[Slice[Context]], on_done: Callable[[float], None], *, mixed: bool) -> None:
+    def prefill(self, slices: list[Slice[Context]], on_done: Callable[[], None], *, mixed: bool) -> None:
         work_s, self._owed_s = self._owed_s + _SUBMIT_S * (not mixed), 0.0
         for part in slices:
             context = part.sequence
