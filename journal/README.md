@@ -34,6 +34,7 @@ describes the code as it was when it was written. [The docs](../docs/README.md) 
 ## Serving
 
 - [the-http-server](the-http-server.md): a bare protocol, and one loop for all streams.
+- [charging-every-caller](charging-every-caller.md): keeping one tenant, or a stranger, from shutting out the rest.
 - [a-cheaper-scheduler](a-cheaper-scheduler.md): native delivery, shelved prompts, and first tokens at 70% CPU.
 - [a-tokenizer-for-each-domain](a-tokenizer-for-each-domain.md): closing a timing leak inside a library.
 - [the-outcome-ledger](the-outcome-ledger.md): one final answer for each request, without a write for each.
