@@ -38,3 +38,7 @@ def pack_row(attempt: int, position: int, tokens: bytes, end: int) -> bytes:
 
 def starts_a_reply(packed: bytes) -> bool:
     return len(packed) == ROW_BYTES and _HEAD.unpack_from(packed)[1] == 0
+
+
+def attempt_of(packed: bytes, row: int) -> int:
+    return int(_HEAD.unpack_from(packed, row * ROW_BYTES)[0])

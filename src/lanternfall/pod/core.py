@@ -15,7 +15,7 @@ from lanternfall.model.node import Charter, Port
 from lanternfall.pod.admission import Admission
 from lanternfall.pod.jobs import Jobs
 from lanternfall.pod.node import BuildEngine, PodNode
-from lanternfall.pod.reporter import STATUS_INTERVAL_S, USAGE_INTERVAL_S, Reporter
+from lanternfall.pod.reporter import USAGE_INTERVAL_S, Reporter
 from lanternfall.pod.streams import Streams
 
 
@@ -48,8 +48,7 @@ class Pod(PodNode):
         return self.reporter.usage(self.jobs_now)
 
     def start(self) -> None:
-        self.reporter.send_status()
-        self.every(STATUS_INTERVAL_S, self.reporter.on_interval)
+        self.reporter.start()
         self.every(USAGE_INTERVAL_S, self._each_second)
 
     def on_peer_down(self, name: str) -> None:

@@ -4,11 +4,18 @@ from collections.abc import Mapping
 
 from lanternfall.model.messages.control import Usage
 from lanternfall.model.messages.links import URGENT_S
-from lanternfall.model.messages.status import MAX_SLACK_S, AllKeys, Load, Resync, Status
+from lanternfall.model.messages.status import (
+    MAX_SLACK_S,
+    MAX_STATUS_GAP_S,
+    STATUS_INTERVAL_S,
+    AllKeys,
+    Load,
+    Resync,
+    Status,
+)
 from lanternfall.model.node import Member
 from lanternfall.pod.node import PodNode
 
-STATUS_INTERVAL_S = 0.2
 USAGE_INTERVAL_S = 1.0
 _SMOOTHING = 0.2
 _ALL_KEYS_FRESH_S = 1.0  # Listing them takes milliseconds, and schedulers that start together ask together.
@@ -19,7 +26,7 @@ class Reporter:
         self._pod, self._port = pod, pod.port
         self._started_s = pod.port.now_s()
         self._number = 0
-        self._sent_s = self._rode_s = float("-inf")
+        self._sent_s = float("-inf")
         self._turned_away = 0.0
         self._schedulers: list[str] = []
         self._controllers: list[str] = []
@@ -31,11 +38,18 @@ class Reporter:
         """A status that goes with them shares their write, and wakes no scheduler a second time."""
         if self._port.now_s() - self._sent_s > 0.8 * STATUS_INTERVAL_S:
             self.send_status()
-            self._rode_s = self._sent_s
 
-    def on_interval(self) -> None:
-        if self._port.now_s() - self._rode_s > 1.2 * STATUS_INTERVAL_S:
+    def start(self) -> None:
+        """The second status comes at a random time, so that pods which start together do not report in step."""
+        self.send_status()
+        self._port.call_at(
+            self._sent_s + self._port.rng.random() * STATUS_INTERVAL_S, self._keep_promise, self._number
+        )
+
+    def _keep_promise(self, number: int) -> None:
+        if number == self._number:
             self.send_status()
+        self._port.call_at(self._sent_s + MAX_STATUS_GAP_S, self._keep_promise, self._number)
 
     def send_status(self) -> None:
         since_s = min(max(self._port.now_s() - self._sent_s, STATUS_INTERVAL_S / 2), 1.0)

@@ -13,7 +13,16 @@ from math import inf
 
 from lanternfall.engine.interface import Sequence
 from lanternfall.model.blocks import TOKEN_BYTES
-from lanternfall.model.messages.serving import Attach, Declined, Keep, Move, Shortage, TokenFrame, Vacate
+from lanternfall.model.messages.serving import (
+    Attach,
+    Declined,
+    Evacuate,
+    Keep,
+    Move,
+    Shortage,
+    TokenFrame,
+    Vacate,
+)
 from lanternfall.model.token_rows import GOES_ON
 from lanternfall.pod.job import Job
 from lanternfall.pod.lingering import Lingering, replay_of
@@ -41,6 +50,7 @@ class Streams:
         self._ticking = False
         self._on_frames_sent = on_frames_sent
         pod.handlers |= {Attach: self._on_attach, Keep: self._on_keep, Vacate: self._on_vacate}
+        pod.handlers[Evacuate] = self._on_evacuate
 
     def start(self, job: Job) -> Shortage | None:
         """Takes over the job's sequence, unless the engine cannot decode it."""
@@ -127,6 +137,9 @@ class Streams:
         if (fill := self._prefills.decode_fill()) > _OVERFULL:
             return min(int(streams * (1 - 1 / fill) / 4) + 1, _MOVES_PER_TICK)
         return 0
+
+    def _on_evacuate(self, scheduler: str, _: Evacuate) -> None:
+        self._ask_to_move((s for s in self.by_attempt.values() if s.scheduler == scheduler), _MOVES_PER_TICK)
 
     def _on_vacate(self, _: str, __: Vacate) -> None:
         movable = (stream for stream in self.by_attempt.values() if self._lead_s(stream) > _MOVE_PAUSE_S)

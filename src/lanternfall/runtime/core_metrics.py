@@ -43,6 +43,11 @@ def _of_scheduler(scheduler: Scheduler) -> Iterator[Metric]:
     yield _count("scheduler_forwarded", "Placed in another region.", tally.forwarded)
     yield _count("scheduler_offers", "Plans put to pods.", tally.offers)
     yield _count("scheduler_failovers", "Accepted streams that lost their pod.", tally.failovers)
+    yield _count(
+        "scheduler_false_alarms", "Failovers after which the pod kept its stream.", tally.false_alarms
+    )
+    yield _count("scheduler_suspicions", "Times that a pod of its region went silent.", tally.suspicions)
+    yield _count("scheduler_ejections", "Times that it ejected a pod as an outlier.", tally.ejections)
     declines = CounterMetricFamily(
         "lanternfall_scheduler_declines", "Offers that a pod or gate declined.", labels=["shortage"]
     )

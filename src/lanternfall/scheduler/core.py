@@ -17,15 +17,17 @@ from lanternfall.model.request import Door, Ending, Request
 from lanternfall.model.token_rows import GOES_ON, ROW_BYTES, ROW_TOKENS, TOKENS, unpack_rows
 from lanternfall.scheduler.gossip import Gossip
 from lanternfall.scheduler.health import Health
+from lanternfall.scheduler.hedging import Hedging
 from lanternfall.scheduler.inflow import Inflow, Table
 from lanternfall.scheduler.outlet import Outlet
 from lanternfall.scheduler.partitions import Partitions
 from lanternfall.scheduler.placer import RESUME_YIELDS_S, Placer
 from lanternfall.scheduler.plan import Planner
 from lanternfall.scheduler.planner import JointPlanner
+from lanternfall.scheduler.pod_health import PodHealth
 from lanternfall.scheduler.stream import Stream
 from lanternfall.scheduler.tally import Tally
-from lanternfall.scheduler.view import FleetView
+from lanternfall.scheduler.view import FleetView, PodView
 
 _WATCH_INTERVAL_S = 0.1
 _LAG_DECAY = 0.98  # At each watch.
@@ -33,7 +35,8 @@ _REWIND_AT_MOST_EVERY_S = 0.4
 
 
 class Scheduler(Node):
-    outlet_kind, placer_kind = Outlet, Placer  # A subclass may name others.
+    outlet_kind, placer_kind = Outlet, Placer  # A subclass may name others, as for the next.
+    pod_health_kind = PodHealth
 
     def __init__(
         self, port: Port, charter: Charter, planner: Callable[[FleetView, Random], Planner] = JointPlanner
@@ -43,7 +46,9 @@ class Scheduler(Node):
         self.tally = Tally()
         self.outlet = self.outlet_kind(self._end)
         self.placer = self.placer_kind(self, planner(self.view, port.rng), self.outlet, self.tally)
-        self.gossip = Gossip(self, self.view, self._on_pod_lost)
+        self.hedging = Hedging(port, self.outlet, self.placer, self.tally)
+        self.pod_health = self.pod_health_kind(port, self.view, self.outlet, self.tally, self._on_pod_silent)
+        self.gossip = Gossip(self, self.view, self.pod_health, self._on_pod_lost)
         self.health = Health(self, self.outlet)
         self.partitions = Partitions(self, self.view, self.outlet, self.placer, self.gossip.forget_summary)
         self.inflow = Inflow(port, self._release)
@@ -67,6 +72,7 @@ class Scheduler(Node):
     def start(self) -> None:
         self.placer.had_pods_s = self.started_s = self._watched_s = self.port.now_s()
         self.gossip.start()
+        self.pod_health.start()
         self.health.start()
         self.partitions.start()
         self.every(_WATCH_INTERVAL_S, self._watch)
@@ -98,10 +104,18 @@ class Scheduler(Node):
 
     def on_peer_down(self, name: str) -> None:
         if pod := self.view.pods.get(name):
-            self.gossip.lose(pod)
+            self.gossip.lose(pod, is_certain=True)
 
-    def _on_pod_lost(self, name: str) -> None:
-        for stream in [stream for stream in self.outlet.streams if stream and self._needs(stream, name)]:
+    def _on_pod_silent(self, pod: PodView) -> None:
+        self.gossip.lose(pod)
+
+    def _on_pod_lost(self, name: str, is_certain: bool) -> None:
+        nearby = [s for s in self.outlet.by_request.values() if name in s.pods or s.trial]
+        streams = [stream for stream in nearby if self._needs(stream, name)]
+        if not is_certain:
+            self.hedging.start(streams, name)
+            return
+        for stream in streams:
             if self.outlet.holds(stream):
                 self.placer.fail_over(stream, name)
 
@@ -116,6 +130,7 @@ class Scheduler(Node):
         if frame.wants_answer:
             self.port.send(sender, Listening())
         if not len(frame.rows) % ROW_BYTES:
+            self.pod_health.on_frame(sender, frame.rows)
             self.inflow.add(sender, frame.rows)
 
     def _release(self, table: Table) -> None:
@@ -129,6 +144,10 @@ class Scheduler(Node):
 
     def _take(self, sender: str, attempt: int, position: int, tokens: bytes, end: int) -> None:
         stream, now_s = self.outlet.find(attempt), self.port.now_s()
+        if stream and (hedge := stream.hedge):
+            self.hedging.on_tokens(stream, hedge, attempt, position, tokens)
+            if stream.hedge and attempt == hedge.attempt:
+                return
         if not stream or attempt not in (stream.live, stream.replaced):
             # The grant of an attempt that is on offer may be just behind its first token.
             if not (stream and stream.trial and stream.trial.attempt == attempt):
@@ -163,7 +182,10 @@ class Scheduler(Node):
 
     def _on_cache_hit(self, _: str, hit: CacheHit) -> None:
         if (stream := self.outlet.find(hit.attempt)) and stream.live == hit.attempt:
-            self.door.measured(stream.request, hit.cached_tokens)
+            if stream.hedge:
+                stream.hedge.cached_tokens = hit.cached_tokens
+            else:
+                self.door.measured(stream.request, hit.cached_tokens)
 
     def _end(self, stream: Stream, ending: Ending) -> None:
         if ending in (Ending.STOP, Ending.LENGTH):

@@ -8,12 +8,15 @@ from collections import defaultdict
 from collections.abc import Callable
 
 from lanternfall.model.messages.links import LinkReport, LinkState
+from lanternfall.model.messages.serving import Evacuate
 from lanternfall.model.messages.status import AllKeys, Follow, KeyChanges, Resync, Status, Summary
 from lanternfall.model.node import Node
+from lanternfall.scheduler.pod_health import PodHealth
 from lanternfall.scheduler.view import FleetView, PodView, RegionView
 
 _RANK_INTERVAL_S = 0.2
 _SUMMARY_INTERVAL_S = 0.4
+_BAD_NEWS_S = 0.02  # Pods that were lost together go in one summary.
 _FOLLOW_INTERVAL_S = 0.5
 _FOLLOW_LASTS_S = 3.0
 _POD_SILENT_S = 1.0
@@ -24,7 +27,10 @@ _MOST_RELAYED_BYTES = 400_000  # A summary must fit the sender's share of the li
 
 
 class Gossip:
-    def __init__(self, node: Node, view: FleetView, on_pod_lost: Callable[[str], None]) -> None:
+    def __init__(
+        self, node: Node, view: FleetView, pod_health: PodHealth, on_pod_lost: Callable[[str, bool], None]
+    ) -> None:
+        self._pod_health = pod_health
         self._node, self._port, self._view, self._on_pod_lost = node, node.port, view, on_pod_lost
         self._direct: dict[str, dict[str, PodView]] = defaultdict(dict)  # Pods that report here, by region.
         self._summarised: dict[str, list[PodView]] = {}
@@ -34,6 +40,7 @@ class Gossip:
         self._followers: dict[str, float] = {}  # Until when.
         self._to_relay: dict[str, list[KeyChanges]] = defaultdict(list)
         self._summaries_sent = 0
+        self._has_bad_news = False
         self._checked_s = node.port.now_s()
         node.handlers |= {
             Status: self._on_status,
@@ -49,11 +56,14 @@ class Gossip:
         self._node.every(_FOLLOW_INTERVAL_S, self._follow)
         self._node.every(_SUMMARY_INTERVAL_S, self._send_summaries)
 
-    def lose(self, pod: PodView) -> None:
-        """Until it is heard from again."""
+    def lose(self, pod: PodView, *, is_certain: bool = False) -> None:
+        """Until it is heard from again. Silence alone is never certain."""
         if pod.up:
             pod.up = False
-            self._on_pod_lost(pod.name)
+            self._on_pod_lost(pod.name, is_certain)
+            if pod.region is self._view.home and not self._has_bad_news:
+                self._has_bad_news = True  # Other regions have streams there too.
+                self._port.call_at(self._port.now_s() + _BAD_NEWS_S, self._send_summaries)
 
     def forget_summary(self, region: str) -> None:
         """Plans no more work in a far region, until its next summary."""
@@ -72,10 +82,14 @@ class Gossip:
         elif (member := self._node.members.get(sender)) and sender == status.load.pod:
             region = view.regions[member.region]
             if known:
-                self.lose(known)
+                self.lose(known, is_certain=True)
+                self._pod_health.forget(sender)
         else:
             return
-        pod = self._direct[region.spec.name][sender] = view.report(region, status.load, now_s)
+        load = self._pod_health.on_status(status.load) if region is view.home else status.load
+        pod = self._direct[region.spec.name][sender] = view.report(region, load, now_s)
+        if load.ejected and load.streams:
+            self._port.send(sender, Evacuate())
         if pod is not known and not region.pods:
             view.rank(region, list(self._direct[region.spec.name].values()))
         if status.number != pod.status_number + 1 and now_s - pod.resynced_s > _RESYNC_AT_MOST_EVERY_S:
@@ -135,6 +149,7 @@ class Gossip:
         if self._port.rng.random() < 0.05:
             for pod in [pod for pod in view.pods.values() if now_s - pod.heard_s > _FORGET_POD_S]:
                 view.drop(pod)
+                self._pod_health.forget(pod.name)
                 self._direct[pod.region.spec.name].pop(pod.name, None)
 
     def _on_follow(self, sender: str, _: Follow) -> None:
@@ -145,6 +160,7 @@ class Gossip:
         loads = [pod.load for pod in self._direct[home.spec.name].values() if pod.up]
         self._followers = {name: until_s for name, until_s in self._followers.items() if until_s > now_s}
         self._summaries_sent += 1
+        self._has_bad_news = False
         for follower in self._followers:
             if member := self._node.members.get(follower):
                 changes = self._to_relay[member.region]
@@ -165,6 +181,9 @@ class Gossip:
         self._summary_numbers[member.region] = sender, summary.number
         region = view.regions[member.region]
         pods = [view.report(region, load, now_s) for load in summary.loads]
+        self._port.broadcast(
+            [load.pod for load in summary.loads if load.ejected and load.streams], Evacuate()
+        )
         for pod in self._summarised.get(member.region, ()):
             if pod.heard_s != now_s:
                 if view.pods.get(pod.name) is pod:

@@ -16,7 +16,7 @@ class Holdings:
         found = view.directory.holders(hashes) if hashes else {}
         for number, blocks in sorted(found.items(), key=itemgetter(1), reverse=True):
             pod = view.by_number.get(number)
-            if not (pod and pod.up):
+            if not (pod and pod.up) or pod.load.ejected:
                 continue
             if number == pod.number:
                 self.gpu_blocks[pod] = blocks

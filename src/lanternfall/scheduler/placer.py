@@ -189,7 +189,7 @@ class Placer:
         route = [self._view.pods[leg.pod] for leg in plan.route]
         rtts_s = [pod.region.rtt_s for pod in route]
         due_in_s = due_s - now_s - rtts_s[0] - 2 * self._objectives.step_target_s
-        name, patience_s = self._port.me.name, self._patience_s(stream)
+        name, patience_s = self._port.me.name, self.patience_s(stream)
         offer = offer_for(
             stream, trial, name, so_far, hashes, due_in_s=due_in_s, patience_s=patience_s, now_s=now_s
         )
@@ -220,14 +220,17 @@ class Placer:
         stream.pods = tuple([leg.pod for leg in trial.plan.route])
         stream.context_made = trial.context_tokens - len(stream.request.tokens) // TOKEN_BYTES
         stream.avoid.clear()
-        patience_s = self._patience_s(stream)
-        self._outlet.listen_to(stream, trial.attempt, patience_s)
+        patience_s = self.patience_s(stream)
+        self._outlet.listen_to(stream, 0 if stream.hedge else trial.attempt, patience_s)
         self._outlet.expect_by(stream, max(trial.due_s, now_s + 1.5 * granted.ready_in_s) + patience_s)
         placement = placement_of(trial, granted, stream.offers)
         stream.was_granted = True
         if trial.urgency is not Urgency.MOVE:
             self.dominance.note_granted(stream.request.tenant, trial.context_tokens, granted.cached_tokens)
-        self._outlet.door.placed(stream.request, placement)
+        if stream.hedge:
+            stream.hedge.placement, stream.hedge.cached_tokens = placement, None
+        else:
+            self._outlet.door.placed(stream.request, placement)
         if not stream.accepted and self._outlet.holds(stream):
             stream.accepted = True
             decode = self._view.pods.get(sender)
@@ -354,7 +357,7 @@ class Placer:
             self._port.send(stream.trial.plan.route[0].pod, Cancel(stream.trial.attempt))
             stream.trial = None
 
-    def _patience_s(self, stream: Stream) -> float:
+    def patience_s(self, stream: Stream) -> float:
         frame_gap_s = self._objectives.delivery_interval_s + self._objectives.tpot_s
         first_s = max(_PATIENCE_S, 2 * frame_gap_s)
         return min(first_s * 2.0 ** min(max(stream.failovers - 1, 0), 10), max(_MOST_PATIENCE_S, first_s))

@@ -4,7 +4,7 @@ from dataclasses import dataclass, field
 
 from lanternfall.model.generation import EngineFailure
 from lanternfall.model.messages.serving import Urgency
-from lanternfall.model.request import Request
+from lanternfall.model.request import Placement, Request
 from lanternfall.scheduler.plan import Plan
 
 
@@ -20,6 +20,18 @@ class Trial:
 
 
 @dataclass(slots=True, eq=False)
+class Hedge:
+    """An attempt whose pod has gone quiet, and which races the stream's next one. Its fields were the stream's."""
+
+    attempt: int
+    pods: tuple[str, ...]
+    context_made: int
+    backup: str
+    placement: Placement | None = None  # This and the next are the rival's, and are reported only if it wins.
+    cached_tokens: int | None = None
+
+
+@dataclass(slots=True, eq=False)
 class Stream:
     request: Request
     limit_s: float  # When a good first token must be with the client.
@@ -32,6 +44,8 @@ class Stream:
     context_made: int = 0  # How much of the reply that attempt was given rather than made.
     replaced: int = 0  # The attempt that handed over to it. Its last frame may still be on the way.
     trial: Trial | None = None  # Only while the stream is being moved are there both.
+    hedge: Hedge | None = None
+    backup: str = ""  # The pod that should have a replica of its KV cache.
     rewound_s: float = float("-inf")
 
     offers: int = 0

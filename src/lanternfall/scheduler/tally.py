@@ -17,6 +17,9 @@ class Tally:
     cached_tokens: int = 0
     offers: int = 0
     failovers: int = 0
+    false_alarms: int = 0  # Among those: the first pod answered in time, and kept the stream.
+    suspicions: int = 0  # This and the next count pods.
+    ejections: int = 0
     declines: Counter[Shortage] = field(default_factory=Counter)
     mean_reply_tokens: float = 300.0
 

@@ -14,10 +14,9 @@ from lanternfall.engines.wrapper.outflow import FLUSH_INTERVAL_S
 from lanternfall.model.blocks import BLOCK_TOKENS
 from lanternfall.model.messages.control import NOTICE_MOVES_S, Drain
 from lanternfall.model.messages.serving import Move
-from lanternfall.model.messages.status import AllKeys, Resync, Status
+from lanternfall.model.messages.status import STATUS_INTERVAL_S, AllKeys, Resync, Status
 from lanternfall.model.node import Charter, Node, Port
 from lanternfall.model.token_rows import GOES_ON
-from lanternfall.pod.reporter import STATUS_INTERVAL_S
 
 
 class EnginePod(Node):

@@ -11,6 +11,8 @@ from lanternfall.model.messages.base import Amount, Id, Message, Quantity
 from lanternfall.model.messages.links import LinkState
 
 MAX_SLACK_S = 100.0
+STATUS_INTERVAL_S = 0.2
+MAX_STATUS_GAP_S = 0.21  # A pod promises this. The rest is time to share a write with its frames.
 
 
 class Load(Struct, frozen=True, array_like=True, gc=False):
@@ -41,6 +43,7 @@ class Load(Struct, frozen=True, array_like=True, gc=False):
     host_fill: Quantity = 0.0  # The share of its host memory that holds KV cache.
     by_layer: bool = True  # This and the next are its engine's `Capabilities`.
     exports_at_once: bool = True
+    ejected: bool = False  # Set by a scheduler of its region, with `open` and `fault`, and never by the pod.
 
 
 class KeyChanges(Struct, frozen=True, array_like=True, gc=False):
