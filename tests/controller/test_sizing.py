@@ -1,3 +1,5 @@
+import dataclasses
+
 import pytest
 from msgspec.structs import replace
 
@@ -86,6 +88,18 @@ def test_a_fleet_that_saturates_early_is_learned_and_still_gets_its_reserve():
     rig.cloud.preempt([name for name in rig.pods if name.startswith("us-west")][::2], notice_s=0)
     rig.run(200)
     assert rig.worst_good_share(200) > 0.98
+
+
+def test_a_passing_fault_is_not_taken_for_saturation():
+    rig = Rig()
+    rig.run(300)
+    before, healthy = rig.snapshot().gauges["usable"], rig.serving
+    rig.serving = dataclasses.replace(healthy, softness=0.3)
+    rig.run(15)
+    rig.serving = healthy
+    rig.run(60)
+    assert rig.worst_good_share(90) < 0.95
+    assert rig.snapshot().gauges["usable"] == before
 
 
 def test_misses_too_few_to_look_like_saturation_become_debt_and_buy_pods():

@@ -27,7 +27,7 @@ _REFERENCE_TOKENS = 4096  # The ratio of two profiles' speeds changes little wit
 _IDLE_SHARE_OF_ONE_LANE = 0.15
 _MIN_TELLING_UTILISATION = 0.4  # Below this, misses have some cause that more pods would not cure.
 _MIN_TELLING_REQUESTS = 200  # In one slot. Fewer cannot show a miss rate of about one percent.
-_SATURATED_MISS_SHARE = 0.01
+_SATURATED_ALLOWANCES = 2.0  # A saturated fleet misses this many times the share that it is allowed to.
 _USABLE_GAIN = 0.3  # For each slot that contradicts the estimate.
 _USABLE_MEMORY_S = 3600.0
 
@@ -56,6 +56,7 @@ def pod_speed(fleet: Fleet, region: str, decode_share: float) -> float:
 class Capacity(Struct):
     hit_ratio: float = 0.0  # Of prompt tokens, smoothed.
     usable_offset: float = 0.0  # From the prior, towards which it decays.
+    missing_for_s: float = 0.0
     forwarding_xy_s: float = 0.0  # The decaying sums of a regression: see `observe_forwarding`.
     forwarding_xx_s: float = 0.0
     serving_pods: dict[str, int] = field(default_factory=dict)
@@ -88,13 +89,18 @@ class Capacity(Struct):
             self.hit_ratio += gain * (cached_tokens / prompt_tokens - self.hit_ratio)
 
     def observe_utilisation(self, fleet: Fleet, view: View, utilisation: float) -> None:
-        """Misses below the estimate pull it down, and none above it push it up. Other slots say nothing."""
+        """Misses below the estimate pull it down, and none above it push it up. Other slots say nothing.
+
+        A shortage of pods lasts for a boot. Misses that end much sooner are those of some passing fault.
+        """
         self.usable_offset *= math.exp(-view.elapsed_s / _USABLE_MEMORY_S)
         if view.offered_per_s * fleet.sizing.slot_s < _MIN_TELLING_REQUESTS:
             return
         error = min(utilisation, 1.0) - self.usable(fleet)
-        saturated = view.miss_share > _SATURATED_MISS_SHARE
-        if utilisation > _MIN_TELLING_UTILISATION and saturated == (error < 0):
+        is_missing = view.miss_share > _SATURATED_ALLOWANCES * fleet.sizing.miss_share
+        self.missing_for_s = self.missing_for_s + view.elapsed_s if is_missing else 0.0
+        is_contradicted = self.missing_for_s > fleet.boot_s / 3 if error < 0 else not is_missing
+        if is_contradicted and utilisation > _MIN_TELLING_UTILISATION:
             self.usable_offset += _USABLE_GAIN * error * min(view.elapsed_s / fleet.sizing.slot_s, 1.0)
 
     def observe_forwarding(self, view: View, miss_weight: float) -> None:

@@ -20,7 +20,6 @@ from lanternfall.controller.risk import REACTION_S, RiskHistory, Shortfall, Vect
 from lanternfall.controller.sizer import Plan, Size, View, lane_factor, recall
 from lanternfall.model.fleet import Fleet
 
-_ALLOWED_MISSES = 0.005  # Half of what a held load may miss.
 _MAX_MISSES = 0.03  # One slot's charge is capped, so that one outage is not paid for all day.
 _MAX_DEBT = 10.0
 _MAX_QUEUE_SLOTS = 0.5
@@ -137,7 +136,7 @@ class DriftPlusPenalty:
             kept.queue_pod_s[name] = min(max(queue, 0.0), most)
         coming = sum(r.booting.pods for r in regions) / max(sum(r.rented.pods for r in regions), 1)
         share = min(max(view.miss_share - coming, 0.0), _MAX_MISSES)
-        kept.debt = min(max(kept.debt + elapsed_s * (share - _ALLOWED_MISSES), 0.0), _MAX_DEBT)
+        kept.debt = min(max(kept.debt + elapsed_s * (share - self._fleet.sizing.miss_share), 0.0), _MAX_DEBT)
 
     def _forecast(self, view: View, kept: _Memory) -> tuple[float, float]:
         """The demand to order pods for, and the demand that serving pods must be kept for."""
