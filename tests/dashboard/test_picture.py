@@ -119,3 +119,28 @@ def test_a_pod_whose_engine_cannot_serve_is_failing_and_says_why(capsys):
     assert [pod.state for pod in picture.regions[0].pods].count("failing") == 1
     print_status(picture)
     assert "us-east-pod-0 cannot serve: its engine is away" in capsys.readouterr().out
+
+
+def test_host_memory_and_inter_token_latency_are_measured_or_else_not_known():
+    unmeasured = figures_of([glance(0), glance(1, prompt_tokens=100, cached_tokens=80)])
+    assert (unmeasured.host_hit_ratio, unmeasured.itl_p50_ms) == (None, None)
+    later = replace(
+        glance(1, host_queries=100, host_tokens=30), token_times={"0.04": 0, "0.05": 4, "+Inf": 4}
+    )
+    measured = figures_of([glance(0), later])
+    assert (measured.host_hit_ratio, measured.itl_p50_ms) == (0.3, pytest.approx(45))
+
+
+def test_status_names_the_servers_that_decode_now_in_one_line_a_region(capsys):
+    fleet = load_fleet("servers-tiered", 0.025)
+    answers = answers_of(fleet)
+    for each in answers.glances.values():
+        for view in each.regions.values():
+            view.pods[:] = [
+                replace(pod, streams=40 * (n < 12 or n == 20), is_prefilling=n < 30, host_fraction=0.25)
+                for n, pod in enumerate(view.pods)
+            ]
+    print_status(Painter(fleet).paint(answers))
+    said = capsys.readouterr().out
+    assert "  us-east-pod-[0-11,20]\n" in said and len(said.splitlines()) < 45
+    assert "us-east 2 13 17 6 50% 25%" in " ".join(said.split())

@@ -31,6 +31,9 @@ class PodGlance(Struct, frozen=True, array_like=True, gc=False):
     memory_fraction: float
     streams: int
     fault: str = ""  # Why its engine cannot serve.
+    host_fraction: float | None = None  # Of its host memory, if it has any.
+    waiting: int = 0  # Requests in its prefill queue.
+    is_prefilling: bool = False
 
 
 class RegionGlance(Struct, frozen=True):
@@ -62,6 +65,9 @@ class Glance(Struct, frozen=True):
     requests: list[RequestGlance]
     store_writable: bool | None = None
     unspooled_records: int = 0  # Which its own disk has refused.
+    token_times: dict[
+        str, float
+    ] = {}  # How many replies' mean time per token was within each number of seconds.
 
 
 def glance(scheduler: "Scheduler", metrics: Metrics, ledger: Writer, ask: GlanceAsk) -> Glance:
@@ -73,6 +79,8 @@ def glance(scheduler: "Scheduler", metrics: Metrics, ledger: Writer, ask: Glance
         "failovers": tally.failovers,
         "prompt_tokens": metrics.cache_queries,  # Of the requests whose cache hit is known.
         "cached_tokens": metrics.cache_hits,
+        "host_queries": metrics.host_queries,
+        "host_tokens": metrics.host_hits,
         "late": scheduler.outlet.late,
         "output_tokens": scheduler.outlet.output_tokens,
     }
@@ -96,6 +104,7 @@ def glance(scheduler: "Scheduler", metrics: Metrics, ledger: Writer, ask: Glance
         [_request(packed, started_ms) for packed in ledger.newest(_LISTED_REQUESTS)],
         metrics.store_writable(),
         metrics.unspooled_records(),
+        metrics.token_s.buckets(),
     )
 
 
@@ -103,7 +112,17 @@ def _pod(pod: PodView) -> PodGlance:
     load = pod.load
     busy_fraction = load.decode_fill + load.busy_lanes / pod.profile.lanes
     return PodGlance(
-        pod.name, load.decodes, pod.up, load.open, busy_fraction, load.memory_fill, load.streams, load.fault
+        pod.name,
+        load.decodes,
+        pod.up,
+        load.open,
+        busy_fraction,
+        load.memory_fill,
+        load.streams,
+        load.fault,
+        load.host_fill if pod.profile.host_memory_bytes else None,
+        load.waiting,
+        bool(load.busy_lanes or load.waiting),
     )
 
 

@@ -17,13 +17,17 @@ from prometheus_client.registry import Collector
 from lanternfall.model.request import Transport
 
 _SECONDS = (0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0, 10.0, 20.0, 40.0, 80.0, 160.0, 640.0)
-_BOUNDS = (*map(str, _SECONDS), "+Inf")
+# A decode step is packed up to its objective, so time per token needs narrow buckets to show a drift past it.
+_TOKEN_SECONDS = (0.005, 0.01, 0.015, 0.02, 0.025, 0.03, 0.035, 0.04, 0.045, 0.05, 0.055, 0.06, 0.075, 0.1)
+_TOKEN_SECONDS_BEYOND = (0.15, 0.25, 0.5, 1.0, 2.5, 10.0)
 
 # Each table gives an attribute of `Metrics`, its series' name, and what it means.
 _COUNTS = (
     ("prompt_tokens", "vllm:prompt_tokens", "Prompt tokens of accepted requests"),
     ("cache_queries", "vllm:prefix_cache_queries", "Prompt tokens of requests whose hit is known"),
     ("cache_hits", "vllm:prefix_cache_hits", "Prompt tokens that pods really had"),
+    ("host_queries", "lanternfall_host_cache_queries", "Prompt tokens of requests whose hit's tier is known"),
+    ("host_hits", "lanternfall_host_cache_hits", "Prompt tokens that pods loaded from host memory"),
     ("generation_tokens", "vllm:generation_tokens", "Tokens delivered by pods"),
     ("deliveries", "lanternfall_deliveries", "Batches of tokens handed to a stream"),
     ("resumes", "lanternfall_resumes", "Streams resumed here"),
@@ -57,17 +61,17 @@ _DURATIONS = (
 
 
 class Durations:
-    def __init__(self) -> None:
+    def __init__(self, bounds_s: tuple[float, ...] = _SECONDS) -> None:
         self.total_s = 0.0
-        self._counts = [0] * len(_BOUNDS)
+        self._bounds_s, self._counts = bounds_s, [0] * (len(bounds_s) + 1)
 
     def observe(self, seconds: float) -> None:
         self.total_s += seconds
-        self._counts[bisect_left(_SECONDS, seconds)] += 1
+        self._counts[bisect_left(self._bounds_s, seconds)] += 1
 
     def buckets(self) -> dict[str, float]:
         """How many took no longer than each bound."""
-        return dict(zip(_BOUNDS, accumulate(self._counts), strict=True))
+        return dict(zip((*map(str, self._bounds_s), "+Inf"), accumulate(self._counts), strict=True))
 
 
 class Metrics(Collector):
@@ -81,9 +85,12 @@ class Metrics(Collector):
 
     def __init__(self, model: str) -> None:
         self.prompt_tokens = self.cache_hits = self.generation_tokens = self.deliveries = self.resumes = 0
-        self.cache_queries = self.dropped_records = self.dropped_lines = 0
+        self.cache_queries = self.host_queries = self.host_hits = self.dropped_records = (
+            self.dropped_lines
+        ) = 0
         self.exported_traces = self.lost_traces = self.skipped_traces = 0
-        self.queue_s, self.first_token_s, self.token_s, self.whole_s = (Durations() for _ in range(4))
+        self.queue_s, self.first_token_s, self.whole_s = (Durations() for _ in range(3))
+        self.token_s = Durations(_TOKEN_SECONDS + _TOKEN_SECONDS_BEYOND)
         self.transports = defaultdict[str, int](int, dict.fromkeys(get_args(Transport), 0))
         self._model = model
         # An alert on an increase cannot see the first one unless the series began at 0.

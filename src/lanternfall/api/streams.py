@@ -222,10 +222,13 @@ class Streams:
 
     def _count_cache_hit(self, stream: Stream, cached_tokens: int) -> None:
         """Only a hit that is known is counted, and only its prompt counts as looked for."""
-        metrics = self._metrics
+        metrics, placement = self._metrics, stream.plans[-1][1]
         metrics.cache_queries += stream.prompt_tokens
         metrics.cache_hits += cached_tokens
-        metrics.transports[stream.plans[-1][1].transport] += 1
+        if placement.host_tokens is not None:
+            metrics.host_queries += stream.prompt_tokens
+            metrics.host_hits += min(placement.host_tokens, cached_tokens)
+        metrics.transports[placement.transport] += 1
 
     def _first_token(self, stream: Stream, now_s: float) -> None:
         stream.first_token_s = now_s

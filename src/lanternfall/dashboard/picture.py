@@ -21,6 +21,8 @@ from lanternfall.world.link import Reading
 _LISTED_REQUESTS = 12
 
 PodState = Literal["serving", "booting", "leaving", "failing", "silent"]
+# A pod that may do both jobs decodes if it holds streams at this moment, whatever its role.
+Activity = Literal["decode", "prefill", "idle"]
 
 
 @dataclass
@@ -45,6 +47,9 @@ class Pod(Struct, frozen=True):
     memory_fraction: float = 0.0
     streams: int = 0
     fault: str = ""  # Why a pod that is failing cannot serve.
+    activity: Activity | None = None  # Not known unless it is heard.
+    waiting: int = 0  # Requests in its prefill queue.
+    host_fraction: float | None = None  # How full its host memory is, if it has any.
 
 
 class RegionPicture(Struct, frozen=True):
@@ -73,6 +78,7 @@ class Picture(Struct, frozen=True):
     fleet: str
     at_s: float
     figures: Figures
+    tpot_objective_ms: float
     spent_usd: float | None  # Pods and egress, since the start.
     usd_per_hour: float | None
     usd_per_million_good: float | None
@@ -110,6 +116,7 @@ class Painter:
             fleet=self._fleet.name,
             at_s=answers.at_s,
             figures=overall,
+            tpot_objective_ms=self._fleet.objectives.tpot_ms,
             spent_usd=spent_usd,
             usd_per_hour=usd_per_s and 3600 * usd_per_s,
             usd_per_million_good=1e6 * usd_per_s / good_per_s if usd_per_s and good_per_s else None,
@@ -178,7 +185,17 @@ def _pod(name: str, rented: Instance | None, heard: PodGlance | None) -> Pod:
         return Pod(name, role, "failing", on_demand, streams=heard.streams, fault=heard.fault)
     state: PodState = "leaving" if not heard.open or (rented and rented.state == "noticed") else "serving"
     loads = round(heard.busy_fraction, 3), round(heard.memory_fraction, 3)
-    return Pod(name, role, state, on_demand, *loads, heard.streams)
+    return Pod(
+        name,
+        role,
+        state,
+        on_demand,
+        *loads,
+        heard.streams,
+        activity="decode" if heard.streams else "prefill" if heard.is_prefilling else "idle",
+        waiting=heard.waiting,
+        host_fraction=heard.host_fraction and round(heard.host_fraction, 3),
+    )
 
 
 def _link(

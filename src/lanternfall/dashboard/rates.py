@@ -30,8 +30,12 @@ class Figures(Struct, frozen=True):
     good_fraction: float | None  # Of the requests that were settled, one way or the other.
     forwarded_fraction: float | None
     hit_ratio: float | None
+    host_hit_ratio: float | None  # The share of prompt tokens that came from host memory.
     ttft_p50_ms: float | None
     ttft_p99_ms: float | None
+    # Inter-token latency: each completed reply's mean time per token, after its first.
+    itl_p50_ms: float | None
+    itl_p99_ms: float | None
     transports: dict[str, float]  # Requests a second.
     streams: int
 
@@ -69,6 +73,7 @@ def figures(windows: Iterable[Window]) -> Figures:
     rate: Counter[str] = Counter()
     transports: Counter[str] = Counter()
     first_tokens: Counter[str] = Counter()
+    token_times: Counter[str] = Counter()
     streams = 0
     for window in windows:
         old, new = window.glances[0], window.glances[-1]
@@ -77,6 +82,7 @@ def figures(windows: Iterable[Window]) -> Figures:
             rate.update(_per_s(old.counts, new.counts, span_s))
             transports.update(_per_s(old.transports, new.transports, span_s))
             first_tokens.update(_per_s(old.first_tokens, new.first_tokens, span_s))
+            token_times.update(_per_s(old.token_times, new.token_times, span_s))
     good_per_s = max(rate["completed"] - rate["late"], 0)
     return Figures(
         offered_per_s=rate["offered"],
@@ -87,8 +93,11 @@ def figures(windows: Iterable[Window]) -> Figures:
         good_fraction=_share(good_per_s, rate["completed"] + rate["unfinished"] + rate["refused"]),
         forwarded_fraction=_share(rate["forwarded"], sum(transports.values())),
         hit_ratio=_share(rate["cached_tokens"], rate["prompt_tokens"]),
+        host_hit_ratio=_share(rate["host_tokens"], rate["host_queries"]),
         ttft_p50_ms=quantile_ms(first_tokens, 0.5),
         ttft_p99_ms=quantile_ms(first_tokens, 0.99),
+        itl_p50_ms=quantile_ms(token_times, 0.5),
+        itl_p99_ms=quantile_ms(token_times, 0.99),
         transports=dict(transports),
         streams=streams,
     )

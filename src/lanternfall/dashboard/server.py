@@ -164,7 +164,15 @@ class Dashboard:
 
 def history_point(picture: Picture) -> dict[str, Any]:
     """What the page draws over time."""
-    drawn = ("offered_per_s", "good_per_s", "ttft_p50_ms", "ttft_p99_ms", "hit_ratio")
+    drawn: tuple[str, ...] = (
+        "offered_per_s",
+        "good_per_s",
+        "ttft_p50_ms",
+        "ttft_p99_ms",
+        "itl_p50_ms",
+        "itl_p99_ms",
+    )
+    drawn += ("hit_ratio", "host_hit_ratio")
     point = {name: getattr(picture.figures, name) for name in drawn}
     return point | {"at_s": picture.at_s, "usd_per_hour": picture.usd_per_hour}
 

@@ -1,6 +1,7 @@
 """The page's picture and a request's story, for a terminal."""
 
 from collections import Counter
+from itertools import groupby
 from typing import Any
 
 from rich import box
@@ -11,6 +12,7 @@ from lanternfall.dashboard.picture import LinkPicture, Picture, RegionPicture
 
 _LISTED_DECISIONS = 5
 _LISTED_ACTIONS = 3
+_MAX_WHOLE_NAMES = 3  # So few like names are spelled out, for `grep`.
 
 
 def print_status(picture: Picture) -> None:
@@ -21,31 +23,32 @@ def print_status(picture: Picture) -> None:
         f"{picture.fleet}: {_count(len(pods), 'pod')} in {_count(len(regions), 'region')}", style="bold"
     )
     console.print(
-        f"Not answering: {', '.join(down)}" if down else "Every node that was asked answers",
+        f"Not answering: {_in_runs(down)}" if down else "Every node that was asked answers",
         style="red" if down else "green",
     )
-    for pod in pods:
-        if pod.state == "failing":
-            console.print(f"{pod.name} cannot serve: {pod.fault}", style="red", markup=False)
+    for fault in sorted({pod.fault for pod in pods if pod.state == "failing"}):
+        failing = _in_runs([pod.name for pod in pods if pod.fault == fault])
+        console.print(f"{failing} cannot serve: {fault}", style="red")
     for trouble in picture.storage_troubles:
         console.print(trouble, style="red")
     accepted_per_s = sum(figures.transports.values())
     mix = [f"{name} {per_s / accepted_per_s:.0%}" for name, per_s in figures.transports.items() if per_s]
+    is_tiered = any(pod.host_fraction is not None for pod in pods)
+    from_host = f" ({_or_dash(figures.host_hit_ratio, '{:.0%}')} from host memory)" if is_tiered else ""
     console.print(
         f"\nGoodput      {figures.good_per_s:,.1f} requests/s ({_or_dash(figures.good_fraction, '{:.1%}')} good); "
         f"{figures.offered_per_s:,.1f} offered, {figures.refused_per_s:,.1f} refused\n"
         f"Streams      {figures.streams:,} open, {figures.output_tokens_per_s:,.0f} tokens/s\n"
         f"First token  median {_or_dash(figures.ttft_p50_ms, '{:,.0f} ms')}, "
         f"p99 about {_or_dash(figures.ttft_p99_ms, '{:,.0f} ms')}\n"
-        f"Cache        {_or_dash(figures.hit_ratio, '{:.0%}')} hit; {', '.join(mix) or 'no plans'}\n"
+        f"Inter-token  median {_or_dash(figures.itl_p50_ms, '{:,.0f} ms')}, "
+        f"p99 about {_or_dash(figures.itl_p99_ms, '{:,.0f} ms')}; objective {picture.tpot_objective_ms:g} ms\n"
+        f"Cache        {_or_dash(figures.hit_ratio, '{:.0%}')} hit{from_host}; {', '.join(mix) or 'no plans'}\n"
         f"Cost         {_or_dash(picture.usd_per_hour, '${:,.0f}')} an hour, "
         f"{_or_dash(picture.usd_per_million_good, '${:,.0f}')} per million good, "
         f"{_or_dash(picture.spent_usd, '${:,.2f}')} so far"
     )
-    pools = _table("Region", "Sched.", "Prefill", "Decode", "Others", "Busy", "Req/s", "Spot $/h")
-    for region in regions:
-        pools.add_row(*_pool(region))
-    console.print(pools)
+    _print_pools(console, regions, is_tiered)
     if picture.links:
         console.print("Links in Gb/s: in use / estimated / reserved", style="bold")
         names, links = [r.name for r in regions], {(link.source, link.target): link for link in picture.links}
@@ -85,6 +88,8 @@ def print_story(story: dict[str, Any]) -> None:
             f"and {won['recomputed_tokens']:,} computed{fetched}"
             + (" (estimated)" if won.get("estimated") else "")
         )
+        if won.get("host_tokens"):
+            console.print(f"{won['host_tokens']:,} of {won['cached_tokens']:,} cached tokens came from host memory")
         plans = _table("", "Prefill", "Decode", "Transport", "Predicted", "Cost")
         for plan in (won, *won["alternatives"]):
             route = plan["prefill_pod"], plan["decode_pod"], plan["transport"]
@@ -110,19 +115,53 @@ def _print_controller(console: Console, picture: Picture) -> None:
         )
 
 
-def _pool(region: RegionPicture) -> list[str]:
-    serving = [pod for pod in region.pods if pod.state == "serving"]
-    roles = Counter(pod.role for pod in serving)
-    others = Counter(pod.state for pod in region.pods if pod.state != "serving")
-    busy = sum(min(pod.busy_fraction, 1) for pod in serving) / len(serving) if serving else None
-    return [
-        region.name,
-        *(str(many) for many in (region.schedulers, roles["prefill"], roles["decode"])),
-        ", ".join(f"{many} {state}" for state, many in others.items()),
-        _or_dash(busy, "{:.0%}"),
-        f"{region.figures.offered_per_s:,.1f}",
-        _or_dash(region.spot_usd_per_hour, "{:,.0f}"),
-    ]
+def _print_pools(console: Console, regions: list[RegionPicture], is_tiered: bool) -> None:
+    host = ["Host"] if is_tiered else []
+    pools = _table(
+        "Region", "Sched.", "Decode", "Prefill", "Idle", "Others", "Busy", *host, "Req/s", "Spot $/h"
+    )
+    for region in regions:
+        serving = [pod for pod in region.pods if pod.state == "serving"]
+        doing = Counter(pod.activity for pod in serving)
+        others = Counter(pod.state for pod in region.pods if pod.state != "serving")
+        host_fill = _mean([pod.host_fraction for pod in serving if pod.host_fraction is not None])
+        pools.add_row(
+            region.name,
+            *(str(many) for many in (region.schedulers, doing["decode"], doing["prefill"], doing["idle"])),
+            ", ".join(f"{many} {state}" for state, many in others.items()),
+            _or_dash(_mean([min(pod.busy_fraction, 1) for pod in serving]), "{:.0%}"),
+            *([_or_dash(host_fill, "{:.0%}")] if is_tiered else []),
+            f"{region.figures.offered_per_s:,.1f}",
+            _or_dash(region.spot_usd_per_hour, "{:,.0f}"),
+        )
+    console.print(pools)
+    decoding = [[pod.name for pod in region.pods if pod.streams] for region in regions]
+    if any(decoding):
+        console.print("Decoding now", style="bold")
+        console.print("".join(f"  {_in_runs(names)}\n" for names in decoding if names))
+
+
+def _in_runs(names: list[str]) -> str:
+    """Writes pod-0, pod-1, pod-2 and pod-7 as pod-[0-2,7], so that dozens of names fit on a line."""
+    numbers: dict[str, list[int]] = {}
+    stems = Counter(name.rpartition("-")[0] for name in names)
+    for name in names:
+        stem, _, last = name.rpartition("-")
+        if stems[stem] > _MAX_WHOLE_NAMES and last.isdecimal() and last == str(int(last)):
+            numbers.setdefault(f"{stem}-", []).append(int(last))
+        else:
+            numbers[name] = []
+    said = []
+    for stem, found in numbers.items():
+        # Within a run, a number and its place in the list differ by the same amount.
+        runs = [[n for _, n in run] for _, run in groupby(enumerate(sorted(found)), lambda at: at[1] - at[0])]
+        listed = ",".join(f"{run[0]}-{run[-1]}" if len(run) > 1 else str(run[0]) for run in runs)
+        said.append(f"{stem}[{listed}]" if len(found) > 1 else stem + listed)
+    return ", ".join(said)
+
+
+def _mean(values: list[float]) -> float | None:
+    return sum(values) / len(values) if values else None
 
 
 def _link(link: LinkPicture | None) -> str:

@@ -127,6 +127,8 @@ class Placement(Struct, frozen=True, gc=False):
     alternatives: tuple[Alternative, ...] = ()
     expected_tokens: int = 0  # What the plan believed `cached_tokens` would be, at least.
     estimated: bool = False  # A real engine has not said what it had, so the counts of tokens are estimates.
+    # The part of `cached_tokens` that was loaded from host memory. A real engine does not say.
+    host_tokens: int | None = None
 
     def with_cache_hit(self, cached_tokens: int) -> "Placement":
         """This plan, once the engine has said what it really had."""

@@ -65,6 +65,8 @@ def _of_pod(pod: Pod) -> Iterator[Metric]:
     yield _by("model_name", "vllm:kv_cache_usage_perc", "Held memory; 1 is full.", {model: load.memory_fill})
     yield _level("pod_cached_ratio", "Memory that holds evictable cache.", usage.cached_fraction)
     yield _level("pod_memory_limit_bytes", "The declared cache memory.", pod.profile.memory_bytes)
+    yield _level("pod_host_memory_limit_bytes", "The declared host memory.", pod.profile.host_memory_bytes)
+    yield _level("pod_host_cache_ratio", "Host memory that holds KV cache; 1 is full.", load.host_fill)
     yield _level("pod_decodes", "1 while its role is decode.", load.decodes)
     yield _level("pod_draining", "1 while it takes no new work.", usage.draining)
     yield _level("pod_lanes", "Lanes that it has.", pod.profile.lanes)

@@ -2,34 +2,40 @@
 
 import { count, dollars, draw, html, number, percent, sum, whole } from "./draw.js";
 
-// By the pods of the largest region: up to here each has a label, and then a large square, and then a small one.
+// By the pods of the largest region: up to here each has a label, and then ever smaller squares.
 const MOST_LABELLED_PODS = 6;
 const MOST_LARGE_PODS = 30;
+const MOST_MEDIUM_PODS = 72;
 const NOTICE_S = 30;
 
 export function drawPools({ regions }, picked, chatting) {
   const pods = regions.flatMap((region) => region.pods);
   const most = Math.max(...regions.map((region) => region.pods.length));
-  const size = most <= MOST_LABELLED_PODS ? "labelled" : most <= MOST_LARGE_PODS ? "large" : "small";
+  const size = most <= MOST_LABELLED_PODS ? "labelled" : most <= MOST_LARGE_PODS ? "large"
+    : most <= MOST_MEDIUM_PODS ? "medium" : "small";
+  const tiered = pods.some((pod) => pod.host_fraction != null);
   const label = (pod) => html`${pod.name.replace(/.*-(?=\w+-\d+$)/, "")}<small>${pod.state === "serving"
-    ? pod.role === "decode" ? count(pod.streams, "stream") : "prefill" : pod.state}</small>`;
+    ? pod.streams ? count(pod.streams, "stream") : pod.activity : pod.state}</small>`;
   const chosen = pods.find((pod) => pod.name === picked);
   const square = (pod) => html`<button data-pod="${pod.name}" title="${pod.name}: ${describe(pod)}"
-    class="pod ${pod.role} ${pod.state} ${pod === chosen && "picked"} ${pod.name === chatting && "chatting"}"
+    class="pod ${pod.activity} ${pod.state} ${pod === chosen && "picked"} ${pod.name === chatting && "chatting"}"
     style="--fill:${Math.ceil(100 * Math.min(pod.busy_fraction, 1))}%">${size === "labelled" && label(pod)}</button>`;
   const row = ({ name, cloud, schedulers, figures, pods, ...prices }) => {
     const serving = pods.filter((pod) => pod.state === "serving");
-    const busy = serving.length ? sum(serving.map((pod) => Math.min(pod.busy_fraction, 1))) / serving.length : null;
-    const byRole = ["prefill", "decode"].map((role) => pods.filter((pod) => pod.role === role));
+    const busy = mean(serving.map((pod) => Math.min(pod.busy_fraction, 1)));
+    const host = mean(serving.map((pod) => pod.host_fraction).filter((fraction) => fraction != null));
+    // Pods stay in the order of their names, so that a square does not jump when its work changes.
     return html`<tr>
       <td><b>${name}</b><small>${cloud} · <span class="${!schedulers && "bad"}">${count(schedulers, "scheduler")}</span></small>
-      <td class="left"><div class="pods ${size}">${byRole.flat().map(square)}</div>
-      <td>${serving.length}<small>${percent(busy)} busy</small>
+      <td class="left"><div class="pods ${size}">${pods.map(square)}</div>
+      <td>${pods.filter((pod) => pod.streams).length} of ${serving.length}<small>${percent(busy)} busy</small>
+      ${tiered && html`<td>${percent(host)}<small>full</small>`}
       <td>${number(figures.offered_per_s)}<small class="${(figures.good_fraction ?? 1) < 0.95 && "bad"}">${percent(figures.good_fraction)} good</small>
       <td>${dollars(prices.spot_usd_per_hour)}<small>${dollars(prices.on_demand_usd_per_hour)} on demand</small>`;
   };
   draw("pools", html`<table>
-    <thead><tr><th>Region<th class="left">Pods<th>Serving<th>Requests/s<th>Spot, a pod-hour</thead>
+    <thead><tr><th>Region<th class="left">Pods<th title="Pods that hold streams now, of those that serve">Decoding
+      ${tiered && html`<th>Host memory`}<th>Requests/s<th>Spot, a pod-hour</thead>
     <tbody>${regions.map(row)}</tbody></table>`);
   const button = (notice_s, label) => html`<button class="danger" data-preempt="${chosen?.name}"
     data-notice="${notice_s}" ${!chosen && "disabled"}>${label}</button>`;
@@ -38,10 +44,13 @@ export function drawPools({ regions }, picked, chatting) {
     ${button(0, "Preempt now")}${button(NOTICE_S, `Preempt in ${NOTICE_S} s`)}`);
 }
 
+const mean = (values) => (values.length ? sum(values) / values.length : null);
+
 function describe(pod) {
-  const load = [`${percent(pod.busy_fraction)} busy`, count(pod.streams, "stream"), `${percent(pod.memory_fraction)} of memory held`];
+  const load = [`${percent(pod.busy_fraction)} busy`, count(pod.streams, "stream"), `${whole(pod.waiting)} waiting for prefill`,
+    `${percent(pod.memory_fraction)} of GPU memory held`, ...(pod.host_fraction == null ? [] : [`host memory ${percent(pod.host_fraction)} full`])];
   const measured = pod.state === "serving" || pod.state === "leaving";
-  return [pod.role, pod.on_demand ? "on demand" : "spot", pod.state, ...(measured ? load : []), ...(pod.fault ? [pod.fault] : [])].join(" · ");
+  return [pod.role === "decode" ? "may decode" : "prefill only", pod.on_demand ? "on demand" : "spot", pod.state, ...(measured ? load : []), ...(pod.fault ? [pod.fault] : [])].join(" · ");
 }
 
 export function drawController({ controller }) {

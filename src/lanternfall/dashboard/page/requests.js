@@ -51,5 +51,6 @@ function choice(won, index) {
       <th title="Lane time at congestion prices, egress and delay">Cost<th></thead>
       <tbody>${[won, ...won.alternatives].map(row)}</tbody></table>
     <div class="stack">${parts.map(([kind, tokens]) => tokens > 0 && html`<span class="${kind}" style="flex:${tokens}"></span>`)}</div>
-    <p class="legend">At the decode pod, ${won.estimated && "estimated "}tokens: ${parts.map(([kind, tokens, words]) => html`<span><i class="${kind}"></i>${whole(tokens)} ${words}</span>`)}</p>`;
+    <p class="legend">At the decode pod, ${won.estimated && "estimated "}tokens: ${parts.map(([kind, tokens, words]) => html`<span><i class="${kind}"></i>${whole(tokens)} ${words}</span>`)}</p>
+    ${won.host_tokens > 0 && html`<p class="legend">${whole(won.host_tokens)} of ${whole(won.cached_tokens)} cached tokens came from host memory</p>`}`;
 }

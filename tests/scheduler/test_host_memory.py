@@ -1,0 +1,24 @@
+"""A hit in host memory is reported as one, all the way to the placement that `explain` shows."""
+
+from lanternfall.model.blocks import BLOCK_TOKENS
+from tests.scheduler.rig import Rig, memory_of, text
+
+
+def test_a_placement_says_how_much_of_its_hit_came_from_host_memory():
+    rig = Rig(decode=1, memory_bytes=memory_of(60), host_memory_bytes=memory_of(600))
+    document = text(30 * BLOCK_TOKENS + 5)
+
+    def placement_of(prompt):
+        client = rig.ask(prompt)
+        rig.finish()
+        rig.run_for(1)
+        return client.placements[0]
+
+    placement_of(document)
+    on_gpu = placement_of(document)
+    assert (on_gpu.cached_tokens, on_gpu.host_tokens) == (30 * BLOCK_TOKENS, 0)
+    for _ in range(8):
+        other = text(40 * BLOCK_TOKENS, rig.clients.seen["requests"])
+        placement_of(other), placement_of(other)
+    evicted = placement_of(document)
+    assert evicted.cached_tokens == 30 * BLOCK_TOKENS >= evicted.host_tokens > 0
