@@ -89,7 +89,9 @@ def print_story(story: dict[str, Any]) -> None:
             + (" (estimated)" if won.get("estimated") else "")
         )
         if won.get("host_tokens"):
-            console.print(f"{won['host_tokens']:,} of {won['cached_tokens']:,} cached tokens came from host memory")
+            console.print(
+                f"{won['host_tokens']:,} of {won['cached_tokens']:,} cached tokens came from host memory"
+            )
         plans = _table("", "Prefill", "Decode", "Transport", "Predicted", "Cost")
         for plan in (won, *won["alternatives"]):
             route = plan["prefill_pod"], plan["decode_pod"], plan["transport"]
