@@ -43,7 +43,7 @@ class Sequence:
     host_blocks: int = 0  # Those of them that were found in host memory.
     ready_s: float = 0.0  # A prefill cannot start sooner, since KV cache is still being loaded or received.
     prefilled_tokens: int = 0  # How many the engine has really had to compute.
-    failure: Shortage | None = None  # Why its last slice could not be computed.
+    failure: Shortage | None = None  # Why its last slice could not be computed, or its KV cache received.
 
 
 S = TypeVar("S", bound=Sequence)

@@ -13,8 +13,8 @@ OUTPUT_AHEAD_TOKENS = 192  # Memory for a reply is reserved this far ahead of it
 _MEMORY_LIMIT = {Urgency.RECOVERY: 0.985, Urgency.MOVE: 0.97, Urgency.NEW: 0.95, Urgency.THRIFTY: 0.88}
 DECODE_LIMIT = {
     Urgency.RECOVERY: 1.15,
-    Urgency.MOVE: 1.0,
-    Urgency.NEW: 0.97,
+    Urgency.MOVE: 1.02,
+    Urgency.NEW: 1.0,
     Urgency.THRIFTY: 0.88,
 }
 _THRIFTY_WAIT_S = 0.05
@@ -50,11 +50,10 @@ class Admission:
     def can_decode(self, job: Job, load_s: float) -> bool:
         prefills, urgency = self.prefills, job.offer.urgency
         if urgency in (Urgency.RECOVERY, Urgency.THRIFTY):  # Late tokens are better than none.
-            return prefills.nominal_fill(load_s) <= DECODE_LIMIT[urgency]
-        if prefills.too_slow or prefills.decode_fill(load_s) > DECODE_LIMIT[urgency]:
-            return False
-        # It must not take the last lane from prefills that were promised one.
-        return not (prefills.queue.tasks and prefills.prefill_lanes(load_s) == 0 < prefills.prefill_lanes())
+            has_room = prefills.nominal_fill(load_s) <= DECODE_LIMIT[urgency]
+        else:
+            has_room = not prefills.too_slow and prefills.decode_fill(load_s) <= DECODE_LIMIT[urgency]
+        return has_room and (urgency is Urgency.RECOVERY or prefills.stays_on_time(load_s))
 
     def can_prefill(self, job: Job) -> bool:
         """Also notes on the job when it would be ready."""

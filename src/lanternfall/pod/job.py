@@ -32,7 +32,8 @@ class Job:
     sent_blocks: int  # How far downstream's copy reaches, counting what is on its way.
     phase: Phase = Phase.WAITING
 
-    decode_load_s: float = 0.0  # Promised to it.
+    decode_load_s: float = 0.0  # Promised to it,
+    decodes_from_s: float = 0.0  # from about then.
     task: Prefill | None = None
     far: FarTransfer | None = None
 

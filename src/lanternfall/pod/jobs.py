@@ -126,8 +126,7 @@ class Jobs:
             if job.task and shortage is Shortage.PREFILL and offer.urgency is Urgency.NEW:
                 self._pod.turned_away_s += min(job.task.work_s, _MAX_COUNTED_S)
             return shortage
-        job.decode_load_s = load_s
-        self._prefills.promised_s += load_s
+        self._promise(job, load_s, job.ready_s)
         if job.task:
             if leg.computes:
                 self._followers.lead(job)
@@ -135,6 +134,12 @@ class Jobs:
                 job.task.due_s = max(job.ready_s, (job.offered_s + job.task.due_s) / 2)
             self._prefills.enqueue(job.task)
         return None
+
+    def _promise(self, job: Job, load_s: float, starts_s: float) -> None:
+        if job.offer.reply:
+            self._prefills.promise(-job.decode_load_s, job.decodes_from_s)
+            self._prefills.promise(load_s, starts_s)
+            job.decode_load_s, job.decodes_from_s = load_s, starts_s
 
     def _task_for(self, job: Job, cached_tokens: int, end_tokens: int) -> Prefill:
         work_s = self._prefills.profile.work_s(end_tokens - cached_tokens, cached_tokens)
@@ -197,6 +202,9 @@ class Jobs:
         supplied_in_s = self._port.now_s() - job.offered_s + granted.ready_in_s
         own_s = self._prefills.alone_s(job.task) if job.task else 0.0
         answer.ready_in_s = max(answer.ready_in_s, supplied_in_s + own_s)
+        self._promise(
+            job, job.decode_load_s, (job.ready_s + job.due_s) / 2
+        )  # Later work may pass it upstream.
         if self._grant(job):
             self._check_received(job)
 
@@ -246,6 +254,8 @@ class Jobs:
             return
         if all(self._engine.receive(job.sequence, piece, fabric_s) for piece in pieces):
             self._check_received(job)
+        elif job.sequence.failure is not None:
+            self._fail(job, job.sequence.failure)
         else:
             self._fail(job, Shortage.BROKEN, blame=sender)
 
@@ -360,10 +370,7 @@ class Jobs:
 
     def _forget(self, job: Job) -> None:
         del self.by_attempt[job.offer.attempt]
-        promised_s = self._prefills.promised_s - job.decode_load_s
-        self._prefills.promised_s = (
-            promised_s if promised_s > 1e-9 else 0.0
-        )  # Rounding must not leave a trace.
+        self._promise(job, 0.0, 0.0)
         self._followers.unfollow(job)
         job.phase = Phase.CLOSED
         job.task = job.far = None  # They refer back to the job, and cycles are never collected.

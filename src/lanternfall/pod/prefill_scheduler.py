@@ -27,10 +27,12 @@ _MIXED_STEPS = 2  # A slice waits for the step under way, and so has the spare t
 _TINY_S = 0.002  # A task this small only exports, and goes at once.
 _SMALL_BATCH_S = 0.15
 _MIN_BATCH_S = 0.05
-_ONE_LANE_BATCH_S = 0.3
+_ONE_LANE_BATCH_S = 0.7
 _OVERRUN = 1.3  # A batch may be this much longer than usual to finish a prompt, and save it an iteration.
 _MAX_LEAD_S, _MAX_LAG_S = 0.01, 0.5  # A stream that joins later has no share in the lead.
 _MAX_SQUEEZE = 1.15
+_FIRST_LIFE_S, _LIFE_WEIGHT = 60.0, 0.02
+_MAX_OFFSET = 0.9  # Of the promised load, by streams that are expected to end first.
 _PACE_WEIGHT = 0.3
 _PACE_MEMORY_S = 5.0
 
@@ -49,6 +51,8 @@ class PrefillScheduler:
         self.port, self.engine, self.profile, self.queue = port, engine, engine.profile, queue
         self.running: list[Batch] = []
         self.promised_s = 0.0  # The decode load of streams that were granted and have not started.
+        self.stream_life_s = _FIRST_LIFE_S  # Of recent replies.
+        self._promised_starts = 0.0  # Their start times, each times its load, added up.
         self.pace = 1.0  # Measured time over modelled time.
         self.prefill_lane_s = self.decode_lane_s = 0.0  # Totals, as is the next.
         self.batches_alone = 0
@@ -90,7 +94,37 @@ class PrefillScheduler:
 
     def decode_fill(self, extra_s: float = 0.0) -> float:
         """The share of all lanes that decode needs, counting what has been promised."""
-        return (self._load_s + self.promised_s + extra_s) / self._room_s / self.profile.lanes
+        return (self._expected_load_s() + extra_s) / self._room_s / self.profile.lanes
+
+    def _expected_load_s(self) -> float:
+        """Promised streams start only after their prefills, and by then some of today's will have ended."""
+        if not self.promised_s:
+            return self._load_s
+        wait_s = self._promised_starts / self.promised_s - self.port.now_s()
+        ending_s = self._load_s * wait_s / self.stream_life_s
+        return self._load_s + self.promised_s - min(max(ending_s, 0.0), _MAX_OFFSET * self.promised_s)
+
+    def promise(self, load_s: float, starts_s: float) -> None:
+        """Sets decode time aside for a stream that should start then. A negative load takes it back."""
+        self.promised_s += load_s
+        self._promised_starts += load_s * starts_s
+        if self.promised_s < 1e-9:  # Rounding must not leave a trace.
+            self.promised_s = self._promised_starts = 0.0
+
+    def note_stream_life(self, life_s: float) -> None:
+        self.stream_life_s += _LIFE_WEIGHT * (life_s - self.stream_life_s)
+
+    def stays_on_time(self, extra_decode_s: float) -> bool:
+        """Whether the queued prefills could do without the time that another stream would take."""
+        lanes, tasks = self.prefill_lanes(extra_decode_s), self.queue.tasks
+        if lanes or not tasks:
+            return True
+        if self.profile.lanes > 1:
+            return not self.prefill_lanes()
+        stretch = self._step_target_s / max(self._spare_s() - extra_decode_s, _MIN_SPARE_S)
+        return all(task.work_s < _TINY_S for task in tasks) or (
+            self.queue.slack_s(min(self.free_at_s(0)), self._step_target_s, stretch) >= 0
+        )
 
     def nominal_fill(self, extra_s: float) -> float:
         """`decode_fill`, were this pod running at its proper speed."""
@@ -164,7 +198,7 @@ class PrefillScheduler:
 
     def _spare_s(self) -> float:
         """How much prefill each decode step has room for."""
-        return max(self._room_s - (self._load_s + self.promised_s) / self.profile.lanes, _MIN_SPARE_S)
+        return max(self._room_s - self._expected_load_s() / self.profile.lanes, _MIN_SPARE_S)
 
     def _slice_s(self, lanes: int) -> float:
         """Long slices pay the fixed cost less often, but with few lanes they keep urgent work waiting."""

@@ -12,6 +12,7 @@ class Stream:
     scheduler: str
     reply: Reply
     audience: int
+    context_tokens: int  # As offered.
     due_s: float  # When its first token from this pod was due.
     deadline_s: float
     asked_to_move_s: float = float("-inf")

@@ -37,7 +37,9 @@ _MOVES_PER_TICK = 150
 _GENTLE_MOVES_PER_TICK = 20
 _ASK_AGAIN_S = 1.0
 _OVERFULL = 1.05
-_MOVE_PAUSE_S = 0.3  # A stream is moved for the region's sake only if it is this far ahead of its objective.
+# A stream stands still while its KV cache waits for the fabric, so moves are asked for no faster than it carries.
+_MOVE_FABRIC_SHARE, _MOVE_BACKLOG_S = 0.8, 0.15
+_MOVE_PAUSE_S = 0.4  # A stream is moved for the region's sake only if it is this far ahead of its objective.
 
 
 class Streams:
@@ -48,6 +50,7 @@ class Streams:
         self._owners = Owners(pod)
         self._by_request: dict[str, Stream] = {}
         self._ticking = False
+        self._moves_until_s = 0.0  # When the fabric will have carried the streams that were asked to move.
         self._on_frames_sent = on_frames_sent
         pod.handlers |= {Attach: self._on_attach, Keep: self._on_keep, Vacate: self._on_vacate}
         pod.handlers[Evacuate] = self._on_evacuate
@@ -61,8 +64,18 @@ class Streams:
             job.sequence, owner, answer.ahead, answer.ahead_cache, self._on_first_token
         )
         if shortage is None:
+            now_s = self._port.now_s()
+            due_s = now_s if offer.reply.so_far else job.due_s  # How far ahead it was before is not known.
             deadline_s = job.offered_s + offer.reply.deadline_in_s
-            stream = Stream(job.sequence, offer.scheduler, offer.reply, job.audience, job.due_s, deadline_s)
+            stream = Stream(
+                job.sequence,
+                offer.scheduler,
+                offer.reply,
+                job.audience,
+                offer.context_tokens,
+                due_s,
+                deadline_s,
+            )
             self.by_attempt[offer.attempt] = self._by_request[offer.reply.request_id] = stream
         return shortage
 
@@ -142,12 +155,17 @@ class Streams:
         self._ask_to_move((s for s in self.by_attempt.values() if s.scheduler == scheduler), _MOVES_PER_TICK)
 
     def _on_vacate(self, _: str, __: Vacate) -> None:
-        movable = (stream for stream in self.by_attempt.values() if self._lead_s(stream) > _MOVE_PAUSE_S)
+        movable = (stream for stream in self.by_attempt.values() if self._can_pause(stream))
         self._ask_to_move(movable, _GENTLE_MOVES_PER_TICK)
 
-    def _lead_s(self, stream: Stream) -> float:
+    def _can_pause(self, stream: Stream) -> bool:
         made_tokens = (len(self._engine.reply_of(stream.sequence)) - len(stream.reply.so_far)) // TOKEN_BYTES
-        return stream.due_s + made_tokens * self._pod.objectives.tpot_s - self._port.now_s()
+        lead_s = stream.due_s + made_tokens * self._pod.objectives.tpot_s - self._port.now_s()
+        return lead_s > _MOVE_PAUSE_S + 2 * self._transfer_s(stream)
+
+    def _transfer_s(self, stream: Stream) -> float:
+        profile = self._engine.profile
+        return stream.context_tokens * profile.kv_bytes_per_token / profile.fabric_bytes_per_s
 
     def _ask_to_move(self, streams: Iterable[Stream], count: int) -> None:
         """Asking again gives up the last try, so each try is left time to cross a link and come back."""
@@ -155,6 +173,11 @@ class Streams:
             return
         attempts, now_s = defaultdict(list), self._port.now_s()
         for stream in islice((s for s in streams if now_s - s.asked_to_move_s > _ASK_AGAIN_S), count):
+            if self._moves_until_s > now_s + _MOVE_BACKLOG_S:
+                break
+            self._moves_until_s = (
+                max(self._moves_until_s, now_s) + self._transfer_s(stream) / _MOVE_FABRIC_SHARE
+            )
             stream.asked_to_move_s = now_s
             attempts[stream.scheduler].append(stream.attempt)
         for scheduler, own_attempts in attempts.items():
@@ -163,6 +186,8 @@ class Streams:
     def _stop(self, stream: Stream, end: int) -> None:
         sequence, keeper = stream.sequence, stream.reply.keeper
         reply, is_keeper = self._engine.reply_of(sequence), keeper == self._port.me.name
+        if end != GOES_ON:
+            self._prefills.note_stream_life(len(reply) // TOKEN_BYTES * self._pod.objectives.tpot_s)
         if keep := self._engine.stop_decoding(sequence, finished=end != GOES_ON, export=not is_keeper):
             self._port.send(keeper, keep)
         if is_keeper:

@@ -11,7 +11,7 @@ from random import Random
 from lanternfall.model.blocks import TOKEN_BYTES
 from lanternfall.model.messages.control import Demand, Prices
 from lanternfall.model.messages.engines import CacheHit, Regenerating
-from lanternfall.model.messages.serving import Attach, Cancel, Listening, Replay, TokenFrame
+from lanternfall.model.messages.serving import Attach, Cancel, Listening, Replay, TokenFrame, Vacate
 from lanternfall.model.node import Charter, Node, Port
 from lanternfall.model.request import Door, Ending, Request
 from lanternfall.model.token_rows import GOES_ON, ROW_BYTES, ROW_TOKENS, TOKENS, unpack_rows
@@ -30,6 +30,7 @@ from lanternfall.scheduler.tally import Tally
 from lanternfall.scheduler.view import FleetView, PodView
 
 _WATCH_INTERVAL_S = 0.1
+_VACATE_INTERVAL_S, _VACATE_AFTER_S, _VACATE_BELOW_FILL = 0.2, 1.0, 0.7
 _LAG_DECAY = 0.98  # At each watch.
 _REWIND_AT_MOST_EVERY_S = 0.4
 
@@ -76,6 +77,7 @@ class Scheduler(Node):
         self.health.start()
         self.partitions.start()
         self.every(_WATCH_INTERVAL_S, self._watch)
+        self.every(_VACATE_INTERVAL_S, self._shrink_decode_pool)
         self.every(1.0, self._each_second)
 
     def submit(self, request: Request) -> None:
@@ -222,6 +224,12 @@ class Scheduler(Node):
                 )
                 stream.avoid.update(pod for pod in route if self._needs(stream, pod))
                 self.placer.fail_over(stream, None)
+
+    def _shrink_decode_pool(self) -> None:
+        """Streams end by themselves, but the longest would keep a server from prefilling for another minute."""
+        for pod in self.view.home.leaving_pool:
+            if pod.heard_s - pod.pooled_s > _VACATE_AFTER_S and pod.decode_fill < _VACATE_BELOW_FILL:
+                self.port.send(pod.name, Vacate())
 
     def _on_prices(self, _: str, prices: Prices) -> None:
         if prices.term >= self._prices_term:

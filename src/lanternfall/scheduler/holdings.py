@@ -23,6 +23,7 @@ class Holdings:
             if pod not in self.blocks:
                 self.blocks[pod] = blocks
                 self.by_region.setdefault(pod.region, []).append(pod)
+        self.most_blocks = next(iter(self.blocks.values()), 0)
 
     def deepest_blocks(self, region: RegionView) -> int:
         return self.blocks[self.by_region[region][0]] if region in self.by_region else 0

@@ -12,7 +12,8 @@ from lanternfall.model.messages.links import MOST_BACKLOG_S, URGENT_S
 from lanternfall.model.request import Transport
 from lanternfall.scheduler.view import FleetView, PodView
 
-_STREAM_IF_SAVES_S = 0.03  # Less is a tie: even a complete cache has one short iteration left to overlap.
+_FABRIC_SHARING = 1.5  # A transfer takes about this many times longer than it would on an idle fabric.
+_STREAM_IF_SAVES_S = 0.045  # Less is a tie: even a complete cache has one short iteration left to overlap.
 
 
 class Crossing(Struct, frozen=True, gc=False):
@@ -21,6 +22,7 @@ class Crossing(Struct, frozen=True, gc=False):
     seconds: float  # From when the last of it exists until it has landed.
     usd: float
     layered: bool = False
+    wait_s: float = 0.0  # The part of `seconds` before its sender can begin.
 
 
 NO_CROSSING = Crossing(0.0, 0.0)
@@ -69,7 +71,12 @@ def crossing(
     """Moving that many tokens' cache, which takes `prefill_s` to make. `None` if no link can carry it."""
     size_bytes = tokens * sender.profile.kv_bytes_per_token
     if sender.region is receiver.region:
-        send_s, wait_s, delay_s, usd = size_bytes / sender.profile.fabric_bytes_per_s, 0.0, 0.0, 0.0
+        send_s, wait_s, delay_s, usd = (
+            _FABRIC_SHARING * size_bytes / sender.profile.fabric_bytes_per_s,
+            0.0,
+            0.0,
+            0.0,
+        )
     else:
         pair = sender.region.spec.name, receiver.region.spec.name
         state, link = sender.region.links.get(pair[1]), view.fleet.link_between[pair]
@@ -86,6 +93,6 @@ def crossing(
     whole_s = wait_s + send_s
     # Layered, sending starts when the first layer exists, and cannot end before the last has been sent.
     layered_s = max(whole_s - prefill_s * (1 - 1 / LAYER_GROUPS), send_s / LAYER_GROUPS)
-    if whole_s - layered_s > _STREAM_IF_SAVES_S:
+    if whole_s - layered_s > _STREAM_IF_SAVES_S and sender.load.by_layer:
         return Crossing(layered_s + delay_s, usd, True)
     return Crossing(whole_s + delay_s, usd)

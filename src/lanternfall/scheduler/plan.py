@@ -50,7 +50,8 @@ class Planner:
     def plan_move(self, need: Need, leaving: PodView, attempt: int) -> Plan | None:
         """Hands a running stream, cache and all, to another pod of its region."""
         region = leaving.region
-        targets = self.rng.sample(region.decoders, min(len(region.decoders), 4))
+        pool = region.light_decoders if leaving.is_server else region.decoders
+        targets = self.rng.sample(pool, min(len(pool), 4))
         targets = [pod for pod in targets if pod is not leaving and pod.usable and pod.load.transfers]
         if not (targets and leaving.load.transfers):
             return self.plan(need)

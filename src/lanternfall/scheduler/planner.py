@@ -16,11 +16,12 @@ from lanternfall.scheduler.holdings import Holdings
 from lanternfall.scheduler.options import Option, PrefillOption
 from lanternfall.scheduler.plan import Need, Plan, Planner
 from lanternfall.scheduler.pricing import Pricing
+from lanternfall.scheduler.split import Duty
 from lanternfall.scheduler.verdict import plan_from
 from lanternfall.scheduler.view import FleetView, PodView, RegionView
 
 _USUAL_DECODE_LANE_S = 0.1
-_MOST_FILL = {Urgency.RECOVERY: 1e9, Urgency.MOVE: 1.0, Urgency.NEW: 0.97, Urgency.THRIFTY: 1e9}
+_MAX_DECODE_FILL, _MAX_MEMORY_FILL = 0.995, 0.945
 
 
 class JointPlanner(Planner):
@@ -92,8 +93,9 @@ class JointPlanner(Planner):
         options = []
         for prefill in prefills:
             pod = prefill.pod
+            own = None if pod.duty in (Duty.PREFILL, Duty.STANDBY) else pod
             for decode in dict.fromkeys(
-                [pod if pod.load.decodes else pod.partner, decoder_in[pod.region], *far]
+                [own if pod.load.decodes else pod.partner, decoder_in[pod.region], *far]
             ):
                 if (
                     decode
@@ -106,26 +108,40 @@ class JointPlanner(Planner):
     def _prefills(
         self, need: Need, held: Holdings, pods: list[PodView], *, across: bool
     ) -> list[PrefillOption]:
-        prefills, price = [], self.pricing.prefill
+        ways, price = [], self.pricing.prefill
         far = next(iter(held.blocks), None) if across else None  # The deepest holder anywhere.
         for pod in dict.fromkeys(pods):
             if pod.usable and pod.name not in need.avoid:
                 near = held.by_region.get(pod.region)
-                if way := price(need, held, pod, near[0] if near else None):
-                    prefills.append(way)
-                if far and far.region is not pod.region and (way := price(need, held, pod, far)):
-                    prefills.append(way)
-        return prefills
+                ways.append(fetched := price(need, held, pod, near[0]) if near else None)
+                # A server that would stand idle until the prefix came may do better to compute it.
+                if not fetched or (pod.is_server and fetched.fetch.seconds > pod.wait_s):
+                    ways.append(price(need, held, pod, None))
+                if far and far.region is not pod.region:
+                    ways.append(price(need, held, pod, far))
+        return [way for way in ways if way]
 
     def _decoder(self, need: Need, region: RegionView) -> PodView | None:
-        best = None
-        for pod in self._some(region.light_decoders):
-            if _decodes(need, pod) and (best is None or pod.decode_usd_per_s < best.decode_usd_per_s):
-                best = pod
-        return best or next((pod for pod in region.decoders if _decodes(need, pod)), None)
+        """The cheaper of two, or else any with room, or else the first in line."""
+        if pods := [
+            pod for pod in self._some(region.light_decoders) if _has_room(pod) and _decodes(need, pod)
+        ]:
+            return min(pods, key=attrgetter("decode_usd_per_s"))
+        pods = [pod for pod in region.decoders if _decodes(need, pod)]
+        roomy = [pod for pod in pods if _has_room(pod)]
+        if pool := [pod for pod in roomy if pod.duty is Duty.DECODE]:
+            return self.rng.choice(pool)
+        return next(iter(roomy or pods), None)
+
+
+def _has_room(pod: PodView) -> bool:
+    return pod.decode_fill < _MAX_DECODE_FILL and pod.load.memory_fill < _MAX_MEMORY_FILL
 
 
 def _decodes(need: Need, pod: PodView) -> bool:
-    load = pod.load
-    has_room = pod.decode_fill < _MOST_FILL[need.urgency]
-    return has_room and load.decodes and load.open and pod.up and pod.name not in need.avoid
+    """A recovery may go anywhere, and best-effort work is left to the pod's own, lower limits."""
+    if not (pod.load.decodes and pod.usable) or pod.name in need.avoid:
+        return False
+    if need.urgency is Urgency.THRIFTY:
+        return pod.duty in (Duty.BOTH, Duty.DECODE)
+    return need.urgency is Urgency.RECOVERY or (pod.duty is not Duty.PREFILL and _has_room(pod))

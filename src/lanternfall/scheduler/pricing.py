@@ -13,6 +13,7 @@ from lanternfall.model.messages.serving import Urgency
 from lanternfall.scheduler.holdings import WORTH_FETCHING_BLOCKS, Holdings
 from lanternfall.scheduler.options import NO_CROSSING, Crossing, Option, PrefillOption, crossing
 from lanternfall.scheduler.plan import Need
+from lanternfall.scheduler.split import Duty
 from lanternfall.scheduler.view import FleetView, PodView
 
 _DELAY_PRICE = 0.15  # Lane seconds, for each second that the first token takes.
@@ -25,6 +26,14 @@ _REPLICA_RENT = 1.0  # Kept for a cache lifetime.
 _FAR_REPLICA_RENT = 0.5  # Less, since recomputing it in this region would make a copy too.
 _TRANSIT_RENT = 0.15  # Held while one reply is decoded.
 
+# A server cannot be told to drop its old copy, and its memory is too small for more than the commonest prefixes.
+_SERVER_COPY_RENT = 2.0
+_DECODE_POOL_RENT = 0.5  # Streams push a conversation out of such a server long before its next turn.
+
+_SHORT_PREFILL_S = 0.3  # A server that is soon to decode takes nothing longer.
+_EXPORT_WAIT_S, _EXPORT_LANE_S = 0.08, 0.01  # For the one-token request with which a server exports a prefix.
+_BLOCKED_SHARE = 0.5  # Of a server's wait for a prefix. Other work arrives to fill the rest.
+_SERVER_QUEUE_AHEAD = 0.8  # A prefill that cannot go first still passes some of the queue.
 _QUEUE_JUMPED = 0.7  # Pods order by slack, so a request in a hurry passes about this share of a queue.
 _THRIFTY_WAIT_S = 0.1
 _MOST_RELAYED_TOKENS = 100_000 // TOKEN_BYTES  # A pod's fixed share of a link carries no longer a prompt.
@@ -55,34 +64,62 @@ class Pricing:
     def prefill(
         self, need: Need, held: Holdings, pod: PodView, source: PodView | None
     ) -> PrefillOption | None:
+        """On that pod, with whatever more of the prefix `source` holds."""
         cached_blocks = own_blocks = held.blocks.get(pod, 0)
         fetch, usd = NO_CROSSING, 0.0
-        if source and held.blocks[source] - own_blocks >= WORTH_FETCHING_BLOCKS and _can_move(source, pod):
+        if source:
             cached_blocks = held.blocks[source]
-            fetched_blocks = cached_blocks - own_blocks
-            # A stalled stream must not queue at the few pods that hold its context.
-            rent = _TRANSIT_RENT if need.urgency is Urgency.RECOVERY else _REPLICA_RENT
-            usd = fetched_blocks * self._block_usd * rent
-            if source.region is not pod.region:
-                far_fetch = crossing(self._view, source, pod, fetched_blocks * BLOCK_TOKENS, need.budget_s)
-                if far_fetch is None:
-                    return None
-                fetch, usd = far_fetch, fetched_blocks * self._block_usd * _FAR_REPLICA_RENT
-        elif source and source.region is not pod.region:
-            return None
-        else:
-            source = None
+            if cached_blocks - own_blocks < WORTH_FETCHING_BLOCKS or not _can_move(source, pod):
+                return None
+            if (way := self._fetch(need, held, source, pod, cached_blocks - own_blocks)) is None:
+                return None
+            fetch = way
         cached_tokens = cached_blocks * BLOCK_TOKENS
         if not need.can_reach(pod.region, cached_tokens):
             return None
+        ready_s = fetch.seconds
+        if host_blocks := own_blocks - held.gpu_blocks.get(pod, 0):
+            ready_s = max(ready_s, pod.profile.host_load_s(host_blocks * BLOCK_TOKENS))
         work_s = pod.profile.prefill_s(need.context_tokens - cached_tokens, cached_tokens)
-        running_s = fetch.seconds + work_s * pod.prefill_stretch
-        ahead_s = pod.urgent_wait_s if need.budget_s <= URGENT_S else pod.wait_s
-        soonest_s, likely_s = running_s + ahead_s * (1 - _QUEUE_JUMPED), running_s + pod.wait_s
+        if pod.is_server:
+            if work_s > _SHORT_PREFILL_S and _decodes_soon(pod) and need.urgency is not Urgency.RECOVERY:
+                return None
+            soonest_s, likely_s = _times_on_server(need, pod, ready_s, work_s)
+            usd += self._server_usd(need, held, pod, ready_s)
+        else:
+            soonest_s, likely_s = _times_on_rack(need, pod, ready_s, work_s)
         if soonest_s > need.budget_s or (need.urgency is Urgency.THRIFTY and pod.wait_s > _THRIFTY_WAIT_S):
             return None
         usd += fetch.usd + work_s * pod.load.pace * pod.prefill_usd_per_s
         return PrefillOption(pod, source, own_blocks, cached_blocks, work_s, fetch, soonest_s, likely_s, usd)
+
+    def _server_usd(self, need: Need, held: Holdings, pod: PodView, ready_s: float) -> float:
+        """For the copy that it makes, by fetching or by computing, and for standing idle until its prefix comes."""
+        rent = _TRANSIT_RENT if need.urgency is Urgency.RECOVERY else _SERVER_COPY_RENT
+        rent_blocks = (held.most_blocks - held.blocks.get(pod, 0)) * rent
+        if pod.duty is Duty.DECODE:
+            rent_blocks += need.context_tokens / BLOCK_TOKENS * _DECODE_POOL_RENT
+        blocked_s = max(ready_s - pod.wait_s, 0.0) * _BLOCKED_SHARE
+        return rent_blocks * self._block_usd + blocked_s * pod.prefill_usd_per_s
+
+    def _fetch(
+        self, need: Need, held: Holdings, source: PodView, pod: PodView, blocks: int
+    ) -> Crossing | None:
+        # A stalled stream must not queue at the few pods that hold its context.
+        rent = _TRANSIT_RENT if need.urgency is Urgency.RECOVERY else _REPLICA_RENT
+        if source.region is not pod.region:
+            rent = _FAR_REPLICA_RENT
+        if not (way := crossing(self._view, source, pod, blocks * BLOCK_TOKENS, need.budget_s)):
+            return None
+        wait_s, usd = 0.0, way.usd + (0.0 if pod.is_server else blocks * self._block_usd * rent)
+        if host_blocks := min(held.blocks[source] - held.gpu_blocks.get(source, 0), blocks):
+            wait_s = source.profile.host_load_s(host_blocks * BLOCK_TOKENS)
+        if not source.load.exports_at_once:
+            if source.name in need.avoid:
+                return None
+            wait_s = max(wait_s, source.load.next_lane_s) + _EXPORT_WAIT_S
+            usd += _EXPORT_LANE_S * source.base_usd_per_lane_s * source.region.congestion
+        return Crossing(way.seconds + wait_s, usd, wait_s=wait_s)
 
     def join(self, need: Need, held: Holdings, prefill: PrefillOption, decode: PodView) -> Option | None:
         if not need.can_reach(decode.region, prefill.cached_blocks * BLOCK_TOKENS):
@@ -116,12 +153,33 @@ class Pricing:
         if not _can_move(pod, decode) or (is_far and relayed_tokens > _MOST_RELAYED_TOKENS):
             return None
         way: Crossing | None = NO_CROSSING
-        if is_far or moved_tokens > _NOTICED_ON_FABRIC_TOKENS:
+        if is_far or pod.is_server or moved_tokens > _NOTICED_ON_FABRIC_TOKENS:
             way = crossing(self._view, pod, decode, moved_tokens, need.budget_s, prefill.work_s)
         # A prefill pod's partner probably has much of the same prefix pinned already.
         shared_blocks = prefill.cached_blocks / 2 if decode is pod.partner else 0
         rent_usd = (moved_tokens / BLOCK_TOKENS - shared_blocks) * self._block_usd * _TRANSIT_RENT
         return way and Crossing(way.seconds, way.usd + rent_usd, way.layered)
+
+
+def _times_on_rack(need: Need, pod: PodView, ready_s: float, work_s: float) -> tuple[float, float]:
+    """When a prefill could end at the soonest, and when it is likely to."""
+    running_s = ready_s + work_s * pod.prefill_stretch
+    ahead_s = pod.urgent_wait_s if need.budget_s <= URGENT_S else pod.wait_s
+    return running_s + ahead_s * (1 - _QUEUE_JUMPED), running_s + pod.wait_s
+
+
+def _times_on_server(need: Need, pod: PodView, ready_s: float, work_s: float) -> tuple[float, float]:
+    """With one lane, a prefill can go first only if all that waits has the slack for it."""
+    running_s = work_s * pod.prefill_stretch
+    if not pod.load.prefill_lanes:  # It shares decode steps, and so has no fixed cost of its own.
+        running_s += pod.objectives.step_target_s - pod.profile.prefill_a_ms / 1000 * pod.prefill_stretch
+    goes_first = running_s <= pod.slack_s or need.urgency is Urgency.RECOVERY
+    ahead_s = pod.load.next_lane_s if goes_first else pod.wait_s * _SERVER_QUEUE_AHEAD
+    return max(ready_s, ahead_s) + running_s, max(ready_s, pod.wait_s) + running_s
+
+
+def _decodes_soon(pod: PodView) -> bool:
+    return pod.duty is not Duty.PREFILL and pod.region.has_prefill_pool
 
 
 def _can_move(sender: PodView, receiver: PodView) -> bool:

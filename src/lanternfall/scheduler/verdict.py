@@ -32,7 +32,8 @@ def _route(option: Option) -> tuple[Leg, ...]:
         route.insert(0, Leg(option.decode.name, False, option.decode_blocks))
     if source := prefill.source:
         gives_up = source.region is pod.region
-        route.append(Leg(source.name, False, prefill.cached_blocks, False, prefill.fetch.seconds, gives_up))
+        transfer_s = prefill.fetch.seconds - prefill.fetch.wait_s
+        route.append(Leg(source.name, False, prefill.cached_blocks, False, transfer_s, gives_up))
     return tuple(route)
 
 

@@ -19,6 +19,7 @@ from lanternfall.model.objectives import Objectives
 from lanternfall.native.buckets import POD_BITS
 from lanternfall.scheduler.directory import Directory
 from lanternfall.scheduler.road import Road
+from lanternfall.scheduler.split import Duty, duties
 
 _FREE_OCCUPANCY = 0.55  # Below this nobody waits, so there is nothing to price.
 _FREE_REGION_OCCUPANCY = 0.7  # Higher, or noise alone would send requests abroad.
@@ -30,6 +31,9 @@ _TURNED_AWAY_WEIGHT = 10.0
 _MOST_OCCUPANCY = 3.0  # One pod counts for no more than this in its region's mean.
 _SMOOTHING = 0.12
 _DIALLING_ROUND_TRIPS = 6  # One connection for the offer, and then another for its answer.
+# A server's one lane is busy whenever anything waits, and a single long prompt makes a queue of seconds.
+_SERVER_QUEUE_SCALE_S, _SERVER_MAX_OCCUPANCY = 1.0, 5.0
+_LEAST_PREFILL_SERVERS = 4  # With fewer, long prompts need the standby and the decode pool too.
 _KEYS_PER_BLOCK = 0.6  # Of one region, with what it hears of the others.
 
 
@@ -41,6 +45,8 @@ class RegionView:
     decoders: list["PodView"] = field(default_factory=list)
     light_pods: list["PodView"] = field(default_factory=list)  # The least occupied third.
     light_decoders: list["PodView"] = field(default_factory=list)
+    leaving_pool: list["PodView"] = field(default_factory=list)  # Servers outside it that still have streams.
+    has_prefill_pool: bool = False  # Whether enough servers only prefill for long prompts to be left to them.
     occupancy: float = 0.0
     idle: float = 1.0  # The share of its lanes with nothing to do.
     congestion: float = 1.0
@@ -66,15 +72,26 @@ class PodView:
     partner: "PodView | None" = None  # Where its requests decode by preference, so that they share prefixes.
     profile: Profile = field(init=False)
     base_usd_per_lane_s: float = 0.0
+    is_server: bool = False  # It has one lane and can hand KV cache on, so it should do one job at a time.
+    duty: Duty = Duty.BOTH
+    pooled_s: float = 0.0  # When it was last in the decode pool.
 
     # These start from the last report, and rise with what this scheduler has sent there since.
     occupancy: float = 0.0
     wait_s: float = 0.0
+    slack_s: float = 0.0
     decode_fill: float = 0.0
 
     @property
     def usable(self) -> bool:
         return self.up and self.load.open
+
+    @property
+    def pressure(self) -> float:
+        """What it adds to its region's mean occupancy."""
+        if self.is_server:  # One refusal is a large share of one lane, so it counts only in the mean.
+            return min(self.occupancy, _SERVER_MAX_OCCUPANCY) + _TURNED_AWAY_WEIGHT * self.load.turned_away
+        return min(self.occupancy, _MOST_OCCUPANCY)
 
     @property
     def prefill_usd_per_s(self) -> float:
@@ -84,7 +101,8 @@ class PodView:
     @property
     def decode_usd_per_s(self) -> float:
         fill = max(self.decode_fill, self.load.memory_fill)
-        return self.base_usd_per_lane_s * (self.region.congestion + fill + 20 * max(fill - 0.85, 0.0))
+        crowding = 0.0 if self.is_server else 20 * max(fill - 0.85, 0.0)  # A decode pool is meant to be full.
+        return self.base_usd_per_lane_s * (self.region.congestion + fill + crowding)
 
     @property
     def urgent_wait_s(self) -> float:
@@ -101,7 +119,11 @@ class PodView:
 
     def add_prefill(self, work_s: float) -> None:
         lanes = max(self.load.prefill_lanes, 1)
-        if self.occupancy >= 1:
+        if self.is_server:
+            run_s = work_s * self.prefill_stretch
+            self.wait_s, self.slack_s = self.wait_s + run_s, self.slack_s - run_s
+            self.occupancy = max(self.occupancy, 1.0) + run_s / _SERVER_QUEUE_SCALE_S
+        elif self.occupancy >= 1:
             self.wait_s += work_s / lanes
             self.occupancy += work_s / lanes / _QUEUE_SCALE_S
         else:
@@ -110,9 +132,10 @@ class PodView:
     def note_shortage(self, shortage: Shortage) -> None:
         """It declined, so until its next report it is fuller than it said."""
         if shortage is Shortage.PREFILL:
+            self.slack_s = 0.0
             self.occupancy, self.wait_s = max(self.occupancy, 1.0) + 0.1, self.wait_s + 0.05
         elif shortage in (Shortage.DECODE, Shortage.MEMORY):
-            self.decode_fill = max(self.decode_fill, 0.96)
+            self.decode_fill = max(self.decode_fill, 1.0 if self.is_server else 0.96)
 
     def add_stream(self, context_tokens: int) -> None:
         profile, room_s = self.profile, self.objectives.decode_room_s(self.profile)
@@ -144,7 +167,13 @@ class FleetView:
             self._set_profile(pod, load)
         pod.load, pod.heard_s, pod.up = load, now_s, True
         queue_s = load.queued_s * load.pace / max(load.prefill_lanes, 1)
-        pod.decode_fill = load.decode_fill
+        pod.decode_fill, pod.slack_s = load.decode_fill, load.slack_s
+        if pod.is_server:
+            pod.wait_s = load.next_lane_s + load.queued_s * pod.prefill_stretch
+            pod.occupancy = (
+                1.0 if pod.wait_s else min(load.decode_fill, 1.0)
+            ) + pod.wait_s / _SERVER_QUEUE_SCALE_S
+            return pod
         pod.occupancy = (
             min(load.decode_fill, 1.5) + load.busy_lanes / pod.profile.lanes + queue_s / _QUEUE_SCALE_S
         )
@@ -177,12 +206,12 @@ class FleetView:
         """Redraws a region's short lists and prices from all of its pods."""
         region.pods = usable = [pod for pod in pods if pod.up and pod.load.open]
         region.decoders = decoders = [pod for pod in usable if pod.load.decodes]
-        region.light_pods = _lightest(usable, "occupancy")
-        region.light_decoders = _lightest(decoders, "decode_usd_per_s")
+        prefillers = self._split(region)
+        region.light_pods = _lightest(prefillers, "occupancy")
         if not usable:
             self._weigh_regions()
             return
-        occupancy = sum([min(pod.occupancy, _MOST_OCCUPANCY) for pod in usable]) / len(usable)
+        occupancy = sum([pod.pressure for pod in prefillers]) / len(prefillers)
         if decoders:  # A region whose decode lanes are full is full, however idle its prefill pods.
             occupancy = max(
                 occupancy, 3 * sum([min(pod.decode_fill, 1.0) for pod in decoders]) / len(decoders) - 1.8
@@ -196,6 +225,26 @@ class FleetView:
             pod.partner = decoders[index % len(decoders)] if decoders else None
         self._weigh_regions()
 
+    def _split(self, region: RegionView) -> list[PodView]:
+        """Gives each server its duty, and lists the region's decoders. Returns the pods that should prefill."""
+        duty_of = duties([pod.load for pod in region.decoders if pod.is_server])
+        both, servers = (
+            [pod for pod in region.decoders if not pod.is_server],
+            [self.pods[name] for name in duty_of],
+        )
+        for pod, duty in zip(servers, duty_of.values(), strict=True):
+            pod.duty = duty
+            if duty is Duty.DECODE:
+                pod.pooled_s = pod.heard_s
+        region.decoders = both + servers
+        # The whole pool, since a server that has just joined would have its fabric swamped by all new streams.
+        pool = [pod for pod in servers if pod.duty is Duty.DECODE]
+        region.light_decoders = _lightest(both, "decode_usd_per_s") + pool
+        region.leaving_pool = [pod for pod in servers[len(pool) :] if pod.load.streams]
+        prefillers = [pod for pod in region.pods if pod.duty is not Duty.DECODE]
+        region.has_prefill_pool = len(prefillers) > _LEAST_PREFILL_SERVERS
+        return prefillers or region.pods
+
     def _weigh_regions(self) -> None:
         regions = self.regions.values()
         pods = max(sum([len(region.pods) for region in regions]), 1)
@@ -207,7 +256,7 @@ class FleetView:
         for name, region in self.regions.items():
             region.price_factor = min(max(factors.get(name, 1.0), 0.05), 20.0)
         for pod in self.pods.values():
-            self._set_profile(pod, pod.load)
+            self._set_price(pod)
 
     def _add(self, region: RegionView, load: Load, now_s: float) -> PodView:
         if old := self.pods.get(load.pod):
@@ -223,6 +272,12 @@ class FleetView:
     def _set_profile(self, pod: PodView, load: Load) -> None:
         spec = pod.region.spec
         pod.profile = profile = self.fleet.profile_of(spec.name, "decode" if load.decodes else "prefill")
+        pod.is_server = profile.lanes == 1 and (load.transfers or load.hands_off)
+        pod.duty = Duty.PREFILL if pod.is_server else Duty.BOTH
+        self._set_price(pod)
+
+    def _set_price(self, pod: PodView) -> None:
+        profile, spec = pod.profile, pod.region.spec
         usd_per_s = profile.spot_usd_per_hour * spec.spot_price_factor * pod.region.price_factor / 3600
         pod.base_usd_per_lane_s = usd_per_s / profile.lanes
 

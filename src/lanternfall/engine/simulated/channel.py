@@ -1,6 +1,11 @@
-"""One direction of a pod's fabric or host link. Its transfers share it by taking turns."""
+"""One direction of a pod's fabric or host link, which all of its transfers share.
 
-from dataclasses import dataclass
+Where one party issues the transfers, as a sender or the host link's driver does, they take turns. What arrives from
+many senders at once is interleaved by the network, so each gets an equal share and a newcomer delays the others.
+"""
+
+from dataclasses import dataclass, field
+from operator import attrgetter
 
 
 @dataclass(slots=True)
@@ -12,3 +17,29 @@ class Channel:
         """When a transfer that is ready at `start_s` will be through."""
         self.free_s = max(self.free_s, start_s) + size_bytes / self.bytes_per_s
         return self.free_s
+
+
+@dataclass(slots=True)
+class Transfer:
+    ends_s: float  # It moves later whenever another transfer joins.
+
+
+@dataclass(slots=True)
+class SharedChannel:
+    bytes_per_s: float
+    transfers: list[Transfer] = field(default_factory=list)  # Soonest to end first.
+
+    def carry(self, size_bytes: float, now_s: float) -> Transfer:
+        """Two transfers share the channel until the shorter is done, so each delays the other by that much."""
+        own_s, others = (
+            size_bytes / self.bytes_per_s,
+            [each for each in self.transfers if each.ends_s > now_s],
+        )
+        transfer, left_s, since_s = Transfer(now_s + own_s), 0.0, now_s
+        for index, other in enumerate(others):
+            left_s += (other.ends_s - since_s) / (len(others) - index)
+            since_s = other.ends_s
+            other.ends_s += min(left_s, own_s)
+            transfer.ends_s += min(left_s, own_s)
+        self.transfers = sorted([*others, transfer], key=attrgetter("ends_s"))
+        return transfer

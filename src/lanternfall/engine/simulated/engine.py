@@ -4,6 +4,7 @@ A sequence's KV cache comes from the prefix cache, from another engine, or from 
 that alone. So a missing layer or an evicted block gives wrong tokens, as it would on real hardware.
 """
 
+import math
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
@@ -12,7 +13,7 @@ from lanternfall.engine.announcer import Announcer
 from lanternfall.engine.interface import ALL_LAYERS, Engine, Occupancy, Progress, Sequence, Slice
 from lanternfall.engine.simulated import pieces, shares
 from lanternfall.engine.simulated.batch import Batch
-from lanternfall.engine.simulated.channel import Channel
+from lanternfall.engine.simulated.channel import Channel, SharedChannel
 from lanternfall.engine.simulated.extent import Extent
 from lanternfall.engine.simulated.lanes import Lanes
 from lanternfall.engine.simulated.memory import Hold, Memory
@@ -47,6 +48,7 @@ class Context(Sequence):
     tokens: bytes  # The end of the context. Once it decodes, only what follows the last whole block.
     reply: Reply | None
     hold: Hold
+    is_shipped: bool  # All that is not in GPU memory will come from another engine.
     is_open: bool = True
     promised_blocks: int = 0  # How far its memory must reach, for an engine that takes it late.
 
@@ -57,6 +59,11 @@ class Context(Sequence):
     early: bytes | None = None  # The reply up to this engine's first token, from when decode is asked for.
     owner: int = 0
     slot: int = -1  # In the batch, from its first token on.
+
+    @property
+    def settled_s(self) -> float:
+        """When all that is being loaded or received for it will be in GPU memory."""
+        return max(self.hold.settled_s, self.inbound.lands_s) if self.inbound else self.hold.settled_s
 
 
 class SimulatedEngine(Engine[Context]):
@@ -71,7 +78,7 @@ class SimulatedEngine(Engine[Context]):
         self._announcer, self._hasher = announcer, PrefixHasher(charter.secret)
         self._batch = Batch(charter.alphabet)
         self._by_slot: dict[int, Context] = {}
-        self._fabric_in = Channel(profile.fabric_bytes_per_s)
+        self._fabric_in = SharedChannel(profile.fabric_bytes_per_s)
         self._fabric_out = Channel(profile.fabric_bytes_per_s)
 
     # Memory.
@@ -89,6 +96,7 @@ class SimulatedEngine(Engine[Context]):
             tokens=offer.tokens,
             reply=offer.reply,
             hold=self._hold_on_open(tip, now_s),
+            is_shipped=not prefix_is_used,
         )
         self.contexts[context] = None
         return context
@@ -136,10 +144,10 @@ class SimulatedEngine(Engine[Context]):
         return self._fabric_out.carry(size_bytes, max(self.port.now_s(), sequence.hold.settled_s))
 
     def receive(self, sequence: Context, piece: Piece, fabric_s: float | None) -> bool:
-        lands_s = now_s = self.port.now_s()
-        if fabric_s is not None:
-            lands_s = max(self._fabric_in.carry(self._size_bytes(piece), now_s), now_s + fabric_s)
-        return self._inbound_of(sequence).take(piece, max(lands_s, sequence.hold.settled_s))
+        now_s = self.port.now_s()
+        transfer = None if fabric_s is None else self._fabric_in.carry(self._size_bytes(piece), now_s)
+        earliest_s = max(now_s + (fabric_s or 0.0), sequence.hold.settled_s)
+        return self._inbound_of(sequence).take(piece, earliest_s, transfer)
 
     def has_received(self, sequence: Context, end_block: int) -> bool:
         inbound = self._inbound_of(sequence)
@@ -149,9 +157,7 @@ class SimulatedEngine(Engine[Context]):
         sequence.cached_blocks = end_block
         sequence.computed_tokens = min(end_block * BLOCK_TOKENS, sequence.context_tokens)
         sequence.ready_s = max(sequence.ready_s, inbound.lands_s)
-        if sequence.computed_tokens < sequence.context_tokens:
-            sequence.inbound = None
-        else:
+        if sequence.computed_tokens == sequence.context_tokens:
             self.memory.commit(sequence.hold, sequence.hashes, sequence.rows)
         return True
 
@@ -209,7 +215,7 @@ class SimulatedEngine(Engine[Context]):
     ) -> None:
         now_s = self.port.now_s()
         # Loads overlap with the work by layer, so only the last layer's work must follow them.
-        settled_s = max([each.sequence.hold.settled_s for each in slices])
+        settled_s = max([each.sequence.settled_s for each in slices])
         wait_s = max(settled_s - now_s - work_s * (1 - 1 / LAYER_GROUPS), 0.0)
         ends_s = self.lanes.run(work_s, wait_s, partial(self._on_computed, slices, on_done), mixed=mixed)
         for part in slices:
@@ -220,6 +226,7 @@ class SimulatedEngine(Engine[Context]):
 
     def _on_computed(self, slices: list[Slice[Context]], on_done: Callable[[], None]) -> None:
         for part in slices:
+            part.sequence.inbound = None
             if part.sequence.is_open:
                 self._after_slice(part)
         on_done()
@@ -254,23 +261,29 @@ class SimulatedEngine(Engine[Context]):
         sequence.early, sequence.owner = sequence.reply.so_far + ahead, owner
         state = shares.state_from(shares.continued(rows, context_tokens, ahead_kv) if ahead else rows)
         lanes.add_decode(1, length)
-        earliest_s = now_s
-        if inbound := sequence.inbound:
-            # The first step takes each layer as it lands, and can end one layer after the last.
-            last_layer_s = inbound.lands_s + lanes.step_s / LAYER_GROUPS
-            earliest_s, sequence.inbound = max(inbound.first_layer_lands_s + lanes.step_s, last_layer_s), None
-        step = lanes.step_ending_after(earliest_s)
+        step = lanes.step_ending_after(self._step_after_landing(sequence))
         self.port.call_at(lanes.end_of(step), self._make_first_token, sequence, state, step, on_first_token)
         return None
+
+    def _step_after_landing(self, context: Context) -> float:
+        """A step can take each layer as it lands, but can begin on a whole piece only once that has landed."""
+        if not (inbound := context.inbound):
+            return 0.0
+        return inbound.lands_s + self.lanes.step_s / (LAYER_GROUPS if inbound.is_by_layer else 1)
 
     def _make_first_token(
         self, context: Context, state: int, step: int, on_made: Callable[[Context, bytes, int], None]
     ) -> None:
         if context.early is None or context.reply is None:
             return
+        late_s = self._step_after_landing(context) - self.lanes.end_of(
+            step
+        )  # Other transfers may have slowed it.
+        step += max(math.ceil(late_s / self.lanes.step_s - _STEP_TOLERANCE), 0)
         if self.lanes.steps() < step - _STEP_TOLERANCE:
             self.port.call_at(self.lanes.end_of(step), self._make_first_token, context, state, step, on_made)
             return
+        context.inbound = None
         position, length = len(context.early) // TOKEN_BYTES, self._length_of(context)
         token, end, state = self._batch.first_token(state, length, position, context.reply)
         packed = token.to_bytes(TOKEN_BYTES, "little")

@@ -9,6 +9,7 @@ from zlib import crc32
 import numpy as np
 
 from lanternfall.engine.interface import ALL_LAYERS
+from lanternfall.engine.simulated.channel import Transfer
 from lanternfall.engine.simulated.shares import ROW_BYTES, ROW_WORDS, as_table
 from lanternfall.model.blocks import HASH_BYTES, LAYER_GROUPS
 from lanternfall.model.messages.serving import Piece
@@ -49,13 +50,19 @@ class Inbound:
 
     def __init__(self, hashes: bytes, first_block: int, most_blocks: int) -> None:
         self.first_block = first_block
-        self.lands_s = 0.0  # When the last piece so far is in memory.
-        self.first_layer_lands_s = 0.0
+        self._transfers: list[Transfer] = []
+        self._earliest_s = 0.0
         self._hashes, self._most_blocks = hashes, most_blocks
         self._pieces: dict[tuple[int, int], Piece] = {}
         self.arrived_blocks = 0.0
+        self.is_by_layer = False
 
-    def take(self, piece: Piece, lands_s: float) -> bool:
+    @property
+    def lands_s(self) -> float:
+        """When the last piece so far will be in memory, unless other transfers join."""
+        return max([self._earliest_s, *[transfer.ends_s for transfer in self._transfers]])
+
+    def take(self, piece: Piece, earliest_s: float, transfer: Transfer | None = None) -> bool:
         """False if the piece fails its check."""
         end_block = piece.first_block + blocks_in(piece.layer_group, piece.data)
         if not (
@@ -65,9 +72,9 @@ class Inbound:
         if (piece.first_block, piece.layer_group) not in self._pieces:
             self._pieces[piece.first_block, piece.layer_group] = piece
             self.arrived_blocks += share_of_blocks(piece)
-            self.lands_s = max(self.lands_s, lands_s)
-            if piece.layer_group <= 0:
-                self.first_layer_lands_s = self.lands_s
+            self._earliest_s = max(self._earliest_s, earliest_s)
+            self._transfers += [transfer] if transfer else []
+            self.is_by_layer |= piece.layer_group != ALL_LAYERS
         return True
 
     def passes(self, piece: Piece) -> bool:
