@@ -117,6 +117,18 @@ def test_events_reach_every_run_are_named_in_the_report_and_may_be_edited(tmp_pa
     assert goodputs_with(NO_PODS) == [0, 0]
 
 
+def test_a_trace_runs_on_the_fleet_that_is_named_at_its_scale(tmp_path, monkeypatch):
+    cases = []
+    monkeypatch.setattr(contest.Contest, "run", lambda _, given, *__: cases.extend(given) or [])
+    trace = write_trace(tmp_path / "trace.jsonl", [[1], [2]], 50)
+    for more in "", "--fleet servers --scale 0.025 --shed 0.01":
+        CliRunner().invoke(app, ["compare", "--trace", trace, "--out", str(tmp_path), *more.split()])
+    assert [(case.fleet, case.scale, case.shed) for case in cases] == [
+        ("laptop", 1, None),
+        ("servers", 0.025, 0.01),
+    ]
+
+
 @pytest.mark.live
 def test_a_comparison_writes_its_report_and_reruns_only_what_it_is_told_to(tmp_path):
     trace = write_trace(

@@ -27,12 +27,13 @@ def compare(
         list[str] | None, _many("--workload", "By default peak, if there is no trace.")
     ] = None,
     fleets: Annotated[
-        list[str] | None, _many("--fleet", "For the workloads. By default lanternfall.")
+        list[str] | None, _many("--fleet", "By default lanternfall, and laptop for traces.")
     ] = None,
     traces: Annotated[list[str] | None, _many("--trace", "Replayed whole, as fast as can be held.")] = None,
     trace_fleet: Annotated[
-        str, typer.Option(help="For the traces, which are too short for a large one.")
-    ] = "laptop",
+        str | None,
+        typer.Option(help="For the traces alone, unscaled, since they are too short for a large one."),
+    ] = None,
     seeds: Annotated[list[int] | None, _many("--seed", "By default 11, 12 and 13. Tune on others.")] = None,
     scale: o.Scale = 0.1,
     seconds: Annotated[float, typer.Option(help="Of each workload's run, after the warm-up.")] = 60,
@@ -75,13 +76,18 @@ def compare(
         for fleet in fleets or ["lanternfall"]
         for name in workloads or ([] if traces else ["peak"])
     ]
-    cases += [Options(fleet=trace_fleet, trace=trace, events=events, shed=shed) for trace in traces or []]
+    is_scaled = fleets and not trace_fleet
+    cases += [
+        Options(fleet=fleet, scale=scale if is_scaled else 1.0, trace=trace, events=events, shed=shed)
+        for fleet in ([trace_fleet] if trace_fleet else fleets or ["laptop"])
+        for trace in traces or []
+    ]
     for case in cases:  # So that a mistake is reported once, before anything starts.
         prepare(case)
     for policy in [*policies, *(again or [])]:
         cores_for(policy)
 
-    largest_scale = scale if any(case.workload for case in cases) else 0
+    largest_scale = scale if any(case.workload for case in cases) or is_scaled else 0
     contest = Contest(out, jobs or _jobs_that_fit(largest_scale), _show, rungs, first_load)
     for policy in again or []:
         contest.forget(policy)
