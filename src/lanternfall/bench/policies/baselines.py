@@ -29,22 +29,36 @@ RULES: dict[str, Rule] = {
 _ON_EVERY_SERVER = {
     "prefill_share": 0.75,
     "takes_turns": 0,
+    "chunk_s": 0.6,
     "refuses_late": 1,
     "most_wait_s": 5,
     "refuse_wait_s": 5,
     "by_layer": 1,
-    "chunk_s": 0.6,
-    "overflow_slope": 2,
-    "decode_slope": 6,
     "returns_reply": 1,
+    "overflow_from": 0.4,
+    "overflow_slope": 3,
+    "decode_slope": 2,
+    "abroad_wait_s": 0.2,
 }
+_REPLY_STAYS = {"returns_reply": 0, "decode_overlap_weight": 0.1}
 _ON_SERVERS: dict[str, dict[str, float]] = {
-    "dynamo": {"overlap_weight": 4},
-    "llm-d": {"prefix_weight": 3, "token_load": 1},
-    "mooncake": {"fetch_weight": 1, "returns_reply": 0},
-    "colocated-packed": {"prefill_share": 0},
+    "round-robin": {"prefill_share": 0.79, "most_wait_s": 0},
+    "smg": {"least_match": 0.03},
+    "dynamo": {"overlap_weight": 4} | _REPLY_STAYS,
+    "llm-d": {"prefix_weight": 6, "token_load": 1},
+    "mooncake": {"prefill_share": 0.736, "fetch_weight": 100, "most_wait_s": 0.1} | _REPLY_STAYS,
+    "skywalker": {"least_match": 0.05, "most_wait_s": 0.15, "patience": 4},
+    "colocated-packed": {"prefill_share": 0, "overlap_weight": 4},
 }
-_ON_TIERED_SERVERS: dict[str, dict[str, float]] = {}
+# Host memory raises hits, so fewer pods need to prefill.
+_RETURNS_REPLY = {"returns_reply": 1, "decode_overlap_weight": 0}
+_ON_TIERED_SERVERS: dict[str, dict[str, float]] = {
+    "smg": {"prefill_share": 0.72},
+    "dynamo": {"prefill_share": 0.72} | _RETURNS_REPLY,
+    "llm-d": {"prefill_share": 0.72, "prefix_weight": 20},
+    "mooncake": {"prefill_share": 0.694, "fetch_weight": 200} | _RETURNS_REPLY,
+    "skywalker": {"prefill_share": 0.72},
+}
 
 
 def rule_of(variant: str, profile: Profile) -> Rule:
