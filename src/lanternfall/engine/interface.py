@@ -73,9 +73,25 @@ class Occupancy(NamedTuple):
     host: float
 
 
+class Replication(ABC, Generic[S]):
+    """An extra that no stock engine has: exporting a context while it decodes, and holding one in host memory."""
+
+    @abstractmethod
+    def export(self, sequence: S, first_block: int | None) -> tuple[Keep, float]:
+        """Its whole blocks from that one on, or else only their hashes, and when they will have left."""
+
+    @abstractmethod
+    def hold(self, key: int, blocks: Keep) -> int | None:
+        """Keeps as much of that context as is here or given. Returns how many blocks, or `None` if it is full."""
+
+    @abstractmethod
+    def release(self, key: int) -> None: ...
+
+
 class Engine(ABC, Generic[S]):
     profile: Profile
     capabilities: Capabilities
+    replication: Replication[S] | None = None
 
     # Memory.
 

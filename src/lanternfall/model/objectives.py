@@ -26,6 +26,8 @@ class Objectives(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     tpot_ms: Milliseconds = 50.0
     # A busy pod sends a stream its tokens this often. Silence is also how a lost pod is noticed.
     delivery_interval_ms: Annotated[float, Meta(ge=1, le=1000)] = 200.0
+    # Where engines can, a running context this long has a replica, and so survives its pod with a short pause.
+    replicate_from_tokens: Annotated[int, Meta(ge=0)] = 0
     shed: Share = 0.0  # The largest share of requests that may be refused to make room for cheaper ones.
     shed_length_factor: Factor = 4.0  # Prompts of any one length may lose this many times that share.
 

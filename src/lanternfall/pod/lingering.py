@@ -28,7 +28,7 @@ class Lingering:
         return replay_of(attach, tokens, end, running=False)
 
 
-def replay_of(attach: Attach, tokens: bytes, end: int, *, running: bool) -> Replay:
+def replay_of(attach: Attach, tokens: bytes, end: int, *, running: bool, backup: str = "") -> Replay:
     """The part of a reply that `attach` asks for."""
     position = min(attach.position, len(tokens) // TOKEN_BYTES)
-    return Replay(attach.attempt, position, tokens[position * TOKEN_BYTES :], end, running)
+    return Replay(attach.attempt, position, tokens[position * TOKEN_BYTES :], end, running, backup)

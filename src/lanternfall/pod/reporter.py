@@ -91,6 +91,7 @@ class Reporter:
             deferrable_s=prefills.queued_s(now_s + URGENT_S) if tasks else 0.0,
             slack_s=min(max(prefills.slack_s(), 0.0), MAX_SLACK_S) if tasks else MAX_SLACK_S,
             host_fill=occupancy.host,
+            replicates=pod.engine.replication is not None,
             by_layer=pod.engine.capabilities.by_layer,
             exports_at_once=pod.engine.capabilities.exports_at_once,
         )

@@ -28,6 +28,7 @@ from lanternfall.pod.job import Job
 from lanternfall.pod.lingering import Lingering, replay_of
 from lanternfall.pod.node import PodNode
 from lanternfall.pod.owners import Owners
+from lanternfall.pod.replicas import Replicas
 from lanternfall.pod.stream import Stream
 
 _QUIET_STREAMS = 16  # With so few, frequent frames cost nothing and a chat looks smooth.
@@ -48,6 +49,7 @@ class Streams:
         self.lingering = Lingering()
         self._pod, self._port, self._engine, self._prefills = pod, pod.port, pod.engine, pod.prefills
         self._owners = Owners(pod)
+        self.replicas = Replicas(pod, pod.engine.replication) if pod.engine.replication else None
         self._by_request: dict[str, Stream] = {}
         self._ticking = False
         self._moves_until_s = 0.0  # When the fabric will have carried the streams that were asked to move.
@@ -77,6 +79,8 @@ class Streams:
                 deadline_s,
             )
             self.by_attempt[offer.attempt] = self._by_request[offer.reply.request_id] = stream
+            if self.replicas:
+                self.replicas.start(stream)
         return shortage
 
     def cancel(self, attempt: int) -> None:
@@ -97,6 +101,8 @@ class Streams:
     def expire(self) -> None:
         now_s = self._port.now_s()
         self.lingering.expire(now_s)
+        if self.replicas:
+            self.replicas.expire()
         gone = self._owners.take_silent()
         for stream in [s for s in self.by_attempt.values() if s.deadline_s < now_s or s.scheduler in gone]:
             self._port.send(stream.scheduler, Declined(stream.attempt, self._port.me.name, Shortage.BROKEN))
@@ -122,6 +128,8 @@ class Streams:
             self._stop(self.by_attempt[sequence.attempt], end)
         self._prefills.on_decode_changed()
         self._ask_to_move(self.by_attempt.values(), self._surplus())
+        if self.replicas:
+            self.replicas.on_polled()
         self._prefills.measure_pace()
         self._on_frames_sent()
         self._ticking = bool(self.by_attempt)
@@ -199,6 +207,8 @@ class Streams:
         del self.by_attempt[stream.attempt]
         if self._by_request.get(request_id) is stream:
             del self._by_request[request_id]
+        if self.replicas:
+            self.replicas.stop(stream)
         self.lingering.keep(request_id, reply, end, self._port.now_s())
         self._engine.close(stream.sequence, stream.audience)
 
@@ -215,4 +225,6 @@ class Streams:
             stream.scheduler = scheduler
             self._engine.reassign(stream.sequence, attach.attempt, self._owners.number_of(scheduler))
         reply, running = self._engine.reply_of(stream.sequence), stream.attempt == attach.attempt
-        self._port.send(scheduler, replay_of(attach, reply, GOES_ON, running=running))
+        self._port.send(
+            scheduler, replay_of(attach, reply, GOES_ON, running=running, backup=stream.reply.backup)
+        )

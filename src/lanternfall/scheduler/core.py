@@ -172,7 +172,7 @@ class Scheduler(Node):
         if not stream or stream.live != replay.attempt:
             return
         if replay.running:
-            stream.was_granted = True
+            stream.was_granted, stream.backup = True, replay.backup
         elif not stream.trial and replay.end == GOES_ON:
             # The pod is well, so if this is a resume, it was probably the client that hung up.
             stream.yields_until_s = self.port.now_s() + RESUME_YIELDS_S

@@ -28,6 +28,7 @@ def offer_for(
         request.deadline_s - now_s,
         plan.keeper,
         request.sampling,
+        plan.backup,
     )
     first_byte, end_byte = plan.first_block * BLOCK_TOKENS * TOKEN_BYTES, trial.context_tokens * TOKEN_BYTES
     tokens = (bytes(request.tokens) + so_far)[first_byte:end_byte]

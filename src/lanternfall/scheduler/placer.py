@@ -9,6 +9,7 @@ from lanternfall.model.generation import EngineFailure
 from lanternfall.model.messages.serving import Attach, Cancel, Declined, Granted, Move, Shortage, Urgency
 from lanternfall.model.node import Node
 from lanternfall.model.request import Refusal
+from lanternfall.scheduler.backups import Backups
 from lanternfall.scheduler.dominance import Dominance, Standing
 from lanternfall.scheduler.fairness import Fairness
 from lanternfall.scheduler.holdings import Holdings
@@ -40,12 +41,15 @@ _ENGINE_BACKOFF_S = 0.05  # It doubles with each of those failures.
 
 
 class Placer:
+    backups_kind = Backups  # A subclass may name another.
+
     def __init__(self, node: Node, planner: Planner, outlet: Outlet, tally: Tally) -> None:
         self.fairness = Fairness(node.charter.fleet, node.port.rng)
         self._shedder, self._objectives = LoadShedder(node.charter.fleet), node.charter.fleet.objectives
         self.dominance = Dominance(node, planner.view, outlet)
         self._port, self.planner, self._view = node.port, planner, planner.view
         self._outlet, self._tally = outlet, tally
+        self.backups = self.backups_kind(planner.view, node.port.rng)
         self._hasher = PrefixHasher(node.charter.secret)
         self._serial = node.port.rng.randrange(1, 2**31)
         self.lag_s = 0.0  # The longest that this process has lately kept an event waiting.
@@ -111,6 +115,7 @@ class Placer:
         stream.failovers += stream.accepted
         self._tally.failovers += stream.accepted
         self.abandon(stream)
+        self.backups.recall(stream)
         if blame:
             stream.avoid.add(blame)
         self._retry(stream)
@@ -183,6 +188,7 @@ class Placer:
             return True
         if urgency <= Urgency.MOVE:
             due_s = now_s + plan.predicted_s + _ANSWER_S / 2
+        self.backups.protect(plan, length)
         trial = stream.trial = Trial(self._next_attempt(stream), plan, urgency, length, due_s)
         stream.offers += 1
         self._tally.offers += 1
@@ -218,6 +224,7 @@ class Placer:
             self._port.send(stream.pods[0], Cancel(stream.live))
         stream.replaced, stream.live, stream.trial, stream.waits = stream.live, trial.attempt, None, 0
         stream.pods = tuple([leg.pod for leg in trial.plan.route])
+        stream.backup = trial.plan.backup
         stream.context_made = trial.context_tokens - len(stream.request.tokens) // TOKEN_BYTES
         stream.avoid.clear()
         patience_s = self.patience_s(stream)

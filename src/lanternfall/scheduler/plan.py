@@ -35,6 +35,7 @@ class Plan:
     reason: str
     alternatives: tuple[Alternative, ...] = ()
     prefill_s: float = 0.0  # The lane time that it takes. Load shedding ranks requests by this.
+    backup: str = ""  # Set by `Backups`, after planning.
 
 
 class Planner:

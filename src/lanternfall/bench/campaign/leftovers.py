@@ -37,6 +37,7 @@ def leftovers(node: Node) -> dict[str, float]:
             "reserved blocks": memory.reserved_blocks,
             "pinned blocks": memory.cache.pinned_blocks,
             "pins": sum(abs(extent.pins) for extent in extents),
+            "replicas": sum(abs(extent.replicas) for extent in extents),
             "uncounted blocks": sum(extent.end - extent.start for extent in extents)
             - memory.cache.blocks
             - memory.cache.host_blocks,

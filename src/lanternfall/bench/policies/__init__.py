@@ -2,7 +2,7 @@
 
 published routers   `baselines` names them: a rule from `rules`, inside a `router`, on `stock_pods`
 other directories   `directories` names them: `exact_index`, `bloom`, `homes`, and those of `staleness`
-one idea left out   `omissions`, `placement_first` and `transfers`
+one idea left out   `omissions`, `placement_first`, `recovery` and `transfers`
 planted bugs        `breakages` and `spoiled_cache`, which show that the checkers can fail
 stagings            `crowding` and `staleness` add to any policy what one workload needs
 """
@@ -15,6 +15,7 @@ from lanternfall.bench.policies.crowding import with_crowding
 from lanternfall.bench.policies.directories import DIRECTORY_POLICIES
 from lanternfall.bench.policies.omissions import OMISSIONS
 from lanternfall.bench.policies.placement_first import PlacementFirst
+from lanternfall.bench.policies.recovery import RECOVERY_POLICIES
 from lanternfall.bench.policies.spoiled_cache import SPOILED_CACHE_POLICIES
 from lanternfall.bench.policies.staleness import with_lag
 from lanternfall.bench.policies.transfers import TRANSFER_POLICIES
@@ -29,6 +30,7 @@ POLICIES: dict[str, Cores] = {
     **{name: cores_of(name) for name in RULES},
     "placement-first": Cores(scheduler=partial(Scheduler, planner=PlacementFirst)),
     **OMISSIONS,
+    **RECOVERY_POLICIES,
     **DIRECTORY_POLICIES,
     **TRANSFER_POLICIES,
     **SPOILED_CACHE_POLICIES,

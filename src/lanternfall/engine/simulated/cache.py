@@ -89,6 +89,27 @@ class PrefixCache:
         self.pin(added, below=tip)
         return added
 
+    def extend_on_host(self, tip: Extent, hashes: bytes, rows: bytes) -> Extent:
+        """Adds the blocks that follow `tip` straight to host memory."""
+        own_hashes = hashes[tip.end * HASH_BYTES :][: len(rows) // ROW_BYTES * HASH_BYTES]
+        if own_hashes[:HASH_BYTES] in self.extents:
+            return tip
+        added = self.extents[own_hashes[:HASH_BYTES]] = Extent(own_hashes, b"", tip.end, tip)
+        added.host_rows, added.on_host = rows, True
+        tip.children += 1
+        tip.host_children += 1
+        self.host_blocks += added.end - added.start
+        return added
+
+    def release_replica(self, tip: Extent, now_s: float) -> None:
+        """Drops the blocks that were in host memory only for its sake."""
+        tip.replicas -= 1
+        while tip.parent is not None and tip.on_host and not tip.kept and _is_evictable(tip):
+            self._drop(tip, now_s)
+            tip.push = 0
+            tip = tip.parent
+        self._offer_for_eviction(tip, now_s)
+
     def unpin(self, tip: Extent, now_s: float) -> None:
         extent = tip
         while extent.parent is not None:
@@ -121,7 +142,11 @@ class PrefixCache:
                 continue
             assert extent.parent is not None
             blocks -= extent.end - extent.start
-            if extent.children or (offload and self._retention.is_worth_offloading(extent)):
+            if (
+                extent.children
+                or extent.replicas
+                or (offload and self._retention.is_worth_offloading(extent))
+            ):
                 offloaded_blocks += extent.end - extent.start
                 self._change_tier(extent)
                 self._offer_for_eviction(extent, now_s)
@@ -134,7 +159,7 @@ class PrefixCache:
     def evict_from_host(self, blocks: int, now_s: float) -> None:
         while blocks > 0 and self._host_leaves:
             _, push, extent = heappop(self._host_leaves)
-            if extent.push == push and extent.on_host and not extent.children:
+            if extent.push == push and extent.on_host and _is_evictable(extent):
                 assert extent.parent is not None
                 blocks -= extent.end - extent.start
                 self._drop(extent, now_s)
@@ -198,4 +223,6 @@ class PrefixCache:
 
 def _is_evictable(extent: Extent) -> bool:
     """Whether it is unpinned, and nothing in its own memory follows it."""
-    return not extent.pins and extent.children == (0 if extent.on_host else extent.host_children)
+    if extent.on_host:
+        return not (extent.children or extent.replicas)
+    return not extent.pins and extent.children == extent.host_children

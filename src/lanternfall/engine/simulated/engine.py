@@ -177,6 +177,13 @@ class SimulatedEngine(Engine[Context]):
             memory.keep(hold, audience, now_s)
         memory.release(hold, now_s)
 
+    def add_to_host(self, tip: Extent, hashes: bytes, rows: bytes) -> Extent:
+        """Takes the blocks that follow `tip` from the fabric. The caller then evicts to make up for them."""
+        size_bytes = len(rows) // ROW_BYTES * self.memory.block_bytes
+        self.memory.host_write.carry(size_bytes, self.port.now_s())
+        self._fabric_in.carry(size_bytes, self.port.now_s())
+        return self.memory.cache.extend_on_host(tip, hashes, rows)
+
     def _inbound_of(self, context: Context) -> pieces.Inbound:
         if context.inbound is None:
             most_blocks = blocks_for(context.context_tokens)
@@ -334,14 +341,10 @@ class SimulatedEngine(Engine[Context]):
         return ahead, shares.compute(ahead, successor.context_tokens, rows) if ahead else b""
 
     def stop_decoding(self, sequence: Context, *, finished: bool, export: bool) -> Keep | None:
-        made, first_block = self._made_by(sequence), sequence.context_tokens // BLOCK_TOKENS
+        (hashes, rows), first_block = self.blocks_made_by(sequence), sequence.context_tokens // BLOCK_TOKENS
         self._leave_batch(sequence)
-        added = self._hasher.chain(sequence.hashes[-HASH_BYTES:] or sequence.root, sequence.tokens + made)
-        if not added:
+        if not rows:
             return None
-        hashes = sequence.hashes + added
-        rows = shares.compute(made, sequence.context_tokens, sequence.rows)
-        rows = rows[: len(added) // HASH_BYTES * ROW_BYTES]
         if sequence.hold.tip.end == first_block:
             self.memory.commit(sequence.hold, hashes, rows, first_block)
         if not (export and (finished or self.capabilities.exports_at_once)):
@@ -349,6 +352,13 @@ class SimulatedEngine(Engine[Context]):
         piece = pieces.cut(rows, hashes, first_block)
         self.send_on_fabric(sequence, self._size_bytes(piece))
         return Keep(hashes, piece)
+
+    def blocks_made_by(self, sequence: Context) -> tuple[bytes, bytes]:
+        """The hashes of all of a decoding context's whole blocks, and the rows of those that it has completed."""
+        made = self._made_by(sequence)
+        added = self._hasher.chain(sequence.hashes[-HASH_BYTES:] or sequence.root, sequence.tokens + made)
+        rows = shares.compute(made, sequence.context_tokens, sequence.rows) if added else b""
+        return sequence.hashes + added, rows[: len(added) // HASH_BYTES * ROW_BYTES]
 
     def _leave_batch(self, context: Context) -> None:
         self.lanes.add_decode(-1, -self._length_of(context))

@@ -21,6 +21,7 @@ class Extent:
         "parent",
         "pins",
         "push",
+        "replicas",
         "rows",
         "start",
         "turn",
@@ -37,6 +38,9 @@ class Extent:
         self.children = 0
         self.host_children = 0  # Those of them that are in host memory.
         self.pins = 0  # Jobs that use it or anything below it.
+        self.replicas = (
+            0  # Other pods' streams whose replicas end with it. It may be offloaded, but not dropped.
+        )
         self.kept = False
         self.used_s = 0.0
         self.uses = 0  # Requests that found it here.

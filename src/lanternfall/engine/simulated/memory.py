@@ -77,7 +77,7 @@ class Memory:
         if load:  # Before making room, which could push those very blocks out of host memory.
             self._load(hold, load, now_s)
         if offloaded_blocks := cache.evict(cache.blocks + self.reserved_blocks - self.capacity_blocks, now_s):
-            written_s = self._host_write.carry(offloaded_blocks * self.block_bytes, now_s)
+            written_s = self.host_write.carry(offloaded_blocks * self.block_bytes, now_s)
             hold.settled_s = max(hold.settled_s, written_s)
         assert cache.blocks + self.reserved_blocks <= self.capacity_blocks
         return True
@@ -111,7 +111,7 @@ class Memory:
         self.capacity_blocks = profile.memory_bytes // self.block_bytes
         cache.host_capacity_blocks = profile.host_memory_bytes // self.block_bytes
         self._host_read = Channel(profile.host_read_bytes_per_s)
-        self._host_write = Channel(profile.host_write_bytes_per_s)
+        self.host_write = Channel(profile.host_write_bytes_per_s)
         self._host_load_s = profile.host_load_ms / 1000
         cache.evict(cache.blocks - self.capacity_blocks, now_s)
         cache.evict_from_host(cache.host_blocks - cache.host_capacity_blocks, now_s)

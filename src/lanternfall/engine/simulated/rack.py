@@ -4,14 +4,23 @@ It pins a prefix as soon as it is asked about it, exports without running anythi
 learned. No stock engine can do these things, so nothing that the agent relies on may need them.
 """
 
+from lanternfall.engine.announcer import Announcer
 from lanternfall.engine.interface import Capabilities
 from lanternfall.engine.simulated.engine import Context, SimulatedEngine
+from lanternfall.engine.simulated.replicas import HostReplicas
 from lanternfall.engine.simulated.retention import LearnedRetention, Lru
+from lanternfall.model.cost import Profile
+from lanternfall.model.node import Charter, Port
 
 
 class RackEngine(SimulatedEngine):
     capabilities = Capabilities(transfers=True, by_layer=True, exports_at_once=True)
     retention_kind: type[Lru] = LearnedRetention
+
+    def __init__(self, port: Port, charter: Charter, profile: Profile, announcer: Announcer) -> None:
+        super().__init__(port, charter, profile, announcer)
+        if profile.host_memory_bytes:
+            self.replication = HostReplicas(self)
 
     def disown(self, sequence: Context) -> None:
         self.memory.cache.disown(sequence.hold.tip)

@@ -62,6 +62,7 @@ class Reply(Struct, frozen=True, array_like=True, gc=False):
     deadline_in_s: Seconds
     keeper: str  # The pod that should hold the conversation for its next turn.
     sampling: Sampling | None = None
+    backup: str = ""  # The pod that should hold a replica of its KV cache while it runs.
 
 
 class Offer(Message):
@@ -140,6 +141,25 @@ class Keep(Message):
     piece: Piece
 
 
+class Replicate(Message):
+    """Names a running context to its backup, with its newest blocks, if any."""
+
+    replica: Id
+    blocks: Keep
+    lands_in_s: Seconds
+
+
+class ReplicaWanted(Message):
+    """The backup has that context only up to this block."""
+
+    replica: Id
+    first_block: TokenCount
+
+
+class DropReplica(Message):
+    replica: Id
+
+
 class TokenFrame(Message):
     """All of one pod's new tokens for one scheduler, as `token_rows`."""
 
@@ -166,6 +186,7 @@ class Replay(Message):
     tokens: bytes
     end: Annotated[int, Meta(ge=0, le=2)]  # As in `token_rows`.
     running: bool  # Whether more will follow.
+    backup: str = ""
 
 
 class Vacate(Message):

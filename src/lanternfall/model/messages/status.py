@@ -43,6 +43,7 @@ class Load(Struct, frozen=True, array_like=True, gc=False):
     host_fill: Quantity = 0.0  # The share of its host memory that holds KV cache.
     by_layer: bool = True  # This and the next are its engine's `Capabilities`.
     exports_at_once: bool = True
+    replicates: bool = False  # Whether it can send and hold replicas of running contexts.
     ejected: bool = False  # Set by a scheduler of its region, with `open` and `fault`, and never by the pod.
 
 
