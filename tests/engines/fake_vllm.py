@@ -31,7 +31,7 @@ class FakeVllm:
 
     def reset(self) -> None:
         self.calls: list[dict[str, Any]] = []  # All but the pod's probes.
-        self.token_s = 0.0
+        self.token_s = self.prefill_s = 0.0
         self.quirk = 0  # Engines with different quirks sample differently.
         self.fails_with = 0  # The status of every answer but a probe's.
         self.breaks_after: int | None = None  # It hangs up on a stream after this many tokens, once.
@@ -63,6 +63,7 @@ class FakeVllm:
         self.calls += [] if is_probe else [body]
         while self.is_hung:
             await asyncio.sleep(0.01)
+        await asyncio.sleep(self.prefill_s)
         ends = range(BLOCK_TOKENS, len(prompt), BLOCK_TOKENS)
         cached_tokens = max((end for end in ends if tuple(prompt[:end]) in self._cached), default=0)
         is_seeded = "seed" in body and body.get("temperature") != 0

@@ -73,8 +73,9 @@ def plan_of(cluster: Cluster, reply: Reply, scheduler: int = 0) -> dict[str, Any
     return eventually(lambda: json.loads(fetch(cluster, url)))
 
 
-def counted(urls: Sequence[str], name: str) -> float:
+def counted(urls: Sequence[str], name: str, **labels: str) -> float:
     """A metric, summed over those servers."""
     pages = [urllib.request.urlopen(f"{url}/metrics").read().decode() for url in urls]
     families = [family for page in pages for family in text_string_to_metric_families(page)]
-    return sum(sample.value for family in families for sample in family.samples if sample.name == name)
+    samples = [sample for family in families for sample in family.samples if sample.name == name]
+    return sum(sample.value for sample in samples if labels.items() <= sample.labels.items())

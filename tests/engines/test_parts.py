@@ -1,7 +1,8 @@
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.engines.wrapper.mirror import Mirror
+from lanternfall.engine.announcer import Announcer
+from lanternfall.engine.vllm.mirror import Mirror
 from lanternfall.model.blocks import PrefixHasher
 from lanternfall.model.cost import Profile
 from lanternfall.model.fleets import problems
@@ -16,12 +17,15 @@ def blocks(*fillers: bytes) -> tuple[bytes, bytes]:
 
 
 def test_a_full_mirror_forgets_a_prompts_end_first_and_tells_those_who_had_heard():
-    mirror, (hashes, tokens) = Mirror("pod", "home", capacity_blocks=3), blocks(b"a", b"b")
-    mirror.add(hashes, tokens, "far")
-    assert {change.audience for change in mirror.take_changes()} == {"home", "far"}
-    mirror.add(*blocks(b"c", b"d"), "home")
+    fleet = wrapping(["http://engine:8000"], Profile())
+    regions = tuple(replace(fleet.regions[0], name=name) for name in ("home", "far"))
+    announcer = Announcer("pod", "home", replace(fleet, regions=regions))
+    mirror, (hashes, tokens) = Mirror(announcer, capacity_blocks=3), blocks(b"a", b"b")
+    mirror.add(hashes, tokens, announcer.audience_for("far"))
+    assert {change.audience for change in announcer.take_changes()} == {"home", "far"}
+    mirror.add(*blocks(b"c", b"d"), announcer.home_bit)
     assert mirror.prefix(hashes) == tokens[:BLOCK_BYTES]
-    changes = {change.audience: (len(change.added), change.removed) for change in mirror.take_changes()}
+    changes = {change.audience: (len(change.added), change.removed) for change in announcer.take_changes()}
     assert changes == {"home": (16, hashes[8:]), "far": (0, hashes[8:])}
 
 

@@ -10,11 +10,12 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.api.server import FrontDoor
-from lanternfall.engines.vllm.prefill_guard import STEP_TOKENS, PrefillGuard
-from lanternfall.engines.wrapper import health
-from lanternfall.engines.wrapper.core import EnginePod
+from lanternfall.cluster.processes.pod_kinds import vllm_pod
+from lanternfall.engine.vllm import health
+from lanternfall.engine.vllm.prefill_guard import STEP_TOKENS, PrefillGuard
 from lanternfall.model.cost import Profile
 from lanternfall.model.node import Charter, Member, Node, engine_urls, starting_nodes
+from lanternfall.pod.core import Pod
 from lanternfall.runtime.store import Connection
 from lanternfall.scheduler import placer
 from lanternfall.scheduler.core import Scheduler
@@ -22,6 +23,8 @@ from tests.api.rig import TENANTS, TOKENIZER, Heard, Site, completion, eventuall
 from tests.engines.fake_vllm import WINDOW_TOKENS, FakeVllm, reply_to
 from tests.engines.rig import wrapping
 
+RACK = Profile()
+SERVER = Profile(engine="server", lanes=1, prefill_b_ms=0.5)
 SAMPLED = {"temperature": 0.8, "top_p": 0.9, "top_k": 50, "min_p": 0.01, "seed": 7}
 
 
@@ -48,12 +51,12 @@ class LoopPort:
 class Rig:
     def __init__(self, folder: Any) -> None:
         self.engines, self.nodes = [FakeVllm(), FakeVllm()], dict[str, Any]()
-        self.sites, self.pods, self._tasks = list[Site](), list[EnginePod](), list[asyncio.Task]()
+        self.sites, self.pods, self._tasks = list[Site](), list[Pod](), list[asyncio.Task]()
         self._folder, self._http = folder, httpx2.AsyncClient(timeout=30, trust_env=False)
 
-    async def start(self, prefill_pods: int = 0) -> Site:
+    async def start(self, prefill_pods: int = 0, profile: Profile = RACK) -> Site:
         urls = [await engine.start() for engine in self.engines]
-        fleet = replace(wrapping(urls, Profile(), prefill_pods), tenants=TENANTS[:1])
+        fleet = replace(wrapping(urls, profile, prefill_pods), tenants=TENANTS[:1])
         charter = Charter(fleet, b"secret", TOKENIZER.alphabet)
         members = {name: Member(name, role, region, 1) for name, role, region in starting_nodes(fleet)}
         for name, me in members.items():
@@ -63,13 +66,13 @@ class Rig:
                 door = FrontDoor(node, Connection([], b"", 1), self._folder / name)
                 self.sites.append(Site(node, door, await door.start("127.0.0.1", 0), self._http))
             else:
-                self.pods.append(node := EnginePod(port, charter, engine_urls(fleet)[name]))
+                self.pods.append(node := vllm_pod(port, charter, engine_urls(fleet)[name]))
             self.nodes[name] = node
         for node in self.nodes.values():
             node.on_members(members)
             node.start()
-        self._tasks = [asyncio.create_task(pod.watch_engine()) for pod in self.pods]
-        await eventually(lambda: all("not answered yet" not in pod.fault for pod in self.pods))
+        self._tasks = [asyncio.create_task(pod.engine.watch(pod.reporter.send_status)) for pod in self.pods]
+        await eventually(lambda: all("not answered yet" not in pod.engine.fault for pod in self.pods))
         await eventually(lambda: all(site.core.placer.has_pods() for site in self.sites))
         return self.sites[0]
 
@@ -236,8 +239,8 @@ async def test_a_cache_hit_is_the_engines_own_figure_or_unknown(rig):
 
 async def test_engines_with_no_connector_ship_nothing_whatever_the_fleet_file_says(rig):
     site = await rig.start(prefill_pods=1)
-    assert "no KV connector" in rig.pods[0].fault
-    assert not any(pod.load.hands_off for pod in site.core.view.pods.values())
+    assert "no KV connector" in rig.pods[0].engine.fault
+    assert not any(pod.load.transfers for pod in site.core.view.pods.values())
     heard = await site.run(completion(prompt=list(range(1500))))
     assert (heard.ending, (await site.look_up(heard.id)).json()["transport"]) == ("length", "recompute")
 
@@ -279,6 +282,18 @@ async def test_a_long_sampled_prompt_does_not_kill_a_cpu_engine(rig):
     body = completion(3, prompt=list(range(3000)), stream_options={"include_usage": True}, **SAMPLED)
     heard = await site.run(body)
     assert (heard.tokens, cached_tokens(heard)) == (reply_to(body), 0)
+
+
+async def test_a_short_request_is_sent_between_two_slices_of_a_long_prompt(rig):
+    del rig.engines[1]
+    site, long = await rig.start(profile=SERVER), completion(2, prompt=list(range(4000)))
+    rig.set_all(prefill_s=0.1)
+    running = asyncio.create_task(site.run(long))
+    await eventually(lambda: rig.calls)
+    assert (await site.run(completion(1))).ending == "length"
+    assert (await running).tokens == reply_to(rig.calls[-1])
+    lengths = [len(call["prompt"]) for call in rig.calls]
+    assert 0 < lengths.index(3) < lengths.index(4000)
 
 
 async def test_prompts_enter_a_guarded_engine_in_order_and_fit_one_step_together():

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from lanternfall.api.tokenizer import load_tokenizer
 from lanternfall.bench.peers.stands import one_region
 from lanternfall.cluster.handle import Cluster
-from lanternfall.engines.vllm.client import KEY_VARIABLE
+from lanternfall.engine.vllm.client import KEY_VARIABLE
 from lanternfall.model import reference
 from lanternfall.model.cost import Profile
 from tests.cluster.live import eventually, fetch, named

@@ -6,6 +6,7 @@ import time
 from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from statistics import median
 
 import pytest
 
@@ -18,7 +19,7 @@ from tests.real.servers import CPU_ENGINE, prompt_of, vllm_servers
 pytestmark = pytest.mark.timeout(900)
 
 CONNECTOR = {"kv_connector": "NixlConnector", "kv_role": "kv_both", "kv_buffer_device": "cpu"}
-HITS, FETCHED = "vllm:prefix_cache_hits_total", "vllm:external_prefix_cache_hits_total"
+FETCHED = "vllm:external_prefix_cache_hits_total"
 
 
 @pytest.fixture(scope="module")
@@ -29,28 +30,66 @@ def engines(tools, model, tmp_path_factory) -> Iterator[dict[str, int]]:
         yield pids
 
 
+def computed_tokens(engines: dict[str, int]) -> float:
+    """By the engines' counters, less the pods' probes. Their hits would include slices hitting earlier slices."""
+    looked_up = counted(engines, "vllm:prefix_cache_queries_total")
+    probes = counted(engines, "vllm:request_prompt_tokens_bucket", le="1.0")
+    return looked_up - counted(engines, "vllm:prefix_cache_hits_total") - probes
+
+
 def test_each_turn_goes_to_the_engine_that_has_its_conversation(engines, start_cluster):
     cluster = start_cluster(wrapping(list(engines), CPU_ENGINE))
     await_engines(cluster)
-    urls, hits_before = [node.url for node in cluster.nodes("scheduler")], counted(engines, HITS)
+    urls, computed_before = [node.url for node in cluster.nodes("scheduler")], computed_tokens(engines)
 
-    def converse(seed: int) -> tuple[set[str], int, int]:
-        prompt, pods, reusable, reported = prompt_of(seed, 1500), set(), 0, 0
+    def converse(seed: int) -> tuple[set[str], int, int, int]:
+        prompt, pods, reusable, reported, asked = prompt_of(seed, 1500), set(), 0, 0, 0
         for turn in range(3):
             reply = eventually(lambda p=prompt, url=urls[turn % 2]: ask(url, cluster.api_key, p, 16))
             pods.add(plan_of(cluster, reply)["decode_pod"])
             reusable, reported = reusable + (turn < 2) * len(prompt), reported + reply.cached_tokens
+            asked += len(prompt)
             prompt = prompt + reply.tokens + prompt_of(1000 * seed + turn, 200)
             time.sleep(1)
-        return pods, reusable, reported
+        return pods, reusable, reported, asked
 
     with ThreadPoolExecutor(3) as threads:
-        pods, reusable, reported = zip(*threads.map(converse, range(1, 13)), strict=True)
-    hits = counted(engines, HITS) - hits_before
+        pods, reusable, reported, asked = zip(*threads.map(converse, range(1, 13)), strict=True)
+    hits = sum(asked) - (computed_tokens(engines) - computed_before)
     print(f"\nreusable {sum(reusable)}, hit {hits:.0f}, reported {sum(reported)}", Counter(map(tuple, pods)))
     assert len(set.union(*pods)) == 2
     assert sum(reported) == hits
     assert hits > 0.85 * sum(reusable)  # Routing at random would hit about 0.6.
+
+
+def test_a_short_request_passes_a_long_prompt_that_is_already_being_prefilled(engines, start_cluster):
+    engine = next(iter(engines))
+    cluster = start_cluster(wrapping([engine], CPU_ENGINE))
+    await_engines(cluster)
+    ours, seeds = cluster.nodes("scheduler")[0].url, itertools.count(700)
+
+    def race(url: str) -> tuple[float, float]:
+        """When each is answered, from when the short one is sent."""
+
+        def answered_s(length: int) -> float:
+            ask(url, cluster.api_key, prompt_of(next(seeds), length), 1)
+            return time.monotonic()
+
+        before = counted([engine], "vllm:prefix_cache_queries_total")
+        with ThreadPoolExecutor(1) as threads:
+            long = threads.submit(answered_s, 8000)
+            while counted([engine], "vllm:prefix_cache_queries_total") < before + 128 and not long.done():
+                time.sleep(0.01)
+            sent_s = time.monotonic()
+            return answered_s(100) - sent_s, long.result() - sent_s
+
+    race(engine)  # It warms the engine up.
+    direct, through_us = zip(*[(race(engine), race(ours)) for _ in range(5)], strict=True)
+    for name, times_s in (("straight", direct), ("through us", through_us)):
+        print(f"\n{name}, short and long:", [f"{short:.2f} {long:.2f}" for short, long in times_s])
+    assert all(short_s < long_s for short_s, long_s in through_us)
+    assert median(short_s / long_s for short_s, long_s in through_us) < 0.6
+    assert median(short_s / long_s for short_s, long_s in direct) > 0.9
 
 
 def test_one_engine_prefills_and_the_other_decodes(engines, start_cluster):

@@ -20,11 +20,11 @@ from lanternfall.cluster.invitation import fetch
 from lanternfall.cluster.layout import Layout, Spec, lay_out
 from lanternfall.cluster.machine import Machine, RunDashboard
 from lanternfall.cluster.ports import CountedPorts, FreePorts
+from lanternfall.cluster.processes.pod_kinds import vllm_pod
 from lanternfall.cluster.processes.roles import run_core
 from lanternfall.cluster.roster import ROSTER_FILE, Roster
 from lanternfall.cluster.setup import Setup, bind_host_for, lock, lock_for_up, own_secret
 from lanternfall.cluster.store.space import require_capacity
-from lanternfall.engines.wrapper.core import EnginePod
 from lanternfall.model.errors import InputError
 from lanternfall.model.fleet import Fleet
 from lanternfall.model.node import POD_ROLES, Role, engine_urls, starting_nodes
@@ -123,7 +123,7 @@ def node(
     if bool(engine) != (role in POD_ROLES and bool(listed) and name not in listed):
         raise InputError("--engine is for a pod that is added to a fleet with `engines`, which must have it")
     if engine:
-        cores = dataclasses.replace(cores, pod=partial(EnginePod, url=engine))
+        cores = dataclasses.replace(cores, pod=partial(vllm_pod, url=engine))
     machine, free = len(layout.hosts) - 1, FreePorts(bind_host_for(host))
     spec = Spec(name, role, region, machine, port or free.take(), http_port or free.take())
     alphabet = np.frombuffer(invitation.alphabet, np.uint32)

@@ -14,11 +14,13 @@ One request's stay in an engine is a `Sequence`:
 """
 
 from abc import ABC, abstractmethod
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from typing import Generic, NamedTuple, TypeVar
 
 from lanternfall.model.cost import Profile
+from lanternfall.model.generation import EngineFailure
+from lanternfall.model.messages.engines import CacheHit, Regenerating
 from lanternfall.model.messages.serving import Keep, Offer, Piece, Shortage
 from lanternfall.native.decoding import Frames
 
@@ -32,6 +34,9 @@ class Capabilities:
     # It can export whatever it holds at once. Otherwise only a finished request's KV cache can leave, so a
     # cached prefix or a running context must first have a one-token request run on it.
     exports_at_once: bool
+    crosses_links: bool = True  # Its exports pass through the agent, which can meter them onto a link.
+    # It is a real server: its role is fixed, and its cache hit is only an estimate until a reply ends.
+    is_opaque: bool = False
 
 
 @dataclass(slots=True, eq=False)
@@ -44,6 +49,7 @@ class Sequence:
     ready_s: float = 0.0  # A prefill cannot start sooner, since KV cache is still being loaded or received.
     prefilled_tokens: int = 0  # How many the engine has really had to compute.
     failure: Shortage | None = None  # Why its last slice could not be computed, or its KV cache received.
+    error: EngineFailure | None = None  # What to tell the client, if a real engine rejected or failed it.
 
 
 S = TypeVar("S", bound=Sequence)
@@ -62,7 +68,8 @@ class Slice(Generic[S]):
 class Progress(NamedTuple, Generic[S]):
     frames: Frames  # New tokens, as `token_rows`, by owner.
     starved: list[S]  # These stand still for want of memory.
-    ended: list[tuple[S, int]]  # Each with its `token_rows` ending.
+    ended: list[tuple[S, int]]  # Each with its `token_rows` ending, or with `GOES_ON` after an `error`.
+    news: Iterable[tuple[S, CacheHit | Regenerating]] = ()  # For their schedulers, ahead of the frames.
 
 
 class Occupancy(NamedTuple):
@@ -92,6 +99,8 @@ class Engine(ABC, Generic[S]):
     profile: Profile
     capabilities: Capabilities
     replication: Replication[S] | None = None
+    fault = ""  # Why it cannot serve now, if it cannot.
+    window_tokens = 0  # A real engine's context window, once it has said.
 
     # Memory.
 
@@ -146,6 +155,13 @@ class Engine(ABC, Generic[S]):
 
     # Prefill.
 
+    def when_accepted(self, sequence: S, grant: Callable[[], None]) -> None:
+        """A grant becomes the client's `200`, so an engine that may reject a request can hold it back a little.
+
+        Unlike other callbacks, this one may be made at once. It is made before the prefill ends, or never.
+        """
+        grant()
+
     @abstractmethod
     def prefill(self, slices: list[Slice[S]], on_done: Callable[[], None], *, mixed: bool) -> None:
         """Runs the slices as one iteration: alone on a free lane, or `mixed` into a decode step."""
@@ -163,7 +179,8 @@ class Engine(ABC, Generic[S]):
     ) -> Shortage | None:
         """Starts the reply, after any tokens that another pod made `ahead` of the context.
 
-        The first token's row and ending go to the callback at once. The rest wait for `poll`.
+        The first token's row and ending go to the callback at once. The rest wait for `poll`. The row is empty
+        if a real engine has failed, or has begun by making delivered tokens again.
         """
 
     @abstractmethod

@@ -83,6 +83,8 @@ class Pod(PodNode):
         self.moves_from_s = min(self.moves_from_s, self.port.now_s() + keeps_for_s)
 
     def _could_serve_as(self, role: PodRole) -> bool:
+        if self.engine.capabilities.is_opaque:  # A real engine's role is set where it is started.
+            return False
         return self.charter.fleet.profile_of(self.port.me.region, role).engine == self.profile.engine
 
     def _wind_down(self) -> None:

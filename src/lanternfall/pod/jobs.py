@@ -77,11 +77,13 @@ class Jobs:
         ):
             return
         leg, onward = offer.route[0], offer.route[1:]
-        takes_work = offer.reply or leg.computes
-        if takes_work and not (self._pod.open and (self._pod.decodes or not offer.reply)):
+        if not self._is_open_to(downstream, offer):
             self._port.send(downstream, Declined(offer.attempt, self._port.me.name, Shortage.CLOSED))
             return
         job = self._open(downstream, offer)
+        if job.sequence.failure is not None:
+            self._fail(job, job.sequence.failure)
+            return
         if leg.takes_over:
             self._hand_over(job)
             return
@@ -97,6 +99,15 @@ class Jobs:
         elif self._grant(job) and not job.leader:
             self._proceed(job)
 
+    def _is_open_to(self, downstream: str, offer: Offer) -> bool:
+        pod, capabilities = self._pod, self._engine.capabilities
+        if self._engine.fault or not (capabilities.transfers or (offer.reply and len(offer.route) == 1)):
+            return False
+        if offer.reply:
+            return pod.open and pod.decodes
+        is_in_reach = capabilities.crosses_links or pod.region_of(downstream) == self._port.me.region
+        return is_in_reach and (pod.open or not offer.route[0].computes)
+
     def _open(self, downstream: str, offer: Offer) -> Job:
         now_s, leg = self._port.now_s(), offer.route[0]
         sequence = self._engine.open(
@@ -105,6 +116,7 @@ class Jobs:
         reused_tokens = sequence.cached_blocks * BLOCK_TOKENS
         answer = Granted(offer.attempt, 0.0, blocks_for(offer.context_tokens), 0, reused_tokens)
         answer.host_tokens = sequence.host_blocks * BLOCK_TOKENS
+        answer.estimated = self._engine.capabilities.is_opaque
         expires_s = now_s + offer.patience_s + EXPIRY_GRACE_S  # Until it is granted, however late it is due.
         audience = self._pod.announcer.audience_for(self._pod.region_of(offer.scheduler))
         job = Job(offer, downstream, sequence, now_s, answer, expires_s, audience, offer.have_blocks)
@@ -210,6 +222,9 @@ class Jobs:
 
     def _grant(self, job: Job) -> bool:
         """Answers downstream, after asking the gate if the cache must cross a link. False if the job failed."""
+        if job.offer.reply and job.task:
+            self._engine.when_accepted(job.sequence, partial(self._answer, job))
+            return True
         region = self._pod.region_of(job.downstream)
         blocks = job.answer.supplies_blocks - job.sent_blocks
         if job.offer.reply or region == self._port.me.region or blocks <= 0:
@@ -304,7 +319,7 @@ class Jobs:
             job.foretold = b""
         self._release_followers(job)
         cached_tokens = max(offer.context_tokens - sequence.prefilled_tokens, 0)
-        if offer.route[0].computes and cached_tokens != job.answer.cached_tokens:
+        if offer.route[0].computes and cached_tokens != job.answer.cached_tokens and not job.answer.estimated:
             self._port.send(job.downstream, CacheHit(offer.attempt, cached_tokens))
         if offer.reply:
             self._start_stream(job)
@@ -350,9 +365,8 @@ class Jobs:
     def _fail(self, job: Job, shortage: Shortage, blame: str | None = None) -> None:
         if job.phase is not Phase.CLOSED:
             pod = blame or self._port.me.name
-            self._port.send(
-                job.downstream, Declined(job.offer.attempt, pod, shortage, job.sequence.cached_blocks)
-            )
+            hit_blocks, error = job.sequence.cached_blocks, job.sequence.error
+            self._port.send(job.downstream, Declined(job.offer.attempt, pod, shortage, hit_blocks, error))
             self._close(job)
 
     def _close(self, job: Job) -> None:

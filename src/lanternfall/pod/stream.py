@@ -21,3 +21,8 @@ class Stream:
     @property
     def attempt(self) -> int:
         return self.sequence.attempt
+
+    @property
+    def can_move(self) -> bool:
+        """A sampled reply would have to start again, so it stays for as long as it can."""
+        return self.reply.sampling is None or self.reply.sampling.can_continue

@@ -110,7 +110,8 @@ class Streams:
 
     def _on_first_token(self, sequence: Sequence, row: bytes, end: int) -> None:
         stream = self.by_attempt[sequence.attempt]
-        self._port.send(stream.scheduler, TokenFrame(row))
+        if row:
+            self._port.send(stream.scheduler, TokenFrame(row))
         if end != GOES_ON:
             self._stop(stream, end)
             self._prefills.on_decode_changed()
@@ -121,11 +122,17 @@ class Streams:
             )  # Soon, since a very short reply keeps a lane from prefill until it is polled.
 
     def _tick(self, planned_s: float) -> None:
-        frames, starved, ended = self._engine.poll()
+        frames, starved, ended, news = self._engine.poll()
+        for sequence, message in news:
+            self._port.send(self.by_attempt[sequence.attempt].scheduler, message)
         self._owners.send_frames(frames)
         self._ask_to_move([self.by_attempt[sequence.attempt] for sequence in starved], len(starved))
         for sequence, end in ended:
-            self._stop(self.by_attempt[sequence.attempt], end)
+            stream = self.by_attempt[sequence.attempt]
+            if end == GOES_ON:
+                failed = Declined(stream.attempt, self._port.me.name, Shortage.BROKEN, failure=sequence.error)
+                self._port.send(stream.scheduler, failed)
+            self._stop(stream, end)
         self._prefills.on_decode_changed()
         self._ask_to_move(self.by_attempt.values(), self._surplus())
         if self.replicas:
@@ -180,6 +187,7 @@ class Streams:
         if not count:
             return
         attempts, now_s = defaultdict(list), self._port.now_s()
+        streams = (stream for stream in streams if stream.can_move)
         for stream in islice((s for s in streams if now_s - s.asked_to_move_s > _ASK_AGAIN_S), count):
             if self._moves_until_s > now_s + _MOVE_BACKLOG_S:
                 break

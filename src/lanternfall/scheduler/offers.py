@@ -57,7 +57,8 @@ def placement_of(trial: Trial, granted: Granted, offers: int) -> Placement:
         reused = granted.reused_tokens if granted.fetched else granted.cached_tokens
         moved, recomputed = granted.cached_tokens - reused, length - granted.cached_tokens
     else:
-        reused, moved, recomputed = granted.reused_tokens, length - granted.reused_tokens, 0
+        reused = 0 if granted.estimated else granted.reused_tokens  # A real engine is offered all of it.
+        moved, recomputed = length - reused, 0
     transport = name_of(reused, moved, recomputed, layered=prefill.layered)
     return Placement(
         plan.route[-1].pod if granted.fetched else None,

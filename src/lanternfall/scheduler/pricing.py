@@ -125,7 +125,7 @@ class Pricing:
         if not need.can_reach(decode.region, prefill.cached_blocks * BLOCK_TOKENS):
             return None
         decode_blocks, profile = held.blocks.get(decode, 0), decode.profile
-        stays = decode is prefill.pod or _hands_off(prefill.pod, decode)
+        stays = decode is prefill.pod
         handoff = NO_CROSSING if stays else self._handoff(need, prefill, decode, decode_blocks)
         if handoff is None:
             return None
@@ -183,9 +183,7 @@ def _decodes_soon(pod: PodView) -> bool:
 
 
 def _can_move(sender: PodView, receiver: PodView) -> bool:
-    return sender.load.transfers and receiver.load.transfers
-
-
-def _hands_off(sender: PodView, receiver: PodView) -> bool:
-    """Real engines do it among themselves, whole, at a cost that the planner does not model."""
-    return sender.load.hands_off and receiver.load.hands_off and sender.region is receiver.region
+    is_in_reach = sender.region is receiver.region or (
+        sender.load.crosses_links and receiver.load.crosses_links
+    )
+    return sender.load.transfers and receiver.load.transfers and is_in_reach

@@ -23,7 +23,6 @@ from lanternfall.cluster.setup import Setup
 from lanternfall.cluster.store.admission import become_store
 from lanternfall.cluster.store.supervised import store_site
 from lanternfall.controller.core import Controller
-from lanternfall.engines.wrapper.core import EnginePod
 from lanternfall.link.gate import Gate
 from lanternfall.model.messages.cloud import CLOUD_NODE
 from lanternfall.model.messages.control import Drain
@@ -115,9 +114,10 @@ async def _run_behind_admin_door(setup: Setup, station: Station, line: Line, sto
         facts: dict[str, Any] = {"incarnation": me.incarnation, "members": members}
         if isinstance(node, Gate):
             facts["capacity_bytes_per_s"] = {s.to_region: s.capacity_bytes_per_s for s in node.states()}
-        if isinstance(node, EnginePod):
-            facts["open"] = node.is_open
-            facts |= {"status": "unavailable", "fault": node.fault} if node.fault else {}
+        if isinstance(node, Pod):
+            fault = node.engine.fault
+            facts["open"] = node.open and not fault
+            facts |= {"status": "unavailable", "fault": fault} if fault else {}
         return facts | {"store": station.membership.in_touch}
 
     me, door = station.port.me, AdminDoor(setup, health)
@@ -140,11 +140,11 @@ async def _run_behind_admin_door(setup: Setup, station: Station, line: Line, sto
     ):
         quieten_collector()
         within_s = await stopping
-        if isinstance(node, Pod | EnginePod) and within_s > _MOVES_S:
+        if isinstance(node, Pod) and within_s > _MOVES_S:
             await _hand_over(node, within_s)
 
 
-async def _hand_over(pod: Pod | EnginePod, within_s: float) -> None:
+async def _hand_over(pod: Pod, within_s: float) -> None:
     """As on a preemption notice too short to work through: it closes, and asks for its streams to be moved."""
     give_up_at_s = monotonic() + within_s - _LAST_FRAMES_S
     pod.on_message(CLOUD_NODE, Drain(term=0, within_s=min(within_s, _MOVES_S)))

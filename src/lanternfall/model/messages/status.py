@@ -33,7 +33,7 @@ class Load(Struct, frozen=True, array_like=True, gc=False):
     context_tokens: Amount  # Summed over its streams.
     transfers: bool = True  # Whether its engine can send and receive cache.
     turned_away: Quantity = 0.0  # Prefill that it has lately declined, as a share of all its lanes' time.
-    hands_off: bool = False  # Without `transfers`: whether a finished prefill can still move, in its region.
+    crosses_links: bool = True  # Whether it can do so with another region.
     deferrable_s: Quantity = 0.0  # The part of `queued_s` that need not start within `URGENT_S`.
     window_tokens: Amount = 0  # A real engine's context window, once it has told us.
     fault: str = ""  # Why its engine cannot serve, if it cannot.

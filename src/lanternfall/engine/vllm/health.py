@@ -10,8 +10,8 @@ import logging
 import time
 from collections.abc import Callable
 
-from lanternfall.engines.vllm.client import Engine
-from lanternfall.engines.vllm.errors import EngineAway, EngineError
+from lanternfall.engine.vllm.client import VllmClient
+from lanternfall.engine.vllm.errors import EngineAway, EngineError
 
 log = logging.getLogger(__name__)
 
@@ -25,21 +25,20 @@ _NO_CONNECTOR = "its engine has no KV connector, so a prefill pod has no way to 
 class EngineHealth:
     def __init__(
         self,
-        engine: Engine,
+        client: VllmClient,
         *,
         expects_handoff: bool,
         only_prefills: bool,
         queued_s: Callable[[], float],
-        on_change: Callable[[], None],
         on_restart: Callable[[], None],
     ) -> None:
         self.fault = "its engine has not answered yet"  # Empty while it can serve.
         self.hands_off = False
-        self._engine, self._expects_handoff, self._only_prefills = engine, expects_handoff, only_prefills
-        self._queued_s, self._on_change, self._on_restart = queued_s, on_change, on_restart
-        self._is_known = (
-            False  # Whether this start of the engine has been asked for its device and connector.
-        )
+        self._client, self._expects_handoff, self._only_prefills = client, expects_handoff, only_prefills
+        self._queued_s, self._on_restart = queued_s, on_restart
+        self._on_change: Callable[[], None] = lambda: None
+        # Whether this start of the engine has been asked for its device and connector.
+        self._is_known = False
 
     def note_failure(self, error: EngineError) -> None:
         """A request failed, and not by its own fault. The next check must prove the engine again."""
@@ -47,7 +46,8 @@ class EngineHealth:
         if isinstance(error, EngineAway):
             self._set_fault(f"its engine is away: {error}")
 
-    async def keep_watching(self) -> None:
+    async def keep_watching(self, on_change: Callable[[], None]) -> None:
+        self._on_change = on_change
         while True:
             try:
                 await self._check()
@@ -65,23 +65,24 @@ class EngineHealth:
             SLOW_ANSWER_S, lambda: self._set_fault(self.fault or slow)
         )
         try:
-            await self._engine.check()
+            await self._client.check()
         finally:
             suspicion.cancel()
         if not self._is_known:
             self._is_known = True  # First, so that a failure during the probe asks for another.
-            await self._engine.learn_device()
+            await self._client.learn_device()
             self.hands_off = await self._probe(ask_for_handoff=self._expects_handoff)
-        elif time.monotonic() - self._engine.last_token_s > QUIET_S:
+            self._on_change()
+        elif time.monotonic() - self._client.last_token_s > QUIET_S:
             await self._probe(ask_for_handoff=False)
 
     async def _probe(self, *, ask_for_handoff: bool) -> bool:
         within_s = HUNG_S + 2 * self._queued_s()
         try:
             async with asyncio.timeout(within_s):
-                return await self._engine.probe(ask_for_handoff=ask_for_handoff) and ask_for_handoff
+                return await self._client.probe(ask_for_handoff=ask_for_handoff) and ask_for_handoff
         except TimeoutError:
-            if time.monotonic() - self._engine.last_token_s > within_s:
+            if time.monotonic() - self._client.last_token_s > within_s:
                 raise EngineError(f"it made no token in {within_s:.0f} s") from None
             self._is_known = False  # It is only busy, so the probe is tried again.
             return self.hands_off
@@ -91,5 +92,5 @@ class EngineHealth:
             return
         self.fault = fault
         if fault:
-            log.warning("this pod cannot serve from %s: %s", self._engine.url, fault)
+            log.warning("this pod cannot serve from %s: %s", self._client.url, fault)
         self._on_change()

@@ -10,8 +10,8 @@ from array import array
 
 from msgspec.structs import replace
 
-from lanternfall.engines.vllm.client import Generation, Output
-from lanternfall.engines.vllm.errors import EngineError
+from lanternfall.engine.vllm.client import Generation, Output
+from lanternfall.engine.vllm.errors import EngineError
 from lanternfall.model.blocks import TOKEN_BYTES
 from lanternfall.model.generation import EngineFailure, Sampling
 from lanternfall.model.messages.serving import Reply

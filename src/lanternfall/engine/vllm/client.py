@@ -14,8 +14,8 @@ import aiohttp
 import msgspec
 from msgspec import Raw, Struct
 
-from lanternfall.engines.vllm.errors import EngineAway, EngineError, error_from
-from lanternfall.engines.vllm.prefill_guard import STEP_TOKENS, PrefillGuard, needs_guard
+from lanternfall.engine.vllm.errors import EngineAway, EngineError, error_from
+from lanternfall.engine.vllm.prefill_guard import STEP_TOKENS, PrefillGuard, needs_guard
 from lanternfall.model.blocks import TOKEN_BYTES
 from lanternfall.model.generation import Sampling
 from lanternfall.model.token_rows import AT_LENGTH, GOES_ON, STOPPED
@@ -95,7 +95,7 @@ class _Answer(Struct):
         return details.cached_tokens if details else None
 
 
-class Engine:
+class VllmClient:
     def __init__(self, url: str) -> None:
         self.url = url.rstrip("/")
         self.window_tokens = 0  # Until it has said.
@@ -139,10 +139,13 @@ class Engine:
         options = {"kv_transfer_params": _ASK_FOR_HANDOFF} if ask_for_handoff else {}
         return bool((await self._one_token(bytes(TOKEN_BYTES), b"probe", options)).transfer_params)
 
-    async def prefill(self, prompt: bytes, salt: bytes) -> Prefill:
-        """Computes the prompt's KV cache, for another engine to fetch."""
-        async with self._turn(len(prompt) // TOKEN_BYTES):
-            return await self._one_token(prompt, salt, {"kv_transfer_params": _ASK_FOR_HANDOFF})
+    async def prefill(
+        self, prompt: bytes, salt: bytes, *, export: bool = False, fetch: bytes = b""
+    ) -> Prefill:
+        """Leaves the prompt's KV cache in the engine. `fetch` is what another's `export` of it gave."""
+        params = Raw(fetch) if fetch else _ASK_FOR_HANDOFF if export else None
+        async with self._turn(1 if fetch else len(prompt) // TOKEN_BYTES):
+            return await self._one_token(prompt, salt, {"kv_transfer_params": params} if params else {})
 
     async def generate(self, generation: Generation) -> AsyncGenerator[Output, None]:
         prompt, salt = generation.prompt, generation.salt

@@ -1,0 +1,383 @@
+"""Carries out what the agent decides, using nothing but requests to a stock vLLM server.
+
+- A slice is a one-token request on the start of the prompt, which leaves its blocks in the prefix cache.
+- The last slice of a prompt that decodes here is the request for its reply, and ends with the first token.
+- The last slice of any other asks for `kv_transfer_params`. With those, the next pod's engine fetches the blocks.
+- NIXL fetches a whole prompt. So a prefix is fetched by a one-token request on just that prefix.
+
+A sequence has one request at a time, and `close` hangs up on it.
+"""
+
+import asyncio
+import logging
+from collections import defaultdict
+from collections.abc import Callable, Coroutine
+from contextlib import aclosing
+from functools import partial
+
+import msgspec
+from msgspec.structs import replace
+
+from lanternfall.engine.announcer import Announcer
+from lanternfall.engine.interface import Capabilities, Engine, Occupancy, Progress, Slice
+from lanternfall.engine.vllm.client import VllmClient
+from lanternfall.engine.vllm.context import Context, Export
+from lanternfall.engine.vllm.continuation import Continuation, given_in_context, sampling_of, window_failure
+from lanternfall.engine.vllm.errors import EngineError
+from lanternfall.engine.vllm.health import EngineHealth
+from lanternfall.engine.vllm.mirror import Mirror
+from lanternfall.engine.vllm.pace import DecodePace, slowdown_of
+from lanternfall.model.blocks import (
+    BLOCK_BYTES,
+    BLOCK_TOKENS,
+    HASH_BYTES,
+    TOKEN_BYTES,
+    PrefixHasher,
+    blocks_for,
+    reusable_blocks,
+)
+from lanternfall.model.cost import Profile
+from lanternfall.model.messages.engines import CacheHit, Regenerating
+from lanternfall.model.messages.serving import Keep, Offer, Piece, Shortage
+from lanternfall.model.node import Charter, Port
+from lanternfall.model.token_rows import GOES_ON
+
+log = logging.getLogger(__name__)
+
+_AWAIT_ACCEPTANCE_S = 0.25
+
+
+def _capabilities(*, has_connector: bool) -> Capabilities:
+    return Capabilities(
+        transfers=has_connector, by_layer=False, exports_at_once=False, crosses_links=False, is_opaque=True
+    )
+
+
+class VllmEngine(Engine[Context]):
+    def __init__(
+        self, url: str, port: Port, charter: Charter, profile: Profile, announcer: Announcer
+    ) -> None:
+        self.profile, self.capabilities = profile, _capabilities(has_connector=False)
+        self._port, self._home_bit, self._hasher = port, announcer.home_bit, PrefixHasher(charter.secret)
+        self._client, self._pace = VllmClient(url), DecodePace()
+        self._capacity_blocks = max(profile.memory_bytes // profile.kv_bytes_per_token // BLOCK_TOKENS, 1)
+        self._mirror = Mirror(announcer, self._capacity_blocks)
+        self._health = EngineHealth(
+            self._client,
+            expects_handoff=charter.fleet.region_named[port.me.region].engines_hand_off,
+            only_prefills=port.me.role == "prefill",
+            queued_s=lambda: sum(self._batches_s.values()),
+            on_restart=self._mirror.clear,
+        )
+        self.fault = self._health.fault
+        self._contexts: dict[Context, None] = {}  # Those that are open.
+        self._decoding: dict[Context, None] = {}
+        self._batches_s: dict[object, float] = {}  # The modelled time of each batch that is in the engine.
+        self._prefilled_at_s = self._steps = 0.0
+        self._step_s = profile.step_s(1, 0)  # Modelled, for the batch as it was when last counted.
+
+    async def watch(self, on_change: Callable[[], None]) -> None:
+        """Runs for as long as the pod does, and says when the engine stops or starts being able to serve."""
+
+        def take_note() -> None:
+            self.fault, self.window_tokens = self._health.fault, self._client.window_tokens
+            self.capabilities = _capabilities(has_connector=self._health.hands_off)
+            on_change()
+
+        try:
+            await self._health.keep_watching(take_note)
+        finally:
+            for context in self._contexts:
+                context.abort()
+            await self._client.close()
+
+    # Memory.
+
+    def open(self, offer: Offer, *, prefix_is_used: bool) -> Context:
+        context = Context(offer.attempt, 0, offer=offer, prefix=b"", audience=self._home_bit)
+        self._contexts[context] = None
+        self.catch_up(context)
+        if error := window_failure(offer.context_tokens, self.window_tokens):
+            context.failure, context.error = Shortage.BROKEN, error
+        return context
+
+    def reserve(self, sequence: Context, end_block: int, max_fraction: float, *, receives: bool) -> bool:
+        if self._held_blocks() - sequence.held_blocks + end_block > max_fraction * self._capacity_blocks:
+            return False
+        sequence.held_blocks = end_block
+        return True
+
+    def catch_up(self, sequence: Context) -> None:
+        offer = sequence.offer
+        found = self._mirror.prefix(offer.hashes[: reusable_blocks(offer.context_tokens) * HASH_BYTES])
+        sequence.prefix, sequence.cached_blocks = (
+            max(sequence.prefix, found, key=len),
+            len(found) // BLOCK_BYTES,
+        )
+
+    def publish(self, sequence: Context, audience: int) -> None:
+        sequence.audience |= audience
+        self._remember(sequence, self._computed_by(sequence))
+
+    def disown(self, sequence: Context) -> None:
+        """It cannot be told what to evict."""
+
+    def close(self, sequence: Context, audience: int) -> None:
+        sequence.abort()
+        del self._contexts[sequence]
+
+    def _held_blocks(self) -> int:
+        return sum(
+            [max(each.held_blocks, blocks_for(each.length) * bool(each.prompt)) for each in self._contexts]
+        )
+
+    def _computed_by(self, context: Context) -> bytes:
+        """The tokens whose KV cache the sequence has left in the engine. A reply's last token has none."""
+        reply = context.offer.reply
+        if reply is None or not context.outputs:
+            return context.tokens[: context.cached_blocks * BLOCK_BYTES]
+        return context.tokens + context.sent[len(given_in_context(reply)) : -TOKEN_BYTES]
+
+    def _remember(self, context: Context, tokens: bytes) -> None:
+        hashes = context.offer.hashes[: len(tokens) // BLOCK_BYTES * HASH_BYTES]
+        self._mirror.add(self._hasher.extend(context.offer.root, hashes, tokens), tokens, context.audience)
+        context.cached_blocks = len(hashes) // HASH_BYTES
+
+    # Transfers.
+
+    def export(
+        self, sequence: Context, first_block: int, end_block: int, layer_group: int
+    ) -> tuple[Piece, int]:
+        assert sequence.outbound is not None
+        size_bytes = (end_block - first_block) * BLOCK_TOKENS * self.profile.kv_bytes_per_token
+        return Piece(first_block, layer_group, msgspec.msgpack.encode(sequence.outbound), 0), size_bytes
+
+    def send_on_fabric(self, sequence: Context, size_bytes: int) -> float:
+        """The other engine fetches the blocks, and this one keeps them until then without being asked."""
+        return self._port.now_s()
+
+    def receive(self, sequence: Context, piece: Piece, fabric_s: float | None) -> bool:
+        try:
+            export = msgspec.msgpack.decode(piece.data, type=Export)
+        except ValueError:
+            return False
+        offer = sequence.offer
+        if (
+            len(export.omitted) != offer.first_block * BLOCK_BYTES
+            or not offer.hashes.startswith(self._hasher.chain(offer.root, export.omitted))
+            or not 0 < export.end_tokens <= offer.context_tokens
+        ):
+            return False
+        sequence.inbound, sequence.prefix = export, export.omitted
+        return True
+
+    def has_received(self, sequence: Context, end_block: int) -> bool:
+        if sequence.inbound and blocks_for(sequence.inbound.end_tokens) >= end_block:
+            sequence.cached_blocks = sequence.inbound.end_tokens // BLOCK_TOKENS
+            return True
+        return sequence.cached_blocks >= end_block
+
+    def store(self, reply: Keep, audience: int) -> None:
+        """No real engine sends one: a reply's KV cache stays where it was made, and is announced from there."""
+
+    async def _fetch(self, context: Context) -> None:
+        if export := context.inbound:
+            context.inbound, tokens = None, context.tokens[: export.end_tokens * TOKEN_BYTES]
+            answer = await self._client.prefill(tokens, context.offer.root, fetch=export.transfer_params)
+            sent, found = export.hit_tokens, answer.cached_tokens
+            context.note_request(
+                export.end_tokens, None if sent is None or found is None else min(sent, found)
+            )
+            self._remember(context, tokens)
+
+    # Prefill.
+
+    def when_accepted(self, sequence: Context, grant: Callable[[], None]) -> None:
+        sequence.on_accepted = grant
+        self._port.call_at(self._port.now_s() + _AWAIT_ACCEPTANCE_S, sequence.accept)
+
+    def prefill(self, slices: list[Slice[Context]], on_done: Callable[[float], None], *, mixed: bool) -> None:
+        started_s, profile, waiting = self._port.now_s(), self.profile, {each.sequence for each in slices}
+        modelled_s = profile.prefill_a_ms / 1000 + (
+            profile.step_s(*self.decode_batch()) if self._decoding else 0
+        )
+        for part in slices:
+            cached_tokens = min(part.sequence.cached_blocks * BLOCK_TOKENS, part.end_tokens - 1)
+            modelled_s += profile.work_s(part.end_tokens - cached_tokens, cached_tokens)
+
+        def on_slice_done(context: Context) -> None:
+            waiting.remove(context)
+            if not waiting:
+                del self._batches_s[on_done]
+                self._prefilled_at_s = self._port.now_s()
+                on_done(slowdown_of(self._prefilled_at_s - started_s, modelled_s))
+
+        self._batches_s[on_done] = modelled_s
+        for part in slices:
+            context = part.sequence
+            decodes = part.is_last and context.offer.reply
+            work = self._generate(context, b"") if decodes else self._compute(part)
+            self._submit(context, work, partial(on_slice_done, context))
+
+    async def _compute(self, part: Slice[Context]) -> None:
+        context, offer = part.sequence, part.sequence.offer
+        await self._fetch(context)
+        tokens = context.tokens[: part.end_tokens * TOKEN_BYTES]
+        answer = await self._client.prefill(tokens, offer.root, export=part.is_last)
+        context.note_request(part.end_tokens, answer.cached_tokens)
+        self._remember(context, tokens)
+        if part.is_last:
+            if answer.transfer_params is None:
+                raise EngineError("it gave no `kv_transfer_params` for a prefill")
+            omitted, hit_tokens = (
+                tokens[: offer.first_block * BLOCK_BYTES],
+                context.hit_tokens(part.end_tokens),
+            )
+            context.outbound = Export(answer.transfer_params, part.end_tokens, omitted, hit_tokens)
+
+    def _submit(
+        self, context: Context, work: Coroutine[None, None, None], on_output: Callable[[], None]
+    ) -> None:
+        context.task, context.on_output = asyncio.create_task(work), on_output
+        context.task.add_done_callback(partial(self._on_request_ended, context))
+
+    def _on_request_ended(self, context: Context, task: asyncio.Task[None]) -> None:
+        if not task.cancelled() and (raised := task.exception()):
+            is_bug = not isinstance(raised, EngineError)
+            log.warning("the engine failed a request: %s", raised, exc_info=raised if is_bug else None)
+            error = raised if isinstance(raised, EngineError) else EngineError(repr(raised))
+            context.error = error.failure
+            if not context.outputs:  # Or else the tokens that it did make are sent first.
+                context.failure = Shortage.BROKEN
+            if not error.failure.is_permanent:
+                self._health.note_failure(error)
+        context.wake()
+
+    # Decode.
+
+    def decode(
+        self,
+        sequence: Context,
+        owner: int,
+        ahead: bytes,
+        ahead_kv: bytes,
+        on_first_token: Callable[[Context, bytes, int], None],
+    ) -> Shortage | None:
+        def send_first() -> None:
+            if sequence in self._decoding:  # An ending waits for `poll`, which says the cache hit before it.
+                on_first_token(sequence, sequence.take_rows(GOES_ON), GOES_ON)
+
+        sequence.owner, self._decoding[sequence] = owner, None
+        if sequence.outputs:
+            self._port.call_at(self._port.now_s(), send_first)
+        else:
+            assert sequence.offer.reply is not None
+            sequence.sent = sequence.offer.reply.so_far + ahead
+            self._submit(sequence, self._generate(sequence, ahead), send_first)
+        return None
+
+    async def _generate(self, context: Context, ahead: bytes) -> None:
+        offer, export = context.offer, context.inbound
+        assert offer.reply is not None
+        if export is None or ahead or export.end_tokens < offer.context_tokens:
+            await self._fetch(context)
+            export = None
+        reply, context.prompt = (
+            replace(offer.reply, so_far=offer.reply.so_far + ahead),
+            context.tokens + ahead,
+        )
+        context.sent, prompt_tokens = reply.so_far, len(context.prompt) // TOKEN_BYTES
+        continuation = Continuation(reply, context.prompt, offer.root, self.window_tokens)
+        generation = continuation.generation._replace(
+            transfer_params=export.transfer_params if export else None
+        )
+        last_s = float("-inf")
+        async with aclosing(self._client.generate(generation)) as outputs:
+            async for output in outputs:
+                context.accept()
+                if not output.tokens and output.end == GOES_ON:
+                    continue
+                context.unsent += continuation.new_tokens(output)
+                if output.end != GOES_ON:
+                    # A decode engine counts what it fetched as cached, though another has just computed it.
+                    context.note_request(prompt_tokens, export.hit_tokens if export else output.cached_tokens)
+                    context.end = output.end
+                context.outputs += 1
+                if context.outputs == 1:
+                    self._remember(context, context.prompt)
+                last_s = self._time_tokens(len(output.tokens), last_s)
+                context.wake()
+
+    def _time_tokens(self, tokens: int, last_s: float) -> float:
+        now_s, streams = self._port.now_s(), max(len(self._decoding), 1)
+        self._steps += tokens / streams
+        if last_s > self._prefilled_at_s and not self._batches_s:
+            self._pace.note((now_s - last_s) / streams, tokens * self._step_s / streams, now_s)
+        return now_s
+
+    def poll(self) -> Progress[Context]:
+        rows = defaultdict[int, list[bytes]](list)
+        ended: list[tuple[Context, int]] = []
+        news: list[tuple[Context, CacheHit | Regenerating]] = []
+        for context in self._decoding:
+            if context.end != GOES_ON or context.error:
+                ended.append((context, context.end))
+                hit_tokens = context.hit_tokens(len(context.prompt) // TOKEN_BYTES)
+                if context.end != GOES_ON and hit_tokens is not None:
+                    news.append((context, CacheHit(context.attempt, hit_tokens)))
+            elif context.outputs > context.polled_outputs and not context.unsent:
+                news.append((context, Regenerating(context.attempt)))
+            context.polled_outputs = context.outputs
+            if packed := context.take_rows(context.end):
+                rows[context.owner].append(packed)
+        return Progress([(owner, b"".join(own)) for owner, own in rows.items()], [], ended, news)
+
+    def reply_of(self, sequence: Context) -> bytes:
+        return sequence.sent
+
+    def reassign(self, sequence: Context, attempt: int, owner: int) -> None:
+        sequence.attempt, sequence.owner = attempt, owner
+
+    def hand_over(self, running: Context, successor: Context) -> tuple[bytes, bytes] | None:
+        reply, end_byte = running.offer.reply, successor.offer.context_tokens * TOKEN_BYTES
+        assert reply is not None
+        tokens = running.tokens + running.sent[len(reply.so_far) :]
+        if not sampling_of(reply).can_continue or not len(running.tokens) <= end_byte <= len(tokens):
+            return None
+        self.stop_decoding(running, finished=False, export=False)
+        successor.prefix, successor.held_blocks = tokens[:end_byte], blocks_for(running.length)
+        successor.cached_blocks = reusable_blocks(successor.offer.context_tokens)
+        successor.computed_tokens = (
+            None  # vLLM says a request's hit only as it ends, and this one never will.
+        )
+        return tokens[end_byte:], b""
+
+    def stop_decoding(self, sequence: Context, *, finished: bool, export: bool) -> Keep | None:
+        sequence.abort()
+        del self._decoding[sequence]
+        if sequence.outputs:
+            self._remember(sequence, self._computed_by(sequence))
+        return None
+
+    # Load.
+
+    def decode_batch(self) -> tuple[int, int]:
+        batch = len(self._decoding), sum([context.length for context in self._decoding])
+        self._step_s = self.profile.step_s(*batch)
+        return batch
+
+    def steps(self) -> float:
+        return self._steps
+
+    def decode_slowdown(self) -> float:
+        return self._pace.slowdown(self._port.now_s())
+
+    def occupancy(self) -> Occupancy:
+        held = self._held_blocks() / self._capacity_blocks
+        return Occupancy(held, max(min(len(self._mirror) / self._capacity_blocks, 1 - held), 0.0), 0.0)
+
+    def published_keys(self) -> tuple[bytes, bytes]:
+        return self._mirror.keys(), b""
+
+    def refit(self, profile: Profile) -> None:
+        self.profile = profile
