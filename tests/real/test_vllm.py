@@ -68,22 +68,20 @@ def test_a_short_request_passes_a_long_prompt_that_is_already_being_prefilled(en
     await_engines(cluster)
     ours, seeds = cluster.nodes("scheduler")[0].url, itertools.count(700)
 
+    def answered_s(url: str, length: int) -> float:
+        ask(url, cluster.api_key, prompt_of(next(seeds), length), 1)
+        return time.monotonic()
+
     def race(url: str) -> tuple[float, float]:
-        """When each is answered, from when the short one is sent."""
-
-        def answered_s(length: int) -> float:
-            ask(url, cluster.api_key, prompt_of(next(seeds), length), 1)
-            return time.monotonic()
-
-        before = counted([engine], "vllm:prefix_cache_queries_total")
+        """When each is answered, from when the short one is sent, a third of the way into the long one."""
         with ThreadPoolExecutor(1) as threads:
-            long = threads.submit(answered_s, 8000)
-            while counted([engine], "vllm:prefix_cache_queries_total") < before + 128 and not long.done():
-                time.sleep(0.01)
+            long = threads.submit(answered_s, url, 8000)
+            time.sleep(alone_s / 3)
             sent_s = time.monotonic()
-            return answered_s(100) - sent_s, long.result() - sent_s
+            return answered_s(url, 100) - sent_s, long.result() - sent_s
 
-    race(engine)  # It warms the engine up.
+    alone_s = min(-time.monotonic() + answered_s(engine, 8000) for _ in range(3))
+    print(f"\nthe long prompt alone takes {alone_s:.2f} s")
     direct, through_us = zip(*[(race(engine), race(ours)) for _ in range(5)], strict=True)
     for name, times_s in (("straight", direct), ("through us", through_us)):
         print(f"\n{name}, short and long:", [f"{short:.2f} {long:.2f}" for short, long in times_s])
