@@ -163,7 +163,7 @@ class FleetView:
         pod = self.pods.get(load.pod)
         if pod is None or pod.load.incarnation != load.incarnation:
             pod = self._add(region, load, now_s)
-        elif pod.load.decodes != load.decodes:
+        elif pod.load.decodes != load.decodes or pod.load.transfers != load.transfers:
             self._set_profile(pod, load)
         pod.load, pod.heard_s, pod.up = load, now_s, True
         queue_s = load.queued_s * load.pace / max(load.prefill_lanes, 1)
@@ -272,7 +272,7 @@ class FleetView:
     def _set_profile(self, pod: PodView, load: Load) -> None:
         spec = pod.region.spec
         pod.profile = profile = self.fleet.profile_of(spec.name, "decode" if load.decodes else "prefill")
-        pod.is_server = profile.lanes == 1 and (load.transfers or load.hands_off)
+        pod.is_server = profile.lanes == 1 and load.transfers
         pod.duty = Duty.PREFILL if pod.is_server else Duty.BOTH
         self._set_price(pod)
 

@@ -20,13 +20,13 @@ from msgspec.structs import replace
 
 from lanternfall.engine.announcer import Announcer
 from lanternfall.engine.interface import Capabilities, Engine, Occupancy, Progress, Slice
-from lanternfall.engine.vllm.client import VllmClient
+from lanternfall.engine.vllm.client import Output, VllmClient
 from lanternfall.engine.vllm.context import Context, Export
 from lanternfall.engine.vllm.continuation import Continuation, given_in_context, sampling_of, window_failure
 from lanternfall.engine.vllm.errors import EngineError
 from lanternfall.engine.vllm.health import EngineHealth
 from lanternfall.engine.vllm.mirror import Mirror
-from lanternfall.engine.vllm.pace import DecodePace, slowdown_of
+from lanternfall.engine.vllm.steps import StepCounter
 from lanternfall.model.blocks import (
     BLOCK_BYTES,
     BLOCK_TOKENS,
@@ -59,7 +59,7 @@ class VllmEngine(Engine[Context]):
     ) -> None:
         self.profile, self.capabilities = profile, _capabilities(has_connector=False)
         self._port, self._home_bit, self._hasher = port, announcer.home_bit, PrefixHasher(charter.secret)
-        self._client, self._pace = VllmClient(url), DecodePace()
+        self._client, self._steps = VllmClient(url), StepCounter(port.now_s(), profile.step_s(1, 0))
         self._capacity_blocks = max(profile.memory_bytes // profile.kv_bytes_per_token // BLOCK_TOKENS, 1)
         self._mirror = Mirror(announcer, self._capacity_blocks)
         self._health = EngineHealth(
@@ -73,8 +73,6 @@ class VllmEngine(Engine[Context]):
         self._contexts: dict[Context, None] = {}  # Those that are open.
         self._decoding: dict[Context, None] = {}
         self._batches_s: dict[object, float] = {}  # The modelled time of each batch that is in the engine.
-        self._prefilled_at_s = self._steps = 0.0
-        self._step_s = profile.step_s(1, 0)  # Modelled, for the batch as it was when last counted.
 
     async def watch(self, on_change: Callable[[], None]) -> None:
         """Runs for as long as the pod does, and says when the engine stops or starts being able to serve."""
@@ -196,11 +194,9 @@ class VllmEngine(Engine[Context]):
         sequence.on_accepted = grant
         self._port.call_at(self._port.now_s() + _AWAIT_ACCEPTANCE_S, sequence.accept)
 
-    def prefill(self, slices: list[Slice[Context]], on_done: Callable[[float], None], *, mixed: bool) -> None:
-        started_s, profile, waiting = self._port.now_s(), self.profile, {each.sequence for each in slices}
-        modelled_s = profile.prefill_a_ms / 1000 + (
-            profile.step_s(*self.decode_batch()) if self._decoding else 0
-        )
+    def prefill(self, slices: list[Slice[Context]], on_done: Callable[[], None], *, mixed: bool) -> None:
+        profile, waiting = self.profile, {each.sequence for each in slices}
+        modelled_s = profile.prefill_a_ms / 1000
         for part in slices:
             cached_tokens = min(part.sequence.cached_blocks * BLOCK_TOKENS, part.end_tokens - 1)
             modelled_s += profile.work_s(part.end_tokens - cached_tokens, cached_tokens)
@@ -209,8 +205,7 @@ class VllmEngine(Engine[Context]):
             waiting.remove(context)
             if not waiting:
                 del self._batches_s[on_done]
-                self._prefilled_at_s = self._port.now_s()
-                on_done(slowdown_of(self._prefilled_at_s - started_s, modelled_s))
+                on_done()
 
         self._batches_s[on_done] = modelled_s
         for part in slices:
@@ -291,29 +286,29 @@ class VllmEngine(Engine[Context]):
         generation = continuation.generation._replace(
             transfer_params=export.transfer_params if export else None
         )
-        last_s = float("-inf")
-        async with aclosing(self._client.generate(generation)) as outputs:
-            async for output in outputs:
-                context.accept()
-                if not output.tokens and output.end == GOES_ON:
-                    continue
-                context.unsent += continuation.new_tokens(output)
-                if output.end != GOES_ON:
-                    # A decode engine counts what it fetched as cached, though another has just computed it.
-                    context.note_request(prompt_tokens, export.hit_tokens if export else output.cached_tokens)
-                    context.end = output.end
-                context.outputs += 1
-                if context.outputs == 1:
-                    self._remember(context, context.prompt)
-                last_s = self._time_tokens(len(output.tokens), last_s)
-                context.wake()
+        try:
+            async with aclosing(self._client.generate(generation)) as outputs:
+                async for output in outputs:
+                    context.accept()
+                    if output.end != GOES_ON:
+                        # A decode engine counts what it fetched as cached, though another has just computed it.
+                        context.note_request(
+                            prompt_tokens, export.hit_tokens if export else output.cached_tokens
+                        )
+                    if output.tokens or output.end != GOES_ON:
+                        self._take(context, continuation.new_tokens(output), output)
+        finally:
+            self._steps.add_streams(-bool(context.outputs), self._port.now_s())
 
-    def _time_tokens(self, tokens: int, last_s: float) -> float:
-        now_s, streams = self._port.now_s(), max(len(self._decoding), 1)
-        self._steps += tokens / streams
-        if last_s > self._prefilled_at_s and not self._batches_s:
-            self._pace.note((now_s - last_s) / streams, tokens * self._step_s / streams, now_s)
-        return now_s
+    def _take(self, context: Context, new_tokens: bytes, output: Output) -> None:
+        context.unsent, context.end = context.unsent + new_tokens, output.end
+        context.outputs += 1
+        if context.outputs == 1:
+            self._steps.add_streams(1, self._port.now_s())
+            self._remember(context, context.prompt)
+        else:
+            self._steps.note_tokens(len(output.tokens))
+        context.wake()
 
     def poll(self) -> Progress[Context]:
         rows = defaultdict[int, list[bytes]](list)
@@ -363,14 +358,11 @@ class VllmEngine(Engine[Context]):
 
     def decode_batch(self) -> tuple[int, int]:
         batch = len(self._decoding), sum([context.length for context in self._decoding])
-        self._step_s = self.profile.step_s(*batch)
+        self._steps.step_s = self.profile.step_s(*batch)
         return batch
 
     def steps(self) -> float:
-        return self._steps
-
-    def decode_slowdown(self) -> float:
-        return self._pace.slowdown(self._port.now_s())
+        return self._steps.steps(self._port.now_s())
 
     def occupancy(self) -> Occupancy:
         held = self._held_blocks() / self._capacity_blocks
