@@ -61,6 +61,11 @@ _ON_TIERED_SERVERS: dict[str, dict[str, float]] = {
 }
 
 
+class _FixedSplitScheduler(Scheduler):
+    def _shrink_decode_pool(self) -> None:
+        """A baseline's decode pods would never prefill, so emptying one would only cost it transfers."""
+
+
 def rule_of(variant: str, profile: Profile) -> Rule:
     """Its defaults for that kind of pod, with the settings that follow its name."""
     name = variant.partition(",")[0]
@@ -82,7 +87,9 @@ def cores_of(variant: str) -> Cores:
         return rule_of(variant, fleet.default_profile)
 
     def scheduler(port: Port, charter: Charter) -> Scheduler:
-        return Scheduler(port, charter, lambda view, rng: Router(view, rng, rule_for(view.fleet), port.now_s))
+        return _FixedSplitScheduler(
+            port, charter, lambda view, rng: Router(view, rng, rule_for(view.fleet), port.now_s)
+        )
 
     return Cores(
         scheduler=scheduler,

@@ -18,12 +18,13 @@ from lanternfall.model.blocks import BLOCK_TOKENS
 from lanternfall.model.fleet import Fleet
 from lanternfall.model.messages.serving import Leg, Urgency
 from lanternfall.model.messages.status import Load
+from lanternfall.pod.admission import DECODE_LIMIT
 from lanternfall.scheduler.holdings import Holdings
 from lanternfall.scheduler.plan import Need, Plan, Planner
 from lanternfall.scheduler.view import FleetView, PodView, RegionView
 
-_MAX_FILL = 0.97
 _EASY_DECODE_FILL = 0.75
+_QUEUE_SCALE_S, _DECLINED_WEIGHT = 0.5, 10.0
 _SMOOTHING = 0.2
 _DECODE_TOKENS = 1000  # A reply's lane time, as prefill tokens.
 _TOKENS_PER_RTT_S = 2000  # What a saving abroad must be, for each second of round trip.
@@ -97,9 +98,7 @@ class Router(Planner):
         pressure = 2.0
         if region.decoders:
             fills = [max(pod.decode_fill, pod.load.memory_fill) for pod in region.decoders]
-            pressure = max(
-                sum([min(pod.occupancy, 2.0) for pod in prefill]) / len(prefill), sum(fills) / len(fills)
-            )
+            pressure = max(sum([_occupancy(pod) for pod in prefill]) / len(prefill), sum(fills) / len(fills))
             pressure += self._rule.decode_slope * max(sum(fills) / len(fills) - _EASY_DECODE_FILL, 0.0)
             if old:
                 pressure = old.pressure + _SMOOTHING * (pressure - old.pressure)
@@ -155,7 +154,7 @@ class Router(Planner):
 
     def _candidates(self, pods: list[PodView], need: Need, held: Holdings) -> list[Candidate]:
         """Those with room, in an order that turns, so that ties are shared out."""
-        max_fill = float("inf") if need.urgency is Urgency.RECOVERY else _MAX_FILL
+        max_fill = float("inf") if need.urgency is Urgency.RECOVERY else DECODE_LIMIT[Urgency.NEW]
         pods = [
             pod for pod in pods if pod.decode_fill < max_fill and pod.name not in need.avoid and pod.usable
         ]
@@ -205,6 +204,14 @@ class Router(Planner):
         self._mean_prefill_tokens += 0.01 * (new_tokens - self._mean_prefill_tokens)
         pod.add_prefill(pod.profile.work_s(new_tokens, cached_tokens))
         decode.add_stream(tokens)
+
+
+def _occupancy(pod: PodView) -> float:
+    """Worked out here, so that tuning our own planner's view cannot put a baseline out of tune."""
+    load = pod.load
+    queue_s = load.queued_s * load.pace / max(load.prefill_lanes, 1)
+    busy = min(load.decode_fill, 1.5) + load.busy_lanes / pod.profile.lanes
+    return min(busy + queue_s / _QUEUE_SCALE_S + _DECLINED_WEIGHT * load.turned_away, 2.0)
 
 
 def split(prefill_share: float, fleet: Fleet) -> Fleet:
