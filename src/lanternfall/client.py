@@ -49,6 +49,7 @@ Urls = Sequence[str] | Mapping[str, Sequence[str]]
 
 _LIMITS = httpx2.Limits(max_connections=None, max_keepalive_connections=100)
 _MAX_SDK_BACKOFF_S = 8.0
+_ASK_FOR_HEARTBEATS = "keep-alive, heartbeat"
 _HINT = re.compile(rb"^: move-to ([!-~]+)\n", re.MULTILINE)
 _DEADLINE = {"message": "The reply did not finish within `X-Deadline-Ms`.", "code": "deadline_exceeded"}
 # The SDK builds a new request for each of its own retries, in the same thread or task as the first.
@@ -62,6 +63,9 @@ class Journey:
         self.over = False
         self.streamed = _asks_for_stream(request)
         self.endpoint = endpoints.choose()  # If there is none, the transport must probe for one.
+        self._waits_for_reply = request.url.path.endswith("/completions") and not self.streamed
+        if self._waits_for_reply and self.endpoint and self.endpoint.sends_early_heartbeats is None:
+            self.endpoint = None  # Only a probe can say whether silence there would mean anything.
         self.silence_s = patience.between_bytes_s(None)
         self._request, self._endpoints, self._patience = request, endpoints, patience
         self._allowed_s = _allowed_s(request)
@@ -105,7 +109,11 @@ class Journey:
         limits = {**first.extensions.get("timeout", {}), "connect": max(wait_s, self.silence_s)}
         if self.streamed:
             limits |= {"connect": wait_s, "read": wait_s, "write": wait_s}
-            headers["Connection"] = "keep-alive, heartbeat"
+            headers["Connection"] = _ASK_FOR_HEARTBEATS
+        elif self._waits_for_reply and endpoint.sends_early_heartbeats:
+            # To leave is to start the reply again, so this is more patient than a stream.
+            limits["read"] = max(wait_s, self.silence_s)
+            headers["Connection"] = _ASK_FOR_HEARTBEATS
         if left_s < math.inf:
             limits |= {step: min(limits.get(step) or left_s, left_s) for step in ("connect", "read", "write")}
             headers["X-Deadline-Ms"] = str(math.ceil(left_s * 1000))
@@ -431,12 +439,15 @@ def _base_url(urls: Urls) -> httpx2.URL:
 
 def _probe_request(endpoint: Endpoint) -> httpx2.Request:
     timeout = httpx2.Timeout(PROBE_TIMEOUT_S).as_dict()
-    return httpx2.Request("GET", httpx2.URL(endpoint.url).join("/health"), extensions={"timeout": timeout})
+    url, headers = httpx2.URL(endpoint.url).join("/health"), {"Connection": _ASK_FOR_HEARTBEATS}
+    return httpx2.Request("GET", url, headers=headers, extensions={"timeout": timeout})
 
 
 def _note_probe(endpoint: Endpoint, response: httpx2.Response) -> bool:
+    """A proxy that passes on only `/v1` answers 404, which must not put its schedulers out of reach."""
+    endpoint.sends_early_heartbeats = "x-early-heartbeats" in response.headers
     hint, region = response.headers.get("x-move-to"), response.headers.get("x-lanternfall-region", "")
-    return endpoint.note_probe(monotonic(), answered=response.status_code == 200, hint=hint, region=region)
+    return endpoint.note_probe(monotonic(), answered=response.status_code < 500, hint=hint, region=region)
 
 
 def _asks_for_stream(request: httpx2.Request) -> bool:

@@ -81,6 +81,7 @@ class Endpoint:
     ejections: int = 0  # In a row, each soon after the last. They lengthen the next.
     readmitted_s: float = float("-inf")
     answered_s: float = float("-inf")
+    sends_early_heartbeats: bool | None = None  # A probe shows whether a proxy is in the way of those.
 
     def eject(self, now_s: float) -> None:
         if self.ejected:  # Many requests fail together, and some are late to notice.

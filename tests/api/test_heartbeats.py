@@ -130,3 +130,16 @@ def test_an_ejected_scheduler_is_let_back_in_only_by_a_probe_and_later_each_time
     assert endpoints.choose() is near
     near.eject(2)
     assert (endpoints.due_for_probe(5), endpoints.due_for_probe(6)) == ([], [near])
+
+
+async def test_a_reply_that_is_not_streamed_outwaits_a_slow_pod_but_not_a_frozen_scheduler(rig):
+    first, second = await rig.start("a", stepping=True), await rig.start("b")
+    async with connect_async(
+        [first.url, second.url], "ada", Patience(stagger_s=100), max_retries=0
+    ) as client:
+        asking = asyncio.create_task(client.completions.create(**ask(60_000) | {"stream": False}))
+        await eventually(lambda: first.core.jobs)
+        await asyncio.sleep(2)
+        assert not second.core.last
+        first.door._heartbeats.sweep = lambda now_s: None
+        assert (await asking).choices[0].text and second.core.last

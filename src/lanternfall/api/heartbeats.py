@@ -21,6 +21,10 @@ _BACKLOG_S = 5.0  # After a stall, for the requests that queued up during it to 
 _TCP_ESTABLISHED = 1
 
 
+def asks_for_heartbeats(http: HttpRequest) -> bool:
+    return http.chunked and b"heartbeat" in http.headers.get(b"connection", b"")
+
+
 class EarlyHeartbeats:
     def __init__(self, now_s: float) -> None:
         self.swept_s = now_s
@@ -29,7 +33,7 @@ class EarlyHeartbeats:
         self._waiting: dict[Connection, tuple[int, float]] = {}
 
     def watch(self, connection: Connection, http: HttpRequest) -> None:
-        if http.chunked and b"heartbeat" in http.headers.get(b"connection", b""):
+        if asks_for_heartbeats(http):
             responses, _ = self._waiting.get(connection, (None, 0.0))
             if responses != connection.responses:
                 self._waiting[connection] = connection.responses, http.arrived_s

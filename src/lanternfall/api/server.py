@@ -20,7 +20,7 @@ from lanternfall.api.clock import FleetClock
 from lanternfall.api.errands import Errands
 from lanternfall.api.errors import ApiError
 from lanternfall.api.glance import GlanceAsk, glance
-from lanternfall.api.heartbeats import EarlyHeartbeats
+from lanternfall.api.heartbeats import EarlyHeartbeats, asks_for_heartbeats
 from lanternfall.api.http import Connection, HttpRequest, Listener, Routed
 from lanternfall.api.ids import Notary
 from lanternfall.api.intake import Intake
@@ -239,6 +239,7 @@ class FrontDoor:
         """A degraded scheduler still answers 200, since restarting it would not help."""
         hint = self.streams.health_headers
         headers = self._region_header + (hint and hint + b"X-Envoy-Degraded: 1\r\n")
+        headers += b"X-Early-Heartbeats: 1\r\n" * asks_for_heartbeats(http)
         connection.respond(200, b"", headers=headers, content_type=b"text/plain")
 
     def _show_metrics(self, account: Account | None, connection: Connection, http: HttpRequest) -> None:

@@ -5,8 +5,8 @@ misses none and still delivers every token late. Tokens wait exactly as long as 
 that by how late its own timers fire, whatever the cause.
 
 Being late is not enough. If the whole region is overloaded, or shares a busy machine, moving streams only adds
-work. So a late scheduler asks its neighbours, and calls itself degraded only while at least half of the group
-answer that they are on time. No more than half can therefore be avoided at once, and a calm fleet sends no
+work. So a late scheduler asks its neighbours, and calls itself degraded only while at least half of the group have
+long been stalling a quarter as much. No more than half can therefore be avoided at once, and a calm fleet sends no
 message at all.
 """
 
@@ -20,7 +20,9 @@ from lanternfall.scheduler.outlet import Outlet
 _TICK_S = 0.1
 _MIN_STALL_S, _MAX_STALL_S = 0.05, 0.4  # A stall counts for no more than this, so one alone is never enough.
 _WINDOW_S = 1.5
-_MAX_STALLED_S = 0.45  # In one window.
+_MAX_STALLED_SHARE = 0.3  # Of one window.
+_LONG_WINDOW_S = 6.0  # On a busy machine, any neighbour may be lucky for one short window.
+_OUTLIER_FACTOR = 4.0
 _ASK_EVERY_S, _HINT_EVERY_S = 0.3, 0.5
 _RECOVERY_S = 3.0
 
@@ -30,7 +32,8 @@ class Health:
         self.is_degraded = False
         self._node, self._port, self._outlet = node, node.port, outlet
         self._stalls: deque[tuple[float, float]] = deque()  # When each ended, and how long it was.
-        self._on_time_s: dict[str, float] = {}  # When each neighbour last said that it was on time.
+        self._on_time_s: dict[str, float] = {}  # When each neighbour was last found to be much quicker.
+        self._late_share = 0.0  # How much of the window it had stalled for, when it was last late.
         self._ticked_s = self._port.now_s()
         self._late_s = self._asked_s = self._hinted_s = float("-inf")
         node.handlers |= {AskHealth: self._on_ask, TellHealth: self._on_tell}
@@ -45,15 +48,18 @@ class Health:
         if (stall_s := now_s - self._ticked_s - _TICK_S) > _MIN_STALL_S:
             self._stalls.append((now_s, min(stall_s, _MAX_STALL_S)))
         self._ticked_s = now_s
-        while self._stalls and self._stalls[0][0] < now_s - _WINDOW_S:
+        while self._stalls and self._stalls[0][0] < now_s - _LONG_WINDOW_S:
             self._stalls.popleft()
-        if sum([stall_s for _, stall_s in self._stalls]) > _MAX_STALLED_S:
-            self._late_s = now_s
+        if (share := self._stalled_share(now_s, _WINDOW_S)) > _MAX_STALLED_SHARE:
+            self._late_s, self._late_share = now_s, share
         if self._was_late(now_s) and now_s - self._asked_s > _ASK_EVERY_S:
             self._asked_s = now_s
             self._port.broadcast(self._neighbours(), AskHealth())
         if self.is_degraded:
             self._judge(now_s)
+
+    def _stalled_share(self, now_s: float, window_s: float) -> float:
+        return sum([stall_s for ended_s, stall_s in self._stalls if ended_s > now_s - window_s]) / window_s
 
     def _was_late(self, now_s: float) -> bool:
         return now_s - self._late_s < _RECOVERY_S
@@ -69,15 +75,14 @@ class Health:
         ]
 
     def _on_ask(self, sender: str, _: AskHealth) -> None:
-        stalled_s = sum([stall_s for _, stall_s in self._stalls])
-        stalled_s += max(self._port.now_s() - self._ticked_s - _TICK_S, 0.0)  # It may have only just woken.
-        self._port.send(
-            sender, TellHealth(is_on_time=stalled_s < _MAX_STALLED_S / 3 and not self.is_degraded)
-        )
+        now_s = self._port.now_s()
+        share = max(self._stalled_share(now_s, _WINDOW_S), self._stalled_share(now_s, _LONG_WINDOW_S))
+        share += max(now_s - self._ticked_s - _TICK_S, 0.0) / _WINDOW_S  # It may have only just woken.
+        self._port.send(sender, TellHealth(1.0 if self.is_degraded else share))
 
     def _on_tell(self, sender: str, tell: TellHealth) -> None:
         now_s = self._port.now_s()
-        if tell.is_on_time and sender in self._node.members:
+        if _OUTLIER_FACTOR * tell.stalled_share < self._late_share and sender in self._node.members:
             self._on_time_s[sender] = now_s
         else:
             self._on_time_s.pop(sender, None)

@@ -104,4 +104,4 @@ class AskHealth(Message):
 
 
 class TellHealth(Message):
-    is_on_time: bool
+    stalled_share: Quantity  # Of the last few seconds, the part by which its timers were late.
