@@ -3,6 +3,7 @@
 import pytest
 
 from lanternfall.model.messages.serving import Offer, Urgency
+from lanternfall.scheduler.dominance import Standing
 from lanternfall.world.events import Kill
 from tests.scheduler.rig import Rig
 
@@ -54,3 +55,16 @@ def test_hanging_up_does_not_put_a_request_ahead_of_another_tenants(has_rival, p
     rig.clients.reconnect(client)
     rig.finish()
     assert (offers[0].urgency, client.outcome) == (urgency, "length")
+
+
+def test_a_scheduler_that_wakes_to_a_backlog_of_reports_finds_no_tenant_dominant():
+    rig = Rig(decode=2, regions=2, lanes=4)
+    frozen = rig.cluster.hosts["r0-scheduler-0"]
+    frozen.pause()
+    for _ in range(40):
+        rig.ask(8000, 2, region="r1")
+        rig.ask(100, 2, tenant="small", region="r1")
+        rig.run_for(0.5)
+    frozen.wake()
+    rig.run_for(1.1)
+    assert frozen.node.placer.dominance.standing("large") is Standing.WITHIN_SHARE

@@ -41,6 +41,7 @@ log = logging.getLogger(__name__)
 
 ROWS_AT_ONCE = 32  # Half a millisecond of writes. A first token may wait that long at each of its hops.
 SWEEP_S = 0.05
+_SCAN_S = 1.3 * SWEEP_S
 MAX_LEGS = 4  # Resumes are never refused, so this is what stops one request from becoming many.
 _CLOCKS_AGREE_S = 0.2  # Two schedulers can compare their clocks only to within half a round trip.
 _REFUSAL_ERRORS = {Refusal.BUSY: errors.BUSY, Refusal.SHED: errors.SHED, Refusal.NO_PODS: errors.NO_PODS}
@@ -63,6 +64,8 @@ class Streams:
         self.health_headers = b""  # For every 200, while this scheduler is degraded.
         self._texts = spell(tokenizer.characters)
         self.open: dict[Pen, Stream] = {}  # By pen, which is all that a sweep need read of most.
+        self._nearly_quiet: list[Pen] = []
+        self._scan_at_s = 0.0
         self._hurried: set[Pen] = set()  # Of those that were promised the fast heartbeat.
         self._desk, self._metrics, self._witness = desk, metrics, witness
         self._limits = StreamLimits(desk)
@@ -128,7 +131,10 @@ class Streams:
     def sweep(self, now_s: float) -> None:
         """A stream past its deadline has no tokens coming, so it is soon among the quiet ones."""
         quiet_since_s = now_s - QUIET_S
-        quiet = [pen for pen in self.open if pen.written_s < quiet_since_s]
+        if now_s >= self._scan_at_s:  # Reading every pen is most of a sweep's cost, so only every other does.
+            self._scan_at_s, soon_s = now_s + _SCAN_S, quiet_since_s + _SCAN_S
+            self._nearly_quiet = [pen for pen in self.open if pen.written_s < soon_s]
+        quiet = [pen for pen in self._nearly_quiet if pen.written_s < quiet_since_s and pen in self.open]
         quiet += [pen for pen in self._hurried if quiet_since_s <= pen.written_s < now_s - FAST_QUIET_S]
         for stream in [self.open[pen] for pen in quiet]:
             if stream.closed:

@@ -143,7 +143,10 @@ class Partitions:
 
     def _route_round_cuts(self) -> None:
         for request, stream in list(self._outlet.by_request.items()):
-            contact = self._contact_of(stream.pods[0]) if stream.accepted and stream.pods else None
+            pods = (
+                stream.hedge.pods if stream.hedge else stream.pods
+            )  # A hedged stream still runs on its first.
+            contact = self._contact_of(pods[0]) if stream.accepted and pods else None
             if contact and contact.is_cut and self._outlet.holds(stream):
                 self._outlet.door.hint(request, contact.region.spec.name)
 
