@@ -101,7 +101,8 @@ static_resources:
       circuit_breakers:  # Each stream is a connection, and all of a scheduler's may need a retry at once.
         thresholds: [{max_connections: 400000, max_pending_requests: 50000, max_requests: 400000, max_retries: 50000}]
       health_checks:
-        - http_health_check: {path: /health}  # A degraded scheduler says so with `X-Envoy-Degraded`.
+        # A degraded scheduler says so with `X-Envoy-Degraded`. One that has no pod fails the check.
+        - http_health_check: {path: /health}
           interval: 0.1s
           no_traffic_interval: 0.1s
           timeout: 0.4s

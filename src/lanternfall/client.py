@@ -39,6 +39,7 @@ from lanternfall.failover import (
     Patience,
     ProbeT,
     Search,
+    is_running,
     is_worth_moving,
     last_try_s,
 )
@@ -447,7 +448,8 @@ def _note_probe(endpoint: Endpoint, response: httpx2.Response) -> bool:
     """A proxy that passes on only `/v1` answers 404, which must not put its schedulers out of reach."""
     endpoint.sends_early_heartbeats = "x-early-heartbeats" in response.headers
     hint, region = response.headers.get("x-move-to"), response.headers.get("x-lanternfall-region", "")
-    return endpoint.note_probe(monotonic(), answered=response.status_code < 500, hint=hint, region=region)
+    answered = is_running(response.status_code, hint)
+    return endpoint.note_probe(monotonic(), answered=answered, hint=hint, region=region)
 
 
 def _asks_for_stream(request: httpx2.Request) -> bool:

@@ -109,6 +109,11 @@ class Endpoint:
         return now_s - self.answered_s > _ANSWER_IS_FRESH_S
 
 
+def is_running(probe_status: int | None, hint: str | None) -> bool:
+    """A scheduler with no pod fails its health check, with a hint. If all do, one must still take a resume."""
+    return probe_status is not None and (probe_status < 500 or hint == ANY_OTHER)
+
+
 class Endpoints:
     """Schedulers in tiers, nearest first. Those of one tier are equally good, and share the requests."""
 

@@ -74,6 +74,9 @@ class ScriptedCore(Node):
         self.stepping = False
         self.refusal: Refusal | None = None
 
+    def has_pods(self) -> bool:
+        return self.refusal is not Refusal.NO_PODS
+
     def submit(self, request: Request) -> None:
         self.last = request
         if self.refusal and not request.resume:

@@ -108,3 +108,25 @@ async def test_a_degraded_scheduler_says_so_and_still_serves_a_client_that_knows
     site.door.streams.hint(site.core.last, "*")
     site.core.emit(7)
     assert (await heard.until()).tokens == expected([1, 2, 3], 5)
+
+
+async def test_a_scheduler_with_no_pod_is_alive_but_does_not_say_that_it_can_serve(rig):
+    site = await rig.start()
+    site.core.refusal = Refusal.NO_PODS
+    health, live = await site.http.get(f"{site.url}/health"), await site.http.get(f"{site.url}/live")
+    assert (health.status_code, health.json()["error"]["code"], live.status_code) == (503, "no_pods", 200)
+    site.core.refusal = None
+    assert (await site.http.get(f"{site.url}/health")).status_code == 200
+
+
+@every_client
+async def test_a_stream_resumes_even_if_the_only_scheduler_left_has_no_pod_just_then(rig, read):
+    first, last = await rig.start("a", stepping=True), await rig.start("b")
+    last.core.refusal = Refusal.NO_PODS
+    reading = asyncio.create_task(read({"us-east": [first.url], "us-west": [last.url]}))
+    await eventually(lambda: first.core.jobs)
+    first.core.emit(7)
+    await asyncio.sleep(0.1)
+    rig.kill(first)
+    await asyncio.wait_for(reading, 30)
+    assert last.core.last.resume

@@ -26,7 +26,7 @@ async def first_to_answer(site: Site, schedulers: list[Json]) -> Json | None:
     """Several may be frozen, and there is no time to try them in turn."""
 
     async def probe(scheduler: Json) -> Json | None:
-        status, _ = await site.fetch(scheduler["url"] + "/health", within_s=PROBE_S)
+        status, _ = await site.fetch(scheduler["url"] + "/live", within_s=PROBE_S)
         return scheduler if status == 200 else None
 
     probes = [asyncio.create_task(probe(scheduler)) for scheduler in schedulers]

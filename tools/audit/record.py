@@ -127,7 +127,7 @@ class Record:
     faults_known: bool  # False when they come from outside, and only `pulses` shows them.
     exchanges: list[Exchange] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
-    pulses: dict[str, list[float]] = field(default_factory=dict)  # When each scheduler answered /health.
+    pulses: dict[str, list[float]] = field(default_factory=dict)  # When each scheduler answered /live.
     memory: list[Reading] = field(default_factory=list)
     excesses: list[str] = field(default_factory=list)  # Meters that read over a limit.
     meters_read: dict[str, int] = field(default_factory=dict)

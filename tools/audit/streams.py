@@ -16,7 +16,7 @@ MIN_DEADLINE_S = 2  # From here up, an ending is owed as long as any scheduler r
 
 
 def awake(record: Record, scheduler: str, from_s: float, until_s: float) -> bool:
-    """Whether it kept answering /health, about four times a second, for all that time."""
+    """Whether it kept answering /live, about four times a second, for all that time."""
     if any(scheduler in fault.victims and from_s - 0.1 <= fault.from_s <= until_s for fault in record.faults):
         return False  # A restart can fall between two pulses.
     pulses = record.pulses.get(scheduler, [])
@@ -64,7 +64,7 @@ def ends_in_time(record: Record, exchange: Exchange) -> Iterator[str]:
     if last.ended and last.closed_s <= exchange.deadline_s:
         began_s = first.sent_s - first.connecting_s
         if last.closed_s > began_s + exchange.allowed_s:
-            # If /health was answered all the while, neither the auditor nor the scheduler was stalled.
+            # If /live was answered all the while, neither the auditor nor the scheduler was stalled.
             dawdled = first.connecting_s > PULSE_GAP_S and awake(
                 record, first.scheduler, began_s, first.sent_s
             )
@@ -154,7 +154,7 @@ def keeps_alive(record: Record, exchange: Exchange) -> Iterator[str]:
     for made in exchange.attempts:
         for from_s, until_s in made.silences:
             if awake(record, made.scheduler, from_s, until_s):
-                yield f"{made.scheduler} was silent for {until_s - from_s:.2f} s while it answered /health"
+                yield f"{made.scheduler} was silent for {until_s - from_s:.2f} s while it answered /live"
 
 
 CHECKS = (

@@ -1,4 +1,4 @@
-"""Keeps reading what any operator can: who answers /health, each process's memory, and the limit meters."""
+"""Keeps reading what any operator can: who answers /live, each process's memory, and the limit meters."""
 
 import asyncio
 import gc
@@ -29,7 +29,7 @@ async def watch(site: Site, record: Record) -> None:
 
 async def take_pulse(site: Site, scheduler: Json, pulses: list[float]) -> None:
     while True:
-        status, _ = await site.fetch(scheduler["url"] + "/health", within_s=1)
+        status, _ = await site.fetch(scheduler["url"] + "/live", within_s=1)
         if status == 200:
             pulses.append(monotonic())
         await asyncio.sleep(PULSE_S)

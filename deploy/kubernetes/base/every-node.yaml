@@ -24,10 +24,11 @@ spec:
           ports:
             - { name: http, containerPort: 8000 }
             - { name: peers, containerPort: 7000 }
-          # /health does not depend on the store or on other nodes, so their outage restarts nothing.
-          startupProbe: { httpGet: { path: /health, port: http }, periodSeconds: 2, failureThreshold: 60 }
-          readinessProbe: { httpGet: { path: /health, port: http }, periodSeconds: 2, timeoutSeconds: 2 }
-          livenessProbe: { httpGet: { path: /health, port: http }, timeoutSeconds: 5, failureThreshold: 6 }
+          # /live does not depend on the store or on other nodes, so their outage restarts nothing. It also decides
+          # readiness: a region's schedulers lose their pods together, and must still give streams an explicit ending.
+          startupProbe: { httpGet: { path: /live, port: http }, periodSeconds: 2, failureThreshold: 60 }
+          readinessProbe: { httpGet: { path: /live, port: http }, periodSeconds: 2, timeoutSeconds: 2 }
+          livenessProbe: { httpGet: { path: /live, port: http }, timeoutSeconds: 5, failureThreshold: 6 }
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true

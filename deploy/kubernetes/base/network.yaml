@@ -7,7 +7,7 @@ spec:
   clusterIP: None
   selector: { app: lanternfall }
 ---
-# Every open port asks for a key, except /health, /metrics and /tokenize. NATS's monitor does not, so it is shut.
+# Every open port asks for a key, except /health, /live, /metrics and /tokenize. NATS's monitor does not, so it is shut.
 # Add `from` to each rule once you know your regions' address ranges.
 apiVersion: networking.k8s.io/v1
 kind: NetworkPolicy

@@ -42,7 +42,7 @@ template:
           - { name: peers, containerPort: 7000 }
         startupProbe: { httpGet: { path: /health, port: http }, periodSeconds: 2, failureThreshold: 150 }
         readinessProbe: { httpGet: { path: /health, port: http }, periodSeconds: 2, timeoutSeconds: 2 }
-        livenessProbe: { httpGet: { path: /health, port: http }, timeoutSeconds: 5, failureThreshold: 6 }
+        livenessProbe: { httpGet: { path: /live, port: http }, timeoutSeconds: 5, failureThreshold: 6 }
         resources:
           requests: { cpu: 500m, memory: 512Mi }
           limits: { memory: 2Gi }

@@ -37,6 +37,7 @@ from lanternfall.api.tokenizer import load_tokenizer
 from lanternfall.api.witness.collector import collector_from
 from lanternfall.api.witness.core import Witness
 from lanternfall.model.cost import MAX_CONTEXT_TOKENS
+from lanternfall.model.request import ANY_OTHER
 from lanternfall.runtime import store
 from lanternfall.runtime.keys import key_for
 from lanternfall.runtime.listening import listen
@@ -77,6 +78,7 @@ class FrontDoor:
         self._keyring, self._metrics = Keyring(fleet, quotas), Metrics(fleet.model)
         self._operator = f"Bearer {key_for('operator', charter.secret)}".encode()
         self._tenants = [tenant.name for tenant in fleet.tenants]
+        self._has_pods = scheduler.has_pods
         self._store, self._clock = connection, FleetClock(scheduler)
         self._window_tokens = (
             scheduler.view.window_tokens if fleet.has_real_engines else lambda: MAX_CONTEXT_TOKENS
@@ -111,6 +113,7 @@ class FrontDoor:
             b"/v1/requests/": Route(b"GET", Access.TENANT_OR_OPERATOR, self._show_request),
             b"/tokenize": Route(b"POST", Access.ANYONE, self._tokenize),
             b"/health": Route(b"GET", Access.PROBE, self._health),
+            b"/live": Route(b"GET", Access.PROBE, self._live),
             b"/metrics": Route(b"GET", Access.PROBE, self._show_metrics),
             b"/admin/glance": Route(b"POST", Access.OPERATOR, self._show_glance),
         }
@@ -201,7 +204,7 @@ class FrontDoor:
                 self._notary.check_owner(account.name, event_id)
             except ApiError as error:
                 return Routed(quota, replace(error))
-        return Routed(quota, partial(self._serve, route, account), has_body, path == b"/health")
+        return Routed(quota, partial(self._serve, route, account), has_body, path in (b"/health", b"/live"))
 
     def _serve(
         self, route: Route, account: Account | None, connection: Connection, http: HttpRequest
@@ -236,11 +239,21 @@ class FrontDoor:
         self._errands.read(connection, len(http.body), preview, partial(connection.respond, 200))
 
     def _health(self, account: Account | None, connection: Connection, http: HttpRequest) -> None:
-        """A degraded scheduler still answers 200, since restarting it would not help."""
+        """Whether it can serve. A degraded scheduler can, and only asks to be avoided.
+
+        One with no pod cannot. It still takes resumes, which are owed an ending, and its hint tells a client so.
+        """
+        if not self._has_pods():
+            connection.refuse(replace(errors.NO_PODS, move_to=ANY_OTHER))
+            return
         hint = self.streams.health_headers
         headers = self._region_header + (hint and hint + b"X-Envoy-Degraded: 1\r\n")
         headers += b"X-Early-Heartbeats: 1\r\n" * asks_for_heartbeats(http)
         connection.respond(200, b"", headers=headers, content_type=b"text/plain")
+
+    def _live(self, account: Account | None, connection: Connection, http: HttpRequest) -> None:
+        """Whether it is running, for whoever would restart it if it were not."""
+        connection.respond(200, b"", content_type=b"text/plain")
 
     def _show_metrics(self, account: Account | None, connection: Connection, http: HttpRequest) -> None:
         """Scrapes that have to queue share one rendering, so that a flood of them does not starve Prometheus."""

@@ -1,8 +1,8 @@
 """The small HTTP door of every process that is not a scheduler.
 
-`/health` and `/metrics` are open. Everything under `/admin/` takes and returns JSON, by POST, and needs the
-operator's key. Connections here take descriptors that the node needs for its peers, so only so many may be open
-without a keyed request in progress, and the oldest of those makes way for a new one.
+`/health`, `/live` and `/metrics` are open. Everything under `/admin/` takes and returns JSON, by POST, and
+needs the operator's key. Connections here take descriptors that the node needs for its peers, so only so many may
+be open without a keyed request in progress, and the oldest of those makes way for a new one.
 """
 
 import asyncio
@@ -43,6 +43,7 @@ class AdminDoor:
         self._keyed: set[web.RequestHandler] = set()
         self.app = web.Application(middlewares=[self._note_keyed])
         self.app.add_routes([web.get("/health", self._get_health), web.get("/metrics", self._get_metrics)])
+        self.app.router.add_get("/live", _get_live)
 
     def offer(self, name: str, act: Callable[..., Any], body_type: Any = None) -> None:
         """`act` is given the decoded body, if it has a type. It may be async, and may raise `InputError`."""
@@ -150,6 +151,11 @@ class AdminClient:
 
     async def aclose(self) -> None:
         await self._session.close()
+
+
+async def _get_live(request: web.Request) -> web.Response:
+    """Unlike `/health`, it depends on no engine or store, since restarting this process would mend neither."""
+    return web.Response()
 
 
 async def _result_of(act: Callable[..., Any], *args: Any) -> Any:

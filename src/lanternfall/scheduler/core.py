@@ -70,6 +70,9 @@ class Scheduler(Node):
     def open_streams(self) -> int:
         return len(self.outlet.by_request)
 
+    def has_pods(self) -> bool:
+        return self.placer.has_pods()
+
     def start(self) -> None:
         self.placer.had_pods_s = self.started_s = self._watched_s = self.port.now_s()
         self.gossip.start()

@@ -24,6 +24,7 @@ from lanternfall.failover import (
     Hint,
     Patience,
     Search,
+    is_running,
     is_worth_moving,
     last_try_s,
 )
@@ -245,7 +246,8 @@ class Clients:
                         self._put_back(endpoint, connection)
                     else:
                         connection.abort()
-        return endpoint.note_probe(monotonic(), answered=attempt.status == 200, hint=attempt.move_to)
+        answered_well = is_running(attempt.status, attempt.move_to)
+        return endpoint.note_probe(monotonic(), answered=answered_well, hint=attempt.move_to)
 
     def _end(self, client: Client) -> None:
         self.open -= 1

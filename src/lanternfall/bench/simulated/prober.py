@@ -2,10 +2,12 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from typing import cast
 
 from lanternfall.bench.simulated.door import VirtualDoor
 from lanternfall.failover import ANY_OTHER, PROBE_TIMEOUT_S, Endpoint, Endpoints, Hint, Patience, Search
 from lanternfall.native.clock import Clock
+from lanternfall.scheduler.core import Scheduler
 
 
 @dataclass(slots=True, eq=False)
@@ -77,7 +79,8 @@ class Prober:
                 clock.call_at(clock.now_s + one_way_s, settle, False)
 
         def answer(door: VirtualDoor) -> None:
-            clock.call_at(clock.now_s + one_way_s, settle, True, ANY_OTHER if door.is_degraded else None)
+            is_best_avoided = door.is_degraded or not cast(Scheduler, door.host.node).has_pods()
+            clock.call_at(clock.now_s + one_way_s, settle, True, ANY_OTHER if is_best_avoided else None)
 
         def settle(answered: bool, hint: str | None = None) -> None:
             if not probe.done():
