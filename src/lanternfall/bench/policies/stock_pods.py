@@ -3,6 +3,7 @@
 A stock server evicts the least recently used block, prefills in order of arrival and knows no deadlines. It
 turns work away only when memory, its decode batch or its waiting queue is full, and the router then retries. A rule
 may also have it refuse what its queue would make late, which is Mooncake's admission with no stale estimate.
+Batches are cut by our agent, which ends one early rather than make a prefill late. A stock server would not.
 """
 
 import math
@@ -50,6 +51,13 @@ class _RecencyRack(RackEngine):
 recency_engine = partial(simulated_engine, rack=_RecencyRack)
 
 
+def _overtaken_s(prefills: PrefillScheduler, task: Prefill, chunk_s: float) -> float:
+    """The queued work that will still be left when a task that takes turns with it has finished."""
+    turns_s = math.ceil(task.work_s / chunk_s) * chunk_s
+    left_s = sum([max(other.work_s - turns_s, 0.0) for other in prefills.queue.tasks])
+    return left_s * (1 + prefills.profile.prefill_a_ms / 1000 / chunk_s)
+
+
 @cache
 def stock_pod(rule: Rule) -> type[Pod]:
     class QueueBound(Admission):
@@ -58,11 +66,7 @@ def stock_pod(rule: Rule) -> type[Pod]:
             super().can_prefill(job)  # For its quote alone.
             wait_s = job.answer.ready_in_s - self.prefills.alone_s(job.task)
             if rule.takes_turns and self.prefills.profile.lanes == 1:
-                turns_s = math.ceil(job.task.work_s / rule.chunk_s) * rule.chunk_s
-                passed_s = sum([max(other.work_s - turns_s, 0.0) for other in self.prefills.queue.tasks])
-                job.answer.ready_in_s -= passed_s * (
-                    1 + self.prefills.profile.prefill_a_ms / 1000 / rule.chunk_s
-                )
+                job.answer.ready_in_s -= _overtaken_s(self.prefills, job.task, rule.chunk_s)
             if rule.refuses_late and not job.task.urgent and job.ready_s > job.task.due_s:
                 return False
             saved_s = self.prefills.profile.work_s(job.task.done_tokens, 0)
