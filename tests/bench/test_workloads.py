@@ -83,3 +83,16 @@ def test_every_workload_expects_the_reference_reply(workload):
 def test_a_bad_option_is_named(change, named):
     with pytest.raises(InputError, match=named):
         peak(**change)
+
+
+@pytest.mark.parametrize(("fleet", "watched"), [("lanternfall", 3020), ("servers", 168)])
+def test_the_crowd_that_is_preempted_fits_one_pod(fleet, watched):
+    scenario = peak(fleet=fleet, workload="preemption", seconds=1)
+    assert sum(arrival.watched for arrival in scenario.arrivals(Shard())) == watched
+
+
+def test_servers_get_the_same_requests_as_the_racks_that_they_replace():
+    def times_s(fleet):
+        return [arrival.at_s for arrival in peak(fleet=fleet, seconds=2).arrivals(Shard())]
+
+    assert times_s("servers") == times_s("servers-tiered") == times_s("lanternfall") != []

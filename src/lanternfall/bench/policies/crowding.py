@@ -5,7 +5,7 @@ Everyone else is kept off that pod. Once it has gone, the policy's own planner h
 
 from dataclasses import replace
 
-from lanternfall.bench.workloads.preemption import CROWD, CROWD_STREAMS
+from lanternfall.bench.workloads.preemption import CROWD, CROWD_STREAMS, crowd_share
 from lanternfall.model.blocks import HASH_BYTES
 from lanternfall.model.messages.serving import Leg
 from lanternfall.model.node import Charter, Port
@@ -20,13 +20,14 @@ class _CrowdingPlanner(Planner):
         super().__init__(usual.view, usual.rng)
         self._usual = usual
         self._region = next(iter(self.view.regions.values()))
+        self._crowd_streams = CROWD_STREAMS * crowd_share(self.view.fleet)
         self._doomed: PodView | None = None  # Settled once the crowd has begun to gather.
 
     def plan(self, need: Need) -> Plan | None:
         doomed = self._doomed or max(self._region.decoders, key=lambda pod: pod.name, default=None)
         if doomed is None or not doomed.usable:
             return self._usual.plan(need)
-        if need.request.tenant == CROWD or doomed.load.streams > CROWD_STREAMS / 2:
+        if need.request.tenant == CROWD or doomed.load.streams > self._crowd_streams / 2:
             self._doomed = doomed
         if need.request.tenant != CROWD:
             return self._usual.plan(replace(need, avoid=need.avoid | {doomed.name}))

@@ -3,6 +3,7 @@
 No planner would put so many on one pod, so the scenario does: see `bench.policies.crowding`. They gather in
 the busiest region, share thirty prefixes, and write long replies. A few more are still arriving when the pod
 goes, so that some caches are only partly there. The result's stall figures are theirs.
+A server has an eighteenth of a rack's lanes, and so gets an eighteenth of the crowd.
 """
 
 from collections.abc import Iterator
@@ -16,6 +17,8 @@ from lanternfall.bench.workloads.chat import conversations
 from lanternfall.bench.workloads.peak import REQUESTS_PER_S, chat_mix
 from lanternfall.bench.workloads.scenario import KEY_BITS, TENANT_SHARES, Arrival, Scenario, Setting, Shard
 from lanternfall.bench.workloads.weather import skewed_rates, wandering_links
+from lanternfall.model.cost import Profile
+from lanternfall.model.fleet import Fleet
 from lanternfall.world.events import Preempt
 
 CROWD = "crowd"  # The tenant, and the staging that places its streams.
@@ -27,6 +30,11 @@ _GATHERS_S, _SETTLES_S, _STRAGGLES_S = 10.0, 3.0, 0.6
 _PREFIXES, _PREFIX_TOKENS = 30, 2500
 _REPLY_TOKENS = 700  # Even on an empty pod they outlast the gathering. A notice adds to it.
 _RECOVERS_S = 4.0
+
+
+def crowd_share(fleet: Fleet) -> float:
+    """How much of the crowd one of its pods can hold."""
+    return 1 / Profile().lanes if fleet.default_profile.engine == "server" else 1.0
 
 
 def preemption(setting: Setting, notice_s: float = 0.0) -> Scenario:
@@ -59,8 +67,9 @@ def _crowd(setting: Setting, home: str, strikes_s: float, reply_tokens: int) -> 
     """They are `flex`, so that a busy pod queues them rather than refusing them."""
     rng = setting.rng("crowd")
     prefixes = [((rng.getrandbits(KEY_BITS), _PREFIX_TOKENS),) for _ in range(_PREFIXES)]
-    gathering = [(setting.warmup_s + _GATHERS_S * n / CROWD_STREAMS, 300) for n in range(CROWD_STREAMS)]
-    straggling = [(strikes_s - _STRAGGLES_S * (1 - n / STRAGGLERS), 6000) for n in range(STRAGGLERS)]
+    streams, stragglers = (round(count * crowd_share(setting.fleet)) for count in (CROWD_STREAMS, STRAGGLERS))
+    gathering = [(setting.warmup_s + _GATHERS_S * n / streams, 300) for n in range(streams)]
+    straggling = [(strikes_s - _STRAGGLES_S * (1 - n / stragglers), 6000) for n in range(stragglers)]
     for at_s, mean_tokens in gathering + straggling:
         message = ((rng.getrandbits(KEY_BITS), int(mean_tokens * rng.uniform(0.2, 1.8))),)
         yield Arrival(at_s, home, CROWD, rng.choice(prefixes), message, reply_tokens, flex=True, watched=True)
