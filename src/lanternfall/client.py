@@ -39,6 +39,7 @@ from lanternfall.failover import (
     Patience,
     ProbeT,
     Search,
+    delivered_text_header,
     is_running,
     is_worth_moving,
     last_try_s,
@@ -50,6 +51,7 @@ Urls = Sequence[str] | Mapping[str, Sequence[str]]
 
 _LIMITS = httpx2.Limits(max_connections=None, max_keepalive_connections=100)
 _MAX_SDK_BACKOFF_S = 8.0
+_MAX_EVENTS_KEPT = 4096  # The text of more would not fit in a header.
 _ASK_FOR_HEARTBEATS = "keep-alive, heartbeat"
 _HINT = re.compile(rb"^: move-to ([!-~]+)\n", re.MULTILINE)
 _DEADLINE = {"message": "The reply did not finish within `X-Deadline-Ms`.", "code": "deadline_exceeded"}
@@ -76,6 +78,7 @@ class Journey:
         self._failing_since_s = 0.0
         self._begun = False
         self._event_id = self._partial = self._unconfirmed = b""
+        self._delivered: list[bytes] = []  # The events passed on so far. Only a resume reads them.
         self._timeout: dict[str, float | None] = {}
 
     @property
@@ -122,6 +125,8 @@ class Journey:
             headers["X-Follows-Hints"] = "1"
         if self._event_id:
             headers["Last-Event-ID"] = self._event_id.decode()
+            if delivered := delivered_text_header(_text_of(self._delivered)):
+                headers["X-Delivered-Text"] = delivered
         self._timeout = limits
         return httpx2.Request(
             first.method,
@@ -197,6 +202,8 @@ class Journey:
             if self.over or b"id" in fields:
                 confirmed, self._unconfirmed = confirmed + self._unconfirmed, b""
                 self._event_id, self._failures = fields.get(b"id", self._event_id), 0
+        if confirmed and len(self._delivered) < _MAX_EVENTS_KEPT:
+            self._delivered.append(confirmed)
         if self.over:
             self.hint = None
         return confirmed
@@ -459,6 +466,12 @@ def _asks_for_stream(request: httpx2.Request) -> bool:
         return json.loads(request.content).get("stream") is True
     except (ValueError, AttributeError):
         return False
+
+
+def _text_of(events: list[bytes]) -> str:
+    lines = [line for line in b"".join(events).split(b"\n") if line.startswith(b"data: {")]
+    choices = [choice for line in lines for choice in json.loads(line[6:]).get("choices", ())]
+    return "".join([each.get("text") or each.get("delta", {}).get("content") or "" for each in choices])
 
 
 def _seconds(milliseconds: str | None) -> float | None:

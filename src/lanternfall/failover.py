@@ -12,6 +12,8 @@ A scheduler may also give a hint: the name of a region where a request would be 
 scheduler. A stream is moved only once a scheduler that suits the hint has answered, so a bad hint costs one probe.
 """
 
+import zlib
+from base64 import b64encode
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import chain
@@ -30,6 +32,13 @@ _ANSWER_IS_FRESH_S = 0.05  # A scheduler that answered this recently needs no pr
 _HURRY_S = 2.0  # With less time left than this, every scheduler is probed at once.
 _MIN_WAIT_S = 0.3
 _HINT_SEARCH_S = 0.6
+_MAX_HEADER_BYTES = 8000  # Proxies commonly refuse a header line of over 8 KiB.
+
+
+def delivered_text_header(text: str) -> str | None:
+    """`X-Delivered-Text` for a resume. If the stream's pod is lost too, it saves decoding the reply again."""
+    header = b64encode(zlib.compress(text.encode(errors="replace"))).decode()
+    return header if text and len(header) <= _MAX_HEADER_BYTES else None
 
 
 def is_worth_moving(left_s: float) -> bool:

@@ -10,6 +10,7 @@ from lanternfall.bench.live.clients import Clients
 from lanternfall.bench.live.speech import Speech, template_frames
 from lanternfall.bench.workloads.scenario import Arrival
 from lanternfall.client import Patience, connect, connect_async
+from lanternfall.model.blocks import TOKEN_BYTES
 from lanternfall.model.request import Refusal
 from tests.api.rig import FLEET, TOKENIZER, completion, eventually, expected
 
@@ -69,7 +70,8 @@ async def test_a_stream_moves_where_it_is_told(rig, read, move_to, chosen):
     home.core.emit(3)
     await hint_until(home, move_to, reading.done)
     await reading
-    assert sites[chosen].core.last.resume.position == 3
+    resume = sites[chosen].core.last.resume
+    assert resume.position == 3 and len(resume.tokens) == 3 * TOKEN_BYTES
 
 
 @every_client

@@ -6,7 +6,9 @@ import httpx2
 import openai
 import pytest
 
+from lanternfall.bench.simulated.clients import MAX_SENT_BACK_TOKENS
 from lanternfall.client import Patience, connect, connect_async
+from lanternfall.failover import delivered_text_header
 from lanternfall.model.request import Ending, Refusal
 from tests.api.rig import PLACEMENT, TOKENIZER, completion, eventually, expected
 
@@ -206,3 +208,17 @@ async def test_the_client_resumes_whatever_a_dying_connection_raises(rig, read, 
     rig.kill(dying)
     await reading
     assert raised and "".join(said) == TOKENIZER.decode(expected([1, 2, 3], 20))
+
+
+@pytest.mark.parametrize("header", ["other text", "not base64", "not zlib"])
+async def test_text_that_is_sent_back_is_ignored_unless_it_is_what_was_delivered(site, header):
+    whole = await site.run(completion())
+    event_id, position = whole.marks[1]
+    other = delivered_text_header(TOKENIZER.decode(whole.tokens[1 : position + 1]))
+    sent = {"other text": other, "not base64": "a", "not zlib": "YWJj"}[header]
+    rest = await site.run(completion(), last_event_id=event_id, x_delivered_text=sent)
+    assert rest.tokens == whole.tokens[position:] and not site.core.last.resume.tokens
+
+
+def test_the_simulator_sends_back_no_more_of_a_reply_than_a_real_client_could():
+    assert delivered_text_header(TOKENIZER.decode(expected([1, 2, 3], MAX_SENT_BACK_TOKENS)))

@@ -84,4 +84,10 @@ def test_every_stream_outlives_its_whole_region(how):
     made, judged = simulation(*events)
     result = made.run()
     assert result.resumes and result.completed == result.offered
+    # No reply is decoded again from its start: beyond the prefill of its prompt, a stream pauses only briefly.
+    profile, resumed = made.scenario.fleet.default_profile, [each for each in judged if each.was_resumed]
+    assert (
+        max(each.progress.longest_gap_s - profile.work_s(each.call.prompt_tokens, 0) for each in resumed)
+        < 2.5
+    )
     assert {client.verdict() for client in judged if client.call.arrival.at_s > 8} == {"good"}

@@ -1,7 +1,9 @@
 """From an HTTP request to a `Request` for the core, or to an error that names what is wrong."""
 
 import time
+import zlib
 from array import array
+from base64 import b64decode
 from collections.abc import Callable, Collection
 from dataclasses import dataclass
 from hashlib import blake2s
@@ -26,6 +28,7 @@ from lanternfall.model.node import Charter
 from lanternfall.model.request import Request, Resume
 
 DEFAULT_DEADLINE_MS, MAX_DEADLINE_MS = 600_000, 24 * 3600 * 1000
+_MAX_DELIVERED_TEXT_BYTES = 32 * 1024  # It is tokenised on the event loop.
 _VLLM_COMPLETION_TOKENS = 16  # Where vLLM and OpenAI end a completion that has no `max_tokens`.
 
 
@@ -97,7 +100,8 @@ class Intake:
             ticket = bookmark.ticket
             allowed_ms = min(ticket.deadline_ms - arrived_ms, bookmark.left_ms)
             spent_s = (ticket.deadline_ms - ticket.arrived_ms - allowed_ms) / 1000
-            resume = Resume(bookmark.position, bookmark.crc, bookmark.plan.decode_pod, spent_s)
+            delivered = self._delivered(http.headers.get(b"x-delivered-text", b""), bookmark, account)
+            resume = Resume(bookmark.position, bookmark.crc, bookmark.plan.decode_pod, spent_s, delivered)
         else:
             ticket = self._notary.issue(
                 account.name, self._pages.next(http.arrived_s), arrived_ms, allowed_ms
@@ -125,6 +129,18 @@ class Intake:
         return Order(
             request, account, ticket, bookmark, fingerprint, options.stops, chat, *wishes, traceparent
         )
+
+    def _delivered(self, header: bytes, bookmark: Bookmark, account: Account) -> bytes:
+        """The tokens that the client has, if its text tokenises back to them. It only saves time, so it may not."""
+        if not header:
+            return b""
+        try:
+            packed = zlib.decompressobj().decompress(b64decode(header), _MAX_DELIVERED_TEXT_BYTES)
+            tokens = self._encoders[account.cache_domain].encode(packed.decode())
+        except (ValueError, zlib.error):
+            return b""
+        is_same = len(tokens) == bookmark.position * TOKEN_BYTES and zlib.crc32(tokens) == bookmark.crc
+        return tokens if is_same else b""
 
     def preview(self, http: HttpRequest, cache_domain: str) -> bytes:
         """The answer to `/tokenize`."""

@@ -33,6 +33,7 @@ class Resume:
     crc: int  # `zlib.crc32` of those tokens, packed. A continuation that differs is an error.
     decode_pod: str  # Who probably still has them.
     spent_s: float = 0.0  # Of the time that the request was allowed.
+    tokens: bytes = b""  # Those that the client has, packed, if it sent them back and they match `crc`.
 
 
 class Prompt(Protocol):

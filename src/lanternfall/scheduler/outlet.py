@@ -70,6 +70,15 @@ class Outlet:
     def reply(self, stream: Stream) -> bytes:
         return bytes(self._replies[stream.slot])
 
+    def restore(self, stream: Stream) -> None:
+        """Takes the tokens that a resuming client sent back, so that they are prefilled and not decoded again.
+
+        The last is left out. It is made again and checked, and if it ends the reply then the engine says so.
+        """
+        resume, reply = stream.request.resume, self._replies[stream.slot]
+        if resume and stream.silent_until and len(resume.tokens) - TOKEN_BYTES > len(reply):
+            reply[:] = resume.tokens[:-TOKEN_BYTES]
+
     def listen_to(self, stream: Stream, attempt: int, patience_s: float) -> None:
         """From now on each row of that attempt renews the stream's watch for that long."""
         self._serial[stream.slot] = 0 if stream.silent_until else attempt >> 32

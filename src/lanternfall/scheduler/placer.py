@@ -81,6 +81,8 @@ class Placer:
         now_s = self._port.now_s()
         urgency, due_s = self._terms(stream, now_s)
         may_start = True
+        if stream.silent_until:
+            self._outlet.restore(stream)
         if urgency is Urgency.RECOVERY and stream.request.resume and not stream.was_granted:
             standing = self.dominance.standing(stream.request.tenant)
             urgency, due_s = self._terms_of_resume(stream, standing, now_s)

@@ -109,10 +109,10 @@ class Clients:
         root, prompt, resume = self._hasher.root("campaign"), ask.prompt.tobytes(), None
         if client.accepted:
             self.seen["resumes"] += 1
-            crc = zlib.crc32(np.array(client.tokens, np.uint32).tobytes())
-            resume = Resume(
-                len(client.tokens), crc, client.placements[-1].decode_pod, self.clock.now_s - client.sent_s
-            )
+            have, spent_s = np.array(client.tokens, np.uint32).tobytes(), self.clock.now_s - client.sent_s
+            sent_back = have if len(client.tokens) % 2 else b""  # Not every client sends its text back.
+            pod = client.placements[-1].decode_pod
+            resume = Resume(len(client.tokens), zlib.crc32(have), pod, spent_s, sent_back)
         request = Request(
             id=client.id,
             tenant=ask.tenant,

@@ -24,6 +24,7 @@ from lanternfall.failover import (
     Hint,
     Patience,
     Search,
+    delivered_text_header,
     is_running,
     is_worth_moving,
     last_try_s,
@@ -148,6 +149,8 @@ class Clients:
 
         if event_id := client.transcript.last_event_id:
             head += b"Last-Event-ID: %s\r\n" % event_id.strip()
+            if delivered := delivered_text_header("".join(client.transcript.texts)):
+                head += b"X-Delivered-Text: %s\r\n" % delivered.encode()
         head += b"X-Deadline-Ms: %d\r\nContent-Length: %d\r\n\r\n" % (left_s * 1000, len(client.body))
         self._asking[connection] = client, endpoint
         connection.wait_s = self._patience.first_byte_s(client.timeouts, left_s)

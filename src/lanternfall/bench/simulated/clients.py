@@ -30,6 +30,7 @@ from lanternfall.sim.host import Host
 
 _WATCH_S = 0.025
 _RETRY_S = 0.1
+MAX_SENT_BACK_TOKENS = 1400  # As much of a reference reply as fits in `X-Delivered-Text`.
 _SECONDS_BETWEEN_SWEEPS = 10  # For missed deadlines. A late ending is lost too, so these can be rare.
 
 
@@ -211,6 +212,13 @@ class VirtualClients:
     def _request(self, client: Client, tokens: bytes, skew_s: float) -> Request:
         arrived_s = self.clock.now_s
         call, arrival, have = client.call, client.call.arrival, client.progress.tokens
+        resume = None
+        if client.accepted:
+            delivered = call.reply[:have].tobytes()
+            sent_back = delivered if have <= MAX_SENT_BACK_TOKENS else b""
+            resume = Resume(
+                have, zlib.crc32(delivered), client.decode_pod, arrived_s - client.sent_s, sent_back
+            )
         return Request(
             id=client.id,
             tenant=arrival.tenant,
@@ -222,11 +230,7 @@ class VirtualClients:
             deadline_s=client.deadline_s - client.delay_s + skew_s,
             sim_output_tokens=len(call.reply),
             flex=arrival.flex,
-            resume=Resume(
-                have, zlib.crc32(call.reply[:have].data), client.decode_pod, arrived_s - client.sent_s
-            )
-            if client.accepted
-            else None,
+            resume=resume,
             client=client,
             follows_hints=self._can_move and not client.redirects,
         )
