@@ -69,8 +69,8 @@ def test_servers_are_the_same_gpus_as_racks_at_every_scale(scale, tier):
     assert (server.host_read_bytes_per_s, server.host_write_bytes_per_s) == (200e9, 160e9)
 
 
-@pytest.mark.parametrize(("scale", "servers"), [(0.025, 2), (0.1, 7), (1, 72)])
-def test_a_regions_minimum_is_the_same_share_of_its_servers_at_every_scale(scale, servers):
+@pytest.mark.parametrize(("scale", "servers"), [(0.025, 8), (0.25, 18), (1, 72)])
+def test_a_regions_minimum_of_servers_is_not_rounded_up_to_a_rack(scale, servers):
     assert {region.min_pods for region in load_fleet("servers", scale).regions} == {servers}
 
 

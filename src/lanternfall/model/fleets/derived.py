@@ -12,6 +12,7 @@ from lanternfall.model.fleet import DEFAULT_PROFILE, Fleet
 BASE = "lanternfall"
 
 _SERVER_FABRIC_BYTES_PER_S = 100e9
+_MIN_SERVERS = 8  # In a region. Fewer cannot part prefill from decode, and make its own requests late.
 _RACK_HOST_MEMORY_BYTES = 11_000_000_000_000
 
 
@@ -61,8 +62,9 @@ def derived_fleet(name: str, base: Fleet, scale: float) -> Fleet:
     """Minimums are scaled after deriving, since rounding one up to a whole rack could pin half of a region."""
     derive = DERIVED[name]
     fleet, exact = derive(base.scaled(scale)), derive(base).scaled(scale)
+    floor = _MIN_SERVERS if fleet.default_profile.engine == "server" else 0
     regions = tuple(
-        replace(region, min_decode_pods=min(other.min_decode_pods, region.decode_pods))
+        replace(region, min_decode_pods=min(max(other.min_decode_pods, floor), region.decode_pods))
         for region, other in zip(fleet.regions, exact.regions, strict=True)
     )
     return replace(fleet, name=name, regions=regions)
