@@ -2,8 +2,10 @@
 
 import asyncio
 import gc
+import json
 import os
 import shutil
+import socket
 import subprocess
 import sysconfig
 import time
@@ -431,6 +433,35 @@ async def test_a_scheduler_that_wakes_after_the_deadline_does_not_complete_the_r
     frozen.core.emit(9)
     assert (await heard.until()).ending == "deadline_exceeded"
     assert await outcome(frozen, heard) == ("failed", False, 11)
+
+
+async def test_a_scheduler_that_wakes_does_not_complete_a_reply_whose_client_has_left(rig):
+    (frozen,) = await registered(rig, "a")
+    body = json.dumps(completion(7)).encode()
+    head = b"POST /v1/completions HTTP/1.1\r\nAuthorization: Bearer ada\r\nContent-Length: %d\r\n\r\n"
+    with socket.create_connection(("127.0.0.1", int(frozen.url.rpartition(":")[2]))) as client:
+        client.sendall(head % len(body) + body)
+        await eventually(lambda: frozen.core.jobs)
+    frozen.core.emit(7)  # The loop has not turned, so it reads the pod's tokens before the hang-up.
+    assert await outcome(frozen, frozen.core.last) == ("cancelled", False, 0)
+
+
+async def test_long_histories_are_looked_up_one_at_a_time_and_hold_up_no_other(rig):
+    (site,) = await registered(rig, "a")
+    await hang_up(site, long := await begun(site, 5))
+    await hang_up(site, short := await begun(site, 5))
+    for _ in range(reader.USUAL_RECORDS // 2):
+        await hang_up(site, await site.open(completion(), last_event_id=long.marks[-1][0]))
+    await shipped(site)
+    async with site.door._errands._turns[site.door.quotas.of_tenant["ada"]]:
+        asking = asyncio.create_task(outcome(site, long))
+        for _ in range(3):
+            assert await outcome(site, short) == ("cancelled", False, 5)
+        assert not asking.done()
+    assert await asking == ("cancelled", False, 5)
+    site.core.stepping = False
+    await site.run(completion(), last_event_id=long.marks[-1][0])
+    assert await outcome(site, long) == ("completed", True, 20)
 
 
 async def test_records_that_a_full_disk_refused_reach_it_once_it_has_room(rig, store, monkeypatch):

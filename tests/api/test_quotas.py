@@ -8,7 +8,7 @@ from contextlib import closing
 
 import pytest
 
-from lanternfall.api import http, quotas
+from lanternfall.api import http, quotas, streams
 from lanternfall.api.errands import INLINE_BODY_BYTES
 from lanternfall.api.quotas import CpuBudget
 from lanternfall.cluster.certificates import tls_from
@@ -180,6 +180,23 @@ async def test_an_upload_is_not_read_until_its_caller_has_cpu_time_again(site, s
 async def test_a_flood_of_probes_does_not_fail_a_health_check_on_a_new_connection(site, send):
     exhaust(site.door.quotas.probes)
     assert await status(await send(site, head("/health"))) == 200
+
+
+async def test_nor_one_on_a_connection_that_a_proxy_keeps_open(site, send):
+    connection = await send(site, head("/health"))
+    assert await status(connection) == 200
+    exhaust(site.door.quotas.probes)
+    connection[1].write(head("/health") * 2)
+    answers = await connection[0].read()  # It is closed, so a flood still pays a connection for each.
+    assert answers.count(b"HTTP/1.1 200") == 1 and b"Connection: close" in answers
+
+
+async def test_one_request_cannot_be_resumed_into_endless_records(site, monkeypatch):
+    monkeypatch.setattr(streams, "MAX_RECORDED_BYTES", 4096)
+    heard = await site.run(completion())
+    replays = [await site.run(completion(), last_event_id=heard.marks[-1][0]) for _ in range(30)]
+    assert (replays[0].response.status_code, replays[-1].response.status_code) == (200, 503)
+    assert len(site.door.streams.ledger.recall(heard.id)) < 5000
 
 
 async def test_backlogged_tenants_divide_the_cpu_by_weight(monkeypatch):

@@ -14,7 +14,7 @@ from dataclasses import replace
 from typing import TypeVar
 
 from lanternfall.api.errors import BUG, CROWDED, ApiError
-from lanternfall.api.http import Connection
+from lanternfall.api.http import MAX_WAIT_FOR_CPU_S, Connection
 from lanternfall.api.quotas import Quota, Usage
 
 log = logging.getLogger(__name__)
@@ -23,6 +23,7 @@ T = TypeVar("T")
 # Tokenising one endless word of this size took 52 ms, and one of 4 MiB 3.3 s, which no stream may wait for.
 INLINE_BODY_BYTES = 256 * 1024
 _MAX_WAIT_FOR_THREAD_S = 20.0
+_COSTLY_CPU_SHARE = 0.2
 
 
 class _Worker:
@@ -55,6 +56,7 @@ class Errands:
     def __init__(self) -> None:
         self.tasks: set[asyncio.Task[None]] = set()
         self._workers: defaultdict[Quota, _Worker] = defaultdict(_Worker)
+        self._turns: defaultdict[Quota, asyncio.Lock] = defaultdict(asyncio.Lock)
 
     def start(
         self, connection: Connection, usage: Usage, amount: int, errand: Callable[[], Awaitable[None]]
@@ -66,6 +68,19 @@ class Errands:
         self.tasks.add(task)
         task.add_done_callback(self.tasks.discard)
         task.add_done_callback(lambda _: usage.add(-amount))
+
+    async def in_turn(self, connection: Connection, work: Callable[[], Awaitable[T]]) -> T:
+        """For work on the event loop that its caller can make costly: one at a time, with a rest after each."""
+        quota, give_up_s = connection.quota, time.monotonic() + MAX_WAIT_FOR_CPU_S
+        async with self._turns[quota]:
+            if connection.closing or time.monotonic() > give_up_s:
+                raise replace(CROWDED)
+            started_s = time.thread_time()
+            try:
+                return await work()
+            finally:
+                # That includes what the loop did for others meanwhile, which only makes the rest longer.
+                await asyncio.sleep((time.thread_time() - started_s) * (1 / _COSTLY_CPU_SHARE - 1))
 
     def read(
         self, connection: Connection, size_bytes: int, work: Callable[[], T], then: Callable[[T], None]

@@ -64,4 +64,5 @@ DRAINING = ApiError(503, "scheduler_draining", "This scheduler is shutting down.
 DEADLINE = ApiError(504, "deadline_exceeded", "The reply did not finish within `X-Deadline-Ms`.")
 MISMATCH = ApiError(409, "resume_mismatch", "The reply can no longer be continued from what was delivered.")
 SUPERSEDED = ApiError(409, "superseded", "This stream has been resumed on other connections.")
+HUNG_UP = ApiError(400, "client_disconnected", "The client closed its side of the connection.")
 BUG = ApiError(500, "internal_error", "The scheduler has a bug. Its log has the details.")

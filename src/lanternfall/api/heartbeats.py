@@ -9,16 +9,12 @@ The kernel goes on accepting requests for a frozen process. By the time it wakes
 To serve them would waste prefill, and a stale resume would take its stream away from the scheduler that now has it.
 """
 
-import socket
-import sys
-
 from lanternfall.api.http import Connection, HttpRequest
 from lanternfall.model.request import QUIET_S
 
 _PROCESSING = b"HTTP/1.1 102 Processing\r\n\r\n"
 _STALL_S = 0.25  # No client leaves sooner than this.
 _BACKLOG_S = 5.0  # After a stall, for the requests that queued up during it to be read.
-_TCP_ESTABLISHED = 1
 
 
 def asks_for_heartbeats(http: HttpRequest) -> bool:
@@ -51,11 +47,4 @@ class EarlyHeartbeats:
 
     def is_abandoned(self, connection: Connection, now_s: float) -> bool:
         """Whether the client has already hung up. That costs a system call, so it is asked only after a stall."""
-        if now_s - self._stalled_s > _BACKLOG_S or sys.platform != "linux":
-            return False
-        if connection.transport.is_closing():
-            return True
-        info = connection.transport.get_extra_info("socket").getsockopt(
-            socket.IPPROTO_TCP, socket.TCP_INFO, 1
-        )
-        return bool(info[0] != _TCP_ESTABLISHED)
+        return now_s - self._stalled_s <= _BACKLOG_S and connection.has_hung_up()

@@ -34,6 +34,7 @@ MAX_BODY_BYTES = 4 * 1024 * 1024
 MAX_PIPELINED = 16
 CONGESTED_BYTES = 16 * 1024  # Beyond what the kernel has taken.
 _TICK_MS = 10  # The kernel's coarsest.
+_TCP_ESTABLISHED = 1
 REQUEST_S, IDLE_S, CLOSING_S = 30.0, 75.0, 30.0
 MAX_WAIT_FOR_CPU_S = 5.0
 # Each chunk of a body is a call from the parser, and one read of one-byte chunks would hold 40,000 of them.
@@ -73,7 +74,8 @@ class Routed:
     quota: Quota
     serve: Callable[["Connection", HttpRequest], None] | ApiError
     keeps_body: bool = False
-    is_urgent: bool = False  # It costs less than its connection did, so the first on each need not wait.
+    # It costs less than a connection does, so it never waits. Out of turn, it may cost the caller its connection.
+    is_urgent: bool = False
 
 
 def _no_room_for(request: HttpRequest) -> ApiError:
@@ -154,6 +156,15 @@ class Connection(asyncio.Protocol):
         self._is_new = True
         self._unparsed_bytes = self._headers = self._body_bytes = self._chunks = 0
         self._unread: tuple[Usage, int] | None = None  # A whole response that the kernel had no room for.
+
+    def has_hung_up(self) -> bool:
+        """Asks the kernel, since a process that was frozen or busy has not yet read of it."""
+        if self.transport.is_closing():
+            return True
+        if sys.platform != "linux":
+            return False
+        info = self.transport.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)
+        return bool(info[0] != _TCP_ESTABLISHED)
 
     # Responding.
 
@@ -240,11 +251,13 @@ class Connection(asyncio.Protocol):
             self._change_hands(request, routed)
             in_turn = False
         cpu, started_s = self.quota.cpu, time.monotonic()
-        if not (in_turn or cpu.is_free(started_s) or (routed.is_urgent and self._is_new)):
-            self.expires_s = min(self.expires_s, started_s + MAX_WAIT_FOR_CPU_S)
-            cpu.wait(self._take_turn)
-            self._listener.on_queued(self, request)
-            return
+        if not (in_turn or cpu.is_free(started_s)):
+            if not routed.is_urgent:
+                self.expires_s = min(self.expires_s, started_s + MAX_WAIT_FOR_CPU_S)
+                cpu.wait(self._take_turn)
+                self._listener.on_queued(self, request)
+                return
+            request.keep_alive &= self._is_new
         self._waiting.popleft()
         routed.quota.buffered_bytes.add(-len(request.body))
         self.busy, self._is_new = True, False

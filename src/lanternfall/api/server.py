@@ -8,6 +8,7 @@ from collections.abc import Callable, Coroutine
 from dataclasses import replace
 from enum import Enum, auto
 from functools import partial
+from math import inf
 from pathlib import Path
 from ssl import SSLContext
 from typing import TYPE_CHECKING, NamedTuple
@@ -28,6 +29,7 @@ from lanternfall.api.keys import BAD_KEY, STRANGERS, Account, Keyring
 from lanternfall.api.ledger.archive import Archive
 from lanternfall.api.ledger.coverage import Census
 from lanternfall.api.ledger.reader import NOT_FOUND, Reader
+from lanternfall.api.ledger.records import LongHistory
 from lanternfall.api.ledger.writer import Writer
 from lanternfall.api.metrics import Metrics
 from lanternfall.api.quotas import Quotas
@@ -277,7 +279,11 @@ class FrontDoor:
             raise replace(NOT_FOUND)
 
         async def look_up() -> None:
-            connection.respond(200, to_json(await self._reader.describe(ticket)))
+            try:
+                answer = await self._reader.describe(ticket)
+            except LongHistory:  # A tenant makes one by resuming again and again.
+                answer = await self._errands.in_turn(connection, partial(self._reader.describe, ticket, inf))
+            connection.respond(200, to_json(answer))
 
         self._errands.start(connection, connection.quota.lookups, 1, look_up)
         connection.quota.cpu.charge(time.monotonic(), _LOOKUP_CPU_S)

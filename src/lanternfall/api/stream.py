@@ -13,7 +13,7 @@ from typing import Protocol
 
 from msgspec.structs import replace
 
-from lanternfall.api.errors import BUG, DEADLINE, ApiError
+from lanternfall.api.errors import BUG, DEADLINE, HUNG_UP, ApiError
 from lanternfall.api.http import Connection
 from lanternfall.api.ids import Notary, event_stem
 from lanternfall.api.intake import Order
@@ -176,6 +176,10 @@ class Stream:
 
     def _write_backlog(self) -> None:
         connection = self.connection
+        if self.end and connection.has_hung_up():
+            # Its client may have been told elsewhere that the request failed, and a completion is final.
+            self.fail(HUNG_UP, "cancelled")
+            return
         if not self.order.streamed:
             if self.end:
                 self._answer_whole()

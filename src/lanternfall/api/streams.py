@@ -43,6 +43,8 @@ ROWS_AT_ONCE = 32  # Half a millisecond of writes. A first token may wait that l
 SWEEP_S = 0.05
 _SCAN_S = 1.3 * SWEEP_S
 MAX_LEGS = 4  # Resumes are never refused, so this is what stops one request from becoming many.
+# Of one request's recent records here: some 200 connections. No rate limit bounds what resumes write.
+MAX_RECORDED_BYTES = 64 * 1024
 _CLOCKS_AGREE_S = 0.2  # Two schedulers can compare their clocks only to within half a round trip.
 _REFUSAL_ERRORS = {Refusal.BUSY: errors.BUSY, Refusal.SHED: errors.SHED, Refusal.NO_PODS: errors.NO_PODS}
 
@@ -77,6 +79,8 @@ class Streams:
 
     def begin(self, connection: Connection, order: Order) -> None:
         request = order.request
+        if order.bookmark and len(self.ledger.recall(request.id)) > MAX_RECORDED_BYTES:
+            raise replace(errors.CROWDED)
         legs = self._legs.get(request.id)
         # A resume must not wait for its own earlier connection, which may be dead without our knowing.
         if legs and (len(legs) >= MAX_LEGS or order.account.is_at_stream_limit):

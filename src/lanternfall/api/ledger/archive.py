@@ -13,6 +13,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from datetime import datetime
+from math import inf
 from typing import Any, NamedTuple
 
 import msgspec
@@ -103,11 +104,13 @@ class Archive:
                     self.on_lost_writes()
             self._verified_on = connection
 
-    def known(self, page: int, request_id: str) -> list[Record]:
+    def known(self, page: int, request_id: str, max_records: float = inf) -> list[Record]:
         """What has been read already."""
-        return find(self._pages[page].packed, request_id) if page in self._pages else []
+        return find(self._pages[page].packed, request_id, max_records) if page in self._pages else []
 
-    async def read(self, number: int, request_id: str, through: int | None = None) -> list[Record]:
+    async def read(
+        self, number: int, request_id: str, through: int | None = None, max_records: float = inf
+    ) -> list[Record]:
         """One request's records, in the store's order, up to `through` or else to the end of the page."""
         page = self._pages[number] = self._pages.pop(number, Page())
         page.read_s = time.monotonic()
@@ -120,7 +123,7 @@ class Archive:
                     await self._read_on(number, page)
                     if page.through == before:
                         await asyncio.sleep(0.02)  # That replica is behind.
-        return find(page.packed, request_id)
+        return find(page.packed, request_id, max_records)
 
     async def may_have_discarded(self, page: int, since_s: float) -> bool:
         """Whether records written after that wall time might have been dropped to make room."""

@@ -43,6 +43,7 @@ from lanternfall.runtime.store import StoreAway
 GRACE_S = 5.0  # After the deadline. A scheduler whose clock is then set back might otherwise serve a resume.
 ASK_S, STORE_S = 0.75, 2.5
 SYNC_S = 5.0  # For a scheduler that has just shown that it is there, and may have a busy disk.
+USUAL_RECORDS = 64  # Each connection of a request writes two. This many cost about what a look-up is charged.
 NOT_FOUND = ApiError(
     404, "request_not_found", "This key has no accepted request with that id on record.", "id"
 )
@@ -80,19 +81,20 @@ class Reader:
         self._answering: set[asyncio.Task[None]] = set()
         node.handlers |= {AskOutcome: self._on_ask, TellOutcome: self._on_tell}
 
-    async def describe(self, ticket: Ticket) -> dict[str, Any]:
+    async def describe(self, ticket: Ticket, max_records: float = USUAL_RECORDS) -> dict[str, Any]:
+        """Raises `LongHistory`, having done little, if the answer needs more of the store's records than that."""
         if self._clock.now_s() - ticket.arrived_ms / 1000 > RETENTION_S - 3600:
             raise replace(NOT_FOUND)
-        if prefix := final_prefix(self._archive.known(ticket.page, ticket.id)):
+        if prefix := final_prefix(self._archive.known(ticket.page, ticket.id, max_records)):
             return _view(ticket, prefix, is_final=True)
         try:
             async with asyncio.timeout(2 * ASK_S + STORE_S):
-                return await self._settle(ticket)
+                return await self._settle(ticket, max_records)
         except (StoreAway, TimeoutError):
             return await self._without_store(ticket)
 
-    async def _settle(self, ticket: Ticket) -> dict[str, Any]:
-        stored = await self._archive.read(ticket.page, ticket.id)
+    async def _settle(self, ticket: Ticket, max_records: float) -> dict[str, Any]:
+        stored = await self._archive.read(ticket.page, ticket.id, max_records=max_records)
         if prefix := final_prefix(stored):
             return _view(ticket, prefix, is_final=True)
         question = await self._ask(ticket)

@@ -7,6 +7,7 @@ outcome is a `verdict`, which a reader writes once it is sure that it has every 
 
 import struct
 from collections.abc import Iterator
+from math import inf
 from typing import Any, Literal
 from zlib import crc32
 
@@ -132,10 +133,19 @@ def unpack(packed: bytes) -> list[Record]:
     return [_decode(record[_HEADER.size :]) for _, record in split(packed)]
 
 
-def find(packed: bytes | bytearray, request_id: str) -> list[Record]:
+class LongHistory(Exception):
+    """The request has more records than the caller was prepared to read."""
+
+
+def find(packed: bytes | bytearray, request_id: str, max_records: float = inf) -> list[Record]:
     """Decodes only this request's records: a page has thousands, and a look-up runs on the serving loop."""
-    name, records, end = _encode(request_id), [], 0
+    name, end = _encode(request_id), 0
+    records: list[Record] = []
     while (at := packed.find(name, end)) >= 0:
+        if len(records) >= max_records:
+            if final_prefix(records):
+                break  # Later ones never count.
+            raise LongHistory
         start = at - 1  # The id is the first field, and msgpack opens up to 15 fields with one byte.
         end = start + _HEADER.unpack_from(packed, start - _HEADER.size)[0]
         records.append(_decode(packed[start:end]))
