@@ -154,3 +154,15 @@ def test_slow_decode_is_measured_from_the_steps_that_are_made():
             assert engine.prefills.pace == 1
             engine.lanes.set_slowdown(1.5)
     assert engine.prefills.pace == approx(1.5, abs=0.01)
+
+
+def test_short_recoveries_borrow_a_decode_lane_and_go_ahead_of_a_long_one():
+    engine = Engine(18)
+    engine.decode(800, 4_800_000)
+    for number in range(18):
+        engine.prefill(f"long {number}", 12_000)
+    engine.prefill("long recovery", 12_000, urgent=True)
+    for number in range(10):
+        engine.prefill(f"short {number}", 100, cached=6400, urgent=True)
+    engine.clock.run_until(0.2)
+    assert sorted(engine.done_s) == [f"short {number}" for number in range(10)]

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from lanternfall.model.messages.serving import DropReplica, Replicate
 from lanternfall.world.events import Evict
-from tests.scheduler.rig import Rig, memory_of, pod_of, stall_s
+from tests.scheduler.rig import Rig, memory_of, pod_of, stall_s, text
 
 
 def tiered(host_blocks=2000, **more):
@@ -83,3 +83,29 @@ def test_replicas_never_overfill_host_memory():
     rig.run_for(3)
     assert 0 < host_blocks(rig) <= 3 * 70
     rig.finish()
+
+
+def test_a_stream_whose_backup_is_lost_is_given_another():
+    rig = tiered()
+    client = rig.ask(8000, 600)
+    rig.run_for(2)
+    (stream,) = rig.schedulers()[0].outlet.by_request.values()
+    rig.cluster.kill(stream.backup, silently=True)
+    rig.run_for(3)
+    assert lose_pod_of(rig, client) < 256
+
+
+@pytest.mark.xfail(
+    strict=True,
+    reason="It takes 1.2 s: 600 streams need more than the borrowed lanes, and a running slice cannot be aborted.",
+)
+def test_stalled_streams_do_not_wait_for_the_long_prefills_that_fill_their_backup():
+    rig = Rig(decode=2, host_memory_bytes=memory_of(200_000))
+    clients = [rig.ask(text(6000), 400) for _ in range(1200)]
+    rig.run_for(3)
+    for _ in range(30):
+        rig.ask(40_000, 2)
+    rig.run_for(0.1)
+    rig.cluster.kill(pod_of(clients[0]), silently=True)
+    rig.run_for(3)
+    assert max(stall_s(client) for client in clients if client.accepted) < 1.0

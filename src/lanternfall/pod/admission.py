@@ -21,12 +21,14 @@ _THRIFTY_WAIT_S = 0.05
 _LONG_PREFILL_S = (
     1.0  # Best-effort work this long leaves a lane free, or short prompts would wait out its chunks.
 )
+_MOVE_WAIT_S = 0.2  # A stream stands still on its way, and many pods may be sending streams to this one.
 _RECOVERY_WAIT_S = 1.0  # A longer line of recoveries than this is better spread over other pods.
 
 
 class Admission:
     def __init__(self, engine: Engine[Any], prefills: PrefillScheduler) -> None:
         self.engine, self.prefills = engine, prefills
+        self._moves_land_s = 0.0  # When the fabric will have brought the streams that are moving here.
 
     def shortage(self, job: Job, decode_load_s: float, *, receives: bool) -> Shortage | None:
         """Checks lanes, then takes memory: last, since making room evicts."""
@@ -37,6 +39,9 @@ class Admission:
             end_tokens += min(left_tokens, OUTPUT_AHEAD_TOKENS)
             if not self.can_decode(job, decode_load_s):
                 return Shortage.DECODE
+        is_move = offer.urgency is Urgency.MOVE and offer.reply is not None and receives
+        if is_move and self._moves_land_s > job.offered_s + _MOVE_WAIT_S:
+            return Shortage.DECODE
         if sequence.host_blocks:
             load_s = self.engine.profile.host_load_s(sequence.host_blocks * BLOCK_TOKENS)
             job.answer.ready_in_s = max(job.answer.ready_in_s, load_s)
@@ -45,6 +50,10 @@ class Admission:
         limit = 1.0 if job.only_supplies else _MEMORY_LIMIT[offer.urgency]
         if not self.engine.reserve(sequence, blocks_for(end_tokens), limit, receives=receives):
             return Shortage.MEMORY
+        if is_move:
+            profile = self.engine.profile
+            transfer_s = offer.context_tokens * profile.kv_bytes_per_token / profile.fabric_bytes_per_s
+            self._moves_land_s = max(self._moves_land_s, job.offered_s) + transfer_s
         return None
 
     def can_decode(self, job: Job, load_s: float) -> bool:
@@ -64,7 +73,10 @@ class Admission:
         finish_s = max(finish_s, job.ready_s + alone_s)
         job.answer.ready_in_s = finish_s - now_s
         if task.urgent:
-            return finish_s - now_s - alone_s <= _RECOVERY_WAIT_S
+            saved_s = prefills.profile.work_s(
+                task.done_tokens, 0
+            )  # Another pod might have to compute that too.
+            return finish_s - now_s - alone_s <= _RECOVERY_WAIT_S + saved_s
         lanes = prefills.prefill_lanes()
         is_in_the_way = prefills.queued_s() / max(lanes, 1) > _THRIFTY_WAIT_S or (
             task.work_s > _LONG_PREFILL_S and 1 < lanes <= len(prefills.queue.tasks) + 1

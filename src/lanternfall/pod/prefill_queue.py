@@ -47,8 +47,11 @@ class PrefillQueue:
         return sum([task.work_s for task in later if lanes <= 1 or not task.running])
 
     def order_of(self, task: Prefill, lead_s: float) -> float:
-        """`lead_s` is how long before its due time the task must start, or 0 to order by due times."""
-        return task.due_s - lead_s - (1e6 if task.urgent else 0.0)
+        """`lead_s` is how long before its due time the task must start, or 0 to order by due times.
+
+        Recoveries are all late already, so the shortest goes first, and one long one does not hold up fifty.
+        """
+        return task.work_s - 1e6 if task.urgent else task.due_s - lead_s
 
     def add(self, task: Prefill, lead_s: float) -> None:
         task.rank_s = self.order_of(task, lead_s)

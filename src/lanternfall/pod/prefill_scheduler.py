@@ -31,6 +31,7 @@ _ONE_LANE_BATCH_S = 0.7
 _OVERRUN = 1.3  # A batch may be this much longer than usual to finish a prompt, and save it an iteration.
 _MAX_LEAD_S, _MAX_LAG_S = 0.01, 0.5  # A stream that joins later has no share in the lead.
 _MAX_SQUEEZE = 1.15
+_BORROWED_SHARE = 0.5  # Of the decode lanes. Steps then take up to half as long again, for a moment.
 _FIRST_LIFE_S, _LIFE_WEIGHT = 60.0, 0.02
 _MAX_OFFSET = 0.9  # Of the promised load, by streams that are expected to end first.
 _PACE_WEIGHT = 0.3
@@ -259,8 +260,14 @@ class PrefillScheduler:
         lanes = self.profile.lanes - self._decode_lanes()
         while len(self.running) < lanes and (shares := self._next_batch(lanes)):
             self._submit(shares, mixed=False)
-        if lanes <= 0 and not self.running and (shares := self._next_mixed_batch()):
-            self._submit(shares, mixed=True)
+        may_borrow = int((self.profile.lanes - lanes) * _BORROWED_SHARE)
+        while len(self.running) < lanes + may_borrow and (shares := self._next_recoveries()):
+            self._submit(shares, mixed=False)
+        if lanes <= 0 and not self.running:
+            # A few streams can wait one long step for many that are stalled.
+            shares = self._next_recoveries() if self._load_s < _BORROWED_SHARE * self._room_s else {}
+            if shares := shares or self._next_mixed_batch():
+                self._submit(shares, mixed=True)
 
     def _decode_lanes(self) -> int:
         """Decode needs a fraction of a lane, so it takes one fewer when it is ahead and one more when behind."""
@@ -287,6 +294,18 @@ class PrefillScheduler:
             work_s += task.work_s
             if work_s >= room_s:
                 break
+        return shares
+
+    def _next_recoveries(self) -> dict[Prefill, float]:
+        """Short ones, for a lane that is borrowed from decode. Stalled streams should not wait out long slices."""
+        shares: dict[Prefill, float] = {}
+        left_s = _SMALL_BATCH_S
+        for task in self.queue.tasks:
+            if not task.urgent or task.work_s > left_s:
+                break
+            if task.ready and not task.running:
+                shares[task] = task.work_s
+                left_s -= task.work_s
         return shares
 
     def _fill_the_only_lane(self, usual_s: float) -> dict[Prefill, float]:

@@ -43,16 +43,17 @@ class Replicas:
 
     # As the pod that decodes.
 
-    def start(self, stream: Stream) -> None:
-        if stream.reply.backup not in ("", self._port.me.name):
-            stream.replica = self._port.rng.getrandbits(63) | 1
+    def start(self, stream: Stream, backup: str) -> None:
+        self.stop(stream)
+        if backup not in ("", self._port.me.name):
+            stream.backup, stream.replica = backup, self._port.rng.getrandbits(63) | 1
             source = self._sources[stream.replica] = Source(stream)
             self._send(source, None)
             self._plan(source)
 
     def stop(self, stream: Stream) -> None:
         if self._sources.pop(stream.replica, None):
-            self._port.send(stream.reply.backup, DropReplica(stream.replica))
+            self._port.send(stream.backup, DropReplica(stream.replica))
 
     def on_polled(self) -> None:
         steps = self._engine.steps()
@@ -72,7 +73,7 @@ class Replicas:
         blocks, lands_s = self._replication.export(stream.sequence, first_block)
         source.sent_blocks = len(blocks.hashes) // HASH_BYTES
         lands_in_s = max(lands_s - self._port.now_s(), 0.0) if blocks.piece.data else 0.0
-        self._port.send(stream.reply.backup, Replicate(stream.replica, blocks, lands_in_s))
+        self._port.send(stream.backup, Replicate(stream.replica, blocks, lands_in_s))
 
     def _on_wanted(self, _: str, wanted: ReplicaWanted) -> None:
         if (source := self._sources.get(wanted.replica)) and wanted.first_block < source.sent_blocks:

@@ -16,7 +16,8 @@ class Stream:
     due_s: float  # When its first token from this pod was due.
     deadline_s: float
     asked_to_move_s: float = float("-inf")
-    replica: int = 0  # What its backup calls it, if it has one.
+    backup: str = ""
+    replica: int = 0  # What its backup calls it.
 
     @property
     def attempt(self) -> int:

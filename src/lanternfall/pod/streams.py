@@ -15,6 +15,7 @@ from lanternfall.engine.interface import Sequence
 from lanternfall.model.blocks import TOKEN_BYTES
 from lanternfall.model.messages.serving import (
     Attach,
+    ChangeBackup,
     Declined,
     Evacuate,
     Keep,
@@ -55,7 +56,7 @@ class Streams:
         self._moves_until_s = 0.0  # When the fabric will have carried the streams that were asked to move.
         self._on_frames_sent = on_frames_sent
         pod.handlers |= {Attach: self._on_attach, Keep: self._on_keep, Vacate: self._on_vacate}
-        pod.handlers[Evacuate] = self._on_evacuate
+        pod.handlers |= {Evacuate: self._on_evacuate, ChangeBackup: self._on_change_backup}
 
     def start(self, job: Job) -> Shortage | None:
         """Takes over the job's sequence, unless the engine cannot decode it."""
@@ -80,7 +81,7 @@ class Streams:
             )
             self.by_attempt[offer.attempt] = self._by_request[offer.reply.request_id] = stream
             if self.replicas:
-                self.replicas.start(stream)
+                self.replicas.start(stream, offer.reply.backup)
         return shortage
 
     def cancel(self, attempt: int) -> None:
@@ -220,6 +221,10 @@ class Streams:
         self.lingering.keep(request_id, reply, end, self._port.now_s())
         self._engine.close(stream.sequence, stream.audience)
 
+    def _on_change_backup(self, _: str, change: ChangeBackup) -> None:
+        if self.replicas and (stream := self.by_attempt.get(change.attempt)):
+            self.replicas.start(stream, change.backup)
+
     def _on_keep(self, _: str, keep: Keep) -> None:
         self._engine.store(keep, self._pod.announcer.home_bit)
 
@@ -233,6 +238,4 @@ class Streams:
             stream.scheduler = scheduler
             self._engine.reassign(stream.sequence, attach.attempt, self._owners.number_of(scheduler))
         reply, running = self._engine.reply_of(stream.sequence), stream.attempt == attach.attempt
-        self._port.send(
-            scheduler, replay_of(attach, reply, GOES_ON, running=running, backup=stream.reply.backup)
-        )
+        self._port.send(scheduler, replay_of(attach, reply, GOES_ON, running=running, backup=stream.backup))

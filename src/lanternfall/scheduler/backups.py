@@ -6,31 +6,41 @@ stream loses its pod. From then on the planner treats the backup as it does any 
 memory.
 """
 
-from random import Random
+from collections.abc import Iterable
 
 from lanternfall.model.blocks import BLOCK_TOKENS, HASH_BYTES, TOKEN_BYTES, reusable_blocks
+from lanternfall.model.messages.serving import ChangeBackup
+from lanternfall.model.node import Port
 from lanternfall.scheduler.plan import Plan
 from lanternfall.scheduler.stream import Stream
-from lanternfall.scheduler.view import FleetView
+from lanternfall.scheduler.view import FleetView, PodView
 
 _DRAWS = 4
 
 
 class Backups:
-    def __init__(self, view: FleetView, rng: Random) -> None:
-        self._view, self._rng = view, rng
+    def __init__(self, view: FleetView, port: Port) -> None:
+        self._view, self._port, self._rng = view, port, port.rng
         self.min_tokens = view.fleet.objectives.replicate_from_tokens
 
     def protect(self, plan: Plan, context_tokens: int) -> None:
-        """Backups are drawn at random, so that a lost pod's streams start again all over its region."""
-        decode = self._view.pods[plan.route[0].pod]
-        if not decode.load.replicates or context_tokens < max(self.min_tokens, BLOCK_TOKENS + 1):
-            return
-        pods = decode.region.decoders
+        if context_tokens >= max(self.min_tokens, BLOCK_TOKENS + 1):
+            plan.backup = self._draw(self._view.pods[plan.route[0].pod])
+
+    def replace(self, streams: Iterable[Stream], lost: str) -> None:
+        """Finds those streams that relied on a lost pod another backup."""
+        for stream in streams:
+            if stream.backup == lost and stream.live and (decode := self._view.pods.get(stream.pods[0])):
+                stream.backup = self._draw(decode)
+                self._port.send(decode.name, ChangeBackup(stream.live, stream.backup))
+
+    def _draw(self, decode: PodView) -> str:
+        """At random, so that a lost pod's streams start again all over its region."""
+        pods = decode.region.decoders if decode.load.replicates else []
         for pod in self._rng.sample(pods, min(len(pods), _DRAWS)):
             if pod is not decode and pod.usable and pod.load.replicates:
-                plan.backup = pod.name
-                return
+                return pod.name
+        return ""
 
     def recall(self, stream: Stream) -> None:
         """If the replica is not there after all, the backup says so, and the key is forgotten like any other."""

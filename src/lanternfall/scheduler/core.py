@@ -33,6 +33,7 @@ _WATCH_INTERVAL_S = 0.1
 _VACATE_INTERVAL_S, _VACATE_AFTER_S, _VACATE_BELOW_FILL = 0.2, 1.0, 0.7
 _LAG_DECAY = 0.98  # At each watch.
 _REWIND_AT_MOST_EVERY_S = 0.4
+_NEW_BACKUPS_AFTER_S = 1.5  # By then a false alarm has passed, and the recoveries have had the fabric.
 
 
 class Scheduler(Node):
@@ -115,6 +116,7 @@ class Scheduler(Node):
         self.gossip.lose(pod)
 
     def _on_pod_lost(self, name: str, is_certain: bool) -> None:
+        self.port.call_at(self.port.now_s() + _NEW_BACKUPS_AFTER_S, self._replace_backups, name)
         nearby = [s for s in self.outlet.by_request.values() if name in s.pods or s.trial]
         streams = [stream for stream in nearby if self._needs(stream, name)]
         if not is_certain:
@@ -123,6 +125,11 @@ class Scheduler(Node):
         for stream in streams:
             if self.outlet.holds(stream):
                 self.placer.fail_over(stream, name)
+
+    def _replace_backups(self, name: str) -> None:
+        pod = self.view.pods.get(name)
+        if pod and pod.load.replicates and not pod.up:
+            self.placer.backups.replace(self.outlet.by_request.values(), name)
 
     def _needs(self, stream: Stream, pod: str) -> bool:
         if not stream.live:

@@ -49,7 +49,7 @@ class Placer:
         self.dominance = Dominance(node, planner.view, outlet)
         self._port, self.planner, self._view = node.port, planner, planner.view
         self._outlet, self._tally = outlet, tally
-        self.backups = self.backups_kind(planner.view, node.port.rng)
+        self.backups = self.backups_kind(planner.view, node.port)
         self._hasher = PrefixHasher(node.charter.secret)
         self._serial = node.port.rng.randrange(1, 2**31)
         self.lag_s = 0.0  # The longest that this process has lately kept an event waiting.

@@ -16,11 +16,13 @@ from lanternfall.scheduler.holdings import Holdings
 from lanternfall.scheduler.options import Option, PrefillOption
 from lanternfall.scheduler.plan import Need, Plan, Planner
 from lanternfall.scheduler.pricing import Pricing
+from lanternfall.scheduler.recovery import Recovery
 from lanternfall.scheduler.split import Duty
 from lanternfall.scheduler.verdict import plan_from
 from lanternfall.scheduler.view import FleetView, PodView, RegionView
 
 _USUAL_DECODE_LANE_S = 0.1
+_LONG_CONTEXT_TOKENS = 6000  # Half a second to compute again.
 _MAX_DECODE_FILL, _MAX_MEMORY_FILL = 0.995, 0.945
 
 
@@ -30,6 +32,7 @@ class JointPlanner(Planner):
     def __init__(self, view: FleetView, rng: Random) -> None:
         super().__init__(view, rng)
         self.pricing = self.pricing_kind(view)
+        self._recovery = Recovery(rng)
 
     def plan(self, need: Need) -> Plan | None:
         view, held = self.view, Holdings(self.view, need.hashes)
@@ -47,7 +50,10 @@ class JointPlanner(Planner):
             options = self._options(need, held, pods, across=True)
         if not options:
             return None
-        options.sort(key=attrgetter("cost_usd"))
+        if need.urgency is Urgency.RECOVERY:
+            self._recovery.choose(need, held, options)
+        else:
+            options.sort(key=attrgetter("cost_usd"))
         prefill = options[0].prefill
         prefill.pod.add_prefill(prefill.work_s)
         options[0].decode.add_stream(need.context_tokens)
@@ -91,14 +97,19 @@ class JointPlanner(Planner):
         decoder_in = {region: self._decoder(need, region) for region in dict.fromkeys(regions)}
         far = [*decoder_in.values(), *list(held.blocks)[:2]] if across else []
         options = []
+        is_long = need.context_tokens > _LONG_CONTEXT_TOKENS and need.urgency is not Urgency.RECOVERY
         for prefill in prefills:
             pod = prefill.pod
-            own = None if pod.duty in (Duty.PREFILL, Duty.STANDBY) else pod
+            may_stay = need.urgency is Urgency.RECOVERY or pod.duty not in (Duty.PREFILL, Duty.STANDBY)
+            own = pod if may_stay else None
+            # A server has no replicas, so the prefill pod's copy is all that would outlive the decode pod.
+            must_leave = is_long and pod.is_server and pod.region.has_prefill_pool
             for decode in dict.fromkeys(
                 [own if pod.load.decodes else pod.partner, decoder_in[pod.region], *far]
             ):
                 if (
                     decode
+                    and not (must_leave and decode is pod)
                     and _decodes(need, decode)
                     and (option := self.pricing.join(need, held, prefill, decode))
                 ):
@@ -123,6 +134,8 @@ class JointPlanner(Planner):
 
     def _decoder(self, need: Need, region: RegionView) -> PodView | None:
         """The cheaper of two, or else any with room, or else the first in line."""
+        if need.urgency is Urgency.RECOVERY and (chosen := self._recovery.decoder(need, region)):
+            return chosen
         if pods := [
             pod for pod in self._some(region.light_decoders) if _has_room(pod) and _decodes(need, pod)
         ]:

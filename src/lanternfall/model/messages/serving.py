@@ -156,6 +156,13 @@ class ReplicaWanted(Message):
     first_block: TokenCount
 
 
+class ChangeBackup(Message):
+    """From a stream's scheduler to its decode pod, when its backup has been lost."""
+
+    attempt: Id
+    backup: str
+
+
 class DropReplica(Message):
     replica: Id
 
