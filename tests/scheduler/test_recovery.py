@@ -1,6 +1,8 @@
-"""On servers, the prefill pod's copy is what outlives a decode pod."""
+"""What outlives a pod that has no replicas: the prefill pod's copy, and what a notice gives it time to hand on."""
 
-from tests.scheduler.rig import Rig, pod_of, stall_s
+import pytest
+
+from tests.scheduler.rig import Rig, pod_of, stall_s, text
 
 
 def test_a_lost_servers_streams_start_again_from_their_prefill_pods_copies_and_spread_out():
@@ -20,3 +22,31 @@ def test_a_lost_servers_streams_start_again_from_their_prefill_pods_copies_and_s
     assert len({client.placements[place].decode_pod for client, place in victims.items()}) > 3
     assert max(stall_s(client) for client in victims) < 2.0
     assert rig.clients.breaches == []
+
+
+@pytest.mark.parametrize("kind", [{}, {"lanes": 1, "engine": "server"}], ids=["rack", "server"])
+def test_a_conversation_is_still_cached_after_its_pod_was_taken_away_with_notice(kind):
+    rig = Rig(decode=4, **kind)
+    first = rig.ask(text(8000), 20)
+    rig.finish()
+    for notice_for in {first.placements[0].prefill_pod, pod_of(first)}:
+        rig.world.cloud.preempt([notice_for], 5)
+    rig.run_for(8)
+    second = rig.ask(text(8000), 20)
+    rig.finish()
+    assert second.placements[0].cached_tokens >= 8000 - 128
+    assert rig.held() == {}
+
+
+def test_the_streams_of_an_ejected_server_do_not_queue_for_its_fabric():
+    rig = Rig(decode=16, lanes=1, engine="server", fabric_bytes_per_s=100e9, decode_e_ms=0.3)
+    clients = []
+    for _ in range(70):
+        clients.append(rig.ask(12_000, 1500))
+        rig.run_for(0.15)
+    rig.run_for(2)
+    slow = rig.pod(pod_of(clients[0]))
+    assert len(slow.streams.by_attempt) > 35
+    slow.hardware.set_slowdown(4)
+    rig.run_for(2)
+    assert not slow.streams.by_attempt

@@ -13,6 +13,7 @@ from lanternfall.model.messages.control import (
 )
 from lanternfall.model.node import Charter, Port
 from lanternfall.pod.admission import Admission
+from lanternfall.pod.cache_handover import CacheHandover
 from lanternfall.pod.jobs import Jobs
 from lanternfall.pod.node import BuildEngine, PodNode
 from lanternfall.pod.reporter import USAGE_INTERVAL_S, Reporter
@@ -22,12 +23,14 @@ from lanternfall.pod.streams import Streams
 class Pod(PodNode):
     admission_kind: type[Admission] = Admission
     jobs_kind: type[Jobs] = Jobs
+    cache_handover_kind: type[CacheHandover] = CacheHandover
 
     def __init__(self, port: Port, charter: Charter, build_engine: BuildEngine = simulated_engine) -> None:
         super().__init__(port, charter, build_engine)
         self.reporter = Reporter(self)
         self.streams = Streams(self, self.reporter.on_frames_sent)
         self.jobs = self.jobs_kind(self, self.streams, self.admission_kind(self.engine, self.prefills))
+        self._cache_handover = self.cache_handover_kind(self)
         self._term = 0  # Of the newest controller heard from.
         self._leaving = False
         self._next_role: PodRole | None = None
@@ -78,6 +81,9 @@ class Pod(PodNode):
         self.port.call_at(self.port.now_s() + works_for_s, self._close)
         if works_for_s:
             self.port.call_at(self.empty_by_s - NOTICE_DRAIN_S, self._wind_down)
+        if drain.term == 0:
+            starts_s = max(self.empty_by_s - NOTICE_DRAIN_S, self.port.now_s())
+            self.port.call_at(starts_s, self._cache_handover.start)
         # Most streams end within a notice. Moving them sooner would only load pods that are already short.
         keeps_for_s = max(drain.within_s - NOTICE_MOVES_S, 0.0) if drain.term == 0 else 0.0
         self.moves_from_s = min(self.moves_from_s, self.port.now_s() + keeps_for_s)

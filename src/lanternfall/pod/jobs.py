@@ -316,6 +316,7 @@ class Jobs:
             return
         if offer.reply.keeper == self._port.me.name if offer.reply else offer.route[0].computes:
             self._engine.publish(sequence, job.audience)
+            self._pod.kept.note(offer.hashes)
             job.foretold = b""
         self._release_followers(job)
         cached_tokens = max(offer.context_tokens - sequence.prefilled_tokens, 0)

@@ -8,6 +8,7 @@ from lanternfall.engine.interface import Engine
 from lanternfall.model.cost import Profile
 from lanternfall.model.messages.cloud import PodRole
 from lanternfall.model.node import Charter, Node, Port
+from lanternfall.pod.kept import KeptContexts
 from lanternfall.pod.prefill_queue import PrefillQueue
 from lanternfall.pod.prefill_scheduler import PrefillScheduler
 
@@ -29,6 +30,7 @@ class PodNode(Node):
         self.empty_by_s = 0.0  # While it is not open: when its streams must have gone.
         self.moves_from_s = float("inf")  # From then on, a draining pod hands its streams to others.
         self.turned_away_s = 0.0  # Prefill work declined since the last report.
+        self.kept = KeptContexts(self.profile)
         self.announcer = self.announcer_kind(port.me.name, port.me.region, charter.fleet)
         self.engine = build_engine(port, charter, self.profile, self.announcer)
         self.prefills = self.prefill_scheduler_kind(port, self.engine, self.objectives, self.queue_kind())

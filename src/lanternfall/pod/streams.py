@@ -227,6 +227,7 @@ class Streams:
 
     def _on_keep(self, _: str, keep: Keep) -> None:
         self._engine.store(keep, self._pod.announcer.home_bit)
+        self._pod.kept.note(keep.hashes)
 
     def _on_attach(self, scheduler: str, attach: Attach) -> None:
         stream = self._by_request.get(attach.request_id)

@@ -8,16 +8,17 @@ explicit error. Knowing sooner, from a broken connection or a silent pod, only s
 from collections.abc import Callable
 from random import Random
 
-from lanternfall.model.blocks import TOKEN_BYTES
+from lanternfall.model.blocks import BLOCK_TOKENS, TOKEN_BYTES
 from lanternfall.model.messages.control import Demand, Prices
 from lanternfall.model.messages.engines import CacheHit, Regenerating
-from lanternfall.model.messages.serving import Attach, Cancel, Listening, Replay, TokenFrame, Vacate
+from lanternfall.model.messages.serving import Attach, Cancel, Evacuate, Listening, Replay, TokenFrame, Vacate
 from lanternfall.model.node import Charter, Node, Port
 from lanternfall.model.request import Door, Ending, Request
 from lanternfall.model.token_rows import GOES_ON, ROW_BYTES, ROW_TOKENS, TOKENS, unpack_rows
 from lanternfall.scheduler.gossip import Gossip
 from lanternfall.scheduler.health import Health
 from lanternfall.scheduler.hedging import Hedging
+from lanternfall.scheduler.holdings import Holdings
 from lanternfall.scheduler.inflow import Inflow, Table
 from lanternfall.scheduler.outlet import Outlet
 from lanternfall.scheduler.partitions import Partitions
@@ -33,6 +34,7 @@ _WATCH_INTERVAL_S = 0.1
 _VACATE_INTERVAL_S, _VACATE_AFTER_S, _VACATE_BELOW_FILL = 0.2, 1.0, 0.7
 _LAG_DECAY = 0.98  # At each watch.
 _REWIND_AT_MOST_EVERY_S = 0.4
+_CHEAP_RESTART_S = 0.3
 _NEW_BACKUPS_AFTER_S = 1.5  # By then a false alarm has passed, and the recoveries have had the fabric.
 
 
@@ -50,7 +52,7 @@ class Scheduler(Node):
         self.placer = self.placer_kind(self, planner(self.view, port.rng), self.outlet, self.tally)
         self.hedging = Hedging(port, self.outlet, self.placer, self.tally)
         self.pod_health = self.pod_health_kind(port, self.view, self.outlet, self.tally, self._on_pod_silent)
-        self.gossip = Gossip(self, self.view, self.pod_health, self._on_pod_lost)
+        self.gossip = Gossip(self, self.view, self.pod_health, self._on_pod_lost, self._on_pod_ejected)
         self.health = Health(self, self.outlet)
         self.partitions = Partitions(self, self.view, self.outlet, self.placer, self.gossip.forget_summary)
         self.inflow = Inflow(port, self._release)
@@ -125,6 +127,24 @@ class Scheduler(Node):
         for stream in streams:
             if self.outlet.holds(stream):
                 self.placer.fail_over(stream, name)
+
+    def _on_pod_ejected(self, pod: PodView) -> None:
+        """A server's fabric takes seconds to carry all its streams, so those with another copy start from that."""
+        self.port.send(pod.name, Evacuate())
+        for stream in list(self.outlet.by_request.values()) if pod.is_server else ():
+            if (
+                stream.pods[:1] == (pod.name,)
+                and not stream.waiting
+                and self._is_cheap_to_restart(stream, pod)
+            ):
+                self.placer.fail_over(stream, pod.name)
+
+    def _is_cheap_to_restart(self, stream: Stream, pod: PodView) -> bool:
+        request = stream.request
+        cached_tokens = Holdings(self.view, request.hashes).deepest_blocks(pod.region) * BLOCK_TOKENS
+        new_tokens = len(request.tokens) // TOKEN_BYTES + self.outlet.position(stream) - cached_tokens
+        can_continue = request.sampling is None or request.sampling.can_continue
+        return can_continue and pod.profile.work_s(new_tokens, cached_tokens) < _CHEAP_RESTART_S
 
     def _replace_backups(self, name: str) -> None:
         pod = self.view.pods.get(name)

@@ -8,10 +8,11 @@ from collections import defaultdict
 from collections.abc import Callable
 
 from lanternfall.model.messages.links import LinkReport, LinkState
-from lanternfall.model.messages.serving import Evacuate
+from lanternfall.model.messages.serving import AskCacheTargets, CacheTargets
 from lanternfall.model.messages.status import AllKeys, Follow, KeyChanges, Resync, Status, Summary
 from lanternfall.model.node import Node
 from lanternfall.scheduler.pod_health import PodHealth
+from lanternfall.scheduler.split import Duty
 from lanternfall.scheduler.view import FleetView, PodView, RegionView
 
 _RANK_INTERVAL_S = 0.2
@@ -28,9 +29,14 @@ _MOST_RELAYED_BYTES = 400_000  # A summary must fit the sender's share of the li
 
 class Gossip:
     def __init__(
-        self, node: Node, view: FleetView, pod_health: PodHealth, on_pod_lost: Callable[[str, bool], None]
+        self,
+        node: Node,
+        view: FleetView,
+        pod_health: PodHealth,
+        on_pod_lost: Callable[[str, bool], None],
+        on_ejected: Callable[[PodView], None],
     ) -> None:
-        self._pod_health = pod_health
+        self._pod_health, self._on_ejected = pod_health, on_ejected
         self._node, self._port, self._view, self._on_pod_lost = node, node.port, view, on_pod_lost
         self._direct: dict[str, dict[str, PodView]] = defaultdict(dict)  # Pods that report here, by region.
         self._summarised: dict[str, list[PodView]] = {}
@@ -46,6 +52,7 @@ class Gossip:
             Status: self._on_status,
             AllKeys: self._on_all_keys,
             Follow: self._on_follow,
+            AskCacheTargets: self._on_ask_cache_targets,
             Summary: self._on_summary,
             LinkReport: self._on_link_report,
         }
@@ -89,7 +96,7 @@ class Gossip:
         load = self._pod_health.on_status(status.load) if region is view.home else status.load
         pod = self._direct[region.spec.name][sender] = view.report(region, load, now_s)
         if load.ejected and load.streams:
-            self._port.send(sender, Evacuate())
+            self._on_ejected(pod)
         if pod is not known and not region.pods:
             view.rank(region, list(self._direct[region.spec.name].values()))
         if status.number != pod.status_number + 1 and now_s - pod.resynced_s > _RESYNC_AT_MOST_EVERY_S:
@@ -106,6 +113,12 @@ class Gossip:
         if (pod := self._view.pods.get(sender)) and pod.load.incarnation == keys.incarnation:
             self._view.directory.note(pod.number, keys.keys, b"")
             self._view.directory.note(pod.number + 1, keys.host_keys, b"")
+
+    def _on_ask_cache_targets(self, sender: str, _: AskCacheTargets) -> None:
+        """Pods that are leaving too take no streams, and a decode pool would soon push the cache out."""
+        pods = [pod for pod in self._view.home.decoders if pod.usable and pod.load.transfers]
+        pods = [pod for pod in pods if pod.duty in (Duty.BOTH, Duty.PREFILL)] or pods
+        self._port.send(sender, CacheTargets([pod.name for pod in pods]))
 
     def _on_link_report(self, _: str, report: LinkReport) -> None:
         self._note_links(self._view.home, report.links)
@@ -181,9 +194,9 @@ class Gossip:
         self._summary_numbers[member.region] = sender, summary.number
         region = view.regions[member.region]
         pods = [view.report(region, load, now_s) for load in summary.loads]
-        self._port.broadcast(
-            [load.pod for load in summary.loads if load.ejected and load.streams], Evacuate()
-        )
+        for pod in pods:
+            if pod.load.ejected and pod.load.streams:
+                self._on_ejected(pod)
         for pod in self._summarised.get(member.region, ()):
             if pod.heard_s != now_s:
                 if view.pods.get(pod.name) is pod:

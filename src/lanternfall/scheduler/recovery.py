@@ -1,9 +1,9 @@
 """Ranks the plans for a stream that has lost its pod by how soon it would run again, rather than by price.
 
-A lost pod's streams are all planned in the same instant, before any report can show their effect. The cheapest plan is
-the same for all of them, and they would queue for one pod's lane, one host link or one fabric port. So the time
-already asked of each of those is added up here, until the pod's next report. The region's other schedulers are
-doing the same at that moment, so each request counts once for each of them.
+A lost pod's streams are all planned in the same instant, before any report can show their effect. The cheapest
+plan is the same for all of them, and they would queue for one pod's lane, one host link or one fabric port. So the
+time already asked of each of those is added up here, until the pod's next report. The region's other schedulers
+are doing the same at that moment, so each request counts once for each of them.
 """
 
 from dataclasses import dataclass

@@ -4,6 +4,8 @@ from msgspec.structs import replace
 
 from lanternfall.model.messages.serving import Leg
 from lanternfall.model.messages.status import Load
+from lanternfall.pod.cache_handover import CacheHandover
+from lanternfall.pod.core import Pod
 from lanternfall.runtime.cores import Cores
 from lanternfall.scheduler.backups import Backups
 from lanternfall.scheduler.core import Scheduler
@@ -51,7 +53,17 @@ def _scheduler(backups: type[Backups], min_tokens: int = 0, health: type[PodHeal
     return Cores(scheduler=OwnScheduler)
 
 
+class _NoHandover(CacheHandover):
+    def start(self) -> None:
+        pass
+
+
+class _ForgetfulPod(Pod):
+    cache_handover_kind = _NoHandover
+
+
 RECOVERY_POLICIES = {
+    "no-cache-handover": Cores(pod=_ForgetfulPod),
     "trusting": _scheduler(NoBackups, health=_Trusting),
     "no-replicas": _scheduler(NoBackups),
     "replicas-of-all": _scheduler(Backups),

@@ -141,6 +141,16 @@ class Keep(Message):
     piece: Piece
 
 
+class AskCacheTargets(Message):
+    """From a pod that is about to be taken away, to a scheduler of its region."""
+
+
+class CacheTargets(Message):
+    """The pods that it should hand its KV cache to."""
+
+    pods: list[str]
+
+
 class Replicate(Message):
     """Names a running context to its backup, with its newest blocks, if any."""
 
