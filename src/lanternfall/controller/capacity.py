@@ -7,7 +7,7 @@ A sizer needs three figures that no fleet file can give, since they depend on th
 - how much work a pod's cache saves, which is lost with the pod;
 - what it costs to serve a request in another region, in lost cache hits and in misses.
 
-Each starts from a cautious prior. A wrong figure must be corrected here and not by the latency debt, because
+A wrong figure must be corrected here and not by the latency debt, because
 a debt settles where the fleet just avoids missing, which would leave nothing in reserve.
 """
 
@@ -23,8 +23,7 @@ from lanternfall.model.fleet import Fleet
 REWARMING_S = 100.0  # Until about half of a lost cache has been computed again, or is no longer wanted.
 
 _REFERENCE_TOKENS = 4096  # The ratio of two profiles' speeds changes little with the prompt.
-# A pod of n lanes must keep about sqrt(n) of this share free to absorb chance: square-root staffing.
-_IDLE_SHARE_OF_ONE_LANE = 0.15
+_PRIOR_USABLE = 0.96  # Simulated racks and servers both begin to miss at about this, or a little above.
 _MIN_TELLING_UTILISATION = 0.4  # Below this, misses have some cause that more pods would not cure.
 _MIN_TELLING_REQUESTS = 200  # In one slot. Fewer cannot show a miss rate of about one percent.
 _SATURATED_ALLOWANCES = 2.0  # A saturated fleet misses this many times the share that it is allowed to.
@@ -62,8 +61,9 @@ class Capacity(Struct):
     serving_pods: dict[str, int] = field(default_factory=dict)
     lost_cache: dict[str, float] = field(default_factory=dict)  # The share of each region's, lately.
 
-    def usable(self, fleet: Fleet) -> float:
-        return 1 - _IDLE_SHARE_OF_ONE_LANE / math.sqrt(fleet.default_profile.lanes) + self.usable_offset
+    @property
+    def usable(self) -> float:
+        return _PRIOR_USABLE + self.usable_offset
 
     @property
     def forwarding_cost(self) -> float:
@@ -96,7 +96,7 @@ class Capacity(Struct):
         self.usable_offset *= math.exp(-view.elapsed_s / _USABLE_MEMORY_S)
         if view.offered_per_s * fleet.sizing.slot_s < _MIN_TELLING_REQUESTS:
             return
-        error = min(utilisation, 1.0) - self.usable(fleet)
+        error = min(utilisation, 1.0) - self.usable
         is_missing = view.miss_share > _SATURATED_ALLOWANCES * fleet.sizing.miss_share
         self.missing_for_s = self.missing_for_s + view.elapsed_s if is_missing else 0.0
         is_contradicted = self.missing_for_s > fleet.boot_s / 3 if error < 0 else not is_missing

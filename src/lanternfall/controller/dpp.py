@@ -32,7 +32,8 @@ class Tuning:
     """Times are in horizons: a boot and a slot, the time that an order takes to have effect."""
 
     miss_weight: float = 30.0  # At V = 1 and with no debt, a missed request costs this many served ones.
-    # A fuller fleet keeps cache less long and decodes more slowly, so work goes as this power of utilisation.
+    # A fuller rack decodes more slowly and keeps cache less long, so work goes as this power of utilisation.
+    # Servers are packed for decode however many are idle, and their work does not change.
     crowding: float = 0.25
     surge_odds: float = 0.01  # The share of time for which demand leaps in a way that nothing foretold.
     smoothing: float = 0.35
@@ -94,7 +95,7 @@ class DriftPlusPenalty:
         gauges = {
             "debt": kept.debt,
             "demand_pods": later_pods,
-            "usable": kept.capacity.usable(self._fleet),
+            "usable": kept.capacity.usable,
             "forwarding_cost": kept.capacity.forwarding_cost,
             "forecast_error": kept.risks.forecast_error,
         }
@@ -110,22 +111,23 @@ class DriftPlusPenalty:
         serving_pods = float(speeds @ [region.serving_pods for region in regions])
         # Load is a mean over the slot, so it is set against the larger of the fleets at the slot's two ends.
         utilisation = float(speeds @ loads) / max(serving_pods, kept.serving_pods, 1e-9)
-        crowding = min(max(utilisation / kept.capacity.usable(fleet), _MIN_CROWDING), 1.0)
-        full_load_pods = float(speeds @ loads) / crowding**tuning.crowding
+        crowding = min(max(utilisation / kept.capacity.usable, _MIN_CROWDING), 1.0)
+        power = tuning.crowding if fleet.default_profile.lanes > 1 else 0.0
+        full_load_pods = float(speeds @ loads) / crowding**power
         kept.outlook.observe(view, full_load_pods, tuning.smoothing * self._horizon_s, self._slot_s)
         kept.risks.observe_losses(view)
         kept.capacity.observe_cache(view)
         # A slot in which pods came or went mixes two fleets, and recoveries miss whatever the utilisation.
         if abs(serving_pods - kept.serving_pods) <= 0.02 * serving_pods and not kept.outlook.unsettled_s:
             kept.capacity.observe_utilisation(fleet, view, utilisation)
-        if utilisation < 0.95 * kept.capacity.usable(fleet) and not kept.outlook.unsettled_s:
+        if utilisation < 0.95 * kept.capacity.usable and not kept.outlook.unsettled_s:
             kept.capacity.observe_forwarding(view, tuning.miss_weight / fleet.sizing.v)
         kept.serving_pods = serving_pods
         return speeds
 
     def _update_queues(self, view: View, kept: _Memory, speeds: Vector) -> None:
         """Booting pods count as service, or a queue would go on ordering what is already on its way."""
-        elapsed_s, regions, usable = view.elapsed_s, view.regions.values(), kept.capacity.usable(self._fleet)
+        elapsed_s, regions, usable = view.elapsed_s, view.regions.values(), kept.capacity.usable
         for speed, (name, region) in zip(speeds.tolist(), view.regions.items(), strict=True):
             traffic = region.traffic
             work_pods = speed * (traffic.load_pods + traffic.waiting_pod_s / self._slot_s)
@@ -164,7 +166,7 @@ class DriftPlusPenalty:
             [r.spot_usd_per_hour for r in regions] + [r.on_demand_usd_per_hour for r in regions]
         )
         rent = fleet.sizing.v * prices / fleet.default_profile.spot_usd_per_hour
-        usable_pods = kept.capacity.usable(fleet) * speeds
+        usable_pods = kept.capacity.usable * speeds
         spot_pods = start[: len(speeds)] * usable_pods
         cache_worth = kept.capacity.cache_worth(view.decode_share)
         return Objective(

@@ -49,6 +49,9 @@ def serving_of(fleet: Fleet) -> Serving:
     profile, serving = fleet.default_profile, Serving()
     if profile.host_memory_bytes:
         serving = Serving(0.0158, cache_elasticity=0.05, hit_ratio=0.7, cold_work=0.9, warming_s=130)
+    if profile.engine == "server":  # Fitted with host memory, and assumed to be in proportion without.
+        more_work = 1.12 * serving.pod_s_per_request
+        serving = replace(serving, pod_s_per_request=more_work, crowding=0.0, usable=0.96, softness=0.02)
     return replace(serving, pod_s_per_request=serving.pod_s_per_request * Profile().lanes / profile.lanes)
 
 
