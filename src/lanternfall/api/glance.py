@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING, Literal
 
 from msgspec import Struct
 
+from lanternfall.api.keys import Account, Keyring, TenantTotals
 from lanternfall.api.ledger.records import Status, summarize, unpack
 from lanternfall.api.ledger.writer import Writer
 from lanternfall.api.metrics import Metrics
@@ -34,6 +35,7 @@ class PodGlance(Struct, frozen=True, array_like=True, gc=False):
     host_fraction: float | None = None  # Of its host memory, if it has any.
     waiting: int = 0  # Requests in its prefill queue.
     is_prefilling: bool = False
+    slowdown: float = 1.0  # Its engine's measured time over its profile's.
 
 
 class RegionGlance(Struct, frozen=True):
@@ -52,6 +54,14 @@ class RequestGlance(Struct, frozen=True, gc=False):
     moved: bool  # To another pod or scheduler, after it was accepted.
 
 
+class TenantGlance(Struct, frozen=True, gc=False):
+    totals: TenantTotals
+    streams: int
+    weight: float
+    max_requests_per_s: float | None  # At each scheduler, as is the next.
+    max_streams: int | None
+
+
 class Glance(Struct, frozen=True):
     """All counts run from the scheduler's start."""
 
@@ -68,9 +78,13 @@ class Glance(Struct, frozen=True):
     token_times: dict[
         str, float
     ] = {}  # How many replies' mean time per token was within each number of seconds.
+    tenants: dict[str, TenantGlance] = {}  # Those in force.
+    tpot_objective_ms: float | None = None
 
 
-def glance(scheduler: "Scheduler", metrics: Metrics, ledger: Writer, ask: GlanceAsk) -> Glance:
+def glance(
+    scheduler: "Scheduler", metrics: Metrics, ledger: Writer, keyring: Keyring, ask: GlanceAsk
+) -> Glance:
     tally, view = scheduler.tally, scheduler.view
     counts: dict[str, float] = {
         "offered": tally.offered,
@@ -105,7 +119,15 @@ def glance(scheduler: "Scheduler", metrics: Metrics, ledger: Writer, ask: Glance
         metrics.store_writable(),
         metrics.unspooled_records(),
         metrics.token_s.buckets(),
+        {tenant.name: _tenant(keyring.accounts[tenant.name]) for tenant in view.fleet.tenants},
+        view.fleet.objectives.tpot_ms,
     )
+
+
+def _tenant(account: Account) -> TenantGlance:
+    tenant = account.tenant
+    limits = tenant.weight, tenant.max_requests_per_s, tenant.max_streams
+    return TenantGlance(account.totals, account.open_streams, *limits)
 
 
 def _pod(pod: PodView) -> PodGlance:
@@ -123,6 +145,7 @@ def _pod(pod: PodView) -> PodGlance:
         load.host_fill if pod.profile.host_memory_bytes else None,
         load.waiting,
         bool(load.busy_lanes or load.waiting),
+        load.pace,
     )
 
 

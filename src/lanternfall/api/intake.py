@@ -1,5 +1,6 @@
 """From an HTTP request to a `Request` for the core, or to an error that names what is wrong."""
 
+import asyncio
 import time
 import zlib
 from array import array
@@ -16,7 +17,7 @@ from msgspec import Meta
 from lanternfall.api.errors import ApiError, invalid
 from lanternfall.api.http import HttpRequest
 from lanternfall.api.ids import Bookmark, Notary, Ticket
-from lanternfall.api.keys import Account
+from lanternfall.api.keys import Account, cache_domains
 from lanternfall.api.ledger.writer import Pages
 from lanternfall.api.options import Options, convert, read_options
 from lanternfall.api.sampling import sampling_for
@@ -24,6 +25,7 @@ from lanternfall.api.template import template_for
 from lanternfall.api.tokenizer import Tokenizer
 from lanternfall.model.blocks import BLOCK_TOKENS, HASH_BYTES, TOKEN_BYTES, PrefixHasher
 from lanternfall.model.cost import MAX_CONTEXT_TOKENS
+from lanternfall.model.fleet import Fleet
 from lanternfall.model.node import Charter
 from lanternfall.model.request import Request, Resume
 
@@ -69,6 +71,14 @@ class Intake:
         self._hasher = PrefixHasher(charter.secret)
         self._pages = Pages()
         self._token_ids: Any = list[Annotated[int, Meta(ge=0, lt=tokenizer.vocabulary_size)]]
+
+    async def add_cache_domains(self, fleet: Fleet) -> None:
+        """Must be done before any key of a new domain is honoured. Streams flow meanwhile."""
+        if new := [domain for domain in cache_domains(fleet) if domain not in self._encoders]:
+            built = await asyncio.to_thread(self._tokenizer.new_encoders, len(new))
+            encoders = dict(zip(new, built, strict=True))
+            self._templates |= {domain: template_for(fleet, encoder) for domain, encoder in encoders.items()}
+            self._encoders |= encoders
 
     def order(
         self, http: HttpRequest, account: Account, chat: bool, read_elsewhere: Collection[str] = ()

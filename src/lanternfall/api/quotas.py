@@ -69,6 +69,9 @@ class CpuBudget:
         others = sum([budget._weight for budget in self._backlogged if budget is not self])
         return self._share * self._weight / (self._weight + others)
 
+    def set_share(self, share: float, weight: float) -> None:
+        self._share, self._weight = share, weight
+
     def is_free(self, now_s: float) -> bool:
         """Whether new work may run at once."""
         return not self.waiting and (self._credit_s > 0 or self._refill(now_s) > 0)
@@ -126,20 +129,29 @@ class Quotas:
         self.max_stranger_connections = min(MAX_STRANGER_CONNECTIONS, descriptors // 8)
         operator_connections = self.max_stranger_connections // 8
         descriptors -= self.max_stranger_connections + operator_connections
-        # An honest tenant may need most of the connections and prompts, but only ever a few of the rest.
-        most, half, cpu_share = (3.0, 1.0, TENANTS_CPU_SHARE) if len(tenants) > 1 else (inf, inf, 1.0)
-        self.connections = Pool(min(MAX_CONNECTIONS, descriptors), most)
-        self.buffered_bytes = Pool(MAX_BUFFERED_BYTES, half)
-        self.prompt_bytes, lookups = Pool(MAX_PROMPT_BYTES, most), Pool(MAX_LOOKUPS, half)
-        pools = self.buffered_bytes, self.connections, self.prompt_bytes, lookups
-        peers: set[CpuBudget] = set()
-        self.of_tenant = {
-            tenant.name: Quota(CpuBudget(cpu_share, tenant.weight, peers), *map(Usage, pools))
-            for tenant in tenants
-        }
+        self.connections = Pool(min(MAX_CONNECTIONS, descriptors))
+        self.buffered_bytes = Pool(MAX_BUFFERED_BYTES)
+        self.prompt_bytes, self._lookups = Pool(MAX_PROMPT_BYTES), Pool(MAX_LOOKUPS)
+        self._peers: set[CpuBudget] = set()
+        self.of_tenant: dict[str, Quota] = {}
+        self.set_tenants(tenants)
         self.strangers = _alone(STRANGERS_CPU_SHARE, MAX_STRANGER_BYTES)
         self.probes = _alone(PROBES_CPU_SHARE, 0)
         self.operator = _alone(OPERATOR_CPU_SHARE, MAX_STRANGER_BYTES, operator_connections, MAX_LOOKUPS // 2)
+
+    def set_tenants(self, tenants: Sequence[Tenant]) -> None:
+        """A tenant keeps its quota, and so stays charged for what it holds."""
+        # An honest tenant may need most of the connections and prompts, but only ever a few of the rest.
+        most, half, cpu_share = (3.0, 1.0, TENANTS_CPU_SHARE) if len(tenants) > 1 else (inf, inf, 1.0)
+        self.connections.max_held_per_free = self.prompt_bytes.max_held_per_free = most
+        self.buffered_bytes.max_held_per_free = self._lookups.max_held_per_free = half
+        pools = self.buffered_bytes, self.connections, self.prompt_bytes, self._lookups
+        for tenant in tenants:
+            if quota := self.of_tenant.get(tenant.name):
+                quota.cpu.set_share(cpu_share, tenant.weight)
+            else:
+                cpu = CpuBudget(cpu_share, tenant.weight, self._peers)
+                self.of_tenant[tenant.name] = Quota(cpu, *map(Usage, pools))
 
 
 def _alone(cpu_share: float, buffered_bytes: int, connections: int | None = None, lookups: int = 0) -> Quota:

@@ -11,7 +11,7 @@ from functools import partial
 from math import inf
 from pathlib import Path
 from ssl import SSLContext
-from typing import TYPE_CHECKING, NamedTuple
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 import msgspec
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
@@ -39,6 +39,7 @@ from lanternfall.api.tokenizer import load_tokenizer
 from lanternfall.api.witness.collector import collector_from
 from lanternfall.api.witness.core import Witness
 from lanternfall.model.cost import MAX_CONTEXT_TOKENS
+from lanternfall.model.fleet import Fleet
 from lanternfall.model.request import ANY_OTHER
 from lanternfall.runtime import store
 from lanternfall.runtime.keys import key_for
@@ -79,7 +80,6 @@ class FrontDoor:
         quotas = self.quotas = Quotas(fleet.tenants, _connection_limit())
         self._keyring, self._metrics = Keyring(fleet, quotas), Metrics(fleet.model)
         self._operator = f"Bearer {key_for('operator', charter.secret)}".encode()
-        self._tenants = [tenant.name for tenant in fleet.tenants]
         self._has_pods = scheduler.has_pods
         self._store, self._clock = connection, FleetClock(scheduler)
         self._window_tokens = (
@@ -91,7 +91,6 @@ class FrontDoor:
         name, parts = scheduler.port.me.name, (tokenizer, self._notary, self._writer, self._metrics)
         self._witness = Witness(scheduler.port.me, fleet.model, self._metrics, collector_from())
         self.streams = scheduler.door = Streams(scheduler, name, fleet.model, *parts, self._witness)
-        self._glance = partial(glance, scheduler, self._metrics, self._writer)
         self._reader = Reader(scheduler, archive, Census(scheduler, connection), self.streams, self._clock)
         self.listener = Listener(self._route, self._metrics.count_response, quotas)
         self._metrics.connections = lambda: len(self.listener.connections)
@@ -117,8 +116,28 @@ class FrontDoor:
             b"/health": Route(b"GET", Access.PROBE, self._health),
             b"/live": Route(b"GET", Access.PROBE, self._live),
             b"/metrics": Route(b"GET", Access.PROBE, self._show_metrics),
-            b"/admin/glance": Route(b"POST", Access.OPERATOR, self._show_glance),
         }
+        self.offer(
+            "glance", partial(glance, scheduler, self._metrics, self._writer, self._keyring), GlanceAsk
+        )
+
+    def offer(self, name: str, act: Callable[..., object], body_type: Any = None) -> None:
+        """Serves `/admin/NAME` to the operator, in JSON. `act` is given the decoded body, if it has a type."""
+
+        def serve(account: Account | None, connection: Connection, http: HttpRequest) -> None:
+            try:
+                body = [msgspec.json.decode(http.body, type=body_type)] if body_type else []
+            except (msgspec.DecodeError, UnicodeDecodeError) as error:
+                raise ApiError(400, "invalid_json", str(error)) from None
+            connection.respond(200, msgspec.json.encode(act(*body)))
+
+        self._routes[f"/admin/{name}".encode()] = Route(b"POST", Access.OPERATOR, serve)
+
+    async def reconfigure(self, fleet: Fleet) -> None:
+        """Takes up other tenants. Keys are checked for each request, so a revoked one fails at its next."""
+        await self._intake.add_cache_domains(fleet)
+        self._keyring.set_tenants(fleet.tenants)
+        self.streams.limits.review()
 
     async def get_in_touch(self) -> None:
         """Waits briefly for the store and the other schedulers, so that even the first answers are informed."""
@@ -245,13 +264,13 @@ class FrontDoor:
 
         One with no pod cannot. It still takes resumes, which are owed an ending, and its hint tells a client so.
         """
-        if not self._has_pods():
-            connection.refuse(replace(errors.NO_PODS, move_to=ANY_OTHER))
-            return
-        hint = self.streams.health_headers
-        headers = self._region_header + (hint and hint + b"X-Envoy-Degraded: 1\r\n")
-        headers += b"X-Early-Heartbeats: 1\r\n" * asks_for_heartbeats(http)
-        connection.respond(200, b"", headers=headers, content_type=b"text/plain")
+        headers = self._region_header + b"X-Early-Heartbeats: 1\r\n" * asks_for_heartbeats(http)
+        if self._has_pods():
+            headers += (hint := self.streams.health_headers) and hint + b"X-Envoy-Degraded: 1\r\n"
+            connection.respond(200, b"", headers=headers, content_type=b"text/plain")
+        else:
+            error = replace(errors.NO_PODS, move_to=ANY_OTHER)
+            connection.respond(error.status, error.body, headers=headers + error.headers)
 
     def _live(self, account: Account | None, connection: Connection, http: HttpRequest) -> None:
         """Whether it is running, for whoever would restart it if it were not."""
@@ -264,16 +283,9 @@ class FrontDoor:
             self._rendered_metrics, self._rendered_s = self._metrics.render(), now_s
         connection.respond(200, self._rendered_metrics, content_type=CONTENT_TYPE_PLAIN_0_0_4.encode())
 
-    def _show_glance(self, account: Account | None, connection: Connection, http: HttpRequest) -> None:
-        try:
-            ask = msgspec.json.decode(http.body, type=GlanceAsk)
-        except (msgspec.DecodeError, UnicodeDecodeError) as error:
-            raise ApiError(400, "invalid_json", str(error)) from None
-        connection.respond(200, msgspec.json.encode(self._glance(ask)))
-
     def _show_request(self, account: Account | None, connection: Connection, http: HttpRequest) -> None:
         request_id = http.target.removeprefix(b"/v1/requests/").decode(errors="replace")
-        tenants = [account.name] if account else self._tenants
+        tenants = [account.name] if account else self._keyring.accounts
         ticket = next(filter(None, (self._notary.read_ticket(name, request_id) for name in tenants)), None)
         if ticket is None:
             raise replace(NOT_FOUND)

@@ -9,6 +9,7 @@ import asyncio
 import time
 from collections import defaultdict
 from dataclasses import replace
+from math import inf
 
 from lanternfall.api import errors
 from lanternfall.api.intake import Order
@@ -54,9 +55,14 @@ class StreamLimits:
             # Not at once: the caller may be in the middle of a delivery.
             asyncio.get_running_loop().call_soon(self._start_next, account)
 
+    def review(self) -> None:
+        """After limits have changed."""
+        for account in list(self._waiting):
+            self._start_next(account)
+
     def _start_next(self, account: Account) -> None:
         waiting = self._waiting[account]
-        while waiting and account.open_streams - len(waiting) < (account.tenant.max_streams or 0):
+        while waiting and account.open_streams - len(waiting) < (account.tenant.max_streams or inf):
             stream = next(iter(waiting))
             waiting.pop(stream).cancel()
             self._desk.submit(stream.order.request)

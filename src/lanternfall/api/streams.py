@@ -70,7 +70,7 @@ class Streams:
         self._scan_at_s = 0.0
         self._hurried: set[Pen] = set()  # Of those that were promised the fast heartbeat.
         self._desk, self._metrics, self._witness = desk, metrics, witness
-        self._limits = StreamLimits(desk)
+        self.limits = StreamLimits(desk)
         self._slots: dict[int, Stream] = {}
         self._pens: dict[int, Pen] = {}  # Of those same streams.
         self._legs: dict[str, list[Stream]] = {}
@@ -85,7 +85,7 @@ class Streams:
         # A resume must not wait for its own earlier connection, which may be dead without our knowing.
         if legs and (len(legs) >= MAX_LEGS or order.account.is_at_stream_limit):
             legs[0].fail(errors.SUPERSEDED, "cancelled")
-        self._limits.open(order)
+        self.limits.open(order)
         stream = request.client = connection.responder = Stream(self, connection, order)
         self.open[stream.pen] = stream
         if request.heartbeat_s == FAST_HEARTBEAT_S:
@@ -99,7 +99,7 @@ class Streams:
                 if not stream.closed:
                     stream.fail(errors.DEADLINE)
                 return
-        self._limits.submit(stream)
+        self.limits.submit(stream)
 
     def withdraw(self, stream: Stream) -> None:
         """Takes back a request that the core may still be serving."""
@@ -114,11 +114,15 @@ class Streams:
         self._legs[request.id].remove(stream)
         if not self._legs[request.id]:
             del self._legs[request.id]
-        self._limits.close(stream)
+        self.limits.close(stream)
         request.client = None
         self._witness.note(stream, event, reason)
+        totals, mark = stream.order.account.totals, stream.order.bookmark
         if not stream.accepted:
+            totals.refused += not mark
             return
+        totals.completed += event == "completed"
+        totals.output_tokens += stream.pen.position - (mark.position if mark else 0)
         self.ledger.write(stream.record(event, reason))
         if stream.cached_tokens is None and not request.resume:
             metrics.transports[stream.plans[0][1].transport] += 1
@@ -184,6 +188,7 @@ class Streams:
             metrics = self._metrics
             metrics.queue_s.observe(stream.accepted_s - request.arrived_s)
             metrics.prompt_tokens += stream.prompt_tokens
+            stream.order.account.totals.prompt_tokens += stream.prompt_tokens
             if stream.cached_tokens is not None:
                 self._count_cache_hit(stream, stream.cached_tokens)
 
@@ -243,7 +248,10 @@ class Streams:
     def _first_token(self, stream: Stream, now_s: float) -> None:
         stream.first_token_s = now_s
         if not stream.order.bookmark:
-            self._metrics.first_token_s.observe(now_s - stream.order.request.arrived_s)
+            ttft_s, totals = now_s - stream.order.request.arrived_s, stream.order.account.totals
+            self._metrics.first_token_s.observe(ttft_s)
+            totals.first_tokens += 1
+            totals.ttft_s += ttft_s
 
     def _vacate(self, stream: Stream) -> None:
         if stream.slot is not None and self._slots.get(stream.slot) is stream:

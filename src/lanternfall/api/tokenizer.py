@@ -61,6 +61,10 @@ class Tokenizer:
         domains = cache_domains(fleet)
         return dict(zip(domains, self._first_encoders(len(domains)), strict=True))
 
+    def new_encoders(self, count: int) -> list[Encoder]:
+        """For cache domains that are added later. They have read nobody's text."""
+        return self._build(range(1, 1 + count))
+
     def warm(self, fleet: Fleet) -> None:
         """Builds all that a door needs, so that those forked later share it."""
         self.decode([])
@@ -82,14 +86,17 @@ class Tokenizer:
 
     def _first_encoders(self, count: int) -> list[Encoder]:
         if missing := range(len(self._encoders), count):
-            spec = self._read() | {"truncation": None, "padding": None}
-            for added in spec.get("added_tokens") or ():
-                added["special"] = True  # Vocabularies often leave even their role markers unflagged.
-            try:
-                self._encoders += build_encoders(msgspec.json.encode(spec).decode(), missing)
-            except ValueError as error:
-                raise InputError(f"tokenizer {self.path}: {error}") from None
+            self._encoders += self._build(missing)
         return self._encoders[:count]
+
+    def _build(self, numbers: range) -> list[Encoder]:
+        spec = self._read() | {"truncation": None, "padding": None}
+        for added in spec.get("added_tokens") or ():
+            added["special"] = True  # Vocabularies often leave even their role markers unflagged.
+        try:
+            return build_encoders(msgspec.json.encode(spec).decode(), numbers)
+        except ValueError as error:
+            raise InputError(f"tokenizer {self.path}: {error}") from None
 
     def _read(self) -> dict[str, Any]:
         """The parsed file is not kept: it is far larger than the tables made from it."""

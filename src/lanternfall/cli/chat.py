@@ -6,8 +6,16 @@ from typing import TYPE_CHECKING, Annotated
 import msgspec
 from typer import Argument, Option
 
-from lanternfall.cli.shared.node_options import DEFAULT_STATE
-from lanternfall.cli.shared.running_cluster import Json, State, failure, watching
+from lanternfall.cli.shared.node_options import DEFAULT_STATE, TlsDirectory
+from lanternfall.cli.shared.running_cluster import (
+    ClusterSecret,
+    Json,
+    State,
+    Store,
+    failure,
+    find_cluster,
+    watching,
+)
 
 if TYPE_CHECKING:
     from lanternfall.dashboard.chat import Ask
@@ -20,6 +28,9 @@ def chat(
     max_tokens: Annotated[int, Option(min=1, max=128_000)] = 256,
     ignore_eos: Annotated[bool, Option("--ignore-eos", help="Never stop before the limit.")] = False,
     state: State = DEFAULT_STATE,
+    store: Store = None,
+    secret_file: ClusterSecret = None,
+    tls: TlsDirectory = None,
     as_json: Json = False,
 ) -> None:
     """Talk to a running cluster. A reply carries on if its pod or its scheduler dies."""
@@ -31,12 +42,13 @@ def chat(
         print("> " if sys.stdin.isatty() else "", end="", file=sys.stderr, flush=True)
         return sys.stdin.readline() or None
 
+    where = find_cluster(state, store, secret_file, tls)
     said: list[Said] = []
     for line in iter(prompted, None) if message is None else [message]:
         if line.strip():
             said.append(Said("user", line.removesuffix("\n")))
             reply = partial(_print_reply, Ask(said, region, max_tokens, ignore_eos), as_json)
-            said.append(Said("assistant", watching(state, reply)))
+            said.append(Said("assistant", watching(where, reply)))
 
 
 async def _print_reply(ask: "Ask", as_json: bool, watch: "Watch") -> str:

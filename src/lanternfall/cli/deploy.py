@@ -1,11 +1,12 @@
-"""`lanternfall keys`, `store` and `publish`: for a cluster whose nodes something else starts."""
+"""`lanternfall keys`, `store`, `publish` and `dashboard`: for a cluster whose nodes something else starts."""
 
 from pathlib import Path
 from typing import Annotated
 
 from typer import Option
 
-from lanternfall.cli.shared.node_options import Stores, TlsDirectory, store_addresses
+from lanternfall.cli.shared.node_options import DEFAULT_STATE, Stores, TlsDirectory, store_addresses
+from lanternfall.cli.shared.running_cluster import ClusterSecret, State, Store, failure, find_cluster
 
 SecretFile = Annotated[Path, Option(metavar="FILE", help="The cluster's secret.")]
 
@@ -46,16 +47,66 @@ def store(
 
 def publish(
     fleet: Annotated[str, Option(metavar="NAME|FILE", help="A built-in fleet, or a fleet file.")],
+    state: State = DEFAULT_STATE,
+    store: Store = None,
+    secret_file: ClusterSecret = None,
+    tls: TlsDirectory = None,
+    scale: Annotated[float, Option(help="As `up` was given it.")] = 1.0,
+    check: Annotated[bool, Option("--check", help="Only say what would happen.")] = False,
+    force: Annotated[
+        bool, Option("--force", help="The nodes that the store lists have all stopped.")
+    ] = False,
+) -> None:
+    """Write a fleet to the store. Running nodes take up its tenants, keys, limits and objectives at once."""
+    from lanternfall.cluster import publishing
+    from lanternfall.cluster.discovery import StoreAccess
+    from lanternfall.cluster.roster import read_users_roster
+    from lanternfall.cluster.setup import read_secret
+    from lanternfall.dashboard.text import in_runs
+    from lanternfall.model.fleets import load_fleet
+
+    chosen, access = load_fleet(fleet, scale), find_cluster(state, store, secret_file, tls)
+    if isinstance(access, Path):
+        roster = read_users_roster(access)
+        access = StoreAccess(
+            roster.stores, read_secret(secret_file or access.with_name("secret")), roster.tls
+        )
+    done = publishing.publish(chosen, access, force=force, check=check)
+    changes = f", which changes {', '.join(done.changed_keys)}" if done.changed_keys else ""
+    print(f"{'Would publish' if check else 'Published'} {chosen.name}{changes}.")
+    if done.members and not check:
+        confirmed = len(done.members) - len(done.unconfirmed) - len(done.refusals)
+        print(f"Its tenants and objectives are in force on {confirmed} of {len(done.members)} nodes.")
+    if done.unconfirmed:
+        print(
+            f"Not confirmed by {in_runs(sorted(done.unconfirmed))}. Each takes them up once it reaches the store."
+        )
+    if done.needs_restart:
+        print(f"The rest needs a restart of {in_runs(done.needs_restart)}.")
+    if done.refusals:
+        why = next(iter(done.refusals.values()))
+        raise failure(f"{in_runs(sorted(done.refusals))} kept the old settings: {why}")
+
+
+def dashboard(
     store: Stores,
     secret_file: SecretFile,
+    host: Annotated[str, Option(help="The name or address that browsers use.")] = "127.0.0.1",
+    port: Annotated[int, Option(min=0, max=65535, help="0 is any.")] = 0,
+    state: Annotated[Path, Option(metavar="DIR", help="Where its log goes.")] = DEFAULT_STATE,
     tls: TlsDirectory = None,
 ) -> None:
-    """Write a fleet to the store, for `lanternfall node` to read as it starts."""
-    from lanternfall.cluster import invitation
-    from lanternfall.cluster.setup import read_secret
-    from lanternfall.model.fleets import load_fleet
+    """Serve the dashboard of a cluster that `up` does not run, until interrupted."""
+    import sys
+
+    from lanternfall.cluster.discovery import StoreAccess
+    from lanternfall.cluster.setup import make_state_directory, read_secret
+    from lanternfall.dashboard.server import run_alone
     from lanternfall.runtime.tls import Tls
 
-    chosen = load_fleet(fleet)
-    invitation.publish(chosen, store_addresses(store), read_secret(secret_file), Tls(tls) if tls else None)
-    print(f"Published {chosen.name}. A node that is running keeps its old fleet until it restarts.")
+    def announce(link: str) -> None:
+        """The key stays out of log files."""
+        print(f"The dashboard is at {link if sys.stdout.isatty() else link.partition('#')[0]}", flush=True)
+
+    access = StoreAccess(store_addresses(store), read_secret(secret_file), Tls(tls) if tls else None)
+    run_alone(access, host, port, make_state_directory(state), announce)

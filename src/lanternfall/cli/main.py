@@ -38,7 +38,14 @@ app = typer.Typer(
 
 _COMMANDS: dict[str, list[Callable[..., None]]] = {
     "Run a cluster": [demo.demo, up.up, node.node, deploy.keys, deploy.store, deploy.publish],
-    "Operate one": [status.status, chat.chat, explain.explain, drain.drain, calibrate.calibrate],
+    "Operate one": [
+        status.status,
+        deploy.dashboard,
+        chat.chat,
+        explain.explain,
+        drain.drain,
+        calibrate.calibrate,
+    ],
     "Measure and check": [
         sim.sim,
         bench.bench,

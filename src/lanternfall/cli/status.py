@@ -4,8 +4,17 @@ from typing import TYPE_CHECKING, Annotated
 
 from typer import Option
 
-from lanternfall.cli.shared.node_options import DEFAULT_STATE
-from lanternfall.cli.shared.running_cluster import Json, State, failure, print_json, watching
+from lanternfall.cli.shared.node_options import DEFAULT_STATE, TlsDirectory
+from lanternfall.cli.shared.running_cluster import (
+    ClusterSecret,
+    Json,
+    State,
+    Store,
+    failure,
+    find_cluster,
+    print_json,
+    watching,
+)
 
 if TYPE_CHECKING:
     from lanternfall.dashboard.picture import Picture
@@ -15,6 +24,9 @@ if TYPE_CHECKING:
 def status(
     state: State = DEFAULT_STATE,
     seconds: Annotated[float, Option(min=0.1, max=600, help="Rates are measured over this long.")] = 2.0,
+    store: Store = None,
+    secret_file: ClusterSecret = None,
+    tls: TlsDirectory = None,
     as_json: Json = False,
 ) -> None:
     """Show a running cluster: traffic, pools, links and the controller."""
@@ -27,7 +39,7 @@ def status(
         await asyncio.sleep(seconds)
         return await watch.picture()
 
-    picture = watching(state, look_twice)
+    picture = watching(find_cluster(state, store, secret_file, tls), look_twice)
     (print_json if as_json else print_status)(picture)
     if not any(region.schedulers for region in picture.regions):
         raise failure("no scheduler answers")

@@ -14,7 +14,7 @@ import time
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, closing
 from functools import partial
-from typing import Any
+from typing import Any, Protocol
 
 import aiohttp
 import msgspec
@@ -24,10 +24,10 @@ from aiohttp.typedefs import Handler
 from prometheus_client import CONTENT_TYPE_LATEST, REGISTRY, CollectorRegistry, generate_latest
 
 from lanternfall.api.quotas import PROBES_CPU_SHARE, CpuBudget
-from lanternfall.cluster.roster import Roster
 from lanternfall.cluster.setup import Setup
 from lanternfall.model.errors import InputError
 from lanternfall.runtime.listening import listen
+from lanternfall.runtime.tls import Tls
 
 _IDLE_S = 30.0
 _CALL_S = 2.0
@@ -130,8 +130,18 @@ class _Resolver(AbstractResolver):
         """It holds nothing."""
 
 
+class Operator(Protocol):
+    """What it takes to call a node."""
+
+    @property
+    def operator_key(self) -> str: ...
+
+    @property
+    def tls(self) -> Tls | None: ...
+
+
 class AdminClient:
-    def __init__(self, setup: Setup | Roster, *, may_use_threads: bool = True) -> None:
+    def __init__(self, setup: Operator, *, may_use_threads: bool = True) -> None:
         resolver = None if may_use_threads else _Resolver()
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(

@@ -127,9 +127,7 @@ def node(
     machine, free = len(layout.hosts) - 1, FreePorts(bind_host_for(host))
     spec = Spec(name, role, region, machine, port or free.take(), http_port or free.take())
     alphabet = np.frombuffer(invitation.alphabet, np.uint32)
-    setup = Setup(
-        layout, secret, alphabet, cores, state, machine, tls, outside_stores=stores, is_guest=is_guest
-    )
+    setup = Setup(layout, secret, alphabet, cores, state, machine, tls, stores, is_guest, invitation.serial)
     on_starting(setup.url_of(spec))
     try:
         run_core(setup, spec, Line())

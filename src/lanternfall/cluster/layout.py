@@ -15,6 +15,7 @@ from msgspec import Struct
 from lanternfall.model.fleet import Fleet
 from lanternfall.model.messages.cloud import CLOUD_NODE
 from lanternfall.model.node import Role, starting_nodes, store_regions
+from lanternfall.model.settings import digest
 
 DASHBOARD_NODE = "dashboard"
 
@@ -63,6 +64,11 @@ class Layout(Struct, frozen=True, dict=True):
     @cached_property
     def dashboard(self) -> Spec:
         return next(spec for spec in self.nodes if spec.name == DASHBOARD_NODE)
+
+    @cached_property
+    def settings_basis(self) -> str:
+        """As in `Settings`. Only a layout that `up` made has nodes."""
+        return digest(self.fleet) if self.nodes else ""
 
     def address(self, spec: Spec, port: int | None = None) -> str:
         return f"{self.hosts[spec.machine]}:{port or spec.port}"

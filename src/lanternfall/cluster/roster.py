@@ -26,6 +26,9 @@ class NodeEntry(Struct, frozen=True):
     machine: int = 0
     # False while a fault holds it down, or its machine is silent; `pid` is then its last.
     running: bool = True
+    # These two are known only of a node that was found through the store, whose `pid` is not.
+    incarnation: int = 0
+    needs_restart: bool = False  # It started before a change that nodes read only as they start.
 
     def as_target(self) -> dict[str, object]:
         """A pod's role is left to its own metrics, so that a change does not start new series."""
@@ -44,11 +47,15 @@ class Roster(Struct, frozen=True):
     dashboard: str
     nodes: list[NodeEntry]
     operator_key: str
-    world: str  # The URL that takes events.
+    world: str  # The URL that takes events. Empty if nothing is emulated.
     supervisors: list[str]  # A URL for each machine.
     stores: list[str]  # Addresses, for `lanternfall node`.
     ca_file: str | None
     fleet: Fleet
+
+    @property
+    def is_emulated(self) -> bool:
+        return bool(self.world)
 
     @property
     def tls(self) -> Tls | None:

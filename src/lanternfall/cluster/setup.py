@@ -5,6 +5,7 @@ STATE/targets.json    the same, for Prometheus
 STATE/secret          what all keys are derived from
 STATE/disks/NAME/     each node's own disk, which a `wipe` erases
 STATE/logs/NAME.log
+STATE/settings/NAME   the tenants and objectives that a node last took up
 STATE/tallies/NAME    what was counted about a node, out of reach of its faults
 STATE/world/          the state of the emulated world, which is new at each `up` that does not follow a crash
 """
@@ -47,12 +48,17 @@ class Setup:
     tls: Tls | None = None
     outside_stores: Sequence[str] = ()  # For a layout that has none of its own.
     is_guest: bool = False
+    settings_serial: int = 0  # Of the live settings in the layout's fleet.
 
     @cached_property
     def charter(self) -> Charter:
-        return Charter(
-            _with_api_key(self.layout.fleet, key_for("api", self.secret)), self.secret, self.alphabet
-        )
+        return Charter(self.with_api_key(self.layout.fleet), self.secret, self.alphabet)
+
+    def with_api_key(self, fleet: Fleet) -> Fleet:
+        """The key that follows from the secret belongs to the first tenant."""
+        first, *others = fleet.tenants
+        digest = hashlib.sha256(key_for("api", self.secret).encode()).hexdigest()
+        return replace(fleet, tenants=(replace(first, key_sha256=(*first.key_sha256, digest)), *others))
 
     @property
     def operator_key(self) -> str:
@@ -91,6 +97,7 @@ class Setup:
             layout.via(region),
             self.tls,
             self.is_guest,
+            self.url_of(spec),
         )
 
 
@@ -145,10 +152,3 @@ def own_secret(state: Path) -> bytes:
     if not path.exists():
         write_atomically(path, secrets.token_hex(32).encode(), durably=True)
     return read_secret(path)
-
-
-def _with_api_key(fleet: Fleet, api_key: str) -> Fleet:
-    """The key in `cluster.json` belongs to the first tenant."""
-    first, *others = fleet.tenants
-    digest = hashlib.sha256(api_key.encode()).hexdigest()
-    return replace(fleet, tenants=(replace(first, key_sha256=(*first.key_sha256, digest)), *others))

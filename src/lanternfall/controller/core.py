@@ -19,6 +19,7 @@ from lanternfall.controller.sizer import Sizer
 from lanternfall.controller.state import LEASE_KEY, STATE_KEY, Snapshot, State
 from lanternfall.controller.telemetry import Telemetry
 from lanternfall.model.lease import Lease
+from lanternfall.model.messages.cloud import Listing
 from lanternfall.model.messages.control import Demand, Prices, Usage
 from lanternfall.model.node import POD_ROLES, Charter, Entry, Node, Port
 
@@ -55,6 +56,10 @@ class Controller(Node):
     def snapshot(self) -> Snapshot | None:
         """None unless this replica leads. The store has the same, in the `State` under `STATE_KEY`."""
         return self._leader.state.snapshot if self._leader and self._leader.leading else None
+
+    def listing(self) -> Listing | None:
+        """The provider's latest, while this replica leads."""
+        return self._leader.listing if self._leader and self._leader.leading else None
 
     def _on_usage(self, sender: str, usage: Usage) -> None:
         if member := self.members.get(sender):

@@ -42,6 +42,7 @@ class Leader:
     ) -> None:
         self.state = state  # As the store has it.
         self.fence = 0  # The highest term that the provider has seen.
+        self.listing: Listing | None = None  # The latest, for operators.
         self._over = False
         self._port, self._fleet = node.port, node.charter.fleet
         self._telemetry, self._sizer, self._provider = telemetry, sizer, provider
@@ -60,7 +61,7 @@ class Leader:
         return not self._over
 
     def on_listing(self, listing: Listing) -> None:
-        self.fence = listing.term
+        self.fence, self.listing = listing.term, listing
         self._over = self._over or listing.term > self.state.term
         if not self.leading or self._writing:
             return

@@ -55,6 +55,9 @@ async def converse(
     if ask.region not in (None, *roster.fleet.region_named):
         raise InputError(f"the region must be one of {', '.join(roster.fleet.region_named)}")
     urls = [node.url for node in watch.schedulers(ask.region)]
+    if not urls:
+        yield Failed("no scheduler is running")
+        return
     inner = httpx2.AsyncHTTPTransport(verify=roster.tls.dialling if roster.tls else False)
     http = httpx2.AsyncClient(transport=AsyncResumingTransport(urls, inner=inner), trust_env=False)
     tokens: list[int] = []

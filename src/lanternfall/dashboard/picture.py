@@ -12,15 +12,17 @@ from msgspec import Struct
 from lanternfall.api.glance import Glance, PodGlance, RegionGlance, RequestGlance
 from lanternfall.cluster.roster import NodeEntry
 from lanternfall.controller.state import Snapshot
-from lanternfall.dashboard.rates import Figures, Slope, Window, figures
+from lanternfall.dashboard.rates import Figures, Slope, TenantFigures, Window, figures, tenant_figures
 from lanternfall.model.fleet import BYTES_PER_S_PER_GBPS, Fleet, Link, Region
 from lanternfall.model.messages.cloud import Instance, Listing
 from lanternfall.model.node import POD_ROLES
+from lanternfall.model.settings import SettingsStatus
 from lanternfall.world.link import Reading
 
 _LISTED_REQUESTS = 12
+_SLOW = 1.5  # Times what its profile says, as for the alert `PodSlow`.
 
-PodState = Literal["serving", "booting", "leaving", "failing", "silent"]
+PodState = Literal["serving", "slow", "booting", "leaving", "failing", "silent"]
 # A pod that may do both jobs decodes if it holds streams at this moment, whatever its role.
 Activity = Literal["decode", "prefill", "idle"]
 
@@ -36,6 +38,8 @@ class Answers:
     controller: Snapshot | None = None
     silent: set[str] = field(default_factory=set)  # Asked, and did not answer.
     unwritable_stores: set[str] = field(default_factory=set)
+    settings: dict[str, SettingsStatus] = field(default_factory=dict)  # By scheduler.
+    is_emulated: bool = True
 
 
 class Pod(Struct, frozen=True):
@@ -50,6 +54,7 @@ class Pod(Struct, frozen=True):
     activity: Activity | None = None  # Not known unless it is heard.
     waiting: int = 0  # Requests in its prefill queue.
     host_fraction: float | None = None  # How full its host memory is, if it has any.
+    slowdown: float | None = None  # Its engine's measured time over its profile's.
 
 
 class RegionPicture(Struct, frozen=True):
@@ -78,7 +83,7 @@ class Picture(Struct, frozen=True):
     fleet: str
     at_s: float
     figures: Figures
-    tpot_objective_ms: float
+    tpot_objective_ms: float | None
     spent_usd: float | None  # Pods and egress, since the start.
     usd_per_hour: float | None
     usd_per_million_good: float | None
@@ -88,6 +93,14 @@ class Picture(Struct, frozen=True):
     down: list[str]
     storage_troubles: list[str]  # Each is a phrase for an operator.
     requests: list[RequestGlance]  # Newest first.
+    tenants: list[TenantFigures]
+    settings_troubles: list[str]  # Phrases, as for storage.
+    needs_restart: list[
+        str
+    ]  # Nodes that started before the fleet's last change, other than to its live settings.
+    is_emulated: bool  # Whether links and cloud are `up`'s, which can be broken from the page.
+    has_real_engines: bool
+    nodes: dict[str, str]  # Each one's URL.
 
 
 class Painter:
@@ -116,7 +129,7 @@ class Painter:
             fleet=self._fleet.name,
             at_s=answers.at_s,
             figures=overall,
-            tpot_objective_ms=self._fleet.objectives.tpot_ms,
+            tpot_objective_ms=next((glance.tpot_objective_ms for glance in answers.glances.values()), None),
             spent_usd=spent_usd,
             usd_per_hour=usd_per_s and 3600 * usd_per_s,
             usd_per_million_good=1e6 * usd_per_s / good_per_s if usd_per_s and good_per_s else None,
@@ -129,6 +142,12 @@ class Painter:
             down=sorted(answers.silent | {node.name for node in answers.nodes if not node.running}),
             storage_troubles=_storage_troubles(answers),
             requests=sorted(requests.values(), key=lambda request: -request.at_s)[:_LISTED_REQUESTS],
+            tenants=tenant_figures([self._windows[name] for name in answers.glances]),
+            settings_troubles=_settings_troubles(answers.settings),
+            needs_restart=sorted(node.name for node in answers.nodes if node.needs_restart),
+            is_emulated=answers.is_emulated,
+            has_real_engines=self._fleet.has_real_engines,
+            nodes={node.name: node.url for node in answers.nodes if node.running},
         )
 
     def _spend(self, answers: Answers) -> tuple[float | None, float | None]:
@@ -172,6 +191,17 @@ def _storage_troubles(answers: Answers) -> list[str]:
     return troubles
 
 
+def _settings_troubles(settings: dict[str, SettingsStatus]) -> list[str]:
+    newest = max((status.serial for status in settings.values()), default=0)
+    behind = sorted(
+        name for name, status in settings.items() if status.serial < newest and not status.refusal
+    )
+    troubles = [
+        f"{name} kept its old settings: {each.refusal}" for name, each in settings.items() if each.refusal
+    ]
+    return sorted(troubles) + [f"Older tenants and objectives at {', '.join(behind)}"] * bool(behind)
+
+
 def _views_by_region(answers: Answers) -> dict[str, RegionGlance]:
     return {name: view for glance in answers.glances.values() for name, view in glance.regions.items()}
 
@@ -184,6 +214,8 @@ def _pod(name: str, rented: Instance | None, heard: PodGlance | None) -> Pod:
     if heard.fault:
         return Pod(name, role, "failing", on_demand, streams=heard.streams, fault=heard.fault)
     state: PodState = "leaving" if not heard.open or (rented and rented.state == "noticed") else "serving"
+    if state == "serving" and heard.slowdown > _SLOW:
+        state = "slow"
     loads = round(heard.busy_fraction, 3), round(heard.memory_fraction, 3)
     return Pod(
         name,
@@ -195,6 +227,7 @@ def _pod(name: str, rented: Instance | None, heard: PodGlance | None) -> Pod:
         activity="decode" if heard.streams else "prefill" if heard.is_prefilling else "idle",
         waiting=heard.waiting,
         host_fraction=heard.host_fraction and round(heard.host_fraction, 3),
+        slowdown=round(heard.slowdown, 2),
     )
 
 

@@ -5,14 +5,17 @@ neither a spike nor a negative rate.
 """
 
 import math
-from collections import Counter, deque
-from collections.abc import Iterable, Mapping
+from collections import Counter, defaultdict, deque
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
+from itertools import starmap
 from typing import TypeVar
 
 from msgspec import Struct
+from msgspec.structs import asdict
 
-from lanternfall.api.glance import Glance
+from lanternfall.api.glance import Glance, TenantGlance
+from lanternfall.api.keys import TenantTotals
 
 WINDOW_S = 10.0
 
@@ -38,6 +41,21 @@ class Figures(Struct, frozen=True):
     itl_p99_ms: float | None
     transports: dict[str, float]  # Requests a second.
     streams: int
+
+
+class TenantFigures(Struct, frozen=True):
+    name: str
+    weight: float
+    max_requests_per_s: float | None  # At each scheduler, as is the next.
+    max_streams: int | None
+    streams: int
+    offered_per_s: float
+    completed_per_s: float
+    rate_limited_per_s: float  # Refused by its own limits.
+    refused_per_s: float  # Not accepted, though within them.
+    prompt_tokens_per_s: float
+    output_tokens_per_s: float
+    mean_ttft_ms: float | None
 
 
 @dataclass
@@ -100,6 +118,38 @@ def figures(windows: Iterable[Window]) -> Figures:
         itl_p99_ms=quantile_ms(token_times, 0.99),
         transports=dict(transports),
         streams=streams,
+    )
+
+
+def tenant_figures(windows: Sequence[Window]) -> list[TenantFigures]:
+    """The busiest first."""
+    rates: defaultdict[str, Counter[str]] = defaultdict(Counter)
+    in_force: dict[str, TenantGlance] = {}
+    for window in windows:
+        old, new = window.glances[0], window.glances[-1]
+        in_force |= new.tenants
+        span_s = new.uptime_s - old.uptime_s
+        for name, tenant in new.tenants.items():
+            rates[name]["streams"] += tenant.streams
+            before = old.tenants[name].totals if name in old.tenants else TenantTotals()
+            if span_s > 0 and before != tenant.totals:
+                rates[name].update(_per_s(asdict(before), asdict(tenant.totals), span_s))
+
+    def figures_of(name: str, tenant: TenantGlance) -> TenantFigures:
+        rate = rates[name]
+        counted = ("offered", "completed", "rate_limited", "refused", "prompt_tokens", "output_tokens")
+        return TenantFigures(
+            name,
+            tenant.weight,
+            tenant.max_requests_per_s,
+            tenant.max_streams,
+            rate["streams"],
+            **{f"{what}_per_s": rate[what] for what in counted},
+            mean_ttft_ms=1000 * rate["ttft_s"] / rate["first_tokens"] if rate["first_tokens"] else None,
+        )
+
+    return sorted(
+        starmap(figures_of, in_force.items()), key=lambda each: (-each.offered_per_s, -each.streams)
     )
 
 

@@ -17,19 +17,24 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+import numpy as np
 import uvloop
 from aiohttp import web
 from msgspec.structs import asdict, replace
 
 from lanternfall.cluster.admin import AdminDoor, json_response
 from lanternfall.cluster.children import Line
+from lanternfall.cluster.discovery import StoreAccess
+from lanternfall.cluster.invitation import fetch
 from lanternfall.cluster.layout import DASHBOARD_NODE
+from lanternfall.cluster.ports import FreePorts
 from lanternfall.cluster.roster import ROSTER_FILE
 from lanternfall.cluster.setup import LOOPBACK, Setup
 from lanternfall.dashboard.picture import Picture
 from lanternfall.dashboard.traffic import Traffic
-from lanternfall.dashboard.watch import NoAnswer, Watch
+from lanternfall.dashboard.watch import NoAnswer, Watch, Where, open_watch
 from lanternfall.model.errors import InputError
+from lanternfall.runtime.cores import Cores
 from lanternfall.runtime.keys import key_for
 from lanternfall.runtime.logs import log_to
 
@@ -48,12 +53,35 @@ Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 
 
 def run_dashboard(setup: Setup, line: Line) -> None:
+    """Under `up`."""
+    _run(setup, setup.state / ROSTER_FILE, setup.layout.dashboard.http_port, line)
+
+
+def run_alone(
+    access: StoreAccess, host: str, port: int, state: Path, on_starting: Callable[[str], None]
+) -> None:
+    """For a cluster that is found through its store. `on_starting` is given the page's link."""
+    invitation = fetch(access.stores, access.secret, access.tls, state / f"{DASHBOARD_NODE}.invitation")
+    layout, alphabet = (
+        replace(invitation.layout, hosts=(host,)),
+        np.frombuffer(invitation.alphabet, np.uint32),
+    )
+    setup = Setup(layout, access.secret, alphabet, Cores(), state, 0, access.tls)
+    port = port or FreePorts(setup.bind_host).take()
+    on_starting(f"{setup.url(0, port)}/#key={key_for('dashboard', access.secret)}")
+    try:
+        _run(setup, access, port, Line())
+    except OSError as error:
+        raise InputError(f"the dashboard could not run: {error}") from None
+
+
+def _run(setup: Setup, where: Where, port: int, line: Line) -> None:
     async def run() -> None:
         line.exit_when_cut()
         door = AdminDoor(setup)
-        polling = asyncio.create_task(Dashboard(setup, door.app).run())
+        polling = asyncio.create_task(Dashboard(setup, where, door.app).run())
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, polling.cancel)
-        async with door.open(setup.layout.dashboard.http_port):
+        async with door.open(port):
             with suppress(asyncio.CancelledError):
                 await polling
 
@@ -66,8 +94,8 @@ class Dashboard:
     _watch: Watch  # These two exist once there is a picture.
     _traffic: Traffic
 
-    def __init__(self, setup: Setup, app: web.Application) -> None:
-        self._setup = setup
+    def __init__(self, setup: Setup, where: Where, app: web.Application) -> None:
+        self._setup, self._where = setup, where
         self._keys = [key.encode() for key in (key_for("dashboard", setup.secret), setup.operator_key)]
         self._hosts = {host.lower() for host in (*setup.layout.hosts, LOOPBACK, "localhost")}
         self._picture: Picture | None = None
@@ -87,12 +115,10 @@ class Dashboard:
         )
 
     async def run(self) -> None:
-        path = self._setup.state / ROSTER_FILE
-        while not path.exists():
+        while isinstance(self._where, Path) and not self._where.exists():
             await asyncio.sleep(0.1)
-        self._watch = Watch(path)
-        self._traffic = Traffic(self._watch, self._setup.alphabet)
-        async with aclosing(self._watch), asyncio.TaskGroup() as group:
+        async with open_watch(self._where) as self._watch, asyncio.TaskGroup() as group:
+            self._traffic = Traffic(self._watch, self._setup.alphabet)
             group.create_task(self._traffic.run())
             while True:
                 started_s = time.monotonic()
@@ -133,7 +159,7 @@ class Dashboard:
     async def _show_picture(self, request: web.Request) -> web.Response:
         assert self._picture
         self._watched_s, unlocked = time.monotonic(), self._has_key(request)
-        picture = self._picture if unlocked else replace(self._picture, requests=[])
+        picture = self._picture if unlocked else replace(self._picture, requests=[], tenants=[])
         extras = {"history": list(self._history), "traffic": self._traffic.on, "unlocked": unlocked}
         return json_response(asdict(picture) | extras)
 
@@ -145,6 +171,8 @@ class Dashboard:
         return json_response({})
 
     async def _switch_traffic(self, request: web.Request) -> web.Response:
+        if self._watch.roster.fleet.has_real_engines or not self._watch.roster.is_emulated:
+            raise InputError("background traffic is only for a cluster that is emulated throughout")
         self._traffic.switch(msgspec.json.decode(await request.read(), type=bool))
         return json_response({})
 
@@ -154,7 +182,8 @@ class Dashboard:
 
         ask = msgspec.json.decode(await request.read(), type=chat.Ask)
         response = web.StreamResponse(headers={"Content-Type": "application/x-ndjson"})
-        async with aclosing(chat.converse(self._watch, ask, self._setup.alphabet)) as reply:
+        alphabet = None if self._watch.roster.fleet.has_real_engines else self._setup.alphabet
+        async with aclosing(chat.converse(self._watch, ask, alphabet)) as reply:
             with suppress(ConnectionError):  # The page has stopped it.
                 async for part in reply:
                     await response.prepare(request)

@@ -9,9 +9,11 @@ from rich.console import Console
 from rich.table import Column, Table
 
 from lanternfall.dashboard.picture import LinkPicture, Picture, RegionPicture
+from lanternfall.dashboard.rates import TenantFigures
 
 _LISTED_DECISIONS = 5
 _LISTED_ACTIONS = 3
+_LISTED_TENANTS = 8
 _MAX_WHOLE_NAMES = 3  # So few like names are spelled out, for `grep`.
 
 
@@ -23,16 +25,24 @@ def print_status(picture: Picture) -> None:
         f"{picture.fleet}: {_count(len(pods), 'pod')} in {_count(len(regions), 'region')}", style="bold"
     )
     console.print(
-        f"Not answering: {_in_runs(down)}" if down else "Every node that was asked answers",
+        f"Not answering: {in_runs(down)}" if down else "Every node that was asked answers",
         style="red" if down else "green",
     )
     for fault in sorted({pod.fault for pod in pods if pod.state == "failing"}):
-        failing = _in_runs([pod.name for pod in pods if pod.fault == fault])
+        failing = in_runs([pod.name for pod in pods if pod.fault == fault])
         console.print(f"{failing} cannot serve: {fault}", style="red")
-    for trouble in picture.storage_troubles:
+    if slow := [pod.name for pod in pods if pod.state == "slow"]:
+        worst = max(pod.slowdown or 0 for pod in pods)
+        console.print(
+            f"Slower than their profile, by up to {worst:.1f} times: {in_runs(slow)}", style="yellow"
+        )
+    for trouble in (*picture.storage_troubles, *picture.settings_troubles):
         console.print(trouble, style="red")
+    if picture.needs_restart:
+        console.print(f"Restart for the published fleet: {in_runs(picture.needs_restart)}", style="yellow")
     accepted_per_s = sum(figures.transports.values())
     mix = [f"{name} {per_s / accepted_per_s:.0%}" for name, per_s in figures.transports.items() if per_s]
+    objective = _or_dash(picture.tpot_objective_ms, "{:g} ms")
     is_tiered = any(pod.host_fraction is not None for pod in pods)
     from_host = f" ({_or_dash(figures.host_hit_ratio, '{:.0%}')} from host memory)" if is_tiered else ""
     console.print(
@@ -42,19 +52,23 @@ def print_status(picture: Picture) -> None:
         f"First token  median {_or_dash(figures.ttft_p50_ms, '{:,.0f} ms')}, "
         f"p99 about {_or_dash(figures.ttft_p99_ms, '{:,.0f} ms')}\n"
         f"Inter-token  median {_or_dash(figures.itl_p50_ms, '{:,.0f} ms')}, "
-        f"p99 about {_or_dash(figures.itl_p99_ms, '{:,.0f} ms')}; objective {picture.tpot_objective_ms:g} ms\n"
+        f"p99 about {_or_dash(figures.itl_p99_ms, '{:,.0f} ms')}; objective {objective}\n"
         f"Cache        {_or_dash(figures.hit_ratio, '{:.0%}')} hit{from_host}; {', '.join(mix) or 'no plans'}\n"
         f"Cost         {_or_dash(picture.usd_per_hour, '${:,.0f}')} an hour, "
         f"{_or_dash(picture.usd_per_million_good, '${:,.0f}')} per million good, "
         f"{_or_dash(picture.spent_usd, '${:,.2f}')} so far"
     )
     _print_pools(console, regions, is_tiered)
+    _print_tenants(console, picture.tenants)
     if picture.links:
-        console.print("Links in Gb/s: in use / estimated / reserved", style="bold")
+        used = (
+            "in use" if picture.is_emulated else "carrying KV cache"
+        )  # Only the emulator counts every byte.
+        console.print(f"Links in Gb/s: {used} / estimated / reserved", style="bold")
         names, links = [r.name for r in regions], {(link.source, link.target): link for link in picture.links}
         matrix = _table("From \\ to", *names)
         for source in names:
-            matrix.add_row(source, *(_link(links.get((source, target))) for target in names))
+            matrix.add_row(source, *(_link(links.get((source, target)), picture) for target in names))
         console.print(matrix)
     _print_controller(console, picture)
 
@@ -123,7 +137,7 @@ def _print_pools(console: Console, regions: list[RegionPicture], is_tiered: bool
         "Region", "Sched.", "Decode", "Prefill", "Idle", "Others", "Busy", *host, "Req/s", "Spot $/h"
     )
     for region in regions:
-        serving = [pod for pod in region.pods if pod.state == "serving"]
+        serving = [pod for pod in region.pods if pod.state in ("serving", "slow")]
         doing = Counter(pod.activity for pod in serving)
         others = Counter(pod.state for pod in region.pods if pod.state != "serving")
         host_fill = _mean([pod.host_fraction for pod in serving if pod.host_fraction is not None])
@@ -140,10 +154,29 @@ def _print_pools(console: Console, regions: list[RegionPicture], is_tiered: bool
     decoding = [[pod.name for pod in region.pods if pod.streams] for region in regions]
     if any(decoding):
         console.print("Decoding now", style="bold")
-        console.print("".join(f"  {_in_runs(names)}\n" for names in decoding if names))
+        console.print("".join(f"  {in_runs(names)}\n" for names in decoding if names))
 
 
-def _in_runs(names: list[str]) -> str:
+def _print_tenants(console: Console, tenants: list[TenantFigures]) -> None:
+    if len(tenants) < 2:  # A lone tenant's figures are the fleet's.
+        return
+    table = _table("Tenant", "Weight", "Streams", "Req/s", "Rate-limited", "Refused", "Tokens/s", "Mean TTFT")
+    for tenant in tenants[:_LISTED_TENANTS]:
+        rates = tenant.offered_per_s, tenant.rate_limited_per_s, tenant.refused_per_s
+        table.add_row(
+            tenant.name,
+            f"{tenant.weight:g}",
+            f"{tenant.streams:,}",
+            *(f"{per_s:,.1f}" for per_s in rates),
+            f"{tenant.output_tokens_per_s:,.0f}",
+            _or_dash(tenant.mean_ttft_ms, "{:,.0f} ms"),
+        )
+    if len(tenants) > _LISTED_TENANTS:
+        table.caption = f"and {len(tenants) - _LISTED_TENANTS} quieter ones, which --json lists"
+    console.print(table)
+
+
+def in_runs(names: list[str]) -> str:
     """Writes pod-0, pod-1, pod-2 and pod-7 as pod-[0-2,7], so that dozens of names fit on a line."""
     numbers: dict[str, list[int]] = {}
     stems = Counter(name.rpartition("-")[0] for name in names)
@@ -166,12 +199,16 @@ def _mean(values: list[float]) -> float | None:
     return sum(values) / len(values) if values else None
 
 
-def _link(link: LinkPicture | None) -> str:
+def _link(link: LinkPicture | None, picture: Picture) -> str:
     if link is None:
         return ""
     if link.estimated_gbps == 0:
         return "cut"
-    rates = link.used_gbps, link.estimated_gbps, link.reserved_gbps
+    rates = (
+        link.used_gbps if picture.is_emulated else link.cache_gbps,
+        link.estimated_gbps,
+        link.reserved_gbps,
+    )
     return "/".join(_or_dash(gbps and round(gbps, 1), "{:g}") for gbps in rates)
 
 

@@ -3,6 +3,8 @@
 import asyncio
 import time
 from collections import defaultdict
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import AsyncExitStack, aclosing, asynccontextmanager
 from pathlib import Path
 from typing import Any
 
@@ -11,15 +13,20 @@ import msgspec
 
 from lanternfall.api.glance import Glance, GlanceAsk
 from lanternfall.cluster.admin import AdminClient, Unreachable
-from lanternfall.cluster.roster import NodeEntry, read_users_roster
+from lanternfall.cluster.discovery import Discovery, StoreAccess, store_greets
+from lanternfall.cluster.roster import NodeEntry, Roster, read_users_roster
 from lanternfall.controller.state import Snapshot
 from lanternfall.dashboard.picture import Answers, Painter, Picture
 from lanternfall.model.errors import InputError
 from lanternfall.model.messages.cloud import CLOUD_NODE, Listing
+from lanternfall.model.settings import SettingsStatus, startup_digest
 from lanternfall.world.link import Reading
 
 _CONNECT_S, _READ_S = 1.5, 6.0
 _STORE_WRITE = aiohttp.ClientTimeout(total=2.0)  # As long as any node waits for one.
+
+
+Where = Path | StoreAccess  # A cluster is found through its `cluster.json`, or through its store.
 
 
 class NoAnswer(Exception):
@@ -27,11 +34,9 @@ class NoAnswer(Exception):
 
 
 class Watch:
-    def __init__(self, path: Path) -> None:
-        """`path` is a `cluster.json`."""
-        self._path = path
-        self.roster = read_users_roster(path)
-        self._admin, self._painter = AdminClient(self.roster), Painter(self.roster.fleet)
+    def __init__(self, where: Where, roster: Roster, read_roster: Callable[[], Awaitable[Roster]]) -> None:
+        self.where, self.roster, self._read_roster = where, roster, read_roster
+        self.admin, self._painter = AdminClient(self.roster), Painter(self.roster.fleet)
         tls = self.roster.tls
         self.session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=tls.dialling if tls else True, limit=0),
@@ -41,7 +46,7 @@ class Watch:
         self._silent: set[str] = set()
 
     async def aclose(self) -> None:
-        await asyncio.gather(self._admin.aclose(), self.session.close())
+        await asyncio.gather(self.admin.aclose(), self.session.close())
 
     def schedulers(self, region: str | None = None) -> list[NodeEntry]:
         """The likeliest to answer first, and of those the nearest."""
@@ -51,14 +56,20 @@ class Watch:
             is_doubtful = not node.running or node.name in self._silent
             return is_doubtful, fleet.rtt_s(region or node.region, node.region)
 
-        return sorted((node for node in self.roster.nodes if node.role == "scheduler"), key=rank)
+        return sorted((node for node in self.roster.nodes if node.role == "scheduler" and node.url), key=rank)
+
+    async def refresh_roster(self) -> None:
+        before, self.roster = self.roster, await self._read_roster()
+        if startup_digest(self.roster.fleet) != startup_digest(before.fleet):
+            self._painter = Painter(self.roster.fleet)
 
     async def picture(self) -> Picture:
-        self.roster = read_users_roster(self._path)
-        answers = Answers(time.time(), self.roster.nodes)
+        await self.refresh_roster()
+        answers = Answers(time.time(), self.roster.nodes, is_emulated=self.roster.is_emulated)
         describes = defaultdict[str, list[str]](list)
         for region in self.roster.fleet.region_named:
-            describes[self.schedulers(region)[0].name].append(region)
+            for scheduler in self.schedulers(region)[:1]:
+                describes[scheduler.name].append(region)
 
         async def ask(node: NodeEntry) -> None:
             try:
@@ -87,6 +98,8 @@ class Watch:
         raise NoAnswer("no scheduler can say just now")
 
     async def tell_world(self, name: str, body: bytes) -> None:
+        if not self.roster.is_emulated:
+            raise InputError("this cluster's links and cloud are real, so nothing can be broken from here")
         try:
             async with self.session.post(f"{self.roster.world}/admin/{name}", data=body) as response:
                 if response.status != 200:
@@ -104,12 +117,20 @@ class Watch:
             raise Unreachable(may_have_acted=False) from None
 
     async def _ask(self, node: NodeEntry, regions: list[str], answers: Answers) -> None:
-        call, url = self._admin.call, node.url
+        call, url = self.admin.call, node.url
         if node.role == "scheduler":
             answers.glances[node.name] = await call(url, "glance", GlanceAsk(regions), Glance)
+            answers.settings[node.name] = await call(url, "settings", None, SettingsStatus)
         elif node.role == "controller":
             snapshot = await call(url, "snapshot", None, Snapshot | None)
             answers.controller = snapshot or answers.controller
+            if snapshot and not answers.is_emulated:
+                answers.listing = await call(url, "listing", None, Listing | None)
+        elif node.role == "link":
+            await call(url, "settings")  # Nothing else would show that a standby has gone.
+        elif node.role == "store" and not answers.is_emulated:
+            if not await store_greets(url, _CONNECT_S):
+                raise Unreachable(may_have_acted=False)
         elif node.role == "store":
             if await self._is_unwritable(node):
                 answers.unwritable_stores.add(node.name)
@@ -120,3 +141,21 @@ class Watch:
             answers.pods_usd = sum((await call(url, "bill", None, dict[str, float])).values())
             answers.at_s = time.time()  # The bill's rate needs the bill's own time.
             answers.listing = await call(url, "listing", None, Listing)
+
+
+@asynccontextmanager
+async def open_watch(where: Where) -> AsyncIterator[Watch]:
+    async with AsyncExitStack() as stack:
+        if isinstance(where, StoreAccess):
+            connection = where.connection()
+            await stack.enter_async_context(connection.kept())
+            discovery = Discovery(where, connection)
+            watch = Watch(where, await discovery.first_roster(), discovery.roster)
+        else:
+            path = where
+
+            async def read_roster() -> Roster:
+                return read_users_roster(path)
+
+            watch = Watch(where, await read_roster(), read_roster)
+        yield await stack.enter_async_context(aclosing(watch))

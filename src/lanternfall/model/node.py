@@ -10,7 +10,7 @@ so messages carry durations, never times.
 """
 
 from collections.abc import Callable, Iterable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from random import Random
 from typing import Any, Literal, Protocol
 
@@ -30,6 +30,8 @@ class Member(Struct, frozen=True):
     region: str
     incarnation: int  # New at each start. Nothing known about one incarnation holds for the next.
     address: str = ""  # host:port for messages. Only the socket runtime reads it.
+    url: str = ""  # Of its HTTP port, for operators, as is the next.
+    fleet_digest: str = ""  # Of what it read from the fleet file as it started.
 
 
 @dataclass(frozen=True)
@@ -100,6 +102,10 @@ class Node:
     def on_members(self, members: Mapping[str, Member]) -> None:
         """The whole last known membership. It may list the dead, and stands still while the store is away."""
         self.members = members
+
+    def reconfigure(self, fleet: Fleet) -> None:
+        """The same fleet, with other tenants or objectives. A core that keeps anything from them extends this."""
+        self.charter = replace(self.charter, fleet=fleet)
 
     def on_peer_down(self, name: str) -> None:
         """A connection to that node broke or was refused. A frozen or cut-off node gives no such sign."""

@@ -6,6 +6,7 @@ from typing import Any
 from lanternfall.engine.announcer import Announcer
 from lanternfall.engine.interface import Engine
 from lanternfall.model.cost import Profile
+from lanternfall.model.fleet import Fleet
 from lanternfall.model.messages.cloud import PodRole
 from lanternfall.model.node import Charter, Node, Port
 from lanternfall.pod.kept import KeptContexts
@@ -42,6 +43,11 @@ class PodNode(Node):
     @property
     def decodes(self) -> bool:
         return self.role == "decode" and not (self.open and self.winding_down)
+
+    def reconfigure(self, fleet: Fleet) -> None:
+        super().reconfigure(fleet)
+        self.objectives = fleet.objectives
+        self.prefills.set_objectives(fleet.objectives)
 
     def region_of(self, name: str) -> str:
         """Empty for a stranger, who is then treated as far away."""

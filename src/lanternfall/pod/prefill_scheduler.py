@@ -136,6 +136,11 @@ class PrefillScheduler:
         """Whether even an empty lane would now fall behind."""
         return self.pace > 1.5 and self.pace * self.profile.decode_d_ms / 1000 > self._step_target_s
 
+    def set_objectives(self, objectives: Objectives) -> None:
+        self.settle()
+        self._objectives, self._step_target_s = objectives, objectives.step_target_s
+        self.refit()
+
     def refit(self) -> None:
         """After the engine has changed its profile."""
         self.profile = self.engine.profile

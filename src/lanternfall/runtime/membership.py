@@ -35,12 +35,41 @@ _BATCH = 1000
 _BEATS = "beats"
 
 
-class _Record(Struct, array_like=True):
+class MemberRecord(Struct, array_like=True):
     member: Member
     state: Literal["joined", "left", "expired"]
 
 
-_decode_record = msgspec.msgpack.Decoder(_Record).decode
+_decode_record = msgspec.msgpack.Decoder(MemberRecord).decode
+
+
+async def read_members(table: Table) -> list[MemberRecord]:
+    """For an operator: everyone who is listed, and those who went in the last hour."""
+    records: dict[str, MemberRecord] = {}
+    await _read_from(table, 1, lambda record, _: records.update({record.member.name: record}))
+    return list(records.values())
+
+
+def _question(table: Table, sequence: int, **options: int) -> tuple[str, dict[str, Any]]:
+    return f"$JS.API.DIRECT.GET.{table.name}", {"seq": sequence, "next_by_subj": f"{table.name}.*", **options}
+
+
+async def _read_from(table: Table, sequence: int, learn: Callable[[MemberRecord, int], None]) -> bool:
+    """Gives each record from that sequence on, with its revision. False if no replica there has the table."""
+    count = _BATCH
+    while count == _BATCH:
+        count, question = 0, _question(table, sequence, batch=_BATCH)
+        try:
+            async with table.connection.ask_for_batch(*question, TIMEOUT_S) as next_reply:
+                while "Status" not in (headers := (reply := await next_reply()).headers or {}):
+                    revision = int(headers["Nats-Sequence"])
+                    learn(_decode_record(reply.data), revision)
+                    count, sequence = count + 1, revision + 1
+        except (NatsError, OSError):
+            raise StoreAway from None
+        if headers["Status"] not in ("204", "404"):  # The end of the batch, and nothing new.
+            return False
+    return True
 
 
 class Membership:
@@ -117,7 +146,7 @@ class Membership:
     async def _write(
         self, member: Member, state: Literal["joined", "left", "expired"], revision: int | None = None
     ) -> int:
-        record = msgspec.msgpack.encode(_Record(member, state))
+        record = msgspec.msgpack.encode(MemberRecord(member, state))
         keep_s = 0 if state == "joined" else _KEEP_DEPARTURES_S
         return await self._table.put(member.name, record, revision=revision, keep_s=keep_s)
 
@@ -128,22 +157,18 @@ class Membership:
             self._next_sequence, self._revisions = 1, {}
         elif not await self._has_news():
             return
-        while await self._read_batch() == _BATCH:
-            pass
+        if not await _read_from(self._table, self._next_sequence, self._learn):
+            await self._table.create()
+            raise StoreAway
         if whole:
             self._read_on, self._reread_at_s = connection, monotonic() + _REREAD_S * (1 + random())
             self._roll.listed(self._revisions, monotonic())
             if self._me.name not in self._revisions:
                 self._joined_revision = 0
 
-    def _question(self, **options: int) -> tuple[str, dict[str, Any]]:
-        name = self._table.name
-        query = {"seq": self._next_sequence, "next_by_subj": f"{name}.*", **options}
-        return f"$JS.API.DIRECT.GET.{name}", query
-
     async def _has_news(self) -> bool:
         """Far cheaper for the store than an empty batch, which needs a subscription of its own."""
-        subject, query = self._question()
+        subject, query = _question(self._table, self._next_sequence)
         try:
             reply = await self._connection.client.request(subject, msgspec.json.encode(query), TIMEOUT_S)
         except (NatsError, OSError):
@@ -158,25 +183,7 @@ class Membership:
             return False
         return True
 
-    async def _read_batch(self) -> int:
-        count = 0
-        try:
-            async with self._connection.ask_for_batch(*self._question(batch=_BATCH), TIMEOUT_S) as next_reply:
-                while True:
-                    reply = await next_reply()
-                    headers = reply.headers or {}
-                    if "Status" in headers:
-                        break
-                    self._learn(_decode_record(reply.data), int(headers["Nats-Sequence"]))
-                    count += 1
-        except (NatsError, OSError):
-            raise StoreAway from None
-        if headers["Status"] not in ("204", "404"):  # The end of the batch, and nothing new.
-            await self._table.create()
-            raise StoreAway
-        return count
-
-    def _learn(self, record: _Record, revision: int) -> None:
+    def _learn(self, record: MemberRecord, revision: int) -> None:
         member = record.member
         self._next_sequence = revision + 1
         if record.state == "joined":

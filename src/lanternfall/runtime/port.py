@@ -48,7 +48,7 @@ class SocketPort:
         is_guest: bool = False,
     ) -> None:
         self.me, self.store, self.rng = me, store, Random()
-        self.roll = Roll(me, known, self._heard_at_s)
+        self.roll = Roll(me, known, self._heard_at_s, charter.fleet.region_named)
         self.troubles: Counter[str] = Counter()
         self.sent_messages = self.received_messages = 0
         self._fleet, self._via, self._tls = charter.fleet, via or {}, tls

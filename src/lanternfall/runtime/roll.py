@@ -13,7 +13,15 @@ DOUBT_S = 5.0
 
 
 class Roll:
-    def __init__(self, me: Member, known: Iterable[Member], heard_at_s: Callable[[Member], float]) -> None:
+    def __init__(
+        self,
+        me: Member,
+        known: Iterable[Member],
+        heard_at_s: Callable[[Member], float],
+        regions: Collection[str] | None = None,
+    ) -> None:
+        """Members of other `regions` are passed over: those were added to the fleet after this node started."""
+        self._regions = regions
         self.members = {member.name: member for member in known} | {me.name: me}
         self.changes = 0
         self._me, self._heard_at_s = me, heard_at_s
@@ -31,6 +39,8 @@ class Roll:
             self._set(member.name, member)
 
     def joined(self, member: Member, now_s: float) -> None:
+        if self._regions is not None and member.region not in self._regions:
+            return
         self.met(member)
         if self.members[member.name] == member:
             self._doubts.pop(member.name, None)

@@ -16,6 +16,7 @@ from pathlib import Path
 import msgspec
 
 from lanternfall.model.node import Charter, Member, Node, Role
+from lanternfall.model.settings import startup_digest
 from lanternfall.runtime.files import read_if_present, write_atomically
 from lanternfall.runtime.membership import Membership
 from lanternfall.runtime.port import SocketPort
@@ -44,6 +45,7 @@ class Site:
     via: Mapping[str, str] = field(default_factory=dict)  # By region: the relay to go through, if any.
     tls: Tls | None = None
     is_guest: bool = False  # The fleet file has no part of the links' shares for this node by name.
+    url: str = ""  # Of its HTTP port, as operators dial it.
 
 
 class Station:
@@ -55,7 +57,15 @@ class Station:
         incarnation = max(
             [time.time_ns() // 1000, *(m.incarnation + 1 for m in known if m.name == site.name)]
         )
-        me = Member(site.name, site.role, site.region, incarnation, site.address)
+        me = Member(
+            site.name,
+            site.role,
+            site.region,
+            incarnation,
+            site.address,
+            site.url,
+            startup_digest(charter.fleet),
+        )
         self.connection = Connection(site.stores, charter.secret, charter.fleet.stores, site.tls)
         self.control = Table(self.connection, CONTROL_TABLE)
         self.port = SocketPort(me, charter, NatsStore(self.control), known, site.via, site.tls, site.is_guest)

@@ -173,6 +173,22 @@ class Table:
             return Entry(b"", 0)
         raise StoreAway
 
+    async def get_newer(self, key: str, revision: int) -> Entry | None:
+        """The entry, if it is past that revision. Any replica answers, even with no majority, and may be behind."""
+        query = msgspec.json.encode({"seq": revision + 1, "next_by_subj": self._subject(key)})
+        try:
+            reply = await self.connection.client.request(f"$JS.API.DIRECT.GET.{self.name}", query, TIMEOUT_S)
+        except (OSError, NatsError):
+            raise StoreAway from None
+        finally:
+            stop_if_cancelled()
+        headers = reply.headers or {}
+        if "Status" not in headers:
+            return Entry(reply.data, int(headers["Nats-Sequence"]))
+        if headers["Status"] != "404":
+            raise StoreAway
+        return None
+
     async def keys(self) -> list[str]:
         query = msgspec.json.encode({"subjects_filter": f"{self.name}.*"})
         reply = await self.connection.ask(f"$JS.API.STREAM.INFO.{self.name}", query)

@@ -9,6 +9,8 @@ from collections.abc import Callable
 from random import Random
 
 from lanternfall.model.blocks import BLOCK_TOKENS, TOKEN_BYTES
+from lanternfall.model.blocks import TOKEN_BYTES
+from lanternfall.model.fleet import Fleet
 from lanternfall.model.messages.control import Demand, Prices
 from lanternfall.model.messages.engines import CacheHit, Regenerating
 from lanternfall.model.messages.serving import Attach, Cancel, Evacuate, Listening, Replay, TokenFrame, Vacate
@@ -72,6 +74,12 @@ class Scheduler(Node):
     @property
     def open_streams(self) -> int:
         return len(self.outlet.by_request)
+
+    def reconfigure(self, fleet: Fleet) -> None:
+        super().reconfigure(fleet)
+        self.view.reconfigure(fleet)
+        self.placer.reconfigure(fleet)
+        self.pod_health.set_objectives(fleet.objectives)
 
     def has_pods(self) -> bool:
         return self.placer.has_pods()

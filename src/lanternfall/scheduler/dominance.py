@@ -17,6 +17,7 @@ from enum import Enum, auto
 from itertools import islice
 
 from lanternfall.model.blocks import TOKEN_BYTES
+from lanternfall.model.fleet import Fleet
 from lanternfall.model.messages.status import TenantUsage
 from lanternfall.model.node import Node
 from lanternfall.scheduler.outlet import Outlet
@@ -44,10 +45,8 @@ class Dominance:
     def __init__(self, node: Node, view: FleetView, outlet: Outlet) -> None:
         self._node, self._view, self._outlet = node, view, outlet
         self._profile = node.charter.fleet.default_profile
-        self._lane_room_s = node.charter.fleet.objectives.decode_room_s(self._profile)
-        self._weights = {tenant.name: tenant.weight for tenant in node.charter.fleet.tenants}
         self._active_s: dict[str, float] = {}
-        self._max_shares: dict[str, float] = {}  # Only of tenants that have a rival.
+        self.reconfigure(node.charter.fleet)
         self._unreported_s: defaultdict[str, float] = defaultdict(float)  # Its keys are all who have asked.
         self._reports: dict[str, tuple[float, dict[str, float]]] = {}  # By scheduler: when, and decode lanes.
         # These two are fleet-wide, as of the last review, with what is known to have been granted since.
@@ -59,6 +58,13 @@ class Dominance:
             1.0  # How many lanes' worth of streams would fill the decode pods, or their memory.
         )
         node.handlers[TenantUsage] = self._on_usage
+
+    def reconfigure(self, fleet: Fleet) -> None:
+        self._lane_room_s = fleet.objectives.decode_room_s(self._profile)
+        self._weights = {tenant.name: tenant.weight for tenant in fleet.tenants}
+        self._max_shares: dict[
+            str, float
+        ] = {}  # Only of tenants that have a rival. The next review fills it.
 
     def standing(self, tenant: str) -> Standing:
         share = self._max_shares.get(tenant)

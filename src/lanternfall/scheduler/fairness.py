@@ -24,13 +24,17 @@ _MEAN_WEIGHT = 0.02
 
 class Fairness:
     def __init__(self, fleet: Fleet, rng: Random) -> None:
-        self._weights, self._rng = {tenant.name: tenant.weight for tenant in fleet.tenants}, rng
+        self._rng = rng
+        self.reconfigure(fleet)
         self._asked_tokens: defaultdict[str, float] = defaultdict(float)
         self._mean_cold_tokens: dict[str, float] = {}
         self._asked = self._refused = self._stranded = 0  # In this second.
         self._served = 1.0  # As a share of requests.
         self._held_back = 0.0  # As a share of all tokens asked for.
         self._odds: dict[str, float] = {}
+
+    def reconfigure(self, fleet: Fleet) -> None:
+        self._weights = {tenant.name: tenant.weight for tenant in fleet.tenants}
 
     def note_asked(self, tenant: str, tokens: int) -> bool:
         """Told of each new request. True if its tenant is over its share, so that it may be held back."""

@@ -5,6 +5,7 @@ it keeps trying until its deadline, unless real engines reject it or fail it aga
 """
 
 from lanternfall.model.blocks import BLOCK_TOKENS, HASH_BYTES, TOKEN_BYTES, PrefixHasher, reusable_blocks
+from lanternfall.model.fleet import Fleet
 from lanternfall.model.generation import EngineFailure
 from lanternfall.model.messages.serving import Attach, Cancel, Declined, Granted, Move, Shortage, Urgency
 from lanternfall.model.node import Node
@@ -55,6 +56,11 @@ class Placer:
         self.lag_s = 0.0  # The longest that this process has lately kept an event waiting.
         self.had_pods_s = node.port.now_s()  # When it last knew of a pod in service, or else when it started.
         node.handlers |= {Granted: self._on_granted, Declined: self._on_declined, Move: self._on_move}
+
+    def reconfigure(self, fleet: Fleet) -> None:
+        self._shedder, self._objectives = LoadShedder(fleet), fleet.objectives
+        self.fairness.reconfigure(fleet)
+        self.dominance.reconfigure(fleet)
 
     def admit(self, stream: Stream) -> None:
         """Places a new request."""

@@ -21,6 +21,7 @@ from msgspec.structs import replace
 
 from lanternfall.model.messages.status import MAX_STATUS_GAP_S, Load
 from lanternfall.model.node import Port
+from lanternfall.model.objectives import Objectives
 from lanternfall.model.token_rows import ROW_BYTES, attempt_of
 from lanternfall.scheduler.outlet import Outlet
 from lanternfall.scheduler.tally import Tally
@@ -74,7 +75,9 @@ class PodHealth:
         self._worst_late: dict[str, tuple[float, float]] = {}  # By node: how late it has been, and when.
         self._suspected_s: list[float] = []
         self._tick_due_s, self._stood_still_s = port.now_s(), 0.0
-        objectives = view.fleet.objectives
+        self.set_objectives(view.fleet.objectives)
+
+    def set_objectives(self, objectives: Objectives) -> None:
         self._slow_tpot_s = _SLOW_OVER_OBJECTIVE * objectives.tpot_s
         self._max_behind_s = _MAX_BEHIND_S + objectives.delivery_interval_s + objectives.tpot_s
 

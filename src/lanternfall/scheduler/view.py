@@ -181,6 +181,11 @@ class FleetView:
         pod.wait_s = load.next_lane_s + queue_s
         return pod
 
+    def reconfigure(self, fleet: Fleet) -> None:
+        self.fleet = fleet
+        for pod in self.pods.values():
+            pod.objectives = fleet.objectives
+
     def window_tokens(self) -> int:
         """The smallest context window that a pod has reported, so that any stream can fail over to any pod."""
         pods = list(self.pods.values())  # A copy, because long prompts are checked on another thread.

@@ -8,8 +8,11 @@ from typing import TYPE_CHECKING, Annotated, TypeVar
 import msgspec
 from typer import Exit, Option
 
+from lanternfall.cli.shared.node_options import store_addresses
+from lanternfall.model.errors import InputError
+
 if TYPE_CHECKING:
-    from lanternfall.dashboard.watch import Watch
+    from lanternfall.dashboard.watch import Watch, Where
 
 T = TypeVar("T")
 
@@ -19,6 +22,14 @@ State = Annotated[
         "--state", "--cluster", metavar="DIR|FILE", help="The state directory of `up`, or a cluster.json."
     ),
 ]
+Store = Annotated[
+    str | None,
+    Option(metavar="HOST:PORT,...", envvar="LANTERNFALL_STORE", help="For a cluster that `up` does not run."),
+]
+ClusterSecret = Annotated[
+    Path | None,
+    Option(metavar="FILE", envvar="LANTERNFALL_SECRET_FILE", help="The cluster's secret, for --store."),
+]
 Json = Annotated[bool, Option("--json", help="Print JSON.")]
 
 
@@ -26,24 +37,32 @@ def print_json(value: object) -> None:
     print(msgspec.json.format(msgspec.json.encode(value)).decode())
 
 
-def watching(state: Path, act: Callable[["Watch"], Awaitable[T]]) -> T:
-    import asyncio
-    from contextlib import aclosing
+def find_cluster(state: Path, store: str | None, secret_file: Path | None, tls: Path | None) -> "Where":
+    """Its store, if one is named, and otherwise its `cluster.json`."""
+    from lanternfall.cluster.discovery import StoreAccess
+    from lanternfall.cluster.setup import read_secret
+    from lanternfall.runtime.tls import Tls
 
-    from lanternfall.dashboard.watch import NoAnswer, Watch
+    if not store:
+        return state if state.is_file() or state.suffix == ".json" else state / "cluster.json"
+    if not secret_file:
+        raise InputError("--store needs --secret-file")
+    return StoreAccess(store_addresses(store), read_secret(secret_file), Tls(tls) if tls else None)
+
+
+def watching(where: "Where", act: Callable[["Watch"], Awaitable[T]]) -> T:
+    import asyncio
+
+    from lanternfall.dashboard.watch import NoAnswer, open_watch
 
     async def run() -> T:
-        async with aclosing(Watch(roster_file(state))) as watch:
+        async with open_watch(where) as watch:
             return await act(watch)
 
     try:
         return asyncio.run(run())
     except NoAnswer as error:
         raise failure(str(error)) from None
-
-
-def roster_file(state: Path) -> Path:
-    return state if state.is_file() or state.suffix == ".json" else state / "cluster.json"
 
 
 def failure(why: str) -> Exit:

@@ -7,6 +7,7 @@ from typing import cast
 from lanternfall.cluster.admin import AdminDoor
 from lanternfall.cluster.children import Line
 from lanternfall.cluster.processes.pod_keeper import PodKeeper
+from lanternfall.cluster.settings import Reconfigure
 from lanternfall.cluster.setup import Setup
 from lanternfall.engine.vllm.engine import VllmEngine
 from lanternfall.engines.pod_door.local_desk import LocalDesk
@@ -23,21 +24,23 @@ def vllm_pod(port: Port, charter: Charter, url: str) -> Pod:
 
 def build_pod(
     setup: Setup, port: Port, door: AdminDoor, line: Line
-) -> tuple[Node, Coroutine[None, None, None]]:
-    """The core, and the duty that must run beside it."""
+) -> tuple[Node, Coroutine[None, None, None], Reconfigure | None]:
+    """The core, the duty that must run beside it, and how its own API takes up new tenants, if it has one."""
     charter = setup.charter
     node: Node
+    reconfigure_door = None
     if url := engine_urls(charter.fleet).get(port.me.name):
         node = vllm_pod(port, charter, url)
     elif charter.fleet.pod_doors:
         desk = LocalDesk(port, charter, setup.cores.pod)
-        door.app.add_routes(PodDoor(desk).routes())
-        node = desk.pod
+        pod_door = PodDoor(desk)
+        door.app.add_routes(pod_door.routes())
+        node, reconfigure_door = desk.pod, pod_door.reconfigure
     else:
         node = setup.cores.pod(port, charter)
     pod = cast(Pod, node)
     door.offer("notice", lambda notice: pod.on_message(CLOUD_NODE, notice), Drain)
     door.offer("jobs", lambda: pod.jobs_now)
     if isinstance(pod.engine, VllmEngine):
-        return pod, pod.engine.watch(pod.reporter.send_status)
-    return pod, PodKeeper(setup, pod, door, line).run()
+        return pod, pod.engine.watch(pod.reporter.send_status), None
+    return pod, PodKeeper(setup, pod, door, line).run(), reconfigure_door

@@ -19,6 +19,7 @@ from lanternfall.cluster.layout import Spec
 from lanternfall.cluster.processes.pod_kinds import build_pod
 from lanternfall.cluster.processes.wire import Wire
 from lanternfall.cluster.processes.world import World
+from lanternfall.cluster.settings import SettingsFollower
 from lanternfall.cluster.setup import Setup
 from lanternfall.cluster.store.admission import become_store
 from lanternfall.cluster.store.supervised import store_site
@@ -38,6 +39,7 @@ log = logging.getLogger(__name__)
 # Each signal that stops a node, and how long its streams then have to finish or move.
 _DRAIN_S = {signal.SIGTERM: 15.0, signal.SIGINT: 2.0, HURRY: 2.0}
 _MOVES_S, _LAST_FRAMES_S = 8.0, 0.3  # What is left of a pod's time is for the moves that need a second try.
+_MIN_HAND_OVER_S = 3.0  # With less, a pod is stopping with its whole cluster, and just goes.
 _AWAIT_PEERS_S = 5.0  # After joining. Some may never come, if this machine starts long after the rest.
 
 Stopping = asyncio.Future[float]
@@ -55,14 +57,10 @@ def run_core(setup: Setup, spec: Spec, line: Line) -> None:
 
 
 async def _run(setup: Setup, spec: Spec, line: Line) -> None:
-    def stop(drain_s: float) -> None:
-        if not stopping.done():
-            stopping.set_result(drain_s)
-
     stopping: Stopping = asyncio.Future()
     for number, drain_s in _DRAIN_S.items():
         if signal.getsignal(number) != signal.SIG_IGN:  # A supervised node leaves Ctrl-C to the supervisor.
-            asyncio.get_running_loop().add_signal_handler(number, stop, drain_s)
+            asyncio.get_running_loop().add_signal_handler(number, _stop, stopping, drain_s)
     line.exit_when_cut()
     log.info("starting", extra={"role": spec.role, "region": spec.region})
     if spec.far_region:
@@ -79,6 +77,20 @@ async def _run(setup: Setup, spec: Spec, line: Line) -> None:
     run = _run_scheduler if spec.role == "scheduler" else _run_behind_admin_door
     await run(setup, station, line, stopping)
     log.info("stopped")
+
+
+def _stop(stopping: Stopping, drain_s: float) -> None:
+    if not stopping.done():
+        stopping.set_result(drain_s)
+
+
+def _offer_operations(door: FrontDoor | AdminDoor, settings: SettingsFollower, stopping: Stopping) -> None:
+    def drain(within_s: float | None) -> None:
+        """As on SIGTERM. Whatever started this process decides whether it starts again."""
+        _stop(stopping, _DRAIN_S[signal.SIGTERM] if within_s is None else max(within_s, _MIN_HAND_OVER_S))
+
+    door.offer("settings", settings.status)
+    door.offer("drain", drain, float | None)
 
 
 async def _unless_stopped(step: Coroutine[None, None, None], stopping: Stopping) -> bool:
@@ -98,12 +110,20 @@ async def _run_scheduler(setup: Setup, station: Station, line: Line, stopping: S
     REGISTRY.register(CoreMetrics(scheduler))
     scheduler.inflow.table_rows = ROWS_AT_ONCE
     door = FrontDoor(scheduler, station.connection, site.disk)
+    settings = SettingsFollower(setup, scheduler, station.control, door.reconfigure)
+    _offer_operations(door, settings, stopping)
+
+    async def get_in_touch() -> None:
+        await door.get_in_touch()
+        await settings.catch_up()  # Or it would honour a key that was revoked while it was down.
+
+    await settings.load_copy()
     async with station.running(scheduler):
-        if not await _unless_stopped(door.get_in_touch(), stopping):
+        if not await _unless_stopped(get_in_touch(), stopping):
             return
         await door.start(site.bind_host, site.http_port, site.tls.for_http if site.tls else None)
         quieten_collector()
-        async with _meanwhile(_report_ready(station, line)):
+        async with _meanwhile(settings.follow(), _report_ready(station, line)):
             within_s = await stopping
         await door.drain(within_s)
 
@@ -123,24 +143,30 @@ async def _run_behind_admin_door(setup: Setup, station: Station, line: Line, sto
     me, door = station.port.me, AdminDoor(setup, health)
     duties: list[Coroutine[None, None, None]] = []
     node: Node
+    reconfigure_door = None
     if me.role == "world":
         world = World(setup, station, door)
         node, duties = world.desk, [world.run()]
     elif me.role in POD_ROLES:
-        node, *duties = build_pod(setup, station.port, door, line)
+        node, duty, reconfigure_door = build_pod(setup, station.port, door, line)
+        duties = [duty]
     else:
         node = setup.cores.for_role(me.role)(station.port, setup.charter)
     REGISTRY.register(CoreMetrics(node))
     if isinstance(node, Controller):
         door.offer("snapshot", node.snapshot)
+        door.offer("listing", node.listing)
+    settings = SettingsFollower(setup, node, station.control, reconfigure_door)
+    _offer_operations(door, settings, stopping)
+    await settings.load_copy()
     async with (
         station.running(node),
         door.open(station.site.http_port),
-        _meanwhile(*duties, _report_ready(station, line)),
+        _meanwhile(*duties, settings.follow(), _report_ready(station, line)),
     ):
         quieten_collector()
         within_s = await stopping
-        if isinstance(node, Pod) and within_s > _MOVES_S:
+        if isinstance(node, Pod) and within_s >= _MIN_HAND_OVER_S:
             await _hand_over(node, within_s)
 
 

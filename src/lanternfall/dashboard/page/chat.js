@@ -22,7 +22,7 @@ export async function converse(onChange) {
       else if (part.type === "failed") say("bad", part.error);
       else {
         chat.id = part.id;
-        say("dim", "Streaming. Break something now.");
+        say("dim", "Streaming.");
         onChange(part.id);
       }
     }
@@ -56,7 +56,7 @@ const say = (tone, text) => draw("verdict", html`<span class="${tone}">${text}</
 
 function conclude({ tokens, exact, longest_gap_s }) {
   const facts = `${count(tokens, "token")}, longest pause ${duration(longest_gap_s)}.`;
-  if (exact === null) say("dim", `${facts} It could not be checked.`);
+  if (exact === null) say("dim", `${facts} It was not checked against a reference.`);
   else if (exact) say("good", `✓ Exact: ${facts}`);
   else say("bad", `Not the simulated engine's reference reply: ${facts}`);
 }

@@ -17,8 +17,8 @@ function toneOf({ estimated_gbps, usual_gbps, reserved_gbps }) {
 }
 
 const describe = (link) =>
-  `estimated ${number(link.estimated_gbps)}, truly ${number(link.true_gbps)}, reserved ${number(link.reserved_gbps)}, ` +
-  `using ${number(link.used_gbps)}, cache ${number(link.cache_gbps)}` +
+  `estimated ${number(link.estimated_gbps)}, ${link.true_gbps == null ? "" : `truly ${number(link.true_gbps)}, `}` +
+  `reserved ${number(link.reserved_gbps)}, ${link.used_gbps == null ? "" : `using ${number(link.used_gbps)}, `}cache ${number(link.cache_gbps)}` +
   (link.backlog_s > 0 ? ` · backlog ${duration(link.backlog_s)}` : "");
 
 export function drawLinks({ regions, links }, picked) {
@@ -41,7 +41,7 @@ function matrix(regions, links, chosen) {
       <b class="${toneOf(link)}">${link.estimated_gbps === 0 ? "cut" : number(link.estimated_gbps)}</b>
       <small>of ${Math.round(10 * link.reserved_gbps) / 10}</small>
       <span class="gauge reserved"><i class="estimated" style="width:${along(link.estimated_gbps)}"></i><i class="used"
-        style="width:${along(link.used_gbps)}"></i>${link.true_gbps != null && html`<i class="truth" style="left:${along(link.true_gbps)}"></i>`}</span></button>`;
+        style="width:${along(link.used_gbps ?? link.cache_gbps)}"></i>${link.true_gbps != null && html`<i class="truth" style="left:${along(link.true_gbps)}"></i>`}</span></button>`;
   };
   return html`<table style="--columns:${regions.length + 1}">
     <thead><tr><th>from ↓ to →${regions.map(({ name }) => html`<th>${name}`)}</thead>

@@ -5,8 +5,9 @@ import { chat, converse, drawChat, markFault } from "./chat.js";
 import { byId, count, draw, html, number, sum } from "./draw.js";
 import { drawFigures } from "./figures.js";
 import { drawLinks } from "./links.js";
-import { drawController, drawPools } from "./pools.js";
+import { drawController, drawPools, isServing } from "./pools.js";
 import { drawNoRequest, drawRequest, drawRequests } from "./requests.js";
+import { drawEngines, drawTenants } from "./tables.js";
 
 const POLL_MS = 1000;
 const KILLED_FOR_S = 5;
@@ -26,6 +27,9 @@ function redraw() {
   draw("fleet", `${picture.fleet} fleet · ${count(regions.length, "region")} · ${count(pods.length, "pod")} ·
     ${count(sum(regions.map((region) => region.schedulers)), "scheduler")}`);
   drawHealth(picture, pods);
+  document.body.classList.toggle("real-links", !picture.is_emulated);
+  document.body.classList.toggle("real-engines", picture.has_real_engines);
+  byId("links-card").hidden = !picture.links.length;
   draw("origin", regions.map(({ name }) => html`<option value="${name}">from ${name}</option>`));
   for (const fieldset of document.querySelectorAll(".keyed")) fieldset.disabled = !unlocked;
   byId("unlock").hidden = unlocked;
@@ -33,6 +37,8 @@ function redraw() {
   if (performance.now() > switchedAtMs + 3 * POLL_MS) byId("traffic").checked = picture.traffic;
   drawFigures(picture);
   drawPools(picture, picked.pod, chat.pod);
+  drawEngines(picture, picked.pod);
+  drawTenants(picture);
   drawLinks(picture, picked.link);
   drawController(picture);
   // The list holds still under the pointer, or nobody could hit a row of it.
@@ -47,13 +53,16 @@ function drawHealth(picture, pods) {
   const troubles = [
     down.length && `Not answering: ${who}`,
     failing.length && `Cannot serve: ${failing.length > MOST_NAMED_DOWN ? count(failing.length, "pod") : failing.map((pod) => pod.name).join(", ")}`,
-    !pods.some((pod) => pod.state === "serving") && "No pod is serving",
+    !pods.some(isServing) && "No pod is serving",
     ...picture.storage_troubles,
+    ...picture.settings_troubles.slice(0, 1),
     cut && `${count(cut, "link")} cut`,
     (picture.figures.good_fraction ?? 1) < LEAST_GOOD && "Requests are refused, late or unfinished",
   ].filter(Boolean);
   draw("health", html`<span class="pill ${troubles.length ? "bad" : "good"}" title="${[...down, ...failing.map((pod) => `${pod.name}: ${pod.fault}`)].join("\n")}">
-    ● ${troubles.join(" · ") || "Healthy"}</span>`);
+    ● ${troubles.join(" · ") || "Healthy"}</span>
+    ${picture.needs_restart.length > 0 && html`<span class="pill warn" title="${picture.needs_restart.join("\n")}">
+      ${count(picture.needs_restart.length, "node")} to restart for the published fleet</span>`}`);
 }
 
 async function refreshPicture() {

@@ -8,7 +8,9 @@ const MOST_LARGE_PODS = 30;
 const MOST_MEDIUM_PODS = 72;
 const NOTICE_S = 30;
 
-export function drawPools({ regions }, picked, chatting) {
+export const isServing = (pod) => pod.state === "serving" || pod.state === "slow";
+
+export function drawPools({ regions, is_emulated }, picked, chatting) {
   const pods = regions.flatMap((region) => region.pods);
   const most = Math.max(...regions.map((region) => region.pods.length));
   const size = most <= MOST_LABELLED_PODS ? "labelled" : most <= MOST_LARGE_PODS ? "large"
@@ -21,7 +23,7 @@ export function drawPools({ regions }, picked, chatting) {
     class="pod ${pod.activity} ${pod.state} ${pod === chosen && "picked"} ${pod.name === chatting && "chatting"}"
     style="--fill:${Math.ceil(100 * Math.min(pod.busy_fraction, 1))}%">${size === "labelled" && label(pod)}</button>`;
   const row = ({ name, cloud, schedulers, figures, pods, ...prices }) => {
-    const serving = pods.filter((pod) => pod.state === "serving");
+    const serving = pods.filter(isServing);
     const busy = mean(serving.map((pod) => Math.min(pod.busy_fraction, 1)));
     const host = mean(serving.map((pod) => pod.host_fraction).filter((fraction) => fraction != null));
     // Pods stay in the order of their names, so that a square does not jump when its work changes.
@@ -40,7 +42,7 @@ export function drawPools({ regions }, picked, chatting) {
   const button = (notice_s, label) => html`<button class="danger" data-preempt="${chosen?.name}"
     data-notice="${notice_s}" ${!chosen && "disabled"}>${label}</button>`;
   draw("pod-actions", html`
-    <p><b>${chosen?.name}</b> <span class="dim">${chosen ? describe(chosen) : "Pick a pod to look at it, or to take it away."}</span></p>
+    <p><b>${chosen?.name}</b> <span class="dim">${chosen ? describe(chosen) : `Pick a pod to look at it${is_emulated ? ", or to take it away" : ". To take one out, use lanternfall drain"}.`}</span></p>
     ${button(0, "Preempt now")}${button(NOTICE_S, `Preempt in ${NOTICE_S} s`)}`);
 }
 
@@ -49,7 +51,7 @@ const mean = (values) => (values.length ? sum(values) / values.length : null);
 function describe(pod) {
   const load = [`${percent(pod.busy_fraction)} busy`, count(pod.streams, "stream"), `${whole(pod.waiting)} waiting for prefill`,
     `${percent(pod.memory_fraction)} of GPU memory held`, ...(pod.host_fraction == null ? [] : [`host memory ${percent(pod.host_fraction)} full`])];
-  const measured = pod.state === "serving" || pod.state === "leaving";
+  const measured = isServing(pod) || pod.state === "leaving";
   return [pod.role === "decode" ? "may decode" : "prefill only", pod.on_demand ? "on demand" : "spot", pod.state, ...(measured ? load : []), ...(pod.fault ? [pod.fault] : [])].join(" · ");
 }
 

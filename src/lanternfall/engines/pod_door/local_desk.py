@@ -50,7 +50,7 @@ class Progress(NamedTuple):
 class LocalDesk:
     def __init__(self, port: Port, charter: Charter, build_pod: Callable[[Port, Charter], Node]) -> None:
         self.pod = build_pod(_TappedPort(port, self._on_message), charter)
-        self._port, self._charter, self._name = port, charter, port.me.name
+        self._port, self._name = port, port.me.name
         # An inbox holds at most one reply, which `max_tokens` bounds.
         self._inboxes: dict[int, asyncio.Queue[Message | list[int]]] = {}
         self._serial = port.rng.randrange(1, 2**31)
@@ -81,8 +81,8 @@ class LocalDesk:
     def _offer(self, request: Request, source: str | None, is_first: bool) -> Offer:
         """The first offer asks to be on time, and later ones only for a place in the queue."""
         length, now_s = len(request.tokens) // TOKEN_BYTES, self._port.now_s()
-        limit_s = request.arrived_s + self._charter.fleet.ttft_s(request.tenant, length)
-        due_s = limit_s - self._charter.fleet.objectives.delivery_interval_s
+        limit_s = request.arrived_s + self.pod.charter.fleet.ttft_s(request.tenant, length)
+        due_s = limit_s - self.pod.charter.fleet.objectives.delivery_interval_s
         route = [Leg(self._name, True)]
         if source and request.max_tokens > 1 and source != self._name and source in self.pod.members:
             # Pods keep only whole blocks, so the source makes the last again. Lanes here are the scarcer.
@@ -133,7 +133,9 @@ class LocalDesk:
                 self.pod.on_message(self._name, Cancel(offer.attempt))
 
     def _token_after(self, last_row: bytes, length: int) -> int:
-        return next(reference.continuation(shares.state_after(last_row), length, self._charter.alphabet))[0]
+        return next(reference.continuation(shares.state_after(last_row), length, self.pod.charter.alphabet))[
+            0
+        ]
 
     def _on_message(self, message: Message) -> None:
         if isinstance(message, TokenFrame):

@@ -31,6 +31,7 @@ from lanternfall.api.tokenizer import load_tokenizer
 from lanternfall.engines.pod_door.local_desk import LocalDesk, Progress, Unserved
 from lanternfall.model.blocks import TOKEN_BYTES
 from lanternfall.model.cost import MAX_CONTEXT_TOKENS
+from lanternfall.model.fleet import Fleet
 from lanternfall.model.token_rows import FINISH_REASON_OF
 
 T = TypeVar("T")
@@ -64,6 +65,10 @@ class PodDoor:
         self._keyring = Keyring(charter.fleet, self._quotas)
         self._intake = Intake(charter, self._tokenizer, Notary(charter.secret))
         self._open = 0
+
+    async def reconfigure(self, fleet: Fleet) -> None:
+        await self._intake.add_cache_domains(fleet)
+        self._keyring.set_tenants(fleet.tenants)
 
     def routes(self) -> list[web.RouteDef]:
         return [

@@ -65,6 +65,8 @@ def problems(fleet: Fleet) -> Iterator[str]:
     """What is wrong between fields. The types have already checked each field alone."""
     yield from _repeats("regions", (region.name for region in fleet.regions))
     yield from _repeats("tenants", (tenant.name for tenant in fleet.tenants))
+    keys = (f"the key {digest[:8]}..." for tenant in fleet.tenants for digest in set(tenant.key_sha256))
+    yield from _repeats("tenants", keys)
     yield from _repeats("links", (f"{link.source} to {link.target}" for link in fleet.links))
     if DEFAULT_PROFILE not in fleet.profiles:
         yield f"`profiles` needs one named `{DEFAULT_PROFILE}`"

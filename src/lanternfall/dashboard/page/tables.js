@@ -1,0 +1,42 @@
+// Two tables that put the few rows worth reading first: engines by how unwell they are, and tenants by their traffic.
+
+import { count, draw, duration, html, number, percent, whole } from "./draw.js";
+
+const LISTED_ENGINES = 6;
+const LISTED_TENANTS = 10;
+const STATE_TONES = { failing: "bad", silent: "bad", slow: "warn", leaving: "warn", booting: "dim", serving: "good" }; // Worst first.
+
+export function drawEngines({ regions, has_real_engines }, picked) {
+  const states = Object.keys(STATE_TONES);
+  const pods = regions.flatMap((region) => region.pods).sort((one, other) =>
+    states.indexOf(one.state) - states.indexOf(other.state) || Math.round(10 * other.memory_fraction) - Math.round(10 * one.memory_fraction));
+  const tally = (state) => pods.filter((pod) => pod.state === state).length;
+  draw("engine-tally", html`<span>${count(pods.length, has_real_engines ? "vLLM engine" : "simulated engine")}</span>
+    ${states.filter(tally).map((state) => html`<span class="${STATE_TONES[state]}">${tally(state)} ${state}</span>`)}`);
+  const row = (pod) => html`<tr data-pod="${pod.name}" class="${pod.name === picked && "picked"}"><td>${pod.name}
+    <td class="left ${STATE_TONES[pod.state]}">${pod.state}${pod.slowdown == null
+      ? html`<td colspan="4" class="left fault">${pod.fault || (pod.state === "silent" && "No scheduler hears from it")}`
+      : html`<td>${pod.slowdown.toFixed(2)}×<td>${whole(pod.streams)}<td>${whole(pod.waiting)}<td>${percent(pod.memory_fraction)}`}`;
+  draw("engines", html`<table><thead><tr><th>Pod<th class="left">State<th title="Measured time over its profile's">Slowdown
+    <th>Streams<th title="For prefill">Waiting<th title="GPU memory that requests hold">KV cache</thead>
+    <tbody>${pods.slice(0, LISTED_ENGINES).map(row)}</tbody></table>
+    ${pods.length > LISTED_ENGINES && html`<small>The least healthy ${LISTED_ENGINES}. Pick any other pod above.</small>`}`);
+}
+
+export function drawTenants({ tenants, unlocked }) {
+  const limits = ({ max_requests_per_s, max_streams }) =>
+    [max_requests_per_s && `${max_requests_per_s}/s`, max_streams && count(max_streams, "stream")].filter(Boolean).join(", ") || "none";
+  const row = (tenant) => html`<tr><td>${tenant.name}<td>${tenant.weight}<td>${limits(tenant)}<td>${whole(tenant.streams)}
+    <td>${number(tenant.offered_per_s)}<td>${number(tenant.completed_per_s)}
+    <td class="${tenant.rate_limited_per_s > 0 && "warn"}">${number(tenant.rate_limited_per_s)}
+    <td class="${tenant.refused_per_s > 0 && "bad"}">${number(tenant.refused_per_s)}
+    <td>${whole(tenant.prompt_tokens_per_s)}<td>${whole(tenant.output_tokens_per_s)}
+    <td>${duration(tenant.mean_ttft_ms && tenant.mean_ttft_ms / 1000)}`;
+  draw("tenants", tenants.length
+    ? html`<table><thead><tr><th>Tenant<th>Weight<th title="At each scheduler">Limits<th>Streams<th>Offered<th>Completed
+        <th title="Refused by its own limits">Rate-limited<th title="Within its limits, but not accepted">Refused
+        <th>Tokens in<th title="Counted when a reply ends">Tokens out<th>Mean TTFT</thead>
+        <tbody>${tenants.slice(0, LISTED_TENANTS).map(row)}</tbody></table>
+      ${tenants.length > LISTED_TENANTS && html`<small>And ${count(tenants.length - LISTED_TENANTS, "quieter tenant")}.</small>`}`
+    : html`<p class="empty">${unlocked ? "No scheduler answers." : "Tenants are shown only with the key."}</p>`);
+}

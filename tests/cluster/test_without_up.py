@@ -1,0 +1,103 @@
+"""An operator's day on a cluster of `store`, `publish` and `node`, while clients stream and check every token."""
+
+from contextlib import closing
+
+import pytest
+from msgspec.structs import replace
+
+from lanternfall.model.objectives import Objectives
+from lanternfall.runtime.keys import key_for
+from tests.api.rig import tenant
+from tests.cluster.bare import SECRET, BareCluster, streaming
+from tests.cluster.live import eventually, small_fleet
+
+pytestmark = [pytest.mark.live, pytest.mark.filterwarnings("ignore:deprecated")]  # The SDK's `completions`.
+
+FIRST, SECOND = "us-east-scheduler-0", "us-east-scheduler-1"
+
+
+def fleet_of(regions: int):
+    fleet = small_fleet(regions)
+    home = replace(fleet.regions[0], schedulers=2, decode_pods=2)
+    tenants = (*fleet.tenants, tenant("leaver"))
+    return replace(fleet, regions=(home, *fleet.regions[1:]), tenants=tenants, stores=1, controllers=0)
+
+
+@pytest.fixture
+def bare(tmp_path):
+    with closing(BareCluster(tmp_path)) as cluster:
+        cluster.publish(fleet_of(1))
+        for number in range(2):
+            cluster.node("scheduler", f"us-east-scheduler-{number}", "us-east")
+            cluster.node("decode", f"us-east-pod-{number}", "us-east")
+        cluster.until_healthy(*cluster.urls)
+        yield cluster
+
+
+def test_settings_change_in_place_and_a_revoked_key_stays_revoked_through_a_restart_with_no_store(bare):
+    def statuses(key):
+        return [bare.get(name, "/v1/models", key).status_code for name in (FIRST, SECOND)]
+
+    def picture(key):
+        return bare.get("dashboard", "/api/picture", key).json()
+
+    bare.dashboard()
+    old = fleet_of(1)
+    new = replace(
+        old, tenants=(old.tenants[0], tenant("joiner", max_streams=3)), objectives=Objectives(tpot_ms=40)
+    )
+    with streaming([bare.urls[FIRST], bare.urls[SECOND]]) as completed:
+        assert (statuses("leaver"), statuses("joiner")) == ([200, 200], [401, 401])
+        said = bare.publish(new)
+        assert "in force on 4 of 4 nodes" in said and "restart" not in said
+        assert (statuses("leaver"), statuses("joiner")) == ([401, 401], [200, 200])
+
+        assert "`objectives.tpot_ms`" in bare.publish(
+            replace(old, objectives=Objectives(tpot_ms=1)), status=2
+        )
+        assert "`model` cannot change" in bare.publish(replace(old, model="other"), status=2)
+        assert "Would publish" in bare.publish(old, "--check")
+        seen = bare.status()
+        assert (seen["tpot_objective_ms"], seen["down"], seen["is_emulated"]) == (40, [], False)
+        assert [(each["name"], each["max_streams"]) for each in seen["tenants"]][1:] == [("joiner", 3)]
+        assert seen["tenants"][0]["streams"] > 0 and statuses("leaver") == [401, 401]
+        assert "completed" in bare.run("explain", next(iter(eventually(lambda: completed))))
+        eventually(lambda: picture(key_for("operator", SECRET)).get("figures", {}).get("itl_p50_ms"))
+        assert picture(key_for("operator", SECRET))["tenants"] and not picture("none")["tenants"]
+
+        bare.stop("store")
+        bare.processes[FIRST].kill()
+        bare.processes[FIRST].wait()
+        bare.node("scheduler", FIRST, "us-east")
+        eventually(lambda: any(name.startswith("store") for name in picture("none")["down"]))
+        assert (eventually(lambda: statuses("leaver")), statuses("joiner")) == ([401, 401], [200, 200])
+
+
+def test_a_region_is_added_and_the_first_is_drained_without_losing_a_stream(bare):
+    def restart(role, name):
+        assert "drained and stopped" in bare.run("drain", name, "--within=10")
+        assert bare.processes[name].wait(30) == 0
+        bare.node(role, name, "us-east")
+        bare.until_healthy(name)
+
+    with streaming([bare.urls[FIRST], bare.urls[SECOND]]) as completed:
+        assert "needs a restart of us-east-pod-0, us-east-pod-1, us-east-sch" in bare.publish(fleet_of(2))
+        added = {"eu-west-scheduler-0": "scheduler", "eu-west-pod-0": "decode", "eu-west-gate-0": "link"}
+        for name, role in added.items():
+            bare.node(role, name, "eu-west")
+        bare.until_healthy(*added)
+        seen = bare.status()
+        assert (seen["down"], len(seen["needs_restart"])) == (["us-east-gate-0"], 4)
+        assert "where eu-west" in bare.publish(fleet_of(1), status=2)
+
+        bare.node("link", "us-east-gate-0", "us-east")
+        restart("scheduler", FIRST)
+        restart("scheduler", SECOND)
+        assert "drained and stopped" in bare.run("drain", "us-east-pod-0")
+        assert "drained and stopped" in bare.run("drain", "us-east-pod-1")
+        assert "last of its kind" in bare.run("drain", "eu-west-pod-0", status=2)
+        so_far = len(completed)
+        eventually(lambda: len(completed) > so_far + 6)
+        seen = bare.status()
+    assert (seen["down"], seen["needs_restart"]) == (["us-east-pod-0", "us-east-pod-1"], [])
+    assert seen["regions"][1]["pods"][0]["streams"] > 0 and seen["links"][0]["estimated_gbps"] > 0
