@@ -1,11 +1,12 @@
 """Live settings: what may change, and that a core which takes them up keeps nothing of the old."""
 
+from inspect import isroutine
 from random import Random
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from lanternfall.model.fleet import Fleet, Tenant
 from lanternfall.model.fleets import load_fleet, problems
@@ -15,7 +16,8 @@ from lanternfall.model.settings import incompatibilities, startup_digest
 from lanternfall.runtime.cores import Cores
 from tests.scheduler.rig import Rig, text
 
-OBJECTIVES = Objectives(ttft_base_ms=900, tpot_ms=33, delivery_interval_ms=120, shed=0.01)
+# Every objective differs from its default, those added later included.
+OBJECTIVES = Objectives(**{key: 0.7 * usual or 1 for key, usual in asdict(Objectives()).items()})
 TENANTS = (Tenant(name="new", weight=3, objectives=TenantObjectives(ttft_base_ms=2000)), Tenant(name="newer"))
 
 
@@ -23,7 +25,7 @@ def facts_in(value, path, seen):
     """Every number and name that can be reached. A fleet is passed over, since many keep one for its topology."""
     if isinstance(value, float | int | str | Objectives):
         yield path, value
-    elif id(value) not in seen and not isinstance(value, Fleet) and not callable(value):
+    elif id(value) not in seen and not isinstance(value, Fleet) and not isroutine(value):
         seen.add(id(value))
         names = [*getattr(value, "__dict__", ()), *getattr(type(value), "__slots__", ())]
         parts = value if isinstance(value, dict) else {name: getattr(value, name, None) for name in names}
@@ -32,7 +34,7 @@ def facts_in(value, path, seen):
 
 
 @pytest.mark.parametrize(
-    ("fleet_name", "role"), [("laptop", "scheduler"), ("laptop", "decode"), ("servers", "decode")]
+    ("fleet_name", "role"), [("laptop", "scheduler"), ("lanternfall-tiered", "decode"), ("servers", "decode")]
 )
 def test_a_reconfigured_core_is_as_one_that_started_so(fleet_name, role):
     """If this fails, the attribute that it names is derived from the settings: refresh it in `reconfigure`."""

@@ -31,7 +31,7 @@ class Replicas:
 
     def __init__(self, pod: PodNode, replication: Replication[Any]) -> None:
         self._port, self._engine, self._replication = pod.port, pod.engine, replication
-        self._lease_s = _LEASE_BLOCKS * BLOCK_TOKENS * pod.objectives.tpot_s
+        self._pod = pod
         self._sources: dict[int, Source] = {}
         self._due: list[tuple[float, int]] = []  # A heap of the step at which each source completes a block.
         self._expires_s: dict[int, float] = {}
@@ -88,7 +88,7 @@ class Replicas:
 
     def _on_replicate(self, sender: str, message: Replicate) -> None:
         now_s = self._port.now_s()
-        self._expires_s[message.replica] = now_s + self._lease_s
+        self._expires_s[message.replica] = now_s + _LEASE_BLOCKS * BLOCK_TOKENS * self._pod.objectives.tpot_s
         if message.lands_in_s:
             self._port.call_at(now_s + message.lands_in_s, self._hold, sender, message)
         else:

@@ -9,7 +9,6 @@ from collections.abc import Callable
 from random import Random
 
 from lanternfall.model.blocks import BLOCK_TOKENS, TOKEN_BYTES
-from lanternfall.model.blocks import TOKEN_BYTES
 from lanternfall.model.fleet import Fleet
 from lanternfall.model.messages.control import Demand, Prices
 from lanternfall.model.messages.engines import CacheHit, Regenerating

@@ -61,6 +61,7 @@ class Placer:
         self._shedder, self._objectives = LoadShedder(fleet), fleet.objectives
         self.fairness.reconfigure(fleet)
         self.dominance.reconfigure(fleet)
+        self.backups.min_tokens = fleet.objectives.replicate_from_tokens
 
     def admit(self, stream: Stream) -> None:
         """Places a new request."""
