@@ -41,6 +41,9 @@ class _CrowdingPlanner(Planner):
         return Plan(route, 0, prefill, 0.0, 0.0, "the scenario placed it")
 
     def plan_move(self, need: Need, leaving: PodView, attempt: int) -> Plan | None:
+        # A server outside the decode pool is asked to give its streams up, which would scatter the crowd.
+        if leaving is self._doomed and leaving.usable and leaving.is_server:
+            return None
         return self._usual.plan_move(need, leaving, attempt)
 
 
