@@ -109,3 +109,15 @@ def test_stalled_streams_do_not_wait_for_the_long_prefills_that_fill_their_backu
     rig.cluster.kill(pod_of(clients[0]), silently=True)
     rig.run_for(3)
     assert max(stall_s(client) for client in clients if client.accepted) < 1.0
+
+
+def test_a_backup_whose_new_role_has_no_host_memory_lets_its_replicas_go():
+    """Campaign seeds 443 and 533."""
+    rig = tiered()
+    rig.ask(8000, 200)
+    rig.run_for(2)
+    (stream,) = rig.schedulers()[0].outlet.by_request.values()
+    engine = rig.pod(stream.backup).hardware
+    engine.refit(replace(engine.profile, host_memory_bytes=0))
+    rig.finish()
+    assert not engine.is_over_its_memory()

@@ -91,7 +91,7 @@ class Reporter:
             deferrable_s=prefills.queued_s(now_s + URGENT_S) if tasks else 0.0,
             slack_s=min(max(prefills.slack_s(), 0.0), MAX_SLACK_S) if tasks else MAX_SLACK_S,
             host_fill=occupancy.host,
-            replicates=pod.engine.replication is not None,
+            replicates=pod.engine.replication is not None and pod.profile.host_memory_bytes > 0,
             window_tokens=pod.engine.window_tokens,
             fault=pod.engine.fault,
             transfers=pod.engine.capabilities.transfers,

@@ -19,8 +19,13 @@ class RackEngine(SimulatedEngine):
 
     def __init__(self, port: Port, charter: Charter, profile: Profile, announcer: Announcer) -> None:
         super().__init__(port, charter, profile, announcer)
-        if profile.host_memory_bytes:
-            self.replication = HostReplicas(self)
+        self._replicas = self.replication = HostReplicas(self)
+
+    def refit(self, profile: Profile) -> None:
+        """The other role may have less host memory. A stream that runs on sends its replica again."""
+        for key in list(self._replicas.tips):
+            self._replicas.release(key)
+        super().refit(profile)
 
     def disown(self, sequence: Context) -> None:
         self.memory.cache.disown(sequence.hold.tip)
