@@ -37,6 +37,9 @@ class FakeVllm:
         self.breaks_after: int | None = None  # It hangs up on a stream after this many tokens, once.
         self.has_connector = self.is_dead = self.is_hung = False
         self.reports_hits = True
+        self.capacity_blocks, self.used = 4096, 0.0
+        self.caches_prefixes = True
+        self.running_blocks, self.peak_blocks = dict[int, int](), 0
         self._cached: set[tuple[int, ...]] = set()
 
     async def start(self) -> str:
@@ -51,7 +54,12 @@ class FakeVllm:
         if self.is_dead:
             return web.Response(status=503)
         if http.path == "/metrics":
-            return web.Response(text='vllm:cache_config_info{block_size="128",engine="0"} 1.0')
+            config = f'num_gpu_blocks="{self.capacity_blocks}",enable_prefix_caching="{self.caches_prefixes}"'
+            lines = (
+                f'vllm:cache_config_info{{block_size="128",{config}}} 1.0',
+                f"vllm:kv_cache_usage_perc {self.used}",
+            )
+            return web.Response(text="\n".join(lines))
         adapter = {"id": "adapter", "parent": "base", "max_model_len": None}
         return web.json_response(
             {"data": [adapter, {"id": "base", "parent": None, "max_model_len": WINDOW_TOKENS}]}
@@ -75,8 +83,11 @@ class FakeVllm:
         self._cached |= {tuple(prompt[:end]) for end in ends}
         usage = {"prompt_tokens_details": {"cached_tokens": cached_tokens} if self.reports_hits else None}
         if body.get("stream"):
-            return await self._stream(http, body, usage)
-        hands_off = self.has_connector and "kv_transfer_params" in body
+            try:
+                return await self._stream(http, body, usage)
+            finally:
+                self.running_blocks.pop(id(body), None)
+        hands_off = self.has_connector and body.get("kv_transfer_params", {}).get("do_remote_decode")
         params = {"prompt_tokens": len(prompt)} if hands_off else None
         return web.json_response({"choices": [{}], "usage": usage, "kv_transfer_params": params})
 
@@ -94,6 +105,8 @@ class FakeVllm:
         with suppress(ConnectionError):
             for count, token in enumerate(tokens, start=1):
                 await asyncio.sleep(self.token_s)
+                self.running_blocks[id(body)] = -(-(len(body["prompt"]) + count) // BLOCK_TOKENS)
+                self.peak_blocks = max(self.peak_blocks, sum(self.running_blocks.values()))
                 await send(
                     {
                         "choices": [

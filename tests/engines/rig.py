@@ -16,9 +16,9 @@ from lanternfall.model.fleet import Fleet
 from tests.cluster.live import eventually, fetch, health
 
 
-def wrapping(urls: Sequence[str], profile: Profile, prefill_pods: int = 0) -> Fleet:
+def wrapping(urls: Sequence[str], profile: Profile, prefill_pods: int = 0, hands_off: bool = False) -> Fleet:
     fleet = one_region(prefill_pods, len(urls) - prefill_pods, profile, schedulers=2)
-    region = replace(fleet.regions[0], engines=tuple(urls), engines_hand_off=prefill_pods > 0)
+    region = replace(fleet.regions[0], engines=tuple(urls), engines_hand_off=hands_off or prefill_pods > 0)
     return replace(fleet, regions=(region,))
 
 

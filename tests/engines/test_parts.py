@@ -31,7 +31,11 @@ def test_a_full_mirror_forgets_a_prompts_end_first_and_tells_those_who_had_heard
 
 @pytest.mark.parametrize(
     ("region", "fleet", "complaint"),
-    [({"decode_pods": 2}, {}, "a server for each"), ({}, {"controllers": 1}, "`controllers` must be 0")],
+    [
+        ({"decode_pods": 2}, {}, "a server for each"),
+        ({}, {"controllers": 1}, "`controllers` must be 0"),
+        ({"engines": ("http://engine?kv_event=5557",)}, {}, "may have only `kv_events`"),
+    ],
 )
 def test_no_simulated_pod_may_join_real_ones(region, fleet, complaint):
     sound = wrapping(["http://engine:8000"], Profile())

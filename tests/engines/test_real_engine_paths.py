@@ -14,6 +14,7 @@ from lanternfall.cluster.processes.pod_kinds import vllm_pod
 from lanternfall.engine.vllm import health
 from lanternfall.engine.vllm.prefill_guard import STEP_TOKENS, PrefillGuard
 from lanternfall.model.cost import Profile
+from lanternfall.model.messages.control import NOTICE_MOVES_S, Drain
 from lanternfall.model.node import Charter, Member, Node, engine_urls, starting_nodes
 from lanternfall.pod.core import Pod
 from lanternfall.runtime.store import Connection
@@ -54,9 +55,9 @@ class Rig:
         self.sites, self.pods, self._tasks = list[Site](), list[Pod](), list[asyncio.Task]()
         self._folder, self._http = folder, httpx2.AsyncClient(timeout=30, trust_env=False)
 
-    async def start(self, prefill_pods: int = 0, profile: Profile = RACK) -> Site:
+    async def start(self, prefill_pods: int = 0, profile: Profile = RACK, hands_off: bool = False) -> Site:
         urls = [await engine.start() for engine in self.engines]
-        fleet = replace(wrapping(urls, profile, prefill_pods), tenants=TENANTS[:1])
+        fleet = replace(wrapping(urls, profile, prefill_pods, hands_off), tenants=TENANTS[:1])
         charter = Charter(fleet, b"secret", TOKENIZER.alphabet)
         members = {name: Member(name, role, region, 1) for name, role, region in starting_nodes(fleet)}
         for name, me in members.items():
@@ -308,3 +309,51 @@ async def test_prompts_enter_a_guarded_engine_in_order_and_fit_one_step_together
     assert not short.done()
     leave()
     await short
+
+
+async def test_an_engine_with_no_prefix_cache_is_sent_no_slices(rig):
+    rig.set_all(caches_prefixes=False)
+    site, long = await rig.start(profile=SERVER), completion(2, prompt=list(range(2000)), temperature=0)
+    assert ((await site.run(long)).tokens, len(rig.calls)) == (reply_to(long), 1)
+
+
+@pytest.mark.parametrize(("declared_blocks", "engine_blocks"), [(12, 4096), (4096, 12)])
+async def test_replies_that_outgrow_the_memory_take_turns_and_stay_exact(rig, declared_blocks, engine_blocks):
+    del rig.engines[1]
+    rig.set_all(capacity_blocks=engine_blocks, token_s=0.001)
+    profile = replace(RACK, memory_bytes=declared_blocks * 128 * RACK.kv_bytes_per_token)
+    site = await rig.start(profile=profile)
+    bodies = [completion(700, prompt=[first] * 100, temperature=0) for first in range(3)]
+    replies = await asyncio.gather(*map(site.run, bodies))
+    assert [heard.tokens for heard in replies] == list(map(reply_to, bodies))
+    assert 7 < rig.engines[0].peak_blocks <= 12  # Together they would come to 21.
+
+
+async def test_memory_that_somebody_else_holds_in_the_engine_is_not_offered(rig, monkeypatch):
+    monkeypatch.setattr(health, "SCRAPE_INTERVAL_S", 0.01)
+    site = await rig.start()
+    rig.set_all(used=0.99)
+    await eventually(lambda: all(pod.load.memory_fill > 0.98 for pod in site.core.view.pods.values()))
+    assert ((await site.open(completion())).response.status_code, rig.calls) == (429, [])
+    rig.set_all(used=0.0)
+    await eventually(lambda: not any(pod.load.memory_fill for pod in site.core.view.pods.values()))
+
+
+async def test_a_draining_pod_hands_over_its_stream_and_supplies_its_prefix(rig):
+    rig.set_all(has_connector=True, token_s=0.005)
+    site = await rig.start(hands_off=True)
+    await eventually(lambda: sum(pod.load.transfers for pod in site.core.view.pods.values()) == 2)
+    kept, moving = (completion(200, prompt=[first] * 1500, temperature=0) for first in (1, 2))
+    rig.pods[1].open = False
+    await eventually(lambda: not site.core.view.pods["us-east-pod-1"].usable)
+    await site.run(kept | {"max_tokens": 1})
+    heard = await (await site.open(moving)).until(lambda heard: heard.tokens)
+    rig.pods[1].open = True
+    await eventually(lambda: site.core.view.pods["us-east-pod-1"].usable)
+    rig.pods[0].on_message("cloud", Drain(term=0, within_s=NOTICE_MOVES_S))
+    assert (await heard.until()).tokens == reply_to(moving)
+    again = await site.run(kept | {"max_tokens": 3})
+    assert again.tokens == reply_to(kept)[:3]
+    fetches = [call for call in rig.engines[1].calls if "kv_transfer_params" in call]
+    assert [call["prompt"][0] for call in fetches] == [2, 1]
+    assert all(call["kv_transfer_params"] == {"prompt_tokens": len(call["prompt"])} for call in fetches)

@@ -1,14 +1,12 @@
-"""Real vLLM servers on CPU, running the tiny model."""
+"""What the tests on real vLLM servers share."""
 
-from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
-from pathlib import Path
 from random import Random
 
-from lanternfall.bench.peers.processes import HOST, await_reply, free_port, program, running
+from lanternfall.bench.peers.engines import CONNECTOR as CONNECTOR
+from lanternfall.bench.peers.engines import WINDOW_TOKENS as WINDOW_TOKENS
+from lanternfall.bench.peers.engines import vllm_servers as vllm_servers
 from lanternfall.model.cost import Profile
 
-WINDOW_TOKENS = 8192
 # Roughly the tiny model on one core, with 1 GiB for its cache.
 CPU_ENGINE = Profile(
     lanes=1,
@@ -21,33 +19,6 @@ CPU_ENGINE = Profile(
     decode_d_ms=10,
     decode_e_ms=1,
 )
-SETTINGS = {
-    "VLLM_CPU_KVCACHE_SPACE": "1",
-    "VLLM_CPU_OMP_THREADS_BIND": "nobind",
-    "OMP_NUM_THREADS": "1",
-    "VLLM_HOST_IP": HOST,
-    "GLOO_SOCKET_IFNAME": "lo",
-    "UCX_NET_DEVICES": "lo",
-    "VLLM_NO_USAGE_STATS": "1",
-}
-
-
-@contextmanager
-def vllm_servers(tools: Path, model: Path, log: Path, *flags_of_each: list[str]) -> Iterator[dict[str, int]]:
-    """Yields each one's URL and process id."""
-    command = [program(tools, "vllm"), "-m", "vllm.entrypoints.openai.api_server", f"--model={model}"]
-    command += ["--served-model-name=tiny", "--enforce-eager", f"--max-model-len={WINDOW_TOKENS}"]
-    command += [f"--host={HOST}", "--dtype=float32"]
-    pids = {}
-    with ExitStack() as stack:
-        for flags in flags_of_each:
-            port, env = free_port(), SETTINGS | {"VLLM_NIXL_SIDE_CHANNEL_PORT": str(free_port())}
-            pids[f"http://{HOST}:{port}"] = stack.enter_context(
-                running([*command, *flags, f"--port={port}"], log, env)
-            )
-        for url in pids:
-            await_reply(url, "none", "tiny", log)
-        yield pids
 
 
 def prompt_of(seed: int, length: int) -> list[int]:

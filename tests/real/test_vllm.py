@@ -1,7 +1,6 @@
 """Two real vLLM servers on CPU, each wrapped by a pod. The last test kills one."""
 
 import itertools
-import json
 import time
 from collections import Counter
 from collections.abc import Iterator
@@ -14,18 +13,17 @@ from lanternfall.api.tokenizer import load_tokenizer
 from lanternfall.bench.peers.processes import kill
 from tests.cluster.live import eventually
 from tests.engines.rig import Reply, ask, await_engines, counted, plan_of, wrapping
-from tests.real.servers import CPU_ENGINE, prompt_of, vllm_servers
+from tests.real.servers import CONNECTOR, CPU_ENGINE, prompt_of, vllm_servers
 
 pytestmark = pytest.mark.timeout(900)
 
-CONNECTOR = {"kv_connector": "NixlConnector", "kv_role": "kv_both", "kv_buffer_device": "cpu"}
 FETCHED = "vllm:external_prefix_cache_hits_total"
 
 
 @pytest.fixture(scope="module")
 def engines(tools, model, tmp_path_factory) -> Iterator[dict[str, int]]:
     """Each one's URL and process id."""
-    flags = [f"--kv-transfer-config={json.dumps(CONNECTOR)}", "--enable-prompt-tokens-details"]
+    flags = [CONNECTOR, "--enable-prompt-tokens-details"]
     with vllm_servers(tools, model, tmp_path_factory.mktemp("vllm") / "log", flags, flags) as pids:
         yield pids
 

@@ -4,12 +4,15 @@ Relative, because timings span three orders of magnitude and the short ones deci
 zero, because the planner extrapolates, and would seek out any work that seemed to take negative time.
 """
 
+import json
+from collections.abc import Sequence
 from itertools import combinations
 
 import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
+from lanternfall.calibration.hardware import Setting
 from lanternfall.calibration.points import Points
 from lanternfall.model.cost import Profile
 from lanternfall.model.errors import InputError
@@ -54,7 +57,7 @@ def cautions(fits: dict[str, Fit]) -> list[str]:
     return said
 
 
-def as_toml(name: str, fits: dict[str, Fit]) -> str:
+def as_toml(name: str, fits: dict[str, Fit], settings: Sequence[Setting] = ()) -> str:
     lines = [f"[profiles.{name}]", *(f"# Caution: {caution}" for caution in cautions(fits))]
     for phase, fit in fits.items():
         errors = f"mean {fit.held_out_mean_pct:.1f}%, worst {fit.held_out_max_pct:.1f}%"
@@ -63,6 +66,10 @@ def as_toml(name: str, fits: dict[str, Fit]) -> str:
         )
         lines += [f"{key} = {value!r}" for key, value in fit.coefficients.items()]
     fitted = {key for fit in fits.values() for key in fit.coefficients}
+    if settings:
+        return "\n".join(
+            [*lines, *(f"{key} = {json.dumps(value)}  # {source}" for key, value, source in settings)]
+        )
     lines.append("# Timings say nothing of the rest. Set each that differs from its default:")
     lines += [
         f"# {key} = {getattr(Profile(), key)!r}" for key in Profile.__struct_fields__ if key not in fitted

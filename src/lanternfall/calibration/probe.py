@@ -44,8 +44,11 @@ class _Stream:
 
 
 class Engine:
-    def __init__(self, session: aiohttp.ClientSession, url: str, model: str) -> None:
-        self._session, self._url, self._model, self._rng = session, url, model, Random()
+    def __init__(
+        self, session: aiohttp.ClientSession, url: str, model: str, temperature: float | None
+    ) -> None:
+        self._session, self._url, self._rng = session, url, Random()
+        self._settings = {"model": model} | ({} if temperature is None else {"temperature": temperature})
 
     async def time_prefill(self, new_tokens: int, prefix_tokens: int = 0) -> Prefill | None:
         """The median of a few. With a prefix, `None` unless the engine says how much of it was cached."""
@@ -115,7 +118,7 @@ class Engine:
         return 1000 * ((first_s or time.monotonic()) - started_s), cached
 
     async def _chunks(self, prompt: list[int], options: dict[str, Any]) -> AsyncIterator[dict[str, Any]]:
-        body = {"model": self._model, "prompt": prompt, "stream": True, **options}
+        body = {**self._settings, "prompt": prompt, "stream": True, **options}
         async with self._session.post(f"{self._url}/completions", json=body) as response:
             async for line in response.content:
                 if line.startswith(b"data:") and b"[DONE]" not in line[:12]:
@@ -132,8 +135,9 @@ async def measure(
     max_context: int,
     max_batch: int,
     tell: Callable[[str], None],
+    temperature: float | None = None,
 ) -> Points:
-    base = url.rstrip("/").removesuffix("/v1") + "/v1"
+    base = url.partition("?")[0].rstrip("/").removesuffix("/v1") + "/v1"
     try:
         async with aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(limit=0),
@@ -145,7 +149,7 @@ async def measure(
             async with session.get(f"{base}/models") as response:
                 listed = (await response.json())["data"]
             card = next((card for card in listed if card["id"] == model), listed[0])
-            engine = Engine(session, base, model or card["id"])
+            engine = Engine(session, base, model or card["id"], temperature)
             context = min(max_context, card.get("max_model_len") or max_context)
             return await _time_everything(engine, context, max_batch, tell)
     except (aiohttp.ClientError, OSError) as error:

@@ -48,6 +48,7 @@ class Announcer:
         # By audience, as a set of bits, so that a change is recorded once however many will hear of it.
         self._added: defaultdict[int, list[bytes]] = defaultdict(list)
         self._removed: defaultdict[int, list[bytes]] = defaultdict(list)
+        self._net: dict[bytes, tuple[int, int]] = {}  # By key: who is to add it, and who to remove it.
 
     def keys_in(self, hashes: bytes, start: int) -> bytes:
         """The keys of a run of blocks whose first is at position `start`."""
@@ -74,6 +75,13 @@ class Announcer:
     def retract(self, keys: bytes, audience: int) -> None:
         self._removed[audience].append(keys)
 
+    def set_key(self, key: bytes, audience: int, *, is_here: bool) -> None:
+        """Schedulers apply a report's removals last. So only a key's latest change is sent."""
+        added, removed = self._net.get(key, (0, 0))
+        self._net[key] = (
+            (added | audience, removed & ~audience) if is_here else (added & ~audience, removed | audience)
+        )
+
     def on_split(self, upper: Extent, lower: Extent) -> None:
         if upper.audience:
             keys = upper.hashes[-HASH_BYTES:] + lower.hashes[:HASH_BYTES]
@@ -93,6 +101,10 @@ class Announcer:
             changes[self._everyone & ~audience | _tier_of(extent)].append(keys)
 
     def take_changes(self) -> list[KeyChanges]:
+        for key, (to_add, to_remove) in self._net.items():
+            self._added[to_add].append(key)
+            self._removed[to_remove].append(key)
+        self._net.clear()
         changes: dict[tuple[str, bool], tuple[list[bytes], list[bytes]]] = {}
         for side, pending in enumerate((self._added, self._removed)):
             for audience, runs in pending.items():

@@ -68,7 +68,7 @@ class Slice(Generic[S]):
 class Progress(NamedTuple, Generic[S]):
     frames: Frames  # New tokens, as `token_rows`, by owner.
     starved: list[S]  # These stand still for want of memory.
-    ended: list[tuple[S, int]]  # Each with its `token_rows` ending, or with `GOES_ON` after an `error`.
+    ended: list[tuple[S, int]]  # Each with its `token_rows` ending, or `GOES_ON` if it was given up.
     news: Iterable[tuple[S, CacheHit | Regenerating]] = ()  # For their schedulers, ahead of the frames.
 
 

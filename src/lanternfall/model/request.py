@@ -135,14 +135,18 @@ class Placement(Struct, frozen=True, gc=False):
         """This plan, once the engine has said what it really had."""
         if self.transport != "unknown":  # How much of a hand-off really moved is still an estimate.
             return replace(self, cached_tokens=cached_tokens)
-        recomputed_tokens = self.reused_tokens + self.recomputed_tokens - cached_tokens
+        recomputed_tokens = self.reused_tokens + self.moved_tokens + self.recomputed_tokens - cached_tokens
+        moved_tokens = min(self.moved_tokens, cached_tokens)  # Of a prefix that another pod supplied.
+        reused_tokens = cached_tokens - moved_tokens
+        other: Transport = "recompute" if recomputed_tokens > moved_tokens else "ship"
         return replace(
             self,
-            transport="reuse" if cached_tokens >= recomputed_tokens else "recompute",
+            transport="reuse" if reused_tokens >= max(moved_tokens, recomputed_tokens) else other,
             cached_tokens=cached_tokens,
-            reused_tokens=cached_tokens,
+            reused_tokens=reused_tokens,
+            moved_tokens=moved_tokens,
             recomputed_tokens=recomputed_tokens,
-            estimated=False,
+            estimated=moved_tokens > 0,
         )
 
     @property

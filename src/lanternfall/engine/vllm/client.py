@@ -96,20 +96,20 @@ class _Answer(Struct):
 
 
 class VllmClient:
-    def __init__(self, url: str) -> None:
-        self.url = url.rstrip("/")
+    def __init__(self, url: str, key: str | None = None) -> None:
+        self.url = url.partition("?")[0].rstrip("/")
         self.window_tokens = 0  # Until it has said.
         self.last_token_s = float("-inf")  # On the monotonic clock.
         self._model = ""
         self._guard: PrefillGuard | None = None
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=_KEEP_ALIVE_S),
-            headers={"Authorization": f"Bearer {os.environ.get(KEY_VARIABLE, 'none')}"},
+            headers={"Authorization": f"Bearer {key or os.environ.get(KEY_VARIABLE, 'none')}"},
             timeout=aiohttp.ClientTimeout(total=None),  # Schedulers watch each stream, and cancel.
             read_bufsize=2**20,  # The first event repeats the prompt's ids, on one line.
         )
 
-    async def close(self) -> None:
+    async def aclose(self) -> None:
         await self._session.close()
 
     async def check(self) -> None:
@@ -124,12 +124,15 @@ class VllmClient:
             raise EngineError("it lists no base model with a `max_model_len`")
         self._model, self.window_tokens = base.id, base.max_model_len
 
-    async def learn_device(self) -> None:
-        """Needed once for each start of the engine."""
-        metrics = b""
+    async def metrics(self) -> str:
+        """Empty if it serves none."""
         with suppress(EngineError):
-            metrics = await self._get("/metrics")
-        if not metrics or needs_guard(metrics.decode(errors="replace")):
+            return (await self._get("/metrics")).decode(errors="replace")
+        return ""
+
+    def learn_device(self, metrics: str) -> None:
+        """Needed once for each start of the engine."""
+        if not metrics or needs_guard(metrics):
             self._guard = self._guard or PrefillGuard()
         else:
             self._guard = None

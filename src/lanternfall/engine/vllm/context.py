@@ -2,13 +2,15 @@
 
 import asyncio
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from msgspec import Struct
 
 from lanternfall.engine.interface import Sequence
+from lanternfall.engine.vllm.memory import Reservation
 from lanternfall.model.blocks import BLOCK_BYTES, TOKEN_BYTES
-from lanternfall.model.messages.serving import Offer
+from lanternfall.model.generation import EngineFailure
+from lanternfall.model.messages.serving import Offer, Shortage
 from lanternfall.model.token_rows import GOES_ON, ROW_TOKENS, pack_row
 
 _RUN_BYTES = ROW_TOKENS * TOKEN_BYTES
@@ -28,7 +30,7 @@ class Context(Sequence):
     offer: Offer
     prefix: bytes  # The tokens before the offer's, as far as they are known.
     audience: int
-    held_blocks: int = 0
+    reservation: Reservation = field(default_factory=Reservation)
     # Summed over its requests, by the engines' own figures. It is `None` once one of them has given none.
     computed_tokens: int | None = 0
     inbound: Export | None = None  # Until the engine has been told to fetch it.
@@ -41,6 +43,7 @@ class Context(Sequence):
     sent: bytes = b""  # The reply from its first token, whoever made that, as far as it has left this pod.
     unsent: bytes = b""
     end: int = GOES_ON
+    has_given_up: bool = False
     outputs: int = 0  # How many times the engine has given it tokens,
     polled_outputs: int = 0  # and how many of those the agent has heard of.
     on_output: Callable[[], None] | None = None  # Called once: at the next output, or when the request ends.
@@ -82,6 +85,11 @@ class Context(Sequence):
             )
             for start in range(0, len(tokens), _RUN_BYTES) or [0] * (end != GOES_ON)
         )
+
+    def give_up(self, shortage: Shortage, error: EngineFailure | None) -> None:
+        """A `failure` would end its job at once, so there is none if it has tokens that must be sent first."""
+        self.has_given_up, self.error = True, error
+        self.failure = None if self.outputs else shortage
 
     def accept(self) -> None:
         on_accepted, self.on_accepted = self.on_accepted, None

@@ -20,11 +20,15 @@ from msgspec.structs import replace
 
 from lanternfall.engine.announcer import Announcer
 from lanternfall.engine.interface import Capabilities, Engine, Occupancy, Progress, Slice
+from lanternfall.engine.vllm.block_index import BlockIndex
 from lanternfall.engine.vllm.client import Output, VllmClient
 from lanternfall.engine.vllm.context import Context, Export
 from lanternfall.engine.vllm.continuation import Continuation, given_in_context, sampling_of, window_failure
 from lanternfall.engine.vllm.errors import EngineError
 from lanternfall.engine.vllm.health import EngineHealth
+from lanternfall.engine.vllm.kv_events import EventSubscriber
+from lanternfall.engine.vllm.memory import MemoryLedger
+from lanternfall.engine.vllm.metrics import CacheMetrics
 from lanternfall.engine.vllm.mirror import Mirror
 from lanternfall.engine.vllm.steps import StepCounter
 from lanternfall.model.blocks import (
@@ -37,6 +41,7 @@ from lanternfall.model.blocks import (
     reusable_blocks,
 )
 from lanternfall.model.cost import Profile
+from lanternfall.model.engine_url import endpoints_in
 from lanternfall.model.messages.engines import CacheHit, Regenerating
 from lanternfall.model.messages.serving import Keep, Offer, Piece, Shortage
 from lanternfall.model.node import Charter, Port
@@ -45,6 +50,15 @@ from lanternfall.model.token_rows import GOES_ON
 log = logging.getLogger(__name__)
 
 _AWAIT_ACCEPTANCE_S = 0.25
+_AHEAD_TOKENS = 64  # The engine may be this far ahead of the tokens that the pod has read.
+_MAX_CONTEXT_SHARE = 0.85  # Of memory. Admission would never let a longer context in.
+_FETCH_S = (
+    0.5  # An export stays pinned until it is fetched. If that takes longer, the engine's gauge shows it.
+)
+
+
+class OutOfMemory(Exception):
+    """A reply has outgrown its reservation, and the declared memory is full."""
 
 
 def _capabilities(*, has_connector: bool) -> Capabilities:
@@ -60,14 +74,17 @@ class VllmEngine(Engine[Context]):
         self.profile, self.capabilities = profile, _capabilities(has_connector=False)
         self._port, self._home_bit, self._hasher = port, announcer.home_bit, PrefixHasher(charter.secret)
         self._client, self._steps = VllmClient(url), StepCounter(port.now_s(), profile.step_s(1, 0))
-        self._capacity_blocks = max(profile.memory_bytes // profile.kv_bytes_per_token // BLOCK_TOKENS, 1)
-        self._mirror = Mirror(announcer, self._capacity_blocks)
+        self._memory, self._caches_prefixes = MemoryLedger(profile), True
+        self._mirror = Mirror(announcer, self._memory.engine_blocks)
+        self._index = BlockIndex(self._mirror, self._hasher, self._home_bit)
+        self._events = EventSubscriber(endpoints_in(url), self._index.apply)
         self._health = EngineHealth(
             self._client,
             expects_handoff=charter.fleet.region_named[port.me.region].engines_hand_off,
             only_prefills=port.me.role == "prefill",
             queued_s=lambda: sum(self._batches_s.values()),
-            on_restart=self._mirror.clear,
+            on_restart=self._events.start_again,
+            on_metrics=self._on_metrics,
         )
         self.fault = self._health.fault
         self._contexts: dict[Context, None] = {}  # Those that are open.
@@ -78,16 +95,27 @@ class VllmEngine(Engine[Context]):
         """Runs for as long as the pod does, and says when the engine stops or starts being able to serve."""
 
         def take_note() -> None:
-            self.fault, self.window_tokens = self._health.fault, self._client.window_tokens
+            fitting_tokens = int(_MAX_CONTEXT_SHARE * self._memory.capacity_blocks) * BLOCK_TOKENS
+            self.fault, self.window_tokens = (
+                self._health.fault,
+                min(self._client.window_tokens, fitting_tokens),
+            )
             self.capabilities = _capabilities(has_connector=self._health.hands_off)
             on_change()
 
         try:
-            await self._health.keep_watching(take_note)
+            async with asyncio.TaskGroup() as duties:
+                duties.create_task(self._health.keep_watching(take_note))
+                duties.create_task(self._events.keep_receiving())
         finally:
             for context in self._contexts:
                 context.abort()
-            await self._client.close()
+            await self._client.aclose()
+
+    def _on_metrics(self, metrics: CacheMetrics) -> None:
+        self._memory.note_metrics(metrics)
+        self._caches_prefixes = metrics.caches_prefixes
+        self._mirror.capacity_blocks = self._memory.engine_blocks if metrics.caches_prefixes else 0
 
     # Memory.
 
@@ -100,9 +128,18 @@ class VllmEngine(Engine[Context]):
         return context
 
     def reserve(self, sequence: Context, end_block: int, max_fraction: float, *, receives: bool) -> bool:
-        if self._held_blocks() - sequence.held_blocks + end_block > max_fraction * self._capacity_blocks:
+        offer = sequence.offer
+        # The engine finds a block that another request is computing, but not one that another is fetching.
+        shared_blocks = sequence.cached_blocks if receives else reusable_blocks(offer.context_tokens)
+        if offer.reply:  # A reply that is made again from its start must not be stopped on the way.
+            end_block += blocks_for(
+                (len(offer.reply.so_far) - len(given_in_context(offer.reply))) // TOKEN_BYTES
+            )
+        shared = offer.hashes[: shared_blocks * HASH_BYTES] if self._caches_prefixes else b""
+        end_block = min(end_block, blocks_for(self.window_tokens))
+        if (reservation := self._memory.reserve(shared, end_block, max_fraction)) is None:
             return False
-        sequence.held_blocks = end_block
+        sequence.reservation = reservation
         return True
 
     def catch_up(self, sequence: Context) -> None:
@@ -123,11 +160,17 @@ class VllmEngine(Engine[Context]):
     def close(self, sequence: Context, audience: int) -> None:
         sequence.abort()
         del self._contexts[sequence]
+        if sequence.outbound:
+            self._port.call_at(self._port.now_s() + _FETCH_S, self._memory.release, sequence.reservation)
+        else:
+            self._memory.release(sequence.reservation)
 
-    def _held_blocks(self) -> int:
-        return sum(
-            [max(each.held_blocks, blocks_for(each.length) * bool(each.prompt)) for each in self._contexts]
-        )
+    def _grow(self, context: Context, length: int) -> None:
+        """A request cannot be paused, so one that has no room to go on is stopped, and fails over."""
+        if not self._memory.grow(
+            context.reservation, blocks_for(min(length + _AHEAD_TOKENS, self.window_tokens))
+        ):
+            raise OutOfMemory
 
     def _computed_by(self, context: Context) -> bytes:
         """The tokens whose KV cache the sequence has left in the engine. A reply's last token has none."""
@@ -216,6 +259,8 @@ class VllmEngine(Engine[Context]):
 
     async def _compute(self, part: Slice[Context]) -> None:
         context, offer = part.sequence, part.sequence.offer
+        if not (part.is_last or self._caches_prefixes):
+            return  # The next slice would compute it all again.
         await self._fetch(context)
         tokens = context.tokens[: part.end_tokens * TOKEN_BYTES]
         answer = await self._client.prefill(tokens, offer.root, export=part.is_last)
@@ -233,17 +278,19 @@ class VllmEngine(Engine[Context]):
     def _submit(
         self, context: Context, work: Coroutine[None, None, None], on_output: Callable[[], None]
     ) -> None:
+        self._index.note_prompt(context.offer.root, context.tokens)
         context.task, context.on_output = asyncio.create_task(work), on_output
         context.task.add_done_callback(partial(self._on_request_ended, context))
 
     def _on_request_ended(self, context: Context, task: asyncio.Task[None]) -> None:
-        if not task.cancelled() and (raised := task.exception()):
+        raised = None if task.cancelled() else task.exception()
+        if isinstance(raised, OutOfMemory):
+            context.give_up(Shortage.MEMORY, None)
+        elif raised:
             is_bug = not isinstance(raised, EngineError)
             log.warning("the engine failed a request: %s", raised, exc_info=raised if is_bug else None)
             error = raised if isinstance(raised, EngineError) else EngineError(repr(raised))
-            context.error = error.failure
-            if not context.outputs:  # Or else the tokens that it did make are sent first.
-                context.failure = Shortage.BROKEN
+            context.give_up(Shortage.BROKEN, error.failure)
             if not error.failure.is_permanent:
                 self._health.note_failure(error)
         context.wake()
@@ -286,6 +333,8 @@ class VllmEngine(Engine[Context]):
         generation = continuation.generation._replace(
             transfer_params=export.transfer_params if export else None
         )
+        length = prompt_tokens
+        self._grow(context, length)
         try:
             async with aclosing(self._client.generate(generation)) as outputs:
                 async for output in outputs:
@@ -297,6 +346,8 @@ class VllmEngine(Engine[Context]):
                         )
                     if output.tokens or output.end != GOES_ON:
                         self._take(context, continuation.new_tokens(output), output)
+                    if output.end == GOES_ON:
+                        self._grow(context, length := length + len(output.tokens))
         finally:
             self._steps.add_streams(-bool(context.outputs), self._port.now_s())
 
@@ -315,7 +366,7 @@ class VllmEngine(Engine[Context]):
         ended: list[tuple[Context, int]] = []
         news: list[tuple[Context, CacheHit | Regenerating]] = []
         for context in self._decoding:
-            if context.end != GOES_ON or context.error:
+            if context.end != GOES_ON or context.has_given_up:
                 ended.append((context, context.end))
                 hit_tokens = context.hit_tokens(len(context.prompt) // TOKEN_BYTES)
                 if context.end != GOES_ON and hit_tokens is not None:
@@ -340,7 +391,8 @@ class VllmEngine(Engine[Context]):
         if not sampling_of(reply).can_continue or not len(running.tokens) <= end_byte <= len(tokens):
             return None
         self.stop_decoding(running, finished=False, export=False)
-        successor.prefix, successor.held_blocks = tokens[:end_byte], blocks_for(running.length)
+        successor.prefix = tokens[:end_byte]
+        successor.reservation, running.reservation = running.reservation, successor.reservation
         successor.cached_blocks = reusable_blocks(successor.offer.context_tokens)
         successor.computed_tokens = (
             None  # vLLM says a request's hit only as it ends, and this one never will.
@@ -365,8 +417,8 @@ class VllmEngine(Engine[Context]):
         return self._steps.steps(self._port.now_s())
 
     def occupancy(self) -> Occupancy:
-        held = self._held_blocks() / self._capacity_blocks
-        return Occupancy(held, max(min(len(self._mirror) / self._capacity_blocks, 1 - held), 0.0), 0.0)
+        held, cached = self._memory.held_fraction, len(self._mirror) / self._memory.capacity_blocks
+        return Occupancy(held, max(min(cached, 1.0) - held, 0.0), 0.0)
 
     def published_keys(self) -> tuple[bytes, bytes]:
         return self._mirror.keys(), b""

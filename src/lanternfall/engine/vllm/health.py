@@ -12,10 +12,12 @@ from collections.abc import Callable
 
 from lanternfall.engine.vllm.client import VllmClient
 from lanternfall.engine.vllm.errors import EngineAway, EngineError
+from lanternfall.engine.vllm.metrics import CacheMetrics, cache_metrics
 
 log = logging.getLogger(__name__)
 
 CHECK_INTERVAL_S = 0.5
+SCRAPE_INTERVAL_S = 2.0  # Each costs the engine's HTTP server over 10 ms, during which it sends no token.
 SLOW_ANSWER_S = 1.0  # An engine that takes this long over a health check is given no new work meanwhile.
 QUIET_S = 3.0  # After this long with no token, it is asked for one.
 HUNG_S = 5.0  # For that token, beyond the time that the prefills ahead of it should take.
@@ -31,11 +33,13 @@ class EngineHealth:
         only_prefills: bool,
         queued_s: Callable[[], float],
         on_restart: Callable[[], None],
+        on_metrics: Callable[[CacheMetrics], None],
     ) -> None:
         self.fault = "its engine has not answered yet"  # Empty while it can serve.
         self.hands_off = False
         self._client, self._expects_handoff, self._only_prefills = client, expects_handoff, only_prefills
         self._queued_s, self._on_restart = queued_s, on_restart
+        self._on_metrics, self._scraped_s = on_metrics, float("-inf")
         self._on_change: Callable[[], None] = lambda: None
         # Whether this start of the engine has been asked for its device and connector.
         self._is_known = False
@@ -68,9 +72,13 @@ class EngineHealth:
             await self._client.check()
         finally:
             suspicion.cancel()
-        if not self._is_known:
+        metrics, is_known = "", self._is_known
+        if not is_known or time.monotonic() - self._scraped_s > SCRAPE_INTERVAL_S:
+            self._scraped_s = time.monotonic()
+            self._on_metrics(cache_metrics(metrics := await self._client.metrics()))
+        if not is_known:
             self._is_known = True  # First, so that a failure during the probe asks for another.
-            await self._client.learn_device()
+            self._client.learn_device(metrics)
             self.hands_off = await self._probe(ask_for_handoff=self._expects_handoff)
             self._on_change()
         elif time.monotonic() - self._client.last_token_s > QUIET_S:

@@ -8,6 +8,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
+from lanternfall.model.engine_url import endpoints_in
 from lanternfall.model.errors import InputError
 from lanternfall.model.fleet import BYTES_PER_S_PER_GBPS, DEFAULT_PROFILE, Fleet
 from lanternfall.model.fleets.derived import BASE, DERIVED, derived_fleet
@@ -124,6 +125,11 @@ def _engine_problems(fleet: Fleet) -> Iterator[str]:
     for index, region in enumerate(fleet.regions):
         if len(region.engines) != region.pods:
             yield f"`regions[{index}].engines` must list a server for each of its {region.pods} pods"
+        for url in region.engines:
+            try:
+                endpoints_in(url)
+            except InputError as error:
+                yield f"`regions[{index}].engines`: {error}"
     if fleet.controllers:
         yield "`controllers` must be 0 with `engines`, since the emulated cloud cannot start a real engine"
 

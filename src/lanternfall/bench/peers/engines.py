@@ -1,0 +1,40 @@
+"""Real vLLM servers on CPU, running the tiny model."""
+
+import json
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+from lanternfall.bench.peers.processes import HOST, await_reply, free_port, program, running
+
+WINDOW_TOKENS = 8192
+CONNECTOR = "--kv-transfer-config=" + json.dumps(
+    {"kv_connector": "NixlConnector", "kv_role": "kv_both", "kv_buffer_device": "cpu"}
+)
+SETTINGS = {
+    "VLLM_CPU_KVCACHE_SPACE": "1",
+    "VLLM_CPU_OMP_THREADS_BIND": "nobind",
+    "OMP_NUM_THREADS": "1",
+    "VLLM_HOST_IP": HOST,
+    "GLOO_SOCKET_IFNAME": "lo",
+    "UCX_NET_DEVICES": "lo",
+    "VLLM_NO_USAGE_STATS": "1",
+}
+
+
+@contextmanager
+def vllm_servers(tools: Path, model: Path, log: Path, *flags_of_each: list[str]) -> Iterator[dict[str, int]]:
+    """Yields each one's URL and process id."""
+    command = [program(tools, "vllm"), "-m", "vllm.entrypoints.openai.api_server", f"--model={model}"]
+    command += ["--served-model-name=tiny", "--enforce-eager", f"--max-model-len={WINDOW_TOKENS}"]
+    command += [f"--host={HOST}", "--dtype=float32"]
+    pids = {}
+    with ExitStack() as stack:
+        for flags in flags_of_each:
+            port, env = free_port(), SETTINGS | {"VLLM_NIXL_SIDE_CHANNEL_PORT": str(free_port())}
+            pids[f"http://{HOST}:{port}"] = stack.enter_context(
+                running([*command, *flags, f"--port={port}"], log, env)
+            )
+        for url in pids:
+            await_reply(url, "none", "tiny", log)
+        yield pids
