@@ -349,7 +349,7 @@ async def test_a_draining_pod_hands_over_its_stream_and_supplies_its_prefix(rig)
     await site.run(kept | {"max_tokens": 1})
     heard = await (await site.open(moving)).until(lambda heard: heard.tokens)
     rig.pods[1].open = True
-    await eventually(lambda: site.core.view.pods["us-east-pod-1"].usable)
+    await eventually(lambda: len(site.core.view.home.decoders) == 2)
     rig.pods[0].on_message("cloud", Drain(term=0, within_s=NOTICE_MOVES_S))
     assert (await heard.until()).tokens == reply_to(moving)
     again = await site.run(kept | {"max_tokens": 3})

@@ -17,6 +17,8 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.cluster.handle import Cluster
+from lanternfall.cluster.setup import own_secret
+from lanternfall.model.blocks import PrefixHasher
 from lanternfall.model.cost import Profile
 from tests.cluster.live import eventually
 from tests.engines.rig import Reply, ask, await_engines, counted, plan_of, wrapping
@@ -96,10 +98,9 @@ def test_running_contexts_stay_within_the_memory_declared_or_real(engines, start
 def test_a_draining_pod_hands_over_its_stream_with_its_kv_cache(engines, start_cluster):
     cluster = start_cluster(wrapping(list(engines.values()), CPU_ENGINE, hands_off=True))
     await_engines(cluster)
-    url, prompt, reply = cluster.nodes("scheduler")[0].url, prompt_of(20, 3000), Reply()
-    through(cluster, [5])
-    events = reply.follow(url, cluster.api_key, prompt, 1000)
-    next(tokens for tokens in events if tokens >= 20)
+    url, prompt, reply = cluster.nodes("scheduler")[0].url, prompt_of(20, 100), Reply()
+    events = reply.follow(url, cluster.api_key, prompt, 2500)
+    next(tokens for tokens in events if tokens >= 1500)  # So that no other engine has had any of it.
     leaving = plan_of(cluster, reply)["decode_pod"]
     source, other = list(engines)[:: 1 if leaving.endswith("0") else -1]
     before = counted([other], FETCHED)
@@ -109,18 +110,17 @@ def test_a_draining_pod_hands_over_its_stream_with_its_kv_cache(engines, start_c
     print(
         f"\n{fetched:.0f} tokens moved; the longest gap was {max(b - a for a, b in pairwise(times_s)):.2f} s"
     )
-    assert plan_of(cluster, reply)["decode_pod"] != leaving and fetched > 2900
-    assert reply.tokens == ask(source, "", prompt, 1000).tokens
+    assert plan_of(cluster, reply)["decode_pod"] != leaving and fetched > 1400
+    assert reply.tokens == ask(source, "", prompt, 2500).tokens
 
 
 def test_a_prefix_is_fetched_from_a_pod_that_takes_no_work(engines, start_cluster):
     cluster = start_cluster(wrapping(list(engines.values()), CPU_ENGINE, hands_off=True))
     await_engines(cluster)
-    prefix = prompt_of(30, 4000)
-    holder = plan_of(cluster, through(cluster, prefix))
-    assert holder["prefill_pod"] == holder["decode_pod"]
-    source, other = list(engines)[:: 1 if holder["decode_pod"].endswith("0") else -1]
-    cluster.drain(holder["decode_pod"], within_s=20)
+    (source, other), prefix = engines, prompt_of(30, 4000)
+    root = PrefixHasher(own_secret(cluster.state)).root("tenant default")
+    ask(source, "", prefix, 1, cache_salt=root.hex())  # Its pod learns of this only from the events.
+    cluster.drain("us-east-pod-0", within_s=20)
     time.sleep(1)
     prompt, before = prefix + prompt_of(31, 300), counted([other], FETCHED)
     reply = through(cluster, prompt, 30)

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from lanternfall.bench.peers.processes import HOST, await_reply, free_port, program, running
 
-WINDOW_TOKENS = 8192
+MODEL_NAME, WINDOW_TOKENS = "tiny", 8192
 CONNECTOR = "--kv-transfer-config=" + json.dumps(
     {"kv_connector": "NixlConnector", "kv_role": "kv_both", "kv_buffer_device": "cpu"}
 )
@@ -18,6 +18,7 @@ SETTINGS = {
     "VLLM_HOST_IP": HOST,
     "GLOO_SOCKET_IFNAME": "lo",
     "UCX_NET_DEVICES": "lo",
+    "VLLM_SERVER_DEV_MODE": "1",  # For `/reset_prefix_cache`.
     "VLLM_NO_USAGE_STATS": "1",
 }
 
@@ -26,7 +27,7 @@ SETTINGS = {
 def vllm_servers(tools: Path, model: Path, log: Path, *flags_of_each: list[str]) -> Iterator[dict[str, int]]:
     """Yields each one's URL and process id."""
     command = [program(tools, "vllm"), "-m", "vllm.entrypoints.openai.api_server", f"--model={model}"]
-    command += ["--served-model-name=tiny", "--enforce-eager", f"--max-model-len={WINDOW_TOKENS}"]
+    command += [f"--served-model-name={MODEL_NAME}", "--enforce-eager", f"--max-model-len={WINDOW_TOKENS}"]
     command += [f"--host={HOST}", "--dtype=float32"]
     pids = {}
     with ExitStack() as stack:
@@ -36,5 +37,5 @@ def vllm_servers(tools: Path, model: Path, log: Path, *flags_of_each: list[str])
                 running([*command, *flags, f"--port={port}"], log, env)
             )
         for url in pids:
-            await_reply(url, "none", "tiny", log)
+            await_reply(url, "none", MODEL_NAME, log)
         yield pids

@@ -33,7 +33,7 @@ def cache_metrics(page: str) -> CacheMetrics:
 
     return CacheMetrics(
         number("kv_cache_size_tokens") or number("num_gpu_blocks") * number("block_size") or None,
-        number("kv_cache_memory_bytes") or None,
+        None if number("num_gpu_blocks_override") else number("kv_cache_memory_bytes") or None,
         used,
         config.get("enable_prefix_caching") != "False",
     )
