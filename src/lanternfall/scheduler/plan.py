@@ -51,7 +51,9 @@ class Planner:
     def plan_move(self, need: Need, leaving: PodView, attempt: int) -> Plan | None:
         """Hands a running stream, cache and all, to another pod of its region."""
         region = leaving.region
-        pool = region.light_decoders if leaving.is_server else region.decoders
+        # A server that was the whole decode pool may be leaving before the pool has been redrawn.
+        has_pool = leaving.is_server and region.light_decoders != [leaving]
+        pool = region.light_decoders if has_pool else region.decoders
         targets = self.rng.sample(pool, min(len(pool), 4))
         targets = [pod for pod in targets if pod is not leaving and pod.usable and pod.load.transfers]
         if not (targets and leaving.load.transfers):

@@ -14,6 +14,7 @@ CONNECTOR = "--kv-transfer-config=" + json.dumps(
 SETTINGS = {
     "VLLM_CPU_KVCACHE_SPACE": "1",
     "VLLM_CPU_OMP_THREADS_BIND": "nobind",
+    "VLLM_ENABLE_V1_MULTIPROCESSING": "0",  # Or its scheduler spins on a second core, waiting for the worker.
     "OMP_NUM_THREADS": "1",
     "VLLM_HOST_IP": HOST,
     "GLOO_SOCKET_IFNAME": "lo",

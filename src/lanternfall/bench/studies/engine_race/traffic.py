@@ -6,7 +6,7 @@ replies, which would blur one step into the next. A conversation ends when it ou
 
 import dataclasses
 from collections.abc import Iterator
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
@@ -87,6 +87,9 @@ def predict(stairs: Stairs, fleet: Fleet) -> list[Result]:
         ) -> None:
             super().count(verdict, at_s, region, prompt_tokens, ttft_s)
             tallies[stairs.step_at(at_s)].count(verdict, at_s, region, prompt_tokens, ttft_s)
+
+        def count_plan(self, at_s: float, *plan: Any) -> None:  # type: ignore[override]
+            tallies[stairs.step_at(at_s)].count_plan(at_s, *plan)
 
     simulated = replace(fleet, regions=(replace(fleet.regions[0], engines=()),))
     scenario = Scenario(simulated, stairs.seconds, lambda _: arrivals(stairs, fleet), tenants=(TENANT,))
