@@ -88,7 +88,7 @@ def predict(stairs: Stairs, fleet: Fleet) -> list[Result]:
             super().count(verdict, at_s, region, prompt_tokens, ttft_s)
             tallies[stairs.step_at(at_s)].count(verdict, at_s, region, prompt_tokens, ttft_s)
 
-        def count_plan(self, at_s: float, *plan: Any) -> None:  # type: ignore[override]
+        def count_plan(self, at_s: float, *plan: Any) -> None:
             tallies[stairs.step_at(at_s)].count_plan(at_s, *plan)
 
     simulated = replace(fleet, regions=(replace(fleet.regions[0], engines=()),))
