@@ -1,5 +1,6 @@
 """The baselines in their disaggregated form."""
 
+import json
 from random import Random
 
 import pytest
@@ -20,6 +21,7 @@ from lanternfall.scheduler.view import FleetView
 
 PUBLISHED = ["round-robin", "smg", "dynamo", "llm-d", "mooncake", "skywalker"]
 SERVERS = load_fleet("servers-tiered", 0.0125)
+ONE_REGION = replace(SERVERS, name="one region", regions=SERVERS.regions[:1], links=(), controllers=0)
 BLOCKS = 40
 HASHES = Random(0).randbytes(BLOCKS * HASH_BYTES)
 IDLE = Load("", 1, False, True, 1, 0, 0, 0, 0, 0, 1, 0, 0, 0, 0)
@@ -27,9 +29,8 @@ IDLE = Load("", 1, False, True, 1, 0, 0, 0, 0, 0, 1, 0, 0, 0, 0)
 
 @pytest.mark.parametrize("policy", PUBLISHED)
 def test_on_servers_a_baseline_keeps_its_split_and_serves_exactly(policy):
-    fleet = replace(SERVERS, name="one region", regions=SERVERS.regions[:1], links=(), controllers=0)
     options = Options(workload="light", load=15, warmup_s=0, seconds=4, policy=policy, seed=1)
-    simulation, plans = Simulation(options, scenario=prepare(options, fleet)), []
+    simulation, plans = Simulation(options, scenario=prepare(options, ONE_REGION)), []
     simulation.clients.on_judged = lambda client: plans.append(len(client.plans))
     result = simulation.run()
     assert result.kept_promises
@@ -37,6 +38,22 @@ def test_on_servers_a_baseline_keeps_its_split_and_serves_exactly(policy):
     assert result.disaggregated_share == 1
     assert result.transports["stream"] > 0
     assert max(plans) == 1  # No stream was moved to shrink a decode pool.
+
+
+def test_chat_passes_queued_flex_work_on_a_baselines_servers(tmp_path):
+    batch = [{"timestamp": 0, "input_length": 4096, "service_tier": "flex"}] * 150
+    chat = [{"timestamp": 1000 + 100 * n, "input_length": 512} for n in range(5)]
+    lines = [
+        line | {"output_length": 2, "hash_ids": [*range(8 * n, 8 * n + 8)]}
+        for n, line in enumerate(batch + chat)
+    ]
+    (trace := tmp_path / "trace.jsonl").write_text("\n".join(map(json.dumps, lines)))
+
+    def good_share_of_chat(policy):
+        options = Options(trace=str(trace), policy=policy)
+        return Simulation(options, scenario=prepare(options, ONE_REGION)).run().good_by_band["under 2k"]
+
+    assert good_share_of_chat("dynamo") > good_share_of_chat("dynamo,flex_last=0") == 0
 
 
 def test_defaults_follow_the_fleet_and_a_setting_overrides_them():

@@ -29,6 +29,7 @@ RULES: dict[str, Rule] = {
 _ON_EVERY_SERVER = {
     "prefill_share": 0.75,
     "takes_turns": 0,
+    "flex_last": 1,
     "chunk_s": 0.6,
     "refuses_late": 1,
     "most_wait_s": 5,
@@ -93,6 +94,6 @@ def cores_of(variant: str) -> Cores:
 
     return Cores(
         scheduler=scheduler,
-        pod=lambda port, charter: stock_pod(rule_for(charter.fleet))(port, charter),
+        pod=lambda port, charter: stock_pod(rule_for(charter.fleet), charter.fleet.objectives)(port, charter),
         split=lambda fleet: split(rule_for(fleet).prefill_share, fleet),
     )

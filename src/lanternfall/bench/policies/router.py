@@ -35,7 +35,8 @@ class _Sent:
     """To one pod, since its last report."""
 
     load: Load
-    free_at_s: float  # With one lane: when all that it had, and all of this, will be done.
+    free_at_s: float  # With one lane: when all that it had, and all of this, will be done,
+    deferred_s: float  # but for this much at a low priority.
     prefills: int = 0
     prefill_tokens: int = 0
     decode_tokens: int = 0
@@ -123,7 +124,7 @@ class Router(Planner):
             return each.wait_s + each.pod.profile.prefill_s(tokens - cached, cached) + after_s
 
         def is_soon(each: Candidate) -> bool:
-            over_s = each.wait_s - rule.most_wait_s
+            over_s = 0.0 if self._is_deferred(need) else each.wait_s - rule.most_wait_s
             if over_s > 0 and over_s > rule.patience * each.pod.profile.work_s(cached_at(each.pod), 0):
                 return False
             return takes_s(each) <= need.budget_s
@@ -147,7 +148,7 @@ class Router(Planner):
         route.append(Leg(pod.name, True, own_blocks, is_split and bool(rule.by_layer)))
         if holder and cached > own_blocks * BLOCK_TOKENS:
             route.append(Leg(holder.name, False, cached // BLOCK_TOKENS))
-        self._count(pod, decode_pod, tokens, cached)
+        self._count(need, pod, decode_pod, cached)
         keeper, reason = pod if rule.returns_reply else decode_pod, f"the {type(rule).__name__} rule"
         prefill_s = pod.profile.prefill_s(tokens - cached, cached)
         return Plan(tuple(route), 0, keeper.name, takes_s(prefill), 0.0, reason, prefill_s=prefill_s)
@@ -161,6 +162,7 @@ class Router(Planner):
         first, candidates = self._turn % max(len(pods), 1), []
         now_s, replicas, rule = self._now_s(), self._replicas, self._rule
         new_tokens = need.context_tokens - (held.deepest_blocks(pods[0].region) if pods else 0) * BLOCK_TOKENS
+        is_deferred = self._is_deferred(need)
         turns = math.ceil(new_tokens / self._tokens_per_s / rule.chunk_s)
         for pod in pods[first:] + pods[:first]:
             load, sent, hit_blocks = pod.load, self._sent_to(pod), 0.0
@@ -170,11 +172,10 @@ class Router(Planner):
             if pod.profile.lanes == 1:
                 # A report is as old as a prefill is long, and a real router hears of each one's end at once.
                 wait_s = sent.free_at_s - now_s if sent.free_at_s > now_s else 0.0
+                wait_s += sent.deferred_s if is_deferred else 0.0
                 prefills = load.waiting + load.busy_lanes + sent.prefills if wait_s else 0
                 prefill_tokens = wait_s * self._tokens_per_s
-                if (
-                    rule.takes_turns
-                ):  # It waits for the chunk under way, and for one of each other's in each turn.
+                if rule.takes_turns:  # It waits for the chunk under way, and then for one of each other's.
                     wait_s = min(wait_s, rule.chunk_s * (0.5 + turns * (load.waiting + sent.prefills)))
             else:
                 wait_s, running_tokens = pod.wait_s, load.busy_lanes * self._mean_prefill_tokens
@@ -191,15 +192,23 @@ class Router(Planner):
         sent = self._sent.get(pod.number)
         if sent is None or sent.load is not pod.load:
             load = pod.load
-            free_at_s = pod.heard_s + load.next_lane_s + load.queued_s * load.pace
-            sent = self._sent[pod.number] = _Sent(load, free_at_s)
+            free_at_s = pod.heard_s + load.next_lane_s + (load.queued_s - load.deferrable_s) * load.pace
+            sent = self._sent[pod.number] = _Sent(load, free_at_s, load.deferrable_s * load.pace)
         return sent
 
-    def _count(self, pod: PodView, decode: PodView, tokens: int, cached_tokens: int) -> None:
+    def _is_deferred(self, need: Need) -> bool:
+        return need.request.flex and bool(self._rule.flex_last)
+
+    def _count(self, need: Need, pod: PodView, decode: PodView, cached_tokens: int) -> None:
+        tokens = need.context_tokens
         new_tokens, sent = tokens - cached_tokens, self._sent_to(pod)
         sent.prefills += 1
         sent.prefill_tokens += new_tokens
-        sent.free_at_s = max(sent.free_at_s, self._now_s()) + pod.profile.prefill_s(new_tokens, cached_tokens)
+        prefill_s = pod.profile.prefill_s(new_tokens, cached_tokens)
+        if self._is_deferred(need):
+            sent.deferred_s += prefill_s
+        else:
+            sent.free_at_s = max(sent.free_at_s, self._now_s()) + prefill_s
         self._sent_to(decode).decode_tokens += tokens
         self._mean_prefill_tokens += 0.01 * (new_tokens - self._mean_prefill_tokens)
         pod.add_prefill(pod.profile.work_s(new_tokens, cached_tokens))

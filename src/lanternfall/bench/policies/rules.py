@@ -37,6 +37,7 @@ class Rule:
     refuse_wait_s: float = 0.5  # The same two, as the pod applies them to its true queue.
     refuses_late: float = 0.0  # Whether a pod also refuses a prefill that its queue would make late.
     takes_turns: float = 1.0  # 1 for `TakingTurns`, 0 for `FirstCome`.
+    flex_last: float = 0.0  # Whether a server runs work that can wait at a lower priority, as vLLM can.
     chunk_s: float = 0.3  # The longest iteration of a server: vLLM's token budget, in seconds of work.
     overflow_from: float = 0.6  # The occupancy above which a region's lanes start to look dear,
     overflow_slope: float = 0.0  # and how fast.

@@ -16,15 +16,22 @@ from lanternfall.engine.simulated.kinds import simulated_engine
 from lanternfall.engine.simulated.rack import RackEngine
 from lanternfall.engine.simulated.retention import Retention
 from lanternfall.model.node import Charter, Port
+from lanternfall.model.objectives import Objectives
 from lanternfall.pod.admission import Admission
 from lanternfall.pod.core import Pod
 from lanternfall.pod.job import Job
 from lanternfall.pod.prefill_queue import Prefill, PrefillQueue
 from lanternfall.pod.prefill_scheduler import PrefillScheduler
 
+_LOW_PRIORITY = 1e12  # Added to a rank.
+
 
 class FirstCome(PrefillQueue):
     _arrivals = 0
+
+    def work_s(self, lanes: int, after_s: float = float("-inf")) -> float:
+        """Ranks are not times here, so what can be deferred is what has a low priority."""
+        return super().work_s(lanes, _LOW_PRIORITY if math.isfinite(after_s) else after_s)
 
     def order_of(self, task: Prefill, lead_s: float) -> float:
         """A prefill keeps its place from chunk to chunk.
@@ -59,10 +66,14 @@ def _overtaken_s(prefills: PrefillScheduler, task: Prefill, chunk_s: float) -> f
 
 
 @cache
-def stock_pod(rule: Rule) -> type[Pod]:
+def stock_pod(rule: Rule, objectives: Objectives) -> type[Pod]:
     class QueueBound(Admission):
         def can_prefill(self, job: Job) -> bool:
             assert job.task is not None
+            ttft_s = objectives.ttft_s(self.prefills.profile, job.offer.context_tokens)
+            can_wait = rule.flex_last and not job.task.urgent and job.offer.due_in_s > ttft_s
+            if can_wait:
+                job.task.rank_s = _LOW_PRIORITY + job.offered_s
             super().can_prefill(job)  # For its quote alone.
             wait_s = job.answer.ready_in_s - self.prefills.alone_s(job.task)
             if rule.takes_turns and self.prefills.profile.lanes == 1:
@@ -70,7 +81,7 @@ def stock_pod(rule: Rule) -> type[Pod]:
             if rule.refuses_late and not job.task.urgent and job.ready_s > job.task.due_s:
                 return False
             saved_s = self.prefills.profile.work_s(job.task.done_tokens, 0)
-            return job.task.urgent or wait_s <= rule.refuse_wait_s + rule.patience * saved_s
+            return bool(job.task.urgent or can_wait) or wait_s <= rule.refuse_wait_s + rule.patience * saved_s
 
     class FixedChunks(PrefillScheduler):
         def _slice_s(self, lanes: int) -> float:
