@@ -91,6 +91,7 @@ BAD = [
     ({"stop": ["x", ""]}, "stop[1]"),
     ({"temperature": 3}, "temperature"),
     ({"service_tier": "gold"}, "service_tier"),
+    ({"service_tier": "priority"}, "service_tier"),
     ({"model": "gpt"}, "model"),
 ]
 

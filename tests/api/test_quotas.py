@@ -4,7 +4,10 @@ import asyncio
 import json
 import socket
 import threading
+import time
 from contextlib import closing
+from itertools import count
+from types import SimpleNamespace
 
 import pytest
 
@@ -163,6 +166,22 @@ async def test_a_caller_that_is_out_of_cpu_time_waits_alone_and_is_then_refused(
         assert await status(await send(site, head(path))) == 200
     site.door.listener.sweep(asyncio.get_running_loop().time() + http.MAX_WAIT_FOR_CPU_S + 1)
     assert await status(waiting) == 429
+
+
+@pytest.mark.parametrize("fields", [{}, {"stop": "!"}], ids=["written natively", "with stop strings"])
+async def test_writing_a_tenants_tokens_uses_its_cpu_time_and_leaves_little_debt(rig, monkeypatch, fields):
+    site, ticks = await rig.start(stepping=True), count(time.monotonic() + 1, 0.001)
+    heard = await site.open(completion(4000, **fields), "bob")
+    bob, ada = (site.door.quotas.of_tenant[name].cpu for name in ("bob", "ada"))
+    bob.set_share(0.1, 1)
+    with monkeypatch.context() as slow_machine:
+        for module in (quotas, streams):
+            slow_machine.setattr(module, "time", SimpleNamespace(monotonic=ticks.__next__))
+        for _ in range(2000):
+            site.core.emit(1)
+    assert not bob.is_free(now_s := next(ticks)) and ada.is_free(now_s)
+    assert bob.is_free(now_s + 3)
+    await heard.until(lambda heard: len(heard.tokens) == 2000)
 
 
 async def test_an_upload_is_not_read_until_its_caller_has_cpu_time_again(site, send):

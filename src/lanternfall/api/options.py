@@ -108,7 +108,7 @@ class Options(Struct):
     return_token_ids: bool = False
     return_token_strs: bool = False
     cache_salt: Annotated[str, Meta(max_length=1024)] = ""
-    service_tier: Literal["auto", "default", "flex", "priority", "scale"] = "auto"
+    service_tier: Literal["auto", "default", "flex"] = "auto"
     temperature: Annotated[float, Meta(ge=0, le=2)] | None = None
     top_p: Share | None = None
     min_p: Share | None = None

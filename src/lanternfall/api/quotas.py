@@ -23,9 +23,10 @@ MAX_CONNECTIONS, MAX_STRANGER_CONNECTIONS = 50_000, 4096
 MAX_BUFFERED_BYTES, MAX_STRANGER_BYTES = 128 * MIB, 16 * MIB
 MAX_PROMPT_BYTES = 2048 * MIB
 MAX_LOOKUPS = 2048
-# Shares of the event loop's time. What is left over carries the tokens of streams that are already running.
+# Shares of the event loop's time. What is left over is for the scheduler's own work, and for other tenants.
 TENANTS_CPU_SHARE, STRANGERS_CPU_SHARE, PROBES_CPU_SHARE, OPERATOR_CPU_SHARE = 0.5, 0.05, 0.05, 0.25
 _BURST_S = 0.05  # Of CPU time, which a caller that has been quiet may use at once.
+_MAX_DELIVERY_DEBT_S, _MAX_DELIVERY_CHARGE_S = 0.25, 0.005
 _MAX_CHARGE_S = 0.1  # Work that seems to take longer was interrupted: the process was paused or preempted.
 
 
@@ -81,6 +82,11 @@ class CpuBudget:
         self._refill(started_s)
         now_s = time.monotonic()
         self._credit_s -= min(now_s - started_s, _MAX_CHARGE_S) + unmeasured_s
+
+    def charge_delivery(self, started_s: float) -> None:
+        """Running streams cannot wait, so their time holds back new work instead. That ends soon after they do."""
+        if self._refill(started_s) > -_MAX_DELIVERY_DEBT_S:
+            self._credit_s -= min(time.monotonic() - started_s, _MAX_DELIVERY_CHARGE_S)
 
     def wait(self, take_turn: Callable[[], None]) -> None:
         """Calls it when its turn comes, unless it has been taken out of `waiting` by then."""

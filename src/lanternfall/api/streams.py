@@ -8,6 +8,7 @@ needs a timer.
 import logging
 import time
 from dataclasses import replace
+from random import random
 
 from lanternfall.api import errors
 from lanternfall.api.http import Connection
@@ -206,15 +207,20 @@ class Streams:
             return
         self._metrics.deliveries += len(rows)
         self._metrics.generation_tokens += count
+        # Rows cost alike, so charging them all to the tenant of one, taken at random, is right on average.
+        if len(rows) and (stream := self._slots.get(rows.item(int(random() * len(rows)), SLOT))):
+            stream.order.account.quota.cpu.charge_delivery(now_s)
         for index in unwritten:
             slot, _, _, count, end, *tokens = rows[index].tolist()
             if stream := self._slots.get(slot):
                 if not stream.first_token_s:
                     self._first_token(stream, now_s)
+                started_s = time.monotonic()
                 try:
                     stream.take(tokens[:count], end)
                 except Exception:  # The other streams must still get their rows.
                     stream.fail_for_a_bug()
+                stream.order.account.quota.cpu.charge_delivery(started_s)
 
     def ended(self, request: Request, ending: Ending) -> None:
         if not (stream := request.client):
