@@ -106,6 +106,11 @@ async def test_a_trailer_is_not_a_header(site, send, key, trailer, wanted):
     )
 
 
+async def test_a_body_of_countless_arrays_is_refused_without_being_decoded(site):
+    assert (await site.run(completion(metadata=[[]] * 200_000))).response.status_code == 400
+    assert (await site.run(completion(metadata=[[]] * 100_000))).ending == "length"
+
+
 async def test_a_body_of_countless_tiny_chunks_is_refused(site, send):
     sent = head(key="bob", more="Transfer-Encoding: chunked\r\n") + b"1\r\n \r\n" * 10_000
     assert await status(await send(site, sent)) == 400

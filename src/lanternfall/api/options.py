@@ -21,6 +21,9 @@ from lanternfall.model.cost import MAX_CONTEXT_TOKENS
 T = TypeVar("T")
 
 MAX_MESSAGES, MAX_STOPS, MAX_STOP_CHARACTERS = 4096, 16, 256
+# Decoding holds the GIL even on a thread, and 4 MB of empty arrays held it for 0.3 s. Brackets in text count too,
+# since they are quicker counted than told apart, so this is more than a context window has tokens.
+MAX_BRACKETS = 150_000
 
 Limit = Annotated[int, Meta(ge=1)]
 Share = Annotated[float, Meta(ge=0, le=1)]
@@ -130,6 +133,8 @@ KNOWN_FIELDS = frozenset({*Options.__struct_fields__, *_LABELS, *_UNSUPPORTED})
 def read_options(
     body: bytes | bytearray, *, refuse_unknown: bool = False, read_elsewhere: Collection[str] = ()
 ) -> Options:
+    if len(body) > MAX_BRACKETS and body.count(b"[") + body.count(b"{") > MAX_BRACKETS:
+        raise ApiError(400, "invalid_json", f"The body has over {MAX_BRACKETS} opening brackets.")
     try:
         fields = msgspec.json.decode(body)
     except (ValueError, RecursionError) as error:
