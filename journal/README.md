@@ -36,6 +36,7 @@ describes the code as it was when it was written. [The docs](../docs/README.md) 
 
 - [the-http-server](the-http-server.md): a bare protocol, and one loop for all streams.
 - [charging-every-caller](charging-every-caller.md): keeping one tenant, or a stranger, from shutting out the rest.
+- [leaving-a-bad-scheduler](leaving-a-bad-scheduler.md): heartbeats, margins and hints that move clients off a frozen, slow or cut-off scheduler.
 - [a-cheaper-scheduler](a-cheaper-scheduler.md): native delivery, shelved prompts, and first tokens at 70% CPU.
 - [a-tokenizer-for-each-domain](a-tokenizer-for-each-domain.md): closing a timing leak inside a library.
 - [the-outcome-ledger](the-outcome-ledger.md): one final answer for each request, without a write for each.
