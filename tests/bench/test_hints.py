@@ -63,6 +63,14 @@ def test_nobody_is_moved_if_every_scheduler_of_the_region_is_as_slow():
     assert min(counts) > 5 and not made.cluster.hosts[VICTIM].node.health.is_degraded
 
 
+def test_a_scheduler_that_is_busy_recovering_a_lost_pods_streams_keeps_them():
+    made, _ = simulation()
+    tally = made.cluster.hosts[VICTIM].node.tally
+    made.cluster.clock.call_at(READY_S + 4, lambda: setattr(tally, "failovers", tally.failovers + 1000))
+    stutter(made, [VICTIM], 4, 6)
+    assert made.run().resumes == 0
+
+
 def test_a_partition_costs_a_tenth_as_much_with_hints():
     """All the traffic is in one region, which needs the pods of the others."""
     options = Options(workload="peak", warmup_s=0, seconds=10, load=0.4)

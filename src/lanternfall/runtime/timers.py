@@ -11,6 +11,9 @@ from heapq import heappop, heappush
 from time import monotonic
 from typing import Any
 
+# A thousand failovers fall due together. Run in one turn, they would make the scheduler miss its heartbeats.
+_MAX_TURN_S = 0.02
+
 
 class Timers:
     def __init__(
@@ -49,6 +52,8 @@ class Timers:
         while heap and heap[0][0] <= now_s and heap[0][1] <= last:
             _, _, callback, args = heappop(heap)
             self._run(callback, args)
+            if monotonic() - now_s > _MAX_TURN_S:
+                break
         self._alarm_at_s = math.inf
         if heap:
             self._set_alarm(heap[0][0])

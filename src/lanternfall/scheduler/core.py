@@ -54,7 +54,7 @@ class Scheduler(Node):
         self.hedging = Hedging(port, self.outlet, self.placer, self.tally)
         self.pod_health = self.pod_health_kind(port, self.view, self.outlet, self.tally, self._on_pod_silent)
         self.gossip = Gossip(self, self.view, self.pod_health, self._on_pod_lost, self._on_pod_ejected)
-        self.health = Health(self, self.outlet)
+        self.health = Health(self, self.outlet, self.tally)
         self.partitions = Partitions(self, self.view, self.outlet, self.placer, self.gossip.forget_summary)
         self.inflow = Inflow(port, self._release)
         self.started_s = self._watched_s = port.now_s()

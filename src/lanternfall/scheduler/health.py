@@ -16,6 +16,7 @@ from lanternfall.model.messages.status import AskHealth, TellHealth
 from lanternfall.model.node import Node
 from lanternfall.model.request import ANY_OTHER
 from lanternfall.scheduler.outlet import Outlet
+from lanternfall.scheduler.tally import Tally
 
 _TICK_S = 0.1
 _MIN_STALL_S, _MAX_STALL_S = 0.05, 0.4  # A stall counts for no more than this, so one alone is never enough.
@@ -25,14 +26,16 @@ _LONG_WINDOW_S = 6.0  # On a busy machine, any neighbour may be lucky for one sh
 _OUTLIER_FACTOR = 4.0
 _ASK_EVERY_S, _HINT_EVERY_S = 0.3, 0.5
 _RECOVERY_S = 3.0
+_FAILOVER_BURST, _BURST_LASTS_S = 50, 5.0
 
 
 class Health:
-    def __init__(self, node: Node, outlet: Outlet) -> None:
+    def __init__(self, node: Node, outlet: Outlet, tally: Tally) -> None:
         self.is_degraded = False
         self._node, self._port, self._outlet = node, node.port, outlet
         self._stalls: deque[tuple[float, float]] = deque()  # When each ended, and how long it was.
         self._on_time_s: dict[str, float] = {}  # When each neighbour was last found to be much quicker.
+        self._tally, self._failovers, self._burst_s = tally, 0, float("-inf")
         self._late_share = 0.0  # How much of the window it had stalled for, when it was last late.
         self._ticked_s = self._port.now_s()
         self._late_s = self._asked_s = self._hinted_s = float("-inf")
@@ -45,7 +48,12 @@ class Health:
     def _tick(self) -> None:
         now_s = self._port.now_s()
         self._port.call_at(now_s + _TICK_S, self._tick)
-        if (stall_s := now_s - self._ticked_s - _TICK_S) > _MIN_STALL_S:
+        # Recovering a lost pod's streams is brief work, and moving them would only make another scheduler redo it.
+        if self._tally.failovers - self._failovers > _FAILOVER_BURST:
+            self._burst_s = now_s
+        self._failovers = self._tally.failovers
+        stall_s = now_s - self._ticked_s - _TICK_S
+        if stall_s > _MIN_STALL_S and now_s - self._burst_s > _BURST_LASTS_S:
             self._stalls.append((now_s, min(stall_s, _MAX_STALL_S)))
         self._ticked_s = now_s
         while self._stalls and self._stalls[0][0] < now_s - _LONG_WINDOW_S:
