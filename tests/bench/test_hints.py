@@ -79,7 +79,9 @@ def test_a_partition_costs_a_tenth_as_much_with_hints():
         simulation(cut, options=options, only_region="us-east", follows_hints=follows)[0].run()
         for follows in (True, False)
     )
-    assert plain.not_good["refused"] > 100 and plain.not_good["stalled"] > 100
+    # Both kinds of harm must be there to remove. A quick recompute turns a stall into falling behind.
+    assert plain.not_good["refused"] > 100 and plain.not_good["stalled"] + plain.not_good["fell_behind"] > 100
+    assert hinted.resumes > 100 and "stalled" not in hinted.not_good
     assert hinted.offered - hinted.good < (plain.offered - plain.good) / 10
 
 
