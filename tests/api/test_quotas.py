@@ -106,8 +106,9 @@ async def test_a_trailer_is_not_a_header(site, send, key, trailer, wanted):
     )
 
 
-async def test_a_body_of_countless_arrays_is_refused_without_being_decoded(site):
+async def test_a_body_of_countless_arrays_or_keys_is_refused_without_being_decoded(site):
     assert (await site.run(completion(metadata=[[]] * 200_000))).response.status_code == 400
+    assert (await site.run(completion(metadata=dict.fromkeys(range(200_000))))).response.status_code == 400
     assert (await site.run(completion(metadata=[[]] * 100_000))).ending == "length"
 
 

@@ -133,8 +133,8 @@ KNOWN_FIELDS = frozenset({*Options.__struct_fields__, *_LABELS, *_UNSUPPORTED})
 def read_options(
     body: bytes | bytearray, *, refuse_unknown: bool = False, read_elsewhere: Collection[str] = ()
 ) -> Options:
-    if len(body) > MAX_BRACKETS and body.count(b"[") + body.count(b"{") > MAX_BRACKETS:
-        raise ApiError(400, "invalid_json", f"The body has over {MAX_BRACKETS} opening brackets.")
+    if len(body) > MAX_BRACKETS and max(body.count(b"[") + body.count(b"{"), body.count(b":")) > MAX_BRACKETS:
+        raise ApiError(400, "invalid_json", f"The body has over {MAX_BRACKETS} opening brackets, or colons.")
     try:
         fields = msgspec.json.decode(body)
     except (ValueError, RecursionError) as error:
