@@ -141,6 +141,15 @@ def test_a_wiped_disk_may_leave_an_outcome_unknown_but_never_excuses_a_false_one
     assert judged(before_shipping, final=False) == {outcomes.is_known.__doc__}
 
 
+@pytest.mark.parametrize(("closed", "is_excused"), [("silent", False), ("broken", True)])
+def test_a_completion_is_named_if_its_client_heard_an_error(closed, is_excused):
+    record = honest()
+    first, second = record.exchanges[0].attempts
+    first.closed, second.done, second.error = closed, False, {"code": "deadline_exceeded"}
+    (finding,) = outcomes.is_true(record, record.exchanges[0])
+    assert finding.startswith(streams.EXCUSED) == is_excused
+
+
 def test_final_usage_below_what_was_delivered_is_named():
     record = honest()
     exchange = record.exchanges[0]

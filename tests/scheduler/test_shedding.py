@@ -56,7 +56,7 @@ def test_no_overload_takes_it_past_its_limit(limit):
 def test_a_generous_limit_is_used_only_as_far_as_requests_find_no_room():
     calm, overloaded = shed(occupancy=2.0, limit=0.3), shed(occupancy=2.0, no_room_share=0.1, limit=0.3)
     assert len(calm) < 0.6 * len(overloaded)
-    assert len(overloaded) > 0.35 * LONG_REQUESTS
+    assert 0.35 * LONG_REQUESTS < len(overloaded) < 0.6 * LONG_REQUESTS
     assert all(tokens == 30_000 for tokens, _ in overloaded)
 
 
