@@ -66,6 +66,7 @@ describes the code as it was when it was written. [The docs](../docs/README.md) 
 - [baseline](baseline.md): the commit that later versions are timed against.
 - [checking-every-token-cheaply](checking-every-token-cheaply.md): comparing every token without drowning the measurement.
 - [operating-without-up](operating-without-up.md): finding nodes through the store, changing tenants in place, and what a health check may say.
+- [starting-real-engines](starting-real-engines.md): a provider made of an operator's two commands, and how it is fenced.
 - [simulator-speed](simulator-speed.md): twice the speed in half the memory, and why not more.
 - [the-fault-campaign](the-fault-campaign.md): random faults on small, odd fleets, and what they found.
 - [a-suite-for-two-cores](a-suite-for-two-cores.md): running the live tests side by side, and what made them flaky.

@@ -33,7 +33,7 @@ class BareCluster:
         self.processes: dict[str, subprocess.Popen] = {}
         self.urls: dict[str, str] = {}
         (folder / "secret").write_bytes(SECRET)
-        self.access = [f"--store=127.0.0.1:{_store_port()}", f"--secret-file={folder / 'secret'}"]
+        self.access = [f"--store=127.0.0.1:{free_port_pair(2000)}", f"--secret-file={folder / 'secret'}"]
         self.start_store()
 
     def start_store(self) -> None:
@@ -120,11 +120,11 @@ def streaming(urls: list[str], clients: int = 6) -> Iterator[Counter[str]]:
         each.result()
 
 
-def _store_port() -> int:
-    """A store also takes the port 2,000 above. Both are below the range that the system hands out."""
+def free_port_pair(apart: int) -> int:
+    """A port, and the one that far above it. Both are below the range that the system hands out."""
     for port in Random().sample(range(20_000, 30_000), 100):
         with suppress(OSError), socket.socket() as first, socket.socket() as second:
             first.bind(("127.0.0.1", port))
-            second.bind(("127.0.0.1", port + 2000))
+            second.bind(("127.0.0.1", port + apart))
             return port
-    raise OSError("no free port for a store")
+    raise OSError("no pair of ports is free")

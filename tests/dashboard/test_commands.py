@@ -8,12 +8,15 @@ import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from lanternfall.api.tokenizer import load_tokenizer
 from lanternfall.client import connect
 from lanternfall.model import reference
+from lanternfall.world.events import Wipe
+from tests.api.rig import tenant
 from tests.cluster.live import eventually, fetch, named, small_fleet
 
 pytestmark = [pytest.mark.live, pytest.mark.filterwarnings("ignore:deprecated")]  # The SDK, of `completions`.
@@ -85,3 +88,23 @@ def test_streams_stay_exact_while_nodes_drain_and_the_dashboard_is_frozen(start_
     assert drained["outcome"] == "ended" and not cluster.nodes("decode", "us-east")
     assert "last of its kind" in run(cluster.state, "drain", "eu-west-pod-0", status=2)
     assert eventually(lambda: fetch(cluster, f"{dashboard.url}/api/picture"))
+
+
+def test_under_up_only_live_settings_can_be_published_and_a_wiped_scheduler_comes_back_with_them(
+    start_cluster,
+):
+    def publish(fleet, status=0):
+        (path := cluster.state / "new.json").write_bytes(msgspec.json.encode(fleet))
+        return run(cluster.state, "publish", f"--fleet={path}", status=status)
+
+    fleet = replace(small_fleet(regions=1), stores=1)
+    cluster = start_cluster(replace(fleet, tenants=(*fleet.tenants, tenant("leaver"))))
+    (scheduler,) = cluster.nodes("scheduler")
+    assert "this changes `boot_s`" in publish(replace(fleet, boot_s=9.0), status=2)
+    assert fetch(cluster, f"{scheduler.url}/v1/models", key="leaver")
+    assert "in force on 4 of 4 nodes" in publish(fleet)
+    cluster.apply(Wipe(role="scheduler", for_s=0))
+    eventually(lambda: named(cluster, scheduler.name).pid != scheduler.pid)
+    eventually(lambda: fetch(cluster, f"{scheduler.url}/v1/models"))
+    with pytest.raises(OSError, match="401"):
+        fetch(cluster, f"{scheduler.url}/v1/models", key="leaver")

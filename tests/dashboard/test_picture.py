@@ -144,3 +144,14 @@ def test_status_names_the_servers_that_decode_now_in_one_line_a_region(capsys):
     said = capsys.readouterr().out
     assert "  us-east-pod-[0-11,20]\n" in said and len(said.splitlines()) < 45
     assert "us-east 2 13 17 6 50% 25%" in " ".join(said.split())
+
+
+def test_a_pod_whose_engine_is_still_loading_is_booting_and_one_behind_its_profile_is_slow(capsys):
+    answers = with_a_failing_pod(answers_of(LAPTOP))
+    answers.listing.instances[0] = replace(answers.listing.instances[0], state="booting")
+    heard = answers.glances["us-east-scheduler-1"].regions["us-east"].pods
+    heard[1] = replace(heard[1], slowdown=2.5)
+    picture = Painter(LAPTOP).paint(answers)
+    assert [pod.state for pod in picture.regions[0].pods] == ["booting", "slow", "serving"]
+    print_status(picture)
+    assert "by up to 2.5 times: us-east-pod-1" in capsys.readouterr().out

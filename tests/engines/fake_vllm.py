@@ -6,6 +6,7 @@ for each request. Like the CPU build, it dies if it has to split the prefill of 
 
 import asyncio
 import json
+import sys
 from contextlib import suppress
 from random import Random
 from typing import Any
@@ -32,6 +33,7 @@ class FakeVllm:
     def reset(self) -> None:
         self.calls: list[dict[str, Any]] = []  # All but the pod's probes.
         self.token_s = self.prefill_s = 0.0
+        self.prompt_token_s, self._lane = 0.0, asyncio.Lock()  # Unlike `prefill_s`, this is spent in turn.
         self.quirk = 0  # Engines with different quirks sample differently.
         self.fails_with = 0  # The status of every answer but a probe's.
         self.breaks_after: int | None = None  # It hangs up on a stream after this many tokens, once.
@@ -42,12 +44,12 @@ class FakeVllm:
         self.running_blocks, self.peak_blocks = dict[int, int](), 0
         self._cached: set[tuple[int, ...]] = set()
 
-    async def start(self) -> str:
+    async def start(self, port: int = 0) -> str:
         app = web.Application()
         app.add_routes([web.get("/{page:.*}", self._get), web.post("/v1/completions", self._complete)])
         self.runner = web.AppRunner(app, handler_cancellation=True, shutdown_timeout=0.1)
         await self.runner.setup()
-        await web.TCPSite(self.runner, "127.0.0.1", 0).start()
+        await web.TCPSite(self.runner, "127.0.0.1", port).start()
         return f"http://127.0.0.1:{self.runner.addresses[0][1]}"
 
     async def _get(self, http: web.Request) -> web.Response:
@@ -74,6 +76,9 @@ class FakeVllm:
         await asyncio.sleep(self.prefill_s)
         ends = range(BLOCK_TOKENS, len(prompt), BLOCK_TOKENS)
         cached_tokens = max((end for end in ends if tuple(prompt[:end]) in self._cached), default=0)
+        if self.prompt_token_s:
+            async with self._lane:
+                await asyncio.sleep(self.prompt_token_s * (len(prompt) - cached_tokens))
         is_seeded = "seed" in body and body.get("temperature") != 0
         self.is_dead |= is_seeded and len(prompt) - cached_tokens > STEP_TOKENS
         if body["model"] != "base" or self.is_dead or (self.fails_with and not is_probe):
@@ -126,3 +131,15 @@ class FakeVllm:
 
 def _error(message: str, param: str | None = None) -> dict[str, Any]:
     return {"error": {"message": message, "param": param, "code": 400}}
+
+
+async def _serve_for_ever() -> None:
+    """As a program, it takes vLLM's `--host` and `--port`, and a little time for each token."""
+    engine = FakeVllm()
+    engine.prompt_token_s, engine.token_s = 0.0002, 0.01
+    await engine.start(int(sys.argv[sys.argv.index("--port") + 1]))
+    await asyncio.Future()
+
+
+if __name__ == "__main__":
+    asyncio.run(_serve_for_ever())

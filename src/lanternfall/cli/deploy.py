@@ -8,7 +8,9 @@ from typer import Option
 from lanternfall.cli.shared.node_options import DEFAULT_STATE, Stores, TlsDirectory, store_addresses
 from lanternfall.cli.shared.running_cluster import ClusterSecret, State, Store, failure, find_cluster
 
-SecretFile = Annotated[Path, Option(metavar="FILE", help="The cluster's secret.")]
+SecretFile = Annotated[
+    Path, Option(metavar="FILE", envvar="LANTERNFALL_SECRET_FILE", help="The cluster's secret.")
+]
 
 
 def keys(secret_file: SecretFile) -> None:

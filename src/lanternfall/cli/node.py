@@ -2,6 +2,7 @@
 
 import re
 import socket
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -20,14 +21,19 @@ from lanternfall.cli.shared.node_options import (
 from lanternfall.model.errors import InputError
 
 if TYPE_CHECKING:
-    from lanternfall.model.node import Role
+    from collections.abc import Callable
+
+    from lanternfall.controller.provider import Provider
+    from lanternfall.model.node import Node, Role
 
 
 def node(
     role: Annotated[str, Argument(help="scheduler, prefill, decode, link or controller.")],
     store: Stores,
     region: Annotated[str, Option(help="Where this node stands.")],
-    secret_file: Annotated[Path, Option(metavar="FILE", help="The cluster's.")] = DEFAULT_STATE / "secret",
+    secret_file: Annotated[
+        Path, Option(metavar="FILE", envvar="LANTERNFALL_SECRET_FILE", help="The cluster's.")
+    ] = DEFAULT_STATE / "secret",
     name: Annotated[str | None, Option(help="By default REGION-ROLE-HOSTNAME.")] = None,
     host: Annotated[str, Option(help="How other nodes reach this machine.")] = "127.0.0.1",
     port: Annotated[int, Option(min=0, max=65535, help="For other nodes. 0 is any.")] = 0,
@@ -39,6 +45,9 @@ def node(
     kubernetes: Annotated[
         Path | None, Option(metavar="FILE", help="For a controller: where each region's pods are rented.")
     ] = None,
+    commands: Annotated[
+        Path | None, Option(metavar="FILE", help="For a controller: the commands that start and stop a pod.")
+    ] = None,
     rented: Annotated[
         bool, Option("--rented", help="For a pod that such a controller made, within its quota.")
     ] = False,
@@ -48,6 +57,9 @@ def node(
     """Add one node to a running cluster, until interrupted."""
     from lanternfall.cluster import launch
     from lanternfall.cluster.setup import make_state_directory, read_secret
+    from lanternfall.runtime.commands.provider import CommandProvider, read_commands
+    from lanternfall.runtime.kubernetes.api import read_places
+    from lanternfall.runtime.kubernetes.provider import KubernetesProvider
     from lanternfall.runtime.tls import Tls
 
     roles: dict[str, Role] = {each: each for each in launch.ROLES_STARTED_ALONE}
@@ -55,8 +67,15 @@ def node(
         raise InputError(
             f"ROLE must be one of {', '.join(roles)}; `up --machines` places stores and the world"
         )
-    if kubernetes and role != "controller":
-        raise InputError("--kubernetes is for a controller")
+    if (kubernetes or commands) and (role != "controller" or (kubernetes and commands)):
+        raise InputError("--kubernetes and --commands are for a controller, which takes one of them")
+    provider: Callable[[Node], Provider] | None = None
+    if kubernetes:
+        provider = partial(KubernetesProvider, read_places(kubernetes))
+    elif commands:
+        env = {"LANTERNFALL_STORE": store, "LANTERNFALL_SECRET_FILE": str(secret_file.resolve())}
+        folder, certificates = commands.resolve().parent, Tls(tls) if tls else None
+        provider = partial(CommandProvider, read_commands(commands), folder, env, certificates)
 
     def announce(url: str) -> None:
         if not log_to_stdout:
@@ -69,7 +88,7 @@ def node(
         roles[role],
         name,
         region,
-        chosen_cores(policy, sizer, kubernetes),
+        chosen_cores(policy, sizer, provider),
         make_state_directory(state),
         stores=store_addresses(store),
         secret=read_secret(secret_file),
@@ -78,6 +97,7 @@ def node(
         http_port=http_port,
         tls=Tls(tls) if tls else None,
         engine=engine,
+        starts_engines=bool(commands),
         rented=rented,
         log_to_stdout=log_to_stdout,
         on_starting=announce,

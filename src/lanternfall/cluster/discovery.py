@@ -73,7 +73,7 @@ class Discovery:
                 if layout.nodes:
                     raise self._access.complaint("that store belongs to `lanternfall up`; use its --state")
                 self._fleet, self._fleet_revision = layout.fleet, entry.revision
-            self._records = await read_members(self._members)
+            self._records = await read_members(self._members) or self._records
         except StoreAway:
             return False
         return True

@@ -28,6 +28,7 @@ from lanternfall.cluster.store.space import require_capacity
 from lanternfall.model.errors import InputError
 from lanternfall.model.fleet import Fleet
 from lanternfall.model.node import POD_ROLES, Role, engine_urls, starting_nodes
+from lanternfall.runtime.commands.book import is_rented_name
 from lanternfall.runtime.cores import Cores
 from lanternfall.runtime.files import read_if_present, write_atomically
 from lanternfall.runtime.logs import log_to
@@ -53,6 +54,10 @@ def up(
     until_stdin_closes: bool,
 ) -> None:
     """Returns when told to stop, and every node has."""
+    if fleet.rents_engines:
+        raise InputError(
+            "`rents_engines` needs a cluster of `store`, `publish` and `node`, since its engines would outlive `up`"
+        )
     allow_many_files()
     collector_from()  # A bad setting is refused once, here, and not by each scheduler.
     lock_for_up(state)
@@ -109,6 +114,7 @@ def node(
     rented: bool,
     log_to_stdout: bool,
     engine: str | None,
+    starts_engines: bool,
     on_starting: Callable[[str], None],
 ) -> None:
     """Runs one core in this process until SIGTERM. The layout comes from the store."""
@@ -120,8 +126,12 @@ def node(
     layout = replace(invitation.layout, hosts=(*invitation.layout.hosts, host))
     is_guest = _is_guest(layout, name, role, region, rented)
     listed = engine_urls(layout.fleet)
-    if bool(engine) != (role in POD_ROLES and bool(listed) and name not in listed):
-        raise InputError("--engine is for a pod that is added to a fleet with `engines`, which must have it")
+    if bool(engine) != (role in POD_ROLES and layout.fleet.has_real_engines and name not in listed):
+        raise InputError("--engine is for a pod that is added to a fleet of real engines, which must have it")
+    if role == "controller" and layout.fleet.rents_engines and not starts_engines:
+        raise InputError(
+            "a fleet with `rents_engines` needs --commands; --kubernetes cannot start real engines yet"
+        )
     if engine:
         cores = dataclasses.replace(cores, pod=partial(vllm_pod, url=engine))
     machine, free = len(layout.hosts) - 1, FreePorts(bind_host_for(host))
@@ -143,7 +153,9 @@ def _is_guest(layout: Layout, name: str, role: Role, region: str, rented: bool) 
     if any(spec.name == name for spec in layout.nodes):
         raise InputError(f"--name {name} is one of the fleet's own nodes")
     if rented and (layout.nodes or role not in POD_ROLES):
-        raise InputError("--rented is for the pods that a controller makes in Kubernetes")
+        raise InputError("--rented is for the pods that a controller makes, with --kubernetes or --commands")
+    if fleet.rents_engines and role in POD_ROLES and is_rented_name(name, region) and not rented:
+        raise InputError(f"--name {name} is for the controller's pods, which it may stop; choose another")
     own = starting_nodes(fleet)
     # Every region's shares allow for every controller, so those may stand anywhere.
     is_own_controller = role == "controller" and any(node[:2] == (name, role) for node in own)

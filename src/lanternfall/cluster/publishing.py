@@ -56,7 +56,7 @@ def publish(fleet: Fleet, access: StoreAccess, *, force: bool = False, check: bo
 
     async def write(table: Table) -> Publication | None:
         invited, settled = await table.get(INVITATION_KEY), await table.get(SETTINGS_KEY)
-        records = await read_members(Table(table.connection, MEMBERS_TABLE))
+        records = await read_members(Table(table.connection, MEMBERS_TABLE)) or []
         members = [record.member for record in records if record.state == "joined"]
         before = _published(invited.value, force)
         layout = before.layout if before and before.layout.nodes else Layout(fleet, (), (), (), {})

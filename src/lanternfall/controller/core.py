@@ -39,8 +39,12 @@ class Controller(Node):
         provider: Callable[[Node], Provider] = EmulatedProvider,
         change_roles: bool = True,
     ) -> None:
-        """Without `change_roles`, each region keeps the fleet file's ratio of prefill to decode pods."""
+        """Without `change_roles`, each region keeps the fleet file's ratio of prefill to decode pods.
+
+        Real engines always keep it, since a prefill pod is of no use unless its engine can hand KV cache on.
+        """
         super().__init__(port, charter)
+        change_roles = change_roles and not charter.fleet.has_real_engines
         self.handlers = {Usage: self._on_usage, Demand: self._on_demand}
         self._telemetry = Telemetry(charter.fleet)
         self._sizer, self._provider, self._change_roles = sizer, provider(self), change_roles

@@ -8,7 +8,8 @@ listing has been given for some term, orders from older terms have no effect.
 from collections.abc import Callable
 from typing import Protocol
 
-from lanternfall.model.messages.cloud import CLOUD_NODE, AskListing, Launch, Listing, Order, Terminate
+from lanternfall.model.fleet import Fleet
+from lanternfall.model.messages.cloud import CLOUD_NODE, AskListing, Launch, Listing, Order, Quote, Terminate
 from lanternfall.model.node import Node
 
 
@@ -21,6 +22,16 @@ class Provider(Protocol):
     def launch(self, term: int, order: Order) -> None: ...
 
     def terminate(self, term: int, name: str) -> None: ...
+
+
+def list_prices(fleet: Fleet) -> dict[str, Quote]:
+    """For a provider that publishes no prices: the fleet file's stand."""
+    quotes = {}
+    for region in fleet.regions:
+        profile = fleet.profile_of(region.name, "decode")
+        spot_usd_per_hour = profile.spot_usd_per_hour * region.spot_price_factor
+        quotes[region.name] = Quote(spot_usd_per_hour, profile.on_demand_usd_per_hour)
+    return quotes
 
 
 class EmulatedProvider:

@@ -95,6 +95,7 @@ class Picture(Struct, frozen=True):
     requests: list[RequestGlance]  # Newest first.
     tenants: list[TenantFigures]
     settings_troubles: list[str]  # Phrases, as for storage.
+    provider_troubles: list[str]
     needs_restart: list[
         str
     ]  # Nodes that started before the fleet's last change, other than to its live settings.
@@ -144,6 +145,7 @@ class Painter:
             requests=sorted(requests.values(), key=lambda request: -request.at_s)[:_LISTED_REQUESTS],
             tenants=tenant_figures([self._windows[name] for name in answers.glances]),
             settings_troubles=_settings_troubles(answers.settings),
+            provider_troubles=list(answers.listing.troubles) if answers.listing else [],
             needs_restart=sorted(node.name for node in answers.nodes if node.needs_restart),
             is_emulated=answers.is_emulated,
             has_real_engines=self._fleet.has_real_engines,
@@ -209,8 +211,11 @@ def _views_by_region(answers: Answers) -> dict[str, RegionGlance]:
 def _pod(name: str, rented: Instance | None, heard: PodGlance | None) -> Pod:
     on_demand = bool(rented and not rented.order.spot)
     role = ("decode" if heard.decodes else "prefill") if heard else rented.order.role if rented else "decode"
-    if not (heard and heard.answering):
-        return Pod(name, role, "booting" if rented and rented.state == "booting" else "silent", on_demand)
+    is_booting = rented is not None and rented.state == "booting"
+    if not (heard and heard.answering) or (
+        is_booting and heard.fault
+    ):  # A pod may join before its engine is up.
+        return Pod(name, role, "booting" if is_booting else "silent", on_demand)
     if heard.fault:
         return Pod(name, role, "failing", on_demand, streams=heard.streams, fault=heard.fault)
     state: PodState = "leaving" if not heard.open or (rented and rented.state == "noticed") else "serving"

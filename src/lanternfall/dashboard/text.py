@@ -36,7 +36,7 @@ def print_status(picture: Picture) -> None:
         console.print(
             f"Slower than their profile, by up to {worst:.1f} times: {in_runs(slow)}", style="yellow"
         )
-    for trouble in (*picture.storage_troubles, *picture.settings_troubles):
+    for trouble in (*picture.storage_troubles, *picture.settings_troubles, *picture.provider_troubles):
         console.print(trouble, style="red")
     if picture.needs_restart:
         console.print(f"Restart for the published fleet: {in_runs(picture.needs_restart)}", style="yellow")

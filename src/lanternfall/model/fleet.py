@@ -107,6 +107,7 @@ class Fleet(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True, dict=
     role_change_s: NotNegative = 10.0
     objectives: Objectives = Objectives()
     sizing: Sizing = Sizing()
+    rents_engines: bool = False  # Whether pods have real engines that the controller starts and stops.
     pod_doors: bool = False  # Whether simulated pods also serve vLLM's HTTP dialect, for other routers.
     cache_shrink: Count = 1000  # Cache crosses a link as this many times fewer real bytes than it is charged.
     scale: Positive = 1.0  # What this fleet has been scaled by. Built-in workloads scale their rates with it.
@@ -132,7 +133,7 @@ class Fleet(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True, dict=
 
     @property
     def has_real_engines(self) -> bool:
-        return any(region.engines for region in self.regions)
+        return self.rents_engines or any(region.engines for region in self.regions)
 
     @property
     def default_profile(self) -> Profile:

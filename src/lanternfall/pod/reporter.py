@@ -109,7 +109,7 @@ class Reporter:
         return Usage(
             incarnation=self._port.me.incarnation,
             role=pod.role,
-            draining=not pod.open,
+            draining=not pod.open or bool(pod.engine.fault),  # If that lasts, the controller replaces it.
             uptime_s=self._port.now_s() - self._started_s,
             prefill_lane_s=prefills.prefill_lane_s,
             decode_lane_s=prefills.decode_lane_s,

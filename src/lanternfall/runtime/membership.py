@@ -43,11 +43,11 @@ class MemberRecord(Struct, array_like=True):
 _decode_record = msgspec.msgpack.Decoder(MemberRecord).decode
 
 
-async def read_members(table: Table) -> list[MemberRecord]:
-    """For an operator: everyone who is listed, and those who went in the last hour."""
+async def read_members(table: Table) -> list[MemberRecord] | None:
+    """For an operator: everyone who is listed, and those who went in the last hour. `None` if there is no list."""
     records: dict[str, MemberRecord] = {}
-    await _read_from(table, 1, lambda record, _: records.update({record.member.name: record}))
-    return list(records.values())
+    is_there = await _read_from(table, 1, lambda record, _: records.update({record.member.name: record}))
+    return list(records.values()) if is_there else None
 
 
 def _question(table: Table, sequence: int, **options: int) -> tuple[str, dict[str, Any]]:

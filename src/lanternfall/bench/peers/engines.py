@@ -24,12 +24,17 @@ SETTINGS = {
 }
 
 
-@contextmanager
-def vllm_servers(tools: Path, model: Path, log: Path, *flags_of_each: list[str]) -> Iterator[dict[str, int]]:
-    """Yields each one's URL and process id."""
+def vllm_command(tools: Path, model: Path) -> list[str]:
     command = [program(tools, "vllm"), "-m", "vllm.entrypoints.openai.api_server", f"--model={model}"]
     command += [f"--served-model-name={MODEL_NAME}", "--enforce-eager", f"--max-model-len={WINDOW_TOKENS}"]
     command += [f"--host={HOST}", "--dtype=float32"]
+    return command
+
+
+@contextmanager
+def vllm_servers(tools: Path, model: Path, log: Path, *flags_of_each: list[str]) -> Iterator[dict[str, int]]:
+    """Yields each one's URL and process id."""
+    command = vllm_command(tools, model)
     pids = {}
     with ExitStack() as stack:
         for flags in flags_of_each:

@@ -9,6 +9,10 @@ from typer import Option
 from lanternfall.model.errors import InputError
 
 if TYPE_CHECKING:
+    from collections.abc import Callable
+
+    from lanternfall.controller.provider import Provider
+    from lanternfall.model.node import Node
     from lanternfall.runtime.cores import Cores
 
 State = Annotated[Path, Option(metavar="DIR", help="Where disks, logs and cluster.json go.")]
@@ -16,7 +20,11 @@ Policy = Annotated[str, Option(help="How requests are placed.")]
 Sizer = Annotated[str, Option(help="How pools are sized, with any settings: dpp,v=2.")]
 Stores = Annotated[
     str,
-    Option(metavar="HOST:PORT,...", help="Your store nodes, nearest first, or `stores` from cluster.json."),
+    Option(
+        metavar="HOST:PORT,...",
+        envvar="LANTERNFALL_STORE",
+        help="Your store nodes, nearest first, or `stores` from cluster.json.",
+    ),
 ]
 TlsDirectory = Annotated[
     Path | None,
@@ -32,16 +40,13 @@ def store_addresses(option: str) -> list[str]:
     return option.split(",")
 
 
-def chosen_cores(policy: str, sizer: str, kubernetes: Path | None = None) -> "Cores":
+def chosen_cores(policy: str, sizer: str, provider: "Callable[[Node], Provider] | None" = None) -> "Cores":
     from dataclasses import replace
-    from functools import partial
 
     from lanternfall.bench.policies import cores_for
     from lanternfall.bench.sizers import controller_for
     from lanternfall.controller.provider import EmulatedProvider
-    from lanternfall.runtime.kubernetes.api import read_places
-    from lanternfall.runtime.kubernetes.provider import KubernetesProvider
 
     cores = cores_for(policy)
-    provider = partial(KubernetesProvider, read_places(kubernetes)) if kubernetes else EmulatedProvider
+    provider = provider or EmulatedProvider
     return replace(cores, controller=controller_for(sizer, change_roles=not cores.split, provider=provider))

@@ -56,6 +56,7 @@ function drawHealth(picture, pods) {
     !pods.some(isServing) && "No pod is serving",
     ...picture.storage_troubles,
     ...picture.settings_troubles.slice(0, 1),
+    ...picture.provider_troubles,
     cut && `${count(cut, "link")} cut`,
     (picture.figures.good_fraction ?? 1) < LEAST_GOOD && "Requests are refused, late or unfinished",
   ].filter(Boolean);

@@ -123,15 +123,25 @@ def _unmeetable_objectives(fleet: Fleet) -> Iterator[str]:
 def _engine_problems(fleet: Fleet) -> Iterator[str]:
     """A simulated pod among real ones would answer with another model's tokens."""
     for index, region in enumerate(fleet.regions):
-        if len(region.engines) != region.pods:
+        if fleet.rents_engines and region.engines:
+            yield f"`regions[{index}].engines` must be left out with `rents_engines`, which starts them all"
+        if (
+            fleet.rents_engines
+            and (region.prefill_pods or region.min_prefill_pods)
+            and not region.engines_hand_off
+        ):
+            yield f"`regions[{index}]` can have no prefill pods without `engines_hand_off`"
+        if not fleet.rents_engines and len(region.engines) != region.pods:
             yield f"`regions[{index}].engines` must list a server for each of its {region.pods} pods"
         for url in region.engines:
             try:
                 endpoints_in(url)
             except InputError as error:
                 yield f"`regions[{index}].engines`: {error}"
-    if fleet.controllers:
-        yield "`controllers` must be 0 with `engines`, since the emulated cloud cannot start a real engine"
+    if fleet.rents_engines and not fleet.controllers:
+        yield "`controllers` must be 1 or more with `rents_engines`"
+    if fleet.controllers and not fleet.rents_engines:
+        yield "`controllers` must be 0 with a fixed list of `engines`; to have them sized, see `rents_engines`"
 
 
 def _narrow_links(fleet: Fleet) -> Iterator[str]:

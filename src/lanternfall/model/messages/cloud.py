@@ -60,3 +60,4 @@ class Listing(Message):
     endings: dict[str, Ending]  # By name: pods that lately ended, and orders that were lately refused.
     quotes: dict[str, Quote]  # By region.
     account: Id = 0  # A new one has nothing to do with what was rented before, whatever the names.
+    troubles: tuple[str, ...] = ()  # Phrases for an operator.

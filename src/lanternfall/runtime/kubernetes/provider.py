@@ -14,8 +14,8 @@ from collections.abc import Callable
 
 import aiohttp
 
-from lanternfall.model.fleet import Fleet, Region
-from lanternfall.model.messages.cloud import Listing, Order, Quote
+from lanternfall.controller.provider import list_prices
+from lanternfall.model.messages.cloud import Listing, Order
 from lanternfall.model.node import Node
 from lanternfall.runtime.kubernetes.api import Api, ApiFailure, Place, require_every_region
 from lanternfall.runtime.kubernetes.pool import Pool
@@ -34,7 +34,7 @@ class KubernetesProvider:
             region.name: Pool(Api(self._session, places[region.name]), places[region.name], fleet, region)
             for region in fleet.regions
         }
-        self._quotes = {region.name: _quote(fleet, region) for region in fleet.regions}
+        self._quotes = list_prices(fleet)
         self._rounds: dict[str, asyncio.Task[None]] = {}
         self._failing: set[str] = set()
         self._term, self._term_since_s, self._number = 0, 0.0, 0
@@ -94,9 +94,3 @@ class KubernetesProvider:
             # With no quote the controller records a doubt, which is how an operator hears of this.
             {region: quote for region, quote in self._quotes.items() if region not in self._failing},
         )
-
-
-def _quote(fleet: Fleet, region: Region) -> Quote:
-    """Kubernetes publishes no prices, so the fleet file's stand."""
-    profile = fleet.profile_of(region.name, "decode")
-    return Quote(profile.spot_usd_per_hour * region.spot_price_factor, profile.on_demand_usd_per_hour)

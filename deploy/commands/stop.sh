@@ -1,0 +1,21 @@
+#!/usr/bin/env bash
+# Ends whatever start.sh began for this pod, and frees its slot. It succeeds if there is nothing left to end.
+set -euo pipefail
+home=$RUN_DIR/$LANTERNFALL_POD
+
+await_end() {
+    for ((tries = 0; tries < 100; tries++)); do
+        kill -0 -- "-$group" 2>/dev/null || return 0
+        sleep 0.2
+    done
+    return 1
+}
+
+if [[ -e $home/group.pid ]]; then
+    group=$(<"$home/group.pid")
+    # The controller has usually drained it already. If not, the pod first moves its streams, and then all ends.
+    kill -TERM "$(<"$home/pod.pid")" 2>/dev/null || kill -TERM -- "-$group" 2>/dev/null || true
+    await_end || kill -KILL -- "-$group"
+    rm "$home/group.pid"
+fi
+[[ ! -d $RUN_DIR ]] || find "$RUN_DIR" -maxdepth 1 -name 'slot-*' -lname "$LANTERNFALL_POD" -delete

@@ -1,0 +1,1 @@
+"""Rents real engines by running an operator's own start and stop commands."""
