@@ -78,6 +78,7 @@ class Occupancy(NamedTuple):
     held: float  # GPU memory that cannot be evicted.
     cached: float  # GPU memory that can.
     host: float
+    planned: float = 0.0  # The part of `held` that waiting work has yet to take. With it, `held` may pass 1.
 
 
 class Replication(ABC, Generic[S]):

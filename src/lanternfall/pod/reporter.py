@@ -115,7 +115,7 @@ class Reporter:
             decode_lane_s=prefills.decode_lane_s,
             queued_s=prefills.queued_s(),
             jobs=jobs,
-            held_fraction=occupancy.held,
+            held_fraction=min(occupancy.held, 1.0),  # The controller takes more for a corrupt report.
             cached_fraction=occupancy.cached,
         )
 

@@ -62,7 +62,9 @@ def _of_scheduler(scheduler: Scheduler) -> Iterator[Metric]:
 
 def _of_pod(pod: Pod) -> Iterator[Metric]:
     load, usage, model = pod.reporter.load(), pod.usage(), pod.charter.fleet.model
-    yield _by("model_name", "vllm:kv_cache_usage_perc", "Held memory; 1 is full.", {model: load.memory_fill})
+    occupancy = pod.engine.occupancy()
+    held = round(occupancy.held - occupancy.planned, 9)
+    yield _by("model_name", "vllm:kv_cache_usage_perc", "Held memory; 1 is full.", {model: held})
     yield _level("pod_cached_ratio", "Memory that holds evictable cache.", usage.cached_fraction)
     yield _level("pod_memory_limit_bytes", "The declared cache memory.", pod.profile.memory_bytes)
     yield _level("pod_host_memory_limit_bytes", "The declared host memory.", pod.profile.host_memory_bytes)

@@ -112,8 +112,8 @@ class ServerEngine(SimulatedEngine):
                 self._leave(context)
 
     def occupancy(self) -> Occupancy:
-        held, cached, host = super().occupancy()
-        return Occupancy(held + self._noted_fraction(), cached, host)
+        (held, cached, host, _), planned = super().occupancy(), self._noted_fraction()
+        return Occupancy(held + planned, cached, host, planned)
 
     def _noted_fraction(self) -> float:
         expected = self.expected.values()
