@@ -20,7 +20,7 @@ from lanternfall.controller.state import LEASE_KEY, STATE_KEY, Snapshot, State
 from lanternfall.controller.telemetry import Telemetry
 from lanternfall.model.lease import Lease
 from lanternfall.model.messages.cloud import Listing
-from lanternfall.model.messages.control import Demand, Prices, Usage
+from lanternfall.model.messages.control import Demand, Usage
 from lanternfall.model.node import POD_ROLES, Charter, Entry, Node, Port
 
 _log = logging.getLogger(__name__)
@@ -109,9 +109,8 @@ class Controller(Node):
         self.port.store.swap(STATE_KEY, msgspec.json.encode(state), entry.revision, on_written)
 
     def _publish(self, state: State, roles: tuple[str, ...]) -> None:
-        factors = {name: state.factors.get(name, 1.0) for name in self.charter.fleet.region_named}
         names = [member.name for member in self.members.values() if member.role in roles]
-        self.port.broadcast(names, Prices(state.term, factors, state.delay_factor))
+        self.port.broadcast(names, replace(state.prices, term=state.term))
 
 
 def _decode(entry: Entry) -> State:

@@ -16,13 +16,11 @@ from msgspec import Struct, field
 from lanternfall.controller.capacity import Capacity, pod_speed
 from lanternfall.controller.objective import Objective, minimise
 from lanternfall.controller.outlook import Outlook
+from lanternfall.controller.queues import Queues
 from lanternfall.controller.risk import REACTION_S, RiskHistory, Shortfall, Vector
-from lanternfall.controller.sizer import Plan, Size, View, lane_factor, recall
+from lanternfall.controller.sizer import Plan, Size, View, recall
 from lanternfall.model.fleet import Fleet
 
-_MAX_MISSES = 0.03  # One slot's charge is capped, so that one outage is not paid for all day.
-_MAX_DEBT = 10.0
-_MAX_QUEUE_SLOTS = 0.5
 _DRAIN_BOOTS = 0.25  # A retired pod is billed while it drains, for about this share of a boot.
 _MIN_CROWDING = 0.6  # Of the usable share. Below it, work per request falls no further.
 
@@ -50,8 +48,7 @@ class _Memory(Struct):
     outlook: Outlook = field(default_factory=Outlook)
     capacity: Capacity = field(default_factory=Capacity)
     risks: RiskHistory = field(default_factory=RiskHistory)
-    queue_pod_s: dict[str, float] = field(default_factory=dict)
-    debt: float = 0.0  # In seconds of all traffic, missed beyond the allowance.
+    queues: Queues = field(default_factory=Queues)
     forecasts: list[_Forecast] = field(default_factory=list)  # Oldest first.
     serving_pods: float = 0.0
     watched_s: float = 0.0
@@ -67,7 +64,7 @@ class DriftPlusPenalty:
     def decide(self, view: View, memory: bytes) -> tuple[Plan, bytes]:
         kept, regions = recall(memory, _Memory), list(view.regions.values())
         speeds = self._learn(view, kept)
-        self._update_queues(view, kept, speeds)
+        kept.queues.update(self._fleet, view, kept.outlook, kept.capacity.usable, speeds.tolist())
         rented = _pools([region.rented for region in regions])
         serving = rented - _pools([region.booting for region in regions])
         later_pods, present_pods = self._forecast(view, kept)
@@ -93,15 +90,16 @@ class DriftPlusPenalty:
         sizes = {name: Size(int(spot[n]), int(on_demand[n])) for n, name in enumerate(view.regions)}
 
         gauges = {
-            "debt": kept.debt,
+            "debt": kept.queues.debt,
             "demand_pods": later_pods,
             "usable": kept.capacity.usable,
             "forwarding_cost": kept.capacity.forwarding_cost,
             "forecast_error": kept.risks.forecast_error,
         }
-        gauges |= {f"queue_pod_s/{name}": queue for name, queue in kept.queue_pod_s.items()}
-        plan = Plan(sizes, self._factors(view, kept, speeds), 1 + kept.debt / _MAX_DEBT, gauges)
-        return plan, msgspec.json.encode(kept)
+        gauges |= {f"queue_pod_s/{name}": queue for name, queue in kept.queues.work_pod_s.items()}
+        forwarding_pod_s = kept.capacity.forwarding_cost * kept.outlook.pod_s_per_request
+        prices = kept.queues.prices(self._fleet, view, speeds.tolist(), forwarding_pod_s)
+        return Plan(sizes, prices, gauges), msgspec.json.encode(kept)
 
     def _learn(self, view: View, kept: _Memory) -> Vector:
         """Updates every estimate, and answers the speed of each region's pods."""
@@ -125,21 +123,6 @@ class DriftPlusPenalty:
         kept.serving_pods = serving_pods
         return speeds
 
-    def _update_queues(self, view: View, kept: _Memory, speeds: Vector) -> None:
-        """Booting pods count as service, or a queue would go on ordering what is already on its way."""
-        elapsed_s, regions, usable = view.elapsed_s, view.regions.values(), kept.capacity.usable
-        for speed, (name, region) in zip(speeds.tolist(), view.regions.items(), strict=True):
-            traffic = region.traffic
-            work_pods = speed * (traffic.load_pods + traffic.waiting_pod_s / self._slot_s)
-            work_pods += traffic.missed_per_s * kept.outlook.pod_s_per_request
-            queue = kept.queue_pod_s.get(name, 0.0)
-            queue += elapsed_s * (work_pods - usable * speed * (region.rented.pods + region.noticed_pods))
-            most = _MAX_QUEUE_SLOTS * self._slot_s * kept.outlook.demand_pods(name)
-            kept.queue_pod_s[name] = min(max(queue, 0.0), most)
-        coming = sum(r.booting.pods for r in regions) / max(sum(r.rented.pods for r in regions), 1)
-        share = min(max(view.miss_share - coming, 0.0), _MAX_MISSES)
-        kept.debt = min(max(kept.debt + elapsed_s * (share - self._fleet.sizing.miss_share), 0.0), _MAX_DEBT)
-
     def _forecast(self, view: View, kept: _Memory) -> tuple[float, float]:
         """The demand to order pods for, and the demand that serving pods must be kept for."""
         outlook = kept.outlook
@@ -161,7 +144,7 @@ class DriftPlusPenalty:
     ) -> Objective:
         tuning, fleet, regions = self._tuning, self._fleet, view.regions.values()
         local = np.array([kept.outlook.demand_pods(name, self._horizon_s) for name in view.regions])
-        queues = np.array([kept.queue_pod_s[name] for name in view.regions])
+        queues = np.array([kept.queues.work_pod_s[name] for name in view.regions])
         prices = np.array(
             [r.spot_usd_per_hour for r in regions] + [r.on_demand_usd_per_hour for r in regions]
         )
@@ -180,17 +163,8 @@ class DriftPlusPenalty:
             shortfall=Shortfall.expected(
                 fleet, kept.risks, demand_pods, spot_pods, cache_worth, tuning.surge_odds
             ),
-            debt_weight=tuning.miss_weight * math.exp(kept.debt),
+            debt_weight=tuning.miss_weight * math.exp(kept.queues.debt),
         )
-
-    def _factors(self, view: View, kept: _Memory, speeds: Vector) -> dict[str, float]:
-        """Rent is already committed, so a lane is worth what one more would cost, and more where work queues."""
-        regions, factors = list(zip(speeds.tolist(), view.regions.items(), strict=True)), {}
-        marginal_usd_per_hour = min(region.lowest_usd_per_hour / speed for speed, (_, region) in regions)
-        for speed, (name, region) in regions:
-            queue_slots = kept.queue_pod_s[name] / self._slot_s / speed / max(region.rented.pods, 1)
-            factors[name] = lane_factor(self._fleet, name, marginal_usd_per_hour * speed) * (1 + queue_slots)
-        return factors
 
 
 def _pools(sizes: list[Size]) -> Vector:

@@ -109,8 +109,7 @@ class Leader:
             slot=state.slot + 1,
             intents=steps.intents,
             sizer_memory=memory,
-            factors={name: plan.factors.get(name, 1.0) for name in self._fleet.region_named},
-            delay_factor=plan.delay_factor,
+            prices=plan.prices,
             snapshot=Snapshot(self._port.me.name, view.regions, plan.gauges, decisions),
         )
 

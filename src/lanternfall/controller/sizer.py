@@ -12,8 +12,11 @@ import msgspec
 from msgspec import Struct, field
 
 from lanternfall.model.fleet import Fleet
+from lanternfall.model.messages.control import Prices
 
 Memory = TypeVar("Memory", bound=Struct)
+
+NO_PRICES = Prices(0, {})
 
 
 class Traffic(Struct, frozen=True):
@@ -28,6 +31,8 @@ class Traffic(Struct, frozen=True):
     forwarded_per_s: float = 0.0  # Placed in another region.
     prompt_tokens_per_s: float = 0.0  # Of accepted requests, as are the cached tokens.
     cached_tokens_per_s: float = 0.0
+    decode_pods: int = 0  # Those that can decode, now.
+    pinned_pods: float = 0.0  # Memory that running requests hold now, in pods' worth.
 
     @property
     def missed_per_s(self) -> float:
@@ -87,8 +92,7 @@ class View(Struct, frozen=True):
 
 class Plan(Struct, frozen=True):
     sizes: dict[str, Size]
-    factors: dict[str, float] = field(default_factory=dict)  # As in `Prices`; 1 where not given.
-    delay_factor: float = 1.0
+    prices: Prices = field(default_factory=lambda: NO_PRICES)  # The controller fills in the term.
     gauges: dict[str, float] = field(default_factory=dict)  # The sizer's own figures, for the operator.
 
 

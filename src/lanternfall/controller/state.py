@@ -6,8 +6,9 @@ carries out whatever it finds here. What is *rented* is not kept at all: the pro
 
 from msgspec import Struct, field
 
-from lanternfall.controller.sizer import RegionView
+from lanternfall.controller.sizer import NO_PRICES, RegionView
 from lanternfall.model.messages.cloud import Order, PodRole
+from lanternfall.model.messages.control import Prices
 
 STATE_KEY = "controller.state"
 LEASE_KEY = "controller.lease"
@@ -41,7 +42,6 @@ class State(Struct, frozen=True):
     slot: int = 0
     intents: Intents = field(default_factory=Intents)
     sizer_memory: bytes = b""
-    factors: dict[str, float] = field(default_factory=dict)
-    delay_factor: float = 1.0
+    prices: Prices = field(default_factory=lambda: NO_PRICES)
     snapshot: Snapshot = field(default_factory=Snapshot)
     account: int = 0  # The provider's, which all of this is about.

@@ -16,6 +16,7 @@ from lanternfall.controller.capacity import pod_speed
 from lanternfall.controller.outlook import Outlook
 from lanternfall.controller.sizer import Plan, RegionView, Size, View, lane_factor, recall
 from lanternfall.model.fleet import Fleet
+from lanternfall.model.messages.control import Prices
 
 
 class _Recommendations(Struct):
@@ -101,7 +102,7 @@ def _plan(fleet: Fleet, view: View, pods: dict[str, int], steering: float) -> Pl
         usual_usd_per_hour = speed * fleet.default_profile.spot_usd_per_hour
         dearness = region.lowest_usd_per_hour / usual_usd_per_hour
         factors[name] = lane_factor(fleet, name, usual_usd_per_hour * math.pow(dearness, steering))
-    return Plan(sizes, factors)
+    return Plan(sizes, Prices(0, factors))
 
 
 def _buy(region: RegionView, pods: int) -> Size:
