@@ -219,3 +219,11 @@ def test_a_lasting_shortage_of_decode_or_memory_raises_its_price_in_that_region_
     prices = rig.cluster.hosts["us-east-scheduler-0"].node.prices.regions
     assert prices["us-west"].decode_factor > 1 and prices["us-west"].memory_factor > 1
     assert prices["us-east"].decode_factor == prices["us-east"].memory_factor == 1
+
+
+def test_a_cache_that_was_worth_much_does_not_keep_pods_once_the_traffic_has_gone():
+    rig = Rig(serving=Serving(POD_S, decode_share=0.02, cold_work=0, hit_ratio=0.99), boot_s=30)
+    rig.run(600)
+    rig.demand_pods = dict.fromkeys(rig.demand_pods, 1e-3)
+    rig.run(300)
+    assert rig.total() == 6

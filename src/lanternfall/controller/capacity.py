@@ -7,8 +7,8 @@ A sizer needs three figures that no fleet file can give, since they depend on th
 - how much work a pod's cache saves, which is lost with the pod;
 - what it costs to serve a request in another region, in lost cache hits and in misses.
 
-A wrong figure must be corrected here and not by the latency debt, because
-a debt settles where the fleet just avoids missing, which would leave nothing in reserve.
+A wrong figure must be corrected here and not by the latency debt, because a debt settles where the fleet just avoids
+missing, which would leave nothing in reserve.
 """
 
 import math
@@ -115,7 +115,7 @@ class Capacity(Struct):
         traffic = [t for t in warm if t.offered_per_s > 0 and t.prompt_tokens_per_s > 0]
         if len(traffic) < 2 or view.offered_per_s * view.elapsed_s < _MIN_TELLING_REQUESTS:
             return
-        weights = np.array([t.offered_per_s for t in traffic])
+        weights = np.array([t.offered_per_s for t in traffic], float)
         weights /= weights.sum()
         uncached = np.array([1 - t.cached_tokens_per_s / t.prompt_tokens_per_s for t in traffic])
         cost = (1 - view.decode_share) * uncached / max(float(weights @ uncached), 0.01)

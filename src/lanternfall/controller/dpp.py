@@ -155,7 +155,8 @@ class DriftPlusPenalty:
         return Objective(
             rent=rent,
             launch_cost=rent / tuning.tenure,  # A new pod is billed while it boots.
-            retire_cost=rent / tuning.tenure * (_DRAIN_BOOTS + cache_worth),
+            # Its cache counts for a boot at most, or a pod that nothing needs could be dearer to end than to keep.
+            retire_cost=rent / tuning.tenure * (_DRAIN_BOOTS + min(cache_worth, 1.0)),
             start=start,
             usable_pods=usable_pods,
             local_pods=local + queues / self._slot_s,

@@ -1,9 +1,9 @@
 """A fluid model of serving, around the real controller and the real emulated cloud. A tool for tuning sizers.
 
 There are no requests here, only rates, so an hour takes seconds. It knows that work is forwarded towards
-cheaper lanes, that a small or cold fleet hits its cache less, and that requests miss as the fleet fills. It
-knows nothing of roles, links or streams. Its constants are fitted to the simulator, and its figures are never
-results.
+cheaper lanes, that a pod which goes takes its cache along, that a full rack works harder for each request, and
+that requests miss as the fleet fills. It knows nothing of roles, links or streams. Its constants are fitted to
+the simulator (journal/a-cheaper-reserve.md), and its figures are only estimates.
 """
 
 import math
