@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.bench.sizers.fluid import Serving
+from lanternfall.model.fleets import load_fleet
 from lanternfall.world.events import Reclaim, SetBootFailures, SetPrice
 from tests.controller.rig import POD_S, Rig
 
@@ -196,6 +197,15 @@ def test_roles_change_one_at_a_time_and_only_when_decode_is_short(decode_share, 
         pods = [pod for name, pod in rig.pods.items() if name.startswith("us-east")]
         assert sum(pod.draining_s is not None for pod in pods) <= 1
     assert sum(pod.role == "decode" for pod in pods) == decode_pods
+
+
+def test_a_new_server_can_do_both_jobs():
+    servers = load_fleet("servers", 0.0125)
+    rig = Rig("fixed", demand_pods=10, regions=servers.regions, profiles=servers.profiles)
+    rig.run(30)
+    rig.cloud.apply(Reclaim(region="us-west", fraction=0.5))
+    rig.run(5)
+    assert [i.order.role for i in rig.cloud.listing().instances if i.state == "booting"] == ["decode"] * 9
 
 
 def test_a_pod_that_stays_silent_is_replaced():

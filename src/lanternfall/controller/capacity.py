@@ -7,8 +7,8 @@ A sizer needs three figures that no fleet file can give, since they depend on th
 - how much work a pod's cache saves, which is lost with the pod;
 - what it costs to serve a request in another region, in lost cache hits and in misses.
 
-A wrong figure must be corrected here and not by the latency debt, because a debt settles where the fleet just avoids
-missing, which would leave nothing in reserve.
+A wrong figure must be corrected here and not by the latency debt, because a debt settles where the fleet
+just avoids missing, which would leave nothing in reserve.
 """
 
 import math

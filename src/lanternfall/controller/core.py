@@ -42,9 +42,11 @@ class Controller(Node):
         """Without `change_roles`, each region keeps the fleet file's ratio of prefill to decode pods.
 
         Real engines always keep it, since a prefill pod is of no use unless its engine can hand KV cache on.
+        So do servers, since schedulers part those between the two jobs by the second.
         """
         super().__init__(port, charter)
-        change_roles = change_roles and not charter.fleet.has_real_engines
+        is_racks = charter.fleet.default_profile.engine == "rack" and not charter.fleet.has_real_engines
+        change_roles = change_roles and is_racks
         self.handlers = {Usage: self._on_usage, Demand: self._on_demand}
         self._telemetry = Telemetry(charter.fleet)
         self._sizer, self._provider, self._change_roles = sizer, provider(self), change_roles
