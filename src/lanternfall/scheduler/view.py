@@ -19,7 +19,7 @@ from lanternfall.model.objectives import Objectives
 from lanternfall.native.buckets import POD_BITS
 from lanternfall.scheduler.directory import Directory
 from lanternfall.scheduler.road import Road
-from lanternfall.scheduler.split import Duty, duties
+from lanternfall.scheduler.split import Duty, duties, pays_to_split
 
 _FREE_OCCUPANCY = 0.55  # Below this nobody waits, so there is nothing to price.
 _FREE_REGION_OCCUPANCY = 0.7  # Higher, or noise alone would send requests abroad.
@@ -185,6 +185,7 @@ class FleetView:
         self.fleet = fleet
         for pod in self.pods.values():
             pod.objectives = fleet.objectives
+            self._set_profile(pod, pod.load)
 
     def window_tokens(self) -> int:
         """The smallest context window that a pod has reported, so that any stream can fail over to any pod."""
@@ -277,7 +278,9 @@ class FleetView:
     def _set_profile(self, pod: PodView, load: Load) -> None:
         spec = pod.region.spec
         pod.profile = profile = self.fleet.profile_of(spec.name, "decode" if load.decodes else "prefill")
-        pod.is_server = profile.lanes == 1 and load.transfers
+        pod.is_server = (
+            profile.lanes == 1 and load.transfers and pays_to_split(profile, pod.objectives, spec.quota_pods)
+        )
         pod.duty = Duty.PREFILL if pod.is_server else Duty.BOTH
         self._set_price(pod)
 

@@ -30,8 +30,12 @@ from lanternfall.calibration.probe import measure
 from lanternfall.cluster.handle import Cluster
 from lanternfall.model.cost import Profile
 from lanternfall.model.fleet import Fleet
+from lanternfall.model.objectives import Objectives
 
 _SETTLE_S = 3.0
+_WARM_UP_TOKENS = 2048
+# With so few streams, frequent deliveries cost little, and the wait for one comes out of the time to first token.
+_OBJECTIVES = Objectives(delivery_interval_ms=50)
 _CONTENDER = "lanternfall[,hands-off=0], or smg or vllm-router with any of ,prefill=N and ,FLAG=VALUE."
 
 
@@ -42,14 +46,23 @@ def race(
     step_s: float = 30.0,
     loads: Annotated[
         str, typer.Option(help="Of each step, where a first simulation holds 1.")
-    ] = "0.5,0.6,0.7,0.8,0.9,1,1.1,1.2,1.35",
+    ] = "0.45,0.5,0.65,0.8,0.92,1.05,1.2,1.4",
+    profile_file: Annotated[
+        Path | None, typer.Option(help="Keeps the calibration, so that a later race has the same steps.")
+    ] = None,
     tools: Path = Path(".peers"),
 ) -> None:
     with TemporaryDirectory() as name, _engines(tools, Path(name), engines) as urls:
-        profile = asyncio.run(_calibrated(urls))
+        if profile_file and profile_file.exists():
+            asyncio.run(_calibrated(urls, _WARM_UP_TOKENS))
+            profile = msgspec.json.decode(profile_file.read_bytes(), type=Profile)
+        else:
+            profile = asyncio.run(_calibrated(urls, WINDOW_TOKENS))
+        if profile_file:
+            profile_file.write_bytes(msgspec.json.encode(profile))
         fleet = one_region(0, engines, profile)
         region = replace(fleet.regions[0], engines=tuple(urls), engines_hand_off=True)
-        fleet = replace(fleet, regions=(region,), model=MODEL_NAME)
+        fleet = replace(fleet, regions=(region,), model=MODEL_NAME, objectives=_OBJECTIVES)
         rough_per_s = _rough_goodput_per_s(fleet)
         stairs = Stairs([float(load) * rough_per_s for load in loads.split(",")], step_s, seed)
         print("profile", msgspec.json.encode(profile).decode())
@@ -93,15 +106,15 @@ def _engines(tools: Path, folder: Path, count: int) -> Iterator[list[str]]:
         yield [url + query for url, query in zip(pids, queries, strict=True)]
 
 
-async def _calibrated(urls: list[str]) -> Profile:
-    """All are timed at once, since they share a machine, and that also warms them all up."""
+async def _calibrated(urls: list[str], context_tokens: int) -> Profile:
+    """All are timed at once, since they share a machine."""
     timings = await asyncio.gather(
-        *[measure(url, None, None, WINDOW_TOKENS, 32, lambda _: None, 0) for url in urls]
+        *[measure(url, None, None, context_tokens, 32, lambda _: None, 0) for url in urls]
     )
     fitted = {
         key: value for fit in fit_phases(timings[0]).values() for key, value in fit.coefficients.items()
     }
-    settings = await describe(urls[0], urls[1], None, WINDOW_TOKENS // 2, None, None)
+    settings = await describe(urls[0], urls[1], None, context_tokens // 2, None, None)
     return msgspec.convert({**fitted, **{key: value for key, value, _ in settings}}, Profile)
 
 
@@ -110,7 +123,7 @@ def _rough_goodput_per_s(fleet: Fleet) -> float:
     low_per_s, high_per_s = 0.5, 25.0 * fleet.regions[0].pods
     for _ in range(7):
         rate_per_s = (low_per_s * high_per_s) ** 0.5
-        if goodput_per_s(predict(Stairs([rate_per_s] * 2, 60.0, 0), fleet)):
+        if goodput_per_s(predict(Stairs([rate_per_s] * 2, 240.0, 0), fleet)):
             low_per_s = rate_per_s
         else:
             high_per_s = rate_per_s
