@@ -28,7 +28,7 @@ A shorter wait was not enough. With five of six schedulers frozen, trying them i
 several schedulers claim one stream. So a client races probes of `/health`, which change nothing, and sends one resume.
 
 On a calm day the sweep, its writes and the two new timers took 4.1 to 4.7% of scheduler CPU (live, timed inside the process, `laptop` at 342
-requests/s). That includes the keep-alives that there were before. Reading every stream only at every other sweep made it CALM.
+requests/s). That includes the keep-alives that there were before. Reading every stream only at every other sweep made it 3.2 to 4.0%.
 
 ## Slow schedulers
 
@@ -65,14 +65,23 @@ other scheduler has answered.
 | New schedulers and client | 60 | 22 | 13 | 99.98% | 99.96% |
 
 So the gain needs a client that takes part. A stream that moves round a cut pauses for 0.55 s at the median and 1.17 s at p99.
-LIVE
+
+Live, on `laptop` at load 0.7 for 120 s, on four shared cores, the minute with the partition went from 86.9% good to 99.5%. The other minute went
+only from 83.5% to 88.8%: the pod that is preempted there is a ninth of the fleet. The frozen scheduler's 1,350 streams paused for 0.95 s at the
+median and 1.52 s at p99, which misses the aim of 1 s. Noticing took 0.5 to 0.8 s. The rest is one neighbour taking 800 resumes at once, each of which
+is tokenised again, and one generator sending them.
+
+The first live run was worse, with a p99 pause of 5 s. The preemption's thousand failovers ran in one turn of the event loop, so their scheduler missed its
+heartbeats, then found itself slower than its neighbour, and sent away the streams that it was recovering. Timers now yield after 20 ms, and a burst of
+failovers does not count as slowness.
 
 ## A whole region
 
 With every pod and scheduler of `us-east` gone, every stream completed, but the p99 pause of those that resumed was 30 s: nobody but the client had
 their tokens, so each reply was decoded again from its start. The client now sends its text back, and the event id's checksum shows whether that
 tokenises to the same tokens. The p99 became 3.9 s for all but the longest replies (simulated, scale 0.05, load 0.5). A reply of over 1,400 tokens does not fit in a header, and still
-waited up to 54 s. New requests were all good from 5 s after the loss.
+waited up to 54 s. New requests were all good from 5 s after the loss. Live, on `laptop` at load 0.45, where that region is a third of the fleet, every stream
+completed with a p99 pause of 6.2 s, and refusals ended within 12 s.
 
 ## Wrong guesses
 
@@ -83,5 +92,6 @@ waited up to 54 s. New requests were all good from 5 s after the loss.
 ## What is left
 
 - Other regions learn of a region's pods only from its schedulers. While all of those are down, its pods get no new work.
+- A resume costs as much to read as a new request. An event id that could be checked without tokenising would shorten a mass move.
 - On a full fleet half a second is enough to put about a fifth of a frozen scheduler's streams behind their limit.
 - The simulator charges no round trips for setting up a connection, and the live load generators' way in has no delay at all.
