@@ -11,7 +11,7 @@ from aiohttp import web
 
 from lanternfall.api.template import ChatTemplate
 from lanternfall.api.tokenizer import load_tokenizer
-from lanternfall.bench.live.clients import Clients
+from lanternfall.bench.live.clients import Client, Clients
 from lanternfall.bench.live.judge import Judge
 from lanternfall.bench.live.speech import Speech, template_frames
 from lanternfall.bench.workloads.scenario import Arrival, Thread
@@ -89,6 +89,12 @@ async def test_verdict(speech, scripts, verdict):
     judge.judge(await ended.get())
     await runner.cleanup()
     assert (judge.tally.verdicts, scripts) == ({verdict: 1}, [])
+
+
+def test_a_request_that_never_found_a_scheduler_to_try_is_an_error(speech):
+    judge = Judge(speech, FLEET.default_profile, 0, None)
+    judge.judge(Client(call_for(speech), b"", 0.0, 2.0))
+    assert judge.tally.verdicts == {"error": 1}
 
 
 def event(step, speech, call):

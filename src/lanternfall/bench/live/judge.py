@@ -83,7 +83,7 @@ class Judge:
                 known_tokens,
                 transcript.cached_tokens or 0,
             )
-        elif transcript.attempts[-1].error == "shed":
+        elif transcript.attempts and transcript.attempts[-1].error == "shed":
             self.tally.count_shed(arrival.at_s)
         self.tally.resumes += sum(
             a.resumed_after is not None and a.status == 200 for a in transcript.attempts
