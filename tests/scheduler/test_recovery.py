@@ -45,7 +45,7 @@ def test_the_streams_of_an_ejected_server_do_not_queue_for_its_fabric():
         clients.append(rig.ask(12_000, 1500))
         rig.run_for(0.15)
     rig.run_for(2)
-    slow = rig.pod(pod_of(clients[0]))
+    slow = max([pod for _, pod in rig.world.pods()], key=lambda pod: len(pod.streams.by_attempt))
     assert len(slow.streams.by_attempt) > 35
     slow.hardware.set_slowdown(4)
     rig.run_for(2)

@@ -48,7 +48,7 @@ class Sequence:
     host_blocks: int = 0  # Those of them that were found in host memory.
     ready_s: float = 0.0  # A prefill cannot start sooner, since KV cache is still being loaded or received.
     prefilled_tokens: int = 0  # How many the engine has really had to compute.
-    failure: Shortage | None = None  # Why its last slice could not be computed, or its KV cache received.
+    failure: Shortage | None = None  # Why its last slice could not be computed.
     error: EngineFailure | None = None  # What to tell the client, if a real engine rejected or failed it.
 
 
@@ -120,9 +120,15 @@ class Engine(ABC, Generic[S]):
     def catch_up(self, sequence: S) -> None:
         """Looks again, for blocks that another sequence has computed since."""
 
+    def refresh(self, sequence: S) -> None:
+        """Keeps a waiting sequence's prefix from being the least recently used, on an engine that cannot pin it."""
+
     @abstractmethod
     def publish(self, sequence: S, audience: int) -> None:
         """Makes this pod the place where those regions' schedulers find the context."""
+
+    def publish_end(self, sequence: S, audience: int) -> None:
+        """Says only that the context's end is here for now, so that a quick next turn can decode here again."""
 
     @abstractmethod
     def disown(self, sequence: S) -> None:
@@ -215,6 +221,10 @@ class Engine(ABC, Generic[S]):
 
     @abstractmethod
     def occupancy(self) -> Occupancy: ...
+
+    def receiving_s(self) -> float:
+        """How much of its fabric's time has gone to receiving KV cache, in all. 0 if that is not known."""
+        return 0.0
 
     @abstractmethod
     def published_keys(self) -> tuple[bytes, bytes]:

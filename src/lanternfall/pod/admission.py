@@ -17,6 +17,10 @@ DECODE_LIMIT = {
     Urgency.NEW: 1.0,
     Urgency.THRIFTY: 0.88,
 }
+# No pod keeps a conversation that its decode pod prefills unasked, so it must be cheap to compute again.
+_MAX_OWN_PREFILL_S, _MAX_UNKEPT_TOKENS = 0.03, 6000
+_OWN_PREFILL_SLACK_SHARE = 0.6
+_MAX_QUEUED_MEMORY = 0.6  # With more of a server's memory waiting, its prefills evict each other's prefixes.
 _THRIFTY_WAIT_S = 0.05
 _LONG_PREFILL_S = (
     1.0  # Best-effort work this long leaves a lane free, or short prompts would wait out its chunks.
@@ -48,6 +52,8 @@ class Admission:
         if job.task and not self.can_prefill(job):
             return Shortage.PREFILL
         limit = 1.0 if job.only_supplies else _MEMORY_LIMIT[offer.urgency]
+        if self._only_queues_on_a_server(job):
+            limit = min(limit, _MAX_QUEUED_MEMORY)
         if not self.engine.reserve(sequence, blocks_for(end_tokens), limit, receives=receives):
             return Shortage.MEMORY
         if is_move:
@@ -55,6 +61,23 @@ class Admission:
             transfer_s = offer.context_tokens * profile.kv_bytes_per_token / profile.fabric_bytes_per_s
             self._moves_land_s = max(self._moves_land_s, job.offered_s) + transfer_s
         return None
+
+    def _only_queues_on_a_server(self, job: Job) -> bool:
+        is_new_prefill = job.offer.urgency >= Urgency.NEW and not (job.offer.reply or job.only_supplies)
+        return is_new_prefill and self.prefills.profile.lanes == 1 and bool(self.prefills.queue.tasks)
+
+    def has_time_to_prefill(self, job: Job) -> bool:
+        """Whether a decode pod should compute a request's few new tokens itself, though the plan says otherwise.
+
+        Only it knows what its streams have brought into its cache, and how much of each step is spare. That time
+        would go unused, while on a prefill pod a short prompt with little slack cuts an iteration short.
+        """
+        offer, cached_tokens = job.offer, job.sequence.cached_blocks * BLOCK_TOKENS
+        if offer.urgency is not Urgency.NEW or offer.context_tokens > _MAX_UNKEPT_TOKENS:
+            return False
+        work_s = self.prefills.profile.work_s(offer.context_tokens - cached_tokens, cached_tokens)
+        is_small = work_s < _MAX_OWN_PREFILL_S and job.sequence.cached_blocks >= offer.first_block
+        return is_small and self.prefills.spare_time_for_s(work_s) < offer.due_in_s * _OWN_PREFILL_SLACK_SHARE
 
     def can_decode(self, job: Job, load_s: float) -> bool:
         prefills, urgency = self.prefills, job.offer.urgency

@@ -1,5 +1,7 @@
 """A pod: one agent, around any engine. `Jobs` bring contexts into it, and `Streams` decode them."""
 
+from collections.abc import Mapping
+
 from lanternfall.engine.simulated.engine import SimulatedEngine
 from lanternfall.engine.simulated.kinds import simulated_engine
 from lanternfall.model.messages.cloud import PodRole
@@ -11,7 +13,7 @@ from lanternfall.model.messages.control import (
     Usage,
     prefills_for_s,
 )
-from lanternfall.model.node import Charter, Port
+from lanternfall.model.node import POD_ROLES, Charter, Member, Port
 from lanternfall.pod.admission import Admission
 from lanternfall.pod.cache_handover import CacheHandover
 from lanternfall.pod.jobs import Jobs
@@ -54,12 +56,21 @@ class Pod(PodNode):
         self.reporter.start()
         self.every(USAGE_INTERVAL_S, self._each_second)
 
+    def on_members(self, members: Mapping[str, Member]) -> None:
+        super().on_members(members)
+        here = self.port.me.region
+        self.prefills.servers_in_region = sum(
+            [m.region == here and m.role in POD_ROLES for m in members.values()]
+        )
+
     def on_peer_down(self, name: str) -> None:
         self.jobs.on_peer_down(name)
 
     def _each_second(self) -> None:
         self.jobs.expire()
         self.streams.expire()
+        for task in self.prefills.queue.tasks:
+            self.engine.refresh(task.sequence)
         self.prefills.measure_pace()
         if self._next_role and not self._refitting and not self.jobs_now:
             self._refitting = True

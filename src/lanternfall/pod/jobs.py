@@ -81,6 +81,11 @@ class Jobs:
             self._port.send(downstream, Declined(offer.attempt, self._port.me.name, Shortage.CLOSED))
             return
         job = self._open(downstream, offer)
+        if offer.reply and onward and onward[0].computes and self._admission.has_time_to_prefill(job):
+            self._close(job)
+            leg, onward = Leg(leg.pod, computes=True), ()
+            job = self._open(downstream, replace(offer, route=(leg,), reply=replace(offer.reply, keeper="")))
+            job.answer.prefill_pod = leg.pod
         if job.sequence.failure is not None:
             self._fail(job, job.sequence.failure)
             return
@@ -161,10 +166,15 @@ class Jobs:
         return task
 
     def _export_task_for(self, job: Job, end_tokens: int) -> Prefill | None:
-        """The one-token request that a stock engine needs before it can export what it holds."""
+        """The one-token request that a stock engine needs before it can export what it holds.
+
+        Only whole blocks are cached, so it computes the rest of a running context again.
+        """
         if self._engine.capabilities.exports_at_once:
             return None
-        return self._task_for(job, end_tokens - 1, end_tokens)
+        task = self._task_for(job, end_tokens - max(end_tokens % BLOCK_TOKENS, 1), end_tokens)
+        task.exports = True
+        return task
 
     def _hand_over(self, job: Job) -> None:
         handed = self._streams.hand_over(job.offer.route[0].takes_over, job.sequence)
@@ -193,6 +203,7 @@ class Jobs:
             tokens=offer.tokens if onward[0].computes else b"",
             due_in_s=offer.due_in_s - own_s - self._pod.delay_to_s(job.upstream),
             reply=None,
+            alternates=(),
             have_blocks=job.sequence.cached_blocks,
         )
         self._port.send(job.upstream, passed)
@@ -269,19 +280,21 @@ class Jobs:
             return
         if all(self._engine.receive(job.sequence, piece, fabric_s) for piece in pieces):
             self._check_received(job)
-        elif job.sequence.failure is not None:
-            self._fail(job, job.sequence.failure)
         else:
             self._fail(job, Shortage.BROKEN, blame=sender)
 
     def _check_received(self, job: Job) -> None:
         """Pieces may pass the grant that says how many there will be, so either can be the last to come."""
-        if job.phase is Phase.RECEIVING and self._engine.has_received(job.sequence, job.upstream_blocks):
+        if job.phase is not Phase.RECEIVING:
+            return
+        if self._engine.has_received(job.sequence, job.upstream_blocks):
             job.phase, job.upstream = Phase.WAITING, None
             if job.task:
                 self._proceed(job)
             else:
                 self._finish(job)
+        elif job.sequence.failure is not None:
+            self._fail(job, job.sequence.failure, blame=job.upstream)
 
     # From the prefix to the whole context.
 
@@ -352,10 +365,25 @@ class Jobs:
     # Endings.
 
     def _on_declined(self, sender: str, declined: Declined) -> None:
-        if job := self._supplied_by(sender, declined.attempt):
+        if not (job := self._supplied_by(sender, declined.attempt)):
+            return
+        if job.phase is Phase.ASKING and declined.shortage is Shortage.PREFILL and job.offer.alternates:
+            self._try_an_alternate(job)
+        else:
             job.upstream = None
             self._port.send(job.downstream, replace(declined, attempt=job.offer.attempt))
             self._close(job)
+
+    def _try_an_alternate(self, job: Job) -> None:
+        """A scheduler in another region would spend a round trip on this, which a short prompt cannot spare."""
+        offer, pod = job.offer, job.offer.alternates[0]
+        assert offer.reply is not None
+        route = offer.route[0], replace(offer.route[1], pod=pod, expected_blocks=0)
+        job.offer = replace(
+            offer, route=route, alternates=offer.alternates[1:], reply=replace(offer.reply, keeper=pod)
+        )
+        job.answer.prefill_pod = pod
+        self._pass_on(job, route[1:])
 
     def _on_cancel(self, sender: str, cancel: Cancel) -> None:
         if job := self.by_attempt.get(cancel.attempt):

@@ -28,6 +28,7 @@ class Prefill:
     on_slice: Callable[[], None] | None = None  # After each slice but the last.
     on_layer: Callable[[int, int], None] | None = None  # As in `Slice`.
     urgent: bool = False  # Ahead of everything that is not.
+    exports: bool = False  # It is only a one-token request, too small to be held back for the sake of decode.
     rank_s: float = 0.0
     ready: bool = False  # Until its prefix is here, it only holds its place.
     running: bool = False

@@ -24,16 +24,22 @@ from lanternfall.pod.slowdown import SlowdownMeter, Stopwatch
 
 _MIN_SPARE_S = 0.002  # A mixed prefill gets at least this much of each step, so that it ends.
 _MIXED_STEPS = 2  # A slice waits for the step under way, and so has the spare time of two.
-_TINY_S = 0.002  # A task this small only exports, and goes at once.
 _SMALL_BATCH_S = 0.15
+_LENT_SLACK_SHARE, _SHORT_TASK_S = 0.3, 0.2
 _MIN_BATCH_S = 0.05
-_ONE_LANE_BATCH_S = 0.7
+# With many servers, an urgent request can always find one whose slice is about to end.
+_ONE_LANE_BATCH_S, _SLICE_S_A_SERVER = 0.7, 0.03
 _OVERRUN = 1.3  # A batch may be this much longer than usual to finish a prompt, and save it an iteration.
 _MAX_LEAD_S, _MAX_LAG_S = 0.01, 0.5  # A stream that joins later has no share in the lead.
 _MAX_SQUEEZE = 1.15
 _BORROWED_SHARE = 0.5  # Of the decode lanes. Steps then take up to half as long again, for a moment.
 _FIRST_LIFE_S, _LIFE_WEIGHT = 60.0, 0.02
 _MAX_OFFSET = 0.9  # Of the promised load, by streams that are expected to end first.
+_JITTER_WEIGHT, _MAX_JITTER = 0.05, 0.2
+# Margins for an engine that strays from its pace. Decode steps average their errors out, and a batch does not.
+_BATCH_JITTERS, _STEP_JITTERS = 2.5, 0.3
+# A batch is not stretched right up to a due time, since the transfer after it may be slow.
+_BATCH_MARGIN_S = 0.02
 _PACE_WEIGHT = 0.3
 _PACE_MEMORY_S = 5.0
 
@@ -57,11 +63,13 @@ class PrefillScheduler:
         self.pace = 1.0  # Measured time over modelled time.
         self.prefill_lane_s = self.decode_lane_s = 0.0  # Totals, as is the next.
         self.batches_alone = 0
+        self.servers_in_region = 1
         self._objectives, self._step_target_s = objectives, objectives.step_target_s
         self._room_s = objectives.decode_room_s(self.profile)
         self._streams, self._load_s = 0, 0.0
         self._lead_s = 0.0  # How far recent steps are ahead of the target pace.
         self._steps, self._steps_at_s = engine.steps(), port.now_s()
+        self._jitter = 0.0  # How far one measurement usually is from the pace, as a share of it.
         self._meter = SlowdownMeter(port, self._observe)
         self._paced_at_s = self._mix_from_s = self._wakes_s = port.now_s()
 
@@ -105,6 +113,10 @@ class PrefillScheduler:
         ending_s = self._load_s * wait_s / self.stream_life_s
         return self._load_s + self.promised_s - min(max(ending_s, 0.0), _MAX_OFFSET * self.promised_s)
 
+    @property
+    def promised_share(self) -> float:
+        return self.promised_s and self.promised_s / (self._load_s + self.promised_s)
+
     def promise(self, load_s: float, starts_s: float) -> None:
         """Sets decode time aside for a stream that should start then. A negative load takes it back."""
         self.promised_s += load_s
@@ -123,7 +135,7 @@ class PrefillScheduler:
         if self.profile.lanes > 1:
             return not self.prefill_lanes()
         stretch = self._step_target_s / max(self._spare_s() - extra_decode_s, _MIN_SPARE_S)
-        return all(task.work_s < _TINY_S for task in tasks) or (
+        return all(task.exports for task in tasks) or (
             self.queue.slack_s(min(self.free_at_s(0)), self._step_target_s, stretch) >= 0
         )
 
@@ -156,9 +168,17 @@ class PrefillScheduler:
 
     def _observe(self, pace: float) -> None:
         self._paced_at_s = self.port.now_s()
+        self._jitter += _JITTER_WEIGHT * (min(abs(pace / self.pace - 1), _MAX_JITTER) - self._jitter)
         if abs(pace - self.pace) > 1e-3:
             self.pace += _PACE_WEIGHT * (pace - self.pace)
-            self._room_s = self._objectives.decode_room_s(self.profile, self.pace)
+            self._room_s = self._objectives.decode_room_s(
+                self.profile, self.pace * (1 + _STEP_JITTERS * self._jitter)
+            )
+
+    def _safe_work_s(self, task: Prefill) -> float:
+        """The most work that an iteration which starts now may have, if the task is to end with it on time."""
+        pace = self.pace * (1 + _BATCH_JITTERS * self._jitter)
+        return (task.due_s - self._steps_at_s - _BATCH_MARGIN_S) / pace - self.profile.prefill_a_ms / 1000
 
     # Estimates.
 
@@ -179,6 +199,13 @@ class PrefillScheduler:
         """How long it would take with no wait."""
         fixed_s, stretch = self._terms(self.prefill_lanes())
         return fixed_s + stretch * task.work_s
+
+    def spare_time_for_s(self, work_s: float) -> float:
+        """How long decode steps would take to find that much time which nothing else wants."""
+        spare_s = self._spare_s()
+        if self.queue.tasks or not self._streams or self.prefill_lanes() or spare_s <= _MIN_SPARE_S:
+            return math.inf
+        return self.free_at_s(0)[0] - self.port.now_s() + self._step_target_s * (1 + work_s / spare_s)
 
     def slack_s(self) -> float:
         """On a pod with one lane, how long a newcomer could run ahead of everything that is queued."""
@@ -209,7 +236,8 @@ class PrefillScheduler:
     def _slice_s(self, lanes: int) -> float:
         """Long slices pay the fixed cost less often, but with few lanes they keep urgent work waiting."""
         if self.profile.lanes == 1:  # A stream that is on its way must wait for the slice too.
-            return _SMALL_BATCH_S if self.promised_s else _ONE_LANE_BATCH_S
+            shared_s = min(_SLICE_S_A_SERVER * self.servers_in_region, _ONE_LANE_BATCH_S)
+            return _SMALL_BATCH_S if self.promised_s else max(shared_s, _SMALL_BATCH_S)
         return min(max(0.1 * lanes, 0.2), 1.5)
 
     def _batch_s(self, lanes: int) -> float:
@@ -315,11 +343,14 @@ class PrefillScheduler:
 
     def _fill_the_only_lane(self, usual_s: float) -> dict[Prefill, float]:
         """Takes tasks in order, and a slice of the first that does not fit. None may end after it is due."""
-        fixed_s, now_s = self.profile.prefill_a_ms / 1000, self._steps_at_s
-        shares: dict[Prefill, float] = {}
-        work_s, passed_s, most_s = 0.0, 0.0, usual_s * _OVERRUN
+        fixed_s = self.profile.prefill_a_ms / 1000
+        shares = self._short_ones_first(usual_s)
+        work_s, passed_s = sum(shares.values()), 0.0
+        most_s = min([usual_s * _OVERRUN, *map(self._safe_work_s, shares)])
         for task in self.queue.tasks:
-            slack_s = (task.due_s - now_s) / self.pace - fixed_s
+            if task in shares:
+                continue
+            slack_s = self._safe_work_s(task)
             if not task.ready:  # It must have time for an iteration of its own after this one.
                 passed_s += task.work_s
                 most_s = min(most_s, max(slack_s - fixed_s - passed_s, _MIN_BATCH_S))
@@ -334,9 +365,19 @@ class PrefillScheduler:
                 break
         return shares
 
+    def _short_ones_first(self, most_s: float) -> dict[Prefill, float]:
+        """A short prefill holds as much memory as a long one while it waits, so it may use some of their slack."""
+        shares: dict[Prefill, float] = {}
+        if len(self.queue.tasks) > 1:
+            left_s = min(_LENT_SLACK_SHARE * self.queue.slack_s(self._steps_at_s, *self._terms(1)), most_s)
+            for task in self.queue.tasks:
+                if task.ready and task.work_s < min(_SHORT_TASK_S, left_s):
+                    shares[task], left_s = task.work_s, left_s - task.work_s
+        return shares
+
     def _next_mixed_batch(self) -> dict[Prefill, float]:
         now_s, ready = self._steps_at_s, [task for task in self.queue.tasks if task.ready]
-        shares = {task: task.work_s for task in ready if task.work_s < _TINY_S}
+        shares = {task: task.work_s for task in ready if task.exports}
         if now_s < self._mix_from_s - 1e-6:
             if len(shares) < len(ready) and self._wakes_s != self._mix_from_s:
                 self._wakes_s = self._mix_from_s

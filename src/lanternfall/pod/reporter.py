@@ -17,7 +17,7 @@ from lanternfall.model.node import Member
 from lanternfall.pod.node import PodNode
 
 USAGE_INTERVAL_S = 1.0
-_SMOOTHING = 0.2
+_SMOOTHING, _FABRIC_SMOOTHING = 0.2, 0.15
 _ALL_KEYS_FRESH_S = 1.0  # Listing them takes milliseconds, and schedulers that start together ask together.
 
 
@@ -27,7 +27,7 @@ class Reporter:
         self._started_s = pod.port.now_s()
         self._number = 0
         self._sent_s = float("-inf")
-        self._turned_away = 0.0
+        self._turned_away = self._fabric_fill = self._receiving_s = 0.0
         self._schedulers: list[str] = []
         self._controllers: list[str] = []
         self._members: Mapping[str, Member] = {}
@@ -59,6 +59,10 @@ class Reporter:
         share = self._pod.turned_away_s / since_s / self._pod.profile.lanes
         self._turned_away += _SMOOTHING * (share - self._turned_away)
         self._pod.turned_away_s = 0.0
+        before_s, self._receiving_s = self._receiving_s, self._pod.engine.receiving_s()
+        self._fabric_fill += _FABRIC_SMOOTHING * (
+            (self._receiving_s - before_s) / since_s - self._fabric_fill
+        )
         self._port.broadcast(
             self._schedulers, Status(self._number, self.load(), self._pod.announcer.take_changes())
         )
@@ -90,6 +94,8 @@ class Reporter:
             turned_away=self._turned_away,
             deferrable_s=prefills.queued_s(now_s + URGENT_S) if tasks else 0.0,
             slack_s=min(max(prefills.slack_s(), 0.0), MAX_SLACK_S) if tasks else MAX_SLACK_S,
+            promised_share=prefills.promised_share,
+            fabric_fill=self._fabric_fill,
             host_fill=occupancy.host,
             replicates=pod.engine.replication is not None and pod.profile.host_memory_bytes > 0,
             window_tokens=pod.engine.window_tokens,

@@ -12,6 +12,10 @@ def is_whole(offer: Offer) -> bool:
         return False
     if counted_on_blocks > reusable_blocks(length):
         return False
+    if offer.alternates and not (
+        offer.reply and not leg.computes and len(offer.route) > 1 and offer.route[1].computes
+    ):
+        return False
     if not (offer.reply or leg.computes):
         return len(offer.route) == 1
     return (

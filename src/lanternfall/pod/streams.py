@@ -12,7 +12,7 @@ from itertools import islice
 from math import inf
 
 from lanternfall.engine.interface import Sequence
-from lanternfall.model.blocks import TOKEN_BYTES
+from lanternfall.model.blocks import BLOCK_TOKENS, TOKEN_BYTES
 from lanternfall.model.messages.serving import (
     Attach,
     ChangeBackup,
@@ -41,6 +41,9 @@ _ASK_AGAIN_S = 1.0
 _OVERFULL = 1.05
 # A stream stands still while its KV cache waits for the fabric, so moves are asked for no faster than it carries.
 _MOVE_FABRIC_SHARE, _MOVE_BACKLOG_S = 0.8, 0.15
+_EXPORT_STRETCH = 2.0  # An export computes half a block on average, and may take a quarter of each step.
+# A shorter context costs the fabric too little for schedulers to be told that it is still here.
+_WORTH_RETURNING_TOKENS = 6000
 _MOVE_PAUSE_S = 0.4  # A stream is moved for the region's sake only if it is this far ahead of its objective.
 
 
@@ -180,8 +183,14 @@ class Streams:
         return lead_s > _MOVE_PAUSE_S + 2 * self._transfer_s(stream)
 
     def _transfer_s(self, stream: Stream) -> float:
+        """The fabric's time, or for a short context on a stock engine, the decode steps' time that it takes."""
         profile = self._engine.profile
-        return stream.context_tokens * profile.kv_bytes_per_token / profile.fabric_bytes_per_s
+        export_s = (
+            0.0
+            if self._engine.capabilities.exports_at_once
+            else profile.work_s(BLOCK_TOKENS, 0) * _EXPORT_STRETCH
+        )
+        return max(stream.context_tokens * profile.kv_bytes_per_token / profile.fabric_bytes_per_s, export_s)
 
     def _ask_to_move(self, streams: Iterable[Stream], count: int) -> None:
         """Asking again gives up the last try, so each try is left time to cross a link and come back."""
@@ -205,10 +214,14 @@ class Streams:
         reply, is_keeper = self._engine.reply_of(sequence), keeper == self._port.me.name
         if end != GOES_ON:
             self._prefills.note_stream_life(len(reply) // TOKEN_BYTES * self._pod.objectives.tpot_s)
-        if keep := self._engine.stop_decoding(sequence, finished=end != GOES_ON, export=not is_keeper):
+        if keep := self._engine.stop_decoding(
+            sequence, finished=end != GOES_ON, export=bool(keeper) and not is_keeper
+        ):
             self._port.send(keeper, keep)
         if is_keeper:
             self._engine.publish(sequence, stream.audience)
+        elif stream.context_tokens >= _WORTH_RETURNING_TOKENS:
+            self._engine.publish_end(sequence, stream.audience)
         self._forget(stream, reply, end)
 
     def _forget(self, stream: Stream, reply: bytes, end: int) -> None:

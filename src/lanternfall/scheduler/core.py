@@ -27,12 +27,13 @@ from lanternfall.scheduler.placer import RESUME_YIELDS_S, Placer
 from lanternfall.scheduler.plan import Planner
 from lanternfall.scheduler.planner import JointPlanner
 from lanternfall.scheduler.pod_health import PodHealth
+from lanternfall.scheduler.split import BUSY_IDLE
 from lanternfall.scheduler.stream import Stream
 from lanternfall.scheduler.tally import Tally
 from lanternfall.scheduler.view import FleetView, PodView
 
 _WATCH_INTERVAL_S = 0.1
-_VACATE_INTERVAL_S, _VACATE_AFTER_S, _VACATE_BELOW_FILL = 0.2, 1.0, 0.7
+_VACATE_INTERVAL_S, _VACATE_AFTER_S, _VACATE_BELOW_FILL = 0.2, 2.0, 0.7
 _LAG_DECAY = 0.98  # At each watch.
 _REWIND_AT_MOST_EVERY_S = 0.4
 _CHEAP_RESTART_S = 0.3
@@ -264,7 +265,8 @@ class Scheduler(Node):
 
     def _shrink_decode_pool(self) -> None:
         """Streams end by themselves, but the longest would keep a server from prefilling for another minute."""
-        for pod in self.view.home.leaving_pool:
+        home = self.view.home
+        for pod in home.leaving_pool if home.prefill_idle < BUSY_IDLE else ():
             if pod.heard_s - pod.pooled_s > _VACATE_AFTER_S and pod.decode_fill < _VACATE_BELOW_FILL:
                 self.port.send(pod.name, Vacate())
 

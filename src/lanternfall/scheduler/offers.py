@@ -1,9 +1,14 @@
 """Turns a plan into an offer, and the pods' grant into a placement."""
 
+from dataclasses import replace
+
+import msgspec
+
 from lanternfall.model.blocks import BLOCK_TOKENS, TOKEN_BYTES
-from lanternfall.model.messages.serving import Granted, Offer, Reply
+from lanternfall.model.messages.serving import Granted, Leg, Offer, Reply
 from lanternfall.model.request import Placement
 from lanternfall.scheduler.options import name_of
+from lanternfall.scheduler.plan import Plan
 from lanternfall.scheduler.stream import Stream, Trial
 
 
@@ -45,6 +50,19 @@ def offer_for(
         due_in_s,
         patience_s,
         reply,
+        alternates=plan.alternates,
+    )
+
+
+def with_prefill_on(plan: Plan, pod: str) -> Plan:
+    """What became of a plan whose decode pod chose the prefill pod itself."""
+    decode = plan.route[0]
+    if pod == decode.pod:
+        reason = "the decode pod had most of the prompt cached, and spare time in its steps for the rest"
+        return replace(plan, route=(Leg(pod, computes=True),), keeper="", reason=reason)
+    prefill = msgspec.structs.replace(plan.route[1], pod=pod, expected_blocks=0)
+    return replace(
+        plan, route=(decode, prefill), keeper=pod, reason=f"{plan.route[1].pod} was full, and this was next"
     )
 
 

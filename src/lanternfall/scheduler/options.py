@@ -13,6 +13,9 @@ from lanternfall.model.request import Transport
 from lanternfall.scheduler.view import FleetView, PodView
 
 _FABRIC_SHARING = 1.5  # A transfer takes about this many times longer than it would on an idle fabric.
+_SERVER_STREAM_IF_SAVES_S = (
+    0.02  # A server's fabric is narrow, and whole caches come in bursts that delay others.
+)
 _STREAM_IF_SAVES_S = 0.045  # Less is a tie: even a complete cache has one short iteration left to overlap.
 
 
@@ -93,6 +96,7 @@ def crossing(
     whole_s = wait_s + send_s
     # Layered, sending starts when the first layer exists, and cannot end before the last has been sent.
     layered_s = max(whole_s - prefill_s * (1 - 1 / LAYER_GROUPS), send_s / LAYER_GROUPS)
-    if whole_s - layered_s > _STREAM_IF_SAVES_S and sender.load.by_layer:
+    least_saving_s = _SERVER_STREAM_IF_SAVES_S if sender.is_server else _STREAM_IF_SAVES_S
+    if whole_s - layered_s > least_saving_s and sender.load.by_layer:
         return Crossing(layered_s + delay_s, usd, True)
     return Crossing(whole_s + delay_s, usd)

@@ -14,7 +14,7 @@ from lanternfall.scheduler.backups import Backups
 from lanternfall.scheduler.dominance import Dominance, Standing
 from lanternfall.scheduler.fairness import Fairness
 from lanternfall.scheduler.holdings import Holdings
-from lanternfall.scheduler.offers import offer_for, placement_of
+from lanternfall.scheduler.offers import offer_for, placement_of, with_prefill_on
 from lanternfall.scheduler.outlet import Outlet
 from lanternfall.scheduler.plan import Need, Plan, Planner
 from lanternfall.scheduler.shedding import LoadShedder
@@ -31,7 +31,8 @@ _MOST_QUEUED_S = 20.0  # Work that can wait still has a due time, so that a lost
 # A scheduler that has just started, or just lost its last pod, may simply not have heard of the others yet.
 _AWAIT_NEWS_S = 3.0
 # The first token must beat its objective by a delivery interval, for which later tokens wait, and by this.
-_DELIVERY_MARGIN_S = 0.03
+# It is small because the margins for that wait and for the first step each assume the worst already.
+_DELIVERY_MARGIN_S = 0.005
 # A full pod starts each prefill at the last moment, so time lost in a busy scheduler must be set aside too.
 _LAGS_ON_THE_WAY = 2
 _MOST_LAG_MARGIN_S = 0.12
@@ -184,7 +185,7 @@ class Placer:
         length = (len(request.tokens) + len(given)) // TOKEN_BYTES
         reusable = hashes[: reusable_blocks(length) * HASH_BYTES]
         output_tokens = self._tally.expected_output_tokens(request)
-        need = Need(request, length, reusable, due_s - now_s, urgency, stream.avoid, output_tokens)
+        need = Need(request, length, reusable, due_s - now_s, urgency, stream.avoid, output_tokens, now_s)
         need.room_tokens = self._view.room_tokens(urgency, now_s)
         plan = self._plan(stream, need)
         if plan is None:
@@ -229,6 +230,8 @@ class Placer:
                 self._port.send(sender, Cancel(granted.attempt))
             return
         trial, now_s = stream.trial, self._port.now_s()
+        if granted.prefill_pod and len(trial.plan.route) > 1:
+            trial.plan = with_prefill_on(trial.plan, granted.prefill_pod)
         if stream.live and not trial.plan.route[-1].takes_over:
             self._port.send(stream.pods[0], Cancel(stream.live))
         stream.replaced, stream.live, stream.trial, stream.waits = stream.live, trial.attempt, None, 0

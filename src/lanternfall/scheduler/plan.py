@@ -17,6 +17,7 @@ class Need:
     urgency: Urgency
     avoid: set[str]  # Pods that have declined or failed it.
     expected_output_tokens: float  # From recent replies; never from the request's simulated length.
+    now_s: float = 0.0
     room_tokens: dict[RegionView, float] = field(default_factory=dict)  # Only where a road is jammed.
 
     def can_reach(self, region: RegionView, cached_tokens: int) -> bool:
@@ -34,6 +35,7 @@ class Plan:
     cost_usd: float
     reason: str
     alternatives: tuple[Alternative, ...] = ()
+    alternates: tuple[str, ...] = ()  # As in `Offer`.
     prefill_s: float = 0.0  # The lane time that it takes. Load shedding ranks requests by this.
     backup: str = ""  # Set by `Backups`, after planning.
 
@@ -51,9 +53,12 @@ class Planner:
     def plan_move(self, need: Need, leaving: PodView, attempt: int) -> Plan | None:
         """Hands a running stream, cache and all, to another pod of its region."""
         region = leaving.region
-        # A server that was the whole decode pool may be leaving before the pool has been redrawn.
-        has_pool = leaving.is_server and region.light_decoders != [leaving]
-        pool = region.light_decoders if has_pool else region.decoders
+        pool = region.decoders
+        if leaving.is_server:  # The decode pool, or else the next in line, so that streams stay packed.
+            roomy = [
+                pod for pod in pool if pod is not leaving and pod.usable and pod.has_room(need.context_tokens)
+            ]
+            pool = [pod for pod in roomy if pod.duty.decodes] or roomy[:1]
         targets = self.rng.sample(pool, min(len(pool), 4))
         targets = [pod for pod in targets if pod is not leaving and pod.usable and pod.load.transfers]
         if not (targets and leaving.load.transfers):

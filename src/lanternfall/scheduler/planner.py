@@ -22,8 +22,8 @@ from lanternfall.scheduler.verdict import plan_from
 from lanternfall.scheduler.view import FleetView, PodView, RegionView
 
 _USUAL_DECODE_LANE_S = 0.1
+_ALTERNATE_CACHED_SHARE = 0.2
 _LONG_CONTEXT_TOKENS = 6000  # Half a second to compute again.
-_MAX_DECODE_FILL, _MAX_MEMORY_FILL = 0.995, 0.945
 
 
 class JointPlanner(Planner):
@@ -48,6 +48,14 @@ class JointPlanner(Planner):
                     untried = [pod for pod in untried if pod.name not in need.avoid]
                 pods += self._some(untried or region.pods)
             options = self._options(need, held, pods, across=True)
+        return self._choose(need, held, options)
+
+    def plan_on(self, need: Need, pods: list[PodView]) -> Plan | None:
+        """The best plan that prefills on one of those pods."""
+        held = Holdings(self.view, need.hashes)
+        return self._choose(need, held, self._options(need, held, pods, across=False))
+
+    def _choose(self, need: Need, held: Holdings, options: list[Option]) -> Plan | None:
         if not options:
             return None
         if need.urgency is Urgency.RECOVERY:
@@ -57,7 +65,23 @@ class JointPlanner(Planner):
         prefill = options[0].prefill
         prefill.pod.add_prefill(prefill.work_s)
         options[0].decode.add_stream(need.context_tokens)
-        return plan_from(options, need.context_tokens, view.home)
+        plan = plan_from(options, need.context_tokens, self.view.home)
+        if alternates := self._alternates(need, options[0]):
+            plan.alternates, plan.first_block = alternates, 0
+        return plan
+
+    def _alternates(self, need: Need, option: Option) -> tuple[str, ...]:
+        """Other servers of a far region that would do nearly as well, if little of the prompt is cached."""
+        pod, region = option.prefill.pod, option.decode.region
+        is_handed_on = pod.is_server and pod is not option.decode and pod.region is region
+        if not is_handed_on or region is self.view.home or need.urgency is not Urgency.NEW:
+            return ()
+        cached_share = option.prefill.cached_blocks * BLOCK_TOKENS / need.context_tokens
+        if cached_share > _ALTERNATE_CACHED_SHARE or not need.can_reach(region, 0):
+            return ()
+        others = dict.fromkeys([*self._some(region.light_pods), *self._some(region.light_pods)])
+        able = [other.name for other in others if other.duty is Duty.PREFILL and other.usable]
+        return tuple([name for name in able if name != pod.name and name not in need.avoid])
 
     def _some(self, pods: list[PodView]) -> list[PodView]:
         """Two at random, so that replicas with the same view do not all pick the same."""
@@ -96,16 +120,18 @@ class JointPlanner(Planner):
         )
         decoder_in = {region: self._decoder(need, region) for region in dict.fromkeys(regions)}
         far = [*decoder_in.values(), *list(held.blocks)[:2]] if across else []
+        # The server that decoded the last turn may still have it, and then little has to move.
+        last = next((pod for pod in held.blocks if pod.duty is Duty.DECODE), None)
         options = []
         is_long = need.context_tokens > _LONG_CONTEXT_TOKENS and need.urgency is not Urgency.RECOVERY
         for prefill in prefills:
             pod = prefill.pod
-            may_stay = need.urgency is Urgency.RECOVERY or pod.duty not in (Duty.PREFILL, Duty.STANDBY)
-            own = pod if may_stay else None
+            own = pod if pod.duty.decodes or need.urgency is Urgency.RECOVERY else None
+            again = last if last and last.region is pod.region else None
             # A server has no replicas, so the prefill pod's copy is all that would outlive the decode pod.
             must_leave = is_long and pod.is_server and pod.region.has_prefill_pool
             for decode in dict.fromkeys(
-                [own if pod.load.decodes else pod.partner, decoder_in[pod.region], *far]
+                [own if pod.load.decodes else pod.partner, decoder_in[pod.region], again, *far]
             ):
                 if (
                     decode
@@ -137,18 +163,16 @@ class JointPlanner(Planner):
         if need.urgency is Urgency.RECOVERY and (chosen := self._recovery.decoder(need, region)):
             return chosen
         if pods := [
-            pod for pod in self._some(region.light_decoders) if _has_room(pod) and _decodes(need, pod)
+            pod
+            for pod in self._some(region.light_decoders)
+            if pod.has_room(need.context_tokens) and _decodes(need, pod)
         ]:
             return min(pods, key=attrgetter("decode_usd_per_s"))
         pods = [pod for pod in region.decoders if _decodes(need, pod)]
-        roomy = [pod for pod in pods if _has_room(pod)]
+        roomy = [pod for pod in pods if pod.has_room(need.context_tokens)]
         if pool := [pod for pod in roomy if pod.duty is Duty.DECODE]:
             return self.rng.choice(pool)
         return next(iter(roomy or pods), None)
-
-
-def _has_room(pod: PodView) -> bool:
-    return pod.decode_fill < _MAX_DECODE_FILL and pod.load.memory_fill < _MAX_MEMORY_FILL
 
 
 def _decodes(need: Need, pod: PodView) -> bool:
@@ -156,5 +180,7 @@ def _decodes(need: Need, pod: PodView) -> bool:
     if not (pod.load.decodes and pod.usable) or pod.name in need.avoid:
         return False
     if need.urgency is Urgency.THRIFTY:
-        return pod.duty in (Duty.BOTH, Duty.DECODE)
-    return need.urgency is Urgency.RECOVERY or (pod.duty is not Duty.PREFILL and _has_room(pod))
+        return pod.duty.decodes
+    return need.urgency is Urgency.RECOVERY or (
+        pod.duty is not Duty.PREFILL and pod.has_room(need.context_tokens)
+    )

@@ -20,6 +20,9 @@ _DELAY_PRICE = 0.15  # Lane seconds, for each second that the first token takes.
 # In a large fleet a far stream has a connection to itself, and five packets a second, so fewer and larger
 # requests should travel. In a small one they share frames, and cost a link next to nothing.
 _TOLL_S = 0.3  # Lane seconds.
+_SERVER_TOLL_S = (
+    0.5  # News of a far server's one lane is stale, so small requests that travel are often declined.
+)
 _TOLL_FROM_PODS, _WHOLE_TOLL_PODS = 100, 400
 # As shares of the time to recompute a token. A second copy pushes out cache that would have been hit.
 _REPLICA_RENT = 1.0  # Kept for a cache lifetime.
@@ -27,7 +30,7 @@ _FAR_REPLICA_RENT = 0.5  # Less, since recomputing it in this region would make 
 _TRANSIT_RENT = 0.15  # Held while one reply is decoded.
 
 # A server cannot be told to drop its old copy, and its memory is too small for more than the commonest prefixes.
-_SERVER_COPY_RENT = 2.0
+_SERVER_COPY_RENT = 4.0
 _DECODE_POOL_RENT = 0.5  # Streams push a conversation out of such a server long before its next turn.
 
 _SHORT_PREFILL_S = 0.3  # A server that is soon to decode takes nothing longer.
@@ -48,7 +51,8 @@ class Pricing:
         self._block_usd = profile.work_s(BLOCK_TOKENS, 0) * self._lane_usd_per_s  # To recompute one.
         pods = sum(region.pods for region in view.fleet.regions)
         share_of_toll = min(max((pods - _TOLL_FROM_PODS) / (_WHOLE_TOLL_PODS - _TOLL_FROM_PODS), 0.0), 1.0)
-        self._toll_usd = share_of_toll * _TOLL_S * self._lane_usd_per_s
+        toll_s = _SERVER_TOLL_S if profile.lanes == 1 else share_of_toll * _TOLL_S
+        self._toll_usd = toll_s * self._lane_usd_per_s
         block_gb = profile.kv_bytes_per_token * BLOCK_TOKENS / 1e9
         egress_usd = [link.egress_usd_per_gb * block_gb for link in view.fleet.links]
         self.links_are_cheap = any(usd < 3 * self._block_usd for usd in egress_usd)
@@ -175,11 +179,12 @@ def _times_on_server(need: Need, pod: PodView, ready_s: float, work_s: float) ->
         running_s += pod.objectives.step_target_s - pod.profile.prefill_a_ms / 1000 * pod.prefill_stretch
     goes_first = running_s <= pod.slack_s or need.urgency is Urgency.RECOVERY
     ahead_s = pod.load.next_lane_s if goes_first else pod.wait_s * _SERVER_QUEUE_AHEAD
+    ahead_s -= need.now_s - pod.heard_s  # At best, nobody else has sent it work since its report.
     return max(ready_s, ahead_s) + running_s, max(ready_s, pod.wait_s) + running_s
 
 
 def _decodes_soon(pod: PodView) -> bool:
-    return pod.duty is not Duty.PREFILL and pod.region.has_prefill_pool
+    return pod.duty in (Duty.DECODE, Duty.STANDBY) and pod.region.has_prefill_pool
 
 
 def _can_move(sender: PodView, receiver: PodView) -> bool:

@@ -19,18 +19,34 @@ from lanternfall.model.messages.status import Load
 from lanternfall.model.objectives import Objectives
 
 _TARGET_FILL = 0.98  # The rest absorbs the streams that schedulers send before the next report.
-_STANDBY_SHARE = 0.1  # Of the pool. In a burst it must grow by about this much in a few seconds.
-_SHORT_QUEUE_S = 1.0  # A server with more prefill queued than this could not start decoding soon.
 _FULL_MEMORY = 0.95  # A pod takes no new stream beyond this.
+_BUSY_FABRIC = 0.6  # Beyond this, transfers slow each other enough to make first tokens late.
+
+# Packing is worth its risks only while prefill could use the servers that it frees. With a greater share of those
+# idle than this, the pool is left looser, which also makes tokens come sooner.
+BUSY_IDLE = 0.12
+_MIN_TARGET_FILL = 0.8
+_IDLE_POOL_SHARE = 0.12  # Of idle servers, so that traffic which starts at once does not swamp one fabric.
+
+# Streams hold memory in the pool while they wait for their prefills. When prefill is saturated, to grow the pool
+# for them would make them wait longer still. So beyond the usual share of waiting streams their memory is not
+# counted, and beyond the greatest no server stands by.
+_SATURATED_IDLE = 0.04
+_USUAL_PROMISED_SHARE, _MAX_PROMISED_SHARE = 0.15, 0.35
+
+_STANDBY_SHARE = 0.15  # Of the pool. In a burst it must grow by about this much in a few seconds.
+_SHORT_QUEUE_S = 1.0  # A server with more prefill queued than this could not start decoding soon.
 
 
 class Duty(Enum):
-    BOTH = (
-        auto()
-    )  # A rack parts the two jobs among its own lanes, and a pod that cannot move KV cache does both.
+    BOTH = auto()  # For a rack, which parts the jobs among its lanes, or a pod that cannot move KV cache.
     DECODE = auto()
     STANDBY = auto()
     PREFILL = auto()
+
+    @property
+    def decodes(self) -> bool:
+        return self in (Duty.BOTH, Duty.DECODE)
 
 
 def pays_to_split(profile: Profile, objectives: Objectives, servers: int) -> bool:
@@ -42,17 +58,30 @@ def pays_to_split(profile: Profile, objectives: Objectives, servers: int) -> boo
     return servers * profile.step_s(0, 0) >= objectives.step_target_s
 
 
-def stream_fill(load: Load) -> float:
-    """The share of a server that its streams take: of its time or of its memory, whichever is greater."""
-    return max(load.decode_fill, load.memory_fill / _FULL_MEMORY) if load.decode_fill else 0.0
+def duties(loads: list[Load], idle: float) -> dict[str, Duty]:
+    """For servers that can decode, in the order in which they take streams.
 
-
-def duties(loads: list[Load]) -> dict[str, Duty]:
-    """For servers that can decode, in the order in which they take streams."""
-    ranked = sorted([(-stream_fill(load), load.queued_s > _SHORT_QUEUE_S, load.pod) for load in loads])
-    size = max(ceil(-sum([rank[0] for rank in ranked]) / _TARGET_FILL), 1)
-    standby_end = size + ceil(size * _STANDBY_SHARE)
+    `idle` is the share of the servers with no stream that have nothing to do.
+    """
+    decoding, is_saturated = [load for load in loads if load.decode_fill], idle < _SATURATED_IDLE
+    target_fill = max(_TARGET_FILL - max(idle - BUSY_IDLE, 0.0), _MIN_TARGET_FILL)
+    size = ceil(_servers_needed(decoding, is_saturated) / target_fill)
+    size = max(size, round(len(loads) * idle * _IDLE_POOL_SHARE), 1)
+    is_backed_up = sum([load.promised_share for load in decoding]) > _MAX_PROMISED_SHARE * len(decoding)
+    standby_end = size + (0 if is_saturated and is_backed_up else ceil(size * _STANDBY_SHARE))
+    ranked = sorted([(-load.decode_fill, load.queued_s > _SHORT_QUEUE_S, load.pod) for load in loads])
     return {
         name: Duty.DECODE if place < size else Duty.STANDBY if place < standby_end else Duty.PREFILL
         for place, (_, _, name) in enumerate(ranked)
     }
+
+
+def _servers_needed(decoding: list[Load], is_saturated: bool) -> float:
+    """Streams take time, memory and the fabric, and any of the three can be the scarcest."""
+    memory = sum([load.memory_fill for load in decoding])
+    if is_saturated:
+        memory -= sum(
+            [each.memory_fill * max(each.promised_share - _USUAL_PROMISED_SHARE, 0) for each in decoding]
+        )
+    time, fabric = sum([load.decode_fill for load in decoding]), sum([load.fabric_fill for load in decoding])
+    return max(time, memory / _FULL_MEMORY, fabric / _BUSY_FABRIC)

@@ -5,6 +5,7 @@ from the region's smoothed occupancy, which is what a lane second is worth there
 queue, which spreads work inside the region.
 """
 
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from itertools import pairwise
 from operator import attrgetter
@@ -33,6 +34,11 @@ _SMOOTHING = 0.12
 _DIALLING_ROUND_TRIPS = 6  # One connection for the offer, and then another for its answer.
 # A server's one lane is busy whenever anything waits, and a single long prompt makes a queue of seconds.
 _SERVER_QUEUE_SCALE_S, _SERVER_MAX_OCCUPANCY = 1.0, 5.0
+_MAX_MEMORY_FILL, _MAX_FABRIC_FILL = 0.95, 0.8
+_OWN_MEMORY_SHARE = (
+    0.75  # Of a context. The rest is likely to be a prefix that the pod holds for other streams.
+)
+_SERVER_REGION_SLOPE = 0.8  # Their queues swing more, and a steeper price sends requests abroad for nothing.
 _LEAST_PREFILL_SERVERS = 4  # With fewer, long prompts need the standby and the decode pool too.
 _KEYS_PER_BLOCK = 0.6  # Of one region, with what it hears of the others.
 
@@ -49,6 +55,7 @@ class RegionView:
     has_prefill_pool: bool = False  # Whether enough servers only prefill for long prompts to be left to them.
     occupancy: float = 0.0
     idle: float = 1.0  # The share of its lanes with nothing to do.
+    prefill_idle: float = 1.0  # The share of its servers with no stream that have nothing to do.
     congestion: float = 1.0
     price_factor: float = 1.0  # From the controller.
     usd_per_lane_s: float = 0.0  # A typical pod's here, all factors included.
@@ -85,6 +92,16 @@ class PodView:
     @property
     def usable(self) -> bool:
         return self.up and self.load.open
+
+    def has_room(self, context_tokens: int) -> bool:
+        """For a stream of that length. A long one needs more than most servers in a pool have left."""
+        load = self.load
+        memory_fill = (
+            load.memory_fill
+            + context_tokens * self.profile.kv_bytes_per_token / self.profile.memory_bytes * _OWN_MEMORY_SHARE
+        )
+        decode_fill = self.decode_fill + self._share_for(context_tokens)
+        return decode_fill <= 1 and memory_fill < _MAX_MEMORY_FILL and load.fabric_fill < _MAX_FABRIC_FILL
 
     @property
     def pressure(self) -> float:
@@ -138,8 +155,14 @@ class PodView:
             self.decode_fill = max(self.decode_fill, 1.0 if self.is_server else 0.96)
 
     def add_stream(self, context_tokens: int) -> None:
-        profile, room_s = self.profile, self.objectives.decode_room_s(self.profile)
-        self.decode_fill += profile.decode_load_s(1, context_tokens) / room_s / profile.lanes
+        self.decode_fill += self._share_for(context_tokens)
+
+    def _share_for(self, context_tokens: int) -> float:
+        return (
+            self.profile.decode_load_s(1, context_tokens)
+            / self.objectives.decode_room_s(self.profile)
+            / self.profile.lanes
+        )
 
 
 class FleetView:
@@ -149,6 +172,7 @@ class FleetView:
         self.home = self.regions[home]
         self.pods: dict[str, PodView] = {}
         self.by_number: dict[int, PodView] = {}
+        self.duties: Callable[[list[Load], float], dict[str, Duty]] = duties
         self.delay_factor = 1.0
         self.occupancy, self.idle = 0.0, 1.0  # Of the whole fleet, as far as it can be reached.
         profile = fleet.default_profile
@@ -225,7 +249,9 @@ class FleetView:
         region.occupancy += _SMOOTHING * (occupancy - region.occupancy)
         idle = sum([1 - pod.occupancy for pod in usable if pod.occupancy < 1]) / len(usable)
         region.idle += _SMOOTHING * (idle - region.idle)
-        region.congestion = 1 + _REGION_SLOPE * max(region.occupancy - _FREE_REGION_OCCUPANCY, 0.0)
+        region.congestion = 1 + (_SERVER_REGION_SLOPE if usable[0].is_server else _REGION_SLOPE) * max(
+            region.occupancy - _FREE_REGION_OCCUPANCY, 0.0
+        )
         region.usd_per_lane_s = usable[0].base_usd_per_lane_s * region.congestion
         for index, pod in enumerate([pod for pod in usable if not pod.load.decodes]):
             pod.partner = decoders[index % len(decoders)] if decoders else None
@@ -233,21 +259,21 @@ class FleetView:
 
     def _split(self, region: RegionView) -> list[PodView]:
         """Gives each server its duty, and lists the region's decoders. Returns the pods that should prefill."""
-        duty_of = duties([pod.load for pod in region.decoders if pod.is_server])
-        both, servers = (
-            [pod for pod in region.decoders if not pod.is_server],
-            [self.pods[name] for name in duty_of],
-        )
+        duty_of = self.duties([pod.load for pod in region.decoders if pod.is_server], region.prefill_idle)
+        servers = [self.pods[name] for name in duty_of]
         for pod, duty in zip(servers, duty_of.values(), strict=True):
             pod.duty = duty
             if duty is Duty.DECODE:
                 pod.pooled_s = pod.heard_s
-        region.decoders = both + servers
+        region.decoders = [pod for pod in region.decoders if not pod.is_server] + servers
+        both = [pod for pod in region.decoders if pod.duty is Duty.BOTH]
         # The whole pool, since a server that has just joined would have its fabric swamped by all new streams.
         pool = [pod for pod in servers if pod.duty is Duty.DECODE]
         region.light_decoders = _lightest(both, "decode_usd_per_s") + pool
-        region.leaving_pool = [pod for pod in servers[len(pool) :] if pod.load.streams]
+        region.leaving_pool = [pod for pod in servers if pod.load.streams and not pod.duty.decodes]
         prefillers = [pod for pod in region.pods if pod.duty is not Duty.DECODE]
+        is_idle = [not pod.wait_s for pod in prefillers if pod.is_server and not pod.load.streams]
+        region.prefill_idle += _SMOOTHING * (sum(is_idle) / max(len(is_idle), 1) - region.prefill_idle)
         region.has_prefill_pool = len(prefillers) > _LEAST_PREFILL_SERVERS
         return prefillers or region.pods
 

@@ -68,6 +68,9 @@ def _overtaken_s(prefills: PrefillScheduler, task: Prefill, chunk_s: float) -> f
 @cache
 def stock_pod(rule: Rule, objectives: Objectives) -> type[Pod]:
     class QueueBound(Admission):
+        def has_time_to_prefill(self, job: Job) -> bool:
+            return False  # The router decides that, by `local_tokens`.
+
         def can_prefill(self, job: Job) -> bool:
             assert job.task is not None
             ttft_s = objectives.ttft_s(self.prefills.profile, job.offer.context_tokens)

@@ -28,6 +28,7 @@ class Transfer:
 class SharedChannel:
     bytes_per_s: float
     transfers: list[Transfer] = field(default_factory=list)  # Soonest to end first.
+    busy_s: float = 0.0  # In all.
 
     def carry(self, size_bytes: float, now_s: float) -> Transfer:
         """Two transfers share the channel until the shorter is done, so each delays the other by that much."""
@@ -41,5 +42,6 @@ class SharedChannel:
             since_s = other.ends_s
             other.ends_s += min(left_s, own_s)
             transfer.ends_s += min(left_s, own_s)
+        self.busy_s += own_s
         self.transfers = sorted([*others, transfer], key=attrgetter("ends_s"))
         return transfer

@@ -48,7 +48,6 @@ class Context(Sequence):
     tokens: bytes  # The end of the context. Once it decodes, only what follows the last whole block.
     reply: Reply | None
     hold: Hold
-    is_shipped: bool  # All that is not in GPU memory will come from another engine.
     is_open: bool = True
     promised_blocks: int = 0  # How far its memory must reach, for an engine that takes it late.
 
@@ -96,7 +95,6 @@ class SimulatedEngine(Engine[Context]):
             tokens=offer.tokens,
             reply=offer.reply,
             hold=self._hold_on_open(tip, now_s),
-            is_shipped=not prefix_is_used,
         )
         self.contexts[context] = None
         return context
@@ -389,6 +387,9 @@ class SimulatedEngine(Engine[Context]):
         memory, cache = self.memory, self.memory.cache
         cached = (cache.blocks - cache.pinned_blocks) / max(memory.capacity_blocks, 1)
         return Occupancy(memory.held_fraction, cached, cache.host_blocks / max(cache.host_capacity_blocks, 1))
+
+    def receiving_s(self) -> float:
+        return self._fabric_in.busy_s
 
     def published_keys(self) -> tuple[bytes, bytes]:
         keys: tuple[list[bytes], list[bytes]] = [], []

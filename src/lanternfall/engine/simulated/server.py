@@ -7,7 +7,6 @@ Everything that it does is a request, and costs what a request costs:
 - A prefix is held only by a request that is running on it, or waiting for its KV cache to be loaded, received or
   sent. The agent can refresh one with a one-token request, but may still find it gone.
 - Only a finished request's KV cache is exported. A reply is stored by a one-token request that receives it.
-- A request that receives KV cache takes its memory when the first of that is ready.
 - With any stream decoding, a prefill shares a decode step and slows it.
 
 Memory that the agent has counted on for waiting work is only noted here, as its adapter for a real engine would.
@@ -22,10 +21,9 @@ from lanternfall.engine.simulated.extent import Extent
 from lanternfall.engine.simulated.memory import Hold
 from lanternfall.model.blocks import BLOCK_TOKENS, HASH_BYTES, blocks_for, reusable_blocks
 from lanternfall.model.cost import Profile
-from lanternfall.model.messages.serving import Keep, Piece, Shortage
+from lanternfall.model.messages.serving import Keep, Shortage
 from lanternfall.model.node import Charter, Port
 
-_EXPECTED_SHARE = 0.3  # Of the memory for streams that are still being prefilled. Others will end first.
 _SUBMIT_S = 0.001  # The agent sees a batch end only when its requests return, so the lane idles for a moment.
 
 
@@ -36,8 +34,7 @@ class ServerEngine(SimulatedEngine):
         super().__init__(port, charter, profile, announcer)
         self.waiting: dict[
             Context, int
-        ] = {}  # Sequences with no request in the engine, and their new blocks.
-        self.expected: dict[Context, int] = {}  # Those whose KV cache has not begun to arrive, likewise.
+        ] = {}  # Sequences with no request in the engine, and their own blocks.
         self._owed_s = 0.0  # The work of one-token requests that will join the next prefill.
 
     def _hold_on_open(self, tip: Extent, now_s: float) -> Hold:
@@ -45,10 +42,6 @@ class ServerEngine(SimulatedEngine):
 
     def reserve(self, sequence: Context, end_block: int, max_fraction: float, *, receives: bool) -> bool:
         memory, sequence.promised_blocks = self.memory, end_block
-        if sequence.is_shipped:
-            self._submit(sequence, sequence.cached_blocks, 0, 1.0)
-            self.expected[sequence] = end_block - sequence.hold.tip.end
-            return self.occupancy().held <= max_fraction
         max_fraction -= self._noted_fraction()
         if receives or sequence.host_blocks:
             return self._submit(sequence, sequence.cached_blocks, end_block, max_fraction)
@@ -67,22 +60,22 @@ class ServerEngine(SimulatedEngine):
         else:
             super().catch_up(sequence)
 
+    def refresh(self, sequence: Context) -> None:
+        if sequence in self.waiting:
+            tip = self.memory.cache.match(sequence.hashes, sequence.cached_blocks, host=False)
+            self.memory.release(self.memory.pin(tip, self.port.now_s()), self.port.now_s())
+            self._owed_s += self.profile.work_s(1, tip.end * BLOCK_TOKENS)
+
+    def publish_end(self, sequence: Context, audience: int) -> None:
+        if not (tip := sequence.hold.tip).children and tip.parent:
+            self._announcer.announce(tip, audience, self.port.now_s())
+
     def disown(self, sequence: Context) -> None:
         """It cannot be told what to evict."""
 
     def close(self, sequence: Context, audience: int) -> None:
         self.waiting.pop(sequence, None)
-        self.expected.pop(sequence, None)
         super().close(sequence, audience)
-
-    def receive(self, sequence: Context, piece: Piece, fabric_s: float | None) -> bool:
-        is_first = self.expected.pop(sequence, None) is not None
-        if is_first and not self.memory.reserve_to(
-            sequence.hold, sequence.promised_blocks, self.port.now_s()
-        ):
-            sequence.failure = Shortage.MEMORY
-            return False
-        return super().receive(sequence, piece, fabric_s)
 
     def store(self, reply: Keep, audience: int) -> None:
         self._owed_s += self.profile.work_s(1, len(reply.hashes) // HASH_BYTES * BLOCK_TOKENS)
@@ -116,9 +109,7 @@ class ServerEngine(SimulatedEngine):
         return Occupancy(held + planned, cached, host, planned)
 
     def _noted_fraction(self) -> float:
-        expected = self.expected.values()
-        expected_blocks = max(_EXPECTED_SHARE * sum(expected), max(expected, default=0))
-        return (sum(self.waiting.values()) + expected_blocks) / max(self.memory.capacity_blocks, 1)
+        return sum(self.waiting.values()) / max(self.memory.capacity_blocks, 1)
 
     def _submit(self, context: Context, limit_blocks: int, end_block: int, max_fraction: float) -> bool:
         """A request starts: it holds whatever is cached of its prefix now, and takes memory for the rest."""
@@ -129,6 +120,7 @@ class ServerEngine(SimulatedEngine):
 
     def _leave(self, context: Context) -> None:
         """Its request has finished, and the next is not yet submitted."""
-        self.waiting[context] = max(context.promised_blocks - context.hold.tip.end, 0)
+        shared_blocks = next((each.end for each in context.hold.tip.path() if each.children > 1), 0)
+        self.waiting[context] = max(context.promised_blocks - shared_blocks, 0)
         self.memory.release(context.hold, self.port.now_s())
         context.rows = b""

@@ -60,7 +60,7 @@ class Reply(Struct, frozen=True, array_like=True, gc=False):
     ignore_eos: bool
     sim_output_tokens: Amount
     deadline_in_s: Seconds
-    keeper: str  # The pod that should hold the conversation for its next turn.
+    keeper: str  # The pod that should hold the conversation for its next turn, if any.
     sampling: Sampling | None = None
     backup: str = ""  # The pod that should hold a replica of its KV cache while it runs.
 
@@ -79,6 +79,9 @@ class Offer(Message):
     patience_s: Seconds  # How far past that, or past its own quote, the scheduler will wait.
     reply: Reply | None = None  # For the decode pod only.
     have_blocks: TokenCount = 0  # What the sender has, and need not be sent.
+    alternates: tuple[
+        str, ...
+    ] = ()  # Other prefill pods, for the decode pod to try in turn if the route's is full.
 
 
 class Granted(Message):
@@ -92,6 +95,7 @@ class Granted(Message):
     ahead_cache: bytes = b""
     host_tokens: TokenCount = 0  # The part of `cached_tokens` that is loaded from host memory.
     estimated: bool = False  # The counts of cached tokens are the pod's guess at what its engine has.
+    prefill_pod: str = ""  # Set if the decode pod chose another than the plan's: an alternate, or itself.
 
 
 class Declined(Message):

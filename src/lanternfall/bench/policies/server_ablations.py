@@ -1,0 +1,99 @@
+"""Ours with one of its ideas for servers left out, to measure what each is worth."""
+
+from collections.abc import Callable
+from functools import partial
+from math import inf
+from random import Random
+
+from lanternfall.bench.policies.stock_pods import FirstCome
+from lanternfall.model.messages.serving import Keep, Vacate
+from lanternfall.model.messages.status import Load
+from lanternfall.model.node import Charter, Port
+from lanternfall.pod.core import Pod
+from lanternfall.pod.prefill_scheduler import PrefillScheduler
+from lanternfall.runtime.cores import Cores
+from lanternfall.scheduler.core import Scheduler
+from lanternfall.scheduler.holdings import Holdings
+from lanternfall.scheduler.options import PrefillOption
+from lanternfall.scheduler.plan import Need
+from lanternfall.scheduler.planner import JointPlanner
+from lanternfall.scheduler.pricing import Pricing
+from lanternfall.scheduler.split import Duty
+from lanternfall.scheduler.view import FleetView, PodView
+
+_FIXED_DECODE_SHARE = 0.27  # The best for `peak`.
+
+
+def _all_do_both(loads: list[Load], idle: float) -> dict[str, Duty]:
+    return {load.pod: Duty.BOTH for load in loads}
+
+
+def _fixed_duties(loads: list[Load], idle: float) -> dict[str, Duty]:
+    names, size = sorted([load.pod for load in loads]), max(round(len(loads) * _FIXED_DECODE_SHARE), 1)
+    return {name: Duty.DECODE if place < size else Duty.PREFILL for place, name in enumerate(names)}
+
+
+def _with_duties(duties: Callable[[list[Load], float], dict[str, Duty]]) -> Cores:
+    def planner(view: FleetView, rng: Random) -> JointPlanner:
+        view.duties = duties
+        return JointPlanner(view, rng)
+
+    return Cores(scheduler=partial(Scheduler, planner=planner))
+
+
+class _NoFetchPricing(Pricing):
+    def prefill(
+        self, need: Need, held: Holdings, pod: PodView, source: PodView | None
+    ) -> PrefillOption | None:
+        return None if source else super().prefill(need, held, pod, None)
+
+
+class _NoFetchPlanner(JointPlanner):
+    pricing_kind = _NoFetchPricing
+
+
+class _WholePrompts(PrefillScheduler):
+    def _slice_s(self, lanes: int) -> float:
+        return inf if self.profile.lanes == 1 else super()._slice_s(lanes)
+
+
+class _WholePromptsPod(Pod):
+    prefill_scheduler_kind = _WholePrompts
+
+
+class _FirstComePod(Pod):
+    queue_kind = FirstCome
+
+
+class _EarlyReservation(PrefillScheduler):
+    def note_stream_life(self, life_s: float) -> None:
+        self.stream_life_s = inf
+
+
+class _EarlyReservationPod(Pod):
+    prefill_scheduler_kind = _EarlyReservation
+
+
+def _pod_that_ignores(kind: type, port: Port, charter: Charter) -> Pod:
+    pod = Pod(port, charter)
+    del pod.handlers[kind]
+    return pod
+
+
+def _pod_that_hides_its_end(port: Port, charter: Charter) -> Pod:
+    pod = Pod(port, charter)
+    pod.engine.publish_end = lambda sequence, audience: None  # type: ignore[method-assign]
+    return pod
+
+
+SERVER_ABLATIONS = {
+    "no-decode-pool": _with_duties(_all_do_both),
+    "fixed-split": _with_duties(_fixed_duties),
+    "no-vacating": Cores(pod=partial(_pod_that_ignores, Vacate)),
+    "no-fetch": Cores(scheduler=partial(Scheduler, planner=_NoFetchPlanner)),
+    "whole-prompts": Cores(pod=_WholePromptsPod),
+    "first-come": Cores(pod=_FirstComePod),
+    "early-reservation": Cores(pod=_EarlyReservationPod),
+    "no-reply-return": Cores(pod=partial(_pod_that_ignores, Keep)),
+    "no-decode-affinity": Cores(pod=_pod_that_hides_its_end),
+}
