@@ -273,7 +273,7 @@ class Scheduler(Node):
     def _on_prices(self, _: str, prices: Prices) -> None:
         if prices.term >= self._prices_term:
             self._prices_term = prices.term
-            self.view.set_prices(prices.factors, prices.delay_factor)
+            self.view.set_prices(prices)
 
     def _each_second(self) -> None:
         self.placer.fairness.review()

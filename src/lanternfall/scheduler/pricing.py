@@ -51,19 +51,25 @@ class Pricing:
         self._block_usd = profile.work_s(BLOCK_TOKENS, 0) * self._lane_usd_per_s  # To recompute one.
         pods = sum(region.pods for region in view.fleet.regions)
         share_of_toll = min(max((pods - _TOLL_FROM_PODS) / (_WHOLE_TOLL_PODS - _TOLL_FROM_PODS), 0.0), 1.0)
-        toll_s = _SERVER_TOLL_S if profile.lanes == 1 else share_of_toll * _TOLL_S
-        self._toll_usd = toll_s * self._lane_usd_per_s
+        self._least_toll_s = _SERVER_TOLL_S if profile.lanes == 1 else share_of_toll * _TOLL_S
         block_gb = profile.kv_bytes_per_token * BLOCK_TOKENS / 1e9
         egress_usd = [link.egress_usd_per_gb * block_gb for link in view.fleet.links]
         self.links_are_cheap = any(usd < 3 * self._block_usd for usd in egress_usd)
 
     @property
     def delay_usd_per_s(self) -> float:
-        return _DELAY_PRICE * self._lane_usd_per_s * self._view.delay_factor
+        return _DELAY_PRICE * self._lane_usd_per_s * self._view.unit_factor * self._view.delay_factor
 
     def toll_usd(self, need: Need) -> float:
         """For being served in another region. A recovery goes wherever there is room."""
-        return 0.0 if need.urgency is Urgency.RECOVERY else self._toll_usd
+        if need.urgency is Urgency.RECOVERY:
+            return 0.0
+        view = self._view
+        return max(self._least_toll_s, view.forwarding_lane_s) * self._lane_usd_per_s * view.unit_factor
+
+    def _memory_usd(self, pod: PodView, blocks: float) -> float:
+        """For filling that pod's memory with cache that pushes out as much as would take `blocks` to recompute."""
+        return blocks * self._block_usd * self._view.unit_factor * pod.region.memory_factor
 
     def prefill(
         self, need: Need, held: Holdings, pod: PodView, source: PodView | None
@@ -104,7 +110,7 @@ class Pricing:
         if pod.duty is Duty.DECODE:
             rent_blocks += need.context_tokens / BLOCK_TOKENS * _DECODE_POOL_RENT
         blocked_s = max(ready_s - pod.wait_s, 0.0) * _BLOCKED_SHARE
-        return rent_blocks * self._block_usd + blocked_s * pod.prefill_usd_per_s
+        return self._memory_usd(pod, rent_blocks) + blocked_s * pod.prefill_usd_per_s
 
     def _fetch(
         self, need: Need, held: Holdings, source: PodView, pod: PodView, blocks: int
@@ -115,7 +121,7 @@ class Pricing:
             rent = _FAR_REPLICA_RENT
         if not (way := crossing(self._view, source, pod, blocks * BLOCK_TOKENS, need.budget_s)):
             return None
-        wait_s, usd = 0.0, way.usd + (0.0 if pod.is_server else blocks * self._block_usd * rent)
+        wait_s, usd = 0.0, way.usd + (0.0 if pod.is_server else self._memory_usd(pod, blocks * rent))
         if host_blocks := min(held.blocks[source] - held.gpu_blocks.get(source, 0), blocks):
             wait_s = source.profile.host_load_s(host_blocks * BLOCK_TOKENS)
         if not source.load.exports_at_once:
@@ -161,7 +167,7 @@ class Pricing:
             way = crossing(self._view, pod, decode, moved_tokens, need.budget_s, prefill.work_s)
         # A prefill pod's partner probably has much of the same prefix pinned already.
         shared_blocks = prefill.cached_blocks / 2 if decode is pod.partner else 0
-        rent_usd = (moved_tokens / BLOCK_TOKENS - shared_blocks) * self._block_usd * _TRANSIT_RENT
+        rent_usd = self._memory_usd(decode, (moved_tokens / BLOCK_TOKENS - shared_blocks) * _TRANSIT_RENT)
         return way and Crossing(way.seconds, way.usd + rent_usd, way.layered)
 
 
