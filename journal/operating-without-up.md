@@ -32,6 +32,9 @@ Making `/health` fail with no pod, and nothing else, would have broken the third
 have restarted every scheduler and emptied the Service. So `/live` now says that the process runs, and Kubernetes and the audit use that. The `503` carries a hint, which the client takes as "running, but
 prefer another". Envoy needed no change, since it tries every host when all fail.
 
-## Not shown
+## Tried
 
-The links in these tests are loopback, with no delay. Nothing was run on Kubernetes.
+Once by hand, live, in two network namespaces joined by a veth pair, with TLS and three store nodes: a region was added, the four older nodes were drained and restarted, a tenant was
+added, both of the first region's pods were drained, and two store nodes were stopped. `status` and the dashboard still answered, and named what was down. All 137 streams were exact.
+
+The link had no delay, since that kernel has no `netem`. Nothing was run on Kubernetes.

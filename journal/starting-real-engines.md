@@ -19,5 +19,8 @@ Every site starts engines differently, so the provider runs two shell commands t
 
 ## Measured
 
-Live, once, with vLLM 0.32 on two shared cores, the tiny model, `dpp` and 2 s slots: the first engine served after 44 s. A second was started 4 s into the surge, served 74 s later, and was
-stopped 26 s into the lull. All 349 accepted requests completed. The 26 that were compared matched the surviving engine's own replies. No GPU was used, and no second machine.
+Live, with vLLM 0.32 on two shared cores, the tiny model, `dpp` and 2 s slots: the first engine served after 44 s. A second was started 4 s into the surge, served 74 s later, and was
+stopped 26 s into the lull. All 349 accepted requests completed. The 26 that were compared matched the surviving engine's own replies. A second run, with KV events, took 36, 3, 38 and 17 s, and all of its 550 completed. No GPU was used, and no second machine.
+
+Once by hand, on stand-in engines under six streams: an engine and its pod were killed, a pod was drained, the controller was killed just after the replacement's start, the store's only disk
+was erased, and another engine was killed. Each killed one was replaced in 29 or 30 s, no name was started twice, no engine was left over, and all 403 replies were exact.

@@ -2,18 +2,26 @@
 # Starts an engine and its pod on this machine, and returns at once. Slot N has GPU N, and the port FIRST_PORT + N.
 set -euo pipefail
 home=$RUN_DIR/$LANTERNFALL_POD
-mkdir -p "$home"
+mkdir -p "$RUN_DIR"
+mkdir -m 700 -p "$home"
 
 for ((slot = 0; slot < SLOTS; slot++)); do
     ln -sT "$LANTERNFALL_POD" "$RUN_DIR/slot-$slot" 2>/dev/null && break
 done
 ((slot < SLOTS)) || { echo "every slot is taken"; exit 75; }
 port=$((FIRST_PORT + slot))
+url=http://127.0.0.1:$port
+flags=(--host 127.0.0.1 --port "$port")
+if [[ ${KV_EVENTS:-} ]]; then # They hold prompts' tokens, so they go over sockets in this pod's own folder.
+    url+="?kv_events=ipc://$home/events&kv_replay=ipc://$home/replay"
+    ends='"endpoint": "ipc://'$home'/events", "replay_endpoint": "ipc://'$home'/replay"'
+    flags+=(--kv-events-config '{"enable_kv_cache_events": true, '"$ends"'}')
+fi
 
 serve() {
-    CUDA_VISIBLE_DEVICES=$slot $ENGINE_COMMAND --host 127.0.0.1 --port "$port" >"$home/engine.log" 2>&1 &
+    CUDA_VISIBLE_DEVICES=$slot $ENGINE_COMMAND "${flags[@]}" >"$home/engine.log" 2>&1 &
     ${LANTERNFALL:-lanternfall} node "$LANTERNFALL_ROLE" --rented --name "$LANTERNFALL_POD" \
-        --region "$LANTERNFALL_REGION" --engine "http://127.0.0.1:$port" --state "$home" &
+        --region "$LANTERNFALL_REGION" --engine "$url" --state "$home" &
     echo $! >"$home/pod.pid"
     # Neither is any use alone. When the pod leaves the cluster, the controller replaces it.
     wait -n || true

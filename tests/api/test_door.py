@@ -8,10 +8,12 @@ from contextlib import suppress
 
 import openai
 import pytest
+from msgspec import structs
 
 from lanternfall.api import http
+from lanternfall.dashboard.text import print_story
 from lanternfall.model.request import Ending, Refusal
-from tests.api.rig import TOKENIZER, completion, eventually, expected
+from tests.api.rig import PLACEMENT, TOKENIZER, completion, eventually, expected
 
 pytestmark = pytest.mark.filterwarnings("ignore:deprecated")  # The SDK's `completions`.
 
@@ -314,3 +316,16 @@ async def test_a_client_that_offers_http2_is_served_over_http1(site):
     offer = {"connection": "Upgrade, HTTP2-Settings", "upgrade": "h2c", "http2_settings": "AAMAAABk"}
     for _ in range(2):  # The second finds the connection still sound.
         assert (await site.run(completion(), **offer)).tokens == expected([1, 2, 3], 20)
+
+
+async def test_a_hit_in_host_memory_shows_in_the_outcome_in_explain_and_in_the_metrics(
+    rig, monkeypatch, capsys
+):
+    monkeypatch.setattr("tests.api.rig.PLACEMENT", structs.replace(PLACEMENT, host_tokens=1))
+    site = await rig.start()
+    story = (await site.look_up((await site.run(completion(3))).id)).json()
+    print_story(story)
+    assert story["plan"]["host_tokens"] == 1
+    assert "1 of 2 cached tokens came from host memory" in capsys.readouterr().out
+    metrics = (await site.http.get(f"{site.url}/metrics")).text
+    assert 'lanternfall_host_cache_hits_total{model_name="lanternfall"} 1.0' in metrics

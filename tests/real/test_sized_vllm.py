@@ -12,10 +12,14 @@ from tests.real.servers import CPU_ENGINE
 pytestmark = pytest.mark.timeout(1200)
 
 
-def test_a_surge_starts_a_real_engine_and_a_lull_drains_it(tools, model, tmp_path):
+def test_a_surge_starts_a_real_engine_and_a_lull_drains_it(tools, model, tmp_path_factory):
+    folder = tmp_path_factory.mktemp("sized")  # Short, since sockets go in it.
     command = " ".join([*vllm_command(tools, model), "--enable-prompt-tokens-details"])
     with sized_site(
-        tmp_path, CPU_ENGINE, 30, SETTINGS | {"ENGINE_COMMAND": command, "HF_HUB_OFFLINE": "1"}
+        folder,
+        CPU_ENGINE,
+        30,
+        SETTINGS | {"ENGINE_COMMAND": command, "HF_HUB_OFFLINE": "1", "KV_EVENTS": "on"},
     ) as site:
         took_s = surge_and_lull(site, clients=6, prompt_tokens=1500, within_s=300)
         status = site.cluster.run("status")

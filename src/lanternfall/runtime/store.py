@@ -50,6 +50,7 @@ class Connection:
         self.replicas = replicas  # For every stream made through it.
         self._addresses, self._password = addresses, key_for("store-client", secret)
         self._tls = tls.dialling if tls else None
+        logging.getLogger("asyncio").addFilter(_is_worth_logging)
         self._client: Client | None = None
         self.count = 0  # Of connections made. Subscriptions end with the one that they were made on.
 
@@ -150,6 +151,11 @@ class Connection:
         finally:
             await _close(unwanted)
         return self._client is client
+
+
+def _is_worth_logging(record: logging.LogRecord) -> bool:
+    """nats-py upgrades a plain stream to TLS, of which asyncio complains each time that one closes."""
+    return "eof_received() has no effect" not in str(record.msg)
 
 
 async def _close(client: Client | None) -> None:
