@@ -110,6 +110,33 @@ async def test_bad_input_is_refused_by_the_name_of_its_field(site):
     assert site.core.last is None
 
 
+async def test_a_field_of_another_route_is_refused(site):
+    chat, key = {"messages": [{"role": "user", "content": "Hello"}]}, {"Authorization": "Bearer ada"}
+    for path, fields, name in (
+        ("/v1/completions", chat, "messages"),
+        ("/v1/completions", {"add_generation_prompt": False}, "add_generation_prompt"),
+        ("/v1/completions", {"return_token_strs": True}, "return_token_strs"),
+        ("/v1/chat/completions", chat, "prompt"),
+        ("/tokenize", chat, "prompt"),
+    ):
+        response = await site.http.post(site.url + path, json=completion() | fields, headers=key)
+        assert (response.status_code, response.json()["error"]["param"]) == (400, name)
+
+
+@pytest.mark.parametrize("days", [2, 100, 10**11])
+async def test_a_long_deadline_is_not_cut_short_even_by_a_resume(site, days):
+    allowed_s, is_endless = days * 24 * 3600, days > 30 * 365
+    heard = await site.run(completion(), x_deadline_ms=str(1000 * allowed_s))
+    requests = [site.core.last]
+    await site.run(completion(), last_event_id=heard.marks[1][0])
+    for request in (*requests, site.core.last):
+        assert request.allowed_s == pytest.approx(min(days, 31 * 365) * 24 * 3600, abs=30)
+    answer = (await site.look_up(heard.id)).json()
+    assert answer["deadline"] == (
+        None if is_endless else pytest.approx(answer["created"] + allowed_s, abs=30)
+    )
+
+
 async def test_what_benchmarks_send_reaches_the_core(site):
     harmless = {
         "n": 1,

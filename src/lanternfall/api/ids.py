@@ -19,6 +19,9 @@ from lanternfall.api.errors import ApiError, invalid
 from lanternfall.api.ledger.records import Outline
 
 _TICKET = struct.Struct("<QIQI")  # Page, nonce, arrival, time allowed.
+_ARRIVAL_BITS = 48  # The rest of its word has the high bits of the time allowed.
+_MAX_LEFT_MS = 2**32 - 1  # An event id says this for 49 days or more.
+_NO_DEADLINE_MS = 30 * 365 * 24 * 3600 * 1000
 _TICKET_MAC_BYTES = 12
 _REQUEST_ID = "req-[A-Za-z0-9_-]{48}"
 _EVENT_ID = re.compile(
@@ -38,6 +41,10 @@ class Ticket:
     arrived_ms: int
     deadline_ms: int
 
+    @property
+    def has_deadline(self) -> bool:
+        return self.deadline_ms - self.arrived_ms < _NO_DEADLINE_MS
+
 
 @dataclass(slots=True, frozen=True)
 class Bookmark:
@@ -51,6 +58,11 @@ class Bookmark:
     crc: int
     left_ms: int  # Until the deadline, when the event was sent. It bounds what a slow clock can add.
     end: int  # As in `token_rows.END`.
+
+    def allowed_ms(self, now_ms: int) -> int:
+        """The time that a resume has."""
+        by_clock_ms = self.ticket.deadline_ms - now_ms
+        return by_clock_ms if self.left_ms == _MAX_LEFT_MS else min(by_clock_ms, self.left_ms)
 
 
 def event_stem(request_id: str, leg: int, cached_tokens: int | None, plan: Outline) -> bytes:
@@ -66,7 +78,8 @@ class Notary:
         self._key = blake2s(b"request and event ids\0" + secret).digest()
 
     def issue(self, tenant: str, page: int, arrived_ms: int, allowed_ms: int) -> Ticket:
-        facts = _TICKET.pack(page, int.from_bytes(os.urandom(4)), arrived_ms, allowed_ms)
+        high, low = divmod(allowed_ms, 2**32)
+        facts = _TICKET.pack(page, int.from_bytes(os.urandom(4)), high << _ARRIVAL_BITS | arrived_ms, low)
         name = urlsafe_b64encode(facts + self._ticket_mac(tenant, facts)).decode()
         return Ticket(f"req-{name}", page, arrived_ms, arrived_ms + allowed_ms)
 
@@ -78,8 +91,9 @@ class Notary:
         facts, mac = signed[: _TICKET.size], signed[_TICKET.size :]
         if not compare_digest(mac, self._ticket_mac(tenant, facts)):
             return None
-        page, _, arrived_ms, allowed_ms = _TICKET.unpack(facts)
-        return Ticket(request_id, page, arrived_ms, arrived_ms + allowed_ms)
+        page, _, word, low = _TICKET.unpack(facts)
+        high, arrived_ms = divmod(word, 2**_ARRIVAL_BITS)
+        return Ticket(request_id, page, arrived_ms, arrived_ms + (high << 32 | low))
 
     def event_key(self, fingerprint: bytes, stem: bytes) -> bytes:
         return blake2s(fingerprint + stem, key=self._key, person=b"event").digest()

@@ -29,7 +29,8 @@ from lanternfall.model.fleet import Fleet
 from lanternfall.model.node import Charter
 from lanternfall.model.request import Request, Resume
 
-DEFAULT_DEADLINE_MS, MAX_DEADLINE_MS = 600_000, 24 * 3600 * 1000
+DEFAULT_DEADLINE_MS = 600_000
+MAX_DEADLINE_MS = 31 * 365 * 24 * 3600 * 1000  # Messages to pods can carry it. It is reported as no deadline.
 _MAX_DELIVERED_TEXT_BYTES = 32 * 1024  # It is tokenised on the event loop.
 _VLLM_COMPLETION_TOKENS = 16  # Where vLLM and OpenAI end a completion that has no `max_tokens`.
 
@@ -91,6 +92,7 @@ class Intake:
         arrived_ms = int((self._wall_s() - (time.monotonic() - http.arrived_s)) * 1000)
         first_arrived_s = self._first_arrived_ms(http, account, arrived_ms) / 1000
         tokens = self._tokenize(options, chat, account.cache_domain, first_arrived_s)
+        _refuse_other_routes_fields(options, chat)
         max_tokens = self._token_limit(
             options, len(tokens) // TOKEN_BYTES, chat, b"last-event-id" in http.headers
         )
@@ -108,7 +110,7 @@ class Intake:
                 raise invalid("stream", "must be true to resume with Last-Event-ID")
             bookmark = self._notary.read_bookmark(account.name, fingerprint, event_id)
             ticket = bookmark.ticket
-            allowed_ms = min(ticket.deadline_ms - arrived_ms, bookmark.left_ms)
+            allowed_ms = bookmark.allowed_ms(arrived_ms)
             spent_s = (ticket.deadline_ms - ticket.arrived_ms - allowed_ms) / 1000
             delivered = self._delivered(http.headers.get(b"x-delivered-text", b""), bookmark, account)
             resume = Resume(bookmark.position, bookmark.crc, bookmark.plan.decode_pod, spent_s, delivered)
@@ -157,6 +159,8 @@ class Intake:
         options = read_options(http.body)
         chat = options.messages is not None
         tokens = memoryview(self._tokenize(options, chat, cache_domain, self._wall_s())).cast("I")
+        if chat and options.prompt is not None:
+            raise invalid("prompt", "cannot be given with `messages`", "unsupported_parameter")
         if len(tokens) > 4 * MAX_CONTEXT_TOKENS:  # Enough to tell a caller how much to cut.
             raise invalid("messages" if chat else "prompt", "is far too long", "context_length_exceeded")
         texts = [self._tokenizer.texts[token] for token in tokens] if options.return_token_strs else None
@@ -224,6 +228,17 @@ def _allowed_ms(header: bytes | None) -> int:
     if not 1 <= allowed_ms < float("inf"):
         raise invalid("X-Deadline-Ms", "must be a number of milliseconds, at least 1")
     return int(min(allowed_ms, MAX_DEADLINE_MS))
+
+
+def _refuse_other_routes_fields(options: Options, chat: bool) -> None:
+    for field, is_stray, route in (
+        ("prompt", chat and options.prompt is not None, "/v1/completions"),
+        ("messages", not chat and options.messages is not None, "/v1/chat/completions"),
+        ("add_generation_prompt", not chat and not options.add_generation_prompt, "/v1/chat/completions"),
+        ("return_token_strs", options.return_token_strs, "/tokenize"),
+    ):
+        if is_stray:
+            raise invalid(field, f"belongs to {route}, and would do nothing here", "unsupported_parameter")
 
 
 def _max_tokens(options: Options, prompt_tokens: int, prompt_field: str) -> int:

@@ -25,7 +25,7 @@ from lanternfall.runtime.store import Connection, StoreAway
 
 log = logging.getLogger(__name__)
 
-RETENTION_S = 48 * 3600  # Twice the longest deadline.
+RETENTION_S = 48 * 3600
 RETAINED_BYTES_PER_POD = 32 * 1024 * 1024
 _MIN_PODS = 8
 MIN_RETAINED_BYTES = RETAINED_BYTES_PER_POD * _MIN_PODS

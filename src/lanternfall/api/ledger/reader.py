@@ -225,7 +225,7 @@ def _view(ticket: Ticket, records: list[Record], is_final: bool = False) -> dict
         "finish_reason": outcome.reason if outcome.status == "completed" else None,
         "error": outcome.reason if outcome.status in ("failed", "cancelled") else None,
         "created": ticket.arrived_ms // 1000,
-        "deadline": ticket.deadline_ms / 1000,
+        "deadline": ticket.deadline_ms / 1000 if ticket.has_deadline else None,
         "usage": usage(outcome.prompt_tokens, outcome.cached_tokens, outcome.completion_tokens),
         **{
             name: outline and getattr(outline, name)
