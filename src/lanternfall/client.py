@@ -54,7 +54,12 @@ _MAX_SDK_BACKOFF_S = 8.0
 _MAX_EVENTS_KEPT = 4096  # The text of more would not fit in a header.
 _ASK_FOR_HEARTBEATS = "keep-alive, heartbeat"
 _HINT = re.compile(rb"^: move-to ([!-~]+)\n", re.MULTILINE)
-_DEADLINE = {"message": "The reply did not finish within `X-Deadline-Ms`.", "code": "deadline_exceeded"}
+# The client knows only what it has received. A scheduler may have sent the whole reply.
+_DEADLINE = {
+    "message": "The whole reply did not arrive within `X-Deadline-Ms`.",
+    "code": "deadline_exceeded",
+    "request_status": "unknown",
+}
 # The SDK builds a new request for each of its own retries, in the same thread or task as the first.
 _call_began_s: ContextVar[float] = ContextVar("call_began_s")
 
@@ -503,5 +508,6 @@ def _out_of_time() -> httpx2.Response:
 def _error_event(journey: Journey, body: bytes) -> bytes:
     """Whatever refused a resume, perhaps a proxy, the SDK must raise rather than see a short reply."""
     message = f"The stream could not be resumed: {body.decode(errors='replace')[:500]}"
-    error = {"message": message, "code": "resume_refused"} if journey.left_s > 0 else _DEADLINE
+    refused = {"message": message, "code": "resume_refused", "request_status": "unknown"}
+    error = refused if journey.left_s > 0 else _DEADLINE
     return b"data: %b\n\n" % json.dumps({"error": error}).encode()

@@ -21,7 +21,7 @@ from lanternfall.api.ledger import archive, coverage, reader, spool, writer
 from lanternfall.api.ledger.records import Record, pack, unpack
 from lanternfall.cluster.ports import FreePorts
 from lanternfall.model.request import Ending
-from lanternfall.runtime.store import Connection
+from lanternfall.runtime.store import Connection, StoreAway
 from tests.api.rig import FLEET, PLACEMENT, completion, eventually
 
 pytestmark = pytest.mark.live
@@ -373,6 +373,51 @@ async def test_records_that_the_store_confirmed_and_then_lost_are_missed(rig, st
     assert await outcome(first, heard) == UNKNOWN
 
 
+@pytest.mark.parametrize("then", ["nothing", "it writes again", "it restarts"])
+async def test_coverage_that_outlives_its_records_is_not_believed(rig, monkeypatch, then):
+    monkeypatch.setattr(archive, "_UNWATCHED_S", 0)
+    first, second = await registered(rig, "a", "b")
+    heard = await begun(first, 5)
+    await hang_up(first, heard)
+    await shipped(first)
+    pages = first.door.streams.ledger._archive
+    kept = pages.last_confirmed[0].sequence
+    second.core.stepping = False
+    await second.run(completion(), last_event_id=heard.marks[-1][0])
+    await let_deadlines_pass(monkeypatch, first, second)
+    second.door.streams.ledger._recent.clear()
+    # No connection breaks, as for a scheduler that is talking to the one node that survives.
+    for sequence in range(kept, second.door.streams.ledger._archive.last_confirmed[0].sequence):
+        assert (await pages._api("MSG.DELETE", 0, {"seq": sequence + 1}))["success"]
+    if then == "it restarts":
+        rig.kill(second)
+        second = await rig.start("b")
+    if then != "nothing":
+        await second.run(completion())
+        await vouched(time.time() + FleetClock.ahead_s, second)
+    assert await outcome(first, heard) == UNKNOWN
+    assert (await first.look_up(heard.id)).json()["unaccounted_for"] == ["b"]
+
+
+@pytest.mark.parametrize("stream", ["coverage", "outcomes-0"])
+async def test_the_store_is_not_called_writable_once_a_write_has_failed(rig, monkeypatch, stream):
+    site, ask, refusals = await rig.start(), rig.store.ask, []
+    await eventually(lambda: site.door.streams.ledger.store_is_writable)
+
+    async def refusing(subject, *rest):
+        if subject.startswith(stream):
+            refusals.append(site.door.streams.ledger.store_is_writable)
+            raise StoreAway
+        return await ask(subject, *rest)
+
+    with monkeypatch.context() as outage:
+        outage.setattr(rig.store, "ask", refusing)
+        await site.run(completion())
+        await eventually(lambda: len(refusals) > 1)
+    assert refusals[1] is False
+    await eventually(lambda: site.door.streams.ledger.store_is_writable)
+
+
 async def test_usage_is_that_of_the_furthest_connection_and_waits_for_any_still_open(rig, monkeypatch):
     first, second = await registered(rig, "a", "b")
     heard = await begun(first, 11)
@@ -444,6 +489,30 @@ async def test_a_scheduler_that_wakes_does_not_complete_a_reply_whose_client_has
         await eventually(lambda: frozen.core.jobs)
     frozen.core.emit(7)  # The loop has not turned, so it reads the pod's tokens before the hang-up.
     assert await outcome(frozen, frozen.core.last) == ("cancelled", False, 0)
+
+
+@pytest.mark.parametrize(
+    ("ending", "code"),
+    [(None, "resume_timed_out"), (Ending.DEADLINE, "resume_timed_out"), (Ending.MISMATCH, "resume_mismatch")],
+    ids=["it comes too late", "it runs out of time", "it cannot continue"],
+)
+async def test_a_resume_that_fails_does_not_deny_a_completion_whose_end_was_lost(
+    rig, monkeypatch, ending, code
+):
+    first, second = await rig.start("a"), await rig.start("b", stepping=True)
+    heard = await (await first.open(completion())).until(lambda heard: heard.tokens)
+    await heard.response.aclose()
+    answer = (await second.look_up(heard.id)).json()
+    if not ending:
+        monkeypatch.setattr(FleetClock, "ahead_s", 599)
+    resumed = await second.open(completion(), last_event_id=heard.marks[-1][0])
+    if ending:
+        second.core.end(second.core.last, ending)
+    error = (await resumed.until()).events[-1]["error"]
+    assert (error["code"], error["request_status"]) == (code, "unknown")
+    await shipped(second)
+    assert (answer["status"], answer["final"]) == ("completed", True)
+    assert (await first.look_up(heard.id)).json() == answer
 
 
 async def test_long_histories_are_looked_up_one_at_a_time_and_hold_up_no_other(rig):

@@ -289,7 +289,7 @@ async def test_a_waiting_resume_ends_with_an_error_when_its_time_is_up(rig):
     site, other = await rig.start(stepping=True), await rig.start("b", stepping=True)
     occupant = await begun(other, "narrow")
     event_id = await hung_up(site, x_deadline_ms="1000")
-    assert (await other.run(completion(), "narrow", last_event_id=event_id)).ending == "deadline_exceeded"
+    assert (await other.run(completion(), "narrow", last_event_id=event_id)).ending == "resume_timed_out"
     assert [request.id for request in other.core.jobs] == [occupant.id]
 
 

@@ -70,7 +70,7 @@ async def test_a_slow_clock_does_not_extend_the_deadline_and_a_late_resume_is_an
     assert site.core.last.deadline_s - site.core.last.arrived_s <= 9
     monkeypatch.setattr(time, "time", lambda: now + 60)
     late = await site.run(completion(), last_event_id=event_id)
-    assert (late.tokens, late.ending) == ([], "deadline_exceeded")
+    assert (late.tokens, late.ending) == ([], "resume_timed_out")
 
 
 async def test_a_resume_adds_nothing_once_the_reply_may_have_been_given_up(site, monkeypatch):
@@ -79,7 +79,7 @@ async def test_a_resume_adds_nothing_once_the_reply_may_have_been_given_up(site,
     now = time.time()
     monkeypatch.setattr(time, "time", lambda: now + 8.05)
     late = await site.run(completion(), last_event_id=event_id)
-    assert (late.tokens, late.ending) == ([], "deadline_exceeded")
+    assert (late.tokens, late.ending) == ([], "resume_timed_out")
 
 
 async def test_a_resume_adds_nothing_where_the_clock_is_a_little_behind_the_one_that_gave_up(
@@ -89,7 +89,7 @@ async def test_a_resume_adds_nothing_where_the_clock_is_a_little_behind_the_one_
     given_up_s = time.time() - time.monotonic() + site.core.last.give_up_s
     monkeypatch.setattr(site.door._intake, "_wall_s", lambda: given_up_s - 0.15)
     late = await site.run(completion(), last_event_id=event_id)
-    assert (late.tokens, late.ending) == ([], "deadline_exceeded")
+    assert (late.tokens, late.ending) == ([], "resume_timed_out")
 
 
 async def test_a_late_resume_keeps_the_whole_margin_for_its_error_to_arrive_in(site, monkeypatch):

@@ -17,6 +17,7 @@ from tools.audit.site import Site
 
 ORACLE = Oracle({token: f" w{token}" for token in range(1000, 5096)})
 DEADLINE = {"code": "deadline_exceeded"}
+RESUME_TIMED_OUT = {"code": "resume_timed_out", "request_status": "unknown"}
 ROOT = Path(__file__).parents[2]
 
 
@@ -141,13 +142,13 @@ def test_a_wiped_disk_may_leave_an_outcome_unknown_but_never_excuses_a_false_one
     assert judged(before_shipping, final=False) == {outcomes.is_known.__doc__}
 
 
-@pytest.mark.parametrize(("closed", "is_excused"), [("silent", False), ("broken", True)])
-def test_a_completion_is_named_if_its_client_heard_an_error(closed, is_excused):
+@pytest.mark.parametrize("closed", ["silent", "broken"])
+@pytest.mark.parametrize("error", [DEADLINE, {"code": "resume_mismatch"}, RESUME_TIMED_OUT])
+def test_a_completion_is_named_if_its_client_heard_that_the_request_failed(closed, error):
     record = honest()
     first, second = record.exchanges[0].attempts
-    first.closed, second.done, second.error = closed, False, {"code": "deadline_exceeded"}
-    (finding,) = outcomes.is_true(record, record.exchanges[0])
-    assert finding.startswith(streams.EXCUSED) == is_excused
+    first.closed, second.done, second.error = closed, False, error
+    assert (outcomes.is_true.__doc__ in broken(record)) != (closed == "broken" and error is RESUME_TIMED_OUT)
 
 
 def test_final_usage_below_what_was_delivered_is_named():

@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from math import ceil, inf
 
 from tools.audit.record import Exchange, Record
-from tools.audit.streams import EXCUSED, awake
+from tools.audit.streams import awake
 from tools.audit.traffic import LEDGER_DUE_S
 
 CLOSED_S = 5  # After the deadline, when no resume can add to a reply.
@@ -99,9 +99,10 @@ def is_true(record: Record, exchange: Exchange) -> Iterator[str]:
         # The reply's end may be on its way when a connection breaks, but not if its scheduler has gone silent.
         earlier = exchange.attempts[: exchange.attempts.index(ending)]
         may_have_missed = any(made.status == 200 and made.closed != "silent" for made in earlier)
-        possible = {"failed", "completed"} if may_have_missed else {"failed"}
-        if status == "completed" and may_have_missed:
-            yield EXCUSED + "it is completed, but its client missed the end and then heard an error"
+        # Even then, the error that the client heard must have left the request's outcome open.
+        error = ending.error or {}
+        left_open = error.get("request_status") == "unknown" and error.get("code") != "deadline_exceeded"
+        possible = {"failed", "completed"} if may_have_missed and left_open else {"failed"}
     elif exchange.manner == "quitting" and awake(record, first.scheduler, first.sent_s, first.closed_s + 2):
         possible = {"cancelled"}
     if status not in possible:

@@ -4,8 +4,10 @@ import asyncio
 import json
 import subprocess
 from collections.abc import Awaitable, Callable
+from itertools import chain
+from time import monotonic
 
-from tools.audit import client
+from tools.audit import client, outcomes
 from tools.audit.record import Bookmark, Exchange, Json
 from tools.audit.site import COMMAND
 from tools.audit.traffic import Traffic
@@ -84,10 +86,34 @@ async def disconnects(traffic: Traffic) -> str | None:
     return await leftovers(site, within_s=5)
 
 
+async def lost_endings(traffic: Traffic) -> str | None:
+    """The ledger agrees with what a client hears if it loses a reply's end, and resumes near the deadline."""
+
+    async def resume_after(wait_s: float) -> list[str]:
+        body = traffic.options("quitting") | {"prompt": [1, 2, 3], "max_tokens": 30}
+        exchange = Exchange("steady", PATH, body, 3, traffic.oracle.reply([1, 2, 3], body), 3)
+        first = await client.attempt(traffic.site, exchange, traffic.pick(set()), None, None)
+        if not first.completed:
+            return [f"a short reply did not complete: {first.status}, {first.error}"]
+        # No scheduler can tell bytes that were lost from bytes that were thrown away.
+        del first.chunks[2:]
+        first.done, first.finish_reason, first.closed = False, None, "broken"
+        await asyncio.sleep(first.sent_s + wait_s - monotonic())
+        await client.attempt(traffic.site, exchange, traffic.pick(set()), client.bookmarks(first)[-1], None)
+        await traffic.look_up(exchange)
+        if not (exchange.ending and exchange.lookups[-1].final):
+            return [f"a resume after {wait_s} s got no ending, or no final outcome"]
+        return list(outcomes.is_true(traffic.record, exchange))
+
+    complaints = await asyncio.gather(*map(resume_after, (1.0, 1.8, 2.0, 2.5, 3.2)))
+    return next(chain(*complaints), None)
+
+
 PROBES: tuple[Callable[[Traffic], Awaitable[str | None]], ...] = (
     alphabet,
     bad_input,
     locks,
     forged_ids,
     disconnects,
+    lost_endings,
 )

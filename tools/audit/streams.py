@@ -107,10 +107,10 @@ def refuses_at_the_door(record: Record, exchange: Exchange) -> Iterator[str]:
             yield f"{first.status} with no Retry-After"
     elif first.status not in (None, 200) and (first.status, exchange.manner) != (504, "unstreamed"):
         yield f"good input got {first.status}: {first.error}"
-    allowed = (
-        ("scheduler_draining",) if exchange.manner == "burst" else ("scheduler_draining", "deadline_exceeded")
-    )
     for made in exchange.attempts:
+        allowed = ["scheduler_draining"]
+        if exchange.manner != "burst":
+            allowed.append("resume_timed_out" if made.after else "deadline_exceeded")
         if made.status == 200 and made.error and made.error.get("code") not in allowed:
             yield f"accepted, and then ended with {made.error}"
 

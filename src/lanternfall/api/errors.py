@@ -1,7 +1,7 @@
 """Errors as OpenAI shapes them."""
 
 import random
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from http import HTTPStatus
 
 import msgspec
@@ -9,6 +9,9 @@ import msgspec
 from lanternfall.model.request import ANY_OTHER
 
 _RETRY_AFTER_MS = (1000, 3000)
+_OUTCOME_NOT_KNOWN = (
+    "An earlier connection may have been sent the whole reply. `GET /v1/requests/{id}` has the outcome."
+)
 
 
 @dataclass
@@ -20,10 +23,22 @@ class ApiError(Exception):
     message: str
     param: str | None = None
     move_to: str = ""  # A hint: the region, or `ANY_OTHER` scheduler, where the request would fare better.
+    request_status: str = ""  # `unknown`, if this ends one connection and the request may have completed.
+
+    def for_a_resume(self) -> "ApiError":
+        """The same error, in words that make no claim about the request.
+
+        Another scheduler may have sent the whole reply and recorded it as completed. Whether the client then lost
+        the end, or is reading it again, looks the same from here.
+        """
+        error = _RESUME_TIMED_OUT if self.code == DEADLINE.code else self
+        return replace(error, message=f"{error.message} {_OUTCOME_NOT_KNOWN}", request_status="unknown")
 
     @property
     def body(self) -> bytes:
         error = {"message": self.message, "type": self._type, "param": self.param, "code": self.code}
+        if self.request_status:
+            error["request_status"] = self.request_status
         return msgspec.json.encode({"error": error})
 
     @property
@@ -62,6 +77,7 @@ OVER_QUOTA = ApiError(
 CROWDED = ApiError(503, "scheduler_busy", "This scheduler has too many requests of this kind. Try again.")
 DRAINING = ApiError(503, "scheduler_draining", "This scheduler is shutting down. Carry on at another.")
 DEADLINE = ApiError(504, "deadline_exceeded", "The reply did not finish within `X-Deadline-Ms`.")
+_RESUME_TIMED_OUT = ApiError(504, "resume_timed_out", "This resume could not finish within `X-Deadline-Ms`.")
 MISMATCH = ApiError(409, "resume_mismatch", "The reply can no longer be continued from what was delivered.")
 SUPERSEDED = ApiError(409, "superseded", "This stream has been resumed on other connections.")
 HUNG_UP = ApiError(400, "client_disconnected", "The client closed its side of the connection.")

@@ -91,7 +91,7 @@ class FrontDoor:
         name, parts = scheduler.port.me.name, (tokenizer, self._notary, self._writer, self._metrics)
         self._witness = Witness(scheduler.port.me, fleet.model, self._metrics, collector_from())
         self.streams = scheduler.door = Streams(scheduler, name, fleet.model, *parts, self._witness)
-        self._reader = Reader(scheduler, archive, Census(scheduler, connection), self.streams, self._clock)
+        self._reader = Reader(scheduler, archive, Census(scheduler, archive), self.streams, self._clock)
         self.listener = Listener(self._route, self._metrics.count_response, quotas)
         self._metrics.connections = lambda: len(self.listener.connections)
         self._heartbeats = EarlyHeartbeats(time.monotonic())

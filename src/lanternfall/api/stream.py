@@ -129,7 +129,8 @@ class Stream:
         if not self.accepted:
             self.connection.refuse(error)
         elif self.order.streamed:
-            self.connection.end_events(b"data: %b\n\n" % error.body)
+            told = error.for_a_resume() if self.order.bookmark else error
+            self.connection.end_events(b"data: %b\n\n" % told.body)
         else:
             self.connection.refuse(error, self.order.ticket.id)
 

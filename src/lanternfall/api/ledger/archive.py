@@ -34,6 +34,7 @@ CACHED_S = 60.0  # Since a page was last read. By size alone, a quiet fleet's me
 _READ_MESSAGES = 256
 _NO_MESSAGE, _STREAM_EXISTS, _NO_STREAM = 10037, 10058, 10059
 _CLOCK_SLACK_S = 60
+_UNWATCHED_S = 1.0  # A store that loses disks is away for longer, so a busier writer sees a call fail.
 
 
 def retained_bytes(fleet: Fleet) -> int:
@@ -50,6 +51,8 @@ class Page:
 
 
 class Confirmed(NamedTuple):
+    """A message that the store said it had. A stream loses only its end, so this stands for all before it."""
+
     sequence: int
     crc: int
     at_s: float  # Wall time.
@@ -63,6 +66,7 @@ class Archive:
         self._pages: dict[int, Page] = {}
         self.on_lost_writes: Callable[[], None] = lambda: None
         self._confirmed: dict[int, Confirmed] = {}  # Our last message in each shard.
+        self._seen_s: dict[int, float] = {}  # When each of those was last known to be there.
         self._verified_on = 0  # Which connection, or 0 after any failure.
         self._verifying = asyncio.Lock()
 
@@ -70,13 +74,23 @@ class Archive:
     def is_connected(self) -> bool:
         return self.connection.is_up
 
+    @property
+    def last_confirmed(self) -> dict[int, Confirmed]:
+        """By shard."""
+        return dict(self._confirmed)
+
+    def shard_of(self, page: int) -> int:
+        return page % self._shards
+
     async def prepare(self) -> None:
         for shard in range(self._shards):
             await self._create(shard)
 
     async def append(self, page: int, packed: bytes) -> int:
         """The message's sequence number, once a majority has it on disk."""
+        shard = self.shard_of(page)
         await self.verify()
+        await self._verify_if_unwatched(shard)
         with self._errors_as_away():
             message = zlib.compress(packed, 1)
             reply = await self.connection.ask(self._subject(page), message)
@@ -84,25 +98,27 @@ class Archive:
                 if error.get("err_code") == _NO_STREAM:
                     await self._create(page)
                 raise StoreAway
-        shard, confirmed = page % self._shards, Confirmed(int(reply["seq"]), zlib.crc32(message), time.time())
-        self._confirmed[shard] = max(confirmed, self._confirmed.get(shard, confirmed))
+        confirmed = Confirmed(int(reply["seq"]), zlib.crc32(message), time.time())
+        self._note(shard, confirmed)
+        self._seen_s[shard] = time.monotonic()
         return confirmed.sequence
 
     async def verify(self) -> None:
-        """After an outage, checks that the store still has what it confirmed, which several lost disks can undo.
-
-        A stream loses only its end, so our last message in each stands for all.
-        """
+        """After an outage, checks that the store still has what it confirmed, which several lost disks can undo."""
         async with self._verifying:
             if self._verified_on == (connection := self.connection.count):
                 return
-            for shard, confirmed in list(self._confirmed.items()):
-                if await self._has_lost(shard, confirmed):
-                    log.error("the store no longer has records that it confirmed", extra={"shard": shard})
-                    del self._confirmed[shard]
-                    self._pages.clear()  # Their sequence numbers may be used again.
-                    self.on_lost_writes()
+            for shard in list(self._confirmed):
+                await self._verify_shard(shard)
             self._verified_on = connection
+
+    async def inherit(self, last_confirmed: dict[int, Confirmed]) -> None:
+        """Takes over answering for the messages of this scheduler's previous process."""
+        for shard, confirmed in last_confirmed.items():
+            if await self.has_lost(shard, confirmed):
+                self._report_loss(shard)
+            else:
+                self._note(shard, confirmed)
 
     def known(self, page: int, request_id: str, max_records: float = inf) -> list[Record]:
         """What has been read already."""
@@ -136,7 +152,7 @@ class Archive:
             return False
         return datetime.fromisoformat(state["first_ts"]).timestamp() > since_s - _CLOCK_SLACK_S
 
-    async def _has_lost(self, shard: int, confirmed: Confirmed) -> bool:
+    async def has_lost(self, shard: int, confirmed: Confirmed) -> bool:
         reply = await self._api("MSG.GET", shard, {"seq": confirmed.sequence})
         if message := reply.get("message"):
             return zlib.crc32(base64.b64decode(message["data"])) != confirmed.crc
@@ -146,6 +162,26 @@ class Archive:
             raise StoreAway
         has_expired = time.time() > confirmed.at_s + RETENTION_S - _CLOCK_SLACK_S
         return not has_expired and not await self.may_have_discarded(shard, confirmed.at_s)
+
+    async def _verify_if_unwatched(self, shard: int) -> None:
+        """A new message is about to stand for our last, and would hide a loss in an outage that we never saw."""
+        async with self._verifying:
+            if shard in self._confirmed and time.monotonic() > self._seen_s.get(shard, -inf) + _UNWATCHED_S:
+                await self._verify_shard(shard)
+
+    async def _verify_shard(self, shard: int) -> None:
+        if await self.has_lost(shard, self._confirmed[shard]):
+            del self._confirmed[shard]
+            self._report_loss(shard)
+        self._seen_s[shard] = time.monotonic()
+
+    def _note(self, shard: int, confirmed: Confirmed) -> None:
+        self._confirmed[shard] = max(confirmed, self._confirmed.get(shard, confirmed))
+
+    def _report_loss(self, shard: int) -> None:
+        log.error("the store no longer has records that it confirmed", extra={"shard": shard})
+        self._pages.clear()  # Their sequence numbers may be used again.
+        self.on_lost_writes()
 
     def _forget_pages(self, unread_since_s: float) -> None:
         cached_bytes = sum(len(page.packed) for page in self._pages.values())
@@ -221,7 +257,7 @@ class Archive:
             raise StoreAway from None
 
     def _stream(self, page: int) -> str:
-        return f"outcomes-{page % self._shards}"
+        return f"outcomes-{self.shard_of(page)}"
 
     def _subject(self, page: int) -> str:
         return f"{self._stream(page)}.{page:x}"

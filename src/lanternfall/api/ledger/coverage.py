@@ -7,26 +7,28 @@ gaps". Only when every entry covers a request's whole life does the absence of a
 
 Every restart leaves a gap, back to the last report. A process cannot tell whether its disk lost power or was
 rolled back, so it vouches only for what it wrote itself. Whatever the disk still holds is shipped all the same.
+
+The entries and the records are in different streams, so a store that loses disks can keep an entry and lose what
+it vouches for. Each entry therefore names its scheduler's last message in every shard, and a reader looks for it.
 """
 
 import asyncio
 import time
 from collections.abc import Callable
-from contextlib import suppress
+from itertools import compress
 
 import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
 from lanternfall.api.clock import FleetClock
-from lanternfall.api.ledger.archive import RETENTION_S
+from lanternfall.api.ledger.archive import RETENTION_S, Archive, Confirmed
 from lanternfall.model.node import Node, starting_nodes
 from lanternfall.runtime.rest import rest
 from lanternfall.runtime.store import Connection, StoreAway, Table
 
 REPORT_S = 2.0
 CACHED_S = 1.0  # An old entry is safe to use, since it only vouches for less.
-WRITABLE_FOR_S = 8.0  # After a report. It allows for one that times out, as in an election.
 _CLOCK_ERROR_MS = 250
 _MAX_GAPS = 64
 
@@ -37,6 +39,7 @@ class Coverage(Struct, frozen=True, array_like=True):
     through_ms: int = 0
     gaps_ms: tuple[tuple[int, int], ...] = ()  # In which records may have been lost. The oldest comes first.
     has_stopped: bool = False  # It shut down in good order, after shipping everything.
+    last_confirmed: dict[int, Confirmed] = {}  # By shard. The entry holds only while the store has these.
 
     def has_gap(self, from_ms: int, until_ms: int) -> bool:
         return any(start <= until_ms and from_ms <= end + _CLOCK_ERROR_MS for start, end in self.gaps_ms)
@@ -69,19 +72,15 @@ class Reporter:
     """Keeps this scheduler's entry. Its own times are monotonic, until the moment that they are reported."""
 
     def __init__(
-        self, node: Node, connection: Connection, clock: FleetClock, shipped_through_s: Callable[[], float]
+        self, node: Node, archive: Archive, clock: FleetClock, shipped_through_s: Callable[[], float]
     ) -> None:
-        self._name, self._table, self._clock = node.port.me.name, _table(connection), clock
-        self._shipped_through_s = shipped_through_s
+        self._name, self._table, self._clock = node.port.me.name, _table(archive.connection), clock
+        self._archive, self._shipped_through_s = archive, shipped_through_s
         self._is_added = self._name not in fleet_schedulers(node)
         self._started_s = time.monotonic()
         self._reported: Coverage | None = None
         self._losses_s: list[tuple[float, float]] = []  # Not yet reported.
-        self._written_s: float | None = None
-
-    @property
-    def is_reporting(self) -> bool:
-        return self._written_s is not None and time.monotonic() < self._written_s + WRITABLE_FOR_S
+        self.is_reporting = False  # The store took the latest report.
 
     def note_loss(self, since_s: float) -> None:
         """Some record that was written between then and now will never reach the store."""
@@ -98,7 +97,7 @@ class Reporter:
 
     async def register(self) -> None:
         """A scheduler that was added to the fleet must not serve until readers know to wait for it."""
-        while self._is_added and self._written_s is None:
+        while self._is_added and not self.is_reporting:
             try:
                 await self._report()
             except StoreAway:
@@ -106,8 +105,10 @@ class Reporter:
 
     async def keep_reporting(self) -> None:
         while True:
-            with suppress(StoreAway):
+            try:
                 await self._report()
+            except StoreAway:
+                self.is_reporting = False
             await rest(REPORT_S if self._reported and self.is_reporting else REPORT_S / 4)
 
     async def report_stop(self) -> None:
@@ -119,16 +120,20 @@ class Reporter:
         through_s = self._shipped_through_s()
         entry = await self._table.get(self._name)
         stored = _decode(entry.value) if entry.value else None
-        losses_s, is_dated = list(self._losses_s), self._clock.has_heard_most
+        is_dated = self._clock.has_heard_most
+        if is_dated and stored and self._reported is None:
+            await self._archive.inherit(stored.last_confirmed)
+        losses_s = list(self._losses_s)
         if is_dated:
             coverage = self._with_losses(self._continued(stored))
-            coverage = Coverage(self._fleet_ms(through_s), coverage.gaps_ms, has_stopped)
+            last_confirmed = self._archive.last_confirmed
+            coverage = Coverage(self._fleet_ms(through_s), coverage.gaps_ms, has_stopped, last_confirmed)
         else:  # A clock that nobody has checked must not vouch for any time.
             coverage = replace(stored or Coverage(), has_stopped=False)
         packed = msgspec.msgpack.encode(coverage)
         if not await self._table.put(self._name, packed, revision=entry.revision, keep_s=RETENTION_S):
             raise StoreAway  # An earlier report, which had timed out, has just arrived.
-        self._written_s = time.monotonic()
+        self.is_reporting = True
         if is_dated:
             self._reported = coverage
             self._losses_s = [loss for loss in self._losses_s if loss not in losses_s]
@@ -158,9 +163,11 @@ class Reporter:
 class Census:
     """Reads every scheduler's entry."""
 
-    def __init__(self, node: Node, connection: Connection) -> None:
-        self._node, self._table, self._in_fleet = node, _table(connection), fleet_schedulers(node)
+    def __init__(self, node: Node, archive: Archive) -> None:
+        self._node, self._archive, self._in_fleet = node, archive, fleet_schedulers(node)
+        self._table = _table(archive.connection)
         self._entries: dict[str, Coverage] = {}
+        self._unbacked: dict[int, set[str]] = {}  # By shard: whose entry names a message that is gone.
         self._read_s, self._reading = float("-inf"), asyncio.Lock()
 
     async def unaccounted_for(self, from_ms: int, until_ms: int) -> set[str]:
@@ -175,10 +182,22 @@ class Census:
         names = {*self._in_fleet, *self._entries, *self._node.names_of("scheduler")}
         return {name for name in names if not vouches(name)}
 
+    async def with_lost_records(self, page: int, from_ms: int) -> set[str]:
+        """The schedulers whose entries vouch for records since that time which the store may no longer have."""
+        shard = self._archive.shard_of(page)
+        async with self._reading:
+            if shard not in self._unbacked:
+                named = {n: c for n, e in self._entries.items() if (c := e.last_confirmed.get(shard))}
+                lost = await asyncio.gather(*(self._archive.has_lost(shard, each) for each in named.values()))
+                self._unbacked[shard] = set(compress(named, lost))
+            return {
+                n for n in self._unbacked[shard] if from_ms <= self._entries[n].through_ms + _CLOCK_ERROR_MS
+            }
+
     async def _refresh(self) -> None:
         async with self._reading:
             if time.monotonic() >= self._read_s + CACHED_S:
                 names = await self._table.keys()
                 entries = await asyncio.gather(*map(self._table.get, names))
                 self._entries = {n: _decode(e.value) for n, e in zip(names, entries, strict=True) if e.value}
-                self._read_s = time.monotonic()
+                self._read_s, self._unbacked = time.monotonic(), {}

@@ -116,11 +116,15 @@ class Reader:
         if not unaccounted_for:
             # The page is read again, since only what was stored before the coverage was read is sure to be there.
             stored = await self._archive.read(ticket.page, ticket.id)
-            if (outcome := summarize(stored)) and (decisive(stored) or all_have_ended(stored)):
+            if outcome := decisive(stored):
                 return await self._finalize(ticket, [], outcome)
-        unaccounted_for -= question.complete
-        if unaccounted_for or not all_have_ended(stored + told):
-            return _unknown(ticket, stored + told, unaccounted_for)
+        doubted = unaccounted_for - question.complete
+        if not doubted:  # Their word is only as good as the store's copy of what they wrote.
+            doubted = await self._census.with_lost_records(ticket.page, ticket.arrived_ms)
+        if not (doubted or unaccounted_for) and all_have_ended(stored) and (outcome := summarize(stored)):
+            return await self._finalize(ticket, [], outcome)
+        if doubted or not all_have_ended(stored + told):
+            return _unknown(ticket, stored + told, doubted)
         return _view(ticket, stored + told)
 
     async def _finalize(self, ticket: Ticket, told: list[Record], outcome: Record) -> dict[str, Any]:

@@ -6,7 +6,6 @@ The spool is synced only while shipping is behind: otherwise the store's disks a
 
 import asyncio
 import logging
-import math
 import os
 import time
 from collections import OrderedDict
@@ -17,7 +16,7 @@ from pathlib import Path
 from lanternfall.api.clock import FleetClock
 from lanternfall.api.ledger import spool
 from lanternfall.api.ledger.archive import Archive
-from lanternfall.api.ledger.coverage import WRITABLE_FOR_S, Reporter
+from lanternfall.api.ledger.coverage import Reporter
 from lanternfall.api.ledger.records import Record, pack, split, unpack
 from lanternfall.api.metrics import Metrics
 from lanternfall.model.node import Node
@@ -64,9 +63,9 @@ class Writer:
         self._archive, self._metrics = archive, metrics
         self._unspooled: list[bytes] = []  # What a full disk would not take.
         self._caught_up_s = time.monotonic()  # The store has all that this process wrote before then.
-        self._failing_since_s = math.inf  # Of shipping.
+        self._is_shipping = True  # The latest attempt did not fail.
         self._forgotten_s = 0.0  # When the newest record that `_recent` had no room for was written.
-        self.coverage = Reporter(node, archive.connection, clock, lambda: self._caught_up_s)
+        self.coverage = Reporter(node, archive, clock, lambda: self._caught_up_s)
         archive.on_lost_writes = self.coverage.note_loss_at_any_time
         metrics.store_writable = lambda: self.store_is_writable
         metrics.unspooled_records = lambda: len(self._unspooled)
@@ -78,7 +77,7 @@ class Writer:
     @property
     def store_is_writable(self) -> bool:
         """Coverage is written even when there is nothing to ship, but to another stream than the records."""
-        return self.coverage.is_reporting and time.monotonic() < self._failing_since_s + WRITABLE_FOR_S
+        return self._archive.is_connected and self.coverage.is_reporting and self._is_shipping
 
     def write(self, record: Record) -> None:
         packed = pack(record)
@@ -109,9 +108,9 @@ class Writer:
                     await self._archive.prepare()
                     prepared = True
                 await self._ship()
-                self._failing_since_s = math.inf
+                self._is_shipping = True
             except StoreAway:
-                self._failing_since_s = min(self._failing_since_s, time.monotonic())
+                self._is_shipping = False
                 with suppress(OSError):
                     await self._spool_again()
             except OSError as error:
