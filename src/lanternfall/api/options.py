@@ -97,9 +97,8 @@ class Options(Struct):
     messages: Annotated[list[ChatMessage], Meta(min_length=1, max_length=MAX_MESSAGES)] | None = None
     prompt: Any = None
     add_generation_prompt: bool = True
-    add_special_tokens: bool | None = (
-        None  # As in vLLM, the default is true for a prompt and false for a chat.
-    )
+    # As in vLLM, the default is true for a prompt and false for a chat.
+    add_special_tokens: bool | None = None
     max_tokens: Limit | None = None
     max_completion_tokens: Limit | None = None
     min_tokens: Annotated[int, Meta(ge=0)] = 0

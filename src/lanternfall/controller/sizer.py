@@ -57,9 +57,8 @@ class RegionView(Struct, frozen=True):
     on_demand_usd_per_hour: float
     spot_in_stock: bool
     noticed_pods: int = 0  # Not in `rented`, since the cloud is taking them back, but still taking work.
-    room_pods: int = (
-        0  # The most that may be ordered now. Pods on their way out still count against the quota.
-    )
+    # The most that may be ordered now. Pods on their way out still count against the quota.
+    room_pods: int = 0
 
     @property
     def lowest_usd_per_hour(self) -> float:

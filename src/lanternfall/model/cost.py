@@ -18,9 +18,6 @@ NotNegative = Annotated[float, Meta(ge=0)]
 Count = Annotated[int, Meta(ge=1)]
 
 MAX_CONTEXT_TOKENS = 128_000
-# Decode lanes are packed up to this step, since each one pays `d` whatever it carries.
-STEP_TARGET_S = 0.0495
-DELIVERY_INTERVAL_S = 0.2  # A busy pod sends a stream its tokens this often.
 
 
 class Profile(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
@@ -66,8 +63,3 @@ class Profile(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
 
     def step_s(self, streams: float, context_tokens: float) -> float:
         return self.decode_d_ms / 1000 + self.decode_load_s(streams, context_tokens)
-
-    def decode_room_s(self, pace: float = 1.0) -> float:
-        """How much decode load one lane can carry and still keep its streams on time."""
-        fixed_s = self.decode_d_ms / 1000
-        return max(STEP_TARGET_S / pace - fixed_s, 0.05 * fixed_s)

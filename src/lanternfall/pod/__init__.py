@@ -1,1 +1,1 @@
-"""The pod core: owns one rack's memory and lanes."""
+"""The pod's agent: owns one engine's memory and time, and decides what it does next."""

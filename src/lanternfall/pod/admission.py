@@ -21,10 +21,10 @@ DECODE_LIMIT = {
 _MAX_OWN_PREFILL_S, _MAX_UNKEPT_TOKENS = 0.03, 6000
 _OWN_PREFILL_SLACK_SHARE = 0.6
 _MAX_QUEUED_MEMORY = 0.6  # With more of a server's memory waiting, its prefills evict each other's prefixes.
+_QUICK_S = 0.6
 _THRIFTY_WAIT_S = 0.05
-_LONG_PREFILL_S = (
-    1.0  # Best-effort work this long leaves a lane free, or short prompts would wait out its chunks.
-)
+# Best-effort work this long leaves a lane free, or short prompts would wait out its chunks.
+_LONG_PREFILL_S = 1.0
 _MOVE_WAIT_S = 0.2  # A stream stands still on its way, and many pods may be sending streams to this one.
 _RECOVERY_WAIT_S = 1.0  # A longer line of recoveries than this is better spread over other pods.
 
@@ -64,6 +64,8 @@ class Admission:
 
     def _only_queues_on_a_server(self, job: Job) -> bool:
         is_new_prefill = job.offer.urgency >= Urgency.NEW and not (job.offer.reply or job.only_supplies)
+        if job.task and job.task.work_s < _QUICK_S:
+            return False
         return is_new_prefill and self.prefills.profile.lanes == 1 and bool(self.prefills.queue.tasks)
 
     def has_time_to_prefill(self, job: Job) -> bool:
@@ -96,9 +98,8 @@ class Admission:
         finish_s = max(finish_s, job.ready_s + alone_s)
         job.answer.ready_in_s = finish_s - now_s
         if task.urgent:
-            saved_s = prefills.profile.work_s(
-                task.done_tokens, 0
-            )  # Another pod might have to compute that too.
+            # Another pod might have to compute the cached part too.
+            saved_s = prefills.profile.work_s(task.done_tokens, 0)
             return finish_s - now_s - alone_s <= _RECOVERY_WAIT_S + saved_s
         lanes = prefills.prefill_lanes()
         is_in_the_way = prefills.queued_s() / max(lanes, 1) > _THRIFTY_WAIT_S or (

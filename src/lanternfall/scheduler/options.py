@@ -13,9 +13,8 @@ from lanternfall.model.request import Transport
 from lanternfall.scheduler.view import FleetView, PodView
 
 _FABRIC_SHARING = 1.5  # A transfer takes about this many times longer than it would on an idle fabric.
-_SERVER_STREAM_IF_SAVES_S = (
-    0.02  # A server's fabric is narrow, and whole caches come in bursts that delay others.
-)
+# A server's fabric is narrow, and whole caches come in bursts that delay others.
+_SERVER_STREAM_IF_SAVES_S = 0.02
 _STREAM_IF_SAVES_S = 0.045  # Less is a tie: even a complete cache has one short iteration left to overlap.
 
 

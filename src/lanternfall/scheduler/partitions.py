@@ -26,9 +26,8 @@ _CUT_AFTER_S = 0.24  # Of silence. A pod's frames come every 0.2 s.
 _PONG_SLACK_S = 0.06  # Beyond the round trip.
 _IN_USE_S = 1.0  # A region that has sent no tokens for this long is not pinged, unless another is cut.
 _HINT_EVERY_S = 0.25
-_LOCAL_ANSWER_S = (
-    0.02  # How long a cut-off scheduler waits before it looks whether a request has found a pod.
-)
+# How long a cut-off scheduler waits before it looks whether a request has found a pod.
+_LOCAL_ANSWER_S = 0.02
 
 
 @dataclass(slots=True, eq=False)

@@ -20,9 +20,8 @@ _DELAY_PRICE = 0.15  # Lane seconds, for each second that the first token takes.
 # In a large fleet a far stream has a connection to itself, and five packets a second, so fewer and larger
 # requests should travel. In a small one they share frames, and cost a link next to nothing.
 _TOLL_S = 0.3  # Lane seconds.
-_SERVER_TOLL_S = (
-    0.5  # News of a far server's one lane is stale, so small requests that travel are often declined.
-)
+# News of a far server's one lane is stale, so small requests that travel are often declined.
+_SERVER_TOLL_S = 0.5
 _TOLL_FROM_PODS, _WHOLE_TOLL_PODS = 100, 400
 # As shares of the time to recompute a token. A second copy pushes out cache that would have been hit.
 _REPLICA_RENT = 1.0  # Kept for a cache lifetime.

@@ -36,9 +36,8 @@ _DIALLING_ROUND_TRIPS = 6  # One connection for the offer, and then another for 
 # A server's one lane is busy whenever anything waits, and a single long prompt makes a queue of seconds.
 _SERVER_QUEUE_SCALE_S, _SERVER_MAX_OCCUPANCY = 1.0, 5.0
 _MAX_MEMORY_FILL, _MAX_FABRIC_FILL = 0.95, 0.8
-_OWN_MEMORY_SHARE = (
-    0.75  # Of a context. The rest is likely to be a prefix that the pod holds for other streams.
-)
+# Of a context. The rest is likely to be a prefix that the pod holds for other streams.
+_OWN_MEMORY_SHARE = 0.75
 _SERVER_REGION_SLOPE = 0.8  # Their queues swing more, and a steeper price sends requests abroad for nothing.
 _LEAST_PREFILL_SERVERS = 4  # With fewer, long prompts need the standby and the decode pool too.
 _MAX_FORWARDING_LANE_S = 1.0

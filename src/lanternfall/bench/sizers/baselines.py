@@ -66,9 +66,8 @@ class Forecast:
     interval_s: float = 120.0
     smoothing_s: float = 70.0
     step_up_at: float = 0.72
-    step_down_gap: float = (
-        0.06  # It steps down if the pods that remain would be this much less busy than that.
-    )
+    # It steps down if the pods that remain would be this much less busy than that.
+    step_down_gap: float = 0.06
     step_share: float = 0.03  # Dynamo steps by one pod, which is too slow for a pool of many small ones.
     steering: float = 0.42
 

@@ -22,9 +22,8 @@ _LATER = np.triu(np.ones((_BANDS, _BANDS)))  # Row n picks the bands from n on.
 
 # Before there is evidence, rates fall with age, which is to evict the least recently used.
 _FIRST_HITS_PER_S = 0.004  # And twice that for each later family.
-_FALL = (
-    0.9  # From one band to the next. A steeper guess confirms itself: what it evicts is never seen to hit.
-)
+# From one band to the next. A steeper guess confirms itself: what it evicts is never seen to hit.
+_FALL = 0.9
 _CURVE_PRIOR_HITS, _KIND_PRIOR_HITS = 4.0, 50.0
 _HALVE_AFTER_RESTS = 100_000  # So that the counts follow the traffic.
 

@@ -52,9 +52,8 @@ log = logging.getLogger(__name__)
 _AWAIT_ACCEPTANCE_S = 0.25
 _AHEAD_TOKENS = 64  # The engine may be this far ahead of the tokens that the pod has read.
 _MAX_CONTEXT_SHARE = 0.85  # Of memory. Admission would never let a longer context in.
-_FETCH_S = (
-    0.5  # An export stays pinned until it is fetched. If that takes longer, the engine's gauge shows it.
-)
+# An export stays pinned until it is fetched. If that takes longer, the engine's gauge shows it.
+_FETCH_S = 0.5
 
 
 class OutOfMemory(Exception):

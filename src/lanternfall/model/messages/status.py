@@ -37,9 +37,8 @@ class Load(Struct, frozen=True, array_like=True, gc=False):
     deferrable_s: Quantity = 0.0  # The part of `queued_s` that need not start within `URGENT_S`.
     window_tokens: Amount = 0  # A real engine's context window, once it has told us.
     fault: str = ""  # Why its engine cannot serve, if it cannot.
-    slack_s: Quantity = (
-        MAX_SLACK_S  # With one lane: how long a new prefill could run ahead of all that waits.
-    )
+    # With one lane: how long a new prefill could run ahead of all that waits.
+    slack_s: Quantity = MAX_SLACK_S
     host_fill: Quantity = 0.0  # The share of its host memory that holds KV cache.
     by_layer: bool = True  # This and the next are its engine's `Capabilities`.
     exports_at_once: bool = True
