@@ -141,7 +141,7 @@ def test_a_cancelled_prefill_never_finishes():
     engine.prefills.cancel(engine.prefill("cancelled", 50_000))
     engine.prefill("next", 100)
     assert list(engine.run()) == ["next"]
-    assert engine.done_s["next"] < work(50_000) / 10  # It waited only for the slice that had started.
+    assert engine.done_s["next"] < 0.5
 
 
 def test_slow_decode_is_measured_from_the_steps_that_are_made():
