@@ -7,6 +7,9 @@ describes the code as it was when it was written. [The docs](../docs/README.md) 
 ## Placing requests
 
 - [lanes-not-pods](lanes-not-pods.md): why prefill and decode are parted lane by lane, inside a pod.
+- [one-agent-over-an-engine](one-agent-over-an-engine.md): one pod for racks, stock servers and vLLM, and host memory as a second tier.
+- [servers-as-one-machine](servers-as-one-machine.md): how much of a rack's goodput ordinary servers can have, and where the rest goes.
+- [binding-late](binding-late.md): putting off when a prefill runs pays, and putting off where does not.
 - [travelling-offers](travelling-offers.md): how up to three pods and a gate agree to one plan.
 - [one-regional-cache](one-regional-cache.md): keeping one copy of each prefix in a region.
 - [eviction](eviction.md): what to drop, when memory turns over about as fast as people reply.
