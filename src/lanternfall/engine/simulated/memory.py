@@ -100,10 +100,15 @@ class Memory:
                 self._retention.on_kept(extent)
             self._announcer.announce(extent, audience, now_s)
 
-    def release(self, hold: Hold, now_s: float) -> None:
+    def unreserve(self, hold: Hold) -> None:
+        """It keeps its prefix."""
         self.reserved_blocks -= hold.reserved_blocks
+        hold.reserved_blocks = 0
+
+    def release(self, hold: Hold, now_s: float) -> None:
+        self.unreserve(hold)
         self.cache.unpin(hold.tip, now_s)
-        hold.tip, hold.reserved_blocks = self.cache.root, 0
+        hold.tip = self.cache.root
 
     def refit(self, profile: Profile, now_s: float) -> None:
         """For a pod that holds nothing but cache."""
