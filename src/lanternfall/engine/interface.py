@@ -123,9 +123,6 @@ class Engine(ABC, Generic[S]):
     def refresh(self, sequence: S) -> None:
         """Keeps a waiting sequence's prefix from being the least recently used, on an engine that cannot pin it."""
 
-    def postpone(self, sequence: S) -> None:
-        """Lets others use the memory that was reserved for KV cache to land in. `receive` may then find none."""
-
     @abstractmethod
     def publish(self, sequence: S, audience: int) -> None:
         """Makes this pod the place where those regions' schedulers find the context."""

@@ -36,7 +36,6 @@ from lanternfall.pod.streams import Streams
 
 # One pod may be both an attempt's decode pod and its source, so a source's job is named with this bit added.
 _SOURCE_BIT = 1 << 31
-_LONG_WAIT_S = 3.0  # Memory held this long for KV cache that has not come would make the decode pool grow.
 _MAX_COUNTED_S = 0.5  # One huge prompt that was declined does not make a pod look overrun.
 
 
@@ -226,10 +225,9 @@ class Jobs:
         supplied_in_s = self._port.now_s() - job.offered_s + granted.ready_in_s
         own_s = self._prefills.alone_s(job.task) if job.task else 0.0
         answer.ready_in_s = max(answer.ready_in_s, supplied_in_s + own_s)
-        # Later work may pass it upstream.
-        self._promise(job, job.decode_load_s, (job.ready_s + job.due_s) / 2)
-        if job.offer.reply and not job.task and granted.ready_in_s > _LONG_WAIT_S:
-            self._engine.postpone(job.sequence)
+        self._promise(
+            job, job.decode_load_s, (job.ready_s + job.due_s) / 2
+        )  # Later work may pass it upstream.
         if self._grant(job):
             self._check_received(job)
 
@@ -282,8 +280,6 @@ class Jobs:
             return
         if all(self._engine.receive(job.sequence, piece, fabric_s) for piece in pieces):
             self._check_received(job)
-        elif job.sequence.failure is Shortage.MEMORY:
-            self._fail(job, Shortage.MEMORY)
         else:
             self._fail(job, Shortage.BROKEN, blame=sender)
 

@@ -15,7 +15,6 @@ from lanternfall.scheduler.view import FleetView, PodView
 _FABRIC_SHARING = 1.5  # A transfer takes about this many times longer than it would on an idle fabric.
 # A server's fabric is narrow, and whole caches come in bursts that delay others.
 _SERVER_STREAM_IF_SAVES_S = 0.02
-_AMPLE_SLACK_S = 1e9
 _STREAM_IF_SAVES_S = 0.045  # Less is a tie: even a complete cache has one short iteration left to overlap.
 
 
@@ -97,8 +96,6 @@ def crossing(
     # Layered, sending starts when the first layer exists, and cannot end before the last has been sent.
     layered_s = max(whole_s - prefill_s * (1 - 1 / LAYER_GROUPS), send_s / LAYER_GROUPS)
     least_saving_s = _SERVER_STREAM_IF_SAVES_S if sender.is_server else _STREAM_IF_SAVES_S
-    if sender.is_server and sender.region is receiver.region and budget_s - prefill_s > _AMPLE_SLACK_S:
-        least_saving_s = 1e9
     if whole_s - layered_s > least_saving_s and sender.load.by_layer:
         return Crossing(layered_s + delay_s, usd, True)
     return Crossing(whole_s + delay_s, usd)

@@ -100,15 +100,10 @@ class Memory:
                 self._retention.on_kept(extent)
             self._announcer.announce(extent, audience, now_s)
 
-    def unreserve(self, hold: Hold) -> None:
-        """It keeps its prefix."""
-        self.reserved_blocks -= hold.reserved_blocks
-        hold.reserved_blocks = 0
-
     def release(self, hold: Hold, now_s: float) -> None:
-        self.unreserve(hold)
+        self.reserved_blocks -= hold.reserved_blocks
         self.cache.unpin(hold.tip, now_s)
-        hold.tip = self.cache.root
+        hold.tip, hold.reserved_blocks = self.cache.root, 0
 
     def refit(self, profile: Profile, now_s: float) -> None:
         """For a pod that holds nothing but cache."""

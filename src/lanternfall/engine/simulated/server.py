@@ -21,11 +21,10 @@ from lanternfall.engine.simulated.extent import Extent
 from lanternfall.engine.simulated.memory import Hold
 from lanternfall.model.blocks import BLOCK_TOKENS, HASH_BYTES, blocks_for, reusable_blocks
 from lanternfall.model.cost import Profile
-from lanternfall.model.messages.serving import Keep, Piece, Shortage
+from lanternfall.model.messages.serving import Keep, Shortage
 from lanternfall.model.node import Charter, Port
 
 _SUBMIT_S = 0.001  # The agent sees a batch end only when its requests return, so the lane idles for a moment.
-_POSTPONED_SHARE = 0.3  # Of their memory is kept free, since only a few of them start at any one time.
 
 
 class ServerEngine(SimulatedEngine):
@@ -33,9 +32,9 @@ class ServerEngine(SimulatedEngine):
 
     def __init__(self, port: Port, charter: Charter, profile: Profile, announcer: Announcer) -> None:
         super().__init__(port, charter, profile, announcer)
-        # Sequences with no request in the engine, and their own blocks.
-        self.waiting: dict[Context, int] = {}
-        self._postponed: dict[Context, int] = {}  # Those that will ask for memory when their KV cache comes.
+        self.waiting: dict[
+            Context, int
+        ] = {}  # Sequences with no request in the engine, and their own blocks.
         self._owed_s = 0.0  # The work of one-token requests that will join the next prefill.
 
     def _hold_on_open(self, tip: Extent, now_s: float) -> Hold:
@@ -67,20 +66,6 @@ class ServerEngine(SimulatedEngine):
             self.memory.release(self.memory.pin(tip, self.port.now_s()), self.port.now_s())
             self._owed_s += self.profile.work_s(1, tip.end * BLOCK_TOKENS)
 
-    def postpone(self, sequence: Context) -> None:
-        if sequence.inbound is None:
-            self._postponed[sequence] = sequence.hold.reserved_blocks
-            self.memory.unreserve(sequence.hold)
-
-    def receive(self, sequence: Context, piece: Piece, fabric_s: float | None) -> bool:
-        was_postponed = self._postponed.pop(sequence, None) is not None
-        if was_postponed and not self.memory.reserve_to(
-            sequence.hold, sequence.promised_blocks, self.port.now_s()
-        ):
-            sequence.failure = Shortage.MEMORY
-            return False
-        return super().receive(sequence, piece, fabric_s)
-
     def publish_end(self, sequence: Context, audience: int) -> None:
         if not (tip := sequence.hold.tip).children and tip.parent:
             self._announcer.announce(tip, audience, self.port.now_s())
@@ -90,7 +75,6 @@ class ServerEngine(SimulatedEngine):
 
     def close(self, sequence: Context, audience: int) -> None:
         self.waiting.pop(sequence, None)
-        self._postponed.pop(sequence, None)
         super().close(sequence, audience)
 
     def store(self, reply: Keep, audience: int) -> None:
@@ -125,8 +109,7 @@ class ServerEngine(SimulatedEngine):
         return Occupancy(held + planned, cached, host, planned)
 
     def _noted_fraction(self) -> float:
-        blocks = sum(self.waiting.values()) + _POSTPONED_SHARE * sum(self._postponed.values())
-        return blocks / max(self.memory.capacity_blocks, 1)
+        return sum(self.waiting.values()) / max(self.memory.capacity_blocks, 1)
 
     def _submit(self, context: Context, limit_blocks: int, end_block: int, max_fraction: float) -> bool:
         """A request starts: it holds whatever is cached of its prefix now, and takes memory for the rest."""
