@@ -20,8 +20,9 @@ DECODE_LIMIT = {
 # No pod keeps a conversation that its decode pod prefills unasked, so it must be cheap to compute again.
 _MAX_OWN_PREFILL_S, _MAX_UNKEPT_TOKENS = 0.03, 6000
 _OWN_PREFILL_SLACK_SHARE = 0.6
-_MAX_QUEUED_MEMORY = 0.6  # With more of a server's memory waiting, its prefills evict each other's prefixes.
-_QUICK_S = 0.6
+# A waiting prompt holds memory on its decode server too. Long queues of them would make the decode pool grow at the
+# expense of prefill, and so make themselves longer. Cheap prompts pass the queue, and have no such limit.
+_MAX_QUEUED_MEMORY, _CHEAP_PREFILL_S = 0.1, 0.6
 _THRIFTY_WAIT_S = 0.05
 # Best-effort work this long leaves a lane free, or short prompts would wait out its chunks.
 _LONG_PREFILL_S = 1.0
@@ -52,7 +53,7 @@ class Admission:
         if job.task and not self.can_prefill(job):
             return Shortage.PREFILL
         limit = 1.0 if job.only_supplies else _MEMORY_LIMIT[offer.urgency]
-        if self._only_queues_on_a_server(job):
+        if self._would_wait_on_a_server(job):
             limit = min(limit, _MAX_QUEUED_MEMORY)
         if not self.engine.reserve(sequence, blocks_for(end_tokens), limit, receives=receives):
             return Shortage.MEMORY
@@ -62,11 +63,15 @@ class Admission:
             self._moves_land_s = max(self._moves_land_s, job.offered_s) + transfer_s
         return None
 
-    def _only_queues_on_a_server(self, job: Job) -> bool:
+    def _would_wait_on_a_server(self, job: Job) -> bool:
         is_new_prefill = job.offer.urgency >= Urgency.NEW and not (job.offer.reply or job.only_supplies)
-        if job.task and job.task.work_s < _QUICK_S:
-            return False
-        return is_new_prefill and self.prefills.profile.lanes == 1 and bool(self.prefills.queue.tasks)
+        is_dear = job.task is not None and job.task.work_s >= _CHEAP_PREFILL_S
+        return (
+            is_new_prefill
+            and is_dear
+            and self.prefills.profile.lanes == 1
+            and bool(self.prefills.queue.tasks)
+        )
 
     def has_time_to_prefill(self, job: Job) -> bool:
         """Whether a decode pod should compute a request's few new tokens itself, though the plan says otherwise.

@@ -225,9 +225,8 @@ class Jobs:
         supplied_in_s = self._port.now_s() - job.offered_s + granted.ready_in_s
         own_s = self._prefills.alone_s(job.task) if job.task else 0.0
         answer.ready_in_s = max(answer.ready_in_s, supplied_in_s + own_s)
-        self._promise(
-            job, job.decode_load_s, (job.ready_s + job.due_s) / 2
-        )  # Later work may pass it upstream.
+        # Later work may pass it upstream.
+        self._promise(job, job.decode_load_s, (job.ready_s + job.due_s) / 2)
         if self._grant(job):
             self._check_received(job)
 

@@ -113,10 +113,6 @@ class PrefillScheduler:
         ending_s = self._load_s * wait_s / self.stream_life_s
         return self._load_s + self.promised_s - min(max(ending_s, 0.0), _MAX_OFFSET * self.promised_s)
 
-    @property
-    def promised_share(self) -> float:
-        return self.promised_s and self.promised_s / (self._load_s + self.promised_s)
-
     def promise(self, load_s: float, starts_s: float) -> None:
         """Sets decode time aside for a stream that should start then. A negative load takes it back."""
         self.promised_s += load_s

@@ -94,7 +94,6 @@ class Reporter:
             turned_away=self._turned_away,
             deferrable_s=prefills.queued_s(now_s + URGENT_S) if tasks else 0.0,
             slack_s=min(max(prefills.slack_s(), 0.0), MAX_SLACK_S) if tasks else MAX_SLACK_S,
-            promised_share=prefills.promised_share,
             fabric_fill=self._fabric_fill,
             host_fill=occupancy.host,
             replicates=pod.engine.replication is not None and pod.profile.host_memory_bytes > 0,

@@ -28,12 +28,6 @@ BUSY_IDLE = 0.12
 _MIN_TARGET_FILL = 0.8
 _IDLE_POOL_SHARE = 0.12  # Of idle servers, so that traffic which starts at once does not swamp one fabric.
 
-# Streams hold memory in the pool while they wait for their prefills. When prefill is saturated, to grow the pool
-# for them would make them wait longer still. So beyond the usual share of waiting streams their memory is not
-# counted, and beyond the greatest no server stands by.
-_SATURATED_IDLE = 0.04
-_USUAL_PROMISED_SHARE, _MAX_PROMISED_SHARE = 0.15, 0.35
-
 _STANDBY_SHARE = 0.15  # Of the pool. In a burst it must grow by about this much in a few seconds.
 _SHORT_QUEUE_S = 1.0  # A server with more prefill queued than this could not start decoding soon.
 
@@ -63,12 +57,10 @@ def duties(loads: list[Load], idle: float) -> dict[str, Duty]:
 
     `idle` is the share of the servers with no stream that have nothing to do.
     """
-    decoding, is_saturated = [load for load in loads if load.decode_fill], idle < _SATURATED_IDLE
     target_fill = max(_TARGET_FILL - max(idle - BUSY_IDLE, 0.0), _MIN_TARGET_FILL)
-    size = ceil(_servers_needed(decoding, is_saturated) / target_fill)
+    size = ceil(_servers_needed([load for load in loads if load.decode_fill]) / target_fill)
     size = max(size, round(len(loads) * idle * _IDLE_POOL_SHARE), 1)
-    is_backed_up = sum([load.promised_share for load in decoding]) > _MAX_PROMISED_SHARE * len(decoding)
-    standby_end = size + (0 if is_saturated and is_backed_up else ceil(size * _STANDBY_SHARE))
+    standby_end = size + ceil(size * _STANDBY_SHARE)
     ranked = sorted([(-load.decode_fill, load.queued_s > _SHORT_QUEUE_S, load.pod) for load in loads])
     return {
         name: Duty.DECODE if place < size else Duty.STANDBY if place < standby_end else Duty.PREFILL
@@ -76,12 +68,8 @@ def duties(loads: list[Load], idle: float) -> dict[str, Duty]:
     }
 
 
-def _servers_needed(decoding: list[Load], is_saturated: bool) -> float:
+def _servers_needed(decoding: list[Load]) -> float:
     """Streams take time, memory and the fabric, and any of the three can be the scarcest."""
     memory = sum([load.memory_fill for load in decoding])
-    if is_saturated:
-        memory -= sum(
-            [each.memory_fill * max(each.promised_share - _USUAL_PROMISED_SHARE, 0) for each in decoding]
-        )
     time, fabric = sum([load.decode_fill for load in decoding]), sum([load.fabric_fill for load in decoding])
     return max(time, memory / _FULL_MEMORY, fabric / _BUSY_FABRIC)

@@ -2,7 +2,7 @@
 
 python -m lanternfall.bench.studies.lane_time FLEET SCALE WORKLOAD LOAD WARMUP_S SECONDS SEED [POLICY [SHED]]
 
-WORKLOAD may be the path of a trace. journal/servers-as-one-machine.md reads its figures.
+WORKLOAD may be the path of a trace, and then 0 SECONDS is all of it. journal/servers-as-one-machine.md reads its figures.
 """
 
 import sys
@@ -131,7 +131,7 @@ def _main(
         trace=None if is_built_in else workload,
         load=float(load),
         warmup_s=float(warmup_s),
-        seconds=float(seconds),
+        seconds=float(seconds) or None,
         seed=int(seed),
         policy=policy,
         shed=float(shed),

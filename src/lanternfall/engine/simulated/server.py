@@ -32,9 +32,8 @@ class ServerEngine(SimulatedEngine):
 
     def __init__(self, port: Port, charter: Charter, profile: Profile, announcer: Announcer) -> None:
         super().__init__(port, charter, profile, announcer)
-        self.waiting: dict[
-            Context, int
-        ] = {}  # Sequences with no request in the engine, and their own blocks.
+        # Sequences with no request in the engine, and their own blocks.
+        self.waiting: dict[Context, int] = {}
         self._owed_s = 0.0  # The work of one-token requests that will join the next prefill.
 
     def _hold_on_open(self, tip: Extent, now_s: float) -> Hold:

@@ -42,7 +42,6 @@ class Load(Struct, frozen=True, array_like=True, gc=False):
     host_fill: Quantity = 0.0  # The share of its host memory that holds KV cache.
     by_layer: bool = True  # This and the next are its engine's `Capabilities`.
     exports_at_once: bool = True
-    promised_share: Quantity = 0.0  # Of its streams and those that it has granted, the part yet to start.
     fabric_fill: Quantity = 0.0  # The share of its fabric that receiving KV cache has lately taken.
     replicates: bool = False  # Whether it can send and hold replicas of running contexts.
     ejected: bool = False  # Set by a scheduler of its region, with `open` and `fault`, and never by the pod.
