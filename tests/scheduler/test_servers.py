@@ -75,6 +75,21 @@ def test_a_short_prompt_passes_a_long_one_that_has_started_on_the_same_server():
     rig.finish()
 
 
+def test_a_server_bounds_its_queue_of_long_prompts_but_still_takes_a_hit():
+    rig, document = Rig(prefill=1, decode=1, **SERVER | {"memory_bytes": memory_of(2000)}), text(20_000)
+    rig.ask(10, 1000, ignore_eos=True)  # With a stream, the other server is too slow for long prompts.
+    rig.ask(document, 2)
+    rig.run_for(4)
+    first = rig.ask(12_000, 2)
+    rig.run_for(0.3)
+    second, hit = rig.ask(30_000, 2), rig.ask(longer(document, 100), 2)
+    rig.run_for(0.3)
+    server = first.placements[0].prefill_pod
+    assert server not in [each.prefill_pod for each in second.placements]
+    assert hit.placements[0].prefill_pod == server
+    rig.finish()
+
+
 def test_a_server_exports_a_prefix_that_it_only_has_cached():
     rig, prompt = Rig(decode=8, **SERVER), text(20_000)
     first = rig.ask(prompt, 2)

@@ -2,7 +2,8 @@
 
 python -m lanternfall.bench.studies.lane_time FLEET SCALE WORKLOAD LOAD WARMUP_S SECONDS SEED [POLICY [SHED]]
 
-WORKLOAD may be the path of a trace, and then 0 SECONDS is all of it. journal/servers-as-one-machine.md reads its figures.
+WORKLOAD may be the path of a trace, and then 0 SECONDS is all of it.
+journal/servers-as-one-machine.md reads its figures.
 """
 
 import sys
