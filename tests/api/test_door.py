@@ -14,6 +14,7 @@ from lanternfall.api import http
 from lanternfall.dashboard.text import print_story
 from lanternfall.model.request import Ending, Refusal
 from tests.api.rig import PLACEMENT, TOKENIZER, completion, eventually, expected
+from tests.engines.agents import CALL, HISTORY, TOOLS
 
 pytestmark = pytest.mark.filterwarnings("ignore:deprecated")  # The SDK's `completions`.
 
@@ -135,6 +136,20 @@ async def test_a_long_deadline_is_not_cut_short_even_by_a_resume(site, days):
     assert answer["deadline"] == (
         None if is_endless else pytest.approx(answer["created"] + allowed_s, abs=30)
     )
+
+
+async def test_simulated_pods_take_tools_and_their_history_as_part_of_the_prompt(site):
+    async def prompt_of(messages, **more):
+        assert (
+            await site.run({"messages": messages, "max_tokens": 2, "stream": True} | more)
+        ).ending == "length"
+        return TOKENIZER.characters.text(memoryview(bytes(site.core.last.tokens)).cast("I"))
+
+    first, later = await prompt_of(HISTORY[:1], tools=TOOLS), await prompt_of(HISTORY, tools=TOOLS)
+    assert later.startswith(first) and "Is it <wet>?" in first and "<wet>" not in await prompt_of(HISTORY)
+    assert json.dumps(CALL["function"]["arguments"], ensure_ascii=False) in later
+    forced = await site.open({"messages": HISTORY, "tools": TOOLS, "tool_choice": "required"})
+    assert forced.response.json()["error"]["param"] == "tool_choice"
 
 
 async def test_what_benchmarks_send_reaches_the_core(site):

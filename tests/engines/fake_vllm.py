@@ -2,6 +2,7 @@
 
 Each token depends on the whole context and, unless the request is greedy, on random numbers that are seeded once
 for each request. Like the CPU build, it dies if it has to split the prefill of a seeded request.
+A chat is answered with some reasoning and then tool calls, whose ids are new each time.
 """
 
 import asyncio
@@ -10,6 +11,7 @@ import sys
 from contextlib import suppress
 from random import Random
 from typing import Any
+from uuid import uuid4
 from zlib import crc32
 
 from aiohttp import web
@@ -20,10 +22,37 @@ WINDOW_TOKENS, STEP_TOKENS, BLOCK_TOKENS = 4096, 2048, 128
 def reply_to(body: dict[str, Any], quirk: int = 0) -> list[int]:
     rng, context = Random(body.get("seed")), list(body["prompt"])
     settings = [body.get(name) for name in ("temperature", "top_p", "top_k", "min_p")]
+    context[0] += body.get("model") == "adapter"
     for _ in range(body["max_tokens"]):
         noise = () if body.get("temperature") == 0 else (rng.random(), settings, quirk)
         context.append(1000 + crc32(repr((sum(context), len(context), noise)).encode()) % 5000)
     return context[len(body["prompt"]) :]
+
+
+def choice_for(
+    body: dict[str, Any], tokens: list[int], start: int, end: int, spelling: str = "t"
+) -> dict[str, Any]:
+    """The event for those tokens of a reply. In a chat five are reasoning, and each twenty after them a call."""
+    words = [f"{spelling}{token}é" for token in tokens]
+    ending = "tool_calls" if "messages" in body else "length"
+    choice = {
+        "index": 0,
+        "token_ids": tokens[start:end],
+        "finish_reason": ending if end == len(tokens) else None,
+    }
+    if "messages" not in body:
+        logprobs = {"tokens": words[start:end]} if "logprobs" in body else None
+        return choice | {"text": "".join(words[start:end]), "logprobs": logprobs}
+    calls: dict[int, Any] = {}
+    for position in range(max(start, 5), end):
+        index, offset = divmod(position - 5, 20)
+        call = calls.setdefault(index, {"index": index, "function": {"arguments": ""}})
+        call["function"]["arguments"] += words[position]
+        if not offset:
+            call["id"], call["function"]["name"] = uuid4().hex, "weather"
+    return choice | {
+        "delta": {"reasoning": "".join(words[start : min(end, 5)]), "tool_calls": list(calls.values())}
+    }
 
 
 class FakeVllm:
@@ -38,7 +67,8 @@ class FakeVllm:
         self.fails_with = 0  # The status of every answer but a probe's.
         self.breaks_after: int | None = None  # It hangs up on a stream after this many tokens, once.
         self.has_connector = self.is_dead = self.is_hung = False
-        self.reports_hits = True
+        self.reports_hits = self.takes_chat_tokens = True
+        self.event_tokens, self.spelling = 1, "t"  # A busy vLLM puts several tokens in one event.
         self.capacity_blocks, self.used = 4096, 0.0
         self.caches_prefixes = True
         self.running_blocks, self.peak_blocks = dict[int, int](), 0
@@ -46,7 +76,9 @@ class FakeVllm:
 
     async def start(self, port: int = 0) -> str:
         app = web.Application()
-        app.add_routes([web.get("/{page:.*}", self._get), web.post("/v1/completions", self._complete)])
+        app.add_routes(
+            [web.get("/{page:.*}", self._get), web.post("/v1/{chat:(chat/)?}completions", self._complete)]
+        )
         self.runner = web.AppRunner(app, handler_cancellation=True, shutdown_timeout=0.1)
         await self.runner.setup()
         await web.TCPSite(self.runner, "127.0.0.1", port).start()
@@ -69,6 +101,9 @@ class FakeVllm:
 
     async def _complete(self, http: web.Request) -> web.StreamResponse:
         body = await http.json()
+        if http.match_info["chat"]:
+            given = body["kv_transfer_params"].pop("prompt_token_ids")
+            body["prompt"] = given if self.takes_chat_tokens else [1, 2]
         prompt, is_probe = body["prompt"], body["prompt"] == [0]
         self.calls += [] if is_probe else [body]
         while self.is_hung:
@@ -81,7 +116,7 @@ class FakeVllm:
                 await asyncio.sleep(self.prompt_token_s * (len(prompt) - cached_tokens))
         is_seeded = "seed" in body and body.get("temperature") != 0
         self.is_dead |= is_seeded and len(prompt) - cached_tokens > STEP_TOKENS
-        if body["model"] != "base" or self.is_dead or (self.fails_with and not is_probe):
+        if body["model"] not in ("base", "adapter") or self.is_dead or (self.fails_with and not is_probe):
             return web.json_response(_error("a secret of the operator's"), status=self.fails_with or 500)
         if body.get("top_p") == 0:
             return web.json_response(_error("top_p must be in (0, 1]", "top_p"), status=400)
@@ -102,26 +137,22 @@ class FakeVllm:
 
         response = web.StreamResponse()
         await response.prepare(http)
-        if max(body["prompt"]) > 100_000:
+        if max(body["prompt"]) > 100_000 and "messages" not in body:
             await send(_error("Token id is out of vocabulary"))
             return response
         fetched = body.get("kv_transfer_params", {}).get("prompt_tokens", len(body["prompt"]))
         tokens = reply_to(body, self.quirk + fetched - len(body["prompt"]))  # Another prompt's KV spoils it.
         with suppress(ConnectionError):
-            for count, token in enumerate(tokens, start=1):
+            if "messages" in body:
+                opening = {"index": 0, "delta": {"role": "assistant", "content": ""}}
+                await send({"choices": [opening], "prompt_token_ids": body["prompt"]})
+            step = self.event_tokens
+            for start in range(0, len(tokens), step):
+                count = min(start + step, len(tokens))
                 await asyncio.sleep(self.token_s)
                 self.running_blocks[id(body)] = -(-(len(body["prompt"]) + count) // BLOCK_TOKENS)
                 self.peak_blocks = max(self.peak_blocks, sum(self.running_blocks.values()))
-                await send(
-                    {
-                        "choices": [
-                            {
-                                "token_ids": [token],
-                                "finish_reason": "length" if count == len(tokens) else None,
-                            }
-                        ]
-                    }
-                )
+                await send({"choices": [choice_for(body, tokens, start, count, self.spelling)]})
                 if count == self.breaks_after and http.transport:
                     self.breaks_after = None
                     http.transport.close()

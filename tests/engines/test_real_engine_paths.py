@@ -55,9 +55,11 @@ class Rig:
         self.sites, self.pods, self._tasks = list[Site](), list[Pod](), list[asyncio.Task]()
         self._folder, self._http = folder, httpx2.AsyncClient(timeout=30, trust_env=False)
 
-    async def start(self, prefill_pods: int = 0, profile: Profile = RACK, hands_off: bool = False) -> Site:
+    async def start(
+        self, prefill_pods: int = 0, profile: Profile = RACK, hands_off: bool = False, **settings: Any
+    ) -> Site:
         urls = [await engine.start() for engine in self.engines]
-        fleet = replace(wrapping(urls, profile, prefill_pods, hands_off), tenants=TENANTS[:1])
+        fleet = replace(wrapping(urls, profile, prefill_pods, hands_off), tenants=TENANTS[:1], **settings)
         charter = Charter(fleet, b"secret", TOKENIZER.alphabet)
         members = {name: Member(name, role, region, 1) for name, role, region in starting_nodes(fleet)}
         for name, me in members.items():
@@ -124,7 +126,7 @@ async def test_sampling_reaches_the_base_model_and_what_was_left_out_stays_out(r
     ] * 2
     assert min(call["seed"] for call in calls) >= 0
     assert len((await site.run(completion(None))).tokens) == 16
-    for name, value in (("newer_option", 1), ("sim_output_tokens", 3), ("logprobs", 0)):
+    for name, value in (("use_beam_search", True), ("sim_output_tokens", 3), ("prompt_logprobs", 0)):
         assert (await site.open(completion(**{name: value}))).response.json()["error"]["param"] == name
 
 

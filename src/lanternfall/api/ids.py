@@ -25,7 +25,8 @@ _NO_DEADLINE_MS = 30 * 365 * 24 * 3600 * 1000
 _TICKET_MAC_BYTES = 12
 _REQUEST_ID = "req-[A-Za-z0-9_-]{48}"
 _EVENT_ID = re.compile(
-    rf"(?P<stem>(?P<request>{_REQUEST_ID})\.(?P<leg>[0-9]{{1,9}})\.(?P<cached>[0-9]{{0,9}})\."
+    rf"(?P<stem>(?P<request>{_REQUEST_ID})\.(?P<leg>[0-9]{{1,9}})\.(?P<cached>[0-9]{{0,9}})"
+    r"(?:~(?P<transcript>[A-Za-z0-9_-]+))?\."
     r"(?P<plan>(?:[^/]*/){3}.*)\.)"
     r"(?P<mark>(?:[0-9a-f]{1,8}\.){3}[012])\.(?P<mac>[0-9a-f]{20})",
     re.ASCII,
@@ -58,6 +59,7 @@ class Bookmark:
     crc: int
     left_ms: int  # Until the deadline, when the event was sent. It bounds what a slow clock can add.
     end: int  # As in `token_rows.END`.
+    transcript: str = ""  # How much of a relayed reply's text the client has: see `Transcript.mark`.
 
     def allowed_ms(self, now_ms: int) -> int:
         """The time that a resume has."""
@@ -65,12 +67,16 @@ class Bookmark:
         return by_clock_ms if self.left_ms == _MAX_LEFT_MS else min(by_clock_ms, self.left_ms)
 
 
-def event_stem(request_id: str, leg: int, cached_tokens: int | None, plan: Outline) -> bytes:
-    """The part of an event id that changes only when the plan does."""
+def event_stem(
+    request_id: str, leg: int, cached_tokens: int | None, plan: Outline, transcript: str = ""
+) -> bytes:
+    """The part of an event id that changes only when the plan does, unless the reply is relayed."""
     reason = plan.reason.replace(" ", "_")  # Clients treat an id as one word.
     outline = f"{plan.prefill_pod}/{plan.decode_pod}/{plan.transport}/{reason}"
     cached = "" if cached_tokens is None else cached_tokens
-    return f"{request_id}.{leg}.{cached}.{outline}.".encode("ascii", "replace")
+    return f"{request_id}.{leg}.{cached}{transcript and '~'}{transcript}.{outline}.".encode(
+        "ascii", "replace"
+    )
 
 
 class Notary:
@@ -103,11 +109,21 @@ class Notary:
         if parts and (ticket := self.read_ticket(tenant, parts["request"])):
             key = self.event_key(fingerprint, parts["stem"].encode())
             if compare_digest(blake2s(key + parts["mark"].encode()).hexdigest()[:20], parts["mac"]):
-                mark = (int(number, 16) for number in parts["mark"].split("."))
+                position, crc, left_ms, end = (int(number, 16) for number in parts["mark"].split("."))
                 prefill_pod, decode_pod, transport, reason = parts["plan"].split("/", 3)
                 plan = Outline(prefill_pod, decode_pod, transport, reason.replace("_", " "))
                 cached_tokens = int(parts["cached"]) if parts["cached"] else None
-                return Bookmark(ticket, int(parts["leg"]), cached_tokens, plan, *mark)
+                return Bookmark(
+                    ticket,
+                    int(parts["leg"]),
+                    cached_tokens,
+                    plan,
+                    position,
+                    crc,
+                    left_ms,
+                    end,
+                    parts["transcript"] or "",
+                )
         raise _foreign_event_id()
 
     def check_owner(self, tenant: str, event_id: bytes) -> None:

@@ -14,13 +14,14 @@ import msgspec
 from jinja2 import TemplateError
 from msgspec import Meta
 
+from lanternfall.api.conversation import template_inputs
 from lanternfall.api.errors import ApiError, invalid
 from lanternfall.api.http import HttpRequest
 from lanternfall.api.ids import Bookmark, Notary, Ticket
 from lanternfall.api.keys import Account, cache_domains
 from lanternfall.api.ledger.writer import Pages
 from lanternfall.api.options import Options, convert, read_options
-from lanternfall.api.sampling import sampling_for
+from lanternfall.api.sampling import relay_for, sampling_for
 from lanternfall.api.template import template_for
 from lanternfall.api.tokenizer import Tokenizer
 from lanternfall.model.blocks import BLOCK_TOKENS, HASH_BYTES, TOKEN_BYTES, PrefixHasher
@@ -64,6 +65,7 @@ class Intake:
     ) -> None:
         self._wall_s, self._window_tokens = wall_s, window_tokens
         self._has_real_engines = charter.fleet.has_real_engines
+        self._adapters, self._parses_reasoning = charter.fleet.adapters, charter.fleet.engines_parse_reasoning
         self._model, self._tokenizer, self._notary = charter.fleet.model, tokenizer, notary
         self._encoders = tokenizer.encoders_for(charter.fleet)
         self._templates = {
@@ -85,7 +87,7 @@ class Intake:
         self, http: HttpRequest, account: Account, chat: bool, read_elsewhere: Collection[str] = ()
     ) -> Order:
         options = read_options(
-            http.body, refuse_unknown=self._has_real_engines, read_elsewhere=read_elsewhere
+            http.body, has_real_engines=self._has_real_engines, read_elsewhere=read_elsewhere
         )
         allowed_ms = _allowed_ms(http.headers.get(b"x-deadline-ms"))
         allowed_ms = max(1, allowed_ms - int(http.unread_s * 1000))
@@ -97,11 +99,15 @@ class Intake:
             options, len(tokens) // TOKEN_BYTES, chat, b"last-event-id" in http.headers
         )
         ignore_eos = options.ignore_eos if self._has_real_engines else _ignores_eos(options, max_tokens)
-        root = self._hasher.root(account.cache_domain, options.cache_salt)
+        adapter = options.model if options.model and options.model in self._adapters else ""
+        root = self._hasher.root(account.cache_domain, options.cache_salt, adapter)
         hashes = self._hasher.chain(root, tokens)
         unhashed = tokens[len(hashes) // HASH_BYTES * BLOCK_TOKENS * TOKEN_BYTES :]
         ending = (max_tokens, ignore_eos, options.sim_output_tokens, options.stops)
-        asked = sampling_for(options, max_tokens, request_id="") if self._has_real_engines else None
+        asked = relay = None
+        if self._has_real_engines:
+            relay = relay_for(options, max_tokens, chat=chat, parses_reasoning=self._parses_reasoning)
+            asked = sampling_for(options, max_tokens, "", relay)
         facts = (chat, root, hashes[-HASH_BYTES:], unhashed, ending, asked)
         fingerprint = blake2s(msgspec.msgpack.encode(facts)).digest()
         bookmark = resume = None
@@ -124,7 +130,7 @@ class Intake:
             tokens=tokens,
             root=root,
             hashes=hashes,
-            max_tokens=max_tokens,
+            max_tokens=min(max_tokens * options.n, MAX_CONTEXT_TOKENS - len(tokens) // TOKEN_BYTES),
             arrived_s=http.arrived_s,
             deadline_s=http.arrived_s + allowed_ms / 1000,
             ignore_eos=ignore_eos,
@@ -132,15 +138,15 @@ class Intake:
             flex=options.service_tier == "flex",
             resume=resume,
             follows_hints=b"x-follows-hints" in http.headers,
-            sampling=asked and sampling_for(options, max_tokens, ticket.id),
+            sampling=asked and sampling_for(options, max_tokens, ticket.id, relay),
+            adapter=adapter,
         )
         with_usage = bool(options.stream_options.include_usage)
         with_running_usage = with_usage and bool(options.stream_options.continuous_usage_stats)
         wishes = options.stream, options.return_token_ids, with_usage, with_running_usage
         traceparent = http.headers.get(b"traceparent", b"")
-        return Order(
-            request, account, ticket, bookmark, fingerprint, options.stops, chat, *wishes, traceparent
-        )
+        stops = [] if relay else options.stops  # The engine matches those of a relayed reply.
+        return Order(request, account, ticket, bookmark, fingerprint, stops, chat, *wishes, traceparent)
 
     def _delivered(self, header: bytes, bookmark: Bookmark, account: Account) -> bytes:
         """The tokens that the client has, if its text tokenises back to them. It only saves time, so it may not."""
@@ -156,7 +162,7 @@ class Intake:
 
     def preview(self, http: HttpRequest, cache_domain: str) -> bytes:
         """The answer to `/tokenize`."""
-        options = read_options(http.body)
+        options = read_options(http.body, has_real_engines=self._has_real_engines)
         chat = options.messages is not None
         tokens = memoryview(self._tokenize(options, chat, cache_domain, self._wall_s())).cast("I")
         if chat and options.prompt is not None:
@@ -189,8 +195,9 @@ class Intake:
         return ticket.arrived_ms if ticket else arrived_ms
 
     def _tokenize(self, options: Options, chat: bool, cache_domain: str, now_s: float) -> bytes:
-        if options.model not in (None, self._model):
-            raise ApiError(404, "model_not_found", f"`model` must be {self._model}.", "model")
+        if options.model not in (None, self._model, *self._adapters):
+            names = " or ".join((self._model, *self._adapters))
+            raise ApiError(404, "model_not_found", f"`model` must be {names}.", "model")
         if chat:
             return self._conversation(options, cache_domain, now_s)
         return self._prompt(options.prompt, cache_domain, options.add_special_tokens is not False)
@@ -203,7 +210,11 @@ class Intake:
                 raise invalid(f"messages[{number}].content", "is required", "missing_parameter")
         try:
             return self._templates[cache_domain].encode_chat(
-                options.messages, options.add_generation_prompt, bool(options.add_special_tokens), now_s
+                options.messages,
+                options.add_generation_prompt,
+                bool(options.add_special_tokens),
+                now_s,
+                template_inputs(options),
             )
         except TemplateError as error:
             raise invalid("messages", f"does not suit the chat template: {str(error)[:500]}") from None
@@ -235,6 +246,7 @@ def _refuse_other_routes_fields(options: Options, chat: bool) -> None:
         ("prompt", chat and options.prompt is not None, "/v1/completions"),
         ("messages", not chat and options.messages is not None, "/v1/chat/completions"),
         ("add_generation_prompt", not chat and not options.add_generation_prompt, "/v1/chat/completions"),
+        (options.chat_field or "", not chat and options.chat_field is not None, "/v1/chat/completions"),
         ("return_token_strs", options.return_token_strs, "/tokenize"),
     ):
         if is_stray:

@@ -21,6 +21,7 @@ from jinja2.ext import Extension, loopcontrols
 from jinja2.parser import Parser
 from jinja2.sandbox import ImmutableSandboxedEnvironment
 
+from lanternfall.api.conversation import NO_INPUTS, TemplateInputs, call_as_dict
 from lanternfall.api.encoders import Encoder
 from lanternfall.api.options import ChatMessage
 from lanternfall.model.errors import InputError
@@ -46,12 +47,19 @@ class ModelTemplate:
         self._takes_parts = {role: self._shows(role, _parts([_PROBE])) for role in _PROBED_ROLES}
 
     def encode_chat(
-        self, messages: list[ChatMessage], add_generation_prompt: bool, add_special_tokens: bool, now_s: float
+        self,
+        messages: list[ChatMessage],
+        add_generation_prompt: bool,
+        add_special_tokens: bool,
+        now_s: float,
+        inputs: TemplateInputs = NO_INPUTS,
     ) -> bytes:
         """Packed ids. `now_s` is the time that the template is told. Raises `TemplateError` if it objects."""
         if not self._knows_developer and any(message.role == "developer" for message in messages):
             messages = _with_one_system_message(messages)
-        text = self._render([self._as_dict(message) for message in messages], add_generation_prompt, now_s)
+        text = self._render(
+            [self._as_dict(message) for message in messages], add_generation_prompt, now_s, inputs
+        )
         return self._encoder.encode(text, add_special_tokens=add_special_tokens)
 
     def _as_dict(self, message: ChatMessage) -> Message:
@@ -64,19 +72,25 @@ class ModelTemplate:
             shown = message.text
         # Clients and templates each use both names for an earlier turn's reasoning.
         reasoning = message.reasoning or message.reasoning_content
-        more = {"name": message.name, "tool_call_id": message.tool_call_id}
+        more: Message = {"tool_calls": [call_as_dict(call) for call in message.tool_calls or ()] or None}
+        more |= {"name": message.name, "tool_call_id": message.tool_call_id}
         more |= {"reasoning": reasoning, "reasoning_content": reasoning}
         return {"role": role, "content": shown} | {
             key: value for key, value in more.items() if value is not None
         }
 
-    def _render(self, messages: list[Message], add_generation_prompt: bool, now_s: float) -> str:
+    def _render(
+        self,
+        messages: list[Message],
+        add_generation_prompt: bool,
+        now_s: float,
+        inputs: TemplateInputs = NO_INPUTS,
+    ) -> str:
         try:
             return self._template.render(
-                self._special_tokens,
+                {"documents": None, **self._special_tokens, **inputs.variables},
                 messages=messages,
-                tools=None,
-                documents=None,
+                tools=inputs.tools,
                 add_generation_prompt=add_generation_prompt,
                 strftime_now=datetime.fromtimestamp(now_s).strftime,
             )

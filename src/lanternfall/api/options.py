@@ -1,11 +1,11 @@
 """What a request's body may say.
 
 Every option of OpenAI's and vLLM's requests is in one of three places here. `Options` has those that are
-honoured, `_LABELS` those that ask for nothing, and `_UNSUPPORTED` the rest, which are refused by name. A test
-holds this against vLLM's own schema.
+honoured here, `_LABELS` those that ask for nothing, and `_UNSUPPORTED` the rest. Of those, `_PASSED_ON` go to a
+real engine, and the others are refused by name. A test holds this against vLLM's own schema.
 
 A field that is in none of them means nothing to a simulated engine, and SDKs and routers add many, so there it
-is let through. A real engine may be newer than these lists, and might have acted on it, so there it is refused.
+is let through. A real engine may be newer than these lists, and may act on it, so there it is passed on.
 """
 
 import re
@@ -21,6 +21,7 @@ from lanternfall.model.cost import MAX_CONTEXT_TOKENS
 T = TypeVar("T")
 
 MAX_MESSAGES, MAX_STOPS, MAX_STOP_CHARACTERS = 4096, 16, 256
+MAX_CHOICES = 128
 # Decoding holds the GIL even on a thread, and 4 MB of empty arrays held it for 0.3 s. Brackets in text count too,
 # since they are quicker counted than told apart, so this is more than a context window has tokens.
 MAX_BRACKETS = 150_000
@@ -34,9 +35,9 @@ _UNSUPPORTED: dict[str, tuple[Any, ...]] = {
     **dict.fromkeys(("n", "best_of", "repetition_penalty", "length_penalty"), (1,)),
     **dict.fromkeys(("presence_penalty", "frequency_penalty", "top_logprobs", "priority"), (0,)),
     **dict.fromkeys(("echo", "use_beam_search", "include_stop_str_in_output", "no_stop_trim"), (False,)),
-    **dict.fromkeys(("tools", "functions", "stop_token_ids", "bad_words", "documents"), ([],)),
+    **dict.fromkeys(("functions", "stop_token_ids", "bad_words", "documents"), ([],)),
     **dict.fromkeys(("tool_choice", "function_call"), ("none", "auto")),
-    **dict.fromkeys(("logit_bias", "chat_template_kwargs"), ({},)),
+    **dict.fromkeys(("logit_bias",), ({},)),
     **dict.fromkeys(("guided_json", "guided_regex", "guided_choice", "guided_grammar", "regex", "ebnf"), ()),
     **dict.fromkeys(("structured_outputs", "json_schema", "allowed_token_ids", "logits_processors"), ()),
     **dict.fromkeys(("audio", "web_search_options", "chat_template", "truncate_prompt_tokens"), ()),
@@ -58,7 +59,22 @@ _UNSUPPORTED: dict[str, tuple[Any, ...]] = {
     "response_format": ({"type": "text"},),
     "suffix": ("",),
 }
-# These name a request or its sender. With no tools, `parallel_tool_calls` has nothing to allow or forbid.
+_PASSED_ON = {
+    *(
+        "n",
+        "repetition_penalty",
+        "presence_penalty",
+        "frequency_penalty",
+        "logit_bias",
+        "repetition_detection",
+    ),
+    *("logprobs", "top_logprobs", "logprob_token_ids", "return_tokens_as_token_ids"),
+    *("allowed_token_ids", "bad_words", "stop_token_ids", "include_stop_str_in_output"),
+    *("response_format", "structured_outputs", "tool_choice", "reasoning_effort", "thinking_token_budget"),
+    *("skip_special_tokens", "spaces_between_special_tokens", "documents"),
+}
+_FOR_CHAT = ("tools", "chat_template_kwargs", "documents", "reasoning_effort")  # Templates read these.
+# These name a request or its sender. `parallel_tool_calls` matters only with tools, and is passed on with them.
 _LABELS = {"user", "metadata", "safety_identifier", "prompt_cache_key", "session_id", "parallel_tool_calls"}
 
 
@@ -67,10 +83,35 @@ class TextPart(Struct, gc=False):
     text: str
 
 
+class Function(Struct):
+    name: str
+    description: str | None = None
+    parameters: dict[str, Any] | None = None
+    strict: bool | None = None
+    defer_loading: bool | None = None
+
+
+class Tool(Struct):
+    function: Function
+    type: Literal["function"] = "function"
+    defer_loading: bool | None = None
+
+
+class FunctionCall(Struct):
+    name: str
+    arguments: str | dict[str, Any] | None = None
+
+
+class ToolCall(Struct):
+    id: str
+    function: FunctionCall
+    type: Literal["function"] = "function"
+
+
 class ChatMessage(Struct):
     role: Literal["system", "developer", "user", "assistant", "tool"]
     content: str | list[TextPart] | None = None
-    tool_calls: Annotated[list[Any], Meta(max_length=0)] | None = None
+    tool_calls: list[ToolCall] | None = None
     function_call: None = None
     audio: None = None
     tools: None = None
@@ -116,21 +157,35 @@ class Options(Struct):
     min_p: Share | None = None
     top_k: Annotated[int, Meta(ge=-1, le=2**31 - 1)] | None = None
     seed: Annotated[int, Meta(ge=-(2**63), le=2**63 - 1)] | None = None
-    # Only their neutral values are allowed, but even those must reach an engine whose model has other defaults.
+    # Even their neutral values must reach an engine whose model has other defaults.
     repetition_penalty: float | None = None
     presence_penalty: float | None = None
     frequency_penalty: float | None = None
+    n: Annotated[int, Meta(ge=1, le=MAX_CHOICES)] = 1
+    tools: list[Any] = []
+    documents: list[dict[str, str]] = []
+    chat_template_kwargs: dict[str, Any] = {}
+    reasoning_effort: str | None = None
+    # Not a field of the body: what a real engine is sent as it came, if the reply is relayed,
+    passed_on: dict[str, Any] = {}
+    needs_relay: bool = False  # and whether any of that asks for something.
+
+    @property
+    def chat_field(self) -> str | None:
+        """The first that is set of those that only a chat can have."""
+        return next((name for name in _FOR_CHAT if getattr(self, name)), None)
 
     @property
     def stops(self) -> list[str]:
         return [self.stop] if isinstance(self.stop, str) else self.stop
 
 
-KNOWN_FIELDS = frozenset({*Options.__struct_fields__, *_LABELS, *_UNSUPPORTED})
+_DERIVED = {"passed_on", "needs_relay"}
+KNOWN_FIELDS = frozenset({*Options.__struct_fields__, *_LABELS, *_UNSUPPORTED} - _DERIVED)
 
 
 def read_options(
-    body: bytes | bytearray, *, refuse_unknown: bool = False, read_elsewhere: Collection[str] = ()
+    body: bytes | bytearray, *, has_real_engines: bool = False, read_elsewhere: Collection[str] = ()
 ) -> Options:
     if len(body) > MAX_BRACKETS and max(body.count(b"[") + body.count(b"{"), body.count(b":")) > MAX_BRACKETS:
         raise ApiError(400, "invalid_json", f"The body has over {MAX_BRACKETS} opening brackets, or colons.")
@@ -141,14 +196,28 @@ def read_options(
     if not isinstance(fields, dict):
         raise ApiError(400, "invalid_json", "The body must be a JSON object.")
     given = {
-        name: value for name, value in fields.items() if value is not None and name not in read_elsewhere
+        name: value
+        for name, value in fields.items()
+        if value is not None and name not in read_elsewhere and name not in _DERIVED
     }
-    for name in sorted(given.keys() & _UNSUPPORTED.keys()):
-        if not any(_is_same(given[name], neutral) for neutral in _UNSUPPORTED[name]):
+    asking = [
+        name
+        for name in sorted(given.keys() & _UNSUPPORTED.keys())
+        if not any(_is_same(given[name], neutral) for neutral in _UNSUPPORTED[name])
+    ]
+    for name in asking:
+        if name not in _PASSED_ON:
             raise invalid(name, "would change the reply, and is not supported", "unsupported_parameter")
-    if refuse_unknown and (unknown := given.keys() - KNOWN_FIELDS):
-        raise invalid(min(unknown)[:100], "is not a known option", "unknown_parameter")
+        if not has_real_engines:
+            raise invalid(name, "would change the reply, and needs real engines", "unsupported_parameter")
     options = convert(given, Options)
+    if has_real_engines:
+        unknown = given.keys() - KNOWN_FIELDS
+        names = {*unknown, *_PASSED_ON, *_FOR_CHAT, "stop", "parallel_tool_calls"} - {"n"}
+        if not options.tools:
+            names -= {"tools"} if "tool_choice" in asking else {"tools", "tool_choice"}
+        options.passed_on = {name: given[name] for name in sorted(given.keys() & names)}
+        options.needs_relay = bool(asking or unknown or options.chat_field)
     if options.stream_options.include_obfuscation:
         raise invalid("stream_options.include_obfuscation", "is not supported", "unsupported_parameter")
     return options

@@ -56,6 +56,7 @@ _GREETING_S, _FAREWELL_S = 1.5, 2.0
 
 _LOOKUP_CPU_S = 0.0005  # About what a look-up costs in later turns of the loop, here and at its peers.
 _REUSE_METRICS_S = 1.0
+_OTHER_APIS = (b"/v1/responses", b"/v1/messages")
 
 
 class Access(Enum):
@@ -106,6 +107,7 @@ class FrontDoor:
             "created": int(time.time()),
             "owned_by": "lanternfall",
         }
+        self._adapters = fleet.adapters
         self._routes = {
             b"/v1/chat/completions": Route(b"POST", Access.TENANT, partial(self._complete, chat=True)),
             b"/v1/completions": Route(b"POST", Access.TENANT, partial(self._complete, chat=False)),
@@ -117,6 +119,8 @@ class FrontDoor:
             b"/live": Route(b"GET", Access.PROBE, self._live),
             b"/metrics": Route(b"GET", Access.PROBE, self._show_metrics),
         }
+        for adapter in fleet.adapters:
+            self._routes[b"/v1/models/" + adapter.encode()] = Route(b"GET", Access.TENANT, self._show_model)
         self.offer(
             "glance", partial(glance, scheduler, self._metrics, self._writer, self._keyring), GlanceAsk
         )
@@ -207,6 +211,9 @@ class FrontDoor:
         account = self._keyring.find(authorization)
         is_operator = not account and hmac.compare_digest(authorization, self._operator)
         quota = account.quota if account else self.quotas.operator if is_operator else self.quotas.strangers
+        if route is None and path.startswith(_OTHER_APIS):
+            problem = "The Responses and Messages APIs are not served. Use /v1/chat/completions."
+            return Routed(quota, ApiError(404, "unknown_url", problem))
         if route is None:
             return Routed(quota, ApiError(404, "unknown_url", "Nothing is served at this path."))
         if http.method != route.method and (http.method, route.method) != (b"HEAD", b"GET"):
@@ -247,13 +254,15 @@ class FrontDoor:
         self._errands.read(connection, len(http.body), order, partial(self.streams.begin, connection))
 
     def _list_models(self, account: Account | None, connection: Connection, http: HttpRequest) -> None:
-        connection.respond(200, to_json({"object": "list", "data": [self._model_card()]}))
+        cards = [self._model_card(name) for name in ("", *self._adapters)]
+        connection.respond(200, to_json({"object": "list", "data": cards}))
 
     def _show_model(self, account: Account | None, connection: Connection, http: HttpRequest) -> None:
-        connection.respond(200, to_json(self._model_card()))
+        connection.respond(200, to_json(self._model_card(http.target.removeprefix(b"/v1/models/").decode())))
 
-    def _model_card(self) -> dict[str, object]:
-        return self._model | {"max_model_len": self._window_tokens()}
+    def _model_card(self, name: str) -> dict[str, object]:
+        adapter = {"id": name, "parent": self._model["id"]} if name in self._adapters else {}
+        return self._model | adapter | {"max_model_len": self._window_tokens()}
 
     def _tokenize(self, account: Account | None, connection: Connection, http: HttpRequest) -> None:
         preview = partial(self._intake.preview, http, account.cache_domain if account else STRANGERS)

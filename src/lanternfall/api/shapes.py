@@ -47,7 +47,7 @@ class Shape:
             "id": order.ticket.id,
             "object": chat_kind if order.chat else "text_completion",
             "created": order.ticket.arrived_ms // 1000,
-            "model": model,
+            "model": order.request.adapter or model,
         }
         self._head, self._chat = to_json(head)[:-1], order.chat
         # `%.0b` takes the ids, and omits them.
@@ -66,6 +66,10 @@ class Shape:
 
     def usage_event(self, used: dict[str, Any]) -> bytes:
         return b'data: %b,"choices":[],"usage":%b}\n\n' % (self._head, to_json(used))
+
+    def of(self, choices: list[dict[str, Any]]) -> bytes:
+        """For a relayed reply, whose choices have whatever the engine put in them."""
+        return b'%b,"choices":%b}' % (self._head, to_json(choices))
 
     def whole(self, text: bytes, token_ids: bytes, reason: str, used: dict[str, Any]) -> bytes:
         said = (b'"message":{"role":"assistant","content":"%b"}' if self._chat else b'"text":"%b"') % text

@@ -241,10 +241,16 @@ class Stream:
         return to_json(self._characters.text(tokens))[1:-1]
 
     def _sign(self) -> bytes:
-        stem = event_stem(self.order.ticket.id, self.leg, self.cached_tokens, self._outline)
+        stem = event_stem(
+            self.order.ticket.id, self.leg, self.cached_tokens, self._outline, self._transcript_mark()
+        )
         self.pen.key = self._owner.notary.event_key(self.order.fingerprint, stem)
         self.pen.pattern = self._shape.event_pattern(stem)
         return stem
+
+    def _transcript_mark(self) -> str:
+        """Its tokens say all that there is to say of how much the client has."""
+        return ""
 
     def _close(self, event: Event, reason: str) -> None:
         self.closed, self.pen.write = True, None

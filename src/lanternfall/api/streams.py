@@ -17,12 +17,13 @@ from lanternfall.api.intake import Order
 from lanternfall.api.ledger.records import Event, Record
 from lanternfall.api.ledger.writer import Writer
 from lanternfall.api.metrics import Metrics
+from lanternfall.api.relayed_stream import RelayedStream
 from lanternfall.api.shapes import KEEP_ALIVE, spell
 from lanternfall.api.stream import Stream
 from lanternfall.api.stream_limits import StreamLimits
 from lanternfall.api.tokenizer import Tokenizer
 from lanternfall.api.witness.core import Witness
-from lanternfall.model.generation import EngineFailure
+from lanternfall.model.generation import Delta, EngineFailure
 from lanternfall.model.request import (
     ANY_OTHER,
     FAST_HEARTBEAT_S,
@@ -87,7 +88,8 @@ class Streams:
         if legs and (len(legs) >= MAX_LEGS or order.account.is_at_stream_limit):
             legs[0].fail(errors.SUPERSEDED, "cancelled")
         self.limits.open(order)
-        stream = request.client = connection.responder = Stream(self, connection, order)
+        kind = RelayedStream if request.is_relayed else Stream
+        stream = request.client = connection.responder = kind(self, connection, order)
         self.open[stream.pen] = stream
         if request.heartbeat_s == FAST_HEARTBEAT_S:
             self._hurried.add(stream.pen)
@@ -236,6 +238,10 @@ class Streams:
             stream.note_cache_hit(cached_tokens)
             if not request.resume:
                 self._count_cache_hit(stream, min(cached_tokens, stream.prompt_tokens))
+
+    def relayed(self, request: Request, deltas: list[Delta], *, from_start: bool) -> None:
+        if stream := request.client:
+            stream.take_deltas(deltas, from_start=from_start)
 
     def failed(self, request: Request, failure: EngineFailure) -> None:
         if stream := request.client:

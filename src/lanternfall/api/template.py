@@ -4,6 +4,7 @@ The built-in template never looks at what anyone wrote, and puts a control token
 rendered with a marker in place of each message, and the messages are tokenised apart from it and from each other.
 No text can then pose as a control token, and the rendering depends only on the roles, which makes it worth
 remembering. That memory can be timed, like the encoder's, so each cache domain has a template of its own.
+Tool definitions are a first system message, and calls follow their message's text, both as JSON.
 
 Any other template, and any fleet of real engines, gets Hugging Face's prompt from a `ModelTemplate`.
 """
@@ -13,8 +14,10 @@ from functools import lru_cache
 from pathlib import Path
 from typing import Protocol
 
+import msgspec
 from jinja2 import Template, TemplateError
 
+from lanternfall.api.conversation import NO_INPUTS, TemplateInputs
 from lanternfall.api.encoders import Encoder
 from lanternfall.api.model_template import ModelFiles, ModelTemplate, read_template
 from lanternfall.api.options import ChatMessage
@@ -30,7 +33,12 @@ _NO_TEMPLATE = "{{ raise_exception('the model has none, and the fleet file names
 
 class ChatEncoder(Protocol):
     def encode_chat(
-        self, messages: list[ChatMessage], add_generation_prompt: bool, add_special_tokens: bool, now_s: float
+        self,
+        messages: list[ChatMessage],
+        add_generation_prompt: bool,
+        add_special_tokens: bool,
+        now_s: float,
+        inputs: TemplateInputs = NO_INPUTS,
     ) -> bytes: ...
 
 
@@ -59,14 +67,22 @@ class ChatTemplate:
         self._encode_own_text = lru_cache(_REMEMBERED_LAYOUTS)(encoder.encode)
 
     def encode_chat(
-        self, messages: list[ChatMessage], add_generation_prompt: bool, add_special_tokens: bool, now_s: float
+        self,
+        messages: list[ChatMessage],
+        add_generation_prompt: bool,
+        add_special_tokens: bool,
+        now_s: float,
+        inputs: TemplateInputs = NO_INPUTS,
     ) -> bytes:
         if add_special_tokens and self._encoder.encode("", add_special_tokens=True):
             raise TemplateError(
                 "the built-in one adds its own special tokens, so `add_special_tokens` must be false"
             )
         roles = tuple(["system" if message.role == "developer" else message.role for message in messages])
-        return self.encode(roles, [message.text for message in messages], add_generation_prompt)
+        contents = [_with_calls(message) if message.tool_calls else message.text for message in messages]
+        if inputs.tools:
+            roles, contents = ("system", *roles), [msgspec.json.encode(inputs.tools).decode(), *contents]
+        return self.encode(roles, contents, add_generation_prompt)
 
     def encode(
         self, roles: tuple[str, ...], contents: list[str], add_generation_prompt: bool = True
@@ -81,3 +97,7 @@ class ChatTemplate:
         messages = [{"role": role, "content": f"\0{number}\0"} for number, role in enumerate(roles)]
         text = self._template.render(messages=messages, add_generation_prompt=add_generation_prompt)
         return [int(p) if n % 2 else self._encode_own_text(p) for n, p in enumerate(_MARKER.split(text))]
+
+
+def _with_calls(message: ChatMessage) -> str:
+    return message.text + msgspec.json.encode([call.function for call in message.tool_calls or ()]).decode()

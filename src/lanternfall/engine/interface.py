@@ -19,8 +19,8 @@ from dataclasses import dataclass
 from typing import Generic, NamedTuple, TypeVar
 
 from lanternfall.model.cost import Profile
-from lanternfall.model.generation import EngineFailure
-from lanternfall.model.messages.engines import CacheHit, Regenerating
+from lanternfall.model.generation import Delta, EngineFailure
+from lanternfall.model.messages.engines import CacheHit, Regenerating, Relayed
 from lanternfall.model.messages.serving import Keep, Offer, Piece, Shortage
 from lanternfall.native.decoding import Frames
 
@@ -69,7 +69,9 @@ class Progress(NamedTuple, Generic[S]):
     frames: Frames  # New tokens, as `token_rows`, by owner.
     starved: list[S]  # These stand still for want of memory.
     ended: list[tuple[S, int]]  # Each with its `token_rows` ending, or `GOES_ON` if it was given up.
-    news: Iterable[tuple[S, CacheHit | Regenerating]] = ()  # For their schedulers, ahead of the frames.
+    news: Iterable[
+        tuple[S, CacheHit | Regenerating | Relayed]
+    ] = ()  # For their schedulers, ahead of the frames.
 
 
 class Occupancy(NamedTuple):
@@ -196,6 +198,10 @@ class Engine(ABC, Generic[S]):
     @abstractmethod
     def reply_of(self, sequence: S) -> bytes:
         """Its tokens so far, those of earlier attempts included."""
+
+    def deltas_of(self, sequence: S) -> list[Delta] | None:
+        """For a relayed reply, those that `poll` has given, from its start."""
+        return None
 
     @abstractmethod
     def reassign(self, sequence: S, attempt: int, owner: int) -> None:

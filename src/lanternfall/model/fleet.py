@@ -101,6 +101,8 @@ class Fleet(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True, dict=
     model: str = "lanternfall"
     tokenizer: str | None = None  # The path of a tokenizer.json.
     chat_template: str | None = None  # The path of a Jinja template.
+    adapters: tuple[str, ...] = ()  # LoRA adapters that clients may name, as the real engines name them.
+    engines_parse_reasoning: bool = False  # They run with a reasoning parser, so every chat is relayed.
     stores: Count = 3
     controllers: Size = 2
     boot_s: NotNegative = 120.0

@@ -6,6 +6,23 @@ A simulated engine gives all its probability to one token and fails no request, 
 from msgspec import Struct
 
 
+class Relay(Struct, frozen=True, array_like=True, gc=False):
+    """Asks for a reply as the engine writes it, through its own grammars and parsers, and not only its tokens."""
+
+    chat: bool
+    fields: bytes  # A JSON object: the part of the client's request that only the engine reads.
+    choices: int  # OpenAI's `n`. They are made one after another, so that their tokens have one order.
+    max_tokens: int  # Of each choice.
+
+
+class Delta(Struct, frozen=True, array_like=True, gc=False):
+    """One event of a relayed reply."""
+
+    tokens: bytes
+    choice: bytes  # The JSON of its one choice.
+    reasoning_tokens: int | None = None  # With the last: those of the whole reply, if the engine counts them.
+
+
 class Sampling(Struct, frozen=True, array_like=True, gc=False):
     """How each token is chosen. `None` leaves a setting to the engine, whose default may be the model's own."""
 
@@ -18,15 +35,20 @@ class Sampling(Struct, frozen=True, array_like=True, gc=False):
     presence_penalty: float | None = None
     frequency_penalty: float | None = None
     min_tokens: int = 0
+    relay: Relay | None = None
+
+    @property
+    def choices(self) -> int:
+        return self.relay.choices if self.relay else 1
 
     @property
     def can_continue(self) -> bool:
         """Whether an engine that is given the prompt and part of the reply would make the rest of that reply.
 
         An engine seeds its random numbers once for each request, so a sampled reply can only be made again
-        from its start. The same will hold for a reply that follows a grammar.
+        from its start. So can a relayed one: grammars, parsers and penalties all tell the reply from the prompt.
         """
-        return self.temperature == 0
+        return self.temperature == 0 and self.relay is None
 
 
 class EngineFailure(Struct, frozen=True, array_like=True, gc=False):

@@ -8,7 +8,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from lanternfall.model.blocks import TOKEN_BYTES
-from lanternfall.model.generation import EngineFailure, Sampling
+from lanternfall.model.generation import Delta, EngineFailure, Sampling
 from lanternfall.model.token_rows import Rows
 from lanternfall.native.narrowing import narrow, widen
 
@@ -77,6 +77,11 @@ class Request:
     client: Any = None  # The door's own.
     sampling: Sampling | None = None  # Only where the engines are real.
     follows_hints: bool = False  # Its client would rather be sent to another region at once than wait here.
+    adapter: str = ""  # The LoRA adapter that it names, if any. Its `root` then depends on that.
+
+    @property
+    def is_relayed(self) -> bool:
+        return self.sampling is not None and self.sampling.relay is not None
 
     @property
     def allowed_s(self) -> float:
@@ -201,7 +206,11 @@ class Door(Protocol):
 
     def measured(self, request: Request, cached_tokens: int) -> None:
         """A real engine has said how much of the context it had cached. This comes just before the ending."""
-        return  # A door whose engines are all simulated inherits this and the next.
+        return  # A door whose engines are all simulated inherits this and the next two.
+
+    def relayed(self, request: Request, deltas: list[Delta], *, from_start: bool) -> None:
+        """The next deltas of a relayed reply, or the first of another attempt. `deliver` brings their tokens."""
+        return
 
     def failed(self, request: Request, failure: EngineFailure) -> None:
         """In place of `refused` or `ended`, when real engines will not or cannot finish the request."""

@@ -16,7 +16,15 @@ from lanternfall.model.fleet import Fleet, Tenant
 from lanternfall.model.objectives import Objectives
 
 LIVE_KEYS = ("tenants", "objectives")
-_FIXED_KEYS = ("model", "tokenizer", "chat_template", "stores", "cache_shrink")
+_FIXED_KEYS = (
+    "model",
+    "tokenizer",
+    "chat_template",
+    "stores",
+    "cache_shrink",
+    "adapters",
+    "engines_parse_reasoning",
+)
 
 
 class Settings(Struct, frozen=True):

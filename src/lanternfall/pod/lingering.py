@@ -3,6 +3,8 @@
 from collections import OrderedDict
 
 from lanternfall.model.blocks import TOKEN_BYTES
+from lanternfall.model.generation import Delta
+from lanternfall.model.messages.engines import Relayed, relayed
 from lanternfall.model.messages.serving import Attach, Replay
 from lanternfall.model.token_rows import GOES_ON
 
@@ -13,14 +15,23 @@ class Lingering:
     def __init__(self) -> None:
         # By request id, oldest first: until when it is kept, its tokens, and how it ended.
         self.replies: OrderedDict[str, tuple[float, bytes, int]] = OrderedDict()
+        self._deltas: dict[str, list[Delta]] = {}  # Of those that were relayed.
 
-    def keep(self, request_id: str, tokens: bytes, end: int, now_s: float) -> None:
+    def keep(
+        self, request_id: str, tokens: bytes, end: int, now_s: float, deltas: list[Delta] | None = None
+    ) -> None:
+        if deltas is not None:
+            self._deltas[request_id] = deltas
         self.replies.pop(request_id, None)
         self.replies[request_id] = now_s + LINGER_S, tokens, end
 
     def expire(self, now_s: float) -> None:
         while self.replies and next(iter(self.replies.values()))[0] < now_s:
-            self.replies.popitem(last=False)
+            self._deltas.pop(self.replies.popitem(last=False)[0], None)
+
+    def relay_again(self, attach: Attach) -> list[Relayed]:
+        deltas = self._deltas.get(attach.request_id)
+        return list(relayed(attach.attempt, deltas, self.replies[attach.request_id][2])) if deltas else []
 
     def replay(self, attach: Attach) -> Replay:
         """It has no tokens if the request was never here, or has been forgotten."""

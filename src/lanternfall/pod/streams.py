@@ -13,6 +13,7 @@ from math import inf
 
 from lanternfall.engine.interface import Sequence
 from lanternfall.model.blocks import BLOCK_TOKENS, TOKEN_BYTES
+from lanternfall.model.messages.engines import relayed
 from lanternfall.model.messages.serving import (
     Attach,
     ChangeBackup,
@@ -231,7 +232,9 @@ class Streams:
             del self._by_request[request_id]
         if self.replicas:
             self.replicas.stop(stream)
-        self.lingering.keep(request_id, reply, end, self._port.now_s())
+        self.lingering.keep(
+            request_id, reply, end, self._port.now_s(), self._engine.deltas_of(stream.sequence)
+        )
         self._engine.close(stream.sequence, stream.audience)
 
     def _on_change_backup(self, _: str, change: ChangeBackup) -> None:
@@ -245,11 +248,14 @@ class Streams:
     def _on_attach(self, scheduler: str, attach: Attach) -> None:
         stream = self._by_request.get(attach.request_id)
         if stream is None:
-            self._port.send(scheduler, self.lingering.replay(attach))
+            for message in (*self.lingering.relay_again(attach), self.lingering.replay(attach)):
+                self._port.send(scheduler, message)
             return
         if attach.claim and attach.attempt not in self.by_attempt:
             self.by_attempt[attach.attempt] = self.by_attempt.pop(stream.attempt)
             stream.scheduler = scheduler
             self._engine.reassign(stream.sequence, attach.attempt, self._owners.number_of(scheduler))
+        for message in relayed(attach.attempt, self._engine.deltas_of(stream.sequence) or [], GOES_ON):
+            self._port.send(scheduler, message)
         reply, running = self._engine.reply_of(stream.sequence), stream.attempt == attach.attempt
         self._port.send(scheduler, replay_of(attach, reply, GOES_ON, running=running, backup=stream.backup))

@@ -11,7 +11,7 @@ from random import Random
 from lanternfall.model.blocks import BLOCK_TOKENS, TOKEN_BYTES
 from lanternfall.model.fleet import Fleet
 from lanternfall.model.messages.control import Demand, Prices
-from lanternfall.model.messages.engines import CacheHit, Regenerating
+from lanternfall.model.messages.engines import CacheHit, Regenerating, Relayed
 from lanternfall.model.messages.serving import Attach, Cancel, Evacuate, Listening, Replay, TokenFrame, Vacate
 from lanternfall.model.node import Charter, Node, Port
 from lanternfall.model.request import Door, Ending, Request
@@ -62,6 +62,7 @@ class Scheduler(Node):
         self._prices_term = 0
         self.handlers |= {TokenFrame: self._on_frame, Replay: self._on_replay, Prices: self._on_prices}
         self.handlers |= {Regenerating: self._on_regenerating, CacheHit: self._on_cache_hit}
+        self.handlers |= {Relayed: self._on_relayed}
 
     @property
     def door(self) -> Door:
@@ -192,20 +193,38 @@ class Scheduler(Node):
             # The grant of an attempt that is on offer may be just behind its first token.
             if not (stream and stream.trial and stream.trial.attempt == attempt):
                 self.port.send(sender, Cancel(attempt))
-        elif (
-            not self.outlet.take(stream, position, tokens, end, now_s)
-            and now_s - stream.rewound_s > _REWIND_AT_MOST_EVERY_S
-        ):
+        elif not self.outlet.take(stream, position, tokens, end, now_s):
+            self._rewind(stream, now_s)
+
+    def _rewind(self, stream: Stream, now_s: float) -> None:
+        """Asks its pod for what was lost on the way."""
+        if now_s - stream.rewound_s > _REWIND_AT_MOST_EVERY_S:
             stream.rewound_s = now_s
             self.port.send(
                 stream.pods[0],
                 Attach(stream.live, stream.request.id, self.outlet.position(stream), claim=False),
             )
 
+    def _on_relayed(self, sender: str, news: Relayed) -> None:
+        stream, tokens = self.outlet.find(news.attempt), b"".join([delta.tokens for delta in news.deltas])
+        if len(tokens) % TOKEN_BYTES or (stream and not stream.request.is_relayed):
+            return
+        if stream and (hedge := stream.hedge):
+            self.hedging.on_tokens(stream, hedge, news.attempt, news.position, tokens)
+        if stream and stream.live == news.attempt:
+            if news.first and stream.relayed != (news.attempt, news.first):
+                self._rewind(stream, self.port.now_s())
+                return
+            stream.relayed = news.attempt, news.first + len(news.deltas)
+            self.door.relayed(stream.request, news.deltas, from_start=not news.first)
+        self._take(sender, news.attempt, news.position, tokens, news.end)
+
     def _on_replay(self, sender: str, replay: Replay) -> None:
         if len(replay.tokens) % TOKEN_BYTES:
             return
-        self._take(sender, replay.attempt, replay.position, replay.tokens, replay.end)
+        stream = self.outlet.find(replay.attempt)
+        if not (stream and stream.request.is_relayed):  # Its tokens came just before, with their deltas.
+            self._take(sender, replay.attempt, replay.position, replay.tokens, replay.end)
         stream = self.outlet.find(replay.attempt)
         if not stream or stream.live != replay.attempt:
             return

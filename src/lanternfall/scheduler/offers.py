@@ -51,6 +51,7 @@ def offer_for(
         patience_s,
         reply,
         alternates=plan.alternates,
+        adapter=request.adapter,
     )
 
 

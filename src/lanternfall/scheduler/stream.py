@@ -47,6 +47,7 @@ class Stream:
     hedge: Hedge | None = None
     backup: str = ""  # The pod that should have a replica of its KV cache.
     rewound_s: float = float("-inf")
+    relayed: tuple[int, int] = (0, 0)  # The attempt whose deltas the door has, and how many it has.
 
     offers: int = 0
     waits: int = 0  # Since it last had a grant.

@@ -1,23 +1,33 @@
 """The few calls that a pod makes to a vLLM server. Every way in which one can fail is an `EngineError`.
 
 Prompts go as token ids to `/v1/completions`, so the scheduler's tokenizer and chat template are the only ones
-in use. The cache salt keeps tenants' prefixes apart inside the engine.
+in use. A relayed chat goes as token ids too: see `relay`. The cache salt keeps tenants' prefixes apart
+inside the engine.
 """
 
 import os
 import time
 from collections.abc import AsyncGenerator, AsyncIterator, Callable
-from contextlib import asynccontextmanager, suppress
+from contextlib import aclosing, asynccontextmanager, suppress
 from typing import Any, NamedTuple
 
 import aiohttp
 import msgspec
 from msgspec import Raw, Struct
+from msgspec.structs import replace
 
 from lanternfall.engine.vllm.errors import EngineAway, EngineError, error_from
 from lanternfall.engine.vllm.prefill_guard import STEP_TOKENS, PrefillGuard, needs_guard
+from lanternfall.engine.vllm.relay import (
+    CHAT_COMPLETIONS,
+    MAX_REPLY_BYTES,
+    TOO_LARGE,
+    check_prompt,
+    delta_of,
+    relayed_body,
+)
 from lanternfall.model.blocks import TOKEN_BYTES
-from lanternfall.model.generation import Sampling
+from lanternfall.model.generation import Delta, Relay, Sampling
 from lanternfall.model.token_rows import AT_LENGTH, GOES_ON, STOPPED
 
 KEY_VARIABLE = "VLLM_API_KEY"
@@ -26,7 +36,7 @@ _COMPLETIONS = "/v1/completions"
 _CHECK_S = 5.0
 _KEEP_ALIVE_S = 3.0  # vLLM closes idle connections at 5 s, and a request that met the close would fail.
 _MAX_ERROR_BYTES = 16_384
-_ENDS = {None: GOES_ON, "stop": STOPPED, "length": AT_LENGTH}
+_ENDS = {None: GOES_ON, "stop": STOPPED, "length": AT_LENGTH, "tool_calls": STOPPED, "repetition": STOPPED}
 _ONE_GREEDY_TOKEN = {"max_tokens": 1, "temperature": 0}
 _STREAMED = {"stream": True, "return_token_ids": True, "stream_options": {"include_usage": True}}
 _ASK_FOR_HANDOFF = {
@@ -45,6 +55,7 @@ class Generation(NamedTuple):
     ignore_eos: bool
     sampling: Sampling
     transfer_params: bytes | None = None  # From another engine's `prefill` of the same prompt.
+    adapter: str = ""
 
 
 class Output(NamedTuple):
@@ -53,6 +64,8 @@ class Output(NamedTuple):
     tokens: list[int]
     end: int = GOES_ON
     cached_tokens: int | None = None  # With the ending, if the engine has `--enable-prompt-tokens-details`.
+    delta: Delta | None = None  # If the reply is relayed.
+    ends_choice: bool = False  # Another choice follows, from the same prompt.
 
 
 class Prefill(NamedTuple):
@@ -79,7 +92,12 @@ class _PromptDetails(Struct):
     cached_tokens: int | None = None
 
 
+class _CompletionDetails(Struct):
+    reasoning_tokens: int | None = None
+
+
 class _Usage(Struct):
+    completion_tokens_details: _CompletionDetails | None = None
     prompt_tokens_details: _PromptDetails | None = None
 
 
@@ -87,7 +105,13 @@ class _Answer(Struct):
     choices: list[_Choice] = []
     usage: _Usage | None = None
     kv_transfer_params: Raw = Raw(b"null")
+    prompt_token_ids: list[int] | None = None
     error: Any = None
+
+    @property
+    def reasoning_tokens(self) -> int | None:
+        details = self.usage.completion_tokens_details if self.usage else None
+        return details.reasoning_tokens if details else None
 
     @property
     def cached_tokens(self) -> int | None:
@@ -143,30 +167,59 @@ class VllmClient:
         return bool((await self._one_token(bytes(TOKEN_BYTES), b"probe", options)).transfer_params)
 
     async def prefill(
-        self, prompt: bytes, salt: bytes, *, export: bool = False, fetch: bytes = b""
+        self, prompt: bytes, salt: bytes, *, export: bool = False, fetch: bytes = b"", adapter: str = ""
     ) -> Prefill:
         """Leaves the prompt's KV cache in the engine. `fetch` is what another's `export` of it gave."""
         params = Raw(fetch) if fetch else _ASK_FOR_HANDOFF if export else None
         async with self._turn(1 if fetch else len(prompt) // TOKEN_BYTES):
-            return await self._one_token(prompt, salt, {"kv_transfer_params": params} if params else {})
+            options = _model_for(adapter) | ({"kv_transfer_params": params} if params else {})
+            return await self._one_token(prompt, salt, options)
 
     async def generate(self, generation: Generation) -> AsyncGenerator[Output, None]:
-        prompt, salt = generation.prompt, generation.salt
+        """As in vLLM, each further choice has the next seed. The first one's cache hit is the request's."""
+        sampling, endings, size_bytes = generation.sampling, list[Output](), 0
+        for index in range(sampling.choices):
+            if index:
+                reseeded = replace(sampling, seed=sampling.seed + index)
+                generation = generation._replace(sampling=reseeded, transfer_params=None)
+            async with aclosing(self._generate_choice(generation, index)) as outputs:
+                async for output in outputs:
+                    size_bytes += len(output.delta.choice) if output.delta else 0
+                    if size_bytes > MAX_REPLY_BYTES:
+                        raise EngineError("a relayed reply is too large", TOO_LARGE)
+                    if output.end == GOES_ON:
+                        yield output
+                    else:
+                        endings.append(output)
+            if index + 1 < sampling.choices:
+                yield endings[-1]._replace(end=GOES_ON, ends_choice=True)
+        delta = endings[-1].delta
+        if delta and delta.reasoning_tokens is not None:
+            counts = [each.delta.reasoning_tokens or 0 for each in endings if each.delta]
+            delta = replace(delta, reasoning_tokens=sum(counts))
+        yield endings[-1]._replace(cached_tokens=endings[0].cached_tokens, delta=delta)
+
+    async def _generate_choice(self, generation: Generation, index: int) -> AsyncGenerator[Output, None]:
+        prompt, salt, relay = generation.prompt, generation.salt, generation.sampling.relay
+        model, is_prompt_checked = _model_for(generation.adapter), not (relay and relay.chat)
         # With a hand-off the engine computes only the prompt's last token.
         cold_tokens = 1 if generation.transfer_params else len(prompt) // TOKEN_BYTES
         async with self._turn(cold_tokens) as end_turn:
             warmed = None
             if self._guard and cold_tokens > STEP_TOKENS and generation.sampling.temperature != 0:
-                warmed = await self._one_token(prompt, salt, {})
-            ending, cached_tokens = None, None
-            async with self._complete(prompt, salt, _options_for(generation)) as events:
+                warmed = await self._one_token(prompt, salt, model)
+            ending, last = None, _Answer()
+            async with self._complete(prompt, salt, _options_for(generation) | model, relay) as events:
                 yield Output([])
-                async for answer in _answers(events):
-                    cached_tokens = answer.cached_tokens
-                    for choice in answer.choices if ending is None else ():
+                async for last, data in _answers(events):
+                    if not is_prompt_checked:
+                        check_prompt(last.prompt_token_ids, prompt)
+                        is_prompt_checked = True
+                    for choice in last.choices if ending is None else ():
                         end_turn()
                         self.last_token_s = time.monotonic()
-                        output = Output(choice.token_ids or [], _ENDS[choice.finish_reason])
+                        delta = delta_of(data, index) if relay else None
+                        output = Output(choice.token_ids or [], _ENDS[choice.finish_reason], delta=delta)
                         if output.end == GOES_ON:
                             yield output
                         else:
@@ -174,7 +227,9 @@ class VllmClient:
         if ending is None:
             raise EngineError("a stream ended with no finish_reason")
         # The hit on what the first call had only just computed saved nothing.
-        yield ending._replace(cached_tokens=warmed.cached_tokens if warmed else cached_tokens)
+        cached_tokens = warmed.cached_tokens if warmed else last.cached_tokens
+        delta = ending.delta and replace(ending.delta, reasoning_tokens=last.reasoning_tokens)
+        yield ending._replace(cached_tokens=cached_tokens, delta=delta)
 
     @asynccontextmanager
     async def _turn(self, prompt_tokens: int) -> AsyncIterator[Callable[[], None]]:
@@ -196,11 +251,15 @@ class VllmClient:
         async with self._call("GET", path, timeout=aiohttp.ClientTimeout(total=_CHECK_S)) as response:
             return await response.read()
 
-    def _complete(self, prompt: bytes, salt: bytes, options: dict[str, Any]) -> Any:
+    def _complete(
+        self, prompt: bytes, salt: bytes, options: dict[str, Any], relay: Relay | None = None
+    ) -> Any:
         ids = memoryview(prompt).cast("I").tolist()
         body = {"model": self._model, "prompt": ids, "cache_salt": salt.hex()} | options
         headers = {"Content-Type": "application/json"}
-        return self._call("POST", _COMPLETIONS, data=msgspec.json.encode(body), headers=headers)
+        path = CHAT_COMPLETIONS if relay and relay.chat else _COMPLETIONS
+        data = msgspec.json.encode(relayed_body(relay, body) if relay else body)
+        return self._call("POST", path, data=data, headers=headers)
 
     @asynccontextmanager
     async def _call(self, method: str, path: str, **options: Any) -> AsyncIterator[aiohttp.ClientResponse]:
@@ -215,12 +274,16 @@ class VllmClient:
             raise EngineError(f"{path} answered nonsense: {error}") from None
 
 
+def _model_for(adapter: str) -> dict[str, Any]:
+    return {"model": adapter} if adapter else {}
+
+
 def _options_for(generation: Generation) -> dict[str, Any]:
     """The fields of `Sampling` have vLLM's names. Those that the client left out are left out here too."""
     options = {
         name: value
         for name, value in msgspec.structs.asdict(generation.sampling).items()
-        if value is not None
+        if value is not None and name != "relay"
     }
     options |= {"max_tokens": generation.max_tokens, "ignore_eos": generation.ignore_eos}
     if generation.transfer_params:
@@ -228,7 +291,7 @@ def _options_for(generation: Generation) -> dict[str, Any]:
     return options | _STREAMED
 
 
-async def _answers(events: aiohttp.ClientResponse) -> AsyncIterator[_Answer]:
+async def _answers(events: aiohttp.ClientResponse) -> AsyncIterator[tuple[_Answer, bytes]]:
     async for line in events.content:
         if line.startswith(b"data: {"):
             data = line.removeprefix(b"data:")
@@ -239,4 +302,4 @@ async def _answers(events: aiohttp.ClientResponse) -> AsyncIterator[_Answer]:
                 choice.finish_reason for choice in answer.choices if choice.finish_reason not in _ENDS
             ]:
                 raise EngineError(f"a stream ended with the finish_reason {odd[0]!r}")
-            yield answer
+            yield answer, data

@@ -9,7 +9,8 @@ from msgspec import Struct
 from lanternfall.engine.interface import Sequence
 from lanternfall.engine.vllm.memory import Reservation
 from lanternfall.model.blocks import BLOCK_BYTES, TOKEN_BYTES
-from lanternfall.model.generation import EngineFailure
+from lanternfall.model.generation import Delta, EngineFailure
+from lanternfall.model.messages.engines import Relayed, relayed
 from lanternfall.model.messages.serving import Offer, Shortage
 from lanternfall.model.token_rows import GOES_ON, ROW_TOKENS, pack_row
 
@@ -47,6 +48,8 @@ class Context(Sequence):
     outputs: int = 0  # How many times the engine has given it tokens,
     polled_outputs: int = 0  # and how many of those the agent has heard of.
     on_output: Callable[[], None] | None = None  # Called once: at the next output, or when the request ends.
+    deltas: list[Delta] = field(default_factory=list)  # Of a relayed reply, from its start.
+    sent_deltas: int = 0
 
     @property
     def tokens(self) -> bytes:
@@ -85,6 +88,14 @@ class Context(Sequence):
             )
             for start in range(0, len(tokens), _RUN_BYTES) or [0] * (end != GOES_ON)
         )
+
+    def take_relayed(self) -> list[Relayed]:
+        """Before `take_rows`. A reply that is being made again has none until it has caught up."""
+        if not self.deltas or not (self.unsent or self.end != GOES_ON):
+            return []
+        first, self.sent_deltas = self.sent_deltas, len(self.deltas)
+        position = len(self.sent) // TOKEN_BYTES if first else 0
+        return list(relayed(self.attempt, self.deltas[first:], self.end, first, position))
 
     def give_up(self, shortage: Shortage, error: EngineFailure | None) -> None:
         """A `failure` would end its job at once, so there is none if it has tokens that must be sent first."""

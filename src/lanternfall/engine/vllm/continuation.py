@@ -24,6 +24,9 @@ _DIVERGED = EngineFailure(
     "resume_mismatch",
     "The engine was lost, and the reply that another made differs from what was delivered.",
 )
+_TOO_LONG = EngineFailure(
+    400, "context_length_exceeded", "The prompt and all the choices together are too long.", "n"
+)
 
 
 def sampling_of(reply: Reply) -> Sampling:
@@ -48,15 +51,24 @@ class Continuation:
         given, sampling = given_in_context(reply), sampling_of(reply)
         self._unverified, given_tokens = reply.so_far[len(given) :], len(given) // TOKEN_BYTES
         max_tokens = min(reply.max_tokens - given_tokens, window_tokens - len(context) // TOKEN_BYTES)
+        self._left_tokens, self._overrun = (
+            max_tokens,
+            EngineError("it made more tokens than it was asked for"),
+        )
+        if (relay := sampling.relay) and relay.choices > 1:
+            self._left_tokens, self._overrun = (
+                reply.max_tokens,
+                EngineError("its choices are too long", _TOO_LONG),
+            )
+            max_tokens = min(max_tokens, relay.max_tokens)
         sampling = replace(sampling, min_tokens=min(max(sampling.min_tokens - given_tokens, 0), max_tokens))
         self.generation = Generation(context, salt, max_tokens, reply.ignore_eos, sampling)
-        self._left_tokens = max_tokens
 
     def new_tokens(self, output: Output) -> bytes:
         """Those that the client does not have yet, packed."""
         self._left_tokens -= len(output.tokens)
         if self._left_tokens < 0:
-            raise EngineError("it made more tokens than it was asked for")
+            raise self._overrun
         tokens = array("I", output.tokens).tobytes()
         repeated, tokens = tokens[: len(self._unverified)], tokens[len(self._unverified) :]
         has_matched, self._unverified = (

@@ -42,7 +42,8 @@ from lanternfall.model.blocks import (
 )
 from lanternfall.model.cost import Profile
 from lanternfall.model.engine_url import endpoints_in
-from lanternfall.model.messages.engines import CacheHit, Regenerating
+from lanternfall.model.generation import Delta
+from lanternfall.model.messages.engines import CacheHit, Regenerating, Relayed
 from lanternfall.model.messages.serving import Keep, Offer, Piece, Shortage
 from lanternfall.model.node import Charter, Port
 from lanternfall.model.token_rows import GOES_ON
@@ -174,7 +175,7 @@ class VllmEngine(Engine[Context]):
     def _computed_by(self, context: Context) -> bytes:
         """The tokens whose KV cache the sequence has left in the engine. A reply's last token has none."""
         reply = context.offer.reply
-        if reply is None or not context.outputs:
+        if reply is None or not context.outputs or sampling_of(reply).choices > 1:
             return context.tokens[: context.cached_blocks * BLOCK_BYTES]
         return context.tokens + context.sent[len(given_in_context(reply)) : -TOKEN_BYTES]
 
@@ -223,7 +224,9 @@ class VllmEngine(Engine[Context]):
     async def _fetch(self, context: Context) -> None:
         if export := context.inbound:
             context.inbound, tokens = None, context.tokens[: export.end_tokens * TOKEN_BYTES]
-            answer = await self._client.prefill(tokens, context.offer.root, fetch=export.transfer_params)
+            answer = await self._client.prefill(
+                tokens, context.offer.root, fetch=export.transfer_params, adapter=context.offer.adapter
+            )
             sent, found = export.hit_tokens, answer.cached_tokens
             context.note_request(
                 export.end_tokens, None if sent is None or found is None else min(sent, found)
@@ -262,7 +265,7 @@ class VllmEngine(Engine[Context]):
             return  # The next slice would compute it all again.
         await self._fetch(context)
         tokens = context.tokens[: part.end_tokens * TOKEN_BYTES]
-        answer = await self._client.prefill(tokens, offer.root, export=part.is_last)
+        answer = await self._client.prefill(tokens, offer.root, export=part.is_last, adapter=offer.adapter)
         context.note_request(part.end_tokens, answer.cached_tokens)
         self._remember(context, tokens)
         if part.is_last:
@@ -305,8 +308,10 @@ class VllmEngine(Engine[Context]):
         on_first_token: Callable[[Context, bytes, int], None],
     ) -> Shortage | None:
         def send_first() -> None:
-            if sequence in self._decoding:  # An ending waits for `poll`, which says the cache hit before it.
-                on_first_token(sequence, sequence.take_rows(GOES_ON), GOES_ON)
+            if (
+                sequence in self._decoding
+            ):  # An ending waits for `poll`, which says the cache hit before it. So do deltas.
+                on_first_token(sequence, b"" if sequence.deltas else sequence.take_rows(GOES_ON), GOES_ON)
 
         sequence.owner, self._decoding[sequence] = owner, None
         if sequence.outputs:
@@ -330,7 +335,7 @@ class VllmEngine(Engine[Context]):
         context.sent, prompt_tokens = reply.so_far, len(context.prompt) // TOKEN_BYTES
         continuation = Continuation(reply, context.prompt, offer.root, self.window_tokens)
         generation = continuation.generation._replace(
-            transfer_params=export.transfer_params if export else None
+            transfer_params=export.transfer_params if export else None, adapter=offer.adapter
         )
         length = prompt_tokens
         self._grow(context, length)
@@ -343,16 +348,19 @@ class VllmEngine(Engine[Context]):
                         context.note_request(
                             prompt_tokens, export.hit_tokens if export else output.cached_tokens
                         )
-                    if output.tokens or output.end != GOES_ON:
+                    if output.tokens or output.delta or output.end != GOES_ON:
                         self._take(context, continuation.new_tokens(output), output)
                     if output.end == GOES_ON:
-                        self._grow(context, length := length + len(output.tokens))
+                        length = prompt_tokens if output.ends_choice else length + len(output.tokens)
+                        self._grow(context, length)
         finally:
             self._steps.add_streams(-bool(context.outputs), self._port.now_s())
 
     def _take(self, context: Context, new_tokens: bytes, output: Output) -> None:
         context.unsent, context.end = context.unsent + new_tokens, output.end
         context.outputs += 1
+        if output.delta:
+            context.deltas.append(output.delta)
         if context.outputs == 1:
             self._steps.add_streams(1, self._port.now_s())
             self._remember(context, context.prompt)
@@ -363,7 +371,7 @@ class VllmEngine(Engine[Context]):
     def poll(self) -> Progress[Context]:
         rows = defaultdict[int, list[bytes]](list)
         ended: list[tuple[Context, int]] = []
-        news: list[tuple[Context, CacheHit | Regenerating]] = []
+        news: list[tuple[Context, CacheHit | Regenerating | Relayed]] = []
         for context in self._decoding:
             if context.end != GOES_ON or context.has_given_up:
                 ended.append((context, context.end))
@@ -373,12 +381,17 @@ class VllmEngine(Engine[Context]):
             elif context.outputs > context.polled_outputs and not context.unsent:
                 news.append((context, Regenerating(context.attempt)))
             context.polled_outputs = context.outputs
-            if packed := context.take_rows(context.end):
+            news += [(context, message) for message in context.take_relayed()]
+            # Rows also show schedulers how a pod is doing, so a relayed reply has them too, but for its ending.
+            if (packed := context.take_rows(context.end)) and not (context.deltas and context.end != GOES_ON):
                 rows[context.owner].append(packed)
         return Progress([(owner, b"".join(own)) for owner, own in rows.items()], [], ended, news)
 
     def reply_of(self, sequence: Context) -> bytes:
         return sequence.sent
+
+    def deltas_of(self, sequence: Context) -> list[Delta] | None:
+        return sequence.deltas[: sequence.sent_deltas] if sequence.deltas else None
 
     def reassign(self, sequence: Context, attempt: int, owner: int) -> None:
         sequence.attempt, sequence.owner = attempt, owner

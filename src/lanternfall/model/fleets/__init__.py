@@ -92,6 +92,8 @@ def problems(fleet: Fleet) -> Iterator[str]:
             yield f"`regions` has no `{key}` anywhere"
     if fleet.has_real_engines:
         yield from _engine_problems(fleet)
+    elif fleet.adapters or fleet.engines_parse_reasoning:
+        yield "`adapters` and `engines_parse_reasoning` need real engines"
     yield from _unmeetable_objectives(fleet)
     if not fleet.tenants:
         yield "`tenants` is empty"
@@ -138,6 +140,8 @@ def _engine_problems(fleet: Fleet) -> Iterator[str]:
                 endpoints_in(url)
             except InputError as error:
                 yield f"`regions[{index}].engines`: {error}"
+    if {"", fleet.model} & set(fleet.adapters):
+        yield "each of `adapters` needs a name, which is not the `model`'s"
     if fleet.rents_engines and not fleet.controllers:
         yield "`controllers` must be 1 or more with `rents_engines`"
     if fleet.controllers and not fleet.rents_engines:

@@ -1,6 +1,16 @@
 """What only pods with real engines say to schedulers."""
 
+from collections.abc import Iterator
+from typing import Annotated
+
+from msgspec import Meta
+
+from lanternfall.model.blocks import TOKEN_BYTES
+from lanternfall.model.generation import Delta
 from lanternfall.model.messages.base import Amount, Id, Message
+from lanternfall.model.token_rows import GOES_ON
+
+_DELTAS_PER_MESSAGE = 256
 
 
 class Regenerating(Message):
@@ -14,3 +24,24 @@ class CacheHit(Message):
 
     attempt: Id
     cached_tokens: Amount
+
+
+class Relayed(Message):
+    """The next deltas of a relayed reply. Only this can end one, so no reply ends with some of its text missing."""
+
+    attempt: Id
+    first: Amount  # How many deltas of this attempt came before these,
+    position: Amount  # and how many tokens those had.
+    deltas: list[Delta]
+    end: Annotated[int, Meta(ge=0, le=2)]  # As in `token_rows`.
+
+
+def relayed(
+    attempt: int, deltas: list[Delta], end: int, first: int = 0, position: int = 0
+) -> Iterator[Relayed]:
+    for start in range(0, len(deltas), _DELTAS_PER_MESSAGE):
+        run = deltas[start : start + _DELTAS_PER_MESSAGE]
+        yield Relayed(
+            attempt, first + start, position, run, end if start + len(run) == len(deltas) else GOES_ON
+        )
+        position += sum([len(delta.tokens) for delta in run]) // TOKEN_BYTES

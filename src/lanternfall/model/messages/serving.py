@@ -82,6 +82,7 @@ class Offer(Message):
     alternates: tuple[
         str, ...
     ] = ()  # Other prefill pods, for the decode pod to try in turn if the route's is full.
+    adapter: str = ""  # The LoRA adapter that computes its KV cache, if any.
 
 
 class Granted(Message):

@@ -1,0 +1,114 @@
+"""A reply whose text is the engine's own: its tool calls, reasoning and logprobs, as its parsers gave them.
+
+Its tokens still come the usual way, and are counted and checked as any reply's are. A delta waits until the tokens
+that it stands for have been released, and is then written less whatever the client already has.
+"""
+
+import time
+from collections import defaultdict, deque
+from typing import Any
+
+import msgspec
+
+from lanternfall.api.errors import HUNG_UP, MISMATCH
+from lanternfall.api.http import Connection
+from lanternfall.api.intake import Order
+from lanternfall.api.shapes import DONE, to_json, usage
+from lanternfall.api.stream import Owner, Stream
+from lanternfall.api.transcript import Choice, Diverged, Transcript, assemble
+from lanternfall.model.blocks import TOKEN_BYTES
+from lanternfall.model.generation import Delta
+from lanternfall.model.token_rows import FINISH_REASON_OF, GOES_ON
+from lanternfall.native.events import HOLE
+
+
+class RelayedStream(Stream):
+    def __init__(self, owner: Owner, connection: Connection, order: Order) -> None:
+        super().__init__(owner, connection, order)
+        self._transcript = Transcript(order.bookmark.transcript if order.bookmark else "")
+        self._waiting: deque[tuple[int, Delta]] = deque()  # Each with the position at which it ends.
+        self._received_tokens = 0
+        self._token_details: Any = None
+
+    def take_deltas(self, deltas: list[Delta], *, from_start: bool) -> None:
+        if from_start:
+            self._transcript.start_again()
+            self._waiting.clear()
+            self._received_tokens = 0
+        for delta in deltas:
+            self._received_tokens += len(delta.tokens) // TOKEN_BYTES
+            self._waiting.append((self._received_tokens, delta))
+
+    def _transcript_mark(self) -> str:
+        return self._transcript.mark
+
+    def _write_backlog(self) -> None:
+        if self.end and self.connection.has_hung_up():
+            self.fail(HUNG_UP, "cancelled")
+        elif self.order.streamed:
+            try:
+                self._write_events()
+            except Diverged:
+                self.fail(MISMATCH)
+        elif self.end:
+            self._answer_whole()
+
+    def _write_events(self) -> None:
+        waiting, connection, last = self._waiting, self.connection, b""
+        released_tokens = self.pen.position + len(self._backlog)
+        while waiting and waiting[0][0] <= released_tokens and not connection.congested:
+            position, delta = waiting.popleft()
+            if self.end and not waiting:
+                last = self._relayed_event(position, delta, self.end)
+            elif event := self._relayed_event(position, delta, GOES_ON):
+                connection.send(event)
+        if self.end and not waiting:
+            if self.order.with_usage:
+                last += self._shape.usage_event(self._usage())
+            self._complete()  # First, so that no client sees an ending that is not on record.
+            connection.end_events(last + DONE)
+
+    def _relayed_event(self, position: int, delta: Delta, end: int) -> bytes:
+        choice = self._read(delta)
+        new = self._transcript.unsent(choice)
+        if end:
+            self._transcript.check_complete()
+        tokens = self._backlog[: max(position - self.pen.position, 0)]
+        if not (new or tokens):
+            return b""
+        del self._backlog[: len(tokens)]
+        blank: Choice = {"delta": {}} if self.order.chat else {"text": ""}
+        new = {"index": choice["index"], **blank, "logprobs": None, "finish_reason": None} | new
+        if self.order.with_token_ids:
+            new["token_ids"] = tokens.tolist()
+        stem = self._sign()
+        self.pen.pattern = b"id: %b%b\ndata: %b\n\n" % (stem, HOLE, HOLE)
+        return self._with_running_usage(self.pen.event(tokens, self._shape.of([new]), end, time.monotonic()))
+
+    def _answer_whole(self) -> None:
+        deltas, tokens = defaultdict[int, list[Choice]](list), defaultdict[int, list[int]](list)
+        for _, delta in self._waiting:
+            choice = self._read(delta)
+            deltas[choice["index"]].append(choice)
+            tokens[choice["index"]] += memoryview(delta.tokens).cast("I")
+        choices = [assemble(own, chat=self.order.chat) for own in deltas.values()]
+        if self.order.with_token_ids:
+            choices = [choice | {"token_ids": tokens[choice["index"]]} for choice in choices]
+        self.pen.position += len(self._backlog)
+        body = b'%b,"usage":%b}' % (self._shape.of(choices)[:-1], to_json(self._usage()))
+        self._complete()
+        headers = self._plan_header() + self._owner.health_headers
+        self.connection.respond(200, body, self.order.ticket.id, headers)
+
+    def _read(self, delta: Delta) -> Choice:
+        choice: Choice = msgspec.json.decode(delta.choice)
+        if delta.reasoning_tokens is not None:
+            self._token_details = {"reasoning_tokens": delta.reasoning_tokens}
+        return choice
+
+    def _usage(self) -> dict[str, Any]:
+        used = usage(self.prompt_tokens, self.cached_tokens, self.pen.position)
+        return used | ({"completion_tokens_details": self._token_details} if self._token_details else {})
+
+    def _complete(self) -> None:
+        self._close("completed", FINISH_REASON_OF[self.end])
