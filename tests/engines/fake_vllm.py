@@ -70,7 +70,7 @@ class FakeVllm:
         self.reports_hits = self.takes_chat_tokens = True
         self.event_tokens, self.spelling = 1, "t"  # A busy vLLM puts several tokens in one event.
         self.capacity_blocks, self.used = 4096, 0.0
-        self.caches_prefixes = True
+        self.caches_prefixes, self.adapter_slots = True, 2
         self.running_blocks, self.peak_blocks = dict[int, int](), 0
         self._cached: set[tuple[int, ...]] = set()
 
@@ -92,6 +92,7 @@ class FakeVllm:
             lines = (
                 f'vllm:cache_config_info{{block_size="128",{config}}} 1.0',
                 f"vllm:kv_cache_usage_perc {self.used}",
+                f'vllm:lora_requests_info{{max_lora="{self.adapter_slots}"}} 1.0',
             )
             return web.Response(text="\n".join(lines))
         adapter = {"id": "adapter", "parent": "base", "max_model_len": None}

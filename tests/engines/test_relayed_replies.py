@@ -131,6 +131,15 @@ async def test_an_adapter_is_asked_for_by_name_in_every_call_and_has_its_own_cac
     assert (await site.open(completion(model="other"))).response.status_code == 404
 
 
+async def test_a_cpu_engine_with_no_spare_slot_is_not_asked_for_an_adapter(rig):
+    """It would apply it to the base model's requests too."""
+    rig.set_all(adapter_slots=1)
+    site = await rig.start(adapters=("adapter",))
+    response = (await site.open(completion(model="adapter"))).response
+    assert (response.status_code, "--max-loras" in response.text, rig.calls) == (502, True, [])
+    assert (await site.run(completion())).ending == "length"
+
+
 async def test_what_cannot_be_relayed_is_an_error(rig, monkeypatch):
     site = await rig.start()
     for fields, param in (

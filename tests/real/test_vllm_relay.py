@@ -33,6 +33,7 @@ pytestmark = pytest.mark.timeout(900)
 END_OF_THOUGHT = memoryview(load_tokenizer().encoder.encode("</think>")).cast("I")[0]
 JSON = {"response_format": {"type": "json_schema", "json_schema": {"name": "report", "schema": SCHEMA}}}
 A_CALL = r'<tool_call>\n\{"name": "weather", "arguments": \{"note": "[a-z ]{%d}"\}\}\n</tool_call>'
+CONTINUED = {"continue_final_message": True, "add_generation_prompt": False}
 EITHER = [
     {"presence_penalty": 1.5, "frequency_penalty": -1.5, "repetition_penalty": 0.5},
     {"temperature": 0, "frequency_penalty": -2},
@@ -47,6 +48,7 @@ EITHER = [
     {"structured_outputs": {"choice": ["yes", "no"]}},
     {"structured_outputs": {"regex": "[0-9]{4}-[a-f]{9}"}},
     JSON | {"max_tokens": 150},
+    {"allowed_token_ids": [5000], "repetition_detection": {"max_pattern_size": 2, "min_count": 4}},
     {"an_option_of_a_later_version": 1},
     {"model": "adapter"},
     {"model": "adapter", "temperature": 0, "n": 1, "logit_bias": {"5000": 1}},
@@ -55,6 +57,8 @@ COMPLETIONS = [{"logprobs": 0}, {"logprobs": 3, "n": 2}, {"logprobs": 1, "return
 CHATS = [
     {"logprobs": True, "top_logprobs": 3},
     {"chat_template_kwargs": {"enable_thinking": False}},
+    {"logprobs": True, "logprob_token_ids": [5000, 6000]},
+    {"messages": [*QUESTION, {"role": "assistant", "content": "It is "}], **CONTINUED},
     {"reasoning_effort": "none"},
     {"messages": HISTORY},
     {"tools": TOOLS, "messages": HISTORY},
@@ -86,12 +90,15 @@ def tool_model(tools, model, tmp_path_factory) -> Path:
 
 @pytest.fixture(scope="module")
 def engines(tools, tool_model, tmp_path_factory) -> Iterator[dict[str, int]]:
-    """Two that are alike, and one with a reasoning parser."""
+    """Two that are alike, and one with a reasoning parser and only one slot for its adapter."""
     folder = tmp_path_factory.mktemp("vllm")
     flags = ["--enable-prompt-tokens-details", "--enable-auto-tool-choice", "--tool-call-parser=hermes"]
-    alike = [*flags, CONNECTOR, "--enable-lora", "--lora-dtype=bfloat16"]
-    alike.append(f"--lora-modules=adapter={write_lora_adapter(folder / 'lora')}")
-    reasoning = [*flags, "--reasoning-parser=deepseek_r1"]
+    flags += [
+        "--enable-lora",
+        "--lora-dtype=bfloat16",
+        f"--lora-modules=adapter={write_lora_adapter(folder / 'lora')}",
+    ]
+    alike, reasoning = [*flags, CONNECTOR, "--max-loras=2"], [*flags, "--reasoning-parser=deepseek_r1"]
     with vllm_servers(tools, tool_model, folder / "log", alike, alike, reasoning) as pids:
         yield pids
 
@@ -218,6 +225,23 @@ def test_an_adapter_has_a_cache_of_its_own_and_both_survive_a_hand_off(engines, 
     assert "ship" in {plan_of(cluster, Reply(each["id"]))["transport"] for each in answers}
     for body, answer in zip(bodies, answers, strict=True):
         assert added_up([answer]) == added_up([post(next(iter(engines)), body).json()])
+
+
+def test_no_adapter_is_used_where_vllm_would_apply_it_to_other_requests(engines, wrap):
+    def is_spoiled(engine: str) -> bool:
+        plain = {"prompt": [5, 6, 7], "temperature": 0}
+        alone = post(engine, plain).json()["choices"]
+        beside = request(
+            engine, plain | {"model": "adapter", "stream": True, "max_tokens": 2000, "ignore_eos": True}
+        )
+        with httpx2.stream(**beside) as response:
+            lines = response.iter_lines()  # Dropping this would hang up.
+            next(lines)
+            return post(engine, plain).json()["choices"] != alone
+
+    assert [is_spoiled(list(engines)[number]) for number in (0, 2)] == [False, True]
+    response = post(wrap(2), {"prompt": [5], "model": "adapter"})
+    assert (response.status_code, "--max-loras" in response.text) == (502, True)
 
 
 def test_tool_calls_and_grammars_survive_the_loss_of_their_engine_and_scheduler(engines, wrap):

@@ -28,14 +28,19 @@ class TemplateInputs:
 
     tools: list[dict[str, Any]] | None = None
     variables: dict[str, Any] = field(default_factory=dict)
+    continues_last: bool = (
+        False  # The prompt ends inside the last message, for the reply to go on from there.
+    )
 
 
 NO_INPUTS = TemplateInputs()
 
 
 def template_inputs(options: Options) -> TemplateInputs:
-    if not (options.tools or options.chat_template_kwargs or options.documents or options.reasoning_effort):
+    if not options.chat_field:
         return NO_INPUTS
+    if options.continue_final_message and options.add_generation_prompt:
+        raise invalid("continue_final_message", "needs `add_generation_prompt` to be false")
     variables = dict(options.chat_template_kwargs)
     if reserved := variables.keys() & _RESERVED:
         raise invalid(f"chat_template_kwargs.{min(reserved)}", "is not supported", "unsupported_parameter")
@@ -44,7 +49,7 @@ def template_inputs(options: Options) -> TemplateInputs:
     if effort := options.reasoning_effort:
         variables = {"enable_thinking": effort != "none"} | variables | {"reasoning_effort": effort}
     tools = [_tool_as_dict(tool) for tool in convert(options.tools, list[Tool], "tools")]
-    return TemplateInputs(tools or None, variables)
+    return TemplateInputs(tools or None, variables, options.continue_final_message)
 
 
 def call_as_dict(call: ToolCall) -> dict[str, Any]:

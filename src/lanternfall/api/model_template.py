@@ -23,12 +23,12 @@ from jinja2.sandbox import ImmutableSandboxedEnvironment
 
 from lanternfall.api.conversation import NO_INPUTS, TemplateInputs, call_as_dict
 from lanternfall.api.encoders import Encoder
-from lanternfall.api.options import ChatMessage
+from lanternfall.api.options import ChatMessage, TextPart
 from lanternfall.model.errors import InputError
 
 Message = dict[str, Any]
 
-_PROBE = "lanternfall-probe"
+_PROBE, _END_MARK = "lanternfall-probe", "lanternfall-end-of-message"
 _PROBED_ROLES = {
     "system": ("system", "user"),
     "developer": ("developer", "user"),
@@ -57,9 +57,12 @@ class ModelTemplate:
         """Packed ids. `now_s` is the time that the template is told. Raises `TemplateError` if it objects."""
         if not self._knows_developer and any(message.role == "developer" for message in messages):
             messages = _with_one_system_message(messages)
+        if inputs.continues_last:
+            messages = [*messages[:-1], _with_end_marked(messages[-1])]
         text = self._render(
             [self._as_dict(message) for message in messages], add_generation_prompt, now_s, inputs
         )
+        text = _up_to_marked_end(text) if inputs.continues_last else text
         return self._encoder.encode(text, add_special_tokens=add_special_tokens)
 
     def _as_dict(self, message: ChatMessage) -> Message:
@@ -166,6 +169,22 @@ def read_template(path: Path) -> str:
 
 def _parts(texts: list[str]) -> list[dict[str, str]]:
     return [{"type": "text", "text": text} for text in texts]
+
+
+def _with_end_marked(message: ChatMessage) -> ChatMessage:
+    """The mark ends with a space, which shows whether the template trims messages."""
+    content = message.content
+    if isinstance(content, list) and content:
+        last = TextPart("text", f"{content[-1].text}{_END_MARK} ")
+        return msgspec.structs.replace(message, content=[*content[:-1], last])
+    return msgspec.structs.replace(message, content=f"{message.text}{_END_MARK} ")
+
+
+def _up_to_marked_end(text: str) -> str:
+    before, mark, after = text.rpartition(_END_MARK)
+    if not mark:
+        raise TemplateError("it leaves out the last message, so `continue_final_message` cannot be honoured")
+    return before if after.startswith(" ") else before.rstrip()
 
 
 def _with_one_system_message(messages: list[ChatMessage]) -> list[ChatMessage]:

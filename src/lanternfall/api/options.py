@@ -43,7 +43,7 @@ _UNSUPPORTED: dict[str, tuple[Any, ...]] = {
     **dict.fromkeys(("audio", "web_search_options", "chat_template", "truncate_prompt_tokens"), ()),
     **dict.fromkeys(("prompt_logprobs", "prompt_embeds", "verbosity"), ()),
     **dict.fromkeys(("logprob_token_ids", "stop_regex"), ([],)),
-    **dict.fromkeys(("continue_final_message", "store", "watermarking", "early_stopping"), (False,)),
+    **dict.fromkeys(("store", "watermarking", "early_stopping"), (False,)),
     **dict.fromkeys(("return_prompt_text", "return_token_offsets", "return_mm_kwargs"), (False,)),
     **dict.fromkeys(("return_tokens_as_token_ids", "logprobs"), (False,)),  # `logprobs: 0` does ask for some.
     **dict.fromkeys(("skip_special_tokens", "spaces_between_special_tokens", "include_reasoning"), (True,)),
@@ -73,7 +73,8 @@ _PASSED_ON = {
     *("response_format", "structured_outputs", "tool_choice", "reasoning_effort", "thinking_token_budget"),
     *("skip_special_tokens", "spaces_between_special_tokens", "documents"),
 }
-_FOR_CHAT = ("tools", "chat_template_kwargs", "documents", "reasoning_effort")  # Templates read these.
+# Templates read these, and so may the engine's parsers.
+_FOR_CHAT = ("tools", "chat_template_kwargs", "documents", "reasoning_effort", "continue_final_message")
 # These name a request or its sender. `parallel_tool_calls` matters only with tools, and is passed on with them.
 _LABELS = {"user", "metadata", "safety_identifier", "prompt_cache_key", "session_id", "parallel_tool_calls"}
 
@@ -138,6 +139,7 @@ class Options(Struct):
     messages: Annotated[list[ChatMessage], Meta(min_length=1, max_length=MAX_MESSAGES)] | None = None
     prompt: Any = None
     add_generation_prompt: bool = True
+    continue_final_message: bool = False
     # As in vLLM, the default is true for a prompt and false for a chat.
     add_special_tokens: bool | None = None
     max_tokens: Limit | None = None
@@ -213,7 +215,14 @@ def read_options(
     options = convert(given, Options)
     if has_real_engines:
         unknown = given.keys() - KNOWN_FIELDS
-        names = {*unknown, *_PASSED_ON, *_FOR_CHAT, "stop", "parallel_tool_calls"} - {"n"}
+        names = {
+            *unknown,
+            *_PASSED_ON,
+            *_FOR_CHAT,
+            "stop",
+            "parallel_tool_calls",
+            "add_generation_prompt",
+        } - {"n"}
         if not options.tools:
             names -= {"tools"} if "tool_choice" in asking else {"tools", "tool_choice"}
         options.passed_on = {name: given[name] for name in sorted(given.keys() & names)}

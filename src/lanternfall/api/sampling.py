@@ -32,7 +32,7 @@ def relay_for(options: Options, max_tokens: int, *, chat: bool, parses_reasoning
         history = (
             [{"role": "assistant", "content": "", "tool_calls": [_A_CALL] * len(calls)}] if calls else []
         )
-        fields = fields | {"messages": [*history, {"role": "user", "content": ""}]}
+        fields = fields | {"messages": [*history, {"role": "assistant", "content": ""}]}
     return Relay(chat, msgspec.json.encode(fields), options.n, max_tokens)
 
 

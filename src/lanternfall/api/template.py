@@ -78,6 +78,8 @@ class ChatTemplate:
             raise TemplateError(
                 "the built-in one adds its own special tokens, so `add_special_tokens` must be false"
             )
+        if inputs.continues_last:
+            raise TemplateError("the built-in one cannot `continue_final_message`")
         roles = tuple(["system" if message.role == "developer" else message.role for message in messages])
         contents = [_with_calls(message) if message.tool_calls else message.text for message in messages]
         if inputs.tools:

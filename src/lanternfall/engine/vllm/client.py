@@ -16,6 +16,7 @@ import msgspec
 from msgspec import Raw, Struct
 from msgspec.structs import replace
 
+from lanternfall.engine.vllm.adapter_guard import adapter_slots, check_spare_slot
 from lanternfall.engine.vllm.errors import EngineAway, EngineError, error_from
 from lanternfall.engine.vllm.prefill_guard import STEP_TOKENS, PrefillGuard, needs_guard
 from lanternfall.engine.vllm.relay import (
@@ -125,6 +126,7 @@ class VllmClient:
         self.window_tokens = 0  # Until it has said.
         self.last_token_s = float("-inf")  # On the monotonic clock.
         self._model = ""
+        self._adapters = self._adapter_slots = 0
         self._guard: PrefillGuard | None = None
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=_KEEP_ALIVE_S),
@@ -147,6 +149,7 @@ class VllmClient:
         if base is None or not base.max_model_len:
             raise EngineError("it lists no base model with a `max_model_len`")
         self._model, self.window_tokens = base.id, base.max_model_len
+        self._adapters = sum(model.parent is not None for model in models)
 
     async def metrics(self) -> str:
         """Empty if it serves none."""
@@ -156,6 +159,7 @@ class VllmClient:
 
     def learn_device(self, metrics: str) -> None:
         """Needed once for each start of the engine."""
+        self._adapter_slots = 0
         if not metrics or needs_guard(metrics):
             self._guard = self._guard or PrefillGuard()
         else:
@@ -172,7 +176,7 @@ class VllmClient:
         """Leaves the prompt's KV cache in the engine. `fetch` is what another's `export` of it gave."""
         params = Raw(fetch) if fetch else _ASK_FOR_HANDOFF if export else None
         async with self._turn(1 if fetch else len(prompt) // TOKEN_BYTES):
-            options = _model_for(adapter) | ({"kv_transfer_params": params} if params else {})
+            options = await self._model_for(adapter) | ({"kv_transfer_params": params} if params else {})
             return await self._one_token(prompt, salt, options)
 
     async def generate(self, generation: Generation) -> AsyncGenerator[Output, None]:
@@ -201,7 +205,7 @@ class VllmClient:
 
     async def _generate_choice(self, generation: Generation, index: int) -> AsyncGenerator[Output, None]:
         prompt, salt, relay = generation.prompt, generation.salt, generation.sampling.relay
-        model, is_prompt_checked = _model_for(generation.adapter), not (relay and relay.chat)
+        model, is_prompt_checked = await self._model_for(generation.adapter), not (relay and relay.chat)
         # With a hand-off the engine computes only the prompt's last token.
         cold_tokens = 1 if generation.transfer_params else len(prompt) // TOKEN_BYTES
         async with self._turn(cold_tokens) as end_turn:
@@ -230,6 +234,12 @@ class VllmClient:
         cached_tokens = warmed.cached_tokens if warmed else last.cached_tokens
         delta = ending.delta and replace(ending.delta, reasoning_tokens=last.reasoning_tokens)
         yield ending._replace(cached_tokens=cached_tokens, delta=delta)
+
+    async def _model_for(self, adapter: str) -> dict[str, Any]:
+        if adapter and self._guard:
+            self._adapter_slots = self._adapter_slots or adapter_slots(await self.metrics())
+            check_spare_slot(self._adapter_slots, self._adapters)
+        return {"model": adapter} if adapter else {}
 
     @asynccontextmanager
     async def _turn(self, prompt_tokens: int) -> AsyncIterator[Callable[[], None]]:
@@ -272,10 +282,6 @@ class VllmClient:
             raise EngineAway(str(error) or type(error).__name__) from None
         except ValueError as error:
             raise EngineError(f"{path} answered nonsense: {error}") from None
-
-
-def _model_for(adapter: str) -> dict[str, Any]:
-    return {"model": adapter} if adapter else {}
 
 
 def _options_for(generation: Generation) -> dict[str, Any]:
