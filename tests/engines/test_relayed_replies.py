@@ -146,6 +146,7 @@ async def test_what_cannot_be_relayed_is_an_error(rig, monkeypatch):
         ({"kv_transfer_params": {"remote_host": "a"}}, "kv_transfer_params"),
         ({"chat_template_kwargs": {"chat_template": "a"}}, "chat_template_kwargs.chat_template"),
         ({"tools": [{"type": "function"}]}, "tools[0].function"),
+        ({"newer_option": "a" * 2**20}, "newer_option"),
         ({"n": 2, "temperature": 0}, "n"),
     ):
         assert (await site.open(AGENT | fields)).response.json()["error"]["param"] == param

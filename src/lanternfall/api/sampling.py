@@ -16,6 +16,7 @@ from lanternfall.api.options import Options
 from lanternfall.model.generation import Relay, Sampling
 
 _NO_SEED = -1  # vLLM takes this for none.
+_MAX_RELAYED_BYTES = 2**20  # They are kept while the reply runs, and go with every offer.
 _A_CALL = {"id": "earlier", "type": "function", "function": {"name": "earlier", "arguments": "{}"}}
 
 
@@ -33,7 +34,10 @@ def relay_for(options: Options, max_tokens: int, *, chat: bool, parses_reasoning
             [{"role": "assistant", "content": "", "tool_calls": [_A_CALL] * len(calls)}] if calls else []
         )
         fields = fields | {"messages": [*history, {"role": "assistant", "content": ""}]}
-    return Relay(chat, msgspec.json.encode(fields), options.n, max_tokens)
+    if len(packed := msgspec.json.encode(fields)) > _MAX_RELAYED_BYTES:
+        largest = max(fields, key=lambda name: len(msgspec.json.encode(fields[name])))
+        raise invalid(largest[:100], "is too large: the fields for the engine may have 1 MiB together")
+    return Relay(chat, packed, options.n, max_tokens)
 
 
 def sampling_for(options: Options, max_tokens: int, request_id: str, relay: Relay | None) -> Sampling:
