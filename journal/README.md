@@ -79,3 +79,4 @@ describes the code as it was when it was written. [The docs](../docs/README.md) 
 - [audit-of-the-store](audit-of-the-store.md): every write recorded while store nodes are wiped and restored, and what that lost.
 - [audit-fourth](audit-fourth.md): power cuts and a destroyed machine under load, and a probe that crowds a collapsed link.
 - [audit-fifth](audit-fifth.md): a completion that its client never saw, and four more ways to shut others out.
+- [keeping-final-answers-true](keeping-final-answers-true.md): a resume that denied a completion, and coverage that outlived its records.

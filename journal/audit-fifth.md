@@ -58,6 +58,8 @@ We first tried finding 1 with a freeze of 0.7 s and saw nothing: the scheduler m
 
 ## Still open
 
+Items 1, 2, 4 and 5 have since been dealt with in [keeping-final-answers-true](keeping-final-answers-true.md).
+
 1. **A reply whose end is lost on the way.** Ask for 30 tokens with a 3 s deadline, read one event, wait 2 s, drop the connection, and resume. The client
    gets `deadline_exceeded`, and the record is `completed` and final. HTTP has no receipt, so the scheduler cannot tell this from a replay by a client that has everything.
    The cure is to let a late resume fetch a reply that its pod has finished, and that narrows it without closing it.

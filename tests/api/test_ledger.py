@@ -611,6 +611,25 @@ async def test_an_outcome_dropped_to_make_room_is_unknown_rather_than_failed(rig
     assert (await other.look_up(heard.id)).status_code == 404
 
 
+async def test_a_final_answer_is_forgotten_whole_when_the_store_drops_its_first_records(rig, monkeypatch):
+    monkeypatch.setattr(archive, "RETAINED_BYTES_PER_POD", 5000)
+    (owner,) = await registered(rig, "a")
+    heard, pages = await begun(owner, 5), archive.Archive(rig.store, FLEET)
+    await shipped(owner)
+    accepted = owner.door.streams.ledger._archive.last_confirmed[0]
+    for _ in range(10):
+        await pages.append(0, os.urandom(1000))
+    owner.core.emit(11)
+    owner.core.emit(11)
+    await shipped(owner)
+    assert (await owner.look_up(heard.id)).json()["plan"]
+    rig.kill(owner)
+    while "message" in await pages._api("MSG.GET", 0, {"seq": accepted.sequence}):
+        await pages.append(0, os.urandom(1000))
+    other = await rig.start("b")
+    assert [(await other.look_up(heard.id)).status_code for _ in range(2)] == [404, 404]
+
+
 async def test_a_look_up_need_not_wait_for_a_writer_to_make_the_stream(rig, monkeypatch):
     monkeypatch.setattr(archive.Archive, "prepare", lambda self: asyncio.Event().wait())
     site = await rig.start()

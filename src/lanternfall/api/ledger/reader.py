@@ -85,7 +85,7 @@ class Reader:
         """Raises `LongHistory`, having done little, if the answer needs more of the store's records than that."""
         if self._clock.now_s() - ticket.arrived_ms / 1000 > RETENTION_S - 3600:
             raise replace(NOT_FOUND)
-        if prefix := final_prefix(self._archive.known(ticket.page, ticket.id, max_records)):
+        if _has_acceptance(prefix := final_prefix(self._archive.known(ticket.page, ticket.id, max_records))):
             return _view(ticket, prefix, is_final=True)
         try:
             async with asyncio.timeout(2 * ASK_S + STORE_S):
@@ -95,7 +95,12 @@ class Reader:
 
     async def _settle(self, ticket: Ticket, max_records: float) -> dict[str, Any]:
         stored = await self._archive.read(ticket.page, ticket.id, max_records=max_records)
-        if prefix := final_prefix(stored):
+        prefix = final_prefix(stored)
+        # A full store drops the oldest records first. What is left might add up to another answer than was given.
+        is_headless = decisive(stored) and not _has_acceptance(prefix or stored)
+        if is_headless and await self._archive.may_have_discarded(ticket.page, ticket.arrived_ms / 1000):
+            raise replace(NOT_FOUND)
+        if prefix:
             return _view(ticket, prefix, is_final=True)
         question = await self._ask(ticket)
         if question.silent and not question.records and not decisive(stored) and not all_have_ended(stored):
@@ -139,7 +144,7 @@ class Reader:
     async def _without_store(self, ticket: Ticket) -> dict[str, Any]:
         stored = self._archive.known(ticket.page, ticket.id)
         if prefix := final_prefix(stored):
-            return _view(ticket, prefix, is_final=True)
+            return _view(ticket, prefix, is_final=_has_acceptance(prefix))
         question = await self._ask(ticket)
         records = stored + (await self._ask(ticket, from_disks_of=question.knowing)).records
         if decisive(records) or _is_open(records):
@@ -199,6 +204,10 @@ class Reader:
 def _lifetime_ms(ticket: Ticket) -> tuple[int, int]:
     """The time in which a scheduler might deliver any of the reply."""
     return ticket.arrived_ms, ticket.deadline_ms + int(1000 * GRACE_S)
+
+
+def _has_acceptance(records: list[Record]) -> bool:
+    return any(record.event == "accepted" for record in records)
 
 
 def _is_open(records: list[Record]) -> bool:
