@@ -61,8 +61,8 @@ def _curves(
         for point in own:
             x, y, held = harm(point), point.usd_per_million_good, point.days_held == len(point.trials)
             axes.scatter([x], [y], edgecolors=colour, facecolors=colour if held else "white", zorder=3)
-            knob = next(iter(point.variant.split(",")[1:]), "")
-            axes.annotate(knob, (x, y), (4, 4), textcoords="offset points", fontsize=7)
+            knob = next((f"{value:g}" for value in parse_sizer(point.variant)[1].values()), "default")
+            axes.annotate(knob, (x, y), (4, 4), textcoords="offset points", fontsize=7, color=colour)
     if bounds:
         axes.axhline(bounds.clairvoyant, color="black", linestyle=":", label="hindsight")
     axes.set(ylabel="dollars per million good requests")
