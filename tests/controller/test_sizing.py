@@ -27,7 +27,10 @@ def test_a_surge_adds_pods_and_a_lull_takes_them_away(sizer):
 def test_steady_demand_leaves_the_fleet_still():
     rig = Rig()
     rig.run(400)
+    early = set(rig.pods)
+    rig.run(1200)  # It learns that this demand brings no surprises, which frees one pod of the reserve.
     pods = set(rig.pods)
+    assert pods <= early and len(early - pods) <= 1
     rig.run(600)
     assert set(rig.pods) == pods
 
@@ -237,3 +240,14 @@ def test_a_cache_that_was_worth_much_does_not_keep_pods_once_the_traffic_has_gon
     rig.demand_pods = dict.fromkeys(rig.demand_pods, 1e-3)
     rig.run(300)
     assert rig.total() == 6
+
+
+def test_a_fleet_that_lives_on_its_cache_shrinks_gradually_and_misses_nothing():
+    serving = Serving(
+        POD_S, decode_share=0.2, cache_elasticity=0, hit_ratio=0.95, cold_work=1.2, warming_s=40
+    )
+    rig = Rig(demand_pods=2.0, serving=serving)
+    rig.run(750)
+    assert rig.total() < 36
+    assert max(len(decision.actions) for decision in rig.snapshot().decisions) <= 48 / 4
+    assert rig.worst_good_share(400) > 0.999

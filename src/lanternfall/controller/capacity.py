@@ -31,7 +31,7 @@ _USABLE_GAIN = 0.3  # For each slot that contradicts the estimate.
 _USABLE_MEMORY_S = 3600.0
 
 _ONLY_COPY_SHARE = 0.3  # Of a pod's hits. The rest are on system prompts and the like, which others hold too.
-_HIT_MEMORY_S = 120.0
+_HITS_RISE_S, _HITS_FALL_S = 20.0, 120.0  # Thinking a cache worth too little is the dangerous mistake.
 
 _MAX_LOST_CACHE = 0.1
 _PRIOR_FORWARDING_COST = 0.3
@@ -85,8 +85,9 @@ class Capacity(Struct):
             self.lost_cache[name], self.serving_pods[name] = 1 - kept, region.serving_pods
         if prompt_tokens := sum(region.traffic.prompt_tokens_per_s for region in view.regions.values()):
             cached_tokens = sum(region.traffic.cached_tokens_per_s for region in view.regions.values())
-            gain = 1 - math.exp(-view.elapsed_s / _HIT_MEMORY_S)
-            self.hit_ratio += gain * (cached_tokens / prompt_tokens - self.hit_ratio)
+            error = cached_tokens / prompt_tokens - self.hit_ratio
+            memory_s = _HITS_RISE_S if error > 0 else _HITS_FALL_S
+            self.hit_ratio += error * (1 - math.exp(-view.elapsed_s / memory_s))
 
     def observe_utilisation(self, fleet: Fleet, view: View, utilisation: float) -> None:
         """Misses below the estimate pull it down, and none above it push it up. Other slots say nothing.

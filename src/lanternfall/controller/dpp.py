@@ -22,6 +22,7 @@ from lanternfall.controller.sizer import Plan, Size, View, recall
 from lanternfall.model.fleet import Fleet
 
 _DRAIN_BOOTS = 0.25  # A retired pod is billed while it drains, for about this share of a boot.
+_RETIRING_WORK_SHARE = 0.1  # Of the fleet: the most extra work that one slot may cause by retiring pods.
 _MIN_CROWDING = 0.6  # Of the usable share. Below it, work per request falls no further.
 
 
@@ -86,6 +87,7 @@ class DriftPlusPenalty:
             )
             needed = minimise(now, np.minimum(wanted, serving), serving, fewest, most)
             wanted = np.where(wanted < serving, needed, wanted)
+            wanted = self._gradually(view, kept, serving, wanted)
         spot, on_demand = np.hsplit(wanted.astype(int), 2)
         sizes = {name: Size(int(spot[n]), int(on_demand[n])) for n, name in enumerate(view.regions)}
 
@@ -100,6 +102,16 @@ class DriftPlusPenalty:
         forwarding_pod_s = kept.capacity.forwarding_cost * kept.outlook.pod_s_per_request
         prices = kept.queues.prices(self._fleet, view, speeds.tolist(), forwarding_pod_s)
         return Plan(sizes, prices, gauges), msgspec.json.encode(kept)
+
+    def _gradually(self, view: View, kept: _Memory, serving: Vector, wanted: Vector) -> Vector:
+        """Puts off some retirements. Each moves streams and loses cache, and the rest must absorb that work."""
+        load_pods = sum(region.traffic.load_pods for region in view.regions.values())
+        work_pods = load_pods / serving.sum() * (1 + kept.capacity.cache_worth(view.decode_share))
+        most = max(_RETIRING_WORK_SHARE * serving.sum() / max(work_pods, 1e-9), 1.0)
+        wanted = wanted.copy()
+        while (serving - wanted).clip(min=0).sum() > most:
+            wanted[np.argmax(serving - wanted)] += 1
+        return wanted
 
     def _learn(self, view: View, kept: _Memory) -> Vector:
         """Updates every estimate, and answers the speed of each region's pods."""
