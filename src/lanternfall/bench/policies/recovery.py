@@ -66,7 +66,6 @@ RECOVERY_POLICIES = {
     "no-cache-handover": Cores(pod=_ForgetfulPod),
     "trusting": _scheduler(NoBackups, health=_Trusting),
     "no-replicas": _scheduler(NoBackups),
-    "replicas-of-all": _scheduler(Backups),
     "replicas-from-2k": _scheduler(Backups, 2000),
     "replicas-from-8k": _scheduler(Backups, 8000),
     "prefill-copy": _scheduler(PrefillCopy),
