@@ -17,6 +17,8 @@ describes the code as it was when it was written. [The docs](../docs/README.md) 
 - [running-nearly-full](running-nearly-full.md): how close to 100% lanes can run while requests stay on time.
 - [objectives-and-shedding](objectives-and-shedding.md): latency objectives in the fleet file, and why nothing is shed by default.
 - [recovering-from-a-lost-pod](recovering-from-a-lost-pod.md): moving 3,000 live streams at once.
+- [noticing-a-bad-pod](noticing-a-bad-pod.md): hedging after a third of a second, ejecting outliers, and false alarms.
+- [a-second-copy](a-second-copy.md): replicas against the prefill pod's copy, and what each failure now costs.
 
 ## Links
 
