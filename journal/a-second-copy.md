@@ -78,7 +78,7 @@ Live pauses are of the streams that paused for over 0.32 s. Misses are in bold.
 
 | | 12 racks | 48 racks | 216 servers | 864 servers | Live racks | Live servers |
 |---|---|---|---|---|---|---|
-| `outages` at 80%: good; worst minute | 99.98%; 100.0% | 99.99%; 100.0% | **99.70%; 99.1%** | **99.31%; 98.4%** (first planner) | **99.00%; 97.7%** | **98.29%; 97.3%** |
+| `outages` at 80%: good; worst minute | 99.98%; 100.0% | 99.99%; 100.0% | **99.70%; 99.1%** | **99.54%; 98.8%** | **99.00%; 97.7%** | **98.29%; 97.3%** |
 | Scheduler killed: pause p99 | 0.30 s | 0.33 s | 0.44 s | | 0.70 s | 0.37 s |
 | Scheduler frozen: pause p99 | 0.69 s | 0.70 s | 0.70 s | 0.69 s | **1.04, 1.12 s** | 0.69 s |
 | Starved scheduler emptied after | 1.2 s | 0.6 s | 0.9 s | | | |
@@ -94,7 +94,7 @@ Why the misses:
 - **Two racks to a region.** One rack must load all of the other's contexts over one host link, and has few lanes to spare.
 - **Servers' pauses.** After 0.33 s of silence come the holder's running slice (up to 0.39 s, and it cannot be interrupted), the replies so far, the transfer and a step.
 - **Servers' `outages`.** A tenth of a region's servers is a third of its decode pool. The pool steps close to the TPOT objective, so a short prompt that pauses for a second never catches up.
-  Calm minutes were themselves only 99.8 to 99.9% good.
+  Calm minutes were themselves only 99.5 to 99.9% good.
 - **Live `outages`, and the live lost region.** With two regions, three quarters of the demand is in one. Cut off, or lost, it has too few pods left, and requests are refused. On live servers most misses had fallen behind, as above.
 - **A frozen scheduler on live racks.** Over a thousand streams resume at once, on three shared cores. We did not find where the time goes.
 
