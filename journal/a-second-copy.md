@@ -40,7 +40,8 @@ Two pairs of live runs were too noisy to show that: ours took 13% more CPU in on
 - **Price is the wrong measure.** All of a pod's streams are planned in one instant and chose the same few pods. They are now ranked by time, counting what has just been asked of each pod.
   On 36 servers that took p99 from 3.4 s to 1.6 s.
 - **No lane was free.** A rack's prefill slices last up to 1.5 s. Recoveries now go shortest first, and borrow up to half of the decode lanes. On eight racks, that and replacing a lost backup took p99 from 1.14 s to 0.66 s.
-  It is not always enough: 600 streams that all land on one rack, just after it began long slices, take 1.24 s. `tests/scheduler/test_replicas.py` keeps that as an expected failure.
+  It is not always enough: 600 streams that all land on one rack, just after it began long slices, took 1.24 s, and failed our own test's limit of 1 s.
+  Borrowing 85% of the lanes still took 1.15 s. So a rack that holds replicas now cuts its slices at 0.7 s, not 1.5 s, and the test passes unchanged.
 - **Replicas outlasted a change of role,** and held a pod over a smaller host memory. The fault campaign found it, at seeds 443 and 533.
 
 ## Servers

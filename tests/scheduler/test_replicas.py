@@ -95,10 +95,6 @@ def test_a_stream_whose_backup_is_lost_is_given_another():
     assert lose_pod_of(rig, client) < 256
 
 
-@pytest.mark.xfail(
-    strict=True,
-    reason="It takes 1.2 s: 600 streams need more than the borrowed lanes, and a running slice cannot be aborted.",
-)
 def test_stalled_streams_do_not_wait_for_the_long_prefills_that_fill_their_backup():
     rig = Rig(decode=2, host_memory_bytes=memory_of(200_000))
     clients = [rig.ask(text(6000), 400) for _ in range(1200)]

@@ -29,6 +29,8 @@ _LENT_SLACK_SHARE, _SHORT_TASK_S = 0.3, 0.2
 _MIN_BATCH_S = 0.05
 # With many servers, an urgent request can always find one whose slice is about to end.
 _ONE_LANE_BATCH_S, _SLICE_S_A_SERVER = 0.7, 0.03
+# A running slice cannot be aborted, and the streams of a lost pod stand still at their backup until one ends.
+_MAX_SLICE_S, _MAX_BACKUP_SLICE_S = 1.5, 0.7
 _OVERRUN = 1.3  # A batch may be this much longer than usual to finish a prompt, and save it an iteration.
 _MAX_LEAD_S, _MAX_LAG_S = 0.01, 0.5  # A stream that joins later has no share in the lead.
 _MAX_SQUEEZE = 1.15
@@ -234,7 +236,8 @@ class PrefillScheduler:
         if self.profile.lanes == 1:  # A stream that is on its way must wait for the slice too.
             shared_s = min(_SLICE_S_A_SERVER * self.servers_in_region, _ONE_LANE_BATCH_S)
             return _SMALL_BATCH_S if self.promised_s else max(shared_s, _SMALL_BATCH_S)
-        return min(max(0.1 * lanes, 0.2), 1.5)
+        holds_replicas = self.engine.replication is not None and self.profile.host_memory_bytes > 0
+        return min(max(0.1 * lanes, 0.2), _MAX_BACKUP_SLICE_S if holds_replicas else _MAX_SLICE_S)
 
     def _batch_s(self, lanes: int) -> float:
         """The most work that prefills may share. Sharing delays the first, so it grows only with the queue."""
