@@ -9,6 +9,7 @@ import pytest
 from lanternfall.api.transcript import Transcript
 from lanternfall.engine.vllm import client
 from lanternfall.model.messages.engines import Relayed
+from lanternfall.model.messages.serving import TokenFrame
 from tests.api.rig import Heard, completion, eventually
 from tests.engines.agents import HISTORY, TOOLS, added_up
 from tests.engines.fake_vllm import choice_for, reply_to
@@ -172,3 +173,32 @@ def test_however_attempts_are_parted_and_cut_off_the_client_gets_the_reply_once(
             mark = transcript.mark
         whole = choice_for(AGENT, tokens, 0, len(tokens)) | {"token_ids": None}
         assert added_up(events) == added_up([{"choices": [whole]}])
+
+
+async def test_many_tool_calls_stay_whole_while_pods_pause_engines_break_and_messages_are_lost(
+    rig, monkeypatch
+):
+    site, send, rng = await rig.start(), LoopPort.send, Random(0)
+    held: dict[str, list[Any]] = {}
+
+    def send_badly(port: LoopPort, to: str, message: Any) -> None:
+        if port.me.name in held:
+            held[port.me.name].append((port, to, message))
+        elif not isinstance(message, Relayed | TokenFrame) or rng.random() > 0.03:
+            send(port, to, message)
+
+    monkeypatch.setattr(LoopPort, "send", send_badly)
+    rig.set_all(token_s=0.02)
+    rig.engines[1].event_tokens, rig.engines[1].token_s = 3, 0.06
+    bodies = [AGENT | {"seed": seed, "max_tokens": 120} for seed in range(16)]
+    streams = [await site.open(body) for body in bodies]
+    for pod, engine, pause_s in zip(rig.pods, rig.engines, (0.45, 0.8), strict=True):
+        await asyncio.sleep(0.3)
+        held[pod.port.me.name], engine.breaks_after = [], 90
+        await asyncio.sleep(pause_s)
+        for each in held.pop(pod.port.me.name):
+            send(*each)
+    calls = {call["seed"]: call for call in rig.calls}
+    for body, heard in zip(bodies, streams, strict=True):
+        assert added_up((await heard.until()).events) == {0: own_answer(calls[body["seed"]])}
+    assert len(rig.calls) > len(bodies)
