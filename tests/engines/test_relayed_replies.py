@@ -37,8 +37,9 @@ async def test_fields_reach_the_engine_as_they_came_and_its_deltas_come_back(rig
     call = rig.calls[0]
     assert {name: call[name] for name in (*more, "tools")} == more | {"tools": TOOLS}
     assert added_up(heard.events) == added_up([whole.response.json()]) == {0: own_answer(call)}
-    story = (await site.look_up(heard.id)).json()
-    assert (story["status"], story["usage"]["completion_tokens"]) == ("completed", 60)
+    for request_id in (heard.id, whole.id):
+        story = (await site.look_up(request_id)).json()
+        assert (story["finish_reason"], story["usage"]["completion_tokens"]) == ("tool_calls", 60)
 
 
 async def test_a_plain_chat_is_relayed_only_if_the_engines_parse_reasoning(rig):

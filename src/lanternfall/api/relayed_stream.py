@@ -18,7 +18,7 @@ from lanternfall.api.stream import Owner, Stream
 from lanternfall.api.transcript import Choice, Diverged, Transcript, assemble
 from lanternfall.model.blocks import TOKEN_BYTES
 from lanternfall.model.generation import Delta
-from lanternfall.model.token_rows import FINISH_REASON_OF, GOES_ON
+from lanternfall.model.token_rows import GOES_ON
 from lanternfall.native.events import HOLE
 
 
@@ -65,7 +65,8 @@ class RelayedStream(Stream):
         if self.end and not waiting:
             if self.order.with_usage:
                 last += self._shape.usage_event(self._usage())
-            self._complete()  # First, so that no client sees an ending that is not on record.
+            # First, so that no client sees an ending that is not on record.
+            self._close("completed", self._transcript.finish_reason)
             connection.end_events(last + DONE)
 
     def _relayed_event(self, position: int, delta: Delta, end: int) -> bytes:
@@ -96,7 +97,7 @@ class RelayedStream(Stream):
             choices = [choice | {"token_ids": tokens[choice["index"]]} for choice in choices]
         self.pen.position += len(self._backlog)
         body = b'%b,"usage":%b}' % (self._shape.of(choices)[:-1], to_json(self._usage()))
-        self._complete()
+        self._close("completed", choices[-1]["finish_reason"])
         headers = self._plan_header() + self._owner.health_headers
         self.connection.respond(200, body, self.order.ticket.id, headers)
 
@@ -109,6 +110,3 @@ class RelayedStream(Stream):
     def _usage(self) -> dict[str, Any]:
         used = usage(self.prompt_tokens, self.cached_tokens, self.pen.position)
         return used | ({"completion_tokens_details": self._token_details} if self._token_details else {})
-
-    def _complete(self) -> None:
-        self._close("completed", FINISH_REASON_OF[self.end])

@@ -26,12 +26,14 @@ class Diverged(Exception):
 class Transcript:
     def __init__(self, mark: str = "") -> None:
         packed = urlsafe_b64decode(mark + "==")
-        self._delivered = msgspec.msgpack.decode(packed, type=_Progress) if mark else {}
+        known = msgspec.msgpack.decode(packed, type=tuple[_Progress, str]) if mark else ({}, "")
+        self._delivered, self.finish_reason = known  # The reason is that of the last choice to have ended.
         self.start_again()
 
     @property
     def mark(self) -> str:
-        return urlsafe_b64encode(msgspec.msgpack.encode(self._delivered)).decode().rstrip("=")
+        packed = msgspec.msgpack.encode((self._delivered, self.finish_reason))
+        return urlsafe_b64encode(packed).decode().rstrip("=")
 
     def start_again(self) -> None:
         """The next delta will be the first of an attempt."""
@@ -53,6 +55,7 @@ class Transcript:
         if count := len(self._beyond("logprobs", next(iter(lists.values()), []))):
             new["logprobs"] = {name: run[-count:] for name, run in lists.items()}
         if choice.get("finish_reason") and self._beyond("endings", [None]):
+            self.finish_reason = choice["finish_reason"]
             new |= {"finish_reason": choice["finish_reason"], "stop_reason": choice.get("stop_reason")}
         return new
 
