@@ -24,3 +24,9 @@ Shedding takes from people with long, cold prompts and gives to the rest. That i
 **How the limit is kept.** Each scheduler has a token bucket that earns the share for each request, starts empty, and holds four
 at most. So from its start it never sheds more than the share, and in any later interval at most four requests more.
 Prompts are grouped by powers of two, not by the scorer's bands, and each group may lose `shed_length_factor` times the share.
+
+**What it is worth.** Simulated, racks, `peak` at scale 0.05 and load 0.98, 60 s after 150 s, seed 11: 98.5% good with no shedding, and 99.35% with
+`--shed 0.009`, of which 0.6 points were shed. With `--shed 0.05` it was 99.4%, but prompts over 32,000 tokens fell to 94.4%.
+
+**Wrong guess.** We kept the old test for saturation, any two of queues, no idle lanes and requests finding no room. A baseline with a fixed split then
+never shed, even with two thirds of its requests refused, since its decode pods always look idle. Several requests that find no room are now enough alone.

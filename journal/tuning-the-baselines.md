@@ -3,6 +3,7 @@
 **Problem.** A win over a straw man is worth nothing. Each published rule had to be shown at its best on our
 engine. All figures are simulated, one run each, on seed 1 unless it says otherwise. `peak` runs take 60 s after
 150 s of warm-up. The engine was being improved meanwhile, so compare figures only within one table or sentence.
+The first sections are about racks, and [the last](#on-servers) about servers.
 
 ## Prefill pods lose
 
@@ -117,3 +118,93 @@ the decode pod's spare lanes, and the baselines left them idle. So we now use tw
 What matters is letting short prefills stay on the decode pod. These runs were short and caches were still filling, so the best
 settings for a warm fleet differ: on seed 11, at full length, the impatient `llm-d` failed at load 3.15, while `local_tokens=512` alone held
 3.35. So that is the one that we report against. No baseline moves cache between regions, however cheap the link.
+
+## On servers
+
+On racks the rules tied, because a rack parts prefill from decode by itself. On `servers` they must do it, so each got its published
+disaggregated form and was tuned again: about 330 runs of `bench.studies.sweep` on `peak`, at scale 0.025, for 40 s after 120 or 140 s, on seeds 1-3.
+All are simulated, one run each. Nearly equal settings often differed by half a point of good requests, and by several points when decode was short.
+
+| Change | Before | After | Where |
+|---|--:|--:|---|
+| A pod refuses a prefill that its queue would make late, and the router tries another | 83.6% | 93.5% | `mooncake`, load 0.72, seed 1 |
+| Three quarters of pods prefill, and not 80% | 89.0% | 97.9% | the same |
+| KV cache is sent by layer | 97.7% | 99.0% | `dynamo`, load 0.70, seed 2 |
+| Another region's pod is taken to be 0.25 s busier than it reported | 98.1% | 99.3% | `mooncake`, load 0.73, seed 1 |
+| Mooncake weighs a fetch 100 times, and not 8 | 99.2% | 99.8% | load 0.77, seed 1; hits 51.6% and 53.3% |
+| `flex` work has a lower priority in a pod's queue | 98.8% | 99.8% | `dynamo` on `flex-batch`, load 0.8, 50 s after 60 s |
+
+The last round, at load 0.77 with 27 of 36 pods prefilling:
+
+| Rule | Good on seed 1 | On seed 3 | Hits on seed 1 |
+|---|--:|--:|--:|
+| `mooncake` | 99.8% | 96.4% | 53.3% |
+| `llm-d` | 99.5% | 96.0% | 50.4% |
+| `dynamo` (overlap weight 3) | 99.4% | 96.1% | 50.0% |
+| `smg` | 99.4% | 95.5% | 50.3% |
+| `skywalker` | 99.2% | 94.5% | 50.1% |
+| `round-robin`, at load 0.58 with 28 prefilling | 99.9% | | 33.6% |
+
+Mooncake wins by fetching. The next four tie within the noise, and we took `dynamo` as the second. On `servers-tiered` at load 0.88
+the gap is wider: 98.9% for Mooncake, and 94.6-96.0% for those four. `round-robin` was not tuned on that fleet.
+
+**Wrong guesses.**
+
+- We expected long prompts to need to take turns, chunk by chunk, as they did on racks. Plain order of arrival with exact refusal, at its best chunk size, was
+  better in every comparison, because each chunk pays the fixed cost again and a newcomer still waits for one.
+- We expected short prefills on the decode pod (`local_tokens`) to help, as Dynamo and llm-d suggest. At 256 tokens it cost `dynamo` one to two points, and at 1,024 six. Decode pods have no time to spare.
+- The first round looked like a shortage of decode pods, and part of it was our router. It chose the decode pod with the fewest tokens, which was often
+  full of short streams, and a region with full decode pods looked emptier than one with busy prefill pods. One region drew in the others' overflow and
+  declined 15,000 offers in 90 s. Pricing full decode pods steeply (`decode_slope=12`) then swung the other way, to 91-98%; 2 is enough.
+- The baselines share our scheduler, so the moves that shrink our decode pool reached them too. Those are switched off there, and a test says so.
+
+**What they get that the real systems lack** is listed in [the policies](../docs/policies.md#baselines). It matters: exact refusal alone is worth ten
+points. Tuned, they keep prefill pods over 85% busy.
+
+### Goodput on servers
+
+Simulated on seed 101, which tuning never saw, with no shedding unless it says so. The runs are from the commit "Keep our decode pool's moves and
+our view's tuning out of the baselines", and `flex-batch` from the one that gave flex work its priority. With our planner's second version in the
+tree, which changed the agent too, one check at load 0.79 made both 0.2 points better.
+
+`peak` at scale 0.05, for 600 s after 300 s. Each run takes 35-50 CPU-minutes, and 2.7 GB, or 4.5 GB with host memory:
+
+    python -m lanternfall.bench.studies.sweep --stop-early \
+        --all fleet=servers,scale=0.05,warmup_s=300,seconds=600,seed=101,shed=0 {mooncake,dynamo}@load={0.76,0.78,0.8}
+
+| Fleet | Policy | Highest load held | Requests/s | Good | Hits | p99 TTFT less ideal prefill | $ / M good | Not held |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| `servers` | `mooncake` | 0.78 | 973 | 99.48% | 52.7% | 3,080 ms | 2,495 | 0.80 |
+| `servers` | `dynamo` | 0.76 | 945 | 99.48% | 50.9% | 3,001 ms | 2,568 | 0.78 |
+| `servers-tiered` | `mooncake` | 0.90 | 1,121 | 99.60% | 63.1% | 2,506 ms | 2,163 | 0.93 |
+
+Those are at the default splits. With fewer prefill pods `mooncake` (0.708) did not hold 0.80, nor `dynamo` (0.722) 0.76.
+With more, `mooncake` (0.75) did not hold 0.82, nor 0.99 on `servers-tiered` (0.722).
+
+With `--shed 0.008` Mooncake did not hold 0.80 either, so shedding does not raise its goodput; we did not run it at 0.78. It helps a little further into overload.
+
+Other traffic, on `servers` at scale 0.025, for 120 s after 180 s. A trace is replayed whole. Each cell is the requests a second held, the `--load`, and the
+best `prefill_share` of those tried. The splits were chosen on this same seed, which flatters the baselines. Nothing else was tuned again.
+
+    lanternfall compare {mooncake,dynamo},prefill_share={0.611,0.667} --fleet servers --scale 0.025 \
+        --workload tool-loops --warmup 180 --seconds 120 --seed 101 --shed 0 --first-load 0.85
+
+| Traffic | `mooncake` | `dynamo` | Splits tried | The better one's p99 TTFT less ideal prefill |
+|---|---|---|---|--:|
+| `short-chats` (60 s after 40 s) | **1,947** (0.9612; 0.556) | 1,888 (0.9423; 0.556) | 0.5-0.667, and in part to 0.778 | 360 ms |
+| `long-documents` | **139** (0.8043; 0.667) | 130 (0.7579; 0.722) | 0.611-0.861 | 14,167 ms |
+| `tool-loops` | **859** (0.9804; 0.611) | 835 (0.9423; 0.611) | 0.444-0.667 | 2,907 ms |
+| `flash-crowd` | **468** (0.888; 0.611) | 456 (0.8706; 0.667) | 0.611-0.778 | 4,013 ms |
+| `flex-batch` | **443** (0.8706; 0.75) | 433 (0.8535; 0.75) | 0.75, 0.778 | 7,701 ms |
+| `surge` | **447** (0.5744; 0.75) | 404 (0.5202; 0.75) | 0.722-0.806 | 2,149 ms |
+| `stale-directory` | **457** (0.743; 0.75) | 444 (0.7142; 0.778) | 0.75-0.833 | 2,899 ms |
+| `day`, with a fixed size | 467 (1.219; 0.75) | 467 (1.219; 0.75) | 0.75 | 2,650 ms |
+| `light` | **634** (30.75; 0.889) | 598 (28.98; 0.889) | 0.889, 0.917 | 2,684 ms |
+| Mooncake's conversation trace | **186** (54.61; 0.806) | 172 (50.45; 0.806) | 0.75-0.861 | 8,986 ms |
+| Mooncake's synthetic trace | **245** (62.72; 0.861) | 231 (59.11; 0.889) | 0.806-0.944 | 8,206 ms |
+| Azure's conversation trace | 1,051 (190.1; 0.833) | **1,094** (197.8; 0.833) | 0.722-0.917 | 549 ms |
+
+On `flash-crowd`, `flex-batch` and `light` the best split was the lowest tried, and `day` had only one, so those may understate a baseline. The searches
+on `light` were stopped within 4%. The other demand shapes, `outages`, `herding` and the two `preemption` workloads were not run.
+
+On racks nothing moved: at scale 0.05 on seed 11, `llm-d` and `mooncake` still hold 0.92 and not 0.94, and `llm-d` does not hold 0.94 with `--shed 0.009`.

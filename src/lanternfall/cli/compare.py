@@ -82,13 +82,15 @@ def compare(
         for fleet in ([trace_fleet] if trace_fleet else fleets or ["laptop"])
         for trace in traces or []
     ]
-    for case in cases:  # So that a mistake is reported once, before anything starts.
-        prepare(case)
+    # Prepared here so that a mistake is reported once, before anything starts.
+    host_memory_bytes = [prepare(case).fleet.default_profile.host_memory_bytes for case in cases]
     for policy in [*policies, *(again or [])]:
         cores_for(policy)
 
     largest_scale = scale if any(case.workload for case in cases) or is_scaled else 0
-    contest = Contest(out, jobs or _jobs_that_fit(largest_scale), _show, rungs, first_load)
+    contest = Contest(
+        out, jobs or _jobs_that_fit(largest_scale, is_tiered=any(host_memory_bytes)), _show, rungs, first_load
+    )
     for policy in again or []:
         contest.forget(policy)
     markdown = write_report(contest.run(cases, policies, seeds or [11, 12, 13]), out)
@@ -96,11 +98,11 @@ def compare(
     print(f"Report: {out / 'report.html'}")
 
 
-def _jobs_that_fit(scale: float) -> int:
+def _jobs_that_fit(scale: float, *, is_tiered: bool) -> int:
     """Most of a baseline's memory is its exact index, at every replica."""
     import psutil
 
-    run_bytes = max(2.7e9 * (scale / 0.05) ** 1.5, 1e9)
+    run_bytes = max((4.6e9 if is_tiered else 2.7e9) * (scale / 0.05) ** 1.5, 1e9)
     return max(min(os.cpu_count() or 1, int(psutil.virtual_memory().available / run_bytes)), 1)
 
 
