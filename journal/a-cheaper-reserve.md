@@ -64,3 +64,36 @@ the pods that retire are mostly the whole of a dear region, and cache costs more
   pods for an hour; misses must now last a third of a boot.
 - **The cost of forwarding** read 0.5 to 0.9 on tiered racks, where the probe above says 0. A region that has just shrunk both forwards
   more and has lost its cache. Such regions are now left out.
+- **A cache's worth** was smoothed up from nothing over two minutes, so it was far too low at the first shrink, just when it mattered. The sizer
+  then retired all of its surplus in one slot, and on servers `tool-loops` had a minute at 93.6%. The estimate now rises in 20 s, and retiring is paced.
+  With a hit ratio near 1 the same figure made a pod dearer to end than to keep, so an idle fleet never shrank; it is now bounded there.
+
+## Servers
+
+We guessed that a one-lane pod must stay 15% idle, by square-root staffing. Simulated, a region's servers pool as a rack's lanes do: they missed 0.3% at
+87% busy and 1.5% at 95%. And their work per request did not rise with load. Both guesses had cost pods.
+
+A region's minimum had been a whole rack, which is half of its servers at scale 0.025. Scaled exactly it is 2, but regions of two servers made 1.5 to 3% of all requests
+late, and regions of eight 0.3%. It is now 8 for every sizer. **That is a change to the fleet, made while working on this target,** and it
+favours whichever sizer moves pods most, which is ours.
+
+## The baselines
+
+Both get the same notices and the same planner, and were tuned again on racks (fluid, 32 days). `threshold` had been set to 0.8 with strong steering, which held 9 of 16 days. Of ten
+settings, the cheapest to hold 31 days was a target of 0.68 with no tolerance, 60 s of cool-down and steering 0.42: $2,417, where `dpp` held as many for
+$2,018. None of six settings of `forecast` held more than 28, so its default is a step safer than those. It may now step by 3% of a pool, since one server at a time is too slow.
+
+## One objective
+
+The planner's prices now come from the controller's queues, and the fourth root of the rent is gone. We hoped to remove the planner's own congestion constants
+too, and did not: a slot is 15 s, queues in pods come and go within one, and serving must work with no controller. Under `fixed` results are the same to
+the bit. We did not measure whether the prices of decode, memory and forwarding gain anything under `dpp`.
+
+## What is still wrong
+
+- **A smaller reserve loses some loads that `threshold` holds.** On servers a leap of 60% cost one minute at 94.6%. No sizer can boot a pod in time, so only idle pods
+  hold that, and with flat prices idle pods are all that `dpp` can save on.
+- **One region's misses do not count enough.** On `short-chats`, `asia-east` was 94.2% good while the fleet was 99%. We think that its short prompts cannot afford
+  the journey. The debt and the cost of forwarding are the whole fleet's; one of each for every region is the next thing to try.
+- **Both sizers lose `long-documents` on servers,** we think because they shrink the cache until hits collapse. Neither knows that a pod's memory may be worth more than its lanes.
+- **A simulated day is no quicker:** about 40 minutes of a core on servers, and 80 on racks. So several runs were stopped before their end. The fluid model takes a third of the time it did.

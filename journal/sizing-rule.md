@@ -1,5 +1,7 @@
 # The sizing rule, and how far it gets
 
+This is the first rule. [a-cheaper-reserve](a-cheaper-reserve.md) corrects it: above all, its 30% for forwarding was wrong.
+
 **Problem.** Demand follows the sun, prices move, spot pods vanish, and a new pod takes two minutes to boot. The controller must
 rent little and still hold the load.
 
