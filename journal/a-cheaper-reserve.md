@@ -70,7 +70,7 @@ the pods that retire are mostly the whole of a dear region, and cache costs more
 
 ## Servers
 
-We guessed that a one-lane pod must stay 15% idle, by square-root staffing. Simulated, a region's servers pool as a rack's lanes do: they missed 0.3% at
+We guessed that a one-lane pod must stay 15% idle, by square-root staffing. Simulated, a region's servers pool as a rack's lanes do: they missed about 0.5% at
 87% busy and 1.5% at 95%. And their work per request did not rise with load. Both guesses had cost pods.
 
 A region's minimum had been a whole rack, which is half of its servers at scale 0.025. Scaled exactly it is 2, but regions of two servers made 1.5 to 3% of all requests
@@ -79,7 +79,7 @@ favours whichever sizer moves pods most, which is ours.
 
 ## The baselines
 
-Both get the same notices and the same planner, and were tuned again on racks (fluid, 32 days). `threshold` had been set to 0.8 with strong steering, which held 9 of 16 days. Of ten
+Both get the same notices and the same planner, and were tuned again on racks (fluid, 32 days). `threshold` had been set to 0.8 with strong steering, which held 9 of 16 days. Of nine
 settings, the cheapest to hold 31 days was a target of 0.68 with no tolerance, 60 s of cool-down and steering 0.42: $2,417, where `dpp` held as many for
 $2,018. None of six settings of `forecast` held more than 28, so its default is a step safer than those. It may now step by 3% of a pool, since one server at a time is too slow.
 
