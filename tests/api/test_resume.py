@@ -1,5 +1,6 @@
 import asyncio
 import time
+from dataclasses import replace
 from functools import partialmethod
 
 import httpx2
@@ -9,7 +10,7 @@ import pytest
 from lanternfall.bench.simulated.clients import MAX_SENT_BACK_TOKENS
 from lanternfall.client import Patience, connect, connect_async
 from lanternfall.failover import delivered_text_header
-from lanternfall.model.request import Ending, Refusal
+from lanternfall.model.request import Ending, Refusal, Resume
 from tests.api.rig import PLACEMENT, TOKENIZER, completion, eventually, expected
 
 pytestmark = pytest.mark.filterwarnings("ignore:deprecated")  # The SDK's `completions`.
@@ -99,6 +100,18 @@ async def test_a_late_resume_keeps_the_whole_margin_for_its_error_to_arrive_in(s
     await site.run(completion(), last_event_id=event_id)
     request = site.core.last
     assert request.resume and request.deadline_s - request.give_up_s == pytest.approx(0.75 + 0.045 * 9)
+
+
+@pytest.mark.parametrize("allowed_ms", [1000, 7000])
+async def test_every_resume_is_given_up_at_the_same_instant_even_where_the_rules_change(site, allowed_ms):
+    """With a deadline of exactly 1 s, a rounding error let a resume run 0.35 s past the reply's ending."""
+    await site.run(completion())
+    first = replace(site.core.last, arrived_s=8114.5, deadline_s=8114.5 + allowed_ms / 1000)
+    for spent_ms in range(allowed_ms):
+        arrived_s, left_s = first.arrived_s + spent_ms / 1000, (allowed_ms - spent_ms) / 1000
+        resume = Resume(0, 0, "", spent_ms / 1000)
+        later = replace(first, arrived_s=arrived_s, deadline_s=arrived_s + left_s, resume=resume)
+        assert abs(later.give_up_s - first.give_up_s) < 1e-6 and later.heartbeat_s == first.heartbeat_s
 
 
 async def test_one_id_cannot_be_multiplied_into_unlimited_work(rig):

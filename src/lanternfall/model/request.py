@@ -85,7 +85,8 @@ class Request:
 
     @property
     def allowed_s(self) -> float:
-        return self.deadline_s - self.arrived_s + (self.resume.spent_s if self.resume else 0.0)
+        """Rounded, so that every resume falls on the same side of a threshold as the first try did."""
+        return round(self.deadline_s - self.arrived_s + (self.resume.spent_s if self.resume else 0.0), 6)
 
     @property
     def give_up_s(self) -> float:
