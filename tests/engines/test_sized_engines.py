@@ -33,4 +33,4 @@ def test_a_surge_starts_an_engine_and_a_lull_drains_it_and_every_reply_is_the_en
         )
     assert {len(reply.tokens) for _, reply in site.replies} == {8, 150}
     actions = [action.split()[0] for each in seen["controller"]["decisions"] for action in each["actions"]]
-    assert actions[:3] == ["launch", "launch", "retire"] and not seen["provider_troubles"]
+    assert actions == ["launch", "launch", "retire"] and not seen["provider_troubles"]
