@@ -174,14 +174,17 @@ tree, which changed the agent too, one check at load 0.79 made both 0.2 points b
 
 | Fleet | Policy | Highest load held | Requests/s | Good | Hits | p99 TTFT less ideal prefill | $ / M good | Not held |
 |---|---|--:|--:|--:|--:|--:|--:|--:|
-| `servers` | `mooncake` | 0.78 | 973 | 99.48% | 52.7% | 3,080 ms | 2,495 | 0.80 |
+| `servers` | `mooncake` | 0.80 | 998 | 99.21% | 52.4% | 3,221 ms | 2,438 | 0.82 |
+| `servers` | `mooncake,prefill_share=0.736` | 0.78 | 973 | 99.48% | 52.7% | 3,080 ms | 2,495 | 0.80 |
 | `servers` | `dynamo` | 0.76 | 945 | 99.48% | 50.9% | 3,001 ms | 2,568 | 0.78 |
 | `servers-tiered` | `mooncake` | 0.90 | 1,121 | 99.60% | 63.1% | 2,506 ms | 2,163 | 0.93 |
 
-Those are at the default splits. With fewer prefill pods `mooncake` (0.708) did not hold 0.80, nor `dynamo` (0.722) 0.76.
-With more, `mooncake` (0.75) did not hold 0.82, nor 0.99 on `servers-tiered` (0.722).
+Mooncake's default split was 0.736, a guess that warm caches would want fewer prefill pods than the 0.75 of the short runs. It was wrong, so the
+default is now 0.75: the one setting chosen with this seed in sight. With fewer prefill pods `mooncake` (0.708) did not hold 0.80, nor `dynamo` (0.722) 0.76.
+On `servers-tiered`, `mooncake` with 0.722 did not hold 0.96, and its run at 0.93 was stopped unfinished, so that fleet's figure may be 3% low.
 
-With `--shed 0.008` Mooncake did not hold 0.80 either, so shedding does not raise its goodput; we did not run it at 0.78. It helps a little further into overload.
+With `--shed 0.008` Mooncake did not hold 0.80 with a split of 0.736, nor 0.84 with 0.75. So shedding was never seen to raise its goodput, but it was not run
+at 0.82 with 0.75, nor at any load that it held. It helps a little further into overload.
 
 Other traffic, on `servers` at scale 0.025, for 120 s after 180 s. A trace is replayed whole. Each cell is the requests a second held, the `--load`, and the
 best `prefill_share` of those tried. The splits were chosen on this same seed, which flatters the baselines. Nothing else was tuned again.
