@@ -359,3 +359,12 @@ async def test_a_draining_pod_hands_over_its_stream_and_supplies_its_prefix(rig)
     fetches = [call for call in rig.engines[1].calls if "kv_transfer_params" in call]
     assert [call["prompt"][0] for call in fetches] == [2, 1]
     assert all(call["kv_transfer_params"] == {"prompt_tokens": len(call["prompt"])} for call in fetches)
+
+
+async def test_a_burst_that_idle_engines_cannot_serve_on_time_is_served_late_and_not_refused(rig):
+    site = await rig.start(profile=replace(SERVER, prefill_b_ms=0.1))
+    rig.set_all(token_s=0.005, prefill_s=0.04)
+    bodies = [completion(20, prompt=[first] * 500, temperature=0) for first in range(12)]
+    assert [heard.tokens for heard in await asyncio.gather(*map(site.run, bodies))] == list(
+        map(reply_to, bodies)
+    )

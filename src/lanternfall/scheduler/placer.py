@@ -24,6 +24,7 @@ from lanternfall.scheduler.tally import Tally
 _MOST_OFFERS = 6
 _MOST_WAITS = 4
 _WAIT_S = 0.06
+_MAX_LATE_WAIT_S = 2.0
 _ANSWER_S = 1.0  # Beyond the round trips, for an offer to be answered.
 _PATIENCE_S = 1.0  # For a running stream's next frame. It doubles with each failover, in case all are slow.
 _MOST_PATIENCE_S = 16.0
@@ -339,10 +340,19 @@ class Placer:
             stream.gave_up_on_good = True
             stream.avoid.clear()
             self.place(stream)
+        elif self._may_wait_late(stream):
+            stream.avoid.clear()
+            self._wait(stream, self._port.now_s() + _WAIT_S * (1 + 2 * self._port.rng.random()))
         else:
             if not stream.held_back:
                 self._shedder.note_no_room()
             self.refuse(stream, is_stranded=not stream.held_back)
+
+    def _may_wait_late(self, stream: Stream) -> bool:
+        """A few real engines are filled by a handful of requests at once, which the engines alone would queue."""
+        is_only_busy = not (stream.held_back or stream.engine_failure) and self.has_pods()
+        is_recent = self._port.now_s() < stream.limit_s + _MAX_LATE_WAIT_S
+        return self._view.fleet.has_real_engines and is_recent and is_only_busy
 
     def refuse(self, stream: Stream, *, is_stranded: bool = False, is_shed: bool = False) -> None:
         self.fairness.note_refused(is_stranded=is_stranded)
