@@ -50,6 +50,7 @@ describes the code as it was when it was written. [The docs](../docs/README.md) 
 - [wrapping-a-real-engine](wrapping-a-real-engine.md): making a vLLM server look like any other pod.
 - [the-engines-own-answer](the-engines-own-answer.md): sampling across a failover, a seed that kills vLLM, and Hugging Face's prompts.
 - [relayed-replies](relayed-replies.md): tools and grammars through a failover, and an adapter that leaked into other replies.
+- [one-agent-on-vllm](one-agent-on-vllm.md): slices, KV events and memory on a real engine, and a race that has no result yet.
 - [the-socket-port](the-socket-port.md): what a message costs, and keeping the link's share on real sockets.
 - [membership-without-consumers](membership-without-consumers.md): how seven hundred nodes know of each other.
 - [nats-across-slow-links](nats-across-slow-links.md): making the store's traffic cross the emulated links.

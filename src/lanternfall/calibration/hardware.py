@@ -4,6 +4,7 @@ A profile's defaults are a 72-GPU rack's, so one that left these out would promi
 Each setting says whether it was reported, measured, given or assumed.
 """
 
+import asyncio
 import statistics
 import time
 from array import array
@@ -20,6 +21,7 @@ _ASSUMED_KV_BYTES_PER_TOKEN = 131_072  # Llama-3.1-8B in 16 bits.
 _ASSUMED_FABRIC_BYTES_PER_S = 1.25e9
 _ASSUMED_USD_PER_HOUR = 1.0
 _TRANSFERS = 5
+_MAX_TRANSFER_S = 60.0
 _SALT = b"calibrate"
 
 
@@ -86,8 +88,12 @@ async def _time_transfers(sender: VllmClient, receiver: VllmClient, max_context:
             if not (params := (await sender.prefill(prompt, _SALT, export=True)).transfer_params):
                 raise InputError(f"--peer {sender.url} has no KV connector")
             started_s = time.monotonic()
-            await receiver.prefill(prompt, _SALT, fetch=params)
+            await asyncio.wait_for(receiver.prefill(prompt, _SALT, fetch=params), _MAX_TRANSFER_S)
             times_s.append(time.monotonic() - started_s)
+    except TimeoutError:
+        raise InputError(
+            f"--peer {sender.url}: its KV cache did not arrive in {_MAX_TRANSFER_S:.0f} s"
+        ) from None
     except EngineError as error:
         raise InputError(f"--peer {sender.url}: {error}") from None
     return tokens / statistics.median(times_s)

@@ -53,6 +53,7 @@ def race(
     tools: Path = Path(".peers"),
 ) -> None:
     with TemporaryDirectory() as name, _engines(tools, Path(name), engines) as urls:
+        print("the engines are up", flush=True)
         if profile_file and profile_file.exists():
             asyncio.run(_calibrated(urls, _WARM_UP_TOKENS))
             profile = msgspec.json.decode(profile_file.read_bytes(), type=Profile)
@@ -60,12 +61,12 @@ def race(
             profile = asyncio.run(_calibrated(urls, WINDOW_TOKENS))
         if profile_file:
             profile_file.write_bytes(msgspec.json.encode(profile))
+        print("profile", msgspec.json.encode(profile).decode(), flush=True)
         fleet = one_region(0, engines, profile)
         region = replace(fleet.regions[0], engines=tuple(urls), engines_hand_off=True)
         fleet = replace(fleet, regions=(region,), model=MODEL_NAME, objectives=_OBJECTIVES)
         rough_per_s = _rough_goodput_per_s(fleet)
         stairs = Stairs([float(load) * rough_per_s for load in loads.split(",")], step_s, seed)
-        print("profile", msgspec.json.encode(profile).decode())
         _report("predicted", predict(stairs, fleet))
         first_replies: dict[int, int] = {}
         for contender in contenders:
