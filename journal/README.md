@@ -84,3 +84,4 @@ describes the code as it was when it was written. [The docs](../docs/README.md) 
 - [audit-fourth](audit-fourth.md): power cuts and a destroyed machine under load, and a probe that crowds a collapsed link.
 - [audit-fifth](audit-fifth.md): a completion that its client never saw, and four more ways to shut others out.
 - [keeping-final-answers-true](keeping-final-answers-true.md): a resume that denied a completion, and coverage that outlived its records.
+- [audit-sixth](audit-sixth.md): a rounding error that let a resume add to an ended reply, and what a lost ending still costs.
