@@ -39,12 +39,10 @@ _FIRST_LIFE_S, _LIFE_WEIGHT = 60.0, 0.02
 _MAX_OFFSET = 0.9  # Of the promised load, by streams that are expected to end first.
 _JITTER_WEIGHT, _MAX_JITTER = 0.05, 0.2
 # Margins for an engine that strays from its pace. Decode steps average their errors out, and a batch does not.
-_BATCH_JITTERS, _STEP_JITTERS = 2.5, 1.0
+_BATCH_JITTERS, _STEP_JITTERS = 2.5, 0.3
 # A batch is not stretched right up to a due time, since the transfer after it may be slow.
 _BATCH_MARGIN_S = 0.02
 _PACE_WEIGHT = 0.3
-# A pace that followed noise would make decode look roomier at times, and the streams admitted then would stay.
-_NOISY_PACE_WEIGHT, _NOISE_JITTERS, _MAX_NOISE = 0.03, 4.0, 0.35
 _PACE_MEMORY_S = 5.0
 
 
@@ -168,11 +166,9 @@ class PrefillScheduler:
 
     def _observe(self, pace: float) -> None:
         self._paced_at_s = self.port.now_s()
-        error = abs(pace / self.pace - 1)
-        is_noise = error < min(_NOISE_JITTERS * self._jitter, _MAX_NOISE)
-        self._jitter += _JITTER_WEIGHT * (min(error, _MAX_JITTER) - self._jitter)
+        self._jitter += _JITTER_WEIGHT * (min(abs(pace / self.pace - 1), _MAX_JITTER) - self._jitter)
         if abs(pace - self.pace) > 1e-3:
-            self.pace += (_NOISY_PACE_WEIGHT if is_noise else _PACE_WEIGHT) * (pace - self.pace)
+            self.pace += _PACE_WEIGHT * (pace - self.pace)
             self._room_s = self._objectives.decode_room_s(
                 self.profile, self.pace * (1 + _STEP_JITTERS * self._jitter)
             )
