@@ -14,7 +14,9 @@ that differences show. Two runs of the same design, before and after an unrelate
 | A long prefill also waits at the scheduler, for up to 0.4 s, until some server is nearly free | `shared-queue` | 98.77% |
 | A prefill that has not started is also offered to a server that has run out of work | `stealing` | 98.72% |
 
-**Chosen: the first.** Putting off *when* is worth two points. Putting off *which* gained nothing, and both ways stay as policies.
+On seed 101 at load 0.85, with the final planner, the four were 99.43%, 98.69%, 99.19% and 99.13% good.
+
+**Chosen: the first.** Putting off *when* is worth one or two points. Putting off *which* gained nothing, and both ways stay as policies.
 
 **Our wrong guess** was that idle servers beside queued work would be the largest loss. Near the limit, servers with no
 stream are idle for only 1–2% of the time, because the planner picks from the least occupied third, and a server that
@@ -26,7 +28,7 @@ waits long for its `200` tries another scheduler. So the scheduler can hold it f
 
 **What does help is a second choice within the offer.** A scheduler in another region pays a round trip for each refusal.
 Its offer names a few `alternates`, and the decode pod tries those itself. At scale 0.05 and load 0.875 that made no
-difference overall (98.4% with, 98.5% without); it is kept for short prompts from far away, which have no time for a second offer.
+difference on `peak` (98.4% with, 98.5% without). On `short-chats`, which has no time for a second offer, it gave 99.33% against 98.58% on one seed, and 99.91% against 99.86% on another.
 
 **How long a slice?** Each costs 20 ms before it does anything, which is 4% of all lane time. Longer ones keep urgent work
 waiting, but among many servers one is always about to finish its slice. So a slice grows with the region, from 0.15 s to 0.7 s.
