@@ -65,3 +65,17 @@ were offered 78,552 and 78,458 requests. `make bench` now fixes it at three, as 
 | The largest scheduler | 274 MB | 336 to 338 MB |
 
 So no CPU, but 63 MB. The second tokenizer accounts for about 32 of them, and the rest was not traced.
+
+## What the work on false answers, servers and failures cost
+
+`make bench`, live, alternately, on an otherwise idle 32-core machine. All six runs held at 100.00% good, with nothing wrong, lost or over a limit.
+
+| | `8471fd1` | `00352c2` |
+|---|---|---|
+| Scheduler CPU a request | 3.02, 2.87, 3.30 ms | 3.29, 3.40, 3.91 ms |
+| The cluster's cores | 4.60, 4.34, 4.98 | 4.99, 5.19, 5.95 |
+| First token, p50 | 192, 191, 191 ms | 193, 194, 196 ms |
+| First token, p99 | 3,693, 3,688, 3,678 ms | 3,673, 3,699, 3,726 ms |
+
+A request takes 13% more scheduler CPU at the median, and more in every pair. That is the sum of quotas, heartbeats, the ledger's coverage, the watch on pods and the
+new planner, and we have not divided it among them. So we cannot claim that hiding failures costs under 5%, which was the aim. The load generators, whose client also changed, took 16% more.
