@@ -122,6 +122,11 @@ class Engine(ABC, Generic[S]):
     def catch_up(self, sequence: S) -> None:
         """Looks again, for blocks that another sequence has computed since."""
 
+    @property
+    def replicates(self) -> bool:
+        """Whether it can send replicas of running contexts, and has host memory to hold its neighbours'."""
+        return self.replication is not None and self.profile.host_memory_bytes > 0
+
     def refresh(self, sequence: S) -> None:
         """Keeps a waiting sequence's prefix from being the least recently used, on an engine that cannot pin it."""
 

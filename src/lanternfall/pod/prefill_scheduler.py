@@ -236,8 +236,7 @@ class PrefillScheduler:
         if self.profile.lanes == 1:  # A stream that is on its way must wait for the slice too.
             shared_s = min(_SLICE_S_A_SERVER * self.servers_in_region, _ONE_LANE_BATCH_S)
             return _SMALL_BATCH_S if self.promised_s else max(shared_s, _SMALL_BATCH_S)
-        holds_replicas = self.engine.replication is not None and self.profile.host_memory_bytes > 0
-        return min(max(0.1 * lanes, 0.2), _MAX_BACKUP_SLICE_S if holds_replicas else _MAX_SLICE_S)
+        return min(max(0.1 * lanes, 0.2), _MAX_BACKUP_SLICE_S if self.engine.replicates else _MAX_SLICE_S)
 
     def _batch_s(self, lanes: int) -> float:
         """The most work that prefills may share. Sharing delays the first, so it grows only with the queue."""

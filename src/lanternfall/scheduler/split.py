@@ -19,7 +19,7 @@ from lanternfall.model.messages.status import Load
 from lanternfall.model.objectives import Objectives
 
 _TARGET_FILL = 0.98  # The rest absorbs the streams that schedulers send before the next report.
-_FULL_MEMORY = 0.95  # A pod takes no new stream beyond this.
+FULL_MEMORY = 0.95  # A pod takes no new stream beyond this.
 _BUSY_FABRIC = 0.6  # Beyond this, transfers slow each other enough to make first tokens late.
 
 # Packing is worth its risks only while prefill could use the servers that it frees. With a greater share of those
@@ -72,4 +72,4 @@ def _servers_needed(decoding: list[Load]) -> float:
     """Streams take time, memory and the fabric, and any of the three can be the scarcest."""
     memory = sum([load.memory_fill for load in decoding])
     time, fabric = sum([load.decode_fill for load in decoding]), sum([load.fabric_fill for load in decoding])
-    return max(time, memory / _FULL_MEMORY, fabric / _BUSY_FABRIC)
+    return max(time, memory / FULL_MEMORY, fabric / _BUSY_FABRIC)

@@ -21,7 +21,7 @@ from lanternfall.model.objectives import Objectives
 from lanternfall.native.buckets import POD_BITS
 from lanternfall.scheduler.directory import Directory
 from lanternfall.scheduler.road import Road
-from lanternfall.scheduler.split import Duty, duties, pays_to_split
+from lanternfall.scheduler.split import FULL_MEMORY, Duty, duties, pays_to_split
 
 _FREE_OCCUPANCY = 0.55  # Below this nobody waits, so there is nothing to price.
 _FREE_REGION_OCCUPANCY = 0.7  # Higher, or noise alone would send requests abroad.
@@ -35,7 +35,7 @@ _SMOOTHING = 0.12
 _DIALLING_ROUND_TRIPS = 6  # One connection for the offer, and then another for its answer.
 # A server's one lane is busy whenever anything waits, and a single long prompt makes a queue of seconds.
 _SERVER_QUEUE_SCALE_S, _SERVER_MAX_OCCUPANCY = 1.0, 5.0
-_MAX_MEMORY_FILL, _MAX_FABRIC_FILL = 0.95, 0.8
+_MAX_FABRIC_FILL = 0.8
 # Of a context. The rest is likely to be a prefix that the pod holds for other streams.
 _OWN_MEMORY_SHARE = 0.75
 _SERVER_REGION_SLOPE = 0.8  # Their queues swing more, and a steeper price sends requests abroad for nothing.
@@ -104,7 +104,7 @@ class PodView:
             + context_tokens * self.profile.kv_bytes_per_token / self.profile.memory_bytes * _OWN_MEMORY_SHARE
         )
         decode_fill = self.decode_fill + self._share_for(context_tokens)
-        return decode_fill <= 1 and memory_fill < _MAX_MEMORY_FILL and load.fabric_fill < _MAX_FABRIC_FILL
+        return decode_fill <= 1 and memory_fill < FULL_MEMORY and load.fabric_fill < _MAX_FABRIC_FILL
 
     @property
     def pressure(self) -> float:
