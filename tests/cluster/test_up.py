@@ -6,6 +6,7 @@ import signal
 import subprocess
 import sys
 from urllib.error import HTTPError
+from urllib.request import Request, urlopen
 
 import psutil
 import pytest
@@ -89,6 +90,29 @@ def test_the_roster_catches_up_after_a_time_when_it_could_not_be_written(start_c
     eventually(lambda: "could not write" in (cluster.state / "logs" / "supervisor.log").read_text())
     in_the_way.rmdir()
     eventually(lambda: named(cluster, "controller-0").pid != killed.pid)
+
+
+def test_a_server_counts_as_decode_only_while_it_holds_streams(start_cluster):
+    fleet = small_fleet(regions=1)
+    fleet = replace(
+        fleet,
+        regions=(replace(fleet.regions[0], decode_pods=3),),
+        profiles={"default": replace(fleet.default_profile, engine="server", lanes=1)},
+        stores=1,
+    )
+    cluster = start_cluster(fleet)
+    servers, url = {node.name for node in cluster.nodes("decode")}, cluster.nodes("scheduler")[0].url
+
+    def picked(role):
+        return set(cluster.apply(Slow(role=role, fraction=1, factor=1, for_s=0)))
+
+    assert (picked("decode"), picked("prefill")) == (set(), servers)
+    body = {"model": "lanternfall", "prompt": "Hi", "max_tokens": 5000, "ignore_eos": True, "stream": True}
+    headers = {"Authorization": f"Bearer {cluster.api_key}", "Content-Type": "application/json"}
+    request = Request(f"{url}/v1/completions", json.dumps(body).encode(), headers)
+    with eventually(lambda: urlopen(request, timeout=20)):
+        (decoding,) = eventually(lambda: picked("decode"))
+        assert picked("prefill") == servers - {decoding}
 
 
 def test_events_reach_the_processes_and_a_killed_supervisor_leaves_no_orphan(start_cluster):

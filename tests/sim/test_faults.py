@@ -43,6 +43,17 @@ def test_a_killed_pod_comes_back_in_the_role_that_it_had_changed_to():
     assert {pod.role for host, pod in sim.world.pods() if host.me.name in names} == {"decode"}
 
 
+def test_a_server_counts_as_decode_only_while_it_holds_streams():
+    sim = Simulation(Options(fleet="servers", scale=0.0125, workload="peak", load=0.3, seconds=3))
+    sim.cluster.clock.call_at(5, sim.clients.start)
+    sim.cluster.clock.run_until(7)
+    with_streams = {host.me.name for host, pod in sim.world.pods() if pod.streams.by_attempt}
+    others = {host.me.name for host, _ in sim.world.pods()} - with_streams
+    assert with_streams and others
+    assert set(sim.faults.apply(Pause(role="decode", fraction=1, for_s=1))) == with_streams
+    assert set(sim.faults.apply(Pause(role="prefill", fraction=1, for_s=1))) == others
+
+
 def test_a_fraction_is_rounded_up(sim):
     assert len(sim.faults.apply(Kill(role="decode", fraction=0.34))) == 3
 

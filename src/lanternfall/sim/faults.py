@@ -24,7 +24,7 @@ from lanternfall.world.events import (
     Slow,
     Wipe,
 )
-from lanternfall.world.targets import candidates, first_few, links_cut_by
+from lanternfall.world.targets import candidates, does_both_jobs, first_few, links_cut_by
 
 _RESTART_S = 1.0  # From a restart to the new process joining.
 
@@ -66,13 +66,21 @@ class Faults:
 
     def _pick(self, event: OnNodes) -> list[str]:
         nodes: list[tuple[str, str, str]] = [
-            (name, _role_of(host), host.me.region) for name, host in self._cluster.hosts.items() if host.alive
+            (name, self._job_of(host), host.me.region)
+            for name, host in self._cluster.hosts.items()
+            if host.alive
         ]
         nodes += [(name, "store", region) for name, region in self._cluster.store.regions.items()]
         names = candidates(event, nodes, self._rng)
         if isinstance(event, Preempt) and event.pick == "busiest":
             names.sort(key=lambda name: -cast(Pod, self._cluster.hosts[name].node).jobs_now)
         return first_few(event, names)
+
+    def _job_of(self, host: Host) -> Role:
+        role = _role_of(host)
+        if does_both_jobs(role, host.me.region, self._cluster.charter.fleet):
+            return "decode" if cast(Pod, host.node).streams.by_attempt else "prefill"
+        return role
 
     def _strike(self, name: str, event: Kill | Wipe | Pause | Slow) -> None:
         if name in self._cluster.store.regions:

@@ -22,6 +22,17 @@ def candidates(event: OnNodes, nodes: Iterable[tuple[str, str, str]], rng: Rando
     return names
 
 
+def does_both_jobs(role: str, region: str, fleet: Fleet) -> bool:
+    """Whether that node is a server whose job the schedulers choose, so that its declared role says nothing.
+
+    For an event, it is `decode` while it holds streams, and `prefill` otherwise. A rack keeps its declared role,
+    since it parts the two jobs among its own lanes.
+    """
+    if role != "decode":
+        return False
+    return fleet.profile_of(region, role).lanes == 1 and not fleet.region_named[region].prefill_pods
+
+
 def first_few(event: OnNodes, names: list[str]) -> list[str]:
     return names[: event.count or (math.ceil(event.fraction * len(names) - 1e-9) if event.fraction else 1)]
 

@@ -34,7 +34,7 @@ from lanternfall.world.events import (
     Slow,
     Wipe,
 )
-from lanternfall.world.targets import candidates, first_few, links_cut_by
+from lanternfall.world.targets import candidates, does_both_jobs, first_few, links_cut_by
 
 log = logging.getLogger(__name__)
 
@@ -139,16 +139,24 @@ class Faults:
         nodes = {node.name: node for node in self.nodes()}
         self._preempted &= nodes.keys()
         gone = self._preempted if isinstance(event, Preempt) else ()
-        there = [(n.name, n.role, n.region) for n in nodes.values() if n.running and n.name not in gone]
-        names = candidates(event, there, self.rng)
+        there = [node for node in nodes.values() if node.running and node.name not in gone]
+        roles = await asyncio.gather(*(self._role_for(event, node) for node in there))
+        named = [(node.name, role, node.region) for node, role in zip(there, roles, strict=True)]
+        names = candidates(event, named, self.rng)
         if isinstance(event, Preempt) and event.pick == "busiest":
-            jobs = await asyncio.gather(*(self._jobs_at(nodes[name]) for name in names))
+            jobs = await asyncio.gather(*(self._count_at(nodes[name], "jobs") for name in names))
             names.sort(key=dict(zip(names, jobs, strict=True)).__getitem__, reverse=True)
         return [nodes[name] for name in first_few(event, names)]
 
-    async def _jobs_at(self, pod: NodeEntry) -> int:
+    async def _role_for(self, event: OnNodes, node: NodeEntry) -> str:
+        matters = event.role in POD_ROLES and event.region in (None, node.region)
+        if matters and does_both_jobs(node.role, node.region, self._setup.layout.fleet):
+            return "decode" if await self._count_at(node, "streams") else "prefill"
+        return node.role
+
+    async def _count_at(self, pod: NodeEntry, what: str) -> int:
         with suppress(Unreachable):
-            return int(await self._client.call(pod.url, "jobs"))
+            return int(await self._client.call(pod.url, what))
         return 0
 
     def _check(self, event: Event) -> None:

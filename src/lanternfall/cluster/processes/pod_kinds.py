@@ -41,6 +41,7 @@ def build_pod(
     pod = cast(Pod, node)
     door.offer("notice", lambda notice: pod.on_message(CLOUD_NODE, notice), Drain)
     door.offer("jobs", lambda: pod.jobs_now)
+    door.offer("streams", lambda: len(pod.streams.by_attempt))
     if isinstance(pod.engine, VllmEngine):
         return pod, pod.engine.watch(pod.reporter.send_status), None
     return pod, PodKeeper(setup, pod, door, line).run(), reconfigure_door
