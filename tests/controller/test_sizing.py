@@ -28,11 +28,17 @@ def test_steady_demand_leaves_the_fleet_still():
     rig = Rig()
     rig.run(400)
     early = set(rig.pods)
-    rig.run(1200)  # It learns that this demand brings no surprises, which frees one pod of the reserve.
-    pods = set(rig.pods)
-    assert pods <= early and len(early - pods) <= 1
-    rig.run(600)
-    assert set(rig.pods) == pods
+    launches, changes = rig.launches.total(), []
+    for at_s in range(410, 4001, 10):
+        before = set(rig.pods)
+        rig.run(10)
+        if set(rig.pods) != before:
+            changes.append(at_s)
+        assert rig.total() == len(rig.pods)  # Nothing is booting.
+    # It learns that this demand brings no surprises, which frees one pod of the reserve.
+    assert changes == [pytest.approx(1000, abs=100)]
+    assert set(rig.pods) < early and len(rig.pods) == len(early) - 1
+    assert rig.launches.total() == launches
 
 
 def test_booting_pods_are_counted_so_a_surge_is_not_bought_twice():
