@@ -38,6 +38,22 @@ def test_a_conversation_is_still_cached_after_its_pod_was_taken_away_with_notice
     assert rig.held() == {}
 
 
+def test_a_noticed_pod_does_not_report_itself_empty_until_its_cache_is_handed_over():
+    rig = Rig(decode=2, lanes=1, engine="server", fabric_bytes_per_s=10e9)
+    for _ in range(6):
+        rig.ask(8000, 20)
+        rig.finish()
+    noticed = next(pod for _, pod in rig.world.pods() if not pod.kept.is_empty)
+    rig.world.cloud.preempt([noticed.port.me.name], 30)
+    rig.run_for(0.1)
+    while noticed.usage().jobs:  # The controller ends it as soon as there are none.
+        rig.run_for(0.1)
+    sent = rig.sent["Keep"]
+    assert rig.clock.now_s < noticed.empty_by_s - 10
+    rig.run_for(10)
+    assert rig.sent["Keep"] == sent >= 3
+
+
 def test_the_streams_of_an_ejected_server_do_not_queue_for_its_fabric():
     rig = Rig(decode=16, lanes=1, engine="server", fabric_bytes_per_s=100e9, decode_e_ms=0.3)
     clients = []

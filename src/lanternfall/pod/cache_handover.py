@@ -35,7 +35,12 @@ class CacheHandover:
         self._left_blocks = 0.0
         self._fabric_free_s = 0.0
         self._has_started = False
+        self._exports = 0  # Begun, and not yet sent.
         pod.handlers[CacheTargets] = self._on_targets
+
+    @property
+    def is_running(self) -> bool:
+        return self._exports > 0 or (self._left_blocks > 0 and not self._pod.kept.is_empty)
 
     def start(self) -> None:
         if not self._has_started and not self._engine.capabilities.is_opaque:
@@ -77,6 +82,7 @@ class CacheHandover:
             return
         self._sent_to |= dict.fromkeys(keys[:end_block], target)
         self._left_blocks -= end_block - first_block
+        self._exports += 1
         send_s = (end_block - first_block) * self._block_bytes / self._engine.profile.fabric_bytes_per_s
         self._fabric_free_s = max(self._fabric_free_s, now_s) + send_s / _SHARE_OF_FABRIC
         send = partial(self._send, sequence, hashes[: end_block * HASH_BYTES], first_block, target)
@@ -97,4 +103,8 @@ class CacheHandover:
             )
             sent_s = self._engine.send_on_fabric(sequence, size_bytes)
             self._port.call_at(sent_s, self._port.send, target, Keep(hashes, piece))
-        self._port.call_at(sent_s, self._engine.close, sequence, 0)
+        self._port.call_at(sent_s, self._finish, sequence)
+
+    def _finish(self, sequence: Sequence) -> None:
+        self._exports -= 1
+        self._engine.close(sequence, 0)

@@ -50,7 +50,8 @@ class Pod(PodNode):
         return len(self.jobs.by_attempt) + len(self.streams.by_attempt)
 
     def usage(self) -> Usage:
-        return self.reporter.usage(self.jobs_now)
+        """A cache handover counts as a job, since the controller ends a leaving pod that has none."""
+        return self.reporter.usage(self.jobs_now + self._cache_handover.is_running)
 
     def start(self) -> None:
         self.reporter.start()

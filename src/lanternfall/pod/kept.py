@@ -15,6 +15,10 @@ class KeptContexts:
         self._hashes: deque[bytes] = deque()
         self._blocks = 0
 
+    @property
+    def is_empty(self) -> bool:
+        return not self._hashes
+
     def note(self, hashes: bytes) -> None:
         """Contexts share blocks, so twice the pod's capacity is remembered."""
         if hashes:
