@@ -227,6 +227,31 @@ def test_a_pod_that_stays_silent_is_replaced():
     assert "us-east-pod-0" not in rig.pods and len(rig.pods) == 48
 
 
+def eject(rig, names):
+    scheduler = rig.cluster.hosts["us-east-scheduler-0"].node
+    scheduler.report = lambda demand, report=scheduler.report: report(replace(demand, ejected=names))
+
+
+def test_ejected_pods_are_not_capacity():
+    rig = Rig()
+    rig.run(400)
+    before = rig.total()
+    eject(rig, tuple(name for name in rig.pods if name.startswith("us-east"))[:3])
+    rig.run(20)
+    assert rig.snapshot().regions["us-east"].unhealthy_pods == 3
+    assert rig.total() >= before + 2
+
+
+def test_a_pod_that_stays_ejected_is_replaced():
+    rig = Rig("fixed")
+    rig.run(20)
+    eject(rig, ("us-east-pod-0",))
+    rig.run(170)
+    assert not rig.launches
+    rig.run(200)
+    assert "us-east-pod-0" not in rig.pods and len(rig.pods) == 48
+
+
 def test_a_lasting_shortage_of_decode_or_memory_raises_its_price_in_that_region_alone():
     rig = Rig(boot_s=600)  # So that nothing is resized meanwhile.
     for name, pod in rig.pods.items():

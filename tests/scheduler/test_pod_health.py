@@ -1,5 +1,6 @@
 """Pods that go quiet, stutter or crawl, as their schedulers see them."""
 
+from lanternfall.model.messages.control import Demand
 from lanternfall.pod.slowdown import SlowdownMeter
 from tests.scheduler.rig import Rig, pod_of, stall_s
 
@@ -48,6 +49,16 @@ def test_after_a_false_alarm_a_long_context_stays_where_it_was():
     rig.run_for(2)
     assert (rig.schedulers()[0].tally.false_alarms, len(client.placements), rig.held()) == (1, 1, {})
     assert stall_s(client) < 0.7
+
+
+def test_controllers_are_told_which_pods_are_ejected():
+    rig = Rig(decode=3)
+    scheduler, reports = rig.schedulers()[0], []
+    scheduler.port.broadcast = lambda to, message, send=scheduler.port.broadcast: (
+        reports.append(message) if isinstance(message, Demand) else send(to, message)
+    )
+    stutter(rig, ["r0-pod-1"], 3.2)
+    assert (reports[0].ejected, reports[-1].ejected) == ((), ("r0-pod-1",))
 
 
 def test_a_stuttering_pod_is_left_within_two_seconds_and_let_back_in_when_it_is_well():

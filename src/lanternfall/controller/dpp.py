@@ -171,6 +171,7 @@ class DriftPlusPenalty:
             retire_cost=rent / tuning.tenure * (_DRAIN_BOOTS + min(cache_worth, 1.0)),
             start=start,
             usable_pods=usable_pods,
+            unhealthy_pods=np.array([region.unhealthy_pods for region in regions], float),
             local_pods=local + queues / self._slot_s,
             forwarding_weight=fleet.sizing.v * kept.capacity.forwarding_cost / local.clip(min=1),
             shortfall=Shortfall.expected(

@@ -16,7 +16,7 @@ from lanternfall.model.messages.control import Usage
 # An order that a listing still does not show is dropped. If it lands later, it is listed.
 _ORDER_PATIENCE_S = 15.0
 _START_S = 30.0  # From the cloud's "running" to the pod's first report.
-_DEAD_S = 180.0  # A pod that is silent for this long, in a region that we can hear, is replaced.
+_DEAD_S = 180.0  # A pod that is ejected for this long, or silent in a region that we can hear, is replaced.
 
 Phase = Literal["booting", "serving", "leaving"]
 
@@ -28,6 +28,7 @@ class Rented:
     role: PodRole  # The one that it has, or is turning to.
     usage: Usage | None = None  # None if it is silent.
     booted: bool = False
+    is_unhealthy: bool = False  # It should be serving, but is ejected or silent, or its engine has failed.
 
     @property
     def is_turning(self) -> bool:
@@ -49,7 +50,7 @@ class Inventory:
         self.preempted: Counter[str] = Counter()  # By region. The reader clears it.
         self._telemetry = telemetry
         self._ordered_s: dict[str, float] = {}
-        self._unwell_s: dict[str, float] = {}  # Since when a running pod has been silent, or draining.
+        self._unwell_s: dict[str, float] = {}  # Since when a pod has been silent, ejected or draining.
         self._running_s: dict[str, float] = {}
         self._roles: dict[str, PodRole] = {}  # Of every pod that has ever reported.
 
@@ -80,7 +81,8 @@ class Inventory:
             role = intents.turn.get(name) or self._roles.get(name, instance.order.role)
             phase = "leaving" if name in retire else self._phase(now_s, instance)
             usage = self._telemetry.usage_of(now_s, name)
-            pods[name] = Rented(instance.order, phase, role, usage, instance.state != "booting")
+            is_unhealthy = phase == "serving" and name in self._unwell_s and name not in intents.turn
+            pods[name] = Rented(instance.order, phase, role, usage, instance.state != "booting", is_unhealthy)
         turn = {name: pods[name].role for name in listed if name in intents.turn and pods[name].is_turning}
 
         lost = self._lost(pods, intents)
@@ -117,10 +119,11 @@ class Inventory:
         self._running_s = {name: self._running_s.get(name, now_s) for name in running}
 
         def unwell(name: str) -> bool:
+            region = listed[name].order.region
             if name in reports:
-                return reports[name].draining
+                return reports[name].draining or self._telemetry.is_ejected(now_s, region, name)
             # If most pods are silent, or the region's schedulers are too, the fault is ours or a link's.
-            heard = self._telemetry.hears_schedulers(now_s, listed[name].order.region)
+            heard = self._telemetry.hears_schedulers(now_s, region)
             return heard and 2 * len(reports) >= len(running)
 
         self._unwell_s = {name: self._unwell_s.get(name, now_s) for name in running if unwell(name)}

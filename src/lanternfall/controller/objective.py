@@ -20,6 +20,7 @@ class Objective:
     retire_cost: Vector
     start: Vector  # The fleet that changes are counted from.
     usable_pods: Vector  # The work that one pod of each region can carry.
+    unhealthy_pods: Vector  # By region: rented, but carrying nothing.
     local_pods: Vector  # Each region's demand, plus its queue spread over one slot.
     forwarding_weight: Vector
     shortfall: Shortfall
@@ -32,7 +33,7 @@ class Objective:
             fleets @ self.rent + change.clip(min=0) @ self.launch_cost - change.clip(max=0) @ self.retire_cost
         )
         spot, on_demand = fleets[:, : len(self.usable_pods)], fleets[:, len(self.usable_pods) :]
-        capacity = (spot + on_demand) * self.usable_pods
+        capacity = (spot + on_demand - self.unhealthy_pods).clip(min=0) * self.usable_pods
         forwarded = (self.local_pods - capacity).clip(min=0)
         missed = self.shortfall(capacity.sum(axis=1), spot * self.usable_pods)
         value: Vector = penalty + forwarded**2 @ self.forwarding_weight / 2 + self.debt_weight * missed

@@ -42,7 +42,7 @@ class Queues(Struct):
             traffic, pods = region.traffic, region.serving_pods
             work_pods = speed * (traffic.load_pods + traffic.waiting_pod_s / slot_s)
             work_pods += traffic.missed_per_s * outlook.pod_s_per_request
-            capacity_pods = usable * speed * (region.rented.pods + region.noticed_pods)
+            capacity_pods = usable * speed * (pods + region.booting.pods)
             advance(self.work_pod_s, name, work_pods - capacity_pods, outlook.demand_pods(name))
             advance(self.decode_pod_s, name, traffic.decode_load_pods - usable * traffic.decode_pods, pods)
             advance(self.memory_pod_s, name, traffic.pinned_pods - _PINNED_SHARE * pods, pods)

@@ -59,6 +59,7 @@ class RegionView(Struct, frozen=True):
     noticed_pods: int = 0  # Not in `rented`, since the cloud is taking them back, but still taking work.
     # The most that may be ordered now. Pods on their way out still count against the quota.
     room_pods: int = 0
+    unhealthy_pods: int = 0  # In `rented`, but ejected, silent or failed, and so not capacity.
 
     @property
     def lowest_usd_per_hour(self) -> float:
@@ -66,7 +67,7 @@ class RegionView(Struct, frozen=True):
 
     @property
     def serving_pods(self) -> int:
-        return self.rented.pods - self.booting.pods + self.noticed_pods
+        return self.rented.pods - self.booting.pods - self.unhealthy_pods + self.noticed_pods
 
 
 class View(Struct, frozen=True):

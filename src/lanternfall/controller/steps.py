@@ -72,7 +72,7 @@ class Steps:
             and (pod.phase == "booting" or _count(serving, pod.role) > floors[pod.role])
         ]
         if candidates:
-            pod = min(candidates, key=lambda p: (p.usage is not None, p.role != role, _memory_used(p)))
+            pod = min(candidates, key=lambda p: (_takes_work(p), p.role != role, _memory_used(p)))
             pods.remove(pod)
             self.intents = replace(self.intents, retire=(*self.intents.retire, pod.order.name))
             self.actions.append(f"retire {pod.order.name}")
@@ -103,6 +103,10 @@ class Steps:
 
 def _count(pods: list[Rented], role: PodRole) -> int:
     return sum(pod.role == role for pod in pods)
+
+
+def _takes_work(pod: Rented) -> bool:
+    return pod.usage is not None and not pod.is_unhealthy
 
 
 def _memory_used(pod: Rented) -> float:

@@ -52,6 +52,7 @@ class Survey:
                 spot_in_stock=now_s >= self._sold_out_until_s.get(region.name, now_s),
                 noticed_pods=self._inventory.open_but_leaving(region.name),
                 room_pods=self._room(region, len(pods)),
+                unhealthy_pods=sum(pod.is_unhealthy for pod in pods),
             )
         self._last = regions
         return View(elapsed_s, regions)

@@ -20,6 +20,7 @@ _MAX_OFFERED_PER_S = 50_000  # At one scheduler: far beyond what a process can p
 _MAX_WAITING_S = 600.0  # Of work for each lane: no request waits longer.
 _LUMP_S = 30.0  # A lane may book an iteration's time all at once.
 _HEARD_FRACTION = 0.75
+_EJECTED_S = 10.0  # A bad pod is let back in now and then, and it takes seconds to eject it again.
 
 
 @dataclass(slots=True)
@@ -39,7 +40,8 @@ class Telemetry:
         self._fleet = fleet
         self._usage: dict[str, tuple[float, Usage]] = {}
         self._demand: dict[str, tuple[float, Demand]] = {}
-        self._demand_heard_s: dict[str, float] = {}  # By region, as are the totals.
+        self._ejections: dict[str, dict[str, float]] = {}  # By pod: when each scheduler last reported one.
+        self._schedulers_heard_s: dict[str, dict[str, float]] = {region: {} for region in fleet.region_named}
         self._open = self._blank()
         self._window: deque[tuple[float, dict[str, _Totals]]] = deque()  # Each tick's length and totals.
         self._ticked_s = float("-inf")
@@ -85,7 +87,9 @@ class Telemetry:
                 totals.cached_tokens += min(
                     max(demand.cached_tokens - last[1].cached_tokens, 0), prompt_tokens
                 )
-                self._demand_heard_s[scheduler.region] = now_s
+                self._schedulers_heard_s[scheduler.region][scheduler.name] = now_s
+                for name in demand.ejected:
+                    self._ejections.setdefault(name, {})[scheduler.name] = now_s
         self._demand[scheduler.name] = now_s, demand
 
     def tick(self, now_s: float) -> None:
@@ -101,6 +105,9 @@ class Telemetry:
         for reports in (self._usage, self._demand):
             for name in [name for name, (at_s, _) in reports.items() if now_s - at_s > _FORGET_S]:
                 del reports[name]
+        self._ejections = {
+            name: times for name, times in self._ejections.items() if now_s - max(times.values()) < _EJECTED_S
+        }
 
     def usage_of(self, now_s: float, name: str) -> Usage | None:
         """The pod's last report, unless it has gone silent."""
@@ -108,7 +115,14 @@ class Telemetry:
         return last[1] if last and now_s - last[0] < FRESH_S else None
 
     def hears_schedulers(self, now_s: float, region: str) -> bool:
-        return now_s - self._demand_heard_s.get(region, float("-inf")) < FRESH_S
+        return any(now_s - at_s < FRESH_S for at_s in self._schedulers_heard_s[region].values())
+
+    def is_ejected(self, now_s: float, region: str, pod: str) -> bool:
+        """By at least half of its region's schedulers, since the fault may be one scheduler's own."""
+        votes = sum(now_s - at_s < _EJECTED_S for at_s in self._ejections.get(pod, {}).values())
+        if not votes:
+            return False
+        return 2 * votes >= sum(now_s - at_s < FRESH_S for at_s in self._schedulers_heard_s[region].values())
 
     @property
     def ready(self) -> bool:

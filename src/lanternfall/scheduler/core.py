@@ -298,6 +298,7 @@ class Scheduler(Node):
         self.placer.fairness.review()
         self.placer.dominance.review()
         tally, outlet = self.tally, self.outlet
+        ejected = [pod for pod in self.view.pods.values() if pod.load.ejected]
         demand = Demand(
             incarnation=self.port.me.incarnation,
             uptime_s=self.port.now_s() - self.started_s,
@@ -309,5 +310,6 @@ class Scheduler(Node):
             cached_tokens=tally.cached_tokens,
             output_tokens=outlet.output_tokens,
             first_token_s=outlet.first_token_s,
+            ejected=tuple([pod.name for pod in ejected if pod.region is self.view.home]),
         )
         self.port.broadcast(self.names_of("controller"), demand)

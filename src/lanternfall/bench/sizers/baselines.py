@@ -38,7 +38,8 @@ class Threshold:
         for name, region in view.regions.items():
             old = kept.recent.get(name, [(0.0, region.rented.pods)])
             recent = [(age_s + view.elapsed_s, n) for age_s, n in old if age_s < self.cool_down_s]
-            needed, rented = region.traffic.load_pods / self.target, region.rented.pods
+            needed = region.traffic.load_pods / self.target + region.unhealthy_pods
+            rented = region.rented.pods
             wanted = rented if abs(needed - rented) <= self.tolerance * rented else math.ceil(needed)
             kept.recent[name] = [*recent, (0.0, wanted)]
             # It sets a number of replicas, so pods that were preempted are replaced.
@@ -85,6 +86,7 @@ class Forecast:
         for name, region in view.regions.items():
             count, load = region.rented.pods + region.preempted_pods, region.traffic.load_pods
             step = max(math.ceil(self.step_share * count), 1)
+            load += self.step_up_at * region.unhealthy_pods
             if load > self.step_up_at * count:
                 count += step
             elif load < (self.step_up_at - self.step_down_gap) * (count - step) and not region.booting.pods:

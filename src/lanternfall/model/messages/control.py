@@ -47,6 +47,7 @@ class Demand(Message):
     cached_tokens: Amount
     output_tokens: Amount
     first_token_s: Quantity  # Summed.
+    ejected: tuple[str, ...] = ()  # The pods of its own region that it gives no work now.
 
 
 class RegionPrices(Struct, frozen=True, array_like=True, gc=False):
