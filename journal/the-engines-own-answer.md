@@ -15,7 +15,7 @@ vLLM seeds once for each request, so the prompt plus half of the reply does not 
 | Make it again, and let the scheduler skip what it has delivered | The scheduler releases by position, so after one lost frame it would join two replies unchecked. It would need a second position for each stream. |
 | **Make it again, and let the pod check it** | Chosen. The pod sees every token in order, and releases none until all the old ones have matched. |
 
-The pod sends `Regenerating` meanwhile, or a reply that had run for longer than the scheduler's patience could never catch up.
+The pod sends `Working` meanwhile, or a reply that had run for longer than the scheduler's patience could never catch up.
 The offer's context is the prompt alone. I first left the delivered tokens in it, and saw only later that a prefill pod
 would then hand over the KV cache of a different prompt. The seed is a hash of the request id, so nothing is stored.
 A grammar or a tool call can use the same path later, by making `Sampling.can_continue` false.

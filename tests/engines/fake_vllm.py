@@ -2,7 +2,9 @@
 
 Each token depends on the whole context and, unless the request is greedy, on random numbers that are seeded once
 for each request. Like the CPU build, it dies if it has to split the prefill of a seeded request.
-A chat is answered with some reasoning and then tool calls, whose ids are new each time.
+A chat is answered with some reasoning and then tool calls, whose ids are new each time. Its parser for whole
+replies is not the one for streams. A reply can end in each way that vLLM's can.
+Its last token comes with its ending.
 """
 
 import asyncio
@@ -17,16 +19,53 @@ from zlib import crc32
 from aiohttp import web
 
 WINDOW_TOKENS, STEP_TOKENS, BLOCK_TOKENS = 4096, 2048, 128
+EOS, _EOS_AT = 1, 99_000
+_ABORTED = {"finish_reason": "abort"}
+
+
+def ending_after(tokens: int) -> list[int]:
+    """A prompt to which the model says EOS as that token of its reply."""
+    return [_EOS_AT, tokens + 1]
 
 
 def reply_to(body: dict[str, Any], quirk: int = 0) -> list[int]:
-    rng, context = Random(body.get("seed")), list(body["prompt"])
+    rng, context, tokens = Random(body.get("seed")), list(body["prompt"]), list[int]()
     settings = [body.get(name) for name in ("temperature", "top_p", "top_k", "min_p")]
     context[0] += body.get("model") == "adapter"
-    for _ in range(body["max_tokens"]):
+    while not (tokens and ending_of(body, tokens)[0]):
         noise = () if body.get("temperature") == 0 else (rng.random(), settings, quirk)
-        context.append(1000 + crc32(repr((sum(context), len(context), noise)).encode()) % 5000)
-    return context[len(body["prompt"]) :]
+        token = 1000 + crc32(repr((sum(context), len(context), noise)).encode()) % 5000
+        is_eos = context[:2] == [_EOS_AT, len(context)] and len(tokens) >= body.get("min_tokens", 0)
+        tokens.append(EOS if is_eos else token)
+        context.append(tokens[-1])
+    return tokens
+
+
+def ending_of(body: dict[str, Any], tokens: list[int]) -> tuple[str | None, int | str | None]:
+    """The `finish_reason` and `stop_reason` after those tokens, in the order in which vLLM looks for them."""
+    last, stops = tokens[-1], body.get("stop") or []
+    if len(tokens) > body.get("min_tokens", 0):
+        if last == EOS and not body.get("ignore_eos"):
+            return "stop", None
+        if last in body.get("stop_token_ids", ()):
+            return "stop", last
+        for stop in [stops] if isinstance(stops, str) else stops:
+            if stop in f"t{last}é":
+                return "stop", stop
+    if len(tokens) >= body["max_tokens"] or len(body["prompt"]) + len(tokens) >= WINDOW_TOKENS:
+        return "length", None
+    if len(tokens) == body.get("repetition_detection", {}).get("min_count"):
+        return "repetition", "repetition_detected"
+    return None, None
+
+
+def whole_choice_for(body: dict[str, Any], tokens: list[int], tool: str = "weather") -> dict[str, Any]:
+    choice = choice_for(body, tokens, 0, len(tokens))
+    if "delta" in choice:
+        choice["message"] = choice.pop("delta") | {"role": "assistant"}
+        for call in choice["message"]["tool_calls"]:
+            call["function"]["name"] = tool
+    return choice
 
 
 def choice_for(
@@ -34,12 +73,10 @@ def choice_for(
 ) -> dict[str, Any]:
     """The event for those tokens of a reply. In a chat five are reasoning, and each twenty after them a call."""
     words = [f"{spelling}{token}é" for token in tokens]
-    ending = "tool_calls" if "messages" in body else "length"
-    choice = {
-        "index": 0,
-        "token_ids": tokens[start:end],
-        "finish_reason": ending if end == len(tokens) else None,
-    }
+    ending, cause = ending_of({"prompt": []} | body, tokens) if end == len(tokens) else (None, None)
+    if end == len(tokens) > 5 and "messages" in body:
+        ending = "tool_calls"
+    choice = {"index": 0, "token_ids": tokens[start:end], "finish_reason": ending, "stop_reason": cause}
     if "messages" not in body:
         logprobs = {"tokens": words[start:end]} if "logprobs" in body else None
         return choice | {"text": "".join(words[start:end]), "logprobs": logprobs}
@@ -66,6 +103,8 @@ class FakeVllm:
         self.quirk = 0  # Engines with different quirks sample differently.
         self.fails_with = 0  # The status of every answer but a probe's.
         self.breaks_after: int | None = None  # It hangs up on a stream after this many tokens, once.
+        self.breaks_with = ""  # If set, it does not hang up then, but ends the reply with `abort` or `error`.
+        self.whole_tool = "weather"  # What its parser for whole replies takes each call's name to be.
         self.has_connector = self.is_dead = self.is_hung = False
         self.reports_hits = self.takes_chat_tokens = True
         self.event_tokens, self.spelling = 1, "t"  # A busy vLLM puts several tokens in one event.
@@ -128,9 +167,21 @@ class FakeVllm:
                 return await self._stream(http, body, usage)
             finally:
                 self.running_blocks.pop(id(body), None)
+        if body.get("return_token_ids"):
+            return await self._whole(body, usage)
         hands_off = self.has_connector and body.get("kv_transfer_params", {}).get("do_remote_decode")
         params = {"prompt_tokens": len(prompt)} if hands_off else None
         return web.json_response({"choices": [{}], "usage": usage, "kv_transfer_params": params})
+
+    async def _whole(self, body: dict[str, Any], usage: Any) -> web.Response:
+        tokens = reply_to(body, self.quirk)
+        made, self.breaks_after = tokens[: self.breaks_after], None
+        for _ in made:
+            await asyncio.sleep(self.token_s)
+        if made != tokens and self.breaks_with != "abort":
+            return web.json_response(_error("Internal server error", code=500), status=500)
+        choice = whole_choice_for(body, made, self.whole_tool) | ({} if made == tokens else _ABORTED)
+        return web.json_response({"choices": [choice], "usage": usage, "prompt_token_ids": body["prompt"]})
 
     async def _stream(self, http: web.Request, body: dict[str, Any], usage: Any) -> web.StreamResponse:
         async def send(event: Any) -> None:
@@ -156,13 +207,19 @@ class FakeVllm:
                 await send({"choices": [choice_for(body, tokens, start, count, self.spelling)]})
                 if count == self.breaks_after and http.transport:
                     self.breaks_after = None
-                    http.transport.close()
+                    if not self.breaks_with:
+                        http.transport.close()
+                    aborted = {"choices": [{"index": 0, "token_ids": []} | _ABORTED]}
+                    await send(
+                        aborted if self.breaks_with == "abort" else _error("Internal server error", code=500)
+                    )
+                    break
             await send({"choices": [], "usage": usage})
         return response
 
 
-def _error(message: str, param: str | None = None) -> dict[str, Any]:
-    return {"error": {"message": message, "param": param, "code": 400}}
+def _error(message: str, param: str | None = None, code: int = 400) -> dict[str, Any]:
+    return {"error": {"message": message, "param": param, "code": code}}
 
 
 async def _serve_for_ever() -> None:

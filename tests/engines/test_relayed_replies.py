@@ -5,15 +5,16 @@ from random import Random
 from typing import Any
 
 import pytest
+from msgspec.structs import replace
 
 from lanternfall.api.transcript import Transcript
-from lanternfall.engine.vllm import client
+from lanternfall.engine.vllm import client, relay
 from lanternfall.model.messages.engines import Relayed
 from lanternfall.model.messages.serving import TokenFrame
 from tests.api.rig import Heard, completion, eventually
 from tests.engines.agents import HISTORY, TOOLS, added_up
-from tests.engines.fake_vllm import choice_for, reply_to
-from tests.engines.test_real_engine_paths import LoopPort
+from tests.engines.fake_vllm import choice_for, reply_to, whole_choice_for
+from tests.engines.test_real_engine_paths import RACK, LoopPort
 from tests.engines.test_real_engine_paths import rig as rig
 
 AGENT = {"messages": HISTORY, "tools": TOOLS, "max_tokens": 60, "stream": True, "return_token_ids": True}
@@ -32,14 +33,66 @@ def up_to_last_id(heard: Heard) -> tuple[list[Any], str]:
 
 async def test_fields_reach_the_engine_as_they_came_and_its_deltas_come_back(rig):
     site = await rig.start()
-    more = {"tool_choice": "required", "logit_bias": {"7": 2}, "newer_option": [1], "stop": "t", "seed": 4}
+    more = {
+        "tool_choice": "required",
+        "logit_bias": {"7": 2},
+        "newer_option": [1],
+        "stop": "never",
+        "seed": 4,
+    }
     heard, whole = await site.run(AGENT | more), await site.open(AGENT | more | {"stream": False})
-    call = rig.calls[0]
+    call = next(call for call in rig.calls if "messages" in call)
     assert {name: call[name] for name in (*more, "tools")} == more | {"tools": TOOLS}
     assert added_up(heard.events) == added_up([whole.response.json()]) == {0: own_answer(call)}
     for request_id in (heard.id, whole.id):
         story = (await site.look_up(request_id)).json()
         assert (story["finish_reason"], story["usage"]["completion_tokens"]) == ("tool_calls", 60)
+
+
+@pytest.mark.parametrize("caches_prefixes", [True, False])
+async def test_a_reply_that_is_not_streamed_is_the_engines_own_whole_answer(
+    rig, monkeypatch, caches_prefixes
+):
+    monkeypatch.setattr(relay, "_PIECE_BYTES", 3)  # So that it takes several messages.
+    rig.set_all(whole_tool="find_user", caches_prefixes=caches_prefixes)
+    site = await rig.start()
+    body = AGENT | {"stream": False, "n": 2, "seed": 3, "return_token_ids": False}
+    answer = (await site.open(body)).response.json()
+    asked = [call for call in rig.calls if "messages" in call]
+    wanted = [whole_choice_for(call, reply_to(call), "find_user") | {"token_ids": None} for call in asked]
+    assert added_up([answer]) == {index: added_up([{"choices": [wanted[index]]}])[0] for index in range(2)}
+    assert ([call["seed"] for call in asked], answer["usage"]["completion_tokens"]) == ([3, 4], 120)
+
+
+async def test_a_whole_reply_may_take_longer_than_a_scheduler_waits_for_a_token(rig):
+    site = await rig.start()
+    rig.set_all(token_s=0.04)
+    opening = asyncio.create_task(site.open(AGENT | {"stream": False}))
+    await eventually(lambda: site.core.outlet.first_token_s)
+    assert not opening.done()  # Its TTFT is not taken from the end of the reply.
+    assert ((await opening).response.status_code, site.core.tally.failovers) == (200, 0)
+
+
+@pytest.mark.parametrize("ending", ["abort", "error"])
+async def test_a_whole_reply_that_the_engine_cuts_short_is_made_afresh(rig, ending):
+    site = await rig.start()
+    rig.set_all(breaks_after=30, breaks_with=ending)
+    answer = (await site.open(AGENT | {"stream": False})).response.json()
+    assert added_up([answer]) == {0: own_answer(next(call for call in rig.calls if "messages" in call))}
+
+
+@pytest.mark.parametrize(("engine_blocks", "reserved_blocks"), [(30, 2), (4096, 18)])
+async def test_a_whole_reply_reserves_its_limit_if_the_engine_has_more_memory_than_was_declared(
+    rig, engine_blocks, reserved_blocks
+):
+    del rig.engines[1]
+    rig.set_all(capacity_blocks=engine_blocks, token_s=1)
+    site = await rig.start(profile=replace(RACK, memory_bytes=30 * 128 * RACK.kv_bytes_per_token))
+    opening = asyncio.create_task(site.open(completion(2048, stream=False, logprobs=1)))
+    await eventually(lambda: len(rig.calls) == 2)
+    assert round(30 * rig.pods[0].engine.occupancy().held) == reserved_blocks
+    opening.cancel()
+    await eventually(lambda: not rig.pods[0].engine.occupancy().held)
 
 
 async def test_a_plain_chat_is_relayed_only_if_the_engines_parse_reasoning(rig):

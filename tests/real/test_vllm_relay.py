@@ -33,6 +33,8 @@ pytestmark = pytest.mark.timeout(900)
 END_OF_THOUGHT = memoryview(load_tokenizer().encoder.encode("</think>")).cast("I")[0]
 JSON = {"response_format": {"type": "json_schema", "json_schema": {"name": "report", "schema": SCHEMA}}}
 A_CALL = r'<tool_call>\n\{"name": "weather", "arguments": \{"note": "[a-z ]{%d}"\}\}\n</tool_call>'
+# vLLM's parser for streams and its parser for whole replies disagree on these.
+MISREAD = ['<tool_call>\n{"arguments": {"name": "time"}, "name": "weather"}\n</tool_call>', "Less than is <"]
 CONTINUED = {"continue_final_message": True, "add_generation_prompt": False}
 EITHER = [
     {"presence_penalty": 1.5, "frequency_penalty": -1.5, "repetition_penalty": 0.5},
@@ -55,6 +57,7 @@ EITHER = [
 ]
 COMPLETIONS = [{"logprobs": 0}, {"logprobs": 3, "n": 2}, {"logprobs": 1, "return_tokens_as_token_ids": True}]
 CHATS = [
+    *({"tools": TOOLS, "structured_outputs": {"choice": [text]}, "max_tokens": 200} for text in MISREAD),
     {"logprobs": True, "top_logprobs": 3},
     {"chat_template_kwargs": {"enable_thinking": False}},
     {"logprobs": True, "logprob_token_ids": [5000, 6000]},
@@ -153,22 +156,10 @@ def assert_same(ours: Any, theirs: Any, why: Any = "") -> None:
     assert json.loads(json.dumps(ours)) == nearly, why
 
 
-def with_parsed_arguments(reply: dict[Any, Any]) -> dict[Any, Any]:
-    """When it does not stream, vLLM writes a call's arguments out again, with spacing of its own."""
-    return {
-        index: {
-            name: json.loads(part) if name.endswith("arguments") else part for name, part in parts.items()
-        }
-        for index, parts in reply.items()
-    }
-
-
 def compare(cluster: Cluster, engine: str, body: dict[str, Any]) -> dict[str, Any]:
     streamed, whole = (essence(cluster, body | {"stream": stream}) for stream in (True, False))
     assert_same(streamed, essence(engine, body | {"stream": True}), body)
-    assert_same(
-        with_parsed_arguments(whole), with_parsed_arguments(essence(engine, body | {"stream": False})), body
-    )
+    assert_same(whole, essence(engine, body | {"stream": False}), body)
     return streamed[0]
 
 

@@ -1,11 +1,12 @@
 """A reply whose text is the engine's own: its tool calls, reasoning and logprobs, as its parsers gave them.
 
 Its tokens still come the usual way, and are counted and checked as any reply's are. A delta waits until the tokens
-that it stands for have been released, and is then written less whatever the client already has.
+that it stands for have been released, and is then written less whatever the client already has. A reply that is not
+streamed is the engine's own unstreamed answer, and comes all at once.
 """
 
 import time
-from collections import defaultdict, deque
+from collections import deque
 from typing import Any
 
 import msgspec
@@ -15,7 +16,7 @@ from lanternfall.api.http import Connection
 from lanternfall.api.intake import Order
 from lanternfall.api.shapes import DONE, to_json, usage
 from lanternfall.api.stream import Owner, Stream
-from lanternfall.api.transcript import Choice, Diverged, Transcript, assemble
+from lanternfall.api.transcript import Choice, Diverged, Transcript
 from lanternfall.model.blocks import TOKEN_BYTES
 from lanternfall.model.generation import Delta
 from lanternfall.model.token_rows import GOES_ON
@@ -70,7 +71,8 @@ class RelayedStream(Stream):
             connection.end_events(last + DONE)
 
     def _relayed_event(self, position: int, delta: Delta, end: int) -> bytes:
-        choice = self._read(delta)
+        self._note_details(delta)
+        choice: Choice = msgspec.json.decode(delta.choice)
         new = self._transcript.unsent(choice)
         if end:
             self._transcript.check_complete()
@@ -87,25 +89,20 @@ class RelayedStream(Stream):
         return self._with_running_usage(self.pen.event(tokens, self._shape.of([new]), end, time.monotonic()))
 
     def _answer_whole(self) -> None:
-        deltas, tokens = defaultdict[int, list[Choice]](list), defaultdict[int, list[int]](list)
-        for _, delta in self._waiting:
-            choice = self._read(delta)
-            deltas[choice["index"]].append(choice)
-            tokens[choice["index"]] += memoryview(delta.tokens).cast("I")
-        choices = [assemble(own, chat=self.order.chat) for own in deltas.values()]
-        if self.order.with_token_ids:
-            choices = [choice | {"token_ids": tokens[choice["index"]]} for choice in choices]
+        deltas = [delta for _, delta in self._waiting]
+        self._note_details(deltas[-1])
+        choices = msgspec.json.Decoder(Choice).decode_lines(b"".join([delta.choice for delta in deltas]))
+        for choice in () if self.order.with_token_ids else choices:
+            del choice["token_ids"]
         self.pen.position += len(self._backlog)
         body = b'%b,"usage":%b}' % (self._shape.of(choices)[:-1], to_json(self._usage()))
         self._close("completed", choices[-1]["finish_reason"])
         headers = self._plan_header() + self._owner.health_headers
         self.connection.respond(200, body, self.order.ticket.id, headers)
 
-    def _read(self, delta: Delta) -> Choice:
-        choice: Choice = msgspec.json.decode(delta.choice)
+    def _note_details(self, delta: Delta) -> None:
         if delta.reasoning_tokens is not None:
             self._token_details = {"reasoning_tokens": delta.reasoning_tokens}
-        return choice
 
     def _usage(self) -> dict[str, Any]:
         used = usage(self.prompt_tokens, self.cached_tokens, self.pen.position)

@@ -37,7 +37,7 @@ def relay_for(options: Options, max_tokens: int, *, chat: bool, parses_reasoning
     if len(packed := msgspec.json.encode(fields)) > _MAX_RELAYED_BYTES:
         largest = max(fields, key=lambda name: len(msgspec.json.encode(fields[name])))
         raise invalid(largest[:100], "is too large: the fields for the engine may have 1 MiB together")
-    return Relay(chat, packed, options.n, max_tokens)
+    return Relay(chat, packed, options.n, max_tokens, is_whole=not options.stream)
 
 
 def sampling_for(options: Options, max_tokens: int, request_id: str, relay: Relay | None) -> Sampling:

@@ -233,6 +233,10 @@ class Streams:
         else:
             stream.fail(errors.DEADLINE if ending is Ending.DEADLINE else errors.MISMATCH)
 
+    def started(self, request: Request) -> None:
+        if (stream := request.client) and not stream.first_token_s:
+            self._first_token(stream, time.monotonic())
+
     def measured(self, request: Request, cached_tokens: int) -> None:
         if (stream := request.client) and stream.cached_tokens is None:
             stream.note_cache_hit(cached_tokens)

@@ -8,7 +8,6 @@ event id, so any scheduler can do this for a resume.
 """
 
 from base64 import urlsafe_b64decode, urlsafe_b64encode
-from collections import defaultdict
 from typing import Any, TypeVar
 from zlib import crc32
 
@@ -93,28 +92,3 @@ class Transcript:
         if repeated < len(run):
             self._delivered[field] = self._read[field]
         return run[repeated:]
-
-
-def assemble(deltas: list[Choice], *, chat: bool) -> Choice:
-    """One choice's deltas, added up as a client would, in the shape of a reply that is not streamed."""
-    texts, logprobs = defaultdict[str, list[str]](list), defaultdict[str, list[Any]](list)
-    calls: dict[int, dict[str, Any]] = {}
-    for choice in deltas:
-        delta = choice.get("delta") or {"text": choice.get("text")}
-        for name, value in delta.items():
-            if isinstance(value, str) and value:
-                texts[name].append(value)
-        for part in delta.get("tool_calls") or ():
-            blank = {"id": None, "type": "function", "function": {"name": "", "arguments": ""}}
-            call = calls.setdefault(part["index"], blank)
-            call["id"] = call["id"] or part.get("id")
-            for name in call["function"]:
-                call["function"][name] += (part.get("function") or {}).get(name) or ""
-        for name, run in (choice.get("logprobs") or {}).items():
-            logprobs[name] += run or ()
-    said: dict[str, Any] = {name: "".join(parts) for name, parts in texts.items()}
-    if chat:
-        said = {"role": "assistant", "content": None if calls or "reasoning" in said else ""} | said
-        said = {"message": said | ({"tool_calls": list(calls.values())} if calls else {})}
-    ending = {name: deltas[-1].get(name) for name in ("finish_reason", "stop_reason")}
-    return {"index": deltas[0]["index"], **(said or {"text": ""}), "logprobs": logprobs or None, **ending}

@@ -20,7 +20,7 @@ from typing import Generic, NamedTuple, TypeVar
 
 from lanternfall.model.cost import Profile
 from lanternfall.model.generation import Delta, EngineFailure
-from lanternfall.model.messages.engines import CacheHit, Regenerating, Relayed
+from lanternfall.model.messages.engines import CacheHit, Relayed, Working
 from lanternfall.model.messages.serving import Keep, Offer, Piece, Shortage
 from lanternfall.native.decoding import Frames
 
@@ -69,9 +69,7 @@ class Progress(NamedTuple, Generic[S]):
     frames: Frames  # New tokens, as `token_rows`, by owner.
     starved: list[S]  # These stand still for want of memory.
     ended: list[tuple[S, int]]  # Each with its `token_rows` ending, or `GOES_ON` if it was given up.
-    news: Iterable[
-        tuple[S, CacheHit | Regenerating | Relayed]
-    ] = ()  # For their schedulers, ahead of the frames.
+    news: Iterable[tuple[S, CacheHit | Working | Relayed]] = ()  # For their schedulers, ahead of the frames.
 
 
 class Occupancy(NamedTuple):

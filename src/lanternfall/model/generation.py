@@ -13,10 +13,13 @@ class Relay(Struct, frozen=True, array_like=True, gc=False):
     fields: bytes  # A JSON object: the part of the client's request that only the engine reads.
     choices: int  # OpenAI's `n`. They are made one after another, so that their tokens have one order.
     max_tokens: int  # Of each choice.
+    # The client did not ask for a stream, so the engine is not asked for one: its streaming parsers read some
+    # texts differently, and may even name another tool.
+    is_whole: bool = False
 
 
 class Delta(Struct, frozen=True, array_like=True, gc=False):
-    """One event of a relayed reply."""
+    """One event of a relayed reply. The deltas of a whole reply join into one line of JSON for each choice."""
 
     tokens: bytes
     choice: bytes  # The JSON of its one choice.
@@ -40,6 +43,10 @@ class Sampling(Struct, frozen=True, array_like=True, gc=False):
     @property
     def choices(self) -> int:
         return self.relay.choices if self.relay else 1
+
+    @property
+    def is_whole(self) -> bool:
+        return self.relay is not None and self.relay.is_whole
 
     @property
     def can_continue(self) -> bool:

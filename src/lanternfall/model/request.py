@@ -205,6 +205,10 @@ class Door(Protocol):
         """Whether this scheduler is much slower than its neighbours, so that new requests should avoid it."""
         return
 
+    def started(self, request: Request) -> None:
+        """The engine has made the first token of a reply that it will give whole."""
+        return
+
     def measured(self, request: Request, cached_tokens: int) -> None:
         """A real engine has said how much of the context it had cached. This comes just before the ending."""
         return  # A door whose engines are all simulated inherits this and the next two.

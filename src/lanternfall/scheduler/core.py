@@ -11,7 +11,7 @@ from random import Random
 from lanternfall.model.blocks import BLOCK_TOKENS, TOKEN_BYTES
 from lanternfall.model.fleet import Fleet
 from lanternfall.model.messages.control import Demand, Prices
-from lanternfall.model.messages.engines import CacheHit, Regenerating, Relayed
+from lanternfall.model.messages.engines import CacheHit, Relayed, Working
 from lanternfall.model.messages.serving import Attach, Cancel, Evacuate, Listening, Replay, TokenFrame, Vacate
 from lanternfall.model.node import Charter, Node, Port
 from lanternfall.model.request import Door, Ending, Request
@@ -61,7 +61,7 @@ class Scheduler(Node):
         self.started_s = self._watched_s = port.now_s()
         self._prices_term = 0
         self.handlers |= {TokenFrame: self._on_frame, Replay: self._on_replay, Prices: self._on_prices}
-        self.handlers |= {Regenerating: self._on_regenerating, CacheHit: self._on_cache_hit}
+        self.handlers |= {Working: self._on_working, CacheHit: self._on_cache_hit}
         self.handlers |= {Relayed: self._on_relayed}
 
     @property
@@ -235,9 +235,12 @@ class Scheduler(Node):
             stream.yields_until_s = self.port.now_s() + RESUME_YIELDS_S
             self.placer.fail_over(stream, None)
 
-    def _on_regenerating(self, _: str, news: Regenerating) -> None:
+    def _on_working(self, sender: str, news: Working) -> None:
+        self.partitions.token_senders.add(sender)
         if (stream := self.outlet.find(news.attempt)) and stream.live == news.attempt:
             self.outlet.renew(stream, self.port.now_s())
+        else:  # A whole reply has no frames, by which an attempt that was given up would be found and cancelled.
+            self._take(sender, news.attempt, 0, b"", GOES_ON)
 
     def _on_cache_hit(self, _: str, hit: CacheHit) -> None:
         if (stream := self.outlet.find(hit.attempt)) and stream.live == hit.attempt:

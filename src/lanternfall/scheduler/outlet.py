@@ -90,6 +90,9 @@ class Outlet:
     def renew(self, stream: Stream, now_s: float) -> None:
         """Its attempt has shown that it is working, so it gets as long again as after a token."""
         slot = stream.slot
+        if not stream.has_first_token and not stream.request.resume:
+            self._note_first_token(stream, now_s)
+            self.door.started(stream.request)
         self._expect_by_s[slot] = max(self._expect_by_s[slot], now_s + self._patience_s[slot])
 
     def extend_all(self, by_s: float) -> None:
@@ -159,7 +162,8 @@ class Outlet:
         return True
 
     def _note_first_token(self, stream: Stream | None, now_s: float) -> None:
-        if stream and not stream.request.resume:
+        if stream and not (stream.request.resume or stream.has_first_token):
+            stream.has_first_token = True
             self.first_token_s += now_s - stream.request.arrived_s
             self.late += now_s > stream.limit_s
 

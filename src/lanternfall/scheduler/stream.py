@@ -37,6 +37,7 @@ class Stream:
     limit_s: float  # When a good first token must be with the client.
     slot: int = 0
     accepted: bool = False
+    has_first_token: bool = False
     silent_until: int = 0  # A resume: the client has this many tokens, which are checked and not sent.
 
     live: int = 0  # The attempt that is making its tokens, or 0,

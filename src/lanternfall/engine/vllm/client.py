@@ -5,6 +5,7 @@ in use. A relayed chat goes as token ids too: see `relay`. The cache salt keeps 
 inside the engine.
 """
 
+import asyncio
 import os
 import time
 from collections.abc import AsyncGenerator, AsyncIterator, Callable
@@ -26,6 +27,8 @@ from lanternfall.engine.vllm.relay import (
     check_prompt,
     delta_of,
     relayed_body,
+    whole_choice_of,
+    whole_deltas,
 )
 from lanternfall.model.blocks import TOKEN_BYTES
 from lanternfall.model.generation import Delta, Relay, Sampling
@@ -39,6 +42,7 @@ _KEEP_ALIVE_S = 3.0  # vLLM closes idle connections at 5 s, and a request that m
 _MAX_ERROR_BYTES = 16_384
 _ENDS = {None: GOES_ON, "stop": STOPPED, "length": AT_LENGTH, "tool_calls": STOPPED, "repetition": STOPPED}
 _ONE_GREEDY_TOKEN = {"max_tokens": 1, "temperature": 0}
+_WHOLE = {"stream": False, "return_token_ids": True}
 _STREAMED = {"stream": True, "return_token_ids": True, "stream_options": {"include_usage": True}}
 _ASK_FOR_HANDOFF = {
     "do_remote_decode": True,
@@ -67,6 +71,7 @@ class Output(NamedTuple):
     cached_tokens: int | None = None  # With the ending, if the engine has `--enable-prompt-tokens-details`.
     delta: Delta | None = None  # If the reply is relayed.
     ends_choice: bool = False  # Another choice follows, from the same prompt.
+    ends_prefill: bool = False  # Of a whole reply, which has no first token to show that.
 
 
 class Prefill(NamedTuple):
@@ -125,6 +130,7 @@ class VllmClient:
         self.url = url.partition("?")[0].rstrip("/")
         self.window_tokens = 0  # Until it has said.
         self.last_token_s = float("-inf")  # On the monotonic clock.
+        self.caches_prefixes = True
         self._model = ""
         self._adapters = self._adapter_slots = 0
         self._guard: PrefillGuard | None = None
@@ -179,14 +185,67 @@ class VllmClient:
             options = await self._model_for(adapter) | ({"kv_transfer_params": params} if params else {})
             return await self._one_token(prompt, salt, options)
 
-    async def generate(self, generation: Generation) -> AsyncGenerator[Output, None]:
-        """As in vLLM, each further choice has the next seed. The first one's cache hit is the request's."""
+    def generate(self, generation: Generation) -> AsyncGenerator[Output, None]:
+        """The first choice's cache hit is the request's."""
+        return (self._generate_whole if generation.sampling.is_whole else self._generate_streamed)(generation)
+
+    async def _generate_whole(self, generation: Generation) -> AsyncGenerator[Output, None]:
+        """vLLM says nothing until such a reply ends, so a one-token request shows when the prefill has."""
+        prompt, salt, params = generation.prompt, generation.salt, generation.transfer_params
+        model, warmed = await self._model_for(generation.adapter), None
+        answers, lines = list[_Answer](), b""
+        async with self._turn(1 if params else len(prompt) // TOKEN_BYTES) as end_turn:
+            if self.caches_prefixes:
+                fetch = {"kv_transfer_params": Raw(params)} if params else {}
+                warmed = await self._one_token(prompt, salt, model | fetch)
+                generation = generation._replace(transfer_params=None)
+            yield Output([], ends_prefill=True)
+            for index in range(generation.sampling.choices):
+                answer, data = await self._answer_whole(_choice_of(generation, index), model, end_turn)
+                answers.append(answer)
+                if len(lines := lines + whole_choice_of(data, index)) > MAX_REPLY_BYTES:
+                    raise EngineError("a relayed reply is too large", TOO_LARGE)
+        tokens = [token for answer in answers for token in answer.choices[0].token_ids or ()]
+        counts = [answer.reasoning_tokens for answer in answers if answer.reasoning_tokens is not None]
+        *pieces, last = whole_deltas(lines, tokens, sum(counts) if counts else None)
+        for piece in pieces:
+            yield Output([], delta=piece)
+        end = _ENDS[answers[-1].choices[0].finish_reason]
+        yield Output(tokens, end, (warmed or answers[0]).cached_tokens, last)
+
+    async def _answer_whole(
+        self, generation: Generation, model: dict[str, Any], end_turn: Callable[[], None]
+    ) -> tuple[_Answer, bytes]:
+        prompt, relay = generation.prompt, generation.sampling.relay
+
+        async def ask() -> bytes:
+            async with self._complete(
+                prompt, generation.salt, _options_for(generation) | model, relay
+            ) as body:
+                return bytes(await body.read())
+
+        asked = asyncio.create_task(ask())
+        try:
+            if (
+                self._guard
+            ):  # The engine takes requests in order, so by this token the prompt has had its step.
+                await asyncio.sleep(0)
+                await self.probe(ask_for_handoff=False)
+            end_turn()
+            answer = _checked(data := await asked)
+        finally:
+            asked.cancel()
+        if len(answer.choices) != 1 or not answer.choices[0].finish_reason:
+            raise EngineError("a reply has no finish_reason")
+        if relay and relay.chat:
+            check_prompt(answer.prompt_token_ids, prompt)
+        self.last_token_s = time.monotonic()
+        return answer, data
+
+    async def _generate_streamed(self, generation: Generation) -> AsyncGenerator[Output, None]:
         sampling, endings, size_bytes = generation.sampling, list[Output](), 0
         for index in range(sampling.choices):
-            if index:
-                reseeded = replace(sampling, seed=sampling.seed + index)
-                generation = generation._replace(sampling=reseeded, transfer_params=None)
-            async with aclosing(self._generate_choice(generation, index)) as outputs:
+            async with aclosing(self._generate_choice(_choice_of(generation, index), index)) as outputs:
                 async for output in outputs:
                     size_bytes += len(output.delta.choice) if output.delta else 0
                     if size_bytes > MAX_REPLY_BYTES:
@@ -284,6 +343,12 @@ class VllmClient:
             raise EngineError(f"{path} answered nonsense: {error}") from None
 
 
+def _choice_of(generation: Generation, index: int) -> Generation:
+    """As in vLLM, each further choice has the next seed."""
+    reseeded = replace(generation.sampling, seed=generation.sampling.seed + index)
+    return generation._replace(sampling=reseeded, transfer_params=None) if index else generation
+
+
 def _options_for(generation: Generation) -> dict[str, Any]:
     """The fields of `Sampling` have vLLM's names. Those that the client left out are left out here too."""
     options = {
@@ -294,18 +359,21 @@ def _options_for(generation: Generation) -> dict[str, Any]:
     options |= {"max_tokens": generation.max_tokens, "ignore_eos": generation.ignore_eos}
     if generation.transfer_params:
         options["kv_transfer_params"] = Raw(generation.transfer_params)
-    return options | _STREAMED
+    return options | (_WHOLE if generation.sampling.is_whole else _STREAMED)
 
 
 async def _answers(events: aiohttp.ClientResponse) -> AsyncIterator[tuple[_Answer, bytes]]:
     async for line in events.content:
         if line.startswith(b"data: {"):
             data = line.removeprefix(b"data:")
-            answer = msgspec.json.decode(data, type=_Answer)
-            if answer.error:
-                raise error_from(_COMPLETIONS, None, data)
-            if odd := [
-                choice.finish_reason for choice in answer.choices if choice.finish_reason not in _ENDS
-            ]:
-                raise EngineError(f"a stream ended with the finish_reason {odd[0]!r}")
-            yield answer, data
+            yield _checked(data), data
+
+
+def _checked(data: bytes) -> _Answer:
+    """vLLM's `abort` and `error` are no endings of a reply, which another attempt must finish."""
+    answer = msgspec.json.decode(data, type=_Answer)
+    if answer.error:
+        raise error_from(_COMPLETIONS, None, data)
+    if odd := [choice.finish_reason for choice in answer.choices if choice.finish_reason not in _ENDS]:
+        raise EngineError(f"a reply ended with the finish_reason {odd[0]!r}")
+    return answer

@@ -59,6 +59,12 @@ class Context(Sequence):
         return self.prefix[: self.offer.first_block * BLOCK_BYTES] + self.offer.tokens
 
     @property
+    def is_whole(self) -> bool:
+        """Whether the engine gives its reply all at once."""
+        reply = self.offer.reply
+        return bool(reply and reply.sampling and reply.sampling.is_whole)
+
+    @property
     def length(self) -> int:
         """In tokens, with those that it has made here."""
         reply = self.offer.reply

@@ -43,7 +43,7 @@ from lanternfall.model.blocks import (
 from lanternfall.model.cost import Profile
 from lanternfall.model.engine_url import endpoints_in
 from lanternfall.model.generation import Delta
-from lanternfall.model.messages.engines import CacheHit, Regenerating, Relayed
+from lanternfall.model.messages.engines import CacheHit, Relayed, Working
 from lanternfall.model.messages.serving import Keep, Offer, Piece, Shortage
 from lanternfall.model.node import Charter, Port
 from lanternfall.model.token_rows import GOES_ON
@@ -74,7 +74,7 @@ class VllmEngine(Engine[Context]):
         self.profile, self.capabilities = profile, _capabilities(has_connector=False)
         self._port, self._home_bit, self._hasher = port, announcer.home_bit, PrefixHasher(charter.secret)
         self._client, self._steps = VllmClient(url), StepCounter(port.now_s(), profile.step_s(1, 0))
-        self._memory, self._caches_prefixes = MemoryLedger(profile), True
+        self._memory = MemoryLedger(profile)
         self._mirror = Mirror(announcer, self._memory.engine_blocks)
         self._index = BlockIndex(self._mirror, self._hasher, self._home_bit)
         self._events = EventSubscriber(endpoints_in(url), self._index.apply)
@@ -114,7 +114,7 @@ class VllmEngine(Engine[Context]):
 
     def _on_metrics(self, metrics: CacheMetrics) -> None:
         self._memory.note_metrics(metrics)
-        self._caches_prefixes = metrics.caches_prefixes
+        self._client.caches_prefixes = metrics.caches_prefixes
         self._mirror.capacity_blocks = self._memory.engine_blocks if metrics.caches_prefixes else 0
 
     # Memory.
@@ -135,7 +135,12 @@ class VllmEngine(Engine[Context]):
             end_block += blocks_for(
                 (len(offer.reply.so_far) - len(given_in_context(offer.reply))) // TOKEN_BYTES
             )
-        shared = offer.hashes[: shared_blocks * HASH_BYTES] if self._caches_prefixes else b""
+        relay = sampling_of(offer.reply).relay if offer.reply else None
+        if relay and relay.is_whole and not self._memory.engine_keeps_limit:
+            end_block += blocks_for(
+                relay.max_tokens
+            )  # It cannot be seen to grow, and so cannot be stopped in time.
+        shared = offer.hashes[: shared_blocks * HASH_BYTES] if self._client.caches_prefixes else b""
         end_block = min(end_block, blocks_for(self.window_tokens))
         if (reservation := self._memory.reserve(shared, end_block, max_fraction)) is None:
             return False
@@ -261,7 +266,7 @@ class VllmEngine(Engine[Context]):
 
     async def _compute(self, part: Slice[Context]) -> None:
         context, offer = part.sequence, part.sequence.offer
-        if not (part.is_last or self._caches_prefixes):
+        if not (part.is_last or self._client.caches_prefixes):
             return  # The next slice would compute it all again.
         await self._fetch(context)
         tokens = context.tokens[: part.end_tokens * TOKEN_BYTES]
@@ -308,10 +313,11 @@ class VllmEngine(Engine[Context]):
         on_first_token: Callable[[Context, bytes, int], None],
     ) -> Shortage | None:
         def send_first() -> None:
-            if (
-                sequence in self._decoding
-            ):  # An ending waits for `poll`, which says the cache hit before it. So do deltas.
-                on_first_token(sequence, b"" if sequence.deltas else sequence.take_rows(GOES_ON), GOES_ON)
+            if sequence in self._decoding:
+                # A last token must not leave without its ending, or a failover would carry on past it. So it waits
+                # for `poll`, which says the cache hit before it. So do deltas.
+                waits = sequence.end != GOES_ON or sequence.deltas
+                on_first_token(sequence, b"" if waits else sequence.take_rows(GOES_ON), GOES_ON)
 
         sequence.owner, self._decoding[sequence] = owner, None
         if sequence.outputs:
@@ -348,13 +354,13 @@ class VllmEngine(Engine[Context]):
                         context.note_request(
                             prompt_tokens, export.hit_tokens if export else output.cached_tokens
                         )
-                    if output.tokens or output.delta or output.end != GOES_ON:
+                    if output.tokens or output.delta or output.ends_prefill or output.end != GOES_ON:
                         self._take(context, continuation.new_tokens(output), output)
                     if output.end == GOES_ON:
                         length = prompt_tokens if output.ends_choice else length + len(output.tokens)
                         self._grow(context, length)
         finally:
-            self._steps.add_streams(-bool(context.outputs), self._port.now_s())
+            self._steps.add_streams(-(context.outputs > 0 and not context.is_whole), self._port.now_s())
 
     def _take(self, context: Context, new_tokens: bytes, output: Output) -> None:
         context.unsent, context.end = context.unsent + new_tokens, output.end
@@ -362,24 +368,26 @@ class VllmEngine(Engine[Context]):
         if output.delta:
             context.deltas.append(output.delta)
         if context.outputs == 1:
-            self._steps.add_streams(1, self._port.now_s())
+            self._steps.add_streams(not context.is_whole, self._port.now_s())
             self._remember(context, context.prompt)
-        else:
+        elif not context.is_whole:
             self._steps.note_tokens(len(output.tokens))
         context.wake()
 
     def poll(self) -> Progress[Context]:
         rows = defaultdict[int, list[bytes]](list)
         ended: list[tuple[Context, int]] = []
-        news: list[tuple[Context, CacheHit | Regenerating | Relayed]] = []
+        news: list[tuple[Context, CacheHit | Working | Relayed]] = []
         for context in self._decoding:
             if context.end != GOES_ON or context.has_given_up:
                 ended.append((context, context.end))
                 hit_tokens = context.hit_tokens(len(context.prompt) // TOKEN_BYTES)
                 if context.end != GOES_ON and hit_tokens is not None:
                     news.append((context, CacheHit(context.attempt, hit_tokens)))
+            elif context.is_whole:  # All that can be known is that the engine has its request, and is well.
+                news += [] if self.fault or not context.outputs else [(context, Working(context.attempt))]
             elif context.outputs > context.polled_outputs and not context.unsent:
-                news.append((context, Regenerating(context.attempt)))
+                news.append((context, Working(context.attempt)))
             context.polled_outputs = context.outputs
             news += [(context, message) for message in context.take_relayed()]
             # Rows also show schedulers how a pod is doing, so a relayed reply has them too, but for its ending.

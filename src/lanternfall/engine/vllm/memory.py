@@ -28,6 +28,7 @@ class MemoryLedger:
     def __init__(self, profile: Profile) -> None:
         self._declared_blocks = max(profile.memory_bytes // profile.kv_bytes_per_token // BLOCK_TOKENS, 1)
         self.capacity_blocks = self.engine_blocks = self._declared_blocks
+        self.engine_keeps_limit = False  # It is known to have no more memory than was declared.
         self._holders = Counter[int]()
         self._private_blocks = self._unexplained_blocks = self._last_excess_blocks = self._peak_blocks = 0
 
@@ -71,6 +72,7 @@ class MemoryLedger:
         if metrics.capacity_tokens:
             self.engine_blocks = max(metrics.capacity_tokens // BLOCK_TOKENS, 1)
             self.capacity_blocks = min(self._declared_blocks, self.engine_blocks)
+            self.engine_keeps_limit = self.engine_blocks <= self._declared_blocks
         used_blocks = round((metrics.used or 0.0) * self.engine_blocks) if metrics.capacity_tokens else 0
         excess_blocks = max(used_blocks - max(self._peak_blocks, self.reserved_blocks), 0)
         self._unexplained_blocks = min(excess_blocks, self._last_excess_blocks)

@@ -20,6 +20,8 @@ MAX_REPLY_BYTES = 24 * 2**20
 TOO_LARGE = EngineFailure(
     400, "reply_too_large", "The reply's JSON is over 24 MiB. Ask for fewer logprobs or tokens."
 )
+_WHOLE_KEYS = ("message", "text", "logprobs", "finish_reason", "stop_reason", "token_ids")
+_PIECE_BYTES = 2**15  # A message carries a few hundred deltas, and must fit one frame.
 _RELAYED_KEYS = ("delta", "text", "logprobs", "finish_reason", "stop_reason")
 
 
@@ -36,6 +38,24 @@ def relayed_body(relay: Relay, ours: dict[str, Any]) -> dict[str, Any]:
 def check_prompt(reported: list[int] | None, prompt: bytes) -> None:
     if reported != memoryview(prompt).cast("I").tolist():
         raise EngineError("its chat route ignored `kv_transfer_params.prompt_token_ids`, so it is too old")
+
+
+def whole_choice_of(answer: bytes, index: int) -> bytes:
+    """As a line of JSON."""
+    (choice,) = msgspec.json.decode(answer)["choices"]
+    return (
+        msgspec.json.encode({"index": index} | {key: choice[key] for key in _WHOLE_KEYS if key in choice})
+        + b"\n"
+    )
+
+
+def whole_deltas(lines: bytes, tokens: list[int], reasoning_tokens: int | None) -> list[Delta]:
+    """Only the last has the tokens, so that none is released until all the text has come."""
+    *pieces, last = [lines[start : start + _PIECE_BYTES] for start in range(0, len(lines), _PIECE_BYTES)]
+    return [
+        *(Delta(b"", piece) for piece in pieces),
+        Delta(array("I", tokens).tobytes(), last, reasoning_tokens),
+    ]
 
 
 def delta_of(event: bytes, index: int) -> Delta:

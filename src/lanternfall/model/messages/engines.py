@@ -13,8 +13,8 @@ from lanternfall.model.token_rows import GOES_ON
 _DELTAS_PER_MESSAGE = 256
 
 
-class Regenerating(Message):
-    """A reply that is being made again from its start has advanced, but has no new token to deliver yet."""
+class Working(Message):
+    """A reply is under way with no new token to deliver: it is being made again, or the engine gives it whole."""
 
     attempt: Id
 
