@@ -8,7 +8,6 @@ from hashlib import sha256
 from itertools import count
 from pathlib import Path
 from typing import Any
-from zlib import crc32
 
 import httpx2
 import numpy as np
@@ -95,7 +94,7 @@ class ScriptedCore(Node):
         if not request.resume:
             self.door.placed(request, PLACEMENT)
         self.door.accepted(request, job.slot)
-        if request.resume and request.resume.crc != crc32(np.array(reply[:position], np.uint32)):
+        if request.resume and not request.resume.matches(np.array(reply[:position], np.uint32).tobytes()):
             self.end(request, Ending.MISMATCH)
         while request in self.jobs and not self.stepping:
             self.emit(7)

@@ -21,8 +21,9 @@ from lanternfall.api.ledger import archive, coverage, reader, spool, writer
 from lanternfall.api.ledger.records import Record, pack, unpack
 from lanternfall.cluster.ports import FreePorts
 from lanternfall.model.request import Ending
+from lanternfall.runtime.keys import key_for
 from lanternfall.runtime.store import Connection, StoreAway
-from tests.api.rig import FLEET, PLACEMENT, completion, eventually
+from tests.api.rig import FLEET, PLACEMENT, completion, eventually, tenant
 
 pytestmark = pytest.mark.live
 
@@ -634,3 +635,38 @@ async def test_a_look_up_need_not_wait_for_a_writer_to_make_the_stream(rig, monk
     monkeypatch.setattr(archive.Archive, "prepare", lambda self: asyncio.Event().wait())
     site = await rig.start()
     assert await outcome(site, await site.run(completion())) == ("completed", True, 20)
+
+
+async def test_the_operator_finds_a_removed_tenants_record_at_a_scheduler_that_never_knew_it(rig):
+    first, later = await rig.start("a"), await rig.start("b")
+    await first.door.reconfigure(replace(FLEET, tenants=(*FLEET.tenants, tenant("leaver"))))
+    heard, operator = await first.run(completion(), "leaver"), key_for("operator", b"secret")
+    answer = (await later.look_up(heard.id, operator)).json()
+    assert (answer["status"], answer["usage"]["completion_tokens"]) == ("completed", 20)
+    assert (await later.look_up(heard.id, "ada")).status_code == 404
+    never_issued = heard.id[:-1] + ("A" if heard.id[-1] != "A" else "B")
+    assert (await later.look_up(never_issued, operator)).status_code == 404
+
+
+AWAITED_HITS = {
+    "the other request finishes its prefill": (2, "reuse"),
+    "the other request is cancelled": (0, "recompute"),
+    "the pod never says": (None, "unknown"),
+}
+
+
+@pytest.mark.parametrize(("hit_tokens", "transport"), AWAITED_HITS.values(), ids=AWAITED_HITS)
+async def test_a_hit_on_a_prefix_that_is_still_being_computed_counts_only_once_it_is_real(
+    rig, monkeypatch, hit_tokens, transport
+):
+    split = {"reused_tokens": 2, "moved_tokens": 0, "recomputed_tokens": 1}
+    plan = replace(PLACEMENT, prefill_pod="pod-1", transport="reuse", awaits_prefix=True, **split)
+    monkeypatch.setattr("tests.api.rig.PLACEMENT", plan)
+    site = await rig.start(stepping=True)
+    heard = await site.open(completion(5, stream_options={"include_usage": True}))
+    if hit_tokens is not None:
+        site.core.door.measured(site.core.last, hit_tokens)
+    site.core.emit(7)
+    told, kept = (await heard.until()).events[-2], (await site.look_up(heard.id)).json()
+    assert told["usage"] == kept["usage"] and kept["transport"] == transport
+    assert told["usage"]["prompt_tokens_details"]["cached_tokens"] == hit_tokens

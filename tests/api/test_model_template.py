@@ -126,7 +126,7 @@ def test_a_models_folder_decides_its_prompts_and_a_resume_keeps_the_first_date(f
 
     first = order(messages=[hi], stream=True)
     stem = event_stem(first.ticket.id, 0, None, Outline("", "", "", ""))
-    pen = Pen(0, 0, time.monotonic() + 600)
+    pen = Pen(0, 0, 0, time.monotonic() + 600)
     pen.key, pen.pattern = notary.event_key(first.fingerprint, stem), Shape(first, "m").event_pattern(stem)
     event_id = pen.event(array("I"), b"", 0, time.monotonic()).split()[1]
     now_s += 20

@@ -1,7 +1,9 @@
 import asyncio
 import time
+from array import array
 from dataclasses import replace
 from functools import partialmethod
+from zlib import crc32
 
 import httpx2
 import openai
@@ -109,7 +111,7 @@ async def test_every_resume_is_given_up_at_the_same_instant_even_where_the_rules
     first = replace(site.core.last, arrived_s=8114.5, deadline_s=8114.5 + allowed_ms / 1000)
     for spent_ms in range(allowed_ms):
         arrived_s, left_s = first.arrived_s + spent_ms / 1000, (allowed_ms - spent_ms) / 1000
-        resume = Resume(0, 0, "", spent_ms / 1000)
+        resume = Resume(0, 0, 0, "", spent_ms / 1000)
         later = replace(first, arrived_s=arrived_s, deadline_s=arrived_s + left_s, resume=resume)
         assert abs(later.give_up_s - first.give_up_s) < 1e-6 and later.heartbeat_s == first.heartbeat_s
 
@@ -231,6 +233,39 @@ async def test_text_that_is_sent_back_is_ignored_unless_it_is_what_was_delivered
     sent = {"other text": other, "not base64": "a", "not zlib": "YWJj"}[header]
     rest = await site.run(completion(), last_event_id=event_id, x_delivered_text=sent)
     assert rest.tokens == whole.tokens[position:] and not site.core.last.resume.tokens
+
+
+async def test_text_with_the_same_checksum_as_what_was_delivered_is_ignored_too(site):
+    whole = await site.run(completion(80))
+    event_id, position = next(mark for mark in whole.marks if mark[1] >= 60)
+    true = whole.tokens[:position]
+    forged = with_same_crc(true, expected([9], position))
+    assert forged != true and crc_of(forged) == crc_of(true)
+    for tokens, is_taken in ((true, True), (forged, False)):
+        text = delivered_text_header(TOKENIZER.decode(tokens))
+        await site.run(completion(80), last_event_id=event_id, x_delivered_text=text)
+        assert bool(site.core.last.resume.tokens) == is_taken
+    resume = site.core.last.resume
+    assert not resume.matches(array("I", forged).tobytes())
+    assert not any(resume.digest.to_bytes(8, order).hex() in event_id for order in ("little", "big"))
+
+
+def crc_of(tokens):
+    return crc32(array("I", tokens))
+
+
+def with_same_crc(true, other):
+    """A CRC is linear, so elimination finds tokens of `other` that together leave it unchanged."""
+    pivots = {}
+    for index, token in enumerate(other):
+        change, swaps = crc_of(true) ^ crc_of([*true[:index], token, *true[index + 1 :]]), {index}
+        while change.bit_length() in pivots:
+            pivot_change, pivot_swaps = pivots[change.bit_length()]
+            change, swaps = change ^ pivot_change, swaps ^ pivot_swaps
+        if not change:
+            return [other[n] if n in swaps else own for n, own in enumerate(true)]
+        pivots[change.bit_length()] = change, swaps
+    raise AssertionError("too few tokens")
 
 
 def test_the_simulator_sends_back_no_more_of_a_reply_than_a_real_client_could():

@@ -73,6 +73,25 @@ def test_settings_change_in_place_and_a_revoked_key_stays_revoked_through_a_rest
         assert (eventually(lambda: statuses("leaver")), statuses("joiner")) == ([401, 401], [200, 200])
 
 
+def test_a_scheduler_that_the_store_has_dropped_is_named_by_publish_and_serves_without_the_store(bare):
+    def known_to(pod):
+        return bare.get(pod, "/health").json()["members"]
+
+    pods, saved = ("us-east-pod-0", "us-east-pod-1"), bare.folder / "disks" / FIRST / "members.json"
+    eventually(lambda: all(pod in saved.read_text() for pod in pods))
+    bare.processes[FIRST].kill()
+    bare.processes[FIRST].wait()
+    eventually(lambda: [known_to(pod) for pod in pods] == [3, 3], within_s=90)
+    said = bare.publish(fleet_of(1))
+    assert "in force on 3 of 4 nodes" in said and f"does not hear from {FIRST}" in said
+
+    bare.stop("store")
+    bare.node("scheduler", FIRST, "us-east")
+    bare.until_healthy(FIRST)
+    with streaming([bare.urls[FIRST]], clients=1) as completed:
+        eventually(lambda: completed)
+
+
 def test_a_region_is_added_and_the_first_is_drained_without_losing_a_stream(bare):
     def restart(role, name):
         assert "drained and stopped" in bare.run("drain", name, "--within=10")

@@ -6,19 +6,20 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from lanternfall.model.token_rows import ROW_TOKENS, ROW_WORDS, pack_row, unpack_rows
-from lanternfall.native.events import HOLE, KEY_BYTES, Pen, write_rows
+from lanternfall.native.events import HOLE, KEY_BYTES, Pen, digest_of, write_rows
 from tests.native.twins import twin_of
 
 WORD = st.integers(0, 2**32 - 1)
+LONG = st.integers(0, 2**64 - 1)
 TIME_S = st.floats(0, 1e9)
 PATTERN = st.lists(st.binary(max_size=300), max_size=5).map(HOLE.join)
 PEN = st.tuples(
-    st.integers(0, 2**31), WORD, TIME_S, st.binary(min_size=KEY_BYTES, max_size=KEY_BYTES), PATTERN
+    st.integers(0, 2**31), LONG, LONG, TIME_S, st.binary(min_size=KEY_BYTES, max_size=KEY_BYTES), PATTERN
 )
 
 
-def make(kind, position, crc, deadline_s, key, pattern):
-    pen = kind(position, crc, deadline_s)
+def make(kind, position, digest, digest_key, deadline_s, key, pattern):
+    pen = kind(position, digest, digest_key, deadline_s)
     pen.key, pen.pattern = key, pattern
     return pen
 
@@ -27,9 +28,15 @@ def make(kind, position, crc, deadline_s, key, pattern):
 def test_an_event_is_its_twins(facts, tokens, text, end, now_s):
     def outcome(kind):
         pen = make(kind, *facts)
-        return pen.event(array("I", tokens), text, end, now_s), pen.position, pen.crc, pen.written_s
+        return pen.event(array("I", tokens), text, end, now_s), pen.position, pen.digest, pen.written_s
 
     assert outcome(Pen) == outcome(twin_of(Pen))
+
+
+@given(st.lists(WORD, max_size=600), st.integers(0, 600), LONG)
+def test_a_digest_is_its_twins_however_the_tokens_are_grouped(tokens, cut, key):
+    head, tail = array("I", tokens[:cut]).tobytes(), array("I", tokens[cut:]).tobytes()
+    assert digest_of(tail, key, digest_of(head, key)) == twin_of(digest_of)(head + tail, key)
 
 
 ROW = st.tuples(
@@ -53,13 +60,13 @@ def test_rows_are_written_as_by_the_twin(pens, rows, texts, fragment, now_s):
         for slot, (_, may_write) in enumerate(pens):
             own[slot].write = written.append if may_write else None
         result = write(own, np.array(rows, np.uint32).reshape(-1, ROW_WORDS), texts + fragment, now_s)
-        return result, written, [(pen.position, pen.crc, pen.written_s) for pen in own.values()]
+        return result, written, [(pen.position, pen.digest, pen.written_s) for pen in own.values()]
 
     assert outcome(Pen, write_rows) == outcome(twin_of(Pen), twin_of(write_rows))
 
 
 def test_a_write_may_close_every_stream():
-    pens = {slot: make(Pen, 0, 0, 9.0, bytes(KEY_BYTES), HOLE) for slot in range(3)}
+    pens = {slot: make(Pen, 0, 0, 0, 9.0, bytes(KEY_BYTES), HOLE) for slot in range(3)}
     for slot in pens:
         pens[slot].write = lambda chunk: pens.clear()
     rows = unpack_rows(b"".join(pack_row(slot, 0, bytes(4), 0) for slot in range(3)))
@@ -67,7 +74,7 @@ def test_a_write_may_close_every_stream():
 
 
 def test_a_writes_exception_is_the_callers():
-    pen = make(Pen, 0, 0, 9.0, bytes(KEY_BYTES), HOLE)
+    pen = make(Pen, 0, 0, 0, 9.0, bytes(KEY_BYTES), HOLE)
     pen.write = lambda chunk: 1 / 0
     with pytest.raises(ZeroDivisionError):
         write_rows({0: pen}, unpack_rows(pack_row(0, 0, bytes(4), 0)), [b"a"], 0.0)

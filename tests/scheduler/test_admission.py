@@ -107,3 +107,15 @@ def test_a_small_tenant_is_served_while_a_large_one_floods_the_fleet():
 
     assert served(small) >= 0.95
     assert 0.1 < served(large) < 0.3
+
+
+@pytest.mark.parametrize("leader_stays", [True, False])
+def test_a_request_that_waits_for_anothers_prefill_is_told_what_it_really_found(leader_stays):
+    rig, prompt, hits = Rig(decode=1), text(60_000), []
+    rig.schedulers()[0].door.measured = lambda request, cached_tokens: hits.append(cached_tokens)
+    rig.ask(prompt, cancels_after_s=None if leader_stays else 0.1)
+    rig.run_for(0.05)
+    follower = rig.ask(prompt)
+    rig.finish()
+    assert not follower.placements[0].is_hit_known
+    assert hits[-1] == 59_904 if leader_stays else hits[-1] < 10_000

@@ -1,10 +1,9 @@
-from zlib import crc32
-
 import numpy as np
 import pytest
 
 from lanternfall.model.request import Ending, Request, Resume
 from lanternfall.model.token_rows import COUNT, GOES_ON, STOPPED, TOKENS, pack_row, unpack_rows
+from lanternfall.native.events import digest_of
 from lanternfall.scheduler.outlet import Outlet
 from lanternfall.scheduler.stream import Stream
 
@@ -67,7 +66,7 @@ RESUMES = {
 
 @pytest.mark.parametrize(("has", "reply", "expected"), RESUMES.values(), ids=RESUMES)
 def test_a_resume(has, reply, expected):
-    door = Listener(Resume(len(has), crc32(packed(has)), ""))
+    door = Listener(Resume(len(has), digest_of(packed(has), 12345), 12345, ""))
     door.outlet.take(door.stream, 0, packed(reply), STOPPED, 0.0)
     assert door.heard == expected
 

@@ -1,6 +1,7 @@
 """Pods that go quiet, stutter or crawl, as their schedulers see them."""
 
 from lanternfall.model.messages.control import Demand
+from lanternfall.model.messages.serving import Attach
 from lanternfall.pod.slowdown import SlowdownMeter
 from tests.scheduler.rig import Rig, pod_of, stall_s
 
@@ -123,3 +124,20 @@ def test_a_pod_whose_replies_are_all_very_short_is_not_taken_for_slow():
         rig.ask(500, 2)
         rig.run_for(0.1)
     assert rig.schedulers()[0].tally.ejections == 0
+
+
+def test_a_pod_is_not_blamed_for_a_stream_that_its_client_also_resumed_elsewhere():
+    rig = Rig(decode=3, schedulers=2)
+    for _ in range(30):  # A pod is judged against its neighbours, so they must have been seen at work.
+        rig.ask(500, 30)
+    rig.finish()
+    client = rig.ask(500, 200)
+    rig.run_for(1)
+    door, request = client.connection
+    first = door.host.node
+    (second,) = (each for each in rig.schedulers() if each is not first)
+    claim = Attach(1 << 32, request.id, 0, claim=True)
+    rig.tamper = lambda sender, to, message: None if to == second.port.me.name else message
+    second.port.send(pod_of(client), claim)
+    rig.finish()
+    assert client.outcome == "length" and (first.tally.failovers, first.tally.ejections) == (1, 0)

@@ -17,6 +17,7 @@ from hmac import compare_digest
 
 from lanternfall.api.errors import ApiError, invalid
 from lanternfall.api.ledger.records import Outline
+from lanternfall.native.events import unseal
 
 _TICKET = struct.Struct("<QIQI")  # Page, nonce, arrival, time allowed.
 _ARRIVAL_BITS = 48  # The rest of its word has the high bits of the time allowed.
@@ -28,7 +29,7 @@ _EVENT_ID = re.compile(
     rf"(?P<stem>(?P<request>{_REQUEST_ID})\.(?P<leg>[0-9]{{1,9}})\.(?P<cached>[0-9]{{0,9}})"
     r"(?:~(?P<transcript>[A-Za-z0-9_-]+))?\."
     r"(?P<plan>(?:[^/]*/){3}.*)\.)"
-    r"(?P<mark>(?:[0-9a-f]{1,8}\.){3}[012])\.(?P<mac>[0-9a-f]{20})",
+    r"(?P<mark>(?:[0-9a-f]{1,8}\.){2}[012])\.(?P<sealed>[0-9a-f]{36})",
     re.ASCII,
 )
 
@@ -56,7 +57,7 @@ class Bookmark:
     cached_tokens: int | None
     plan: Outline
     position: int
-    crc: int
+    digest: int  # Of the tokens before `position`.
     left_ms: int  # Until the deadline, when the event was sent. It bounds what a slow clock can add.
     end: int  # As in `token_rows.END`.
     transcript: str = ""  # How much of a relayed reply's text the client has: see `Transcript.mark`.
@@ -79,6 +80,15 @@ def event_stem(
     )
 
 
+def read_unverified(request_id: str) -> Ticket | None:
+    """What an id claims. Its signature cannot be checked without its tenant's name."""
+    if not re.fullmatch(_REQUEST_ID, request_id):
+        return None
+    page, _, word, low = _TICKET.unpack_from(urlsafe_b64decode(request_id.removeprefix("req-")))
+    high, arrived_ms = divmod(word, 2**_ARRIVAL_BITS)
+    return Ticket(request_id, page, arrived_ms, arrived_ms + (high << 32 | low))
+
+
 class Notary:
     def __init__(self, secret: bytes) -> None:
         self._key = blake2s(b"request and event ids\0" + secret).digest()
@@ -91,15 +101,15 @@ class Notary:
 
     def read_ticket(self, tenant: str, request_id: str) -> Ticket | None:
         """`None` alike for an id that was never issued and for another tenant's."""
-        if not re.fullmatch(_REQUEST_ID, request_id):
+        if not (ticket := read_unverified(request_id)):
             return None
         signed = urlsafe_b64decode(request_id.removeprefix("req-"))
         facts, mac = signed[: _TICKET.size], signed[_TICKET.size :]
-        if not compare_digest(mac, self._ticket_mac(tenant, facts)):
-            return None
-        page, _, word, low = _TICKET.unpack(facts)
-        high, arrived_ms = divmod(word, 2**_ARRIVAL_BITS)
-        return Ticket(request_id, page, arrived_ms, arrived_ms + (high << 32 | low))
+        return ticket if compare_digest(mac, self._ticket_mac(tenant, facts)) else None
+
+    def digest_key(self, request_id: str) -> int:
+        """For the digest of that request's reply. No client ever learns it."""
+        return int.from_bytes(blake2s(request_id.encode(), key=self._key, person=b"reply").digest()[:8])
 
     def event_key(self, fingerprint: bytes, stem: bytes) -> bytes:
         return blake2s(fingerprint + stem, key=self._key, person=b"event").digest()
@@ -108,8 +118,8 @@ class Notary:
         parts = _EVENT_ID.fullmatch(event_id.decode(errors="replace").strip())
         if parts and (ticket := self.read_ticket(tenant, parts["request"])):
             key = self.event_key(fingerprint, parts["stem"].encode())
-            if compare_digest(blake2s(key + parts["mark"].encode()).hexdigest()[:20], parts["mac"]):
-                position, crc, left_ms, end = (int(number, 16) for number in parts["mark"].split("."))
+            if (digest := unseal(key, parts["mark"].encode(), bytes.fromhex(parts["sealed"]))) is not None:
+                position, left_ms, end = (int(number, 16) for number in parts["mark"].split("."))
                 prefill_pod, decode_pod, transport, reason = parts["plan"].split("/", 3)
                 plan = Outline(prefill_pod, decode_pod, transport, reason.replace("_", " "))
                 cached_tokens = int(parts["cached"]) if parts["cached"] else None
@@ -119,7 +129,7 @@ class Notary:
                     cached_tokens,
                     plan,
                     position,
-                    crc,
+                    digest,
                     left_ms,
                     end,
                     parts["transcript"] or "",

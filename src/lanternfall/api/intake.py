@@ -6,7 +6,7 @@ import zlib
 from array import array
 from base64 import b64decode
 from collections.abc import Callable, Collection
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from hashlib import blake2s
 from typing import Annotated, Any
 
@@ -118,8 +118,11 @@ class Intake:
             ticket = bookmark.ticket
             allowed_ms = bookmark.allowed_ms(arrived_ms)
             spent_s = (ticket.deadline_ms - ticket.arrived_ms - allowed_ms) / 1000
-            delivered = self._delivered(http.headers.get(b"x-delivered-text", b""), bookmark, account)
-            resume = Resume(bookmark.position, bookmark.crc, bookmark.plan.decode_pod, spent_s, delivered)
+            digest_key = self._notary.digest_key(ticket.id)
+            resume = Resume(bookmark.position, bookmark.digest, digest_key, bookmark.plan.decode_pod, spent_s)
+            delivered = self._delivered(http.headers.get(b"x-delivered-text", b""), account)
+            if resume.matches(delivered):
+                resume = replace(resume, tokens=delivered)
         else:
             ticket = self._notary.issue(
                 account.name, self._pages.next(http.arrived_s), arrived_ms, allowed_ms
@@ -148,17 +151,15 @@ class Intake:
         stops = [] if relay else options.stops  # The engine matches those of a relayed reply.
         return Order(request, account, ticket, bookmark, fingerprint, stops, chat, *wishes, traceparent)
 
-    def _delivered(self, header: bytes, bookmark: Bookmark, account: Account) -> bytes:
-        """The tokens that the client has, if its text tokenises back to them. It only saves time, so it may not."""
+    def _delivered(self, header: bytes, account: Account) -> bytes:
+        """The tokens of the text that the client says it has. They only save time, so a bad header is no error."""
         if not header:
             return b""
         try:
             packed = zlib.decompressobj().decompress(b64decode(header), _MAX_DELIVERED_TEXT_BYTES)
-            tokens = self._encoders[account.cache_domain].encode(packed.decode())
+            return self._encoders[account.cache_domain].encode(packed.decode())
         except (ValueError, zlib.error):
             return b""
-        is_same = len(tokens) == bookmark.position * TOKEN_BYTES and zlib.crc32(tokens) == bookmark.crc
-        return tokens if is_same else b""
 
     def preview(self, http: HttpRequest, cache_domain: str) -> bytes:
         """The answer to `/tokenize`."""

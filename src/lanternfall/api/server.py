@@ -23,7 +23,7 @@ from lanternfall.api.errors import ApiError
 from lanternfall.api.glance import GlanceAsk, glance
 from lanternfall.api.heartbeats import EarlyHeartbeats, asks_for_heartbeats
 from lanternfall.api.http import Connection, HttpRequest, Listener, Routed
-from lanternfall.api.ids import Notary
+from lanternfall.api.ids import Notary, read_unverified
 from lanternfall.api.intake import Intake
 from lanternfall.api.keys import BAD_KEY, STRANGERS, Account, Keyring
 from lanternfall.api.ledger.archive import Archive
@@ -295,7 +295,9 @@ class FrontDoor:
     def _show_request(self, account: Account | None, connection: Connection, http: HttpRequest) -> None:
         request_id = http.target.removeprefix(b"/v1/requests/").decode(errors="replace")
         tenants = [account.name] if account else self._keyring.accounts
-        ticket = next(filter(None, (self._notary.read_ticket(name, request_id) for name in tenants)), None)
+        signed = next(filter(None, (self._notary.read_ticket(name, request_id) for name in tenants)), None)
+        # A tenant that was removed is no longer known by name, so only its records show that an id was its own.
+        ticket = signed if signed or account else read_unverified(request_id)
         if ticket is None:
             raise replace(NOT_FOUND)
 
@@ -304,6 +306,8 @@ class FrontDoor:
                 answer = await self._reader.describe(ticket)
             except LongHistory:  # A tenant makes one by resuming again and again.
                 answer = await self._errands.in_turn(connection, partial(self._reader.describe, ticket, inf))
+            if not signed and answer["status"] == "unknown" and not answer["last_known"]:
+                raise replace(NOT_FOUND)
             connection.respond(200, to_json(answer))
 
         self._errands.start(connection, connection.quota.lookups, 1, look_up)

@@ -55,8 +55,8 @@ class Stream:
         self.accepted_s = self.first_token_s = 0.0
         self.move_to = ""  # The hint that goes with its refusal, if it is refused.
         mark = order.bookmark
-        position, crc, self.end = (mark.position, mark.crc, mark.end) if mark else (0, 0, GOES_ON)
-        self.pen = Pen(position, crc, order.request.deadline_s)
+        position, digest, self.end = (mark.position, mark.digest, mark.end) if mark else (0, 0, GOES_ON)
+        self.pen = Pen(position, digest, owner.notary.digest_key(order.ticket.id), order.request.deadline_s)
         self.leg, self.cached_tokens = (mark.leg + 1, mark.cached_tokens) if mark else (0, None)
         self._owner, self._number = owner, next(_connection_numbers)
         self._shape = Shape(order, owner.model)
@@ -72,7 +72,7 @@ class Stream:
         return len(self.order.request.tokens) // TOKEN_BYTES
 
     def place(self, placement: Placement) -> None:
-        if not (self.accepted or self.order.bookmark or placement.estimated):
+        if placement.is_hit_known and not (self.accepted or self.order.bookmark):
             self.cached_tokens = min(placement.cached_tokens, self.prompt_tokens)
         self._placement = placement
         self._outline = Outline(
@@ -84,7 +84,7 @@ class Stream:
             self._sign()
 
     def note_cache_hit(self, cached_tokens: int) -> None:
-        """A real engine's own figure. After a failover it may include some of the reply, which is left out."""
+        """The engine's own figure. After a failover it may include some of the reply, which is left out."""
         self.cached_tokens = min(cached_tokens, self.prompt_tokens)
         if self._placement:
             self._placement = self._placement.with_cache_hit(cached_tokens)

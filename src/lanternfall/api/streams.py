@@ -198,6 +198,10 @@ class Streams:
     def placed(self, request: Request, placement: Placement) -> None:
         if stream := request.client:
             stream.place(placement)
+            # Its first attempt failed before the hit was known, so this is the one that prefills the prompt.
+            is_unstarted = stream.accepted and not (stream.first_token_s or stream.pen.position)
+            if is_unstarted and stream.cached_tokens is None and placement.is_hit_known:
+                self.measured(request, placement.cached_tokens)
 
     def deliver(self, rows: Rows) -> None:
         now_s = time.monotonic()
@@ -238,10 +242,16 @@ class Streams:
             self._first_token(stream, time.monotonic())
 
     def measured(self, request: Request, cached_tokens: int) -> None:
-        if (stream := request.client) and stream.cached_tokens is None:
+        if not (stream := request.client):
+            return
+        counted_tokens, hit_tokens = stream.cached_tokens, min(cached_tokens, stream.prompt_tokens)
+        if counted_tokens is None:
             stream.note_cache_hit(cached_tokens)
             if not request.resume:
-                self._count_cache_hit(stream, min(cached_tokens, stream.prompt_tokens))
+                self._count_cache_hit(stream, hit_tokens)
+        elif len(stream.plans) == 1 and not request.resume:  # A later attempt's hit is on the first's work.
+            stream.note_cache_hit(cached_tokens)
+            self._metrics.cache_hits += max(hit_tokens - counted_tokens, 0)
 
     def relayed(self, request: Request, deltas: list[Delta], *, from_start: bool) -> None:
         if stream := request.client:

@@ -77,11 +77,17 @@ def publish(
     changes = f", which changes {', '.join(done.changed_keys)}" if done.changed_keys else ""
     print(f"{'Would publish' if check else 'Published'} {chosen.name}{changes}.")
     if done.members and not check:
+        count = len(done.members) + len(done.out_of_touch)
         confirmed = len(done.members) - len(done.unconfirmed) - len(done.refusals)
-        print(f"Its tenants and objectives are in force on {confirmed} of {len(done.members)} nodes.")
+        print(f"Its tenants and objectives are in force on {confirmed} of {count} nodes.")
     if done.unconfirmed:
         print(
             f"Not confirmed by {in_runs(sorted(done.unconfirmed))}. Each takes them up once it reaches the store."
+        )
+    if done.out_of_touch:
+        print(
+            f"The store does not hear from {in_runs(done.out_of_touch)}. "
+            "If one is running, it takes the old keys until it reaches the store."
         )
     if done.needs_restart:
         print(f"The rest needs a restart of {in_runs(done.needs_restart)}.")

@@ -21,7 +21,7 @@ from lanternfall.cluster.layout import Layout
 from lanternfall.cluster.settings import SETTINGS_KEY
 from lanternfall.model.errors import InputError
 from lanternfall.model.fleet import Fleet
-from lanternfall.model.node import Member
+from lanternfall.model.node import Member, starting_nodes
 from lanternfall.model.settings import (
     LIVE_KEYS,
     Settings,
@@ -30,7 +30,7 @@ from lanternfall.model.settings import (
     incompatibilities,
     startup_digest,
 )
-from lanternfall.runtime.membership import read_members
+from lanternfall.runtime.membership import MemberRecord, read_members
 from lanternfall.runtime.station import MEMBERS_TABLE
 from lanternfall.runtime.store import Table
 
@@ -45,6 +45,7 @@ class Publication:
     needs_restart: list[str]
     refusals: dict[str, str] = field(default_factory=dict)  # By node.
     unconfirmed: list[str] = field(default_factory=list)
+    out_of_touch: list[str] = field(default_factory=list)  # Schedulers that may be serving without the store.
 
 
 def publish(fleet: Fleet, access: StoreAccess, *, force: bool = False, check: bool = False) -> Publication:
@@ -73,6 +74,7 @@ def publish(fleet: Fleet, access: StoreAccess, *, force: bool = False, check: bo
         serial = max(old_serial + 1, time.time_ns() // 1_000_000)
         outdated = [member.name for member in members if member.fleet_digest != startup_digest(fleet)]
         publication = Publication(serial, changed_keys(old_fleet, fleet), members, sorted(outdated))
+        publication.out_of_touch = _schedulers_out_of_touch(old_fleet, records)
         if check:
             return publication
         invitation = msgspec.msgpack.encode(Invitation(layout, alphabet, serial))
@@ -93,6 +95,16 @@ def publish(fleet: Fleet, access: StoreAccess, *, force: bool = False, check: bo
         return publication
 
     return asyncio.run(run())
+
+
+def _schedulers_out_of_touch(fleet: Fleet, records: Sequence[MemberRecord]) -> list[str]:
+    """A scheduler that is cut off still takes keys. One that the fleet file names may even start that way."""
+    if all(record.state == "left" for record in records):
+        return []  # The cluster has not started, or has stopped.
+    named = {name for name, role, _ in starting_nodes(fleet) if role == "scheduler"}
+    states = {record.member.name: record.state for record in records if record.member.role == "scheduler"}
+    expired = {name for name, state in states.items() if state == "expired"}
+    return sorted(name for name in named | expired if states.get(name) != "joined")
 
 
 def _published(content: bytes, force: bool) -> Invitation | None:

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from lanternfall.model.blocks import TOKEN_BYTES
 from lanternfall.model.generation import Delta, EngineFailure, Sampling
 from lanternfall.model.token_rows import Rows
+from lanternfall.native.events import digest_of
 from lanternfall.native.narrowing import narrow, widen
 
 Transport = Literal["reuse", "recompute", "ship", "stream"]
@@ -30,10 +31,17 @@ class Resume:
     """Where an earlier connection left off."""
 
     position: int  # How many tokens the client has.
-    crc: int  # `zlib.crc32` of those tokens, packed. A continuation that differs is an error.
+    digest: int  # Of those tokens. A continuation that differs is an error.
+    digest_key: int
     decode_pod: str  # Who probably still has them.
     spent_s: float = 0.0  # Of the time that the request was allowed.
-    tokens: bytes = b""  # Those that the client has, packed, if it sent them back and they match `crc`.
+    tokens: bytes = b""  # Those that the client has, packed, if it sent them back and they match.
+
+    def matches(self, tokens: bytes) -> bool:
+        """Whether these are exactly the tokens that were delivered."""
+        return (
+            len(tokens) == self.position * TOKEN_BYTES and digest_of(tokens, self.digest_key) == self.digest
+        )
 
 
 class Prompt(Protocol):
@@ -136,23 +144,31 @@ class Placement(Struct, frozen=True, gc=False):
     estimated: bool = False  # A real engine has not said what it had, so the counts of tokens are estimates.
     # The part of `cached_tokens` that was loaded from host memory. A real engine does not say.
     host_tokens: int | None = None
+    awaits_prefix: bool = (
+        False  # `cached_tokens` counts on another request's prefill, which may be cancelled.
+    )
+
+    @property
+    def is_hit_known(self) -> bool:
+        return not (self.estimated or self.awaits_prefix)
 
     def with_cache_hit(self, cached_tokens: int) -> "Placement":
         """This plan, once the engine has said what it really had."""
-        if self.transport != "unknown":  # How much of a hand-off really moved is still an estimate.
-            return replace(self, cached_tokens=cached_tokens)
+        host_tokens = self.host_tokens and min(self.host_tokens, cached_tokens)
+        plan = replace(self, cached_tokens=cached_tokens, host_tokens=host_tokens, awaits_prefix=False)
+        if self.is_disaggregated:  # What moves to the decode pod does not depend on the prefill pod's hit.
+            return plan
         recomputed_tokens = self.reused_tokens + self.moved_tokens + self.recomputed_tokens - cached_tokens
         moved_tokens = min(self.moved_tokens, cached_tokens)  # Of a prefix that another pod supplied.
         reused_tokens = cached_tokens - moved_tokens
         other: Transport = "recompute" if recomputed_tokens > moved_tokens else "ship"
         return replace(
-            self,
+            plan,
             transport="reuse" if reused_tokens >= max(moved_tokens, recomputed_tokens) else other,
-            cached_tokens=cached_tokens,
             reused_tokens=reused_tokens,
             moved_tokens=moved_tokens,
             recomputed_tokens=recomputed_tokens,
-            estimated=moved_tokens > 0,
+            estimated=self.estimated and moved_tokens > 0,
         )
 
     @property
@@ -210,8 +226,8 @@ class Door(Protocol):
         return
 
     def measured(self, request: Request, cached_tokens: int) -> None:
-        """A real engine has said how much of the context it had cached. This comes just before the ending."""
-        return  # A door whose engines are all simulated inherits this and the next two.
+        """How much of the context was really cached, if its placement did not know or was wrong."""
+        return  # A door that needs none of this and the next two inherits them.
 
     def relayed(self, request: Request, deltas: list[Delta], *, from_start: bool) -> None:
         """The next deltas of a relayed reply, or the first of another attempt. `deliver` brings their tokens."""

@@ -8,19 +8,21 @@
 
 #define KEY_BYTES 32
 #define MAC_BYTES 10
-#define SIGNED_BYTES 64 /* At most: a mark of three 8-digit numbers and a 3-digit one, and its MAC. */
+#define DIGEST_BYTES 8
+#define PRIME ((1ull << 61) - 1)
+#define SIGNED_BYTES 64 /* At most: a mark of two 8-digit numbers and a 3-digit one, its MAC and its digest. */
 #define ID_BYTES 11     /* At most: ten digits and a comma. */
 #define CHUNK_HEAD_BYTES 18
 
 typedef struct {
     PyObject_HEAD
-    uint32_t position, crc;
+    uint32_t position;
+    unsigned long long digest, digest_key;
     double deadline_s, written_s;
     PyObject *key, *pattern, *write;
 } Pen;
 
 static const char DIGITS[] = "0123456789abcdef";
-static uint32_t crc_table[256];
 
 static inline char *put_number(char *at, uint64_t number, unsigned base) {
     char reversed[20];
@@ -32,6 +34,23 @@ static inline char *put_number(char *at, uint64_t number, unsigned base) {
 }
 
 static inline char *put(char *at, const char *bytes, size_t size) { return (char *)memcpy(at, bytes, size) + size; }
+
+static inline char *put_hex(char *at, const unsigned char *bytes, int size) {
+    for (int i = 0; i < size; i++) *at++ = DIGITS[bytes[i] >> 4], *at++ = DIGITS[bytes[i] & 15];
+    return at;
+}
+
+static uint64_t extend_digest(uint64_t digest, uint64_t key, const unsigned char *tokens, Py_ssize_t count) {
+    digest %= PRIME, key %= PRIME;
+    for (Py_ssize_t i = 0; i < count; i++) {
+        uint32_t token;
+        memcpy(&token, tokens + 4 * i, 4);
+        unsigned __int128 product = (unsigned __int128)(digest + token) * key;
+        digest = (uint64_t)(product & PRIME) + (uint64_t)(product >> 61);
+        digest = (digest & PRIME) + (digest >> 61);
+    }
+    return digest % PRIME;
+}
 
 /* BLAKE2s-256 (RFC 7693) of at most one block, which is padded with zeros. Leaves the digest's start in `mac`. */
 static void blake2s(const char block[64], uint32_t size, unsigned char mac[MAC_BYTES]) {
@@ -53,6 +72,7 @@ static void blake2s(const char block[64], uint32_t size, unsigned char mac[MAC_B
     v[d] ^= v[a], v[d] = v[d] >> r | v[d] << (32 - r), v[c] += v[d]; \
     v[b] ^= v[c], v[b] = v[b] >> s | v[b] << (32 - s);
 #define G(i, a, b, c, d) STIR(a, b, c, d, 2 * i, 16, 12) STIR(a, b, c, d, 2 * i + 1, 8, 7)
+#pragma GCC unroll 10
     for (int round = 0; round < 10; round++) {
         G(0, 0, 4, 8, 12) G(1, 1, 5, 9, 13) G(2, 2, 6, 10, 14) G(3, 3, 7, 11, 15)
         G(4, 0, 5, 10, 15) G(5, 1, 6, 11, 12) G(6, 2, 7, 8, 13) G(7, 3, 4, 9, 14)
@@ -64,14 +84,16 @@ static void blake2s(const char block[64], uint32_t size, unsigned char mac[MAC_B
 static char *put_signed_mark(char *at, const Pen *pen, unsigned char end) {
     char block[64] = {0}, *mark = put(block, PyBytes_AS_STRING(pen->key), KEY_BYTES), *stop = mark;
     double left_ms = (pen->deadline_s - pen->written_s) * 1000;
-    uint32_t numbers[] = {pen->position, pen->crc, left_ms > 0 ? (uint32_t)Py_MIN(left_ms, UINT32_MAX) : 0};
-    for (int i = 0; i < 3; i++) stop = put(put_number(stop, numbers[i], 16), ".", 1);
+    uint32_t numbers[] = {pen->position, left_ms > 0 ? (uint32_t)Py_MIN(left_ms, UINT32_MAX) : 0};
+    for (int i = 0; i < 2; i++) stop = put(put_number(stop, numbers[i], 16), ".", 1);
     stop = put_number(stop, end, 10);
-    unsigned char mac[MAC_BYTES];
-    blake2s(block, stop - block, mac);
     at = put(put(at, mark, stop - mark), ".", 1);
-    for (int i = 0; i < MAC_BYTES; i++) *at++ = DIGITS[mac[i] >> 4], *at++ = DIGITS[mac[i] & 15];
-    return at;
+    unsigned char mac[MAC_BYTES], pad[MAC_BYTES];
+    blake2s(block, put(stop, (const char *)&pen->digest, DIGEST_BYTES) - block, mac);
+    memset(mark, 0, sizeof block - KEY_BYTES);
+    blake2s(block, put(mark, (const char *)mac, MAC_BYTES) - block, pad);
+    for (int i = 0; i < DIGEST_BYTES; i++) pad[i] ^= pen->digest >> 8 * i;
+    return put_hex(put_hex(at, mac, MAC_BYTES), pad, DIGEST_BYTES);
 }
 
 /* `texts` are bytes objects. No Python code runs in here, so nothing can change between measuring and writing. */
@@ -86,9 +108,8 @@ static PyObject *make_event(Pen *pen, const unsigned char *tokens, Py_ssize_t co
     char usual[2048], *buffer = room <= sizeof usual ? usual : PyMem_Malloc(room);
     if (!buffer) return PyErr_NoMemory();
 
-    uint32_t crc = ~pen->crc;
-    for (Py_ssize_t i = 0; i < 4 * count; i++) crc = crc_table[(crc ^ tokens[i]) & 255] ^ crc >> 8;
-    pen->position += count, pen->crc = ~crc, pen->written_s = now_s;
+    pen->digest = extend_digest(pen->digest, pen->digest_key, tokens, count);
+    pen->position += count, pen->written_s = now_s;
 
     char *start = buffer + CHUNK_HEAD_BYTES, *at = start;
     const char *hole;
@@ -128,7 +149,7 @@ static PyObject *pen_event(Pen *pen, PyObject *args) {
 }
 
 static int pen_init(Pen *pen, PyObject *args, PyObject *keywords) {
-    return PyArg_ParseTuple(args, "IId", &pen->position, &pen->crc, &pen->deadline_s) ? 0 : -1;
+    return PyArg_ParseTuple(args, "IKKd", &pen->position, &pen->digest, &pen->digest_key, &pen->deadline_s) ? 0 : -1;
 }
 
 static void pen_free(Pen *pen) {
@@ -146,7 +167,7 @@ static PyTypeObject PenType = {
     .tp_init = (initproc)pen_init,
     .tp_dealloc = (destructor)pen_free,
     .tp_methods = (PyMethodDef[]){{"event", (PyCFunction)pen_event, METH_VARARGS}, {NULL}},
-    .tp_members = (PyMemberDef[]){MEMBER(position, T_UINT), MEMBER(crc, T_UINT), MEMBER(deadline_s, T_DOUBLE),
+    .tp_members = (PyMemberDef[]){MEMBER(position, T_UINT), MEMBER(digest, T_ULONGLONG), MEMBER(deadline_s, T_DOUBLE),
                                   MEMBER(written_s, T_DOUBLE), MEMBER(key, T_OBJECT), MEMBER(pattern, T_OBJECT),
                                   MEMBER(write, T_OBJECT), {NULL}},
 };
@@ -195,16 +216,20 @@ static PyObject *write_rows(PyObject *module, PyObject *args) {
     return left ? Py_BuildValue("nN", total, left) : NULL;
 }
 
+static PyObject *digest_of(PyObject *module, PyObject *args) {
+    Py_buffer tokens;
+    unsigned long long key, digest = 0;
+    if (!PyArg_ParseTuple(args, "y*K|K", &tokens, &key, &digest)) return NULL;
+    digest = extend_digest(digest, key, tokens.buf, tokens.len / 4);
+    PyBuffer_Release(&tokens);
+    return PyLong_FromUnsignedLongLong(digest);
+}
+
 static PyModuleDef definition = {
     PyModuleDef_HEAD_INIT, "_events", .m_size = -1,
-    .m_methods = (PyMethodDef[]){{"write_rows", write_rows, METH_VARARGS}, {NULL}}};
+    .m_methods = (PyMethodDef[]){{"write_rows", write_rows, METH_VARARGS}, {"digest_of", digest_of, METH_VARARGS}, {NULL}}};
 
 PyMODINIT_FUNC PyInit__events(void) {
-    for (uint32_t byte = 0; byte < 256; byte++) {
-        uint32_t crc = byte;
-        for (int bit = 0; bit < 8; bit++) crc = crc >> 1 ^ (crc & 1 ? 0xEDB88320 : 0);
-        crc_table[byte] = crc;
-    }
     PyObject *module = PyModule_Create(&definition);
     if (module && PyModule_AddType(module, &PenType)) Py_CLEAR(module);
     return module;

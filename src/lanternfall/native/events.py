@@ -2,12 +2,17 @@
 
 Bytes go out only through `Pen.write`, which is a transport's own method. So nothing here knows of sockets,
 and closing, TLS and back-pressure are the event loop's business as ever.
+
+An event id covers the tokens delivered so far with a digest: a polynomial in a secret key, as in Poly1305. It can
+be continued from any event, and does not depend on how the tokens were grouped. Other tokens of the same count have
+the same digest with a chance below 2^-44, but only while the key stays secret, and one digest would give it away.
+So the id carries the digest encrypted, with a pad that is derived from its MAC (the SIV construction, RFC 5297).
 """
 
 from array import array
 from collections.abc import Callable
 from hashlib import blake2s
-from zlib import crc32
+from hmac import compare_digest
 
 import numpy as np
 from numpy.typing import NDArray
@@ -17,25 +22,53 @@ from lanternfall.native import compiled
 HOLE = b"\0"  # JSON never holds one.
 KEY_BYTES = 32
 _MOST_LEFT_MS = 2**32 - 1
+_MAC_BYTES, _DIGEST_BYTES = 10, 8
+_PRIME = 2**61 - 1
+
+
+@compiled
+def digest_of(tokens: bytes, key: int, digest: int = 0, /) -> int:
+    """The digest of packed tokens, continuing from that of the tokens before them."""
+    for token in memoryview(tokens).cast("I"):
+        digest = (digest + token) * key % _PRIME
+    return digest % _PRIME
+
+
+def seal(key: bytes, mark: bytes, digest: int) -> bytes:
+    """The MAC of a mark and a digest, and then that digest encrypted. A prefix is a sound key for BLAKE2."""
+    mac = blake2s(key + mark + digest.to_bytes(_DIGEST_BYTES, "little")).digest()[:_MAC_BYTES]
+    return mac + (digest ^ _pad(key, mac)).to_bytes(_DIGEST_BYTES, "little")
+
+
+def unseal(key: bytes, mark: bytes, sealed: bytes) -> int | None:
+    """The digest, or `None` unless `seal` made this from that key and mark."""
+    digest = int.from_bytes(sealed[_MAC_BYTES:], "little") ^ _pad(key, sealed[:_MAC_BYTES])
+    return digest if compare_digest(seal(key, mark, digest), sealed) else None
+
+
+def _pad(key: bytes, mac: bytes) -> int:
+    return int.from_bytes(blake2s(key + mac).digest()[:_DIGEST_BYTES], "little")
 
 
 @compiled
 class Pen:
     """All that one stream's next event depends on."""
 
-    def __init__(self, position: int, crc: int, deadline_s: float) -> None:
-        self.position, self.crc, self.deadline_s = position, crc, deadline_s
+    def __init__(self, position: int, digest: int, digest_key: int, deadline_s: float) -> None:
+        self.position, self.digest, self.deadline_s = position, digest, deadline_s
+        self._digest_key = digest_key
         self.written_s = 0.0
         self.key = b""  # Of `KEY_BYTES`.
         self.pattern = b""  # An event with holes: for the end of its id, its text and, if wanted, its ids.
         self.write: Callable[[bytes], None] | None = None  # Only while `write_rows` may use it.
 
     def event(self, tokens: "array[int]", text: bytes, end: int, now_s: float) -> bytes:
-        """Moves on past the tokens. BLAKE2 cannot be extended, so key and mark can share its one block."""
-        self.position, self.crc, self.written_s = self.position + len(tokens), crc32(tokens, self.crc), now_s
+        """Moves on past the tokens."""
+        self.position, self.written_s = self.position + len(tokens), now_s
+        self.digest = digest_of(tokens.tobytes(), self._digest_key, self.digest)
         left_ms = int(min(max(self.deadline_s - now_s, 0.0) * 1000, _MOST_LEFT_MS))
-        mark = b"%x.%x.%x.%d" % (self.position, self.crc, left_ms, end)
-        signed = b"%b.%.20b" % (mark, blake2s(self.key + mark).hexdigest().encode())
+        mark = b"%x.%x.%d" % (self.position, left_ms, end)
+        signed = b"%b.%b" % (mark, seal(self.key, mark, self.digest).hex().encode())
         first, *rest = self.pattern.split(HOLE, 3)
         fillings = signed, text, b",".join([b"%d" % token for token in tokens])
         return first + b"".join([filling + part for filling, part in zip(fillings, rest, strict=False)])

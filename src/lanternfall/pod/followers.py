@@ -34,6 +34,7 @@ class Followers:
         self._prefills.hasten(leader.task, max(needed_by_s, leader.ready_s))
         job.leader, job.answer.ready_in_s = leader, max(leader.ready_s - job.offered_s, 0.0)
         leader.followers.append(job)
+        job.answer.awaits_prefix = not (job.only_supplies or job.answer.estimated)
         return blocks
 
     def lead(self, job: Job) -> None:

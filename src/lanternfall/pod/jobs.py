@@ -220,6 +220,7 @@ class Jobs:
         answer = job.answer
         answer.cached_tokens = max(granted.cached_tokens, answer.reused_tokens if job.task else 0)
         answer.host_tokens = min(answer.host_tokens + granted.host_tokens, answer.cached_tokens)
+        answer.awaits_prefix = granted.awaits_prefix
         answer.fetched = granted.fetched or job.task is not None
         answer.ahead, answer.ahead_cache = granted.ahead, granted.ahead_cache
         supplied_in_s = self._port.now_s() - job.offered_s + granted.ready_in_s
@@ -313,6 +314,12 @@ class Jobs:
             self._prefills.release(task, task.done_tokens)
         else:
             capabilities, job.phase = self._engine.capabilities, Phase.PREFILLING
+            if job.answer.awaits_prefix:  # Its leader has finished, or was cancelled and left less.
+                job.answer.awaits_prefix, job.answer.cached_tokens = (
+                    False,
+                    sequence.cached_blocks * BLOCK_TOKENS,
+                )
+                self._port.send(job.downstream, CacheHit(offer.attempt, job.answer.cached_tokens))
             task.on_slice = partial(self._followers.advance, job)
             if offer.route[0].layered and capabilities.by_layer and not offer.reply:
                 task.on_layer = partial(self._outbound.send_layer, job)

@@ -17,6 +17,7 @@ from lanternfall.model.messages.engines import relayed
 from lanternfall.model.messages.serving import (
     Attach,
     ChangeBackup,
+    Claimed,
     Declined,
     Evacuate,
     Keep,
@@ -252,6 +253,7 @@ class Streams:
                 self._port.send(scheduler, message)
             return
         if attach.claim and attach.attempt not in self.by_attempt:
+            self._port.send(stream.scheduler, Claimed(stream.attempt))
             self.by_attempt[attach.attempt] = self.by_attempt.pop(stream.attempt)
             stream.scheduler = scheduler
             self._engine.reassign(stream.sequence, attach.attempt, self._owners.number_of(scheduler))

@@ -31,6 +31,7 @@ _BEAT_S = 2.0
 _SILENCE_S = 10.0  # With the roll's doubt, a member is gone some 15 s after its last heartbeat.
 _REREAD_S = 600.0  # Well within the time that departures are kept.
 _KEEP_DEPARTURES_S = 3600
+_KEEP_SILENT_SCHEDULERS_S = 48 * 3600  # One may be serving still, which whoever revokes a key must be told.
 _BATCH = 1000
 _BEATS = "beats"
 
@@ -44,7 +45,7 @@ _decode_record = msgspec.msgpack.Decoder(MemberRecord).decode
 
 
 async def read_members(table: Table) -> list[MemberRecord] | None:
-    """For an operator: everyone who is listed, and those who went in the last hour. `None` if there is no list."""
+    """For an operator: everyone who is listed, and those who went lately. `None` if there is no list."""
     records: dict[str, MemberRecord] = {}
     is_there = await _read_from(table, 1, lambda record, _: records.update({record.member.name: record}))
     return list(records.values()) if is_there else None
@@ -148,6 +149,8 @@ class Membership:
     ) -> int:
         record = msgspec.msgpack.encode(MemberRecord(member, state))
         keep_s = 0 if state == "joined" else _KEEP_DEPARTURES_S
+        if state == "expired" and member.role == "scheduler":
+            keep_s = _KEEP_SILENT_SCHEDULERS_S
         return await self._table.put(member.name, record, revision=revision, keep_s=keep_s)
 
     async def _catch_up(self) -> None:

@@ -139,6 +139,11 @@ class SocketPort:
             outbox.dial()
         return outbox is not None and outbox.is_open
 
+    def dial(self, to: str) -> None:
+        """Makes this node known to a member, by the handshake alone."""
+        if outbox := self._outboxes.get(to) or self._new_outbox(to, self._outboxes, weight=1):
+            outbox.dial()
+
     def spread_news(self) -> None:
         """Tells the core if the membership has changed, and hangs up on those who have gone."""
         if self._changes_told == self.roll.changes:

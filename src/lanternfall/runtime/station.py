@@ -15,7 +15,7 @@ from pathlib import Path
 
 import msgspec
 
-from lanternfall.model.node import Charter, Member, Node, Role
+from lanternfall.model.node import POD_ROLES, Charter, Member, Node, Role
 from lanternfall.model.settings import startup_digest
 from lanternfall.runtime.files import read_if_present, write_atomically
 from lanternfall.runtime.membership import Membership
@@ -27,7 +27,7 @@ log = logging.getLogger(__name__)
 
 CONTROL_TABLE, MEMBERS_TABLE = "control", "members"
 _SAVE_MEMBERS_S = 2.0
-_GOODBYE_S = 1.0
+_GOODBYE_S = _INTRODUCE_S = 1.0
 
 
 @dataclass(frozen=True)
@@ -87,6 +87,8 @@ class Station:
         """A failure of any background duty ends the node: it is better restarted than half alive."""
         await self.port.open(node, self.site.bind_host)
         duties = [self.connection.keep(), self.membership.follow(), self.membership.beat(), self._remember()]
+        if self.site.role == "scheduler":
+            duties.append(self._introduce_without_store())
         if self._is_warden():
             duties.append(self.membership.keep_watch(self.control))
         try:
@@ -99,6 +101,19 @@ class Station:
                     task.cancel()
         finally:
             self.port.close()
+
+    async def _introduce_without_store(self) -> None:
+        """Pods and gates report only to schedulers that they know, and forget one that is down for long."""
+        while True:
+            await asyncio.sleep(_INTRODUCE_S)
+            if self.membership.in_touch:
+                continue
+            members = list(self.port.roll.members.values())
+            # Another region's nodes report here only if they have no scheduler of their own.
+            summarised = {m.region for m in members if m.role == "scheduler"} - {self.site.region}
+            for member in members:
+                if member.role in (*POD_ROLES, "link") and member.region not in summarised:
+                    self.port.dial(member.name)
 
     def _is_warden(self) -> bool:
         """Hearing every heartbeat is a job for nodes that carry no requests, if the fleet has any."""

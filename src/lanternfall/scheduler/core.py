@@ -12,7 +12,16 @@ from lanternfall.model.blocks import BLOCK_TOKENS, TOKEN_BYTES
 from lanternfall.model.fleet import Fleet
 from lanternfall.model.messages.control import Demand, Prices
 from lanternfall.model.messages.engines import CacheHit, Relayed, Working
-from lanternfall.model.messages.serving import Attach, Cancel, Evacuate, Listening, Replay, TokenFrame, Vacate
+from lanternfall.model.messages.serving import (
+    Attach,
+    Cancel,
+    Claimed,
+    Evacuate,
+    Listening,
+    Replay,
+    TokenFrame,
+    Vacate,
+)
 from lanternfall.model.node import Charter, Node, Port
 from lanternfall.model.request import Door, Ending, Request
 from lanternfall.model.token_rows import GOES_ON, ROW_BYTES, ROW_TOKENS, TOKENS, unpack_rows
@@ -62,7 +71,7 @@ class Scheduler(Node):
         self._prices_term = 0
         self.handlers |= {TokenFrame: self._on_frame, Replay: self._on_replay, Prices: self._on_prices}
         self.handlers |= {Working: self._on_working, CacheHit: self._on_cache_hit}
-        self.handlers |= {Relayed: self._on_relayed}
+        self.handlers |= {Relayed: self._on_relayed, Claimed: self._on_claimed}
 
     @property
     def door(self) -> Door:
@@ -234,6 +243,12 @@ class Scheduler(Node):
             # The pod is well, so if this is a resume, it was probably the client that hung up.
             stream.yields_until_s = self.port.now_s() + RESUME_YIELDS_S
             self.placer.fail_over(stream, None)
+
+    def _on_claimed(self, _: str, claimed: Claimed) -> None:
+        """The silence that follows is not the pod's fault. The client may yet hang up, so a new attempt waits."""
+        if (stream := self.outlet.find(claimed.attempt)) and stream.live == claimed.attempt:
+            self.placer.abandon(stream)
+            self.outlet.expect_by(stream, self.port.now_s() + self.placer.patience_s(stream))
 
     def _on_working(self, sender: str, news: Working) -> None:
         self.partitions.token_senders.add(sender)

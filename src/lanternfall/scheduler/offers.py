@@ -96,4 +96,5 @@ def placement_of(trial: Trial, granted: Granted, offers: int) -> Placement:
         max(prefill.expected_blocks, plan.route[-1].expected_blocks) * BLOCK_TOKENS,
         granted.estimated,
         None if granted.estimated else min(granted.host_tokens, granted.cached_tokens),
+        granted.awaits_prefix,
     )

@@ -8,7 +8,6 @@ take `take`, one at a time.
 
 from collections import deque
 from collections.abc import Callable
-from zlib import crc32
 
 import numpy as np
 
@@ -141,11 +140,7 @@ class Outlet:
             if self.position(stream) < stream.silent_until and end == GOES_ON:
                 return True
             known, resume, reply = stream.silent_until, stream.request.resume, self.reply(stream)
-            if (
-                resume is None
-                or self.position(stream) < known
-                or crc32(reply[: known * TOKEN_BYTES]) != resume.crc
-            ):
+            if resume is None or not resume.matches(reply[: known * TOKEN_BYTES]):
                 self._on_ended(stream, Ending.MISMATCH)
                 return True
             stream.silent_until, tokens = 0, reply[known * TOKEN_BYTES :]

@@ -227,8 +227,11 @@ def _view(ticket: Ticket, records: list[Record], is_final: bool = False) -> dict
     in_order = sorted(dict.fromkeys(records), key=lambda record: (record.leg, record.at_ms))
     plans = [record.placement for record in in_order if record.placement]
     plan = plans[-1] if plans else None
-    if plan and plan.estimated and outcome.cached_tokens is not None and len(plans) == 1:
-        plan = plan.with_cache_hit(outcome.cached_tokens)
+    hit_tokens = outcome.cached_tokens if len(plans) == 1 else None
+    if plan and hit_tokens is not None and (not plan.is_hit_known or hit_tokens != plan.cached_tokens):
+        plan = plan.with_cache_hit(hit_tokens)
+    elif plan and plan.awaits_prefix and not plan.is_disaggregated:
+        plan = msgspec.structs.replace(plan, transport="unknown")
     outline = plan or next((record.inherited for record in reversed(in_order) if record.inherited), None)
     return {
         "id": ticket.id,

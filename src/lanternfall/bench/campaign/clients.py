@@ -5,7 +5,6 @@ scheduler dies or freezes resumes at another, after the shipped client's wait. I
 if any scheduler is running.
 """
 
-import zlib
 from collections import Counter
 from dataclasses import dataclass, field
 from random import Random
@@ -20,10 +19,12 @@ from lanternfall.model.blocks import PrefixHasher
 from lanternfall.model.node import Charter, Node, Port
 from lanternfall.model.request import Ending, Placement, Refusal, Request, Resume
 from lanternfall.model.token_rows import GOES_ON, TOKENS, Rows
+from lanternfall.native.events import digest_of
 from lanternfall.scheduler.core import Scheduler
 from lanternfall.sim.cluster import Build, VirtualCluster
 from lanternfall.sim.host import Host
 
+_DIGEST_KEY = 0x0123456789ABCDEF  # These clients forge nothing, so it need not be secret.
 _WATCH_S = 0.05
 _PATIENCE = Patience()
 _JUST_FROZEN_S = 2.5
@@ -112,7 +113,9 @@ class Clients:
             have, spent_s = np.array(client.tokens, np.uint32).tobytes(), self.clock.now_s - client.sent_s
             sent_back = have if len(client.tokens) % 2 else b""  # Not every client sends its text back.
             pod = client.placements[-1].decode_pod
-            resume = Resume(len(client.tokens), zlib.crc32(have), pod, spent_s, sent_back)
+            resume = Resume(
+                len(client.tokens), digest_of(have, _DIGEST_KEY), _DIGEST_KEY, pod, spent_s, sent_back
+            )
         request = Request(
             id=client.id,
             tenant=ask.tenant,

@@ -5,7 +5,6 @@ what they learn, as the requests of one process do. Clients reach schedulers ove
 our own links does not cut them off. Connections cost no round trips to set up.
 """
 
-import zlib
 from bisect import bisect
 from collections.abc import Callable, Iterator
 from functools import lru_cache, partial
@@ -25,9 +24,11 @@ from lanternfall.failover import MAX_REDIRECTS, Endpoint, Endpoints, Hint, Patie
 from lanternfall.model.blocks import PrefixHasher
 from lanternfall.model.node import Charter, Node, Port
 from lanternfall.model.request import FAST_HEARTBEAT_S, FAST_QUIET_S, QUIET_S, Desk, Request, Resume
+from lanternfall.native.events import digest_of
 from lanternfall.sim.cluster import Build, VirtualCluster
 from lanternfall.sim.host import Host
 
+_DIGEST_KEY = 0x0123456789ABCDEF  # These clients forge nothing, so it need not be secret.
 _WATCH_S = 0.025
 _RETRY_S = 0.1
 MAX_SENT_BACK_TOKENS = 1400  # As much of a reference reply as fits in `X-Delivered-Text`.
@@ -216,9 +217,8 @@ class VirtualClients:
         if client.accepted:
             delivered = call.reply[:have].tobytes()
             sent_back = delivered if have <= MAX_SENT_BACK_TOKENS else b""
-            resume = Resume(
-                have, zlib.crc32(delivered), client.decode_pod, arrived_s - client.sent_s, sent_back
-            )
+            digest, spent_s = digest_of(delivered, _DIGEST_KEY), arrived_s - client.sent_s
+            resume = Resume(have, digest, _DIGEST_KEY, client.decode_pod, spent_s, sent_back)
         return Request(
             id=client.id,
             tenant=arrival.tenant,

@@ -97,6 +97,7 @@ class Granted(Message):
     host_tokens: TokenCount = 0  # The part of `cached_tokens` that is loaded from host memory.
     estimated: bool = False  # The counts of cached tokens are the pod's guess at what its engine has.
     prefill_pod: str = ""  # Set if the decode pod chose another than the plan's: an alternate, or itself.
+    awaits_prefix: bool = False  # Another job is computing some of `cached_tokens`. A `CacheHit` will follow.
 
 
 class Declined(Message):
@@ -209,6 +210,12 @@ class Replay(Message):
     end: Annotated[int, Meta(ge=0, le=2)]  # As in `token_rows`.
     running: bool  # Whether more will follow.
     backup: str = ""
+
+
+class Claimed(Message):
+    """A resume on another connection has taken this attempt's stream over, so it will get no more tokens."""
+
+    attempt: Id
 
 
 class Vacate(Message):
