@@ -68,6 +68,13 @@ def whole_choice_for(body: dict[str, Any], tokens: list[int], tool: str = "weath
     return choice
 
 
+def prompt_for(body: dict[str, Any]) -> list[int]:
+    """Unlike any tokenizer that a scheduler has: a token for each word, and one for each field that it reads."""
+    said = [str(message.get("content")) for message in body.get("messages", ())] or [body["prompt"]]
+    words = " ".join(said).split() + [name for name in ("tools", "response_format") if name in body]
+    return [1000 + crc32(word.encode()) % 5000 for word in words]
+
+
 def choice_for(
     body: dict[str, Any], tokens: list[int], start: int, end: int, spelling: str = "t"
 ) -> dict[str, Any]:
@@ -107,6 +114,9 @@ class FakeVllm:
         self.whole_tool = "weather"  # What its parser for whole replies takes each call's name to be.
         self.has_connector = self.is_dead = self.is_hung = False
         self.reports_hits = self.takes_chat_tokens = True
+        self.has_render_route, self.parses_reasoning = True, False
+        self.default_max_tokens = WINDOW_TOKENS
+        self.renders = 0
         self.event_tokens, self.spelling = 1, "t"  # A busy vLLM puts several tokens in one event.
         self.capacity_blocks, self.used = 4096, 0.0
         self.caches_prefixes, self.adapter_slots = True, 2
@@ -114,9 +124,12 @@ class FakeVllm:
         self._cached: set[tuple[int, ...]] = set()
 
     async def start(self, port: int = 0) -> str:
-        app = web.Application()
+        app = web.Application(client_max_size=2**23)
         app.add_routes(
             [web.get("/{page:.*}", self._get), web.post("/v1/{chat:(chat/)?}completions", self._complete)]
+        )
+        app.add_routes(
+            [web.post("/tokenize", self._tokenize), web.post("/v1/chat/completions/render", self._render)]
         )
         self.runner = web.AppRunner(app, handler_cancellation=True, shutdown_timeout=0.1)
         await self.runner.setup()
@@ -139,8 +152,36 @@ class FakeVllm:
             {"data": [adapter, {"id": "base", "parent": None, "max_model_len": WINDOW_TOKENS}]}
         )
 
+    async def _tokenize(self, http: web.Request) -> web.Response:
+        self.renders += 1
+        body = await http.json()
+        body.pop("response_format", None)
+        return web.json_response({"tokens": prompt_for(body)})
+
+    async def _render(self, http: web.Request) -> web.Response:
+        if not self.has_render_route:
+            return web.Response(status=404)
+        self.renders += 1
+        body = await http.json()
+        while self.is_hung:
+            await asyncio.sleep(0.01)
+        if body["messages"][0]["role"] == "tool":
+            return web.json_response(_error("The template wants a question first."), status=400)
+        limit = {"max_tokens": body.get("max_tokens", self.default_max_tokens)}
+        parser = {"reasoning_parser_kwargs": {} if self.parses_reasoning else None}
+        return web.json_response({"token_ids": prompt_for(body), "sampling_params": limit} | parser)
+
+    def _answer_greeting(self, body: dict[str, Any]) -> web.Response:
+        if body.get("min_tokens"):
+            complaint = f"min_tokens must be less than or equal to max_tokens={self.default_max_tokens}"
+            return web.json_response(_error(complaint), status=400)
+        usage = {"completion_tokens_details": {} if self.parses_reasoning else None}
+        return web.json_response({"prompt_token_ids": prompt_for(body), "usage": usage})
+
     async def _complete(self, http: web.Request) -> web.StreamResponse:
         body = await http.json()
+        if http.match_info["chat"] and "kv_transfer_params" not in body:
+            return self._answer_greeting(body)
         if http.match_info["chat"]:
             given = body["kv_transfer_params"].pop("prompt_token_ids")
             body["prompt"] = given if self.takes_chat_tokens else [1, 2]

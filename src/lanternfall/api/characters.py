@@ -2,7 +2,8 @@
 
 A real model may spell one character with several tokens. Those are held back until the character is whole,
 so every event is valid text by itself, and a resumed stream needs no memory of a half-read character. The
-text is that of decoding the whole reply at once, however its tokens are batched.
+text is that of decoding the whole reply at once, however its tokens are batched. As in vLLM, text that ends in
+U+FFFD counts as unfinished, and is left out if the reply ends there.
 """
 
 import codecs
@@ -35,12 +36,10 @@ class Characters:
         """How many of the first tokens can be sent without parting a character."""
         if self.are_plain(tokens):
             return len(tokens)
-        decoder, count = _decoder("replace"), 0
+        decoder, count, last = _decoder("replace"), 0, ""
         for index, spelled in enumerate(map(self._bytes_of, tokens)):
-            if spelled and spelled[0] & 0xC0 != 0x80:  # It cannot be the rest of anything.
-                count = index
-            decoder.decode(spelled)
-            if not decoder.getstate()[0]:
+            last = decoder.decode(spelled)[-1:] or last
+            if last != "\ufffd" and not decoder.getstate()[0]:
                 count = index + 1
         return count
 

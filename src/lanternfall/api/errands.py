@@ -1,4 +1,5 @@
-"""The few requests that cannot be dealt with in one turn of the event loop: look-ups, and large bodies.
+"""The few requests that cannot be dealt with in one turn of the event loop: look-ups, large bodies, and
+prompts that an engine must render.
 
 Each quota has a thread of its own for large bodies. Tokenising cannot be interrupted, so on a shared thread one
 caller's worst case would be everybody's wait.
@@ -11,6 +12,7 @@ from collections import defaultdict
 from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
+from functools import partial
 from typing import TypeVar
 
 from lanternfall.api.errors import BUG, CROWDED, ApiError
@@ -23,6 +25,7 @@ T = TypeVar("T")
 # Tokenising one endless word of this size took 52 ms, and one of 4 MiB 3.3 s, which no stream may wait for.
 INLINE_BODY_BYTES = 256 * 1024
 _MAX_WAIT_FOR_THREAD_S = 20.0
+_MIN_ERRAND_BYTES = 8192  # About what a task and its frames take.
 _COSTLY_CPU_SHARE = 0.2
 
 
@@ -69,18 +72,49 @@ class Errands:
         task.add_done_callback(self.tasks.discard)
         task.add_done_callback(lambda _: usage.add(-amount))
 
-    async def in_turn(self, connection: Connection, work: Callable[[], Awaitable[T]]) -> T:
+    async def in_turn(
+        self,
+        connection: Connection,
+        work: Callable[[], Awaitable[T]],
+        clock: Callable[[], float] = time.thread_time,
+    ) -> T:
         """For work on the event loop that its caller can make costly: one at a time, with a rest after each."""
         quota, give_up_s = connection.quota, time.monotonic() + MAX_WAIT_FOR_CPU_S
         async with self._turns[quota]:
             if connection.closing or time.monotonic() > give_up_s:
                 raise replace(CROWDED)
-            started_s = time.thread_time()
+            started_s = clock()
             try:
                 return await work()
             finally:
                 # That includes what the loop did for others meanwhile, which only makes the rest longer.
-                await asyncio.sleep((time.thread_time() - started_s) * (1 / _COSTLY_CPU_SHARE - 1))
+                await asyncio.sleep((clock() - started_s) * (1 / _COSTLY_CPU_SHARE - 1))
+
+    async def work(self, connection: Connection, size_bytes: int, work: Callable[[], T]) -> T:
+        """As `read`, for an errand that has already started."""
+        quota, started_s = connection.quota, time.monotonic()
+        if size_bytes > INLINE_BODY_BYTES:
+            return await self._workers[quota].run(connection, quota, work)
+        try:
+            return work()
+        finally:
+            quota.cpu.charge(started_s)
+
+    def finish(
+        self,
+        connection: Connection,
+        size_bytes: int,
+        work: Callable[[], Awaitable[T]],
+        then: Callable[[T], None],
+    ) -> None:
+        """Holds a body of that size while `work` runs, and goes on only if the client is still there."""
+
+        async def errand() -> None:
+            result = await work()
+            if not connection.closing:
+                then(result)
+
+        self.start(connection, connection.quota.buffered_bytes, max(size_bytes, _MIN_ERRAND_BYTES), errand)
 
     def read(
         self, connection: Connection, size_bytes: int, work: Callable[[], T], then: Callable[[T], None]
@@ -88,15 +122,8 @@ class Errands:
         """Works on a body at once if it is small, and otherwise on a thread: the tokenizer frees the GIL."""
         if size_bytes <= INLINE_BODY_BYTES:
             then(work())
-            return
-        quota = connection.quota
-
-        async def aside() -> None:
-            result = await self._workers[quota].run(connection, quota, work)
-            if not connection.closing:
-                then(result)
-
-        self.start(connection, quota.buffered_bytes, size_bytes, aside)
+        else:
+            self.finish(connection, size_bytes, partial(self.work, connection, size_bytes, work), then)
 
 
 async def _answer(connection: Connection, errand: Callable[[], Awaitable[None]]) -> None:

@@ -20,13 +20,14 @@ from lanternfall.api.http import HttpRequest
 from lanternfall.api.ids import Bookmark, Notary, Ticket
 from lanternfall.api.keys import Account, cache_domains
 from lanternfall.api.ledger.writer import Pages
-from lanternfall.api.options import Options, convert, read_options
+from lanternfall.api.options import ChatMessage, Options, convert, read_options
 from lanternfall.api.sampling import relay_for, sampling_for
 from lanternfall.api.template import template_for
 from lanternfall.api.tokenizer import Tokenizer
 from lanternfall.model.blocks import BLOCK_TOKENS, HASH_BYTES, TOKEN_BYTES, PrefixHasher
-from lanternfall.model.cost import MAX_CONTEXT_TOKENS
+from lanternfall.model.cost import MAX_CONTEXT_TOKENS, MAX_TOKENIZED_TOKENS
 from lanternfall.model.fleet import Fleet
+from lanternfall.model.generation import RenderedPrompt
 from lanternfall.model.node import Charter
 from lanternfall.model.request import Request, Resume
 
@@ -83,8 +84,32 @@ class Intake:
             self._templates |= {domain: template_for(fleet, encoder) for domain, encoder in encoders.items()}
             self._encoders |= encoders
 
+    def has_text(self, http: HttpRequest, chat: bool | None) -> bool:
+        """Whether a real engine must render the prompt. Refuses first what an engine should never be sent.
+
+        `chat` is `None` for `/tokenize`, which takes both kinds.
+        """
+        options = read_options(http.body, has_real_engines=True)
+        self._check_model(options)
+        if chat is not None:
+            _refuse_other_routes_fields(options, chat)
+        if chat or options.messages is not None:
+            _messages(options), template_inputs(options)
+            return True
+        return isinstance(_one_prompt(options.prompt), str)
+
+    def time_left_s(self, http: HttpRequest, account: Account) -> float:
+        if ticket := self._resumed_ticket(http, account):
+            return ticket.deadline_ms / 1000 - self._wall_s()
+        return http.arrived_s + _allowed_ms(http.headers.get(b"x-deadline-ms")) / 1000 - time.monotonic()
+
     def order(
-        self, http: HttpRequest, account: Account, chat: bool, read_elsewhere: Collection[str] = ()
+        self,
+        http: HttpRequest,
+        account: Account,
+        chat: bool,
+        read_elsewhere: Collection[str] = (),
+        rendered: RenderedPrompt | None = None,
     ) -> Order:
         options = read_options(
             http.body, has_real_engines=self._has_real_engines, read_elsewhere=read_elsewhere
@@ -92,12 +117,20 @@ class Intake:
         allowed_ms = _allowed_ms(http.headers.get(b"x-deadline-ms"))
         allowed_ms = max(1, allowed_ms - int(http.unread_s * 1000))
         arrived_ms = int((self._wall_s() - (time.monotonic() - http.arrived_s)) * 1000)
-        first_arrived_s = self._first_arrived_ms(http, account, arrived_ms) / 1000
-        tokens = self._tokenize(options, chat, account.cache_domain, first_arrived_s)
+        # A template may print the date, and a resume after midnight must still get the same prompt.
+        resumed = self._resumed_ticket(http, account)
+        first_arrived_s = (resumed.arrived_ms if resumed else arrived_ms) / 1000
+        tokens = (
+            rendered.tokens
+            if rendered
+            else self._tokenize(options, chat, account.cache_domain, first_arrived_s)
+        )
         _refuse_other_routes_fields(options, chat)
         max_tokens = self._token_limit(
             options, len(tokens) // TOKEN_BYTES, chat, b"last-event-id" in http.headers
         )
+        if rendered and rendered.max_tokens:
+            max_tokens = min(max_tokens, rendered.max_tokens)
         ignore_eos = options.ignore_eos if self._has_real_engines else _ignores_eos(options, max_tokens)
         adapter = options.model if options.model and options.model in self._adapters else ""
         root = self._hasher.root(account.cache_domain, options.cache_salt, adapter)
@@ -106,7 +139,8 @@ class Intake:
         ending = (max_tokens, ignore_eos, options.sim_output_tokens, options.stops)
         asked = relay = None
         if self._has_real_engines:
-            relay = relay_for(options, max_tokens, chat=chat, parses_reasoning=self._parses_reasoning)
+            parses_reasoning = self._parses_reasoning or bool(rendered and rendered.parses_reasoning)
+            relay = relay_for(options, max_tokens, chat=chat, parses_reasoning=parses_reasoning)
             asked = sampling_for(options, max_tokens, "", relay)
         facts = (chat, root, hashes[-HASH_BYTES:], unhashed, ending, asked)
         fingerprint = blake2s(msgspec.msgpack.encode(facts)).digest()
@@ -161,14 +195,15 @@ class Intake:
         except (ValueError, zlib.error):
             return b""
 
-    def preview(self, http: HttpRequest, cache_domain: str) -> bytes:
+    def preview(self, http: HttpRequest, cache_domain: str, rendered: RenderedPrompt | None = None) -> bytes:
         """The answer to `/tokenize`."""
         options = read_options(http.body, has_real_engines=self._has_real_engines)
         chat = options.messages is not None
-        tokens = memoryview(self._tokenize(options, chat, cache_domain, self._wall_s())).cast("I")
+        packed = rendered.tokens if rendered else self._tokenize(options, chat, cache_domain, self._wall_s())
+        tokens = memoryview(packed).cast("I")
         if chat and options.prompt is not None:
             raise invalid("prompt", "cannot be given with `messages`", "unsupported_parameter")
-        if len(tokens) > 4 * MAX_CONTEXT_TOKENS:  # Enough to tell a caller how much to cut.
+        if len(tokens) > MAX_TOKENIZED_TOKENS:
             raise invalid("messages" if chat else "prompt", "is far too long", "context_length_exceeded")
         texts = [self._tokenizer.texts[token] for token in tokens] if options.return_token_strs else None
         sizes = {"count": len(tokens), "max_model_len": self._window_tokens()}
@@ -189,29 +224,29 @@ class Intake:
         room = MAX_CONTEXT_TOKENS - prompt_tokens
         return min(asked or (room if chat else _VLLM_COMPLETION_TOKENS), room)
 
-    def _first_arrived_ms(self, http: HttpRequest, account: Account, arrived_ms: int) -> int:
-        """A template may print the date, and a resume after midnight must still get the same prompt."""
+    def _resumed_ticket(self, http: HttpRequest, account: Account) -> Ticket | None:
         request_id = http.headers.get(b"last-event-id", b"").strip().partition(b".")[0]
-        ticket = request_id and self._notary.read_ticket(account.name, request_id.decode(errors="replace"))
-        return ticket.arrived_ms if ticket else arrived_ms
+        return (
+            self._notary.read_ticket(account.name, request_id.decode(errors="replace"))
+            if request_id
+            else None
+        )
 
-    def _tokenize(self, options: Options, chat: bool, cache_domain: str, now_s: float) -> bytes:
+    def _check_model(self, options: Options) -> None:
         if options.model not in (None, self._model, *self._adapters):
             names = " or ".join((self._model, *self._adapters))
             raise ApiError(404, "model_not_found", f"`model` must be {names}.", "model")
+
+    def _tokenize(self, options: Options, chat: bool, cache_domain: str, now_s: float) -> bytes:
+        self._check_model(options)
         if chat:
             return self._conversation(options, cache_domain, now_s)
         return self._prompt(options.prompt, cache_domain, options.add_special_tokens is not False)
 
     def _conversation(self, options: Options, cache_domain: str, now_s: float) -> bytes:
-        if options.messages is None:
-            raise invalid("messages", "is required", "missing_parameter")
-        for number, message in enumerate(options.messages):
-            if message.content is None and message.role != "assistant":
-                raise invalid(f"messages[{number}].content", "is required", "missing_parameter")
         try:
             return self._templates[cache_domain].encode_chat(
-                options.messages,
+                _messages(options),
                 options.add_generation_prompt,
                 bool(options.add_special_tokens),
                 now_s,
@@ -221,15 +256,29 @@ class Intake:
             raise invalid("messages", f"does not suit the chat template: {str(error)[:500]}") from None
 
     def _prompt(self, prompt: Any, cache_domain: str, add_special_tokens: bool) -> bytes:
-        if prompt is None:
-            raise invalid("prompt", "is required", "missing_parameter")
-        if isinstance(prompt, list) and prompt and isinstance(prompt[0], str | list):
-            if len(prompt) > 1:
-                raise invalid("prompt", "must be one prompt, not a batch", "unsupported_parameter")
-            prompt = prompt[0]
+        prompt = _one_prompt(prompt)
         if isinstance(prompt, str):
             return self._encoders[cache_domain].encode(prompt, add_special_tokens=add_special_tokens)
         return array("I", convert(prompt, self._token_ids, "prompt")).tobytes()
+
+
+def _messages(options: Options) -> list[ChatMessage]:
+    if options.messages is None:
+        raise invalid("messages", "is required", "missing_parameter")
+    for number, message in enumerate(options.messages):
+        if message.content is None and message.role != "assistant":
+            raise invalid(f"messages[{number}].content", "is required", "missing_parameter")
+    return options.messages
+
+
+def _one_prompt(prompt: Any) -> Any:
+    if prompt is None:
+        raise invalid("prompt", "is required", "missing_parameter")
+    if isinstance(prompt, list) and prompt and isinstance(prompt[0], str | list):
+        if len(prompt) > 1:
+            raise invalid("prompt", "must be one prompt, not a batch", "unsupported_parameter")
+        return prompt[0]
+    return prompt
 
 
 def _allowed_ms(header: bytes | None) -> int:

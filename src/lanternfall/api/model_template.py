@@ -136,6 +136,12 @@ class ModelFiles:
         return {name: text for name, text in texts.items() if isinstance(text, str)}
 
     @property
+    def eos_token_ids(self) -> list[int]:
+        config = self._read("generation_config.json") or self._read("config.json")
+        ids = config.get("eos_token_id")
+        return [each for each in (ids if isinstance(ids, list) else [ids]) if isinstance(each, int)]
+
+    @property
     def template_source(self) -> str | None:
         if (path := self._folder / "chat_template.jinja").exists():
             return read_template(path)

@@ -13,7 +13,7 @@ are being slowed have to divide that share between them.
 import asyncio
 import time
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from math import inf
 
 from lanternfall.model.fleet import Tenant
@@ -23,6 +23,8 @@ MAX_CONNECTIONS, MAX_STRANGER_CONNECTIONS = 50_000, 4096
 MAX_BUFFERED_BYTES, MAX_STRANGER_BYTES = 128 * MIB, 16 * MIB
 MAX_PROMPT_BYTES = 2048 * MIB
 MAX_LOOKUPS = 2048
+# An engine renders on one thread, so this bounds how far one caller's backlog can delay another's prompts.
+MAX_RENDERS = 16
 # Shares of the event loop's time. What is left over is for the scheduler's own work, and for other tenants.
 TENANTS_CPU_SHARE, STRANGERS_CPU_SHARE, PROBES_CPU_SHARE, OPERATOR_CPU_SHARE = 0.5, 0.05, 0.05, 0.25
 _BURST_S = 0.05  # Of CPU time, which a caller that has been quiet may use at once.
@@ -127,6 +129,7 @@ class Quota:
     connections: Usage | None  # None for strangers, whose oldest connection makes way for a new one.
     prompt_bytes: Usage  # Of open streams.
     lookups: Usage
+    renders: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(MAX_RENDERS), init=False)
 
 
 class Quotas:

@@ -33,6 +33,7 @@ from lanternfall.api.ledger.records import LongHistory
 from lanternfall.api.ledger.writer import Writer
 from lanternfall.api.metrics import Metrics
 from lanternfall.api.quotas import Quotas
+from lanternfall.api.rendering import EngineRendering
 from lanternfall.api.shapes import to_json
 from lanternfall.api.streams import SWEEP_S, Streams
 from lanternfall.api.tokenizer import load_tokenizer
@@ -100,6 +101,9 @@ class FrontDoor:
         self.listener.on_queued = self._heartbeats.watch
         self._duties: list[asyncio.Task[None]] = []
         self._errands = Errands()
+        self._rendering = (
+            EngineRendering(scheduler, self._intake, self._errands) if fleet.has_real_engines else None
+        )
         self._rendered_metrics, self._rendered_s = b"", float("-inf")
         self._model = {
             "id": fleet.model,
@@ -250,8 +254,14 @@ class FrontDoor:
             return
         if not http.headers.get(b"last-event-id"):
             account.admit(time.monotonic())  # Before tokenising, so that a refusal costs little.
-        order = partial(self._intake.order, http, account, chat)
-        self._errands.read(connection, len(http.body), order, partial(self.streams.begin, connection))
+        begin = partial(self.streams.begin, connection)
+        if self._rendering:
+            order = partial(self._rendering.order, connection, http, account, chat)
+            self._errands.finish(connection, len(http.body), order, begin)
+        else:
+            self._errands.read(
+                connection, len(http.body), partial(self._intake.order, http, account, chat), begin
+            )
 
     def _list_models(self, account: Account | None, connection: Connection, http: HttpRequest) -> None:
         cards = [self._model_card(name) for name in ("", *self._adapters)]
@@ -265,8 +275,13 @@ class FrontDoor:
         return self._model | adapter | {"max_model_len": self._window_tokens()}
 
     def _tokenize(self, account: Account | None, connection: Connection, http: HttpRequest) -> None:
-        preview = partial(self._intake.preview, http, account.cache_domain if account else STRANGERS)
-        self._errands.read(connection, len(http.body), preview, partial(connection.respond, 200))
+        respond = partial(connection.respond, 200)
+        if self._rendering:
+            ask = partial(self._rendering.preview, connection, http, account)
+            self._errands.finish(connection, len(http.body), ask, respond)
+        else:
+            preview = partial(self._intake.preview, http, account.cache_domain if account else STRANGERS)
+            self._errands.read(connection, len(http.body), preview, respond)
 
     def _health(self, account: Account | None, connection: Connection, http: HttpRequest) -> None:
         """Whether it can serve. A degraded scheduler can, and only asks to be avoided.

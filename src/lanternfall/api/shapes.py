@@ -16,6 +16,8 @@ DONE = b"data: [DONE]\n\n"
 # No blank line follows: after any `id:`, openai-python would take that for an event and fail to parse it.
 KEEP_ALIVE = b": keep-alive\n"
 
+StopReason = str | int | None  # As in vLLM: the stop string or token, unless it was the tokenizer's own EOS.
+
 to_json = msgspec.json.encode
 
 
@@ -60,9 +62,9 @@ class Shape:
         pattern = b'id: %b%b\ndata: %b,"choices":[{"index":0,%b%b,"finish_reason":null}]}\n\n'
         return pattern % (stem, HOLE, self._head, said, self._token_ids % HOLE)
 
-    def finish_event(self, reason: str) -> bytes:
+    def finish_event(self, reason: str, stop_reason: StopReason = None) -> bytes:
         said = b'"delta":{}' if self._chat else b'"text":""'
-        return b"data: %b,%b}\n\n" % (self._head, self._choices(said, b"", reason))
+        return b"data: %b,%b}\n\n" % (self._head, self._choices(said, b"", reason, stop_reason))
 
     def usage_event(self, used: dict[str, Any]) -> bytes:
         return b'data: %b,"choices":[],"usage":%b}\n\n' % (self._head, to_json(used))
@@ -71,10 +73,17 @@ class Shape:
         """For a relayed reply, whose choices have whatever the engine put in them."""
         return b'%b,"choices":%b}' % (self._head, to_json(choices))
 
-    def whole(self, text: bytes, token_ids: bytes, reason: str, used: dict[str, Any]) -> bytes:
+    def whole(
+        self, text: bytes, token_ids: bytes, reason: str, stop_reason: StopReason, used: dict[str, Any]
+    ) -> bytes:
         said = (b'"message":{"role":"assistant","content":"%b"}' if self._chat else b'"text":"%b"') % text
-        return b'%b,%b,"usage":%b}' % (self._head, self._choices(said, token_ids, reason), to_json(used))
+        return b'%b,%b,"usage":%b}' % (
+            self._head,
+            self._choices(said, token_ids, reason, stop_reason),
+            to_json(used),
+        )
 
-    def _choices(self, said: bytes, token_ids: bytes, reason: str) -> bytes:
-        pattern = b'"choices":[{"index":0,%b%b,"logprobs":null,"finish_reason":"%b"}]'
-        return pattern % (said, self._token_ids % token_ids, reason.encode())
+    def _choices(self, said: bytes, token_ids: bytes, reason: str, stop_reason: StopReason) -> bytes:
+        pattern = b'"choices":[{"index":0,%b%b,"logprobs":null,"finish_reason":"%b"%b}]'
+        stopped_by = b"" if stop_reason is None else b',"stop_reason":%b' % to_json(stop_reason)
+        return pattern % (said, self._token_ids % token_ids, reason.encode(), stopped_by)

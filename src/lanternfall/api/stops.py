@@ -15,6 +15,7 @@ class StopMatcher:
     def __init__(self, stops: list[str], characters: Characters) -> None:
         self._stops, self._characters = stops, characters
         self._held: list[int] = []
+        self.matched: str | None = None
         self.cut_characters = 0  # Once a stop has matched: how much of the released text is not to be shown.
 
     def release(self, tokens: list[int], last: bool) -> list[int]:
@@ -22,9 +23,11 @@ class StopMatcher:
         held = self._held + tokens
         pieces = self._characters.pieces(held)
         text, ends = "".join(pieces), list(accumulate(map(len, pieces)))
-        if found := [(at, at + len(stop)) for stop in self._stops if (at := text.find(stop)) >= 0]:
-            final = bisect_left(ends, min(end for _, end in found))
-            self.cut_characters = ends[final] - min(at for at, end in found if end <= ends[final])
+        if found := {stop: at + len(stop) for stop in self._stops if (at := text.find(stop)) >= 0}:
+            # As in vLLM, the one that is completed first wins, and then the one that was listed first.
+            self.matched = stop = min(found, key=found.__getitem__)
+            final = bisect_left(ends, found[stop])
+            self.cut_characters = ends[final] - found[stop] + len(stop)
             return held[: final + 1]
         clear = bisect_right(ends, min(_opening(text, stop) for stop in self._stops))
         clear = len(held) if last else self._characters.whole(held[:clear])

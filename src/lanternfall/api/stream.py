@@ -19,7 +19,7 @@ from lanternfall.api.ids import Notary, event_stem
 from lanternfall.api.intake import Order
 from lanternfall.api.ledger.records import Event, Outline, Record
 from lanternfall.api.ledger.writer import Writer
-from lanternfall.api.shapes import DONE, Shape, to_json, usage
+from lanternfall.api.shapes import DONE, Shape, StopReason, to_json, usage
 from lanternfall.api.stops import StopMatcher
 from lanternfall.api.tokenizer import Tokenizer
 from lanternfall.model.blocks import TOKEN_BYTES
@@ -61,6 +61,7 @@ class Stream:
         self._owner, self._number = owner, next(_connection_numbers)
         self._shape = Shape(order, owner.model)
         self._characters = owner.tokenizer.characters
+        self._stop_tokens = owner.tokenizer.stop_tokens
         self._matcher = StopMatcher(order.stops, self._characters) if order.stops else None
         self._backlog = array("I")
         self.plans: list[tuple[float, Placement]] = []  # Each with the time that it took over.
@@ -199,8 +200,9 @@ class Stream:
 
     def _finish_events(self) -> None:
         reason = FINISH_REASON_OF[self.end]
+        finish = self._shape.finish_event(reason, self._stop_reason())
         last = self._event(len(self._backlog), self.end) if self._backlog else b""
-        last += self._with_running_usage(self._shape.finish_event(reason))
+        last += self._with_running_usage(finish)
         if self.order.with_usage:
             last += self._shape.usage_event(usage(self.prompt_tokens, self.cached_tokens, self.pen.position))
         self._close("completed", reason)  # First, so that no client sees an ending that is not on record.
@@ -212,7 +214,7 @@ class Stream:
         self.pen.position += len(self._backlog)
         used = usage(self.prompt_tokens, self.cached_tokens, self.pen.position)
         self._close("completed", reason)
-        body = self._shape.whole(text, token_ids, reason, used)
+        body = self._shape.whole(text, token_ids, reason, self._stop_reason(), used)
         self.connection.respond(
             200, body, self.order.ticket.id, self._plan_header() + self._owner.health_headers
         )
@@ -238,7 +240,16 @@ class Stream:
     def _text(self, tokens: "array[int]", end: int) -> bytes:
         if end and self._matcher and (cut := self._matcher.cut_characters):
             return to_json("".join(self._characters.pieces(tokens))[:-cut])[1:-1]
+        if end == STOPPED and tokens and tokens[-1] in self._stop_tokens:
+            tokens = tokens[:-1]
+        if end:
+            tokens = tokens[: self._characters.whole(tokens)]
         return to_json(self._characters.text(tokens))[1:-1]
+
+    def _stop_reason(self) -> StopReason:
+        if self._matcher and self._matcher.matched:
+            return self._matcher.matched
+        return self._stop_tokens.get(self._backlog[-1]) if self.end == STOPPED and self._backlog else None
 
     def _sign(self) -> bytes:
         stem = event_stem(

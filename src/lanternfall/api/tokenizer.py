@@ -12,6 +12,7 @@ import numpy as np
 from lanternfall.api.characters import Characters
 from lanternfall.api.encoders import Encoder, build_encoders
 from lanternfall.api.keys import cache_domains
+from lanternfall.api.model_template import ModelFiles
 from lanternfall.model.errors import InputError
 from lanternfall.model.fleet import Fleet
 from lanternfall.model.reference import Tokens
@@ -46,6 +47,15 @@ class Tokenizer:
         """How a reply is spelled. As in vLLM, control tokens such as its end have no text."""
         texts, fragments, controls = self._spelling
         return Characters(["" if token in controls else text for token, text in enumerate(texts)], fragments)
+
+    @cached_property
+    def stop_tokens(self) -> dict[int, int | None]:
+        """The ids at which the model's folder has an engine stop, each with vLLM's `stop_reason`."""
+        files = ModelFiles(self.path)
+        eos = files.special_tokens.get("eos_token")
+        return {
+            token: None if self.texts[token : token + 1] == [eos] else token for token in files.eos_token_ids
+        }
 
     @property
     def vocabulary_size(self) -> int:

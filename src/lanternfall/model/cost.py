@@ -18,6 +18,7 @@ NotNegative = Annotated[float, Meta(ge=0)]
 Count = Annotated[int, Meta(ge=1)]
 
 MAX_CONTEXT_TOKENS = 128_000
+MAX_TOKENIZED_TOKENS = 4 * MAX_CONTEXT_TOKENS  # Enough for `/tokenize` to tell a caller how much to cut.
 
 
 class Profile(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):

@@ -6,6 +6,14 @@ A simulated engine gives all its probability to one token and fails no request, 
 from msgspec import Struct
 
 
+class RenderedPrompt(Struct, frozen=True, array_like=True, gc=False):
+    """What an engine makes of a request's text."""
+
+    tokens: bytes
+    max_tokens: int | None = None  # Where it would end the reply, if that is before its context window does.
+    parses_reasoning: bool = False
+
+
 class Relay(Struct, frozen=True, array_like=True, gc=False):
     """Asks for a reply as the engine writes it, through its own grammars and parsers, and not only its tokens."""
 

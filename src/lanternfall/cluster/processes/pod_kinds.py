@@ -14,12 +14,15 @@ from lanternfall.engines.pod_door.local_desk import LocalDesk
 from lanternfall.engines.pod_door.routes import PodDoor
 from lanternfall.model.messages.cloud import CLOUD_NODE
 from lanternfall.model.messages.control import Drain
+from lanternfall.model.messages.engines import Render
 from lanternfall.model.node import Charter, Node, Port, engine_urls
 from lanternfall.pod.core import Pod
 
 
 def vllm_pod(port: Port, charter: Charter, url: str) -> Pod:
-    return Pod(port, charter, partial(VllmEngine, url))
+    pod = Pod(port, charter, partial(VllmEngine, url))
+    pod.handlers[Render] = cast(VllmEngine, pod.engine).renderer.on_render
+    return pod
 
 
 def build_pod(

@@ -1,16 +1,15 @@
 """The few calls that a pod makes to a vLLM server. Every way in which one can fail is an `EngineError`.
 
-Prompts go as token ids to `/v1/completions`, so the scheduler's tokenizer and chat template are the only ones
-in use. A relayed chat goes as token ids too: see `relay`. The cache salt keeps tenants' prefixes apart
-inside the engine.
+Prompts go as token ids to `/v1/completions`, once some engine has made them: see `renderer`. A relayed chat
+goes as token ids too: see `relay`. The cache salt keeps tenants' prefixes apart inside the engine.
 """
 
 import asyncio
 import os
 import time
 from collections.abc import AsyncGenerator, AsyncIterator, Callable
-from contextlib import aclosing, asynccontextmanager, suppress
-from typing import Any, NamedTuple
+from contextlib import aclosing, asynccontextmanager, nullcontext, suppress
+from typing import Any, NamedTuple, TypeVar
 
 import aiohttp
 import msgspec
@@ -33,6 +32,8 @@ from lanternfall.engine.vllm.relay import (
 from lanternfall.model.blocks import TOKEN_BYTES
 from lanternfall.model.generation import Delta, Relay, Sampling
 from lanternfall.model.token_rows import AT_LENGTH, GOES_ON, STOPPED
+
+T = TypeVar("T")
 
 KEY_VARIABLE = "VLLM_API_KEY"
 
@@ -175,6 +176,16 @@ class VllmClient:
         """Has it make one token, since `/health` passes even while it is hung. True if it offered a hand-off."""
         options = {"kv_transfer_params": _ASK_FOR_HANDOFF} if ask_for_handoff else {}
         return bool((await self._one_token(bytes(TOKEN_BYTES), b"probe", options)).transfer_params)
+
+    async def post(self, path: str, body: dict[str, Any], kind: type[T], *, prefill_tokens: int = 0) -> T:
+        """A call to the base model whose answer is not streamed."""
+        data, headers = (
+            msgspec.json.encode(body | {"model": self._model}),
+            {"Content-Type": "application/json"},
+        )
+        turn = self._turn(prefill_tokens) if prefill_tokens else nullcontext()
+        async with turn, self._call("POST", path, data=data, headers=headers) as response:
+            return msgspec.json.decode(await response.read(), type=kind)
 
     async def prefill(
         self, prompt: bytes, salt: bytes, *, export: bool = False, fetch: bytes = b"", adapter: str = ""

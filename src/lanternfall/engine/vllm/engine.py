@@ -30,6 +30,7 @@ from lanternfall.engine.vllm.kv_events import EventSubscriber
 from lanternfall.engine.vllm.memory import MemoryLedger
 from lanternfall.engine.vllm.metrics import CacheMetrics
 from lanternfall.engine.vllm.mirror import Mirror
+from lanternfall.engine.vllm.renderer import Renderer
 from lanternfall.engine.vllm.steps import StepCounter
 from lanternfall.model.blocks import (
     BLOCK_BYTES,
@@ -78,12 +79,13 @@ class VllmEngine(Engine[Context]):
         self._mirror = Mirror(announcer, self._memory.engine_blocks)
         self._index = BlockIndex(self._mirror, self._hasher, self._home_bit)
         self._events = EventSubscriber(endpoints_in(url), self._index.apply)
+        self.renderer = Renderer(self._client, port)
         self._health = EngineHealth(
             self._client,
             expects_handoff=charter.fleet.region_named[port.me.region].engines_hand_off,
             only_prefills=port.me.role == "prefill",
             queued_s=lambda: sum(self._batches_s.values()),
-            on_restart=self._events.start_again,
+            on_restart=self._on_restart,
             on_metrics=self._on_metrics,
         )
         self.fault = self._health.fault
@@ -111,6 +113,10 @@ class VllmEngine(Engine[Context]):
             for context in self._contexts:
                 context.abort()
             await self._client.aclose()
+
+    def _on_restart(self) -> None:
+        self._events.start_again()
+        self.renderer.forget()
 
     def _on_metrics(self, metrics: CacheMetrics) -> None:
         self._memory.note_metrics(metrics)

@@ -17,9 +17,9 @@ _FAILED = EngineFailure(502, "engine_error", "The engines failed this request. T
 class EngineError(Exception):
     """The engine failed one call. The exception's text is for the log, and `failure` is for the client."""
 
-    def __init__(self, detail: str, failure: EngineFailure = _FAILED) -> None:
+    def __init__(self, detail: str, failure: EngineFailure = _FAILED, status: int | None = None) -> None:
         super().__init__(detail)
-        self.failure = failure
+        self.failure, self.status = failure, status
 
 
 class EngineAway(EngineError):
@@ -45,5 +45,5 @@ def error_from(path: str, status: int | None, body: bytes) -> EngineError:
     code, message = status or complaint.code, complaint.message[:_MAX_MESSAGE_CHARACTERS]
     detail = f"{path} answered {code}: {message}"
     if code not in _REQUEST_AT_FAULT:
-        return EngineError(detail)
+        return EngineError(detail, status=status)
     return EngineError(detail, EngineFailure(400, "engine_rejected", message, complaint.param))

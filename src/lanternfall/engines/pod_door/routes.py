@@ -124,7 +124,9 @@ class PodDoor:
         used = _usage(order, handoff, whole, len(whole.tokens))
         offered = Handoff(True, False, self._desk.pod.port.me.name, whole.cached_tokens)
         prefills_only = order.request.max_tokens == 1
-        more = {"usage": used, "kv_transfer_params": offered if prefills_only else None}
+        more: dict[str, Any] = {"usage": used, "kv_transfer_params": offered if prefills_only else None}
+        if order.chat and order.with_token_ids:
+            more["prompt_token_ids"] = memoryview(bytes(order.request.tokens)).cast("I").tolist()
         return _json(to_json(self._body(order, [self._choice(order, whole)]) | more))
 
     async def _stream(

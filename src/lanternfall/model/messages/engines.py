@@ -1,4 +1,4 @@
-"""What only pods with real engines say to schedulers."""
+"""What schedulers and pods say to each other only if the engines are real."""
 
 from collections.abc import Iterator
 from typing import Annotated
@@ -6,11 +6,25 @@ from typing import Annotated
 from msgspec import Meta
 
 from lanternfall.model.blocks import TOKEN_BYTES
-from lanternfall.model.generation import Delta
+from lanternfall.model.generation import Delta, EngineFailure, RenderedPrompt
 from lanternfall.model.messages.base import Amount, Id, Message
 from lanternfall.model.token_rows import GOES_ON
 
 _DELTAS_PER_MESSAGE = 256
+
+
+class Render(Message):
+    """Asks a pod for the prompt that its engine makes of a client's request."""
+
+    id: Id
+    body: bytes
+    is_for_chat_route: bool  # If not, it is a completion or a call to `/tokenize`.
+
+
+class Rendered(Message):
+    id: Id
+    prompt: RenderedPrompt | None
+    failure: EngineFailure | None
 
 
 class Working(Message):

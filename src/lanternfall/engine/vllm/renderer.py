@@ -1,0 +1,196 @@
+"""Has the engine turn a request's text into its prompt, so that the prompt is the engine's own.
+
+`/v1/chat/completions/render` runs the very code of the chat route, but a server has it only with
+`--enable-scale-out`. Any server has `/tokenize`, which reads fewer of a chat's fields and knows nothing of models
+whose prompts are made in code. So that is believed only for the kinds of chat on which it has been seen to agree
+with the chat route, and the others are refused.
+"""
+
+import asyncio
+import logging
+import re
+from array import array
+from http import HTTPStatus
+from typing import Any
+
+import msgspec
+from msgspec import Struct
+
+from lanternfall.engine.vllm.client import VllmClient
+from lanternfall.engine.vllm.errors import EngineError
+from lanternfall.engine.vllm.relay import CHAT_COMPLETIONS
+from lanternfall.model.cost import MAX_TOKENIZED_TOKENS
+from lanternfall.model.generation import EngineFailure, RenderedPrompt
+from lanternfall.model.messages.engines import Render, Rendered
+from lanternfall.model.node import Port
+
+log = logging.getLogger(__name__)
+
+Body = dict[str, Any]
+
+_TIMEOUT_S = 30.0  # Its scheduler has long since asked another pod.
+_TOKENIZED_FIELDS = ("add_special_tokens", "add_generation_prompt", "continue_final_message", "tools")
+_UNTOKENIZED_FIELDS = ("tool_choice", "response_format", "reasoning_effort", "documents")
+_GREETING = [{"role": "user", "content": "Hello."}]
+_TOO_LONG = EngineFailure(400, "context_length_exceeded", "The prompt is far too long.")
+_NEEDS_RENDER = EngineFailure(
+    400,
+    "unsupported_parameter",
+    "These engines can show their prompt for such a chat only if they are started with --enable-scale-out.",
+    "messages",
+)
+
+
+class _Limit(Struct):
+    max_tokens: int | None = None
+
+
+class _RenderAnswer(Struct):
+    token_ids: list[int]
+    sampling_params: _Limit
+    reasoning_parser_kwargs: Any = None
+
+
+class _TokenizeAnswer(Struct):
+    tokens: list[int]
+
+
+class _ChatAnswer(Struct):
+    usage: Body
+    prompt_token_ids: list[int] | None = None
+
+
+class Renderer:
+    def __init__(self, client: VllmClient, port: Port) -> None:
+        self._client, self._port = client, port
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._probing = asyncio.Lock()
+        self.forget()
+
+    def forget(self) -> None:
+        """The engine may come back with other flags."""
+        self._has_render_route = True
+        self._agreeing_kinds: set[tuple[object, ...]] = set()
+        self._default_max_tokens: int | None = None
+        self._parses_reasoning = False
+
+    def on_render(self, sender: str, ask: Render) -> None:
+        task = asyncio.create_task(self._answer(sender, ask))
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+
+    async def _answer(self, sender: str, ask: Render) -> None:
+        try:
+            async with asyncio.timeout(_TIMEOUT_S):
+                answer = Rendered(ask.id, await self._render(ask), None)
+        except TimeoutError:
+            return
+        except EngineError as error:
+            failure = error.failure
+            if not failure.is_permanent:
+                log.warning("the engine did not render a prompt: %s", error)
+            elif "maximum context length" in failure.message:
+                failure = msgspec.structs.replace(failure, code=_TOO_LONG.code)
+            answer = Rendered(ask.id, None, failure)
+        self._port.send(sender, answer)
+
+    async def _render(self, ask: Render) -> RenderedPrompt:
+        body = {name: value for name, value in msgspec.json.decode(ask.body).items() if value is not None}
+        body.pop("model", None)  # Adapters share the base model's tokenizer and template.
+        body.pop("cache_salt", None)  # The engine has rules for it, but will be sent one of ours.
+        if not ask.is_for_chat_route:
+            return RenderedPrompt(_packed(await self._tokenize(body)))
+        if self._has_render_route:
+            try:
+                return await self._by_render_route(body)
+            except EngineError as error:
+                if error.status != HTTPStatus.NOT_FOUND:
+                    raise
+                self._has_render_route = False
+        await self._check_that_tokenize_agrees(body)
+        has_limit = "max_tokens" in body or "max_completion_tokens" in body
+        max_tokens = None if has_limit else self._default_max_tokens
+        return RenderedPrompt(_packed(await self._tokenize(body)), max_tokens, self._parses_reasoning)
+
+    async def _by_render_route(self, body: Body) -> RenderedPrompt:
+        answer = await self._client.post(f"{CHAT_COMPLETIONS}/render", body, _RenderAnswer)
+        max_tokens = self._unless_window(answer.sampling_params.max_tokens, len(answer.token_ids))
+        return RenderedPrompt(
+            _packed(answer.token_ids), max_tokens, answer.reasoning_parser_kwargs is not None
+        )
+
+    async def _tokenize(self, body: Body) -> list[int]:
+        asked = {name: body[name] for name in _TOKENIZED_FIELDS if name in body}
+        if "messages" in body:
+            asked["messages"] = [_with_reasoning_renamed(message) for message in body["messages"]]
+            asked["chat_template_kwargs"] = _template_variables(body)
+        else:
+            prompt = body["prompt"]
+            asked["prompt"] = prompt if isinstance(prompt, str) else prompt[0]
+        return (await self._client.post("/tokenize", asked, _TokenizeAnswer)).tokens
+
+    async def _check_that_tokenize_agrees(self, body: Body) -> None:
+        """Asks both routes about a greeting with this chat's other fields, once for each kind of chat."""
+        kind = (bool(body.get("tools")), *[_kind_of(body.get(name)) for name in _UNTOKENIZED_FIELDS])
+        if kind in self._agreeing_kinds:
+            return
+        async with self._probing:
+            if kind in self._agreeing_kinds:
+                return
+            fields = ("tools", "chat_template_kwargs", *_UNTOKENIZED_FIELDS)
+            probe = {name: body[name] for name in fields if name in body} | {"messages": _GREETING}
+            tokens = await self._tokenize(probe)
+            probe |= {"temperature": 0, "return_token_ids": True, "cache_salt": "probe"}
+            answer = await self._client.post(
+                CHAT_COMPLETIONS, probe | {"max_tokens": 1}, _ChatAnswer, prefill_tokens=len(tokens)
+            )
+            if answer.prompt_token_ids != tokens:
+                raise EngineError("its /tokenize and its chat route give different prompts", _NEEDS_RENDER)
+            if not self._agreeing_kinds:
+                self._parses_reasoning = answer.usage.get("completion_tokens_details") is not None
+                self._default_max_tokens = await self._ask_default_max_tokens(probe, len(tokens))
+            self._agreeing_kinds.add(kind)
+
+    async def _ask_default_max_tokens(self, probe: Body, prompt_tokens: int) -> int | None:
+        """No route of a stock server shows the model's `max_new_tokens`, but this complaint names it."""
+        impossible = probe | {"min_tokens": self._client.window_tokens}
+        try:
+            await self._client.post(CHAT_COMPLETIONS, impossible, _ChatAnswer)
+        except EngineError as error:
+            if not error.failure.is_permanent:
+                raise
+            if found := re.search(r"max_tokens=(\d+)", error.failure.message):
+                return self._unless_window(int(found[1]), prompt_tokens)
+        log.warning("the engine did not say where it ends a chat that has no `max_tokens`")
+        return None
+
+    def _unless_window(self, max_tokens: int | None, prompt_tokens: int) -> int | None:
+        """Engines' windows may differ, and a resume must be given the same limit by any of them."""
+        return max_tokens if max_tokens and prompt_tokens + max_tokens < self._client.window_tokens else None
+
+
+def _packed(tokens: list[int]) -> bytes:
+    if len(tokens) > MAX_TOKENIZED_TOKENS:
+        raise EngineError("a prompt is far too long", _TOO_LONG)
+    return array("I", tokens).tobytes()
+
+
+def _template_variables(body: Body) -> Body:
+    """The chat route gives these fields to the template. `/tokenize` takes them only as variables."""
+    variables = dict(body.get("chat_template_kwargs", {}))
+    if "reasoning_effort" in body:
+        variables.setdefault("enable_thinking", body["reasoning_effort"] != "none")
+    return variables | {name: body[name] for name in ("documents", "reasoning_effort") if name in body}
+
+
+def _with_reasoning_renamed(message: Body) -> Body:
+    """Only the chat route knows the older name."""
+    if message.get("reasoning") is None and message.get("reasoning_content") is not None:
+        return message | {"reasoning": message["reasoning_content"]}
+    return message
+
+
+def _kind_of(value: Any) -> object:
+    if isinstance(value, dict):
+        return str(value.get("type"))
+    return value if isinstance(value, str) else bool(value)

@@ -1,0 +1,77 @@
+"""A prompt that comes as text is made by an engine. `tests/real` compares the results with vLLM's own."""
+
+import pytest
+
+from tests.api.rig import completion, eventually
+from tests.engines.agents import HISTORY, QUESTION, added_up
+from tests.engines.fake_vllm import prompt_for
+from tests.engines.test_real_engine_paths import rig as rig
+
+CHAT = {"messages": QUESTION, "temperature": 0, "stream": True, "return_token_ids": True}
+on_both_routes = pytest.mark.parametrize("has_render_route", [True, False])
+
+
+@on_both_routes
+async def test_the_prompt_and_the_default_limit_are_the_engines_own(rig, has_render_route):
+    rig.set_all(has_render_route=has_render_route, default_max_tokens=40)
+    site = await rig.start()
+    for body, tokens in ((CHAT, 40), (CHAT | {"max_tokens": 50}, 50), (completion(prompt="Once upon a"), 20)):
+        rig.set_all(calls=[])
+        assert len((await site.run(body)).tokens) == tokens
+        assert {tuple(call["prompt"]) for call in rig.calls} == {tuple(prompt_for(body))}
+        assert (await site.http.post(f"{site.url}/tokenize", json=body)).json()["tokens"] == prompt_for(body)
+
+
+@on_both_routes
+async def test_a_reasoning_parser_is_noticed_without_being_named(rig, has_render_route):
+    rig.set_all(has_render_route=has_render_route, parses_reasoning=True)
+    site = await rig.start()
+    assert added_up((await site.run(CHAT | {"max_tokens": 10})).events)[0]["reasoning"]
+
+
+async def test_a_chat_that_tokenize_would_get_wrong_is_refused(rig):
+    rig.set_all(has_render_route=False)
+    site = await rig.start()
+    for _ in range(6):  # Agreement on a plain chat, at both pods, must not vouch for this one.
+        await site.run(CHAT | {"max_tokens": 1})
+    response = (await site.open(CHAT | {"response_format": {"type": "json_object"}})).response
+    assert (response.status_code, "--enable-scale-out" in response.json()["error"]["message"]) == (400, True)
+
+
+async def test_what_the_engines_template_rejects_is_refused_in_its_words(rig):
+    site = await rig.start()
+    response = (await site.open(CHAT | {"messages": HISTORY[-1:]})).response
+    assert (response.status_code, "question first" in response.json()["error"]["message"]) == (400, True)
+    assert sum(engine.renders for engine in rig.engines) == 1
+
+
+async def test_another_pod_is_asked_if_one_does_not_answer(rig):
+    site = await rig.start()
+    del rig.nodes[rig.pods[0].port.me.name]
+    first = site.core.view.pods[rig.pods[0].port.me.name]
+    site.door._rendering._choose_pod = lambda asked, choose=site.door._rendering._choose_pod: (
+        choose(asked) if asked else first.name
+    )
+    assert (await site.run(CHAT | {"max_tokens": 5})).ending == "length"
+
+
+async def test_a_chat_resumes_at_another_scheduler_with_the_same_limit(rig):
+    rig.set_all(default_max_tokens=40, token_s=0.02)
+    site = await rig.start()
+    first = await (await site.open(CHAT, x_resumable="1")).until(lambda heard: heard.tokens)
+    await first.response.aclose()
+    rest = await rig.sites[1].run(CHAT, last_event_id=first.marks[-1][0])
+    assert first.tokens + rest.tokens == (await site.run(CHAT)).tokens
+
+
+async def test_with_no_engine_a_chat_gets_503_and_its_resume_an_ending(rig):
+    site = await rig.start()
+    rig.set_all(token_s=0.05)
+    first = await (await site.open(CHAT, x_resumable="1", x_deadline_ms="2000")).until(
+        lambda heard: heard.tokens
+    )
+    rig.set_all(is_dead=True)
+    await eventually(lambda: all(pod.load.fault for pod in site.core.view.pods.values()))
+    assert (await site.open(CHAT)).response.status_code == 503
+    resumed = await site.open(CHAT, last_event_id=first.marks[-1][0])
+    assert resumed.response.json()["error"]["code"] == "resume_timed_out"
