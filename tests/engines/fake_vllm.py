@@ -8,6 +8,7 @@ Its last token comes with its ending.
 """
 
 import asyncio
+import itertools
 import json
 import sys
 from contextlib import suppress
@@ -20,6 +21,7 @@ from aiohttp import web
 
 WINDOW_TOKENS, STEP_TOKENS, BLOCK_TOKENS = 4096, 2048, 128
 EOS, _EOS_AT = 1, 99_000
+_QUIRKS = itertools.count(1)
 _ABORTED = {"finish_reason": "abort"}
 
 
@@ -105,9 +107,12 @@ class FakeVllm:
 
     def reset(self) -> None:
         self.calls: list[dict[str, Any]] = []  # All but the pod's probes.
+        self.replies: list[list[int]] = []  # What it set out to say in each stream.
         self.token_s = self.prefill_s = 0.0
         self.prompt_token_s, self._lane = 0.0, asyncio.Lock()  # Unlike `prefill_s`, this is spent in turn.
         self.quirk = 0  # Engines with different quirks sample differently.
+        self.repeats_itself = True  # If not, each request has a quirk of its own, as in bfloat16.
+        self.is_paused = False  # As by SIGSTOP: it answers nothing, and its streams stand still.
         self.fails_with = 0  # The status of every answer but a probe's.
         self.breaks_after: int | None = None  # It hangs up on a stream after this many tokens, once.
         self.breaks_with = ""  # If set, it does not hang up then, but ends the reply with `abort` or `error`.
@@ -136,7 +141,16 @@ class FakeVllm:
         await web.TCPSite(self.runner, "127.0.0.1", port).start()
         return f"http://127.0.0.1:{self.runner.addresses[0][1]}"
 
+    async def _take_time(self, seconds: float) -> None:
+        await asyncio.sleep(seconds)
+        while self.is_paused:
+            await asyncio.sleep(0.01)
+
+    def _next_quirk(self) -> int:
+        return self.quirk if self.repeats_itself else next(_QUIRKS)
+
     async def _get(self, http: web.Request) -> web.Response:
+        await self._take_time(0)
         if self.is_dead:
             return web.Response(status=503)
         if http.path == "/metrics":
@@ -189,7 +203,7 @@ class FakeVllm:
         self.calls += [] if is_probe else [body]
         while self.is_hung:
             await asyncio.sleep(0.01)
-        await asyncio.sleep(self.prefill_s)
+        await self._take_time(self.prefill_s)
         ends = range(BLOCK_TOKENS, len(prompt), BLOCK_TOKENS)
         cached_tokens = max((end for end in ends if tuple(prompt[:end]) in self._cached), default=0)
         if self.prompt_token_s:
@@ -215,10 +229,10 @@ class FakeVllm:
         return web.json_response({"choices": [{}], "usage": usage, "kv_transfer_params": params})
 
     async def _whole(self, body: dict[str, Any], usage: Any) -> web.Response:
-        tokens = reply_to(body, self.quirk)
+        tokens = reply_to(body, self._next_quirk())
         made, self.breaks_after = tokens[: self.breaks_after], None
         for _ in made:
-            await asyncio.sleep(self.token_s)
+            await self._take_time(self.token_s)
         if made != tokens and self.breaks_with != "abort":
             return web.json_response(_error("Internal server error", code=500), status=500)
         choice = whole_choice_for(body, made, self.whole_tool) | ({} if made == tokens else _ABORTED)
@@ -234,7 +248,9 @@ class FakeVllm:
             await send(_error("Token id is out of vocabulary"))
             return response
         fetched = body.get("kv_transfer_params", {}).get("prompt_tokens", len(body["prompt"]))
-        tokens = reply_to(body, self.quirk + fetched - len(body["prompt"]))  # Another prompt's KV spoils it.
+        # Another prompt's KV spoils it.
+        tokens = reply_to(body, self._next_quirk() + fetched - len(body["prompt"]))
+        self.replies.append(tokens)
         with suppress(ConnectionError):
             if "messages" in body:
                 opening = {"index": 0, "delta": {"role": "assistant", "content": ""}}
@@ -242,7 +258,7 @@ class FakeVllm:
             step = self.event_tokens
             for start in range(0, len(tokens), step):
                 count = min(start + step, len(tokens))
-                await asyncio.sleep(self.token_s)
+                await self._take_time(self.token_s)
                 self.running_blocks[id(body)] = -(-(len(body["prompt"]) + count) // BLOCK_TOKENS)
                 self.peak_blocks = max(self.peak_blocks, sum(self.running_blocks.values()))
                 await send({"choices": [choice_for(body, tokens, start, count, self.spelling)]})

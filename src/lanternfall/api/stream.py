@@ -124,6 +124,10 @@ class Stream:
         self.end = end
         self.on_flow()
 
+    def start_afresh(self) -> None:
+        del self._backlog[:]
+        self._matcher = self._matcher and StopMatcher(self.order.stops, self._characters)
+
     def fail(self, error: ApiError, event: Event = "failed") -> None:
         self._owner.withdraw(self)
         self._close(event, error.code)

@@ -257,6 +257,12 @@ class Streams:
         if stream := request.client:
             stream.take_deltas(deltas, from_start=from_start)
 
+    def has_sent_tokens(self, request: Request) -> bool:
+        return request.client is None or request.client.order.streamed
+
+    def start_afresh(self, request: Request) -> None:
+        request.client.start_afresh()
+
     def failed(self, request: Request, failure: EngineFailure) -> None:
         if stream := request.client:
             stream.fail(errors.ApiError(failure.status, failure.code, failure.message, failure.param))

@@ -78,3 +78,10 @@ class EngineFailure(Struct, frozen=True, array_like=True, gc=False):
     def is_permanent(self) -> bool:
         """Whether another attempt would fail in the same way."""
         return self.status < 500
+
+
+DIVERGED = EngineFailure(
+    409,
+    "resume_mismatch",
+    "The engine was lost, and the reply that another made differs from what was delivered.",
+)

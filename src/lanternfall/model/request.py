@@ -227,10 +227,18 @@ class Door(Protocol):
 
     def measured(self, request: Request, cached_tokens: int) -> None:
         """How much of the context was really cached, if its placement did not know or was wrong."""
-        return  # A door that needs none of this and the next two inherits them.
+        return  # A door that needs none of this and those below inherits them.
 
     def relayed(self, request: Request, deltas: list[Delta], *, from_start: bool) -> None:
         """The next deltas of a relayed reply, or the first of another attempt. `deliver` brings their tokens."""
+        return
+
+    def has_sent_tokens(self, request: Request) -> bool:
+        """Whether its client has any of the reply. One that is not streamed has none until the end."""
+        return True
+
+    def start_afresh(self, request: Request) -> None:
+        """Only if its client has none. The tokens so far are forgotten, and `deliver` begins again."""
         return
 
     def failed(self, request: Request, failure: EngineFailure) -> None:

@@ -13,6 +13,7 @@ from lanternfall.model.messages.engines import CacheHit
 from lanternfall.model.messages.links import Receipt
 from lanternfall.model.messages.serving import (
     EXPIRY_GRACE_S,
+    Attach,
     Blocks,
     Cancel,
     Declined,
@@ -53,6 +54,7 @@ class Jobs:
             Granted: self._on_granted,
             Declined: self._on_declined,
             Cancel: self._on_cancel,
+            Attach: self._on_attach,
             Blocks: self._on_blocks,
             FarBlocks: self._on_far_blocks,
             CacheHit: self._on_cache_hit,
@@ -61,7 +63,16 @@ class Jobs:
     def expire(self) -> None:
         now_s = self._port.now_s()
         for job in [job for job in self.by_attempt.values() if job.expires_s < now_s]:
-            self._fail(job, Shortage.BROKEN)
+            if not self._is_only_slow(job, now_s):
+                self._fail(job, Shortage.BROKEN)
+
+    def _is_only_slow(self, job: Job, now_s: float) -> bool:
+        """A real engine may queue a prompt for any time, and would put another attempt at the back of its queue."""
+        reply, is_in_engine = (
+            job.offer.reply,
+            self._engine.capabilities.is_opaque and job.phase is Phase.PREFILLING,
+        )
+        return is_in_engine and reply is not None and now_s < job.offered_s + reply.deadline_in_s
 
     def on_peer_down(self, name: str) -> None:
         for job in [job for job in self.by_attempt.values() if name in (job.downstream, job.upstream)]:
@@ -396,6 +407,10 @@ class Jobs:
             self._close(job)
         else:
             self._streams.cancel(cancel.attempt)
+
+    def _on_attach(self, scheduler: str, attach: Attach) -> None:
+        if attach.attempt not in self.by_attempt:  # Otherwise it has no tokens yet, but is not gone.
+            self._streams.attach(scheduler, attach)
 
     def _fail(self, job: Job, shortage: Shortage, blame: str | None = None) -> None:
         if job.phase is not Phase.CLOSED:

@@ -60,7 +60,7 @@ class Streams:
         self._ticking = False
         self._moves_until_s = 0.0  # When the fabric will have carried the streams that were asked to move.
         self._on_frames_sent = on_frames_sent
-        pod.handlers |= {Attach: self._on_attach, Keep: self._on_keep, Vacate: self._on_vacate}
+        pod.handlers |= {Keep: self._on_keep, Vacate: self._on_vacate}
         pod.handlers |= {Evacuate: self._on_evacuate, ChangeBackup: self._on_change_backup}
 
     def start(self, job: Job) -> Shortage | None:
@@ -110,7 +110,12 @@ class Streams:
         if self.replicas:
             self.replicas.expire()
         gone = self._owners.take_silent()
-        for stream in [s for s in self.by_attempt.values() if s.deadline_s < now_s or s.scheduler in gone]:
+        # A reply that no other attempt could be sure to make again runs on, in case its scheduler is only paused.
+        for stream in [
+            s
+            for s in self.by_attempt.values()
+            if s.deadline_s < now_s or (s.scheduler in gone and s.can_move)
+        ]:
             self._port.send(stream.scheduler, Declined(stream.attempt, self._port.me.name, Shortage.BROKEN))
             self.cancel(stream.attempt)
 
@@ -246,7 +251,7 @@ class Streams:
         self._engine.store(keep, self._pod.announcer.home_bit)
         self._pod.kept.note(keep.hashes)
 
-    def _on_attach(self, scheduler: str, attach: Attach) -> None:
+    def attach(self, scheduler: str, attach: Attach) -> None:
         stream = self._by_request.get(attach.request_id)
         if stream is None:
             for message in (*self.lingering.relay_again(attach), self.lingering.replay(attach)):

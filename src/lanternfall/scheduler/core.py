@@ -16,6 +16,7 @@ from lanternfall.model.messages.serving import (
     Attach,
     Cancel,
     Claimed,
+    Declined,
     Evacuate,
     Listening,
     Replay,
@@ -72,6 +73,7 @@ class Scheduler(Node):
         self.handlers |= {TokenFrame: self._on_frame, Replay: self._on_replay, Prices: self._on_prices}
         self.handlers |= {Working: self._on_working, CacheHit: self._on_cache_hit}
         self.handlers |= {Relayed: self._on_relayed, Claimed: self._on_claimed}
+        self.handlers |= {Declined: self._on_declined}
 
     @property
     def door(self) -> Door:
@@ -130,6 +132,8 @@ class Scheduler(Node):
 
     def on_peer_down(self, name: str) -> None:
         if pod := self.view.pods.get(name):
+            if self.charter.fleet.has_real_engines and not pod.up:  # Streams may still be waiting for it.
+                self._on_pod_lost(name, is_certain=True)
             self.gossip.lose(pod, is_certain=True)
 
     def _on_pod_silent(self, pod: PodView) -> None:
@@ -142,6 +146,7 @@ class Scheduler(Node):
         if not is_certain:
             self.hedging.start(streams, name)
             return
+        self.hedging.on_pod_gone(name)
         for stream in streams:
             if self.outlet.holds(stream):
                 self.placer.fail_over(stream, name)
@@ -195,7 +200,7 @@ class Scheduler(Node):
     def _take(self, sender: str, attempt: int, position: int, tokens: bytes, end: int) -> None:
         stream, now_s = self.outlet.find(attempt), self.port.now_s()
         if stream and (hedge := stream.hedge):
-            self.hedging.on_tokens(stream, hedge, attempt, position, tokens)
+            self.hedging.on_tokens(stream, hedge, attempt, position, tokens, end)
             if stream.hedge and attempt == hedge.attempt:
                 return
         if not stream or attempt not in (stream.live, stream.replaced):
@@ -219,7 +224,7 @@ class Scheduler(Node):
         if len(tokens) % TOKEN_BYTES or (stream and not stream.request.is_relayed):
             return
         if stream and (hedge := stream.hedge):
-            self.hedging.on_tokens(stream, hedge, news.attempt, news.position, tokens)
+            self.hedging.on_tokens(stream, hedge, news.attempt, news.position, tokens, news.end)
         if stream and stream.live == news.attempt:
             if news.first and stream.relayed != (news.attempt, news.first):
                 self._rewind(stream, self.port.now_s())
@@ -232,6 +237,8 @@ class Scheduler(Node):
         if len(replay.tokens) % TOKEN_BYTES:
             return
         stream = self.outlet.find(replay.attempt)
+        if stream and stream.hedge and stream.hedge.attempt == replay.attempt:
+            self.hedging.on_replay(stream, stream.hedge, replay)
         if not (stream and stream.request.is_relayed):  # Its tokens came just before, with their deltas.
             self._take(sender, replay.attempt, replay.position, replay.tokens, replay.end)
         stream = self.outlet.find(replay.attempt)
@@ -250,9 +257,17 @@ class Scheduler(Node):
             self.placer.abandon(stream)
             self.outlet.expect_by(stream, self.port.now_s() + self.placer.patience_s(stream))
 
+    def _on_declined(self, sender: str, declined: Declined) -> None:
+        if (stream := self.outlet.find(declined.attempt)) and stream.hedge:
+            self.hedging.on_declined(stream, stream.hedge, declined)
+        self.placer.on_declined(sender, declined)
+
     def _on_working(self, sender: str, news: Working) -> None:
         self.partitions.token_senders.add(sender)
-        if (stream := self.outlet.find(news.attempt)) and stream.live == news.attempt:
+        stream = self.outlet.find(news.attempt)
+        if stream and stream.hedge and stream.hedge.attempt == news.attempt:
+            self.hedging.on_false_alarm(stream, stream.hedge)
+        elif stream and stream.live == news.attempt:
             self.outlet.renew(stream, self.port.now_s())
         else:  # A whole reply has no frames, by which an attempt that was given up would be found and cancelled.
             self._take(sender, news.attempt, 0, b"", GOES_ON)
@@ -298,7 +313,10 @@ class Scheduler(Node):
                     leg.pod for leg in (stream.trial.plan.route if stream.trial else ())
                 )
                 stream.avoid.update(pod for pod in route if self._needs(stream, pod))
-                self.placer.fail_over(stream, None)
+                if stream.request.sampling and stream.live and not stream.hedge:
+                    self.hedging.start([stream], stream.pods[0])
+                else:
+                    self.placer.fail_over(stream, None)
 
     def _shrink_decode_pool(self) -> None:
         """Streams end by themselves, but the longest would keep a server from prefilling for another minute."""

@@ -1,7 +1,8 @@
 """The one place where tokens are released to clients.
 
-A stream's next position only ever rises, and a token is released only if it stands exactly there. So a token
-that comes twice, late, or from an attempt that was given up can never repeat, skip or change what a client has.
+Once its client has a token, a stream's next position only ever rises, and a token is released only if it
+stands exactly there. So a token that comes twice, late, or from an attempt that was given up can never repeat,
+skip or change what a client has.
 Rows that simply continue their stream, which is nearly all of them, are checked together by `sift`; the rest
 take `take`, one at a time.
 """
@@ -77,6 +78,11 @@ class Outlet:
         resume, reply = stream.request.resume, self._replies[stream.slot]
         if resume and stream.silent_until and len(resume.tokens) - TOKEN_BYTES > len(reply):
             reply[:] = resume.tokens[:-TOKEN_BYTES]
+
+    def start_afresh(self, stream: Stream) -> None:
+        """Forgets a reply of which its client has been sent nothing."""
+        self._replies[stream.slot].clear()
+        self.door.start_afresh(stream.request)
 
     def listen_to(self, stream: Stream, attempt: int, patience_s: float) -> None:
         """From now on each row of that attempt renews the stream's watch for that long."""

@@ -6,7 +6,7 @@ it keeps trying until its deadline, unless real engines reject it or fail it aga
 
 from lanternfall.model.blocks import BLOCK_TOKENS, HASH_BYTES, TOKEN_BYTES, PrefixHasher, reusable_blocks
 from lanternfall.model.fleet import Fleet
-from lanternfall.model.generation import EngineFailure
+from lanternfall.model.generation import DIVERGED, EngineFailure
 from lanternfall.model.messages.serving import Attach, Cancel, Declined, Granted, Move, Shortage, Urgency
 from lanternfall.model.node import Node
 from lanternfall.model.request import Refusal
@@ -57,7 +57,7 @@ class Placer:
         self._serial = node.port.rng.randrange(1, 2**31)
         self.lag_s = 0.0  # The longest that this process has lately kept an event waiting.
         self.had_pods_s = node.port.now_s()  # When it last knew of a pod in service, or else when it started.
-        node.handlers |= {Granted: self._on_granted, Declined: self._on_declined, Move: self._on_move}
+        node.handlers |= {Granted: self._on_granted, Move: self._on_move}
 
     def reconfigure(self, fleet: Fleet) -> None:
         self._shedder, self._objectives = LoadShedder(fleet), fleet.objectives
@@ -186,6 +186,8 @@ class Placer:
         length = (len(request.tokens) + len(given)) // TOKEN_BYTES
         reusable = hashes[: reusable_blocks(length) * HASH_BYTES]
         output_tokens = self._tally.expected_output_tokens(request)
+        if stream.hedge and request.sampling:  # The same engine would be no quicker with a second attempt.
+            stream.avoid.add(stream.hedge.pods[0])
         need = Need(request, length, reusable, due_s - now_s, urgency, stream.avoid, output_tokens, now_s)
         need.room_tokens = self._view.room_tokens(urgency, now_s)
         plan = self._plan(stream, need)
@@ -259,7 +261,7 @@ class Placer:
             )
             self._outlet.door.accepted(stream.request, stream.slot)
 
-    def _on_declined(self, sender: str, declined: Declined) -> None:
+    def on_declined(self, sender: str, declined: Declined) -> None:
         self._time_answer(sender, declined.attempt)
         stream = self._outlet.find(declined.attempt)
         if not stream:
@@ -285,6 +287,11 @@ class Placer:
             stream.failed_at_position, stream.engine_failures = position, 0
         stream.engine_failures += 1
         self.abandon(stream)
+        if failure == DIVERGED and not self._outlet.door.has_sent_tokens(stream.request):
+            self._outlet.start_afresh(stream)
+            stream.failed_at_position = stream.engine_failures = 0
+            self.fail_over(stream, None)
+            return
         if failure.is_permanent or stream.engine_failures >= MAX_ENGINE_FAILURES:
             self._outlet.remove(stream)
             self._outlet.door.failed(stream.request, failure)

@@ -13,17 +13,12 @@ from msgspec.structs import replace
 from lanternfall.engine.vllm.client import Generation, Output
 from lanternfall.engine.vllm.errors import EngineError
 from lanternfall.model.blocks import TOKEN_BYTES
-from lanternfall.model.generation import EngineFailure, Sampling
+from lanternfall.model.generation import DIVERGED, EngineFailure, Sampling
 from lanternfall.model.messages.serving import Reply
 from lanternfall.model.token_rows import GOES_ON
 
 # A scheduler that sends no sampling settings is from the time when every reply was greedy.
 _GREEDY = Sampling(seed=0, temperature=0.0)
-_DIVERGED = EngineFailure(
-    409,
-    "resume_mismatch",
-    "The engine was lost, and the reply that another made differs from what was delivered.",
-)
 _TOO_LONG = EngineFailure(
     400, "context_length_exceeded", "The prompt and all the choices together are too long.", "n"
 )
@@ -76,5 +71,5 @@ class Continuation:
             self._unverified[len(repeated) :],
         )
         if not has_matched or (self._unverified and output.end != GOES_ON):
-            raise EngineError("a reply that was made again differs from what was delivered", _DIVERGED)
+            raise EngineError("a reply that was made again differs from what was delivered", DIVERGED)
         return tokens
