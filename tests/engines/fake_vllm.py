@@ -21,6 +21,8 @@ from aiohttp import web
 
 WINDOW_TOKENS, STEP_TOKENS, BLOCK_TOKENS = 4096, 2048, 128
 EOS, _EOS_AT = 1, 99_000
+CPU_CONFIG = 'block_size="128",kv_cache_memory_bytes="1073741824",user_specified_block_size="False"'
+GPU_CONFIG = 'block_size="16",kv_cache_memory_bytes="None",user_specified_block_size="False"'
 _QUIRKS = itertools.count(1)
 _ABORTED = {"finish_reason": "abort"}
 
@@ -113,6 +115,7 @@ class FakeVllm:
         self.quirk = 0  # Engines with different quirks sample differently.
         self.repeats_itself = True  # If not, each request has a quirk of its own, as in bfloat16.
         self.is_paused = False  # As by SIGSTOP: it answers nothing, and its streams stand still.
+        self.cache_config = CPU_CONFIG
         self.fails_with = 0  # The status of every answer but a probe's.
         self.breaks_after: int | None = None  # It hangs up on a stream after this many tokens, once.
         self.breaks_with = ""  # If set, it does not hang up then, but ends the reply with `abort` or `error`.
@@ -156,7 +159,7 @@ class FakeVllm:
         if http.path == "/metrics":
             config = f'num_gpu_blocks="{self.capacity_blocks}",enable_prefix_caching="{self.caches_prefixes}"'
             lines = (
-                f'vllm:cache_config_info{{block_size="128",{config}}} 1.0',
+                f"vllm:cache_config_info{{{self.cache_config},{config}}} 1.0",
                 f"vllm:kv_cache_usage_perc {self.used}",
                 f'vllm:lora_requests_info{{max_lora="{self.adapter_slots}"}} 1.0',
             )
@@ -209,7 +212,7 @@ class FakeVllm:
         if self.prompt_token_s:
             async with self._lane:
                 await asyncio.sleep(self.prompt_token_s * (len(prompt) - cached_tokens))
-        is_seeded = "seed" in body and body.get("temperature") != 0
+        is_seeded = "seed" in body and body.get("temperature") != 0 and self.cache_config == CPU_CONFIG
         self.is_dead |= is_seeded and len(prompt) - cached_tokens > STEP_TOKENS
         if body["model"] not in ("base", "adapter") or self.is_dead or (self.fails_with and not is_probe):
             return web.json_response(_error("a secret of the operator's"), status=self.fails_with or 500)

@@ -35,6 +35,7 @@ def test_a_full_mirror_forgets_a_prompts_end_first_and_tells_those_who_had_heard
         ({"decode_pods": 2}, {}, "a server for each"),
         ({}, {"controllers": 1}, "`controllers` must be 0"),
         ({"engines": ("http://engine?kv_event=5557",)}, {}, "may have only `kv_events`"),
+        ({"engines": ("http://engine?device=cuda",)}, {}, "must be `cpu` or `gpu`"),
     ],
 )
 def test_no_simulated_pod_may_join_real_ones(region, fleet, complaint):

@@ -21,7 +21,7 @@ from lanternfall.runtime.store import Connection
 from lanternfall.scheduler import placer
 from lanternfall.scheduler.core import Scheduler
 from tests.api.rig import TENANTS, TOKENIZER, Heard, Site, completion, eventually
-from tests.engines.fake_vllm import WINDOW_TOKENS, FakeVllm, reply_to
+from tests.engines.fake_vllm import CPU_CONFIG, GPU_CONFIG, WINDOW_TOKENS, FakeVllm, reply_to
 from tests.engines.rig import wrapping
 
 RACK = Profile()
@@ -53,12 +53,13 @@ class Rig:
     def __init__(self, folder: Any) -> None:
         self.engines, self.nodes = [FakeVllm(), FakeVllm()], dict[str, Any]()
         self.sites, self.pods, self._tasks = list[Site](), list[Pod](), list[asyncio.Task]()
+        self.url_query = ""
         self._folder, self._http = folder, httpx2.AsyncClient(timeout=30, trust_env=False)
 
     async def start(
         self, prefill_pods: int = 0, profile: Profile = RACK, hands_off: bool = False, **settings: Any
     ) -> Site:
-        urls = [await engine.start() for engine in self.engines]
+        urls = [await engine.start() + self.url_query for engine in self.engines]
         fleet = replace(wrapping(urls, profile, prefill_pods, hands_off), tenants=TENANTS[:1], **settings)
         charter = Charter(fleet, b"secret", TOKENIZER.alphabet)
         members = {name: Member(name, role, region, 1) for name, role, region in starting_nodes(fleet)}
@@ -285,6 +286,28 @@ async def test_a_long_sampled_prompt_does_not_kill_a_cpu_engine(rig):
     body = completion(3, prompt=list(range(3000)), stream_options={"include_usage": True}, **SAMPLED)
     heard = await site.run(body)
     assert (heard.tokens, cached_tokens(heard)) == (reply_to(body), 0)
+
+
+DEVICES = {
+    "vLLM's CPU build": ("", CPU_CONFIG, True),
+    "a GPU with its memory in bytes": ("", GPU_CONFIG.replace("None", "1073741824"), False),
+    "a GPU whose kernel wants large blocks": ("", GPU_CONFIG.replace("16", "128"), False),
+    "a GPU that was asked for both": ("", CPU_CONFIG.replace("False", "True"), False),
+    "named a GPU": ("?device=gpu", CPU_CONFIG, False),
+    "named a CPU": ("?device=cpu", GPU_CONFIG, True),
+}
+
+
+@pytest.mark.parametrize(("query", "cache_config", "is_guarded"), DEVICES.values(), ids=DEVICES)
+async def test_only_a_cpu_engine_is_guarded(rig, query, cache_config, is_guarded):
+    del rig.engines[1]
+    rig.url_query = query
+    rig.set_all(cache_config=cache_config, adapter_slots=1)
+    site = await rig.start(adapters=("adapter",))
+    assert (await site.run(completion(3, prompt=list(range(2000)), **SAMPLED))).ending == "length"
+    greedy_prefills = [call for call in rig.calls if len(call["prompt"]) == 2000 and "seed" not in call]
+    with_adapter = (await site.open(completion(model="adapter", stream=False))).response
+    assert (len(greedy_prefills), with_adapter.status_code) == ((1, 502) if is_guarded else (0, 200))
 
 
 async def test_a_short_request_is_sent_between_two_slices_of_a_long_prompt(rig):

@@ -81,11 +81,14 @@ async def test_a_whole_reply_that_the_engine_cuts_short_is_made_afresh(rig, endi
     assert added_up([answer]) == {0: own_answer(next(call for call in rig.calls if "messages" in call))}
 
 
-@pytest.mark.parametrize(("engine_blocks", "reserved_blocks"), [(30, 2), (4096, 18)])
-async def test_a_whole_reply_reserves_its_limit_if_the_engine_has_more_memory_than_was_declared(
-    rig, engine_blocks, reserved_blocks
+@pytest.mark.parametrize(
+    ("engine_blocks", "device", "reserved_blocks"), [(30, "gpu", 2), (4096, "gpu", 18), (30, "cpu", 18)]
+)
+async def test_a_whole_reply_reserves_its_limit_unless_the_engine_can_keep_the_declared_memory(
+    rig, engine_blocks, device, reserved_blocks
 ):
     del rig.engines[1]
+    rig.url_query = f"?device={device}"
     rig.set_all(capacity_blocks=engine_blocks, token_s=1)
     site = await rig.start(profile=replace(RACK, memory_bytes=30 * 128 * RACK.kv_bytes_per_token))
     opening = asyncio.create_task(site.open(completion(2048, stream=False, logprobs=1)))

@@ -124,6 +124,16 @@ async def test_a_prompt_keeps_its_place_in_an_engines_long_queue(rig, monkeypatc
     assert ([outcome(await site.run(STREAMED))], len(rig.calls)) == (rig.engines[0].replies, 1)
 
 
+async def test_sampled_replies_that_outgrow_all_of_a_gpu_are_left_for_the_engine_to_preempt(rig):
+    del rig.engines[1]
+    rig.url_query = "?device=gpu"
+    rig.set_all(capacity_blocks=12, repeats_itself=False, token_s=0.001)
+    site = await rig.start()
+    bodies = [completion(700, prompt=[first] * 100, **SAMPLED) for first in range(3)]
+    replies = await asyncio.gather(*map(site.run, bodies))
+    assert sorted(map(outcome, replies), key=str) == sorted(rig.engines[0].replies, key=str)
+
+
 async def test_a_sampled_reply_outlasts_the_silence_of_its_scheduler(rig, monkeypatch):
     monkeypatch.setattr(owners, "_ASK_EVERY_S", 0.0)
     monkeypatch.setattr(owners, "_SILENT_S", 0.0)

@@ -12,6 +12,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from http.client import HTTPException
+from pathlib import Path
 from typing import Any
 
 import httpx2
@@ -42,8 +43,12 @@ SETTINGS = [
 
 
 @pytest.fixture(scope="module")
-def engines(tools, model, tmp_path_factory) -> Iterator[dict[str, int]]:
-    folder = tmp_path_factory.mktemp("vllm")
+def folder(tmp_path_factory) -> Path:
+    return tmp_path_factory.mktemp("vllm")
+
+
+@pytest.fixture(scope="module")
+def engines(tools, model, folder) -> Iterator[dict[str, int]]:
     lora = [
         "--enable-lora",
         "--lora-dtype=bfloat16",
@@ -146,14 +151,22 @@ def health_of(cluster: Cluster, pod: str) -> httpx2.Response:
     return httpx2.get(f"{named(cluster, pod).url}/health", trust_env=False)
 
 
-def test_nothing_is_shipped_without_a_connector(engines, start_cluster):
+def test_nothing_is_shipped_without_a_connector(engines, folder, start_cluster):
+    """A hand-off that fails is planned again, so only the engines can say whether they were asked for one."""
+
+    def handoffs_asked() -> int:
+        return (folder / "log").read_text().count("Got kv_transfer_params, but no KVConnector found")
+
+    with_probes = handoffs_asked() + 2  # Each pod asks its engine once, to see whether it has a connector.
     cluster = start_cluster(wrapping(list(engines)[::-1], CPU_ENGINE, prefill_pods=1))
-    eventually(lambda: "no KV connector" in health_of(cluster, "us-east-pod-0").text)
-    assert health_of(cluster, "us-east-pod-0").status_code == 503
+    eventually(lambda: handoffs_asked() == with_probes)
     url, prompts = cluster.nodes("scheduler")[0].url, [prompt_of(seed, 3000) for seed in range(500, 506)]
     with ThreadPoolExecutor(3) as threads:
         replies = list(threads.map(lambda p: eventually(lambda: ask(url, cluster.api_key, p, 5)), prompts))
+    assert handoffs_asked() == with_probes
     assert "ship" not in {plan_of(cluster, reply)["transport"] for reply in replies}
+    prefill_pod = health_of(cluster, "us-east-pod-0")
+    assert (prefill_pod.status_code, "no KV connector" in prefill_pod.text) == (503, True)
 
 
 def test_a_frozen_engine_is_not_called_healthy_though_vllm_says_that_it_is(engines, wrap):

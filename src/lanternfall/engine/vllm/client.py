@@ -5,6 +5,7 @@ goes as token ids too: see `relay`. The cache salt keeps tenants' prefixes apart
 """
 
 import asyncio
+import logging
 import os
 import time
 from collections.abc import AsyncGenerator, AsyncIterator, Callable
@@ -18,7 +19,7 @@ from msgspec.structs import replace
 
 from lanternfall.engine.vllm.adapter_guard import adapter_slots, check_spare_slot
 from lanternfall.engine.vllm.errors import EngineAway, EngineError, error_from
-from lanternfall.engine.vllm.prefill_guard import STEP_TOKENS, PrefillGuard, needs_guard
+from lanternfall.engine.vllm.prefill_guard import STEP_TOKENS, PrefillGuard, looks_like_cpu
 from lanternfall.engine.vllm.relay import (
     CHAT_COMPLETIONS,
     MAX_REPLY_BYTES,
@@ -30,10 +31,13 @@ from lanternfall.engine.vllm.relay import (
     whole_deltas,
 )
 from lanternfall.model.blocks import TOKEN_BYTES
+from lanternfall.model.engine_url import device_in
 from lanternfall.model.generation import Delta, Relay, Sampling
 from lanternfall.model.token_rows import AT_LENGTH, GOES_ON, STOPPED
 
 T = TypeVar("T")
+
+log = logging.getLogger(__name__)
 
 KEY_VARIABLE = "VLLM_API_KEY"
 
@@ -134,7 +138,8 @@ class VllmClient:
         self.caches_prefixes = True
         self._model = ""
         self._adapters = self._adapter_slots = 0
-        self._guard: PrefillGuard | None = None
+        self._named_device = device_in(url)
+        self._guard: PrefillGuard | None = None  # Only a CPU engine has one.
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=_KEEP_ALIVE_S),
             headers={"Authorization": f"Bearer {key or os.environ.get(KEY_VARIABLE, 'none')}"},
@@ -167,10 +172,19 @@ class VllmClient:
     def learn_device(self, metrics: str) -> None:
         """Needed once for each start of the engine."""
         self._adapter_slots = 0
-        if not metrics or needs_guard(metrics):
-            self._guard = self._guard or PrefillGuard()
-        else:
-            self._guard = None
+        if self._named_device:
+            is_cpu = self._named_device == "cpu"
+        else:  # A scrape that failed shows nothing new.
+            is_cpu = looks_like_cpu(metrics) if metrics else self.is_cpu
+            if is_cpu and not self.is_cpu:
+                log.warning(
+                    "%s looks like a CPU engine. If it is not, add `?device=gpu` to its URL", self.url
+                )
+        self._guard = (self._guard or PrefillGuard()) if is_cpu else None
+
+    @property
+    def is_cpu(self) -> bool:
+        return self._guard is not None
 
     async def probe(self, *, ask_for_handoff: bool) -> bool:
         """Has it make one token, since `/health` passes even while it is hung. True if it offered a hand-off."""
@@ -237,9 +251,8 @@ class VllmClient:
 
         asked = asyncio.create_task(ask())
         try:
-            if (
-                self._guard
-            ):  # The engine takes requests in order, so by this token the prompt has had its step.
+            # The engine takes requests in order, so by the probe's token the prompt has had its step.
+            if self._guard:
                 await asyncio.sleep(0)
                 await self.probe(ask_for_handoff=False)
             end_turn()

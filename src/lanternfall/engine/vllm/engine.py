@@ -142,7 +142,7 @@ class VllmEngine(Engine[Context]):
                 (len(offer.reply.so_far) - len(given_in_context(offer.reply))) // TOKEN_BYTES
             )
         relay = sampling_of(offer.reply).relay if offer.reply else None
-        if relay and relay.is_whole and not self._memory.engine_keeps_limit:
+        if relay and relay.is_whole and not self._engine_may_preempt:
             end_block += blocks_for(
                 relay.max_tokens
             )  # It cannot be seen to grow, and so cannot be stopped in time.
@@ -176,10 +176,20 @@ class VllmEngine(Engine[Context]):
         else:
             self._memory.release(sequence.reservation)
 
+    @property
+    def _engine_may_preempt(self) -> bool:
+        """Whether the declared memory can be left to the engine to keep. A CPU engine may die if it preempts."""
+        return self._memory.engine_keeps_limit and not self._client.is_cpu
+
     def _grow(self, context: Context, length: int) -> None:
-        """A request cannot be paused, so one that has no room to go on is stopped, and fails over."""
-        if not self._memory.grow(
-            context.reservation, blocks_for(min(length + _AHEAD_TOKENS, self.window_tokens))
+        """A request cannot be paused, so one that has no room to go on is stopped, and fails over.
+
+        One that would have to be made again might never be, so if possible it is left for the engine to preempt.
+        """
+        reply, end_block = context.offer.reply, blocks_for(min(length + _AHEAD_TOKENS, self.window_tokens))
+        assert reply is not None
+        if not self._memory.grow(context.reservation, end_block) and (
+            sampling_of(reply).can_continue or not self._engine_may_preempt
         ):
             raise OutOfMemory
 

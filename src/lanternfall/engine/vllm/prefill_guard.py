@@ -14,13 +14,14 @@ import re
 from collections.abc import Callable
 
 STEP_TOKENS = 1792  # vLLM's default budget on CPU is 2,048, and each running stream takes one of those.
+# vLLM does not name its device. Its CPU build is given its memory in bytes, and picks this block size unasked.
+# Any of these alone is common enough on a GPU.
+_SIGNS_OF_CPU = ('block_size="128"', 'user_specified_block_size="False"', r'kv_cache_memory_bytes="\d')
 
 
-def needs_guard(metrics: str) -> bool:
-    """vLLM does not name its device, but either setting suggests a CPU. A false alarm costs only time."""
-    return bool(
-        re.search(r'^vllm:cache_config_info.*[{,](block_size="128"|kv_cache_memory_bytes="\d)', metrics, re.M)
-    )
+def looks_like_cpu(metrics: str) -> bool:
+    """For an engine whose operator has not named its device."""
+    return all(re.search(rf"^vllm:cache_config_info.*[{{,]{sign}", metrics, re.M) for sign in _SIGNS_OF_CPU)
 
 
 class PrefillGuard:

@@ -8,7 +8,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from lanternfall.model.engine_url import endpoints_in
+from lanternfall.model.engine_url import device_in, endpoints_in
 from lanternfall.model.errors import InputError
 from lanternfall.model.fleet import BYTES_PER_S_PER_GBPS, DEFAULT_PROFILE, Fleet
 from lanternfall.model.fleets.derived import BASE, DERIVED, derived_fleet
@@ -138,6 +138,7 @@ def _engine_problems(fleet: Fleet) -> Iterator[str]:
         for url in region.engines:
             try:
                 endpoints_in(url)
+                device_in(url)
             except InputError as error:
                 yield f"`regions[{index}].engines`: {error}"
     if {"", fleet.model} & set(fleet.adapters):
