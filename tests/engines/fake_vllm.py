@@ -177,7 +177,7 @@ class FakeVllm:
 
     async def _render(self, http: web.Request) -> web.Response:
         if not self.has_render_route:
-            return web.Response(status=404)
+            return web.Response(status=403)
         self.renders += 1
         body = await http.json()
         while self.is_hung:

@@ -104,7 +104,7 @@ class Renderer:
             try:
                 return await self._by_render_route(body)
             except EngineError as error:
-                if error.status != HTTPStatus.NOT_FOUND:
+                if error.status not in (HTTPStatus.FORBIDDEN, HTTPStatus.NOT_FOUND):  # It is off, or too old.
                     raise
                 self._has_render_route = False
         await self._check_that_tokenize_agrees(body)
