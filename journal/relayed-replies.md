@@ -49,6 +49,6 @@ So it asks a CPU engine for no adapter without one. The test's engines now have 
 ## What is not the same
 
 I expected a stream, added up, to equal the engine's unstreamed reply. It does not: unstreamed, vLLM parses a call's arguments and writes them out again.
-We always ask for a stream, since only tokens show that an engine is alive, so ours keep the model's spacing. The test compares those as JSON.
+At first we always asked for a stream, since only tokens show that an engine is alive. The two [differ in more than spacing](unstreamed-replies.md), so we no longer do.
 
 `include_reasoning: false` is refused because vLLM then hides the token ids that a failover needs.

@@ -109,7 +109,7 @@ class FakeVllm:
 
     def reset(self) -> None:
         self.calls: list[dict[str, Any]] = []  # All but the pod's probes.
-        self.replies: list[list[int]] = []  # What it set out to say in each stream.
+        self.replies: list[list[int]] = []  # What it set out to say in each reply.
         self.token_s = self.prefill_s = 0.0
         self.prompt_token_s, self._lane = 0.0, asyncio.Lock()  # Unlike `prefill_s`, this is spent in turn.
         self.quirk = 0  # Engines with different quirks sample differently.
@@ -233,6 +233,7 @@ class FakeVllm:
 
     async def _whole(self, body: dict[str, Any], usage: Any) -> web.Response:
         tokens = reply_to(body, self._next_quirk())
+        self.replies.append(tokens)
         made, self.breaks_after = tokens[: self.breaks_after], None
         for _ in made:
             await self._take_time(self.token_s)

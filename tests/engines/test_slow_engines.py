@@ -1,12 +1,13 @@
 """Engines that never make the same sampled reply twice. Whatever one would finish alone, it finishes behind us."""
 
 import asyncio
+from random import Random
 from typing import Any
 
 import pytest
 
-from lanternfall.model.messages.engines import Relayed
-from lanternfall.model.messages.serving import Declined, Listening, TokenFrame
+from lanternfall.model.messages.engines import Relayed, Working
+from lanternfall.model.messages.serving import Declined, Listening, Replay, TokenFrame
 from lanternfall.pod import jobs, owners
 from lanternfall.scheduler import placer
 from tests.api.rig import Heard, Site, completion, eventually
@@ -140,3 +141,42 @@ async def test_a_sampled_reply_outlasts_the_silence_of_its_scheduler(rig, monkey
     lose(monkeypatch, lambda _, message: isinstance(message, Listening))
     _, running, engine = await begin(rig, STREAMED | {"max_tokens": 150})
     assert [outcome(await running)] == engine.replies
+
+
+@pytest.mark.parametrize("seed", range(2))
+async def test_every_kind_of_reply_is_one_engines_own_while_both_pause_and_messages_are_lost(
+    rig, monkeypatch, seed
+):
+    site, rng, send = await rig.start(), Random(seed), LoopPort.send
+    held: dict[str, list[Any]] = {}
+
+    def send_badly(port: LoopPort, to: str, message: Any) -> None:
+        if port.me.name in held:
+            held[port.me.name].append((port, to, message))
+        elif not isinstance(message, Relayed | TokenFrame | Working | Replay) or rng.random() > 0.03:
+            send(port, to, message)
+
+    monkeypatch.setattr(LoopPort, "send", send_badly)
+    rig.set_all(repeats_itself=False, token_s=0.02)
+    kinds = [STREAMED, UNSTREAMED, STREAMED | RELAYED, UNSTREAMED | RELAYED]
+    bodies = [body | {"max_tokens": rng.randrange(20, 150)} for body in kinds * 8]
+    running = [asyncio.create_task((site.run if body["stream"] else site.open)(body)) for body in bodies]
+    await eventually(
+        lambda: (
+            site.core.tally.offered == len(bodies)
+            and all(s.accepted for s in site.core.outlet.by_request.values())
+        )
+    )
+    for _ in range(4):
+        await asyncio.sleep(rng.uniform(0, 0.4))
+        engine, pod = rng.choice(rig.engines), rng.choice(rig.pods).port.me.name
+        engine.is_paused, held[pod] = True, []
+        await asyncio.sleep(rng.uniform(0.3, 1.5))
+        engine.is_paused = False
+        for each in held.pop(pod):
+            send(*each)
+    replies = list(map(outcome, await asyncio.gather(*running)))
+    made = rig.engines[0].replies + rig.engines[1].replies
+    assert [reply for reply in replies if reply not in made] == []
+    assert len(made) > len(bodies)
+    await eventually(lambda: not any(pod.jobs_now for pod in rig.pods))

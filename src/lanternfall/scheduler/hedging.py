@@ -105,7 +105,16 @@ class Hedging:
     def _review(self, streams: list[Stream], suspect: str) -> None:
         """A healthy decode pod should not hold memory for long for a prefill that may never come."""
         for stream in streams:
-            if (hedge := stream.hedge) and (hedge.pods[0] != suspect or not self._outlet.holds(stream)):
+            if not (hedge := stream.hedge):
+                continue
+            awaits_prefill = hedge.pods[0] != suspect
+            if (
+                stream.request.sampling
+            ):  # The suspect may be only a successor's pod, which says nothing of the first.
+                awaits_prefill = suspect in hedge.pods[1:] and not (
+                    stream.has_first_token or stream.request.resume
+                )
+            if awaits_prefill or not self._outlet.holds(stream):
                 self._give_up_first(stream, hedge)
 
     def _give_up_first(self, stream: Stream, hedge: Hedge) -> None:
