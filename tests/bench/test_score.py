@@ -1,6 +1,7 @@
 import pytest
 
 from lanternfall.bench.score import Books, Tally, judge_timing, score
+from lanternfall.bench.workloads.scenario import Arrival, Conversation
 
 WARMUP_S = 10
 
@@ -63,3 +64,16 @@ def test_tallies_add_up():
 def test_flex_is_good_however_slow():
     slow = {"first_late_s": 60, "worst_late_s": 60, "longest_gap_s": 9}
     assert (judge_timing(flex=True, **slow), judge_timing(flex=False, **slow)) == ("good", "late_first_token")
+
+
+def test_a_conversation_is_served_only_if_every_turn_after_the_warm_up_completed():
+    tally = Tally(WARMUP_S)
+    for turns in [
+        [(9, "refused"), (11, "good"), (12, "late_first_token")],
+        [(11, "good"), (12, "refused"), (13, "error"), (14, "good")],
+        [(9, "refused")],
+    ]:
+        conversation = Conversation()
+        for at_s, verdict in turns:
+            tally.count_turn(verdict, Arrival(at_s, "a", "any", (), (), 1, conversation=conversation))
+    assert scored(tally).conversations_served_share == 0.5

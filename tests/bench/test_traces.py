@@ -1,5 +1,6 @@
 import gzip
 import json
+from collections import Counter
 
 import pytest
 
@@ -42,6 +43,13 @@ def test_a_conversation_stays_in_its_region_while_others_spread(replay):
     _, arrivals = replay(*({"session_id": n % 20, "timestamp": n} for n in range(60)))
     regions = [arrival.region for arrival in arrivals]
     assert regions[:20] == regions[20:40] == regions[40:] and len(set(regions)) == 3
+
+
+def test_each_conversation_is_whole_in_one_shard(replay):
+    scenario, _ = replay(*({"session_id": n // 3, "timestamp": n} for n in range(12)), {}, {})
+    shards = [Counter(arrival.conversation for arrival in scenario.arrivals(Shard(n, 2))) for n in range(2)]
+    assert sorted([*shards[0].values(), *shards[1].values()]) == [1, 1, 3, 3, 3, 3]
+    assert len(shards[0]) == len(shards[1])
 
 
 def test_smearing_undoes_a_burst(replay):

@@ -47,13 +47,14 @@ def progress(duration_s: float, warmup_s: float) -> Iterator[ShowProgress]:
 
 def show_result(result: Result, costs: Mapping[str, Any]) -> None:
     """`costs` are what the run itself took, which differ from one run to the next."""
-    r = result
+    r, served = result, result.conversations_served_share
     dollars = "-" if r.usd_per_million_good is None else f"${r.usd_per_million_good:,.0f}"
     rows = {
         "offered": f"{r.offered:,} in {r.seconds:.0f} s, {r.offered_per_s:,.1f} a second ({r.runtime})",
         "good": f"{r.good:,}, {r.good / max(r.offered, 1):.2%}",
         "not good": _listed(r.not_good, ","),
         "shed": f"{r.shed:,} of those refused" if r.shed else "",
+        "conversations": "" if served is None else f"{served:.2%} had every turn served",
         "good by region": _listed(r.good_by_region, ".1%"),
         "good by band": _listed(r.good_by_band, ".1%"),
         "good by minute": " ".join(f"{share:.1%}" for share in r.good_by_minute.values()),

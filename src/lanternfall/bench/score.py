@@ -17,6 +17,7 @@ from lanternfall.bench.limits import (
     MAX_GAP_S,
     PROMPT_BAND_TOKENS,
 )
+from lanternfall.bench.workloads.scenario import Arrival
 from lanternfall.model.request import Transport
 
 Verdict = Literal["good", "late_first_token", "fell_behind", "stalled", "refused", "error", "wrong", "lost"]
@@ -51,6 +52,8 @@ class Tally(Struct):
     pause_ms: Histogram = {}  # The same, of each whose client had to change scheduler.
     watched: int = 0
     shed: int = 0
+    conversations: int = 0
+    broken_conversations: int = 0  # Those of which some turn was not completed.
     disaggregated: int = 0
     colocated: int = 0
     prompt_tokens: int = 0
@@ -69,6 +72,15 @@ class Tally(Struct):
             self.cells[cell] = self.cells.get(cell, 0) + 1
             if ttft_s is not None:
                 record(self.ttft_ms, ttft_s)
+
+    def count_turn(self, verdict: Verdict, arrival: Arrival) -> None:
+        if arrival.at_s >= self.measure_from_s:
+            conversation = arrival.conversation
+            self.conversations += not conversation.is_counted
+            conversation.is_counted = True
+            if verdict not in COMPLETED and not conversation.has_missed_a_turn:
+                conversation.has_missed_a_turn = True
+                self.broken_conversations += 1
 
     def count_watched(self, verdict: Verdict, longest_gap_s: float) -> None:
         self.watched += 1
@@ -107,6 +119,8 @@ class Tally(Struct):
         self.resumes += other.resumes
         self.watched += other.watched
         self.shed += other.shed
+        self.conversations += other.conversations
+        self.broken_conversations += other.broken_conversations
         self.disaggregated += other.disaggregated
         self.colocated += other.colocated
 
@@ -154,6 +168,9 @@ class Result(Struct, kw_only=True):
     seconds: float
     offered_per_s: float
     good_per_s: float
+    conversations_served_share: float | None = (
+        None  # Those with every turn completed. None if there were none.
+    )
     resumes: int
     resume_pause_p99_ms: int = 0  # Of the longest gaps of the streams that were resumed.
     events_without_effect: list[dict[str, object]] = []
@@ -216,6 +233,9 @@ def score(
         seconds=seconds,
         offered_per_s=offered / seconds if seconds else 0.0,
         good_per_s=good / seconds if seconds else 0.0,
+        conversations_served_share=1 - tally.broken_conversations / tally.conversations
+        if tally.conversations
+        else None,
         resumes=tally.resumes,
         resume_pause_p99_ms=percentile(tally.pause_ms, 0.99),
         events_without_effect=books.events_without_effect,

@@ -70,6 +70,7 @@ class Judge:
 
         ttft_s = deliveries[0][0] - client.due_s if deliveries else None
         self.tally.count(verdict, arrival.at_s, arrival.region, call.prompt_tokens, ttft_s)
+        self.tally.count_turn(verdict, arrival)
         if arrival.watched:
             self.tally.count_watched(verdict, _longest_gap_s(deliveries))
         if any(attempt.resumed_after is not None for attempt in transcript.attempts):

@@ -96,6 +96,7 @@ class VirtualClients:
             self.tally.count(
                 client.verdict(), call.arrival.at_s, call.arrival.region, call.prompt_tokens, ttft_s
             )
+            self.tally.count_turn(client.verdict(), call.arrival)
             if call.arrival.watched:
                 self.tally.count_watched(client.verdict(), seen.longest_gap_s)
             if client.was_resumed:

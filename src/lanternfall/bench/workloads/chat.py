@@ -50,6 +50,7 @@ class Mix:
     reply_tokens: LogNormal
     think_s: LogNormal
     follow_up_odds: float  # After each turn. It is also the share of requests that are follow-ups.
+    first_message_tokens: LogNormal | None = None  # If a conversation opens with a long text of its own.
     burst_factor: float = 1.5  # On a region's new conversations, for ten seconds in about every eighty.
     flex: bool = False
     deadline_s: float = DEFAULT_DEADLINE_S
@@ -66,6 +67,7 @@ class _Talkers:
         salt = setting.rng(mix.name, "catalogue").getrandbits(60)
         self._catalogue = Catalogue(mix.systems, mix.documents, mix.document_share, setting.size, salt)
         self._message_tokens = mix.message_tokens.whole_table()
+        self._first_message_tokens = (mix.first_message_tokens or mix.message_tokens).whole_table()
         self._reply_tokens = mix.reply_tokens.whole_table()
         self._think_s: list[float] = mix.think_s.table().tolist()
         self._tenants = list(TENANT_SHARES)
@@ -118,11 +120,12 @@ class _Talkers:
 
     def _open(self, at_s: float, region: str, past_turns: int) -> None:
         rng, mix = self._rng, self._mix
-        context, message = self._catalogue.draw(rng), self._message()
+        context, message = self._catalogue.draw(rng), self._message(is_first=not past_turns)
         prompt_tokens = length_of(context) + message[0][1]
         history = []
-        for _ in range(past_turns):
-            earlier, reply_tokens = self._message(), self._reply_tokens[rng.getrandbits(TABLE_BITS)]
+        for turn in range(past_turns):
+            earlier = self._message(is_first=not turn)
+            reply_tokens = self._reply_tokens[rng.getrandbits(TABLE_BITS)]
             if prompt_tokens + earlier[0][1] + reply_tokens <= _LONGEST_PROMPT_TOKENS:
                 prompt_tokens += earlier[0][1] + reply_tokens
                 # No pod saw a turn from before the run, so any words will do for its reply.
@@ -153,6 +156,7 @@ class _Talkers:
                 thread,
                 last.flex,
                 last.deadline_s,
+                conversation=last.conversation,
             )
             self._schedule(arrival, prompt_tokens)
 
@@ -162,9 +166,9 @@ class _Talkers:
             due = self._waiting.setdefault(int(arrival.at_s), [])
             heappush(due, (arrival.at_s, self._turns, arrival, prompt_tokens))
 
-    def _message(self) -> Text:
-        bits = self._rng.getrandbits
-        return ((bits(KEY_BITS), self._message_tokens[bits(TABLE_BITS)]),)
+    def _message(self, *, is_first: bool = False) -> Text:
+        bits, tokens = self._rng.getrandbits, self._first_message_tokens if is_first else self._message_tokens
+        return ((bits(KEY_BITS), tokens[bits(TABLE_BITS)]),)
 
     def _gap_s(self, reply_tokens: int) -> float:
         return 1.0 + reply_tokens * TPOT_LIMIT_S + self._think_s[self._rng.getrandbits(TABLE_BITS)]

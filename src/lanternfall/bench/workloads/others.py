@@ -47,6 +47,29 @@ _TOOLS = Mix(
     think_s=LogNormal(2, 1.2, 0.05, 120),
     follow_up_odds=0.92,
 )
+_SESSIONS = Mix(
+    name="sessions",
+    systems=Zipf(160, 0.0, LogNormal(4096, 0, 4096, 4096)),
+    documents=_NO_DOCUMENTS,
+    document_share=0,
+    first_message_tokens=LogNormal(14_000, 1.0, 200, 90_000),
+    message_tokens=LogNormal(600, 1.2, 8, 20_000),
+    reply_tokens=LogNormal(180, 0.9, 4, 2000),
+    think_s=LogNormal(13, 1.4, 0.05, 900),
+    follow_up_odds=11 / 12,
+)
+_CODERS = Mix(
+    name="coders",
+    systems=Zipf(400, 1.0, LogNormal(10_000, 0.4, 2000, 25_000)),
+    documents=_NO_DOCUMENTS,
+    document_share=0,
+    first_message_tokens=LogNormal(25_000, 0.7, 2000, 80_000),
+    message_tokens=LogNormal(700, 1.4, 8, 15_000),
+    reply_tokens=LogNormal(100, 1.0, 4, 2000),
+    think_s=LogNormal(4, 1.5, 0.05, 300),
+    follow_up_odds=0.96,
+    burst_factor=3,
+)
 _CROWD = Mix(
     name="crowd",
     systems=Zipf(_JUST_ONE, 1.0, LogNormal(1000, 0, 1000, 1000)),
@@ -85,6 +108,22 @@ def long_documents(setting: Setting) -> Scenario:
 def tool_loops(setting: Setting) -> Scenario:
     """A program calls the model a dozen times in a row, with a tool's output added each time."""
     return _blend(setting, (_TOOLS, skewed_rates(setting, 35_000)))
+
+
+def sessions(setting: Setting) -> Scenario:
+    """Long working sessions, each opened with a long text of its own. Pauses between turns are heavy-tailed."""
+    return _blend(setting, (_SESSIONS, skewed_rates(setting, 20_000)))
+
+
+def mixed(setting: Setting) -> Scenario:
+    """Four products on one fleet. Their requests' costs differ a thousandfold, and so does their slack."""
+    return _blend(
+        setting,
+        (_CODERS, skewed_rates(setting, 8000)),
+        (_SHORT, skewed_rates(setting, 8000)),
+        (chat_mix(setting), skewed_rates(setting, 3500)),
+        (_READERS, skewed_rates(setting, 500)),
+    )
 
 
 def flash_crowd(setting: Setting) -> Scenario:

@@ -5,7 +5,7 @@ An outline is a few integers, so a run can keep millions of conversations waitin
 """
 
 from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from random import Random
 from typing import NamedTuple
 
@@ -36,6 +36,14 @@ class Thread:
 
 
 @dataclass(slots=True, eq=False)
+class Conversation:
+    """What the turns of one conversation share, so that the score counts it once."""
+
+    is_counted: bool = False
+    has_missed_a_turn: bool = False
+
+
+@dataclass(slots=True, eq=False)
 class Arrival:
     at_s: float  # From the start of the warm-up.
     region: str
@@ -47,6 +55,7 @@ class Arrival:
     flex: bool = False
     deadline_s: float = DEFAULT_DEADLINE_S  # Counted from `at_s`.
     watched: bool = False  # The result reports the stalls of these apart.
+    conversation: Conversation = field(default_factory=Conversation)
 
 
 class Shard(NamedTuple):

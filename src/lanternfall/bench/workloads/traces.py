@@ -16,6 +16,7 @@ from lanternfall.bench.workloads.scenario import (
     DEFAULT_DEADLINE_S,
     KEY_BITS,
     Arrival,
+    Conversation,
     Scenario,
     Shard,
     Text,
@@ -52,6 +53,7 @@ def replay(
     regions = list(fleet.region_named)
     homes: dict[object, str] = {}
     tenants: dict[object, str] = {}
+    conversations: dict[object, Conversation] = {}
     arrivals, truncated = [], 0
     lines = list(_read_trace(path))
     first_ms = min((line.timestamp for _, line in lines), default=0)
@@ -76,6 +78,8 @@ def replay(
             flex=line.service_tier == "flex",
             deadline_s=line.deadline_ms / 1000 if line.deadline_ms else DEFAULT_DEADLINE_S,
         )
+        if line.session_id is not None:
+            arrival.conversation = conversations.setdefault(line.session_id, arrival.conversation)
         if arrival.at_s < until_s:
             arrivals.append(arrival)
             truncated += prompt_tokens < line.input_length or reply_tokens < line.output_length
@@ -84,7 +88,11 @@ def replay(
     arrivals.sort(key=lambda arrival: arrival.at_s)
 
     def share(shard: Shard) -> Iterator[Arrival]:
-        return iter(arrivals[shard.number :: shard.of])
+        """Conversations are dealt out in turn, each whole."""
+        numbers: dict[Conversation, int] = {}
+        for arrival in arrivals:
+            if numbers.setdefault(arrival.conversation, len(numbers)) % shard.of == shard.number:
+                yield arrival
 
     duration_s = max(arrivals[-1].at_s, 1.0)
     return Scenario(fleet, duration_s, share, tenants=list(tenants.values()), truncated=truncated, exact=True)
