@@ -118,7 +118,7 @@ class Journey:
         limits = {**first.extensions.get("timeout", {}), "connect": max(wait_s, self.silence_s)}
         if self.streamed:
             limits |= {"connect": wait_s, "read": wait_s, "write": wait_s}
-            headers["Connection"] = _ASK_FOR_HEARTBEATS
+            headers["Connection"], headers["X-Resumable"] = _ASK_FOR_HEARTBEATS, "1"
         elif self._waits_for_reply and endpoint.sends_early_heartbeats:
             # To leave is to start the reply again, so this is more patient than a stream.
             limits["read"] = max(wait_s, self.silence_s)

@@ -177,7 +177,7 @@ class Site:
     http: httpx2.AsyncClient
 
     async def open(self, body: dict[str, Any], key: str = "ada", **headers: str) -> Heard:
-        headers = {name.replace("_", "-"): value for name, value in headers.items()}
+        headers = {name.replace("_", "-"): value for name, value in ({"x_resumable": "1"} | headers).items()}
         url = f"{self.url}/v1/chat/completions" if "messages" in body else f"{self.url}/v1/completions"
         request = self.http.build_request("POST", url, json=body, headers=headers | _bearer(key))
         response = await self.http.send(request, stream=True)

@@ -1,4 +1,5 @@
 import asyncio
+import re
 import time
 from array import array
 from dataclasses import replace
@@ -9,6 +10,7 @@ import httpx2
 import openai
 import pytest
 
+from lanternfall.api.ledger.records import unpack
 from lanternfall.bench.simulated.clients import MAX_SENT_BACK_TOKENS
 from lanternfall.client import Patience, connect, connect_async
 from lanternfall.failover import delivered_text_header
@@ -270,3 +272,31 @@ def with_same_crc(true, other):
 
 def test_the_simulator_sends_back_no_more_of_a_reply_than_a_real_client_could():
     assert delivered_text_header(TOKENIZER.decode(expected([1, 2, 3], MAX_SENT_BACK_TOKENS)))
+
+
+@pytest.mark.parametrize("chat", [False, True])
+async def test_a_stream_that_did_not_ask_has_no_ids_and_no_event_before_its_first_token(rig, chat):
+    site = await rig.start(stepping=True)
+    said = {"prompt": None, "messages": [{"role": "user", "content": "Hello"}]} if chat else {}
+    heard = await site.open(completion(**said), x_resumable="0")
+    await heard.until(lambda heard: heard.raw)
+    assert heard.raw == b": keep-alive\n"
+    site.door.streams.hint(site.core.last, "eu-west")
+    while site.core.jobs:
+        site.core.emit(3)
+    await heard.until()
+    assert all(re.fullmatch(b"(data: .*|(: keep-alive\n)+:)?", event) for event in heard.raw.split(b"\n\n"))
+    assert heard.tokens == expected(memoryview(bytes(site.core.last.tokens)).cast("I"), 20)
+    first = heard.events[0]["choices"][0]
+    assert first["delta"]["role"] == "assistant" if chat else first["token_ids"]
+
+
+async def test_only_a_stream_that_could_be_resumed_leaves_its_outcome_open(rig):
+    site = await rig.start(stepping=True)
+    for asks, verdict in (("0", "cancelled"), ("1", None)):
+        heard = await site.open(completion(), x_resumable=asks)
+        await heard.response.aclose()
+        await eventually(lambda: not site.core.jobs)
+        assert unpack(site.door.streams.ledger.recall(heard.id))[-1].verdict == verdict
+    refusal = (await site.open(completion(), x_resumable="yes")).response
+    assert (refusal.status_code, refusal.json()["error"]["param"]) == (400, "X-Resumable")

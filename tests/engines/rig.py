@@ -45,7 +45,7 @@ class Reply:
         body = {"prompt": prompt, "max_tokens": max_tokens, "ignore_eos": True, "temperature": 0}
         body |= {"stream": True, "stream_options": {"include_usage": True}, "return_token_ids": True} | more
         headers = {"Authorization": f"Bearer {key}", "Content-Type": "application/json"}
-        headers |= {"Last-Event-ID": self.event_id} if self.event_id else {}
+        headers |= {"Last-Event-ID": self.event_id} if self.event_id else {"X-Resumable": "1"}
         request = urllib.request.Request(f"{url}/v1/completions", json.dumps(body).encode(), headers)
         with urllib.request.urlopen(request, timeout=60) as response:
             for line in response:

@@ -259,3 +259,16 @@ async def test_many_tool_calls_stay_whole_while_pods_pause_engines_break_and_mes
     for body, heard in zip(bodies, streams, strict=True):
         assert added_up((await heard.until()).events) == {0: own_answer(calls[body["seed"]])}
     assert len(rig.calls) > len(bodies)
+
+
+@pytest.mark.parametrize("body", [AGENT | {"seed": 1}, completion(60, seed=1)], ids=["relayed", "plain"])
+async def test_a_stream_without_ids_survives_its_engine_and_has_a_true_record(rig, body):
+    site = await rig.start()
+    rig.set_all(token_s=0.01, breaks_after=30)
+    heard = await (await site.open(body, x_resumable="0")).until(lambda heard: heard.tokens)
+    for engine in rig.engines:
+        engine.breaks_after = 30 if engine.calls else None
+    await heard.until()
+    assert (heard.marks, heard.tokens, len(rig.calls)) == ([], (await site.run(body)).tokens, 3)
+    story = (await site.look_up(heard.id)).json()
+    assert (story["status"], story["usage"]["completion_tokens"]) == ("completed", 60)

@@ -58,7 +58,7 @@ async def test_another_pod_is_asked_if_one_does_not_answer(rig):
 async def test_a_chat_resumes_at_another_scheduler_with_the_same_limit(rig):
     rig.set_all(default_max_tokens=40, token_s=0.02)
     site = await rig.start()
-    first = await (await site.open(CHAT, x_resumable="1")).until(lambda heard: heard.tokens)
+    first = await (await site.open(CHAT)).until(lambda heard: heard.tokens)
     await first.response.aclose()
     rest = await rig.sites[1].run(CHAT, last_event_id=first.marks[-1][0])
     assert first.tokens + rest.tokens == (await site.run(CHAT)).tokens
@@ -67,9 +67,7 @@ async def test_a_chat_resumes_at_another_scheduler_with_the_same_limit(rig):
 async def test_with_no_engine_a_chat_gets_503_and_its_resume_an_ending(rig):
     site = await rig.start()
     rig.set_all(token_s=0.05)
-    first = await (await site.open(CHAT, x_resumable="1", x_deadline_ms="2000")).until(
-        lambda heard: heard.tokens
-    )
+    first = await (await site.open(CHAT, x_deadline_ms="2000")).until(lambda heard: heard.tokens)
     rig.set_all(is_dead=True)
     await eventually(lambda: all(pod.load.fault for pod in site.core.view.pods.values()))
     assert (await site.open(CHAT)).response.status_code == 503

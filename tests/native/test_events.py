@@ -13,9 +13,8 @@ WORD = st.integers(0, 2**32 - 1)
 LONG = st.integers(0, 2**64 - 1)
 TIME_S = st.floats(0, 1e9)
 PATTERN = st.lists(st.binary(max_size=300), max_size=5).map(HOLE.join)
-PEN = st.tuples(
-    st.integers(0, 2**31), LONG, LONG, TIME_S, st.binary(min_size=KEY_BYTES, max_size=KEY_BYTES), PATTERN
-)
+KEY = st.binary(min_size=KEY_BYTES, max_size=KEY_BYTES) | st.just(b"")
+PEN = st.tuples(st.integers(0, 2**31), LONG, LONG, TIME_S, KEY, PATTERN)
 
 
 def make(kind, position, digest, digest_key, deadline_s, key, pattern):

@@ -1,4 +1,4 @@
-"""aiperf and guidellm, as installed, against a cluster. What they measure must be what the cluster measured."""
+"""AIPerf, GuideLLM and vLLM's benchmark, as installed. What they measure must be what the cluster measured."""
 
 import gzip
 import json
@@ -16,10 +16,17 @@ from tests.engines.rig import counted
 
 TRACE = Path(os.environ.get("MOONCAKE_TRACE", "../shared/data/traces/mooncake_conversation.jsonl.gz"))
 REQUESTS = 200
+# What `vllm bench serve` runs. The CPU build's `vllm` command looks for a package of another name, and fails.
+VLLM_BENCH_SERVE = """
+from vllm.benchmarks.serve import add_cli_args, main
+from vllm.utils.argparse_utils import FlexibleArgumentParser
+add_cli_args(parser := FlexibleArgumentParser())
+main(parser.parse_args())
+"""
 
 
-def run(command: list[str], folder: Path) -> None:
-    env = os.environ | {"HF_HUB_OFFLINE": "1", "HF_HOME": str(folder)}
+def run(command: list[str], folder: Path, **more_env: str) -> None:
+    env = os.environ | more_env | {"HF_HUB_OFFLINE": "1", "HF_HOME": str(folder)}
     done = subprocess.run(command, cwd=folder, env=env, capture_output=True, text=True, timeout=280)
     assert done.returncode == 0, (done.stdout + done.stderr)[-2000:]
 
@@ -77,3 +84,39 @@ def test_guidellm_runs_at_a_constant_rate(tools, model, start_cluster, tmp_path)
     names = "time_to_first_token_ms", "request_latency", "inter_token_latency_ms"
     first_token_ms, whole_s, token_ms = (report[name]["successful"]["mean"] for name in names)
     assert_agree(cluster, first_token_ms, 1000 * whole_s, token_ms)
+
+
+@pytest.mark.parametrize(
+    ("backend", "path"), [("openai", "completions"), ("openai-chat", "chat/completions")]
+)
+def test_vllms_benchmark_completes_every_request(tools, model, start_cluster, tmp_path, backend, path):
+    """Prompts this long wait for their first token for long enough to be sent keep-alives."""
+    cluster = start_cluster()
+    command = [
+        program(tools, "vllm"),
+        "-c",
+        VLLM_BENCH_SERVE,
+        f"--backend={backend}",
+        f"--endpoint=/v1/{path}",
+    ]
+    command += [
+        f"--base-url={cluster.nodes('scheduler')[0].url}",
+        "--model=lanternfall",
+        f"--tokenizer={model}",
+    ]
+    command += [
+        "--dataset-name=random",
+        "--random-input-len=6000",
+        "--random-output-len=100",
+        "--ignore-eos",
+    ]
+    command += [
+        f"--num-prompts={REQUESTS}",
+        "--request-rate=8",
+        "--save-result",
+        "--result-filename=out.json",
+    ]
+    run([*command, "--percentile-metrics=ttft,tpot,e2el"], tmp_path, OPENAI_API_KEY=cluster.api_key)
+    report = json.loads((tmp_path / "out.json").read_text())
+    assert (report["completed"], report["total_output_tokens"]) == (REQUESTS, 100 * REQUESTS)
+    assert_agree(cluster, report["mean_ttft_ms"], report["mean_e2el_ms"], report["mean_tpot_ms"])

@@ -254,7 +254,7 @@ def test_tool_calls_and_grammars_survive_the_loss_of_their_engine_and_scheduler(
         event_id = last_id = ""
         for scheduler in (0, 1):
             asked = request(cluster, body, scheduler)
-            asked["headers"] |= {"Last-Event-ID": last_id} if last_id else {}
+            asked["headers"] |= {"Last-Event-ID": last_id} if last_id else {"X-Resumable": "1"}
             with suppress(httpx2.TransportError), httpx2.stream(**asked) as response:
                 for line in response.iter_lines():
                     if line.startswith("id:"):

@@ -18,6 +18,7 @@ from urllib.parse import urlsplit
 Link = tuple[asyncio.StreamReader, asyncio.StreamWriter]
 BROKEN = (OSError, EOFError, asyncio.LimitOverrunError)
 LARGEST_BODY_BYTES = 4 * 2**20
+RESUMABLE = "X-Resumable: 1\r\n"
 _LETTERS = bytes(97 + byte % 26 for byte in range(256))
 
 
@@ -130,7 +131,7 @@ async def looking_up(me: Attacker, tenant: str) -> None:
 
 async def forged_resumes(me: Attacker, tenant: str) -> None:
     """Its id is a real one, of another request, so only tokenising the body can show that."""
-    said = await me.ask(me.post("/v1/completions", tenant, me.cold(5, 1)), until=b"data: ")
+    said = await me.ask(me.post("/v1/completions", tenant, me.cold(5, 1), RESUMABLE), until=b"data: ")
     for event_id in (re.findall("\nid: (.*)", said.decode()) or ["x"]) * 5:
         await me.ask(me.post("/v1/completions", tenant, me.word(3_000_000), f"Last-Event-ID: {event_id}\r\n"))
 
@@ -155,7 +156,7 @@ async def hanging_up(me: Attacker, tenant: str) -> None:
 async def hanging_up_to_resume(me: Attacker, tenant: str) -> None:
     """Saves an id before anything is computed, and all resume at the same moments."""
     body, url = me.cold(100_000, 20), me.rng.choice(me.schedulers)
-    said = await me.ask(me.post("/v1/completions", tenant, body), url, until=b"data: ")
+    said = await me.ask(me.post("/v1/completions", tenant, body, RESUMABLE), url, until=b"data: ")
     await asyncio.sleep(-asyncio.get_running_loop().time() % 5 if said else 2 * me.rng.random())
     for event_id in re.findall("\nid: (.*)", said.decode()):
         await me.ask(

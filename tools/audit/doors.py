@@ -49,7 +49,7 @@ def bearer(key: str) -> dict[str, str]:
 async def requests_are_private(site: Site) -> Complaints:
     """No tenant reads or resumes another's request, even in one cache domain."""
     body = {"prompt": SECRET_WORD, "stream": True}
-    _, events = await complete(site, "twin-1", body)
+    _, events = await complete(site, "twin-1", body, **{"X-Resumable": "1"})
     event_id, request_id = re.findall("id: (.*)", events)[0], re.findall('"id":"(.*?)"', events)[0]
     for tenant, looked_up, resumed in (("twin-1", 200, 200), ("twin-2", 404, 400), ("ada", 404, 400)):
         for node in site.nodes("scheduler"):

@@ -40,7 +40,9 @@ async def dial(site: Site, body: Json, headers: str) -> tuple[asyncio.StreamRead
         writer.transport.set_read_buffer_limits(1024)  # type: ignore[attr-defined]
     content = json.dumps(body)
     headers += f"Authorization: {site.key['Authorization']}\r\nContent-Length: {len(content)}\r\n"
-    writer.write(f"POST /v1/completions HTTP/1.1\r\nHost: a\r\n{headers}\r\n{content}".encode())
+    writer.write(
+        f"POST /v1/completions HTTP/1.1\r\nHost: a\r\nX-Resumable: 1\r\n{headers}\r\n{content}".encode()
+    )
     return reader, writer
 
 

@@ -191,7 +191,10 @@ class Connection(asyncio.Protocol):
         head = self._head(200, request_id, headers + b"Transfer-Encoding: chunked\r\n" * self.chunked)
         if not self.chunked:
             reset_on_close(self.transport)
-        self.send(data, head)
+        if data:
+            self.send(data, head)
+        else:
+            self._write(head)
 
     def send(self, data: bytes, head: bytes = b"") -> None:
         self._write(b"%b%x\r\n%b\r\n" % (head, len(data), data) if self.chunked else head + data)

@@ -53,6 +53,7 @@ class Order:
     with_usage: bool
     with_running_usage: bool
     traceparent: bytes
+    is_resumable: bool  # Whether its events have ids. Common readers of streams take none.
 
 
 class Intake:
@@ -182,8 +183,11 @@ class Intake:
         with_running_usage = with_usage and bool(options.stream_options.continuous_usage_stats)
         wishes = options.stream, options.return_token_ids, with_usage, with_running_usage
         traceparent = http.headers.get(b"traceparent", b"")
+        is_resumable = (_asks_for_ids(http) or bookmark is not None) and options.stream
         stops = [] if relay else options.stops  # The engine matches those of a relayed reply.
-        return Order(request, account, ticket, bookmark, fingerprint, stops, chat, *wishes, traceparent)
+        return Order(
+            request, account, ticket, bookmark, fingerprint, stops, chat, *wishes, traceparent, is_resumable
+        )
 
     def _delivered(self, header: bytes, account: Account) -> bytes:
         """The tokens of the text that the client says it has. They only save time, so a bad header is no error."""
@@ -279,6 +283,13 @@ def _one_prompt(prompt: Any) -> Any:
             raise invalid("prompt", "must be one prompt, not a batch", "unsupported_parameter")
         return prompt[0]
     return prompt
+
+
+def _asks_for_ids(http: HttpRequest) -> bool:
+    value = http.headers.get(b"x-resumable", b"0").strip()
+    if value not in (b"0", b"1"):
+        raise invalid("X-Resumable", "must be 1 or 0")
+    return value == b"1"
 
 
 def _allowed_ms(header: bytes | None) -> int:

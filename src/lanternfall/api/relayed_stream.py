@@ -14,7 +14,7 @@ import msgspec
 from lanternfall.api.errors import HUNG_UP, MISMATCH
 from lanternfall.api.http import Connection
 from lanternfall.api.intake import Order
-from lanternfall.api.shapes import DONE, to_json, usage
+from lanternfall.api.shapes import DONE, id_line, to_json, usage
 from lanternfall.api.stream import Owner, Stream
 from lanternfall.api.transcript import Choice, Diverged, Transcript
 from lanternfall.model.blocks import TOKEN_BYTES
@@ -68,7 +68,7 @@ class RelayedStream(Stream):
                 last += self._shape.usage_event(self._usage())
             # First, so that no client sees an ending that is not on record.
             self._close("completed", self._transcript.finish_reason)
-            connection.end_events(last + DONE)
+            connection.end_events(self._with_preamble(last + DONE))
 
     def _relayed_event(self, position: int, delta: Delta, end: int) -> bytes:
         self._note_details(delta)
@@ -85,8 +85,9 @@ class RelayedStream(Stream):
         if self.order.with_token_ids:
             new["token_ids"] = tokens.tolist()
         stem = self._sign()
-        self.pen.pattern = b"id: %b%b\ndata: %b\n\n" % (stem, HOLE, HOLE)
-        return self._with_running_usage(self.pen.event(tokens, self._shape.of([new]), end, time.monotonic()))
+        self.pen.pattern = b"%bdata: %b\n\n" % (id_line(stem), HOLE)
+        event = self.pen.event(tokens, self._shape.of([new]), end, time.monotonic())
+        return self._with_preamble(self._with_running_usage(event))
 
     def _answer_whole(self) -> None:
         deltas = [delta for _, delta in self._waiting]

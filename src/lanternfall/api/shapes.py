@@ -15,6 +15,9 @@ from lanternfall.native.events import HOLE
 DONE = b"data: [DONE]\n\n"
 # No blank line follows: after any `id:`, openai-python would take that for an event and fail to parse it.
 KEEP_ALIVE = b": keep-alive\n"
+# vLLM's benchmark strips the line ends from each read, and so would take all that follows a comment for a part of
+# it. So where there are no ids, the next event is written together with this, which ends the comment.
+END_OF_COMMENT = b":\n\n"
 
 StopReason = str | int | None  # As in vLLM: the stop string or token, unless it was the tokenizer's own EOS.
 
@@ -27,6 +30,10 @@ def spell(characters: Characters) -> list[bytes | None]:
     return [
         None if token in fragments else to_json(text)[1:-1] for token, text in enumerate(characters.texts)
     ]
+
+
+def id_line(stem: bytes) -> bytes:
+    return stem and b"id: %b%b\n" % (stem, HOLE)
 
 
 def usage(prompt_tokens: int, cached_tokens: int | None, completion_tokens: int) -> dict[str, Any]:
@@ -56,11 +63,11 @@ class Shape:
         self._token_ids = b',"token_ids":[%b]' if order.with_token_ids else b"%.0b"
 
     def event_pattern(self, stem: bytes, *, with_role: bool = False) -> bytes:
-        """For a `Pen`."""
+        """For a `Pen`. With no stem, events have no id."""
         role = b'"role":"assistant",' * with_role
         said = b'"delta":{%b"content":"%b"}' % (role, HOLE) if self._chat else b'"text":"%b"' % HOLE
-        pattern = b'id: %b%b\ndata: %b,"choices":[{"index":0,%b%b,"finish_reason":null}]}\n\n'
-        return pattern % (stem, HOLE, self._head, said, self._token_ids % HOLE)
+        pattern = b'%bdata: %b,"choices":[{"index":0,%b%b,"finish_reason":null}]}\n\n'
+        return pattern % (id_line(stem), self._head, said, self._token_ids % HOLE)
 
     def finish_event(self, reason: str, stop_reason: StopReason = None) -> bytes:
         said = b'"delta":{}' if self._chat else b'"text":""'

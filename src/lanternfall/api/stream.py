@@ -19,7 +19,7 @@ from lanternfall.api.ids import Notary, event_stem
 from lanternfall.api.intake import Order
 from lanternfall.api.ledger.records import Event, Outline, Record
 from lanternfall.api.ledger.writer import Writer
-from lanternfall.api.shapes import DONE, Shape, StopReason, to_json, usage
+from lanternfall.api.shapes import DONE, END_OF_COMMENT, KEEP_ALIVE, Shape, StopReason, to_json, usage
 from lanternfall.api.stops import StopMatcher
 from lanternfall.api.tokenizer import Tokenizer
 from lanternfall.model.blocks import TOKEN_BYTES
@@ -64,6 +64,7 @@ class Stream:
         self._stop_tokens = owner.tokenizer.stop_tokens
         self._matcher = StopMatcher(order.stops, self._characters) if order.stops else None
         self._backlog = array("I")
+        self._preamble = b""  # What must be written together with the next event.
         self.plans: list[tuple[float, Placement]] = []  # Each with the time that it took over.
         self._placement: Placement | None = None
         self._outline = mark.plan if mark else Outline("", "", "", "")
@@ -102,6 +103,9 @@ class Stream:
             # SDKs add up the deltas, so a second role would be appended to the first.
             usual, self.pen.pattern = self.pen.pattern, self._shape.event_pattern(stem, with_role=not mark)
             opening, self.pen.pattern = self._event(0, self.end), usual
+            if not order.is_resumable:
+                # Benchmarks take the first event for the first token, so the role waits for it, as in vLLM.
+                self._preamble, opening = opening if order.chat else b"", b""
             heartbeat = b"X-Heartbeat-Ms: %d\r\n" % round(order.request.heartbeat_s * 1000)
             self.connection.begin_events(
                 order.ticket.id, self._plan_header() + self._owner.health_headers + heartbeat, opening
@@ -128,6 +132,11 @@ class Stream:
         del self._backlog[:]
         self._matcher = self._matcher and StopMatcher(self.order.stops, self._characters)
 
+    def send_keep_alive(self) -> None:
+        self.connection.send(KEEP_ALIVE)
+        if not (self.order.is_resumable or self._preamble.startswith(END_OF_COMMENT)):
+            self._preamble, self.pen.write = END_OF_COMMENT + self._preamble, None
+
     def fail(self, error: ApiError, event: Event = "failed") -> None:
         self._owner.withdraw(self)
         self._close(event, error.code)
@@ -135,7 +144,7 @@ class Stream:
             self.connection.refuse(error)
         elif self.order.streamed:
             told = error.for_a_resume() if self.order.bookmark else error
-            self.connection.end_events(b"data: %b\n\n" % told.body)
+            self.connection.end_events(self._with_preamble(b"data: %b\n\n" % told.body))
         else:
             self.connection.refuse(error, self.order.ticket.id)
 
@@ -175,7 +184,7 @@ class Stream:
             first_token_ms=now_ms - since_first_ms if self.first_token_s else 0,
             reason=reason,
             placement=placement,
-            verdict=event if event in ("failed", "cancelled") and not self.order.streamed else None,
+            verdict=event if event in ("failed", "cancelled") and not self.order.is_resumable else None,
             inherited=self._outline if event == "resumed" else None,
             connection=self._number,
         )
@@ -198,15 +207,15 @@ class Stream:
                 self._finish_events()
             elif count := self._characters.whole(self._backlog):
                 connection.send(self._event(count, GOES_ON))
-        is_held_up = connection.congested or self._matcher or self._backlog or self.order.with_running_usage
-        is_direct = self.first_token_s and connection.chunked and not (is_held_up or self.end)
-        self.pen.write = connection.transport.write if is_direct else None
+        is_held_up = connection.congested or self._matcher or self._backlog or self._preamble
+        is_direct = self.first_token_s and connection.chunked and not self.order.with_running_usage
+        self.pen.write = connection.transport.write if is_direct and not (is_held_up or self.end) else None
 
     def _finish_events(self) -> None:
         reason = FINISH_REASON_OF[self.end]
         finish = self._shape.finish_event(reason, self._stop_reason())
         last = self._event(len(self._backlog), self.end) if self._backlog else b""
-        last += self._with_running_usage(finish)
+        last += self._with_preamble(self._with_running_usage(finish))
         if self.order.with_usage:
             last += self._shape.usage_event(usage(self.prompt_tokens, self.cached_tokens, self.pen.position))
         self._close("completed", reason)  # First, so that no client sees an ending that is not on record.
@@ -233,7 +242,11 @@ class Stream:
         tokens = self._backlog[:count]
         del self._backlog[:count]
         event = self.pen.event(tokens, self._text(tokens, end), end, time.monotonic())
-        return self._with_running_usage(event)
+        return self._with_preamble(self._with_running_usage(event))
+
+    def _with_preamble(self, event: bytes) -> bytes:
+        preamble, self._preamble = self._preamble, b""
+        return preamble + event
 
     def _with_running_usage(self, event: bytes) -> bytes:
         if not self.order.with_running_usage:
@@ -256,10 +269,12 @@ class Stream:
         return self._stop_tokens.get(self._backlog[-1]) if self.end == STOPPED and self._backlog else None
 
     def _sign(self) -> bytes:
-        stem = event_stem(
-            self.order.ticket.id, self.leg, self.cached_tokens, self._outline, self._transcript_mark()
-        )
-        self.pen.key = self._owner.notary.event_key(self.order.fingerprint, stem)
+        stem = b""
+        if self.order.is_resumable:
+            stem = event_stem(
+                self.order.ticket.id, self.leg, self.cached_tokens, self._outline, self._transcript_mark()
+            )
+        self.pen.key = stem and self._owner.notary.event_key(self.order.fingerprint, stem)
         self.pen.pattern = self._shape.event_pattern(stem)
         return stem
 

@@ -18,7 +18,7 @@ from lanternfall.api.ledger.records import Event, Record
 from lanternfall.api.ledger.writer import Writer
 from lanternfall.api.metrics import Metrics
 from lanternfall.api.relayed_stream import RelayedStream
-from lanternfall.api.shapes import KEEP_ALIVE, spell
+from lanternfall.api.shapes import spell
 from lanternfall.api.stream import Stream
 from lanternfall.api.stream_limits import StreamLimits
 from lanternfall.api.tokenizer import Tokenizer
@@ -154,7 +154,7 @@ class Streams:
                 stream.fail(errors.DEADLINE if stream.accepted else errors.BUSY)
             elif stream.accepted and stream.order.streamed and not stream.connection.congested:
                 stream.pen.written_s = now_s
-                stream.connection.send(KEEP_ALIVE)
+                stream.send_keep_alive()
 
     def send_away(self) -> None:
         """Ends every stream with an error that asks its client to resume elsewhere."""
@@ -172,7 +172,7 @@ class Streams:
         stream: Stream = request.client
         if not stream.accepted:
             stream.move_to = move_to
-        elif stream.order.streamed and not stream.connection.congested:
+        elif stream.order.is_resumable and not stream.connection.congested:
             stream.connection.send(b": move-to %b\n" % move_to.encode())
 
     def set_degraded(self, is_degraded: bool) -> None:

@@ -99,8 +99,8 @@ static char *put_signed_mark(char *at, const Pen *pen, unsigned char end) {
 /* `texts` are bytes objects. No Python code runs in here, so nothing can change between measuring and writing. */
 static PyObject *make_event(Pen *pen, const unsigned char *tokens, Py_ssize_t count, PyObject *const *texts,
                             Py_ssize_t text_count, unsigned char end, double now_s, int as_chunk) {
-    if (!pen->key || !PyBytes_Check(pen->key) || PyBytes_GET_SIZE(pen->key) != KEY_BYTES || !pen->pattern ||
-        !PyBytes_Check(pen->pattern))
+    Py_ssize_t key_bytes = pen->key && PyBytes_Check(pen->key) ? PyBytes_GET_SIZE(pen->key) : -1;
+    if ((key_bytes && key_bytes != KEY_BYTES) || !pen->pattern || !PyBytes_Check(pen->pattern))
         return PyErr_Format(PyExc_ValueError, "the pen needs a key and a pattern");
     const char *pattern = PyBytes_AS_STRING(pen->pattern), *pattern_end = pattern + PyBytes_GET_SIZE(pen->pattern);
     size_t room = CHUNK_HEAD_BYTES + (pattern_end - pattern) + SIGNED_BYTES + count * ID_BYTES + 2;
@@ -113,7 +113,7 @@ static PyObject *make_event(Pen *pen, const unsigned char *tokens, Py_ssize_t co
 
     char *start = buffer + CHUNK_HEAD_BYTES, *at = start;
     const char *hole;
-    for (int filled = 0; filled < 3 && (hole = memchr(pattern, 0, pattern_end - pattern)); filled++) {
+    for (int filled = !key_bytes; filled < 3 && (hole = memchr(pattern, 0, pattern_end - pattern)); filled++) {
         at = put(at, pattern, hole - pattern);
         pattern = hole + 1;
         if (filled == 0) at = put_signed_mark(at, pen, end);

@@ -58,7 +58,7 @@ class Pen:
         self.position, self.digest, self.deadline_s = position, digest, deadline_s
         self._digest_key = digest_key
         self.written_s = 0.0
-        self.key = b""  # Of `KEY_BYTES`.
+        self.key = b""  # Of `KEY_BYTES`, or empty if events have no id and so no hole for one.
         self.pattern = b""  # An event with holes: for the end of its id, its text and, if wanted, its ids.
         self.write: Callable[[bytes], None] | None = None  # Only while `write_rows` may use it.
 
@@ -68,9 +68,9 @@ class Pen:
         self.digest = digest_of(tokens.tobytes(), self._digest_key, self.digest)
         left_ms = int(min(max(self.deadline_s - now_s, 0.0) * 1000, _MOST_LEFT_MS))
         mark = b"%x.%x.%d" % (self.position, left_ms, end)
-        signed = b"%b.%b" % (mark, seal(self.key, mark, self.digest).hex().encode())
-        first, *rest = self.pattern.split(HOLE, 3)
-        fillings = signed, text, b",".join([b"%d" % token for token in tokens])
+        signed = [b"%b.%b" % (mark, seal(self.key, mark, self.digest).hex().encode())] if self.key else []
+        fillings = *signed, text, b",".join([b"%d" % token for token in tokens])
+        first, *rest = self.pattern.split(HOLE, len(fillings))
         return first + b"".join([filling + part for filling, part in zip(fillings, rest, strict=False)])
 
 

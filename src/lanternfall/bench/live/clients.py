@@ -85,7 +85,7 @@ class Clients:
         }
         self._heads = {
             tenant: b"POST /v1/chat/completions HTTP/1.1\r\nHost: lanternfall\r\n"
-            b"Connection: keep-alive, heartbeat\r\n"
+            b"Connection: keep-alive, heartbeat\r\nX-Resumable: 1\r\n"
             b"Content-Type: application/json\r\nAuthorization: Bearer %s\r\n" % key.encode()
             for tenant, key in keys.items()
         }

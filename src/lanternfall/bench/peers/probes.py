@@ -131,7 +131,7 @@ class Prober:
 async def _ask(session: aiohttp.ClientSession, urls: list[str], body: bytes) -> Outcome:
     outcome, sent_s = Outcome(), monotonic()
     for url in urls:
-        resume = {"Last-Event-ID": outcome.last_id} if outcome.last_id else {}
+        resume = {"Last-Event-ID": outcome.last_id} if outcome.last_id else {"X-Resumable": "1"}
         with suppress(aiohttp.ClientError, OSError):
             async with session.post(f"{url}/v1/completions", data=body, headers=resume) as response:
                 await _read(response.content, outcome, sent_s)
