@@ -51,6 +51,8 @@ describes the code as it was when it was written. [The docs](../docs/README.md) 
 - [wrapping-a-real-engine](wrapping-a-real-engine.md): making a vLLM server look like any other pod.
 - [the-engines-own-answer](the-engines-own-answer.md): sampling across a failover, a seed that kills vLLM, and Hugging Face's prompts.
 - [relayed-replies](relayed-replies.md): tools and grammars through a failover, and an adapter that leaked into other replies.
+- [the-engine-makes-the-prompt](the-engine-makes-the-prompt.md): why our own rendering could not be proved right, and what the engine's costs.
+- [waiting-at-admission](waiting-at-admission.md): a burst that the engine alone would serve, and a queue that costs the same however long it is.
 - [one-agent-on-vllm](one-agent-on-vllm.md): slices, KV events and memory on a real engine, and a race that has no result yet.
 - [the-socket-port](the-socket-port.md): what a message costs, and keeping the link's share on real sockets.
 - [membership-without-consumers](membership-without-consumers.md): how seven hundred nodes know of each other.

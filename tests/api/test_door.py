@@ -302,7 +302,8 @@ async def test_a_drain_lets_short_streams_finish_and_sends_long_ones_elsewhere(r
     assert long.tokens + rest.tokens == expected([1, 2, 3], 20)
 
 
-POST = b"POST /v1/completions HTTP/1.%d\r\nAuthorization: Bearer ada\r\nContent-Length: %d\r\n\r\n%b"
+POST = b"POST /v1/completions HTTP/1.%d\r\nAuthorization: Bearer ada\r\nX-Resumable: 1\r\n"
+POST += b"Content-Length: %d\r\n\r\n%b"
 BODY = b'{"prompt": "hi", "max_tokens": 3, "stream": true}'
 ABUSE = {
     "garbage": (b"\x16\x03\x01\x02\x00", 400),

@@ -484,7 +484,8 @@ async def test_a_scheduler_that_wakes_after_the_deadline_does_not_complete_the_r
 async def test_a_scheduler_that_wakes_does_not_complete_a_reply_whose_client_has_left(rig):
     (frozen,) = await registered(rig, "a")
     body = json.dumps(completion(7)).encode()
-    head = b"POST /v1/completions HTTP/1.1\r\nAuthorization: Bearer ada\r\nContent-Length: %d\r\n\r\n"
+    head = b"POST /v1/completions HTTP/1.1\r\nAuthorization: Bearer ada\r\nX-Resumable: 1\r\n"
+    head += b"Content-Length: %d\r\n\r\n"
     with socket.create_connection(("127.0.0.1", int(frozen.url.rpartition(":")[2]))) as client:
         client.sendall(head % len(body) + body)
         await eventually(lambda: frozen.core.jobs)

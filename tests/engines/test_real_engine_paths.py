@@ -16,6 +16,7 @@ from lanternfall.engine.vllm.prefill_guard import STEP_TOKENS, PrefillGuard
 from lanternfall.model.cost import Profile
 from lanternfall.model.messages.control import NOTICE_MOVES_S, Drain
 from lanternfall.model.node import Charter, Member, Node, engine_urls, starting_nodes
+from lanternfall.model.objectives import Objectives
 from lanternfall.pod.core import Pod
 from lanternfall.runtime.store import Connection
 from lanternfall.scheduler import placer
@@ -356,7 +357,7 @@ async def test_replies_that_outgrow_the_memory_take_turns_and_stay_exact(rig, de
 
 async def test_memory_that_somebody_else_holds_in_the_engine_is_not_offered(rig, monkeypatch):
     monkeypatch.setattr(health, "SCRAPE_INTERVAL_S", 0.01)
-    site = await rig.start()
+    site = await rig.start(objectives=Objectives(admission_wait_ms=2500))
     rig.set_all(used=0.99)
     await eventually(lambda: all(pod.load.memory_fill > 0.98 for pod in site.core.view.pods.values()))
     assert ((await site.open(completion())).response.status_code, rig.calls) == (429, [])
@@ -388,6 +389,15 @@ async def test_a_burst_that_idle_engines_cannot_serve_on_time_is_served_late_and
     site = await rig.start(profile=replace(SERVER, prefill_b_ms=0.1))
     rig.set_all(token_s=0.005, prefill_s=0.04)
     bodies = [completion(20, prompt=[first] * 500, temperature=0) for first in range(12)]
+    assert [heard.tokens for heard in await asyncio.gather(*map(site.run, bodies))] == list(
+        map(reply_to, bodies)
+    )
+
+
+async def test_by_default_a_burst_of_several_seconds_waits_its_turn(rig):
+    site = await rig.start(profile=replace(SERVER, prefill_b_ms=0.1))
+    rig.set_all(prompt_token_s=0.0001)
+    bodies = [completion(2, prompt=[first] * 1500, temperature=0) for first in range(1, 65)]
     assert [heard.tokens for heard in await asyncio.gather(*map(site.run, bodies))] == list(
         map(reply_to, bodies)
     )

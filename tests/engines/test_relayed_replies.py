@@ -269,6 +269,7 @@ async def test_a_stream_without_ids_survives_its_engine_and_has_a_true_record(ri
     for engine in rig.engines:
         engine.breaks_after = 30 if engine.calls else None
     await heard.until()
-    assert (heard.marks, heard.tokens, len(rig.calls)) == ([], (await site.run(body)).tokens, 3)
+    assert (heard.marks, len(rig.calls)) == ([], 2)
+    assert heard.tokens == (await site.run(body)).tokens
     story = (await site.look_up(heard.id)).json()
     assert (story["status"], story["usage"]["completion_tokens"]) == ("completed", 60)

@@ -17,7 +17,7 @@ from lanternfall.runtime.cores import Cores
 from tests.scheduler.rig import Rig, text
 
 # Every objective differs from its default, those added later included.
-OBJECTIVES = Objectives(**{key: 0.7 * usual or 1 for key, usual in asdict(Objectives()).items()})
+OBJECTIVES = Objectives(**{key: 0.7 * (usual or 0) or 1 for key, usual in asdict(Objectives()).items()})
 TENANTS = (Tenant(name="new", weight=3, objectives=TenantObjectives(ttft_base_ms=2000)), Tenant(name="newer"))
 
 

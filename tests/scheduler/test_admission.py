@@ -1,7 +1,9 @@
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from lanternfall.model.messages.status import Status
+from lanternfall.model.objectives import Objectives
 from lanternfall.world.events import Evict, Kill, Preempt
 from tests.scheduler.rig import Rig, memory_of, pod_of, text
 
@@ -119,3 +121,22 @@ def test_a_request_that_waits_for_anothers_prefill_is_told_what_it_really_found(
     rig.finish()
     assert not follower.placements[0].is_hit_known
     assert hits[-1] == 59_904 if leader_stays else hits[-1] < 10_000
+
+
+@pytest.mark.parametrize(("wait_s", "served"), [(0, range(1, 10)), (5, range(20, 40)), (60, [100])])
+def test_a_burst_waits_oldest_first_for_as_long_as_the_operator_allows(wait_s, served):
+    rig = Rig(decode=1, engine="server", lanes=1)
+    (scheduler,) = rig.schedulers()
+    objectives = Objectives(admission_wait_ms=1000 * wait_s, shed=0)
+    scheduler.reconfigure(replace(scheduler.charter.fleet, objectives=objectives))
+    clients = []
+    for _ in range(100):
+        clients.append(rig.ask(2000, 2))
+        rig.run_for(0.002)
+    rig.finish()
+    accepted = [number for number, client in enumerate(clients) if client.accepted]
+    assert len(accepted) in served
+    assert all(wait_s <= c.ended_s - c.sent_s < wait_s + 1 for c in clients if not c.accepted)
+    if wait_s:
+        assert sum(number < len(accepted) + 8 for number in accepted) >= len(accepted) - 2
+    assert scheduler.tally.offers < 8 * 100 + 300 * rig.clock.now_s

@@ -12,6 +12,7 @@ from lanternfall.model.objectives import Objectives, TenantObjectives
 
 BYTES_PER_S_PER_GBPS = 125_000_000
 DEFAULT_PROFILE = "default"
+_REAL_ENGINES_ADMISSION_WAIT_S = 60.0
 
 Name = Annotated[str, Meta(pattern=r"^[a-z0-9][a-z0-9-]{0,31}$")]
 Url = Annotated[str, Meta(pattern=r"^https?://\S+$")]
@@ -132,6 +133,12 @@ class Fleet(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True, dict=
     def ttft_s(self, tenant: str, prompt_tokens: int) -> float:
         """How long that tenant's request may wait for its first token."""
         return self.objectives_of(tenant).ttft_s(self.default_profile, prompt_tokens)
+
+    def admission_wait_s(self, tenant: str) -> float:
+        """How long that tenant's request may wait for a pod. Clients of real engines are used to being queued."""
+        if (wait_ms := self.objectives_of(tenant).admission_wait_ms) is not None:
+            return wait_ms / 1000
+        return _REAL_ENGINES_ADMISSION_WAIT_S if self.has_real_engines else 0.0
 
     @property
     def has_real_engines(self) -> bool:

@@ -1,8 +1,8 @@
 """The latency objectives (SLOs) that an operator sets in the fleet file, and how much load may be shed.
 
 Schedulers refuse a request that cannot meet its TTFT objective, and pods pack decode batches up to the TPOT
-objective. TTFT and shedding concern one request, so a tenant may have its own. TPOT and the delivery interval
-belong to a batch that tenants share, so the whole fleet has one of each.
+objective. TTFT, waiting and shedding concern one request, so a tenant may have its own. TPOT and the
+delivery interval belong to a batch that tenants share, so the whole fleet has one of each.
 """
 
 from typing import Annotated
@@ -13,6 +13,7 @@ from msgspec.structs import asdict, replace
 from lanternfall.model.cost import Profile
 
 Milliseconds = Annotated[float, Meta(gt=0, le=3_600_000)]
+Wait = Annotated[float, Meta(ge=0, le=600_000)]
 Factor = Annotated[float, Meta(ge=1, le=1000)]
 Share = Annotated[float, Meta(ge=0, le=1)]
 
@@ -23,6 +24,8 @@ _STEP_SHARE_OF_TPOT = 0.99
 class Objectives(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     ttft_base_ms: Milliseconds = 500.0
     ttft_prefill_factor: Factor = 2.0  # Times the prompt's cold prefill time, added to the base.
+    # From its arrival, for a request that no pod can serve on time. By default: see `Fleet.admission_wait_s`.
+    admission_wait_ms: Wait | None = None
     tpot_ms: Milliseconds = 50.0
     # A busy pod sends a stream its tokens this often. Silence is also how a lost pod is noticed.
     delivery_interval_ms: Annotated[float, Meta(ge=1, le=1000)] = 200.0
@@ -68,6 +71,7 @@ class TenantObjectives(Struct, frozen=True, forbid_unknown_fields=True, kw_only=
 
     ttft_base_ms: Milliseconds | None = None
     ttft_prefill_factor: Factor | None = None
+    admission_wait_ms: Wait | None = None
     shed: Share | None = None
 
     def over(self, usual: Objectives) -> Objectives:

@@ -109,7 +109,9 @@ class Scheduler(Node):
     def submit(self, request: Request) -> None:
         prompt_tokens = len(request.tokens) // TOKEN_BYTES
         limit_s = request.arrived_s + self.charter.fleet.ttft_s(request.tenant, prompt_tokens)
-        stream = Stream(request, limit_s)
+        stream = Stream(
+            request, limit_s, request.arrived_s + self.charter.fleet.admission_wait_s(request.tenant)
+        )
         self.outlet.add(stream, request.give_up_s)
         if request.deadline_s - request.arrived_s < 5:  # The watch is too coarse for so small a margin.
             self.port.call_at(request.give_up_s, self._run_out, stream)

@@ -24,7 +24,8 @@ from lanternfall.scheduler.tally import Tally
 _MOST_OFFERS = 6
 _MOST_WAITS = 4
 _WAIT_S = 0.06
-_MAX_LATE_WAIT_S = 2.0
+# Only this many of the requests that wait to run late ask at once, so a long queue costs no more than a short one.
+_LATE_TRIES, _LATE_RETRY_S = 8, 0.03
 _ANSWER_S = 1.0  # Beyond the round trips, for an offer to be answered.
 _PATIENCE_S = 1.0  # For a running stream's next frame. It doubles with each failover, in case all are slow.
 _MOST_PATIENCE_S = 16.0
@@ -55,6 +56,7 @@ class Placer:
         self.backups = self.backups_kind(planner.view, node.port)
         self._hasher = PrefixHasher(node.charter.secret)
         self._serial = node.port.rng.randrange(1, 2**31)
+        self._late_queue: dict[Stream, None] = {}  # Oldest first. A timer runs while it is not empty.
         self.lag_s = 0.0  # The longest that this process has lately kept an event waiting.
         self.had_pods_s = node.port.now_s()  # When it last knew of a pod in service, or else when it started.
         node.handlers |= {Granted: self._on_granted, Move: self._on_move}
@@ -348,18 +350,32 @@ class Placer:
             stream.avoid.clear()
             self.place(stream)
         elif self._may_wait_late(stream):
-            stream.avoid.clear()
-            self._wait(stream, self._port.now_s() + _WAIT_S * (1 + 2 * self._port.rng.random()))
+            if not self._late_queue:
+                self._port.call_at(self._port.now_s() + _LATE_RETRY_S, self._serve_late_queue)
+            self._late_queue[stream] = None
         else:
             if not stream.held_back:
                 self._shedder.note_no_room()
             self.refuse(stream, is_stranded=not stream.held_back)
 
     def _may_wait_late(self, stream: Stream) -> bool:
-        """A few real engines are filled by a handful of requests at once, which the engines alone would queue."""
         is_only_busy = not (stream.held_back or stream.engine_failure) and self.has_pods()
-        is_recent = self._port.now_s() < stream.limit_s + _MAX_LATE_WAIT_S
-        return self._view.fleet.has_real_engines and is_recent and is_only_busy
+        return is_only_busy and self._port.now_s() < stream.wait_until_s
+
+    def _serve_late_queue(self) -> None:
+        """The oldest ask again, and so do those whose time is up, for the last time."""
+        now_s = self._port.now_s()
+        # One that an engine has failed has a timer of its own.
+        queue = [
+            s for s in self._late_queue if self._outlet.holds(s) and not (s.accepted or s.engine_failure)
+        ]
+        self._late_queue = dict.fromkeys(queue)
+        if queue:
+            self._port.call_at(now_s + _LATE_RETRY_S, self._serve_late_queue)
+        for number, stream in enumerate(() if self._awaits_news() else queue):
+            if number < _LATE_TRIES or now_s >= stream.wait_until_s:
+                stream.avoid.clear()
+                self.place(stream)
 
     def refuse(self, stream: Stream, *, is_stranded: bool = False, is_shed: bool = False) -> None:
         self.fairness.note_refused(is_stranded=is_stranded)

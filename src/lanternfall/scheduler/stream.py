@@ -35,6 +35,7 @@ class Hedge:
 class Stream:
     request: Request
     limit_s: float  # When a good first token must be with the client.
+    wait_until_s: float = 0.0  # How long it may wait to be admitted late.
     slot: int = 0
     accepted: bool = False
     has_first_token: bool = False
