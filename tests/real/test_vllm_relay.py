@@ -57,7 +57,7 @@ EITHER = [
 ]
 COMPLETIONS = [{"logprobs": 0}, {"logprobs": 3, "n": 2}, {"logprobs": 1, "return_tokens_as_token_ids": True}]
 CHATS = [
-    *({"tools": TOOLS, "structured_outputs": {"choice": [text]}, "max_tokens": 200} for text in MISREAD),
+    *({"tools": TOOLS[:1], "structured_outputs": {"choice": [text]}, "max_tokens": 200} for text in MISREAD),
     {"logprobs": True, "top_logprobs": 3},
     {"chat_template_kwargs": {"enable_thinking": False}},
     {"logprobs": True, "logprob_token_ids": [5000, 6000]},

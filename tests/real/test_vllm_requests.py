@@ -114,7 +114,7 @@ def test_long_sampled_prompts_at_once_do_not_kill_the_engine(engines, wrap):
 
 
 def test_what_the_engine_rejects_gets_400_at_once(engines, wrap):
-    cluster = wrap(0, 1)
+    cluster, before = wrap(0, 1), rejected_calls(engines)
     for body, param in (
         ({"prompt": [5] * WINDOW_TOKENS}, "prompt"),
         ({"prompt": [5] * 100, "max_tokens": WINDOW_TOKENS + 1}, "max_tokens"),
@@ -124,7 +124,7 @@ def test_what_the_engine_rejects_gets_400_at_once(engines, wrap):
         for streamed in (False, True):
             response = post(cluster, body | {"stream": streamed})
             assert (response.status_code, response.json()["error"]["param"]) == (400, param)
-    assert rejected_calls(engines) == 3 + 2  # Ours sent only the last, once each time.
+    assert rejected_calls(engines) - before == 3 + 2  # Ours sent only the last, once each time.
     to_the_brim = {"prompt": [5] * (WINDOW_TOKENS - 3), "max_tokens": 50, "temperature": 0}
     assert essence(post(cluster, to_the_brim)) == essence(post(next(iter(engines)), to_the_brim))
 
