@@ -7,7 +7,7 @@ from hypothesis.stateful import RuleBasedStateMachine, invariant, precondition, 
 from lanternfall.engine.announcer import Announcer
 from lanternfall.engine.simulated import shares
 from lanternfall.engine.simulated.memory import Memory
-from lanternfall.engine.simulated.retention import LearnedRetention
+from lanternfall.engine.simulated.retention import LearnedRetention, Lru
 from lanternfall.model.blocks import PrefixHasher
 from lanternfall.model.cost import Profile
 from lanternfall.model.fleets import load_fleet
@@ -129,3 +129,17 @@ def test_hashes_that_are_no_chain_leave_the_tree_whole():
     memory.commit(hold, hashes, rows)
     pin(memory, hashes[:8] + bytes(8) + hashes[16:], 4, 0.0)
     assert all(extent.hashes for extent in memory.cache.extents.values())
+
+
+def test_a_server_demotes_only_the_blocks_that_some_request_allowed_it_to():
+    profile = Profile(memory_bytes=memory_of(CAPACITY_BLOCKS), host_memory_bytes=memory_of(CAPACITY_BLOCKS))
+    memory = Memory(profile, Lru(profile), Announcer("pod", "us-east", FLEET))
+    for blocks, offloads in (("ab", True), ("abcd", False), ("xyz", False)):
+        hashes, rows = context(blocks)
+        hold = pin(memory, hashes, len(blocks), 0.0)
+        hold.offloads = offloads
+        assert memory.reserve_to(hold, len(blocks), 0.0)
+        memory.commit(hold, hashes, rows)
+        memory.release(hold, 0.0)
+    assert memory.cache.evict(CAPACITY_BLOCKS, 1.0) == 2
+    assert memory.find(context("abcd")[0], 4, 1.0, is_hit=True)[1] == 2

@@ -109,6 +109,12 @@ class Engine(ABC, Generic[S]):
     def open(self, offer: Offer, *, prefix_is_used: bool) -> S:
         """Looks the context up. Unless `prefix_is_used`, it is all on its way, so host memory is passed over."""
 
+    def skip_offload(self, sequence: S) -> None:
+        """Asks, before `reserve`, that the sequence's KV cache be dropped on eviction, not demoted to host memory.
+
+        Blocks that another sequence has used without this advice are still demoted. An engine need not act on it.
+        """
+
     @abstractmethod
     def reserve(self, sequence: S, end_block: int, max_fraction: float, *, receives: bool) -> bool:
         """Makes room for that many blocks, and starts loading any that are in host memory.

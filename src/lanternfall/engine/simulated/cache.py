@@ -110,10 +110,11 @@ class PrefixCache:
             tip = tip.parent
         self._offer_for_eviction(tip, now_s)
 
-    def unpin(self, tip: Extent, now_s: float) -> None:
+    def unpin(self, tip: Extent, now_s: float, *, offloads: bool) -> None:
         extent = tip
         while extent.parent is not None:
             extent.pins -= 1
+            extent.offloads |= offloads
             if not extent.pins:
                 self.pinned_blocks -= extent.end - extent.start
                 extent.used_s = now_s

@@ -49,6 +49,7 @@ class Context(Sequence):
     reply: Reply | None
     hold: Hold
     is_open: bool = True
+    offloads: bool = True  # Until `skip_offload`.
     promised_blocks: int = 0  # How far its memory must reach, for an engine that takes it late.
 
     rows: bytes = b""  # Its KV cache from the start. Once it decodes, only the last block's.

@@ -17,6 +17,7 @@ class Extent:
         "kept",
         "kind",
         "loaded_s",
+        "offloads",
         "on_host",
         "parent",
         "pins",
@@ -42,6 +43,7 @@ class Extent:
             0  # Other pods' streams whose replicas end with it. It may be offloaded, but not dropped.
         )
         self.kept = False
+        self.offloads = False  # Whether any request that used it allowed it to be demoted to host memory.
         self.used_s = 0.0
         self.uses = 0  # Requests that found it here.
         self.forks = 0  # Those of them that began a branch of their own at its end.
@@ -66,6 +68,7 @@ class Extent:
         upper.children, upper.pins, upper.kept, upper.loaded_s = 1, self.pins, self.kept, self.loaded_s
         upper.uses, upper.forks, upper.turn, upper.kind = self.uses, self.forks, self.turn, self.kind
         upper.used_s, upper.audience, upper.announced_s = self.used_s, self.audience, self.announced_s
+        upper.offloads = self.offloads
         if self.on_host:
             upper.on_host, upper.host_children = True, 1
             upper.host_rows, self.host_rows = self.host_rows[:row_bytes], self.host_rows[row_bytes:]

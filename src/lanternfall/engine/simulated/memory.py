@@ -24,6 +24,7 @@ class Hold:
     reserved_blocks: int = 0
     first_layer_s: float = 0.0  # When the host link has loaded the first layer of the prefix,
     settled_s: float = 0.0  # and when it is done with all of this memory.
+    offloads: bool = True  # Whether what it holds may later be demoted to host memory.
 
     @property
     def end_block(self) -> int:
@@ -102,7 +103,7 @@ class Memory:
 
     def release(self, hold: Hold, now_s: float) -> None:
         self.reserved_blocks -= hold.reserved_blocks
-        self.cache.unpin(hold.tip, now_s)
+        self.cache.unpin(hold.tip, now_s, offloads=hold.offloads)
         hold.tip, hold.reserved_blocks = self.cache.root, 0
 
     def refit(self, profile: Profile, now_s: float) -> None:

@@ -47,7 +47,7 @@ class Lru:
         return extent.used_s
 
     def is_worth_offloading(self, extent: Extent) -> bool:
-        return True
+        return extent.offloads
 
 
 class Retention(Lru):

@@ -4,6 +4,7 @@ Everything that it does is a request, and costs what a request costs:
 
 - A slice is a one-token request on the start of a prompt. Its blocks are held while it runs, and are then left to
   the prefix cache, which evicts the least recently used and takes no advice.
+- What it evicts is demoted to host memory, unless every request that used it asked otherwise.
 - A prefix is held only by a request that is running on it, or waiting for its KV cache to be loaded, received or
   sent. The agent can refresh one with a one-token request, but may still find it gone.
 - Only a finished request's KV cache is exported. A reply is stored by a one-token request that receives it.
@@ -39,6 +40,9 @@ class ServerEngine(SimulatedEngine):
     def _hold_on_open(self, tip: Extent, now_s: float) -> Hold:
         return Hold(self.memory.cache.root)
 
+    def skip_offload(self, sequence: Context) -> None:
+        sequence.offloads = False
+
     def reserve(self, sequence: Context, end_block: int, max_fraction: float, *, receives: bool) -> bool:
         memory, sequence.promised_blocks = self.memory, end_block
         max_fraction -= self._noted_fraction()
@@ -62,7 +66,9 @@ class ServerEngine(SimulatedEngine):
     def refresh(self, sequence: Context) -> None:
         if sequence in self.waiting:
             tip = self.memory.cache.match(sequence.hashes, sequence.cached_blocks, host=False)
-            self.memory.release(self.memory.pin(tip, self.port.now_s()), self.port.now_s())
+            hold = self.memory.pin(tip, self.port.now_s())
+            hold.offloads = sequence.offloads
+            self.memory.release(hold, self.port.now_s())
             self._owed_s += self.profile.work_s(1, tip.end * BLOCK_TOKENS)
 
     def publish_end(self, sequence: Context, audience: int) -> None:
@@ -115,6 +121,7 @@ class ServerEngine(SimulatedEngine):
         memory, now_s = self.memory, self.port.now_s()
         tip, host_blocks = memory.find(context.hashes, limit_blocks, now_s, is_hit=True)
         context.hold, context.cached_blocks = memory.pin(tip, now_s), tip.end + host_blocks
+        context.hold.offloads = context.offloads
         return super().reserve(context, end_block, max_fraction, receives=False)
 
     def _leave(self, context: Context) -> None:
