@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from nats.aio.subscription import Subscription
 
 from lanternfall.api.clock import FleetClock
-from lanternfall.api.ledger import archive, coverage, reader, spool, writer
+from lanternfall.api.ledger import archive, coverage, pages, reader, spool, writer
 from lanternfall.api.ledger.records import Record, pack, unpack
 from lanternfall.cluster.ports import FreePorts
 from lanternfall.model.request import Ending
@@ -47,7 +47,7 @@ class Store:
 
 
 @pytest.fixture(autouse=True)
-async def store(rig, tmp_path, monkeypatch):
+async def store(rig, tmp_path, monkeypatch, request):
     monkeypatch.setattr(coverage, "fleet_schedulers", lambda node: set())  # The rig's have other names.
     monkeypatch.setattr(coverage, "REPORT_S", 0.05)
     monkeypatch.setattr(coverage, "CACHED_S", 0)
@@ -55,6 +55,8 @@ async def store(rig, tmp_path, monkeypatch):
     monkeypatch.setattr(FleetClock, "ahead_s", 0, raising=False)
     monkeypatch.setattr(FleetClock, "now_s", lambda self: time.time() + self.ahead_s)
     monkeypatch.setattr(writer, "SHIP_S", 0.05)
+    if "reserve" not in request.fixturenames:  # As with one tenant. The rig has several, only for their keys.
+        monkeypatch.setattr(pages.Pages, "needs_reserve", False)
     store = Store(tmp_path / "store")
     rig.store, keeping = store.connection, asyncio.create_task(store.connection.keep())
     await store.start()
@@ -205,7 +207,7 @@ async def test_an_outcome_has_its_plan_though_every_earlier_scheduler_is_lost_wi
 async def test_what_the_store_has_is_soon_forgotten_but_nothing_else(rig, store, monkeypatch):
     monkeypatch.setattr(writer, "RECENT_S", 0)
     monkeypatch.setattr(writer, "KEPT_REQUESTS", 0)
-    monkeypatch.setattr(writer, "PAGE_REQUESTS", 1)
+    monkeypatch.setattr(pages, "PAGE_REQUESTS", 1)
     monkeypatch.setattr(archive, "CACHED_S", 0)
     site = await rig.start()
     streams = [await site.run(completion()) for _ in range(5)]
@@ -671,3 +673,40 @@ async def test_a_hit_on_a_prefix_that_is_still_being_computed_counts_only_once_i
     told, kept = (await heard.until()).events[-2], (await site.look_up(heard.id)).json()
     assert told["usage"] == kept["usage"] and kept["transport"] == transport
     assert told["usage"]["prompt_tokens_details"]["cached_tokens"] == hit_tokens
+
+
+@pytest.fixture
+def reserve(monkeypatch):
+    """Each tenant has room for a burst of three requests at a scheduler, and the common room is tiny."""
+    monkeypatch.setattr(archive, "RETAINED_BYTES_PER_POD", 1000)
+    monkeypatch.setattr(archive, "RESERVED_BYTES_PER_POD", 500_000)
+
+
+async def test_a_busy_tenant_erases_its_own_records_and_not_a_quiet_ones(rig, reserve):
+    owner = await rig.start("a")
+    await eventually(lambda: owner.door.streams.ledger._archive.has_reserve)
+    before = await owner.run(completion(), "ada")
+    flood = [await owner.run(completion(), "bob") for _ in range(20)]
+    during = await owner.run(completion(), "ada")
+    for _ in range(600):
+        await owner.run(completion(), "bob")
+    await shipped(owner)
+    rig.kill(owner)
+    other = await rig.start("b")
+    assert (await other.look_up(flood[-1].id, "bob")).json().get("status") in (None, "unknown")  # It is gone.
+    assert await outcome(other, before) == await outcome(other, during) == ("completed", True, 20)
+
+
+async def test_resuming_without_end_cannot_fill_the_reserve(rig, reserve):
+    site = await rig.start()
+    await eventually(lambda: site.door.streams.ledger._archive.has_reserve)
+
+    async def resumes(heard, key):
+        return (await site.run(completion(), key, last_event_id=heard.marks[1][0])).response.is_success
+
+    quiet, restless = (
+        await site.run(completion(), "ada"),
+        [await site.run(completion(), "bob") for _ in "123"],
+    )
+    served = [await resumes(heard, "bob") for heard in 70 * restless]
+    assert 100 < sum(served) < 200 and not served[-1] and await resumes(quiet, "ada")

@@ -1,7 +1,15 @@
 """A scheduler takes up other tenants while it serves."""
 
+import asyncio
+import gc
+import json
+import threading
+import weakref
+
+import pytest
 from msgspec.structs import replace
 
+from lanternfall.api.errands import INLINE_BODY_BYTES
 from tests.api.rig import FLEET, TENANTS, completion, eventually, expected, tenant
 
 
@@ -46,3 +54,36 @@ async def test_limits_count_the_streams_that_were_open_and_a_lifted_one_lets_wai
     assert resumed.response.status_code == other.response.status_code == 200 and len(site.core.jobs) == 1
     await site.door.reconfigure(with_tenants(tenant("bob")))
     assert len(site.core.jobs) == 2
+
+
+@pytest.mark.parametrize("waits_for", ["its body", "the request before it", "its thread"])
+async def test_a_request_that_was_waiting_when_its_key_was_revoked_is_refused(rig, monkeypatch, waits_for):
+    site, revoked = await rig.start(stepping=True), threading.Event()
+    reader, writer = await asyncio.open_connection("127.0.0.1", int(site.url.rpartition(":")[2]))
+    body = json.dumps(completion(5)).encode() + b" " * INLINE_BODY_BYTES * (waits_for == "its thread")
+    head = b"POST /v1/completions HTTP/1.1\r\nAuthorization: Bearer bob\r\nContent-Length: %d\r\n\r\n" % len(
+        body
+    )
+    if waits_for == "its thread":
+        order = site.door._intake.order
+        monkeypatch.setattr(site.door._intake, "order", lambda *facts: revoked.wait(30) and order(*facts))
+    writer.write({"its body": head + body[:1], "its thread": head + body}.get(waits_for, 2 * (head + body)))
+    await eventually(lambda: site.door.quotas.buffered_bytes.used)
+    await site.door.reconfigure(with_tenants(replace(tenant("new key"), name="bob")))
+    revoked.set()
+    if waits_for == "its body":
+        writer.write(body[1:])
+    elif waits_for == "the request before it":
+        site.core.emit(7)
+        await reader.readuntil(b"[DONE]\n\n\r\n0\r\n\r\n")
+    assert await reader.readline() == b"HTTP/1.1 401 Unauthorized\r\n" and not site.core.jobs
+    writer.close()
+
+
+async def test_a_removed_tenants_tokenizer_is_freed_without_the_collector(site):
+    await site.door.reconfigure(with_tenants(tenant("new")))
+    await site.run({"messages": [{"role": "user", "content": "Hello"}], "stream": True}, "new")
+    encoder = weakref.ref(site.door._intake._encoders["tenant new"])
+    gc.disable()
+    await site.door.reconfigure(with_tenants())
+    assert encoder() is None

@@ -56,6 +56,7 @@ def test_settings_change_in_place_and_a_revoked_key_stays_revoked_through_a_rest
             replace(old, objectives=Objectives(tpot_ms=1)), status=2
         )
         assert "`model` cannot change" in bare.publish(replace(old, model="other"), status=2)
+        assert "must begin with" in bare.publish(replace(new, tenants=new.tenants[::-1]), status=2)
         assert "Would publish" in bare.publish(old, "--check")
         seen = bare.status()
         assert (seen["tpot_objective_ms"], seen["down"], seen["is_emulated"]) == (40, [], False)

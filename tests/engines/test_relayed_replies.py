@@ -273,3 +273,17 @@ async def test_a_stream_without_ids_survives_its_engine_and_has_a_true_record(ri
     assert heard.tokens == (await site.run(body)).tokens
     story = (await site.look_up(heard.id)).json()
     assert (story["status"], story["usage"]["completion_tokens"]) == ("completed", 60)
+
+
+@pytest.mark.parametrize("has_room", [True, False])
+async def test_deltas_that_are_not_being_read_are_charged_to_their_tenant(rig, has_room):
+    site = await rig.start()
+    rig.set_all(token_s=0.03)
+    heard = await (await site.open(AGENT)).until(lambda heard: heard.tokens)
+    (stream,), pool = site.door.streams.open.values(), site.door.quotas.buffered_bytes
+    pool.capacity = pool.capacity if has_room else 2000
+    stream.connection.pause_writing()
+    await eventually(lambda: stream.closed or stream.end)
+    assert pool.used > 2000 if has_room else stream.closed
+    stream.connection.resume_writing()
+    assert (await heard.until()).ending == ("tool_calls" if has_room else "reply_not_read") and not pool.used

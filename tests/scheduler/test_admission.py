@@ -2,6 +2,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from lanternfall.model.messages.engines import CacheHit
+from lanternfall.model.messages.serving import Attach
 from lanternfall.model.messages.status import Status
 from lanternfall.model.objectives import Objectives
 from lanternfall.world.events import Evict, Kill, Preempt
@@ -140,3 +142,17 @@ def test_a_burst_waits_oldest_first_for_as_long_as_the_operator_allows(wait_s, s
     if wait_s:
         assert sum(number < len(accepted) + 8 for number in accepted) >= len(accepted) - 2
     assert scheduler.tally.offers < 8 * 100 + 300 * rig.clock.now_s
+
+
+@pytest.mark.parametrize("resumes_after_s", [1.5, 10], ids=["while it runs", "after it has ended"])
+def test_a_resume_is_told_a_hit_that_was_not_known_when_its_request_was_accepted(resumes_after_s):
+    rig, prompt, hits = Rig(decode=1), text(8000), []
+    rig.ask(prompt)
+    rig.run_for(0.05)
+    follower = rig.ask(prompt, 100)
+    request_id, scheduler = follower.id, rig.schedulers()[0]
+    rig.run_for(resumes_after_s)
+    rig.tamper = lambda sender, to, message: hits.append(message) if type(message) is CacheHit else message
+    scheduler.port.send(pod_of(follower), Attach(1 << 32, request_id, 0, claim=False))
+    rig.run_for(0.1)
+    assert follower.placements[0].awaits_prefix and hits == [CacheHit(1 << 32, 7936)]

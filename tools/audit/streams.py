@@ -44,7 +44,9 @@ def exact(record: Record, exchange: Exchange) -> Iterator[str]:
         usage = made.usage or {}
         counts = usage.get("prompt_tokens"), usage.get("completion_tokens")
         cached = usage.get("prompt_tokens_details", {}).get("cached_tokens", -1)
-        if counts != (exchange.prompt_tokens, len(reply.tokens)) or not 0 <= cached <= exchange.prompt_tokens:
+        if counts != (exchange.prompt_tokens, len(reply.tokens)) or cached not in range(
+            exchange.prompt_tokens + 1
+        ):
             yield f"usage is {usage}, for {exchange.prompt_tokens} + {len(reply.tokens)} tokens"
 
 

@@ -10,7 +10,6 @@ Ids stay packed as little-endian uint32 from here to the pod: a list of 6,000 Py
 the tokenising does.
 """
 
-import ctypes
 import os
 from abc import ABC, abstractmethod
 from collections.abc import Callable
@@ -23,6 +22,7 @@ from typing import Any
 import numpy as np
 
 from lanternfall.model.blocks import TOKEN_BYTES
+from lanternfall.runtime.memory import return_free_memory
 
 # A scheduler is one core's worth of work. Thread pools only add spinning.
 _ONE_THREAD = {"RAYON_NUM_THREADS": "1", "FASTOKENS_BPE_THREADS": "1"}
@@ -84,8 +84,7 @@ def build_encoders(source: str, numbers: range) -> list[Encoder]:
         encoders += [built.result() for built in later]
     for encoder in encoders:
         encoder.encode("A first few words.")  # fastokens does 0.1 s of its own building at its first word.
-    if trim := getattr(ctypes.CDLL(None), "malloc_trim", None):
-        trim(0)  # Or glibc keeps the 60 MB that each thread used for building.
+    return_free_memory()  # Each thread used 60 MB for building.
     return encoders
 
 

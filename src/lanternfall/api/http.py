@@ -367,8 +367,10 @@ class Connection(asyncio.Protocol):
         except httptools.HttpParserUpgrade as upgrade:
             self._ignore_upgrade(data[upgrade.args[0] :])
         except httptools.HttpParserError as error:
-            cause = error.__context__
-            self._give_up(replace(cause) if isinstance(cause, ApiError) else _MALFORMED)
+            # Its traceback leads to this frame, so in a variable it would be a cycle that holds the body.
+            self._give_up(
+                replace(error.__context__) if isinstance(error.__context__, ApiError) else _MALFORMED
+            )
         if self._unparsed_bytes > MAX_HEAD_BYTES:
             self._give_up(_HEAD_TOO_LARGE)
 

@@ -8,7 +8,7 @@ from base64 import b64decode
 from collections.abc import Callable, Collection
 from dataclasses import dataclass, replace
 from hashlib import blake2s
-from typing import Annotated, Any
+from typing import Annotated, Any, TypeVar
 
 import msgspec
 from jinja2 import TemplateError
@@ -18,8 +18,8 @@ from lanternfall.api.conversation import template_inputs
 from lanternfall.api.errors import ApiError, invalid
 from lanternfall.api.http import HttpRequest
 from lanternfall.api.ids import Bookmark, Notary, Ticket
-from lanternfall.api.keys import Account, cache_domains
-from lanternfall.api.ledger.writer import Pages
+from lanternfall.api.keys import BAD_KEY, Account, cache_domains
+from lanternfall.api.ledger.pages import Pages
 from lanternfall.api.options import ChatMessage, Options, convert, read_options
 from lanternfall.api.sampling import relay_for, sampling_for
 from lanternfall.api.template import template_for
@@ -30,6 +30,9 @@ from lanternfall.model.fleet import Fleet
 from lanternfall.model.generation import RenderedPrompt
 from lanternfall.model.node import Charter
 from lanternfall.model.request import Request, Resume
+from lanternfall.runtime.memory import return_free_memory
+
+T = TypeVar("T")
 
 DEFAULT_DEADLINE_MS = 600_000
 MAX_DEADLINE_MS = 31 * 365 * 24 * 3600 * 1000  # Messages to pods can carry it. It is reported as no deadline.
@@ -64,6 +67,7 @@ class Intake:
         notary: Notary,
         wall_s: Callable[[], float] = time.time,
         window_tokens: Callable[[], int] = lambda: MAX_CONTEXT_TOKENS,
+        pages: Pages | None = None,
     ) -> None:
         self._wall_s, self._window_tokens = wall_s, window_tokens
         self._has_real_engines = charter.fleet.has_real_engines
@@ -74,7 +78,7 @@ class Intake:
             domain: template_for(charter.fleet, encoder) for domain, encoder in self._encoders.items()
         }
         self._hasher = PrefixHasher(charter.secret)
-        self._pages = Pages()
+        self._pages = pages or Pages(charter.fleet)
         self._token_ids: Any = list[Annotated[int, Meta(ge=0, lt=tokenizer.vocabulary_size)]]
 
     async def add_cache_domains(self, fleet: Fleet) -> None:
@@ -84,6 +88,13 @@ class Intake:
             encoders = dict(zip(new, built, strict=True))
             self._templates |= {domain: template_for(fleet, encoder) for domain, encoder in encoders.items()}
             self._encoders |= encoders
+
+    async def drop_other_cache_domains(self, fleet: Fleet) -> None:
+        """Must be done only once their keys are refused."""
+        if unused := self._encoders.keys() - cache_domains(fleet):
+            for domain in unused:
+                del self._encoders[domain], self._templates[domain]
+            await asyncio.to_thread(return_free_memory)
 
     def has_text(self, http: HttpRequest, chat: bool | None) -> bool:
         """Whether a real engine must render the prompt. Refuses first what an engine should never be sent.
@@ -160,7 +171,7 @@ class Intake:
                 resume = replace(resume, tokens=delivered)
         else:
             ticket = self._notary.issue(
-                account.name, self._pages.next(http.arrived_s), arrived_ms, allowed_ms
+                account.name, self._pages.next(account.name, http.arrived_s), arrived_ms, allowed_ms
             )
         request = Request(
             id=ticket.id,
@@ -195,7 +206,7 @@ class Intake:
             return b""
         try:
             packed = zlib.decompressobj().decompress(b64decode(header), _MAX_DELIVERED_TEXT_BYTES)
-            return self._encoders[account.cache_domain].encode(packed.decode())
+            return _of_domain(self._encoders, account.cache_domain).encode(packed.decode())
         except (ValueError, zlib.error):
             return b""
 
@@ -249,7 +260,7 @@ class Intake:
 
     def _conversation(self, options: Options, cache_domain: str, now_s: float) -> bytes:
         try:
-            return self._templates[cache_domain].encode_chat(
+            return _of_domain(self._templates, cache_domain).encode_chat(
                 _messages(options),
                 options.add_generation_prompt,
                 bool(options.add_special_tokens),
@@ -262,7 +273,9 @@ class Intake:
     def _prompt(self, prompt: Any, cache_domain: str, add_special_tokens: bool) -> bytes:
         prompt = _one_prompt(prompt)
         if isinstance(prompt, str):
-            return self._encoders[cache_domain].encode(prompt, add_special_tokens=add_special_tokens)
+            return _of_domain(self._encoders, cache_domain).encode(
+                prompt, add_special_tokens=add_special_tokens
+            )
         return array("I", convert(prompt, self._token_ids, "prompt")).tobytes()
 
 
@@ -290,6 +303,13 @@ def _asks_for_ids(http: HttpRequest) -> bool:
     if value not in (b"0", b"1"):
         raise invalid("X-Resumable", "must be 1 or 0")
     return value == b"1"
+
+
+def _of_domain(parts: dict[str, T], cache_domain: str) -> T:
+    """A large body may wait for its thread for longer than its tenant lasts."""
+    if (part := parts.get(cache_domain)) is None:
+        raise replace(BAD_KEY)
+    return part
 
 
 def _allowed_ms(header: bytes | None) -> int:

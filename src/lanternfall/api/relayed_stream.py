@@ -3,6 +3,9 @@
 Its tokens still come the usual way, and are counted and checked as any reply's are. A delta waits until the tokens
 that it stands for have been released, and is then written less whatever the client already has. A reply that is not
 streamed is the engine's own unstreamed answer, and comes all at once.
+
+A delta with logprobs takes kilobytes, so those that wait are charged to their tenant. Once it has no room for more,
+its streams that are not being read end with an error.
 """
 
 import time
@@ -11,9 +14,10 @@ from typing import Any
 
 import msgspec
 
-from lanternfall.api.errors import HUNG_UP, MISMATCH
+from lanternfall.api.errors import HUNG_UP, MISMATCH, UNREAD
 from lanternfall.api.http import Connection
 from lanternfall.api.intake import Order
+from lanternfall.api.ledger.records import Event
 from lanternfall.api.shapes import DONE, id_line, to_json, usage
 from lanternfall.api.stream import Owner, Stream
 from lanternfall.api.transcript import Choice, Diverged, Transcript
@@ -22,23 +26,38 @@ from lanternfall.model.generation import Delta
 from lanternfall.model.token_rows import GOES_ON
 from lanternfall.native.events import HOLE
 
+_DELTA_OVERHEAD_BYTES = 200  # Of the Python objects around a delta's bytes.
+
 
 class RelayedStream(Stream):
     def __init__(self, owner: Owner, connection: Connection, order: Order) -> None:
         super().__init__(owner, connection, order)
         self._transcript = Transcript(order.bookmark.transcript if order.bookmark else "")
         self._waiting: deque[tuple[int, Delta]] = deque()  # Each with the position at which it ends.
-        self._received_tokens = 0
+        self._received_tokens = self._waiting_bytes = 0
         self._token_details: Any = None
 
     def take_deltas(self, deltas: list[Delta], *, from_start: bool) -> None:
         if from_start:
             self._transcript.start_again()
-            self._waiting.clear()
+            self._drop_waiting()
             self._received_tokens = 0
         for delta in deltas:
             self._received_tokens += len(delta.tokens) // TOKEN_BYTES
             self._waiting.append((self._received_tokens, delta))
+        self._charge(sum(map(_size_bytes, deltas)))
+
+    def _charge(self, size_bytes: int) -> None:
+        self._waiting_bytes += size_bytes
+        self.order.account.quota.buffered_bytes.add(size_bytes)
+
+    def _drop_waiting(self) -> None:
+        self._waiting.clear()
+        self._charge(-self._waiting_bytes)
+
+    def _close(self, event: Event, reason: str) -> None:
+        self._drop_waiting()
+        super()._close(event, reason)
 
     def _transcript_mark(self) -> str:
         return self._transcript.mark
@@ -59,11 +78,16 @@ class RelayedStream(Stream):
         released_tokens = self.pen.position + len(self._backlog)
         while waiting and waiting[0][0] <= released_tokens and not connection.congested:
             position, delta = waiting.popleft()
+            self._charge(-_size_bytes(delta))
             if self.end and not waiting:
                 last = self._relayed_event(position, delta, self.end)
             elif event := self._relayed_event(position, delta, GOES_ON):
                 connection.send(event)
-        if self.end and not waiting:
+        if self.closed:  # A write that fills the buffer calls this again, which may have ended the stream.
+            return
+        if waiting and connection.congested and not self.order.account.quota.buffered_bytes.has_room():
+            self.fail(UNREAD, "cancelled")
+        elif self.end and not waiting:
             if self.order.with_usage:
                 last += self._shape.usage_event(self._usage())
             # First, so that no client sees an ending that is not on record.
@@ -108,3 +132,7 @@ class RelayedStream(Stream):
     def _usage(self) -> dict[str, Any]:
         used = usage(self.prompt_tokens, self.cached_tokens, self.pen.position)
         return used | ({"completion_tokens_details": self._token_details} if self._token_details else {})
+
+
+def _size_bytes(delta: Delta) -> int:
+    return len(delta.choice) + len(delta.tokens) + _DELTA_OVERHEAD_BYTES

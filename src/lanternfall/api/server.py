@@ -24,7 +24,7 @@ from lanternfall.api.glance import GlanceAsk, glance
 from lanternfall.api.heartbeats import EarlyHeartbeats, asks_for_heartbeats
 from lanternfall.api.http import Connection, HttpRequest, Listener, Routed
 from lanternfall.api.ids import Notary, read_unverified
-from lanternfall.api.intake import Intake
+from lanternfall.api.intake import Intake, Order
 from lanternfall.api.keys import BAD_KEY, STRANGERS, Account, Keyring
 from lanternfall.api.ledger.archive import Archive
 from lanternfall.api.ledger.coverage import Census
@@ -87,9 +87,11 @@ class FrontDoor:
         self._window_tokens = (
             scheduler.view.window_tokens if fleet.has_real_engines else lambda: MAX_CONTEXT_TOKENS
         )
-        self._intake = Intake(charter, tokenizer, self._notary, self._clock.now_s, self._window_tokens)
         archive = Archive(connection, fleet)
         self._writer = Writer(scheduler, archive, self._clock, disk / "ledger", self._metrics)
+        self._intake = Intake(
+            charter, tokenizer, self._notary, self._clock.now_s, self._window_tokens, self._writer.pages
+        )
         name, parts = scheduler.port.me.name, (tokenizer, self._notary, self._writer, self._metrics)
         self._witness = Witness(scheduler.port.me, fleet.model, self._metrics, collector_from())
         self.streams = scheduler.door = Streams(scheduler, name, fleet.model, *parts, self._witness)
@@ -145,7 +147,9 @@ class FrontDoor:
         """Takes up other tenants. Keys are checked for each request, so a revoked one fails at its next."""
         await self._intake.add_cache_domains(fleet)
         self._keyring.set_tenants(fleet.tenants)
+        self._writer.pages.reconfigure(fleet)
         self.streams.limits.review()
+        await self._intake.drop_other_cache_domains(fleet)
 
     async def get_in_touch(self) -> None:
         """Waits briefly for the store and the other schedulers, so that even the first answers are informed."""
@@ -244,7 +248,17 @@ class FrontDoor:
         if self.listener.draining and http.target != b"/metrics":
             connection.refuse(errors.DRAINING)
         else:
+            self._check_key_again(account, http)
             route.serve(account, connection, http)
+
+    def _check_key_again(self, account: Account | None, http: HttpRequest) -> None:
+        """A client decides how long its request waits after its headers, and the key may be revoked meanwhile."""
+        if account and self._keyring.find(http.headers[b"authorization"]) is not account:
+            raise replace(BAD_KEY)
+
+    def _begin(self, connection: Connection, http: HttpRequest, order: Order) -> None:
+        self._check_key_again(order.account, http)  # It may have waited for a thread, or for an engine.
+        self.streams.begin(connection, order)
 
     def _complete(
         self, account: Account | None, connection: Connection, http: HttpRequest, chat: bool
@@ -254,7 +268,7 @@ class FrontDoor:
             return
         if not http.headers.get(b"last-event-id"):
             account.admit(time.monotonic())  # Before tokenising, so that a refusal costs little.
-        begin = partial(self.streams.begin, connection)
+        begin = partial(self._begin, connection, http)
         if self._rendering:
             order = partial(self._rendering.order, connection, http, account, chat)
             self._errands.finish(connection, len(http.body), order, begin)

@@ -81,7 +81,10 @@ class Streams:
 
     def begin(self, connection: Connection, order: Order) -> None:
         request = order.request
-        if order.bookmark and len(self.ledger.recall(request.id)) > MAX_RECORDED_BYTES:
+        if order.bookmark and (
+            len(self.ledger.recall(request.id)) > MAX_RECORDED_BYTES
+            or not self.ledger.pages.admit_resume(request.tenant, order.ticket.page, time.monotonic())
+        ):
             raise replace(errors.CROWDED)
         legs = self._legs.get(request.id)
         # A resume must not wait for its own earlier connection, which may be dead without our knowing.

@@ -10,7 +10,8 @@ Any other template gets Hugging Face's prompt from a `ModelTemplate`. Real engin
 """
 
 import re
-from functools import lru_cache
+from collections.abc import Callable
+from functools import lru_cache, partial
 from pathlib import Path
 from typing import Protocol
 
@@ -62,9 +63,10 @@ class ChatTemplate:
 
     def __init__(self, encoder: Encoder) -> None:
         self._encoder = encoder
-        self._template = Template(read_template(DEFAULT_TEMPLATE), trim_blocks=True, lstrip_blocks=True)
-        self._layout = lru_cache(_REMEMBERED_LAYOUTS)(self._lay_out)
-        self._encode_own_text = lru_cache(_REMEMBERED_LAYOUTS)(encoder.encode)
+        template = Template(read_template(DEFAULT_TEMPLATE), trim_blocks=True, lstrip_blocks=True)
+        remembered = lru_cache(_REMEMBERED_LAYOUTS)
+        # Not a method, whose cache would be a reference cycle, and keep the encoder after its tenant has gone.
+        self._layout = remembered(partial(_lay_out, template, remembered(encoder.encode)))
 
     def encode_chat(
         self,
@@ -94,11 +96,14 @@ class ChatTemplate:
         layout = self._layout(roles, add_generation_prompt)
         return b"".join([said[part] if isinstance(part, int) else part for part in layout])
 
-    def _lay_out(self, roles: tuple[str, ...], add_generation_prompt: bool) -> list[bytes | int]:
-        """The template's own ids, and between them the number of the message that goes there."""
-        messages = [{"role": role, "content": f"\0{number}\0"} for number, role in enumerate(roles)]
-        text = self._template.render(messages=messages, add_generation_prompt=add_generation_prompt)
-        return [int(p) if n % 2 else self._encode_own_text(p) for n, p in enumerate(_MARKER.split(text))]
+
+def _lay_out(
+    template: Template, encode: Callable[[str], bytes], roles: tuple[str, ...], add_generation_prompt: bool
+) -> list[bytes | int]:
+    """The template's own ids, and between them the number of the message that goes there."""
+    messages = [{"role": role, "content": f"\0{number}\0"} for number, role in enumerate(roles)]
+    text = template.render(messages=messages, add_generation_prompt=add_generation_prompt)
+    return [int(p) if n % 2 else encode(p) for n, p in enumerate(_MARKER.split(text))]
 
 
 def _with_calls(message: ChatMessage) -> str:

@@ -20,6 +20,7 @@ import aiohttp
 import msgspec
 from aiohttp import web
 from aiohttp.abc import AbstractResolver, ResolveResult
+from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler
 from prometheus_client import CONTENT_TYPE_LATEST, REGISTRY, CollectorRegistry, generate_latest
 
@@ -34,6 +35,32 @@ _CALL_S = 2.0
 MAX_IDLE_CONNECTIONS = 1024
 
 
+class _Connection(web.RequestHandler):
+    def __init__(self, server: web.Server) -> None:
+        options: dict[str, Any] = {"access_log": None, "keepalive_timeout": _IDLE_S, "auto_decompress": False}
+        super().__init__(server, loop=asyncio.get_running_loop(), **options)
+
+    def data_received(self, data: bytes) -> None:
+        """aiohttp queues a parser's error with its traceback, which is a reference cycle that holds the data."""
+        super().data_received(data)
+        if self._messages and (error := getattr(self._messages[-1][0], "exc", None)):
+            error.__traceback__ = None
+
+    def handle_error(
+        self,
+        request: web.BaseRequest,
+        status: int = 500,
+        exc: BaseException | None = None,
+        message: str | None = None,
+    ) -> web.StreamResponse:
+        """aiohttp would log and echo all of a malformed request."""
+        if not isinstance(exc, HttpProcessingError):
+            return super().handle_error(request, status, exc, message)
+        response = json_response({"error": "this is not a well-formed HTTP/1.1 request"}, status)
+        response.force_close()
+        return response
+
+
 class AdminDoor:
     def __init__(
         self, setup: Setup, health: Callable[[], Any] = dict, registry: CollectorRegistry = REGISTRY
@@ -41,7 +68,7 @@ class AdminDoor:
         self._setup, self._health, self._registry = setup, health, registry
         self._scrapes, self._rendered_metrics = CpuBudget(PROBES_CPU_SHARE), b""
         self._keyed: set[web.RequestHandler] = set()
-        self.app = web.Application(middlewares=[self._note_keyed])
+        self.app = web.Application(middlewares=[_return_http_errors, self._note_keyed])
         self.app.add_routes([web.get("/health", self._get_health), web.get("/metrics", self._get_metrics)])
         self.app.router.add_get("/live", _get_live)
 
@@ -64,7 +91,7 @@ class AdminDoor:
     @asynccontextmanager
     async def open(self, port: int) -> AsyncIterator[None]:
         setup = self._setup
-        runner = web.AppRunner(self.app, access_log=None, keepalive_timeout=_IDLE_S, shutdown_timeout=0.1)
+        runner = web.AppRunner(self.app, shutdown_timeout=0.1)
         await runner.setup()
         try:
             tls = setup.tls.for_http if setup.tls else None
@@ -84,7 +111,7 @@ class AdminDoor:
             idle = (each.transport for each in connections if each.transport and each not in self._keyed)
             if oldest := next((transport for transport in idle if not transport.is_closing()), None):
                 oldest.abort()
-        return server()
+        return _Connection(server)
 
     @web.middleware
     async def _note_keyed(self, request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -161,6 +188,16 @@ class AdminClient:
 
     async def aclose(self) -> None:
         await self._session.close()
+
+
+@web.middleware
+async def _return_http_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
+    """If one is raised, such as the router's 404, it stays in a reference cycle with the request's body."""
+    try:
+        return await handler(request)
+    except web.HTTPException as error:
+        error.__traceback__ = None
+        return web.Response(status=error.status, headers=error.headers, body=error.body)
 
 
 async def _get_live(request: web.Request) -> web.Response:

@@ -25,6 +25,7 @@ from lanternfall.cluster.store.supervised import store_door
 from lanternfall.cluster.supervisor import Fault, Supervisor
 from lanternfall.model.errors import InputError
 from lanternfall.model.node import POD_ROLES
+from lanternfall.runtime.memory import quieten_collector
 
 _DRAIN_S = 6.0
 _EXIT_S = 1.5
@@ -85,6 +86,7 @@ class Machine:
                     await doors.enter_async_context(door.open(store.http_port))
         except OSError as error:
             raise InputError(f"cannot listen: {error.strerror}") from None
+        quieten_collector()
 
     async def _work(self) -> None:
         setup, supervisor = self._setup, self._supervisor

@@ -66,6 +66,8 @@ def publish(fleet: Fleet, access: StoreAccess, *, force: bool = False, check: bo
             old = msgspec.msgpack.decode(settled.value, type=Settings)
             old_serial = max(old_serial, old.serial)
             old_fleet = old.over(old_fleet) if old.basis == layout.settings_basis else old_fleet
+        if layout.nodes or not force:
+            _require_same_first_tenant(old_fleet, fleet)
         if layout.nodes:
             _require_only_live_changes(old_fleet, fleet)
         elif not force:
@@ -114,6 +116,14 @@ def _published(content: bytes, force: bool) -> Invitation | None:
         if force:
             return None
         raise InputError(f"{error}; --force replaces it") from None
+
+
+def _require_same_first_tenant(old: Fleet, new: Fleet) -> None:
+    """Or whoever holds the cluster's own API key would become another tenant, and could read its records."""
+    if (name := old.tenants[0].name) != new.tenants[0].name:
+        raise InputError(
+            f"`tenants` must begin with {name}, since the cluster's own API key is the first tenant's"
+        )
 
 
 def _require_only_live_changes(old: Fleet, new: Fleet) -> None:

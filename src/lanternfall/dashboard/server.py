@@ -37,6 +37,7 @@ from lanternfall.model.errors import InputError
 from lanternfall.runtime.cores import Cores
 from lanternfall.runtime.keys import key_for
 from lanternfall.runtime.logs import log_to
+from lanternfall.runtime.memory import quieten_collector
 
 PAGE = Path(__file__).parent / "page"
 HISTORY_S = 180.0
@@ -82,6 +83,7 @@ def _run(setup: Setup, where: Where, port: int, line: Line) -> None:
         polling = asyncio.create_task(Dashboard(setup, where, door.app).run())
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, polling.cancel)
         async with door.open(port):
+            quieten_collector()
             with suppress(asyncio.CancelledError):
                 await polling
 

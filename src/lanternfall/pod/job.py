@@ -45,6 +45,7 @@ class Job:
     followers: list["Job"] = field(default_factory=list)
     leads_from: bytes = b""  # The next hash that it is bringing into the cache.
     foretold: bytes = b""
+    corrected_hit_tokens: int | None = None  # Set if the grant did not have the true figure.
 
     @property
     def due_s(self) -> float:

@@ -326,11 +326,7 @@ class Jobs:
         else:
             capabilities, job.phase = self._engine.capabilities, Phase.PREFILLING
             if job.answer.awaits_prefix:  # Its leader has finished, or was cancelled and left less.
-                job.answer.awaits_prefix, job.answer.cached_tokens = (
-                    False,
-                    sequence.cached_blocks * BLOCK_TOKENS,
-                )
-                self._port.send(job.downstream, CacheHit(offer.attempt, job.answer.cached_tokens))
+                self._correct_hit(job, sequence.cached_blocks * BLOCK_TOKENS)
             task.on_slice = partial(self._followers.advance, job)
             if offer.route[0].layered and capabilities.by_layer and not offer.reply:
                 task.on_layer = partial(self._outbound.send_layer, job)
@@ -351,7 +347,7 @@ class Jobs:
         self._release_followers(job)
         cached_tokens = max(offer.context_tokens - sequence.prefilled_tokens, 0)
         if offer.route[0].computes and cached_tokens != job.answer.cached_tokens and not job.answer.estimated:
-            self._port.send(job.downstream, CacheHit(offer.attempt, cached_tokens))
+            self._correct_hit(job, cached_tokens)
         if offer.reply:
             self._start_stream(job)
             return
@@ -365,7 +361,13 @@ class Jobs:
     def _on_cache_hit(self, sender: str, hit: CacheHit) -> None:
         """The prefill pod's engine had more or less cached than it was granted with."""
         if job := self._supplied_by(sender, hit.attempt):
-            self._port.send(job.downstream, hit)
+            self._correct_hit(job, hit.cached_tokens)
+
+    def _correct_hit(self, job: Job, cached_tokens: int) -> None:
+        """The answer may not have been sent yet, and then downstream ignores the correction."""
+        job.answer.awaits_prefix, job.answer.cached_tokens = False, cached_tokens
+        job.corrected_hit_tokens = cached_tokens
+        self._port.send(job.downstream, CacheHit(job.offer.attempt, cached_tokens))
 
     def _start_stream(self, job: Job) -> None:
         if (shortage := self._streams.start(job)) is None:

@@ -16,6 +16,7 @@ class Lingering:
         # By request id, oldest first: until when it is kept, its tokens, and how it ended.
         self.replies: OrderedDict[str, tuple[float, bytes, int]] = OrderedDict()
         self._deltas: dict[str, list[Delta]] = {}  # Of those that were relayed.
+        self.corrected_hit_tokens: dict[str, int] = {}  # Of those whose grant did not have the true figure.
 
     def keep(
         self, request_id: str, tokens: bytes, end: int, now_s: float, deltas: list[Delta] | None = None
@@ -27,7 +28,9 @@ class Lingering:
 
     def expire(self, now_s: float) -> None:
         while self.replies and next(iter(self.replies.values()))[0] < now_s:
-            self._deltas.pop(self.replies.popitem(last=False)[0], None)
+            request_id, _ = self.replies.popitem(last=False)
+            self._deltas.pop(request_id, None)
+            self.corrected_hit_tokens.pop(request_id, None)
 
     def relay_again(self, attach: Attach) -> list[Relayed]:
         deltas = self._deltas.get(attach.request_id)

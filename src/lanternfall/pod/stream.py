@@ -15,6 +15,7 @@ class Stream:
     context_tokens: int  # As offered.
     due_s: float  # When its first token from this pod was due.
     deadline_s: float
+    corrected_hit_tokens: int | None = None  # A client may resume from an event id that was made before it.
     asked_to_move_s: float = float("-inf")
     backup: str = ""
     replica: int = 0  # What its backup calls it.

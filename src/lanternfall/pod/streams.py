@@ -13,7 +13,7 @@ from math import inf
 
 from lanternfall.engine.interface import Sequence
 from lanternfall.model.blocks import BLOCK_TOKENS, TOKEN_BYTES
-from lanternfall.model.messages.engines import relayed
+from lanternfall.model.messages.engines import CacheHit, relayed
 from lanternfall.model.messages.serving import (
     Attach,
     ChangeBackup,
@@ -83,6 +83,7 @@ class Streams:
                 offer.context_tokens,
                 due_s,
                 deadline_s,
+                None if offer.reply.so_far else job.corrected_hit_tokens,
             )
             self.by_attempt[offer.attempt] = self._by_request[offer.reply.request_id] = stream
             if self.replicas:
@@ -241,6 +242,8 @@ class Streams:
         self.lingering.keep(
             request_id, reply, end, self._port.now_s(), self._engine.deltas_of(stream.sequence)
         )
+        if stream.corrected_hit_tokens is not None:
+            self.lingering.corrected_hit_tokens[request_id] = stream.corrected_hit_tokens
         self._engine.close(stream.sequence, stream.audience)
 
     def _on_change_backup(self, _: str, change: ChangeBackup) -> None:
@@ -253,6 +256,9 @@ class Streams:
 
     def attach(self, scheduler: str, attach: Attach) -> None:
         stream = self._by_request.get(attach.request_id)
+        lingering_hit_tokens = self.lingering.corrected_hit_tokens.get(attach.request_id)
+        if (hit_tokens := stream.corrected_hit_tokens if stream else lingering_hit_tokens) is not None:
+            self._port.send(scheduler, CacheHit(attach.attempt, hit_tokens))
         if stream is None:
             for message in (*self.lingering.relay_again(attach), self.lingering.replay(attach)):
                 self._port.send(scheduler, message)

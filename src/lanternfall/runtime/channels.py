@@ -62,7 +62,9 @@ class Channel(asyncio.Protocol):
                 else:
                     on_frame(peer.name, body)
         except ProtocolError as error:
-            self.drop(error)
+            self.drop(
+                ProtocolError(*error.args)
+            )  # A copy has no traceback to lead back here, and to the data.
 
     def connection_lost(self, error: Exception | None) -> None:
         if self.transport:  # It is not, if TLS failed.

@@ -5,7 +5,6 @@ so a node that restarts while the store is away still serves.
 """
 
 import asyncio
-import gc
 import logging
 import time
 from collections.abc import AsyncIterator, Mapping, Sequence
@@ -140,9 +139,3 @@ class Station:
                 except OSError as error:
                     log.warning("could not save the membership: %s", error)
             await asyncio.sleep(_SAVE_MEMBERS_S)
-
-
-def quieten_collector() -> None:
-    """Call once start-up is done. What was built by then is never scanned again, and the rest seldom."""
-    gc.freeze()
-    gc.set_threshold(50_000, 20, 100)

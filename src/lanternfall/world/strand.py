@@ -18,7 +18,7 @@ import uvloop
 from msgspec import Struct
 
 from lanternfall.runtime.frames import FrameReader, frame
-from lanternfall.runtime.station import quieten_collector
+from lanternfall.runtime.memory import quieten_collector
 from lanternfall.world.exchange import Count, Exchange
 from lanternfall.world.link import QUEUE_REAL_BYTES
 from lanternfall.world.relay import Direction, hand_back

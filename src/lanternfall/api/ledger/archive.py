@@ -1,7 +1,7 @@
 """The ledger's pages in JetStream: one subject for each page, spread over one stream for each store node.
 
 Any replica may be read, since what it has is always a beginning of the page. The stream's leader is asked
-only how far that page goes.
+only how far that page goes. A fleet with several tenants has as many streams again for the reserve (`pages.py`).
 """
 
 import asyncio
@@ -27,6 +27,8 @@ log = logging.getLogger(__name__)
 
 RETENTION_S = 48 * 3600
 RETAINED_BYTES_PER_POD = 32 * 1024 * 1024
+RESERVED_BYTES_PER_POD = 8 * 1024 * 1024
+RESERVED_PAGES = range(2**16, 2**40)
 _MIN_PODS = 8
 MIN_RETAINED_BYTES = RETAINED_BYTES_PER_POD * _MIN_PODS
 _CACHED_PAGES, _CACHED_BYTES = 1024, 32 * 1024 * 1024
@@ -39,7 +41,15 @@ _UNWATCHED_S = 1.0  # A store that loses disks is away for longer, so a busier w
 
 def retained_bytes(fleet: Fleet) -> int:
     """The most that the store keeps of the request log. With three nodes, each has all of it."""
-    return RETAINED_BYTES_PER_POD * max(sum(region.pods for region in fleet.regions), _MIN_PODS)
+    return RETAINED_BYTES_PER_POD * _pods(fleet) + (reserved_bytes(fleet) if len(fleet.tenants) > 1 else 0)
+
+
+def reserved_bytes(fleet: Fleet) -> int:
+    return RESERVED_BYTES_PER_POD * _pods(fleet)
+
+
+def _pods(fleet: Fleet) -> int:
+    return max(sum(region.pods for region in fleet.regions), _MIN_PODS)
 
 
 @dataclass
@@ -61,7 +71,9 @@ class Confirmed(NamedTuple):
 class Archive:
     def __init__(self, connection: Connection, fleet: Fleet) -> None:
         self.connection, self._shards = connection, fleet.stores
-        self._shard_bytes = retained_bytes(fleet) // fleet.stores
+        self._shard_bytes = RETAINED_BYTES_PER_POD * _pods(fleet) // fleet.stores
+        self._reserved_shard_bytes = reserved_bytes(fleet) // fleet.stores
+        self.has_reserve = False  # Its streams exist.
         self._last_refusal = ""
         self._pages: dict[int, Page] = {}
         self.on_lost_writes: Callable[[], None] = lambda: None
@@ -80,11 +92,17 @@ class Archive:
         return dict(self._confirmed)
 
     def shard_of(self, page: int) -> int:
-        return page % self._shards
+        """The reserve's shards follow the others."""
+        return page % self._shards + self._shards * (page in RESERVED_PAGES)
 
     async def prepare(self) -> None:
         for shard in range(self._shards):
             await self._create(shard)
+
+    async def prepare_reserve(self) -> None:
+        for shard in range(self._shards, 2 * self._shards):
+            await self._create(shard)
+        self.has_reserve = True
 
     async def append(self, page: int, packed: bytes) -> int:
         """The message's sequence number, once a majority has it on disk."""
@@ -96,7 +114,7 @@ class Archive:
             reply = await self.connection.ask(self._subject(page), message)
             if error := reply.get("error"):
                 if error.get("err_code") == _NO_STREAM:
-                    await self._create(page)
+                    await self._create(shard)
                 raise StoreAway
         confirmed = Confirmed(int(reply["seq"]), zlib.crc32(message), time.time())
         self._note(shard, confirmed)
@@ -143,8 +161,11 @@ class Archive:
 
     async def may_have_discarded(self, page: int, since_s: float) -> bool:
         """Whether records written after that wall time might have been dropped to make room."""
+        return await self._may_have_discarded(self.shard_of(page), since_s)
+
+    async def _may_have_discarded(self, shard: int, since_s: float) -> bool:
         with self._errors_as_away():
-            reply = await self._api("INFO", page, {})
+            reply = await self._api("INFO", shard, {})
             if "error" in reply:
                 raise StoreAway
         state = reply["state"]
@@ -161,7 +182,7 @@ class Archive:
         if reply["error"].get("err_code") != _NO_MESSAGE:
             raise StoreAway
         has_expired = time.time() > confirmed.at_s + RETENTION_S - _CLOCK_SLACK_S
-        return not has_expired and not await self.may_have_discarded(shard, confirmed.at_s)
+        return not has_expired and not await self._may_have_discarded(shard, confirmed.at_s)
 
     async def _verify_if_unwatched(self, shard: int) -> None:
         """A new message is about to stand for our last, and would hide a loss in an outage that we never saw."""
@@ -192,19 +213,19 @@ class Archive:
             cached_bytes -= len(self._pages.pop(number).packed)
 
     async def _last_sequence(self, page: int, may_create: bool = True) -> int:
-        reply = await self._api("MSG.GET", page, {"last_by_subj": self._subject(page)})
+        reply = await self._api("MSG.GET", self.shard_of(page), {"last_by_subj": self._subject(page)})
         if message := reply.get("message"):
             return int(message["seq"])
         if reply["error"].get("err_code") == _NO_MESSAGE:
             return 0
         if reply["error"].get("err_code") == _NO_STREAM and may_create:
-            await self._create(page)
+            await self._create(self.shard_of(page))
             return await self._last_sequence(page, may_create=False)
         raise StoreAway
 
     async def _read_on(self, number: int, page: Page) -> None:
         query = {"seq": page.through + 1, "next_by_subj": self._subject(number), "batch": _READ_MESSAGES}
-        subject = f"$JS.API.DIRECT.GET.{self._stream(number)}"
+        subject = f"$JS.API.DIRECT.GET.{self._stream(self.shard_of(number))}"
         async with self.connection.ask_for_batch(subject, query, within_s=1) as next_reply:
             while True:
                 message = await next_reply()
@@ -215,20 +236,20 @@ class Archive:
                 page.through = int(headers["Nats-Sequence"])
                 page.packed += zlib.decompress(message.data)
 
-    async def _create(self, page: int) -> None:
+    async def _create(self, shard: int) -> None:
         config = {
-            "name": self._stream(page),
-            "subjects": [f"{self._stream(page)}.*"],
+            "name": self._stream(shard),
+            "subjects": [f"{self._stream(shard)}.*"],
             "num_replicas": min(3, self._shards),
             "storage": "file",
             "max_age": RETENTION_S * 10**9,
-            "max_bytes": self._shard_bytes,
+            "max_bytes": self._shard_bytes if shard < self._shards else self._reserved_shard_bytes,
             "allow_direct": True,
         }
         # Numbering from the clock keeps sequence numbers rising even if every disk is lost.
-        reply = await self._api("INFO", page, {})
+        reply = await self._api("INFO", shard, {})
         if reply.get("error", {}).get("err_code") == _NO_STREAM:
-            reply = await self._api("CREATE", page, config | {"first_seq": time.time_ns() // 1000})
+            reply = await self._api("CREATE", shard, config | {"first_seq": time.time_ns() // 1000})
         # Another scheduler may have been quicker, with a first sequence number of its own.
         if (error := reply.get("error")) and error.get("err_code") != _STREAM_EXISTS:
             self._explain(error.get("description", "no answer"))
@@ -239,13 +260,13 @@ class Archive:
             return
         self._last_refusal = refusal
         if "insufficient storage" in refusal:
-            needed_mib = self._shard_bytes * min(3, self._shards) >> 20
-            log.error("a store node's disk is too small for this fleet: each needs %d MiB", needed_mib)
+            needed_mib = (self._shard_bytes + self._reserved_shard_bytes) * min(3, self._shards) >> 20
+            log.error("a store node's disk is too small for this fleet: each needs up to %d MiB", needed_mib)
         else:
             log.info("the ledger's stream is not ready: %s", refusal)
 
-    async def _api(self, call: str, page: int, body: dict[str, Any]) -> dict[str, Any]:
-        subject = f"$JS.API.STREAM.{call}.{self._stream(page)}"
+    async def _api(self, call: str, shard: int, body: dict[str, Any]) -> dict[str, Any]:
+        subject = f"$JS.API.STREAM.{call}.{self._stream(shard)}"
         return await self.connection.ask(subject, msgspec.json.encode(body))
 
     @contextmanager
@@ -256,8 +277,8 @@ class Archive:
             self._verified_on = 0
             raise StoreAway from None
 
-    def _stream(self, page: int) -> str:
-        return f"outcomes-{self.shard_of(page)}"
+    def _stream(self, shard: int) -> str:
+        return f"outcomes-{shard}"
 
     def _subject(self, page: int) -> str:
-        return f"{self._stream(page)}.{page:x}"
+        return f"{self._stream(self.shard_of(page))}.{page:x}"

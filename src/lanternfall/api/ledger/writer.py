@@ -6,7 +6,6 @@ The spool is synced only while shipping is behind: otherwise the store's disks a
 
 import asyncio
 import logging
-import os
 import time
 from collections import OrderedDict
 from contextlib import suppress
@@ -17,6 +16,7 @@ from lanternfall.api.clock import FleetClock
 from lanternfall.api.ledger import spool
 from lanternfall.api.ledger.archive import Archive
 from lanternfall.api.ledger.coverage import Reporter
+from lanternfall.api.ledger.pages import Pages
 from lanternfall.api.ledger.records import Record, pack, split, unpack
 from lanternfall.api.metrics import Metrics
 from lanternfall.model.node import Node
@@ -26,7 +26,6 @@ from lanternfall.runtime.store import StoreAway
 log = logging.getLogger(__name__)
 
 SHIP_S = 0.5
-PAGE_REQUESTS, PAGE_S = 4096, 20.0  # Larger pages make fuller messages, and slower look-ups.
 RECENT_REQUESTS = 32_768
 KEPT_REQUESTS = 100  # However old, for the dashboard's list.
 RECENT_S = 90.0  # Once the store has them, records are kept only in case it is about to go away.
@@ -36,29 +35,12 @@ _MAX_UNSPOOLED = 100_000  # A minute's worth at full load.
 _NOTHING = (0.0, b"")
 
 
-class Pages:
-    """Chooses the page for each new request. Numbers are random, so a restart needs no memory of them."""
-
-    def __init__(self) -> None:
-        self._page = self._room = 0
-        self._until_s = 0.0
-
-    def next(self, now_s: float) -> int:
-        if not self._room or now_s > self._until_s:
-            self._page, self._room, self._until_s = (
-                int.from_bytes(os.urandom(8)),
-                PAGE_REQUESTS,
-                now_s + PAGE_S,
-            )
-        self._room -= 1
-        return self._page
-
-
 class Writer:
     def __init__(
         self, node: Node, archive: Archive, clock: FleetClock, folder: Path, metrics: Metrics
     ) -> None:
         self.spool = spool.Spool(folder)
+        self.pages = Pages(node.charter.fleet, archive)
         self._recent: OrderedDict[str, tuple[float, bytes]] = OrderedDict()  # By when last written.
         self._archive, self._metrics = archive, metrics
         self._unspooled: list[bytes] = []  # What a full disk would not take.
@@ -109,6 +91,9 @@ class Writer:
                     prepared = True
                 await self._ship()
                 self._is_shipping = True
+                if self.pages.needs_reserve and not self._archive.has_reserve:
+                    with suppress(StoreAway):  # Until there is one, every request takes the common room.
+                        await self._archive.prepare_reserve()
             except StoreAway:
                 self._is_shipping = False
                 with suppress(OSError):

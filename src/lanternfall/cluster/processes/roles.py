@@ -31,8 +31,9 @@ from lanternfall.model.node import POD_ROLES, Node, starting_nodes
 from lanternfall.pod.core import Pod
 from lanternfall.runtime.core_metrics import CoreMetrics
 from lanternfall.runtime.logs import log_to
+from lanternfall.runtime.memory import quieten_collector
 from lanternfall.runtime.metrics import StationMetrics
-from lanternfall.runtime.station import Station, quieten_collector
+from lanternfall.runtime.station import Station
 
 log = logging.getLogger(__name__)
 

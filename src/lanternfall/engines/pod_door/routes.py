@@ -69,6 +69,7 @@ class PodDoor:
     async def reconfigure(self, fleet: Fleet) -> None:
         await self._intake.add_cache_domains(fleet)
         self._keyring.set_tenants(fleet.tenants)
+        await self._intake.drop_other_cache_domains(fleet)
 
     def routes(self) -> list[web.RouteDef]:
         return [
@@ -101,6 +102,7 @@ class PodDoor:
             return self._intake.order(asked, account, chat, _ROUTERS_FIELDS), _read_handoff(asked.body)
 
         order, handoff = await _work_on_body(http, account.quota, read)
+        self._keyring.account_for(_authorization(http))  # It may have been revoked while the body came.
         if order.stops:
             raise invalid("stop", "is not supported at a pod's own door", "unsupported_parameter")
         if self._open >= _MOST_REQUESTS:
