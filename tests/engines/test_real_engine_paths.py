@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from lanternfall.api.server import FrontDoor
 from lanternfall.cluster.processes.pod_kinds import vllm_pod
 from lanternfall.engine.vllm import health
+from lanternfall.engine.vllm.engine import VllmEngine
 from lanternfall.engine.vllm.prefill_guard import STEP_TOKENS, PrefillGuard
 from lanternfall.model.cost import Profile
 from lanternfall.model.messages.control import NOTICE_MOVES_S, Drain
@@ -250,9 +251,7 @@ async def test_engines_with_no_connector_ship_nothing_whatever_the_fleet_file_sa
     assert (heard.ending, (await site.look_up(heard.id)).json()["transport"]) == ("length", "recompute")
 
 
-async def test_a_sampled_reply_is_made_again_through_a_hand_off_of_its_prompt_alone(rig, monkeypatch):
-    rig.set_all(has_connector=True)
-    site, body = await rig.start(prefill_pods=1), completion(prompt=list(range(250)), **SAMPLED)
+async def hand_everything_off(site: Site, monkeypatch) -> None:
     await eventually(lambda: sum(pod.usable for pod in site.core.view.pods.values()) == 2)
     pricing = site.core.placer.planner.pricing
     join = pricing.join
@@ -263,10 +262,41 @@ async def test_a_sampled_reply_is_made_again_through_a_hand_off_of_its_prompt_al
             None if prefill.pod is decode else join(need, held, prefill, decode)
         ),
     )
+
+
+async def test_a_sampled_reply_is_made_again_through_a_hand_off_of_its_prompt_alone(rig, monkeypatch):
+    rig.set_all(has_connector=True)
+    site, body = await rig.start(prefill_pods=1), completion(prompt=list(range(250)), **SAMPLED)
+    await hand_everything_off(site, monkeypatch)
     rig.engines[1].breaks_after = 10
     heard = await site.run(body)
     assert (heard.tokens, heard.response.headers["x-lanternfall-transport"]) == (reply_to(body), "ship")
     assert [len(call["prompt"]) for call in rig.calls] == [250] * 4
+
+
+@pytest.mark.parametrize("host_memory_bytes", [0, 2**40])
+@pytest.mark.parametrize("more", [{}, {"logprobs": 1, "stream": False}], ids=["streamed", "whole"])
+async def test_advice_not_to_offload_goes_with_each_request_if_there_is_host_memory(
+    rig, monkeypatch, host_memory_bytes, more
+):
+    open_plainly = VllmEngine.open
+
+    def open_with_advice(engine: VllmEngine, *args: Any, **options: Any) -> Any:
+        engine.skip_offload(sequence := open_plainly(engine, *args, **options))
+        return sequence
+
+    monkeypatch.setattr(VllmEngine, "open", open_with_advice)
+    rig.set_all(has_connector=True)
+    site = await rig.start(prefill_pods=1, profile=replace(RACK, host_memory_bytes=host_memory_bytes))
+    await hand_everything_off(site, monkeypatch)
+    heard = await (site.open if more else site.run)(completion(prompt=list(range(250)), **more))
+    params = [call.get("kv_transfer_params", {}) for call in rig.calls]
+    assert (heard.response.status_code, params[0]["do_remote_decode"], params[1]["prompt_tokens"]) == (
+        200,
+        True,
+        250,
+    )
+    assert {each.get("max_offload_tokens") for each in params} == {0 if host_memory_bytes else None}
 
 
 async def test_a_pod_whose_engine_passes_its_health_check_but_makes_no_token_says_so(rig, monkeypatch):

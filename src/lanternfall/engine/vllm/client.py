@@ -46,6 +46,7 @@ _CHECK_S = 5.0
 _KEEP_ALIVE_S = 3.0  # vLLM closes idle connections at 5 s, and a request that met the close would fail.
 _MAX_ERROR_BYTES = 16_384
 _ENDS = {None: GOES_ON, "stop": STOPPED, "length": AT_LENGTH, "tool_calls": STOPPED, "repetition": STOPPED}
+_OFFLOAD_LIMIT = "max_offload_tokens"  # vLLM's OffloadingConnector reads it, and NIXL passes it over.
 _ONE_GREEDY_TOKEN = {"max_tokens": 1, "temperature": 0}
 _WHOLE = {"stream": False, "return_token_ids": True}
 _STREAMED = {"stream": True, "return_token_ids": True, "stream_options": {"include_usage": True}}
@@ -66,6 +67,7 @@ class Generation(NamedTuple):
     sampling: Sampling
     transfer_params: bytes | None = None  # From another engine's `prefill` of the same prompt.
     adapter: str = ""
+    offloads: bool = True  # Whether the engine may copy its KV cache to host memory.
 
 
 class Output(NamedTuple):
@@ -202,12 +204,21 @@ class VllmClient:
             return msgspec.json.decode(await response.read(), type=kind)
 
     async def prefill(
-        self, prompt: bytes, salt: bytes, *, export: bool = False, fetch: bytes = b"", adapter: str = ""
+        self,
+        prompt: bytes,
+        salt: bytes,
+        *,
+        export: bool = False,
+        fetch: bytes = b"",
+        adapter: str = "",
+        offloads: bool = True,
     ) -> Prefill:
         """Leaves the prompt's KV cache in the engine. `fetch` is what another's `export` of it gave."""
         params = Raw(fetch) if fetch else _ASK_FOR_HANDOFF if export else None
         async with self._turn(1 if fetch else len(prompt) // TOKEN_BYTES):
-            options = await self._model_for(adapter) | ({"kv_transfer_params": params} if params else {})
+            options = await self._model_for(adapter, offloads) | (
+                {"kv_transfer_params": params} if params else {}
+            )
             return await self._one_token(prompt, salt, options)
 
     def generate(self, generation: Generation) -> AsyncGenerator[Output, None]:
@@ -217,7 +228,7 @@ class VllmClient:
     async def _generate_whole(self, generation: Generation) -> AsyncGenerator[Output, None]:
         """vLLM says nothing until such a reply ends, so a one-token request shows when the prefill has."""
         prompt, salt, params = generation.prompt, generation.salt, generation.transfer_params
-        model, warmed = await self._model_for(generation.adapter), None
+        model, warmed = await self._model_for(generation.adapter, generation.offloads), None
         answers, lines = list[_Answer](), b""
         async with self._turn(1 if params else len(prompt) // TOKEN_BYTES) as end_turn:
             if self.caches_prefixes:
@@ -288,7 +299,10 @@ class VllmClient:
 
     async def _generate_choice(self, generation: Generation, index: int) -> AsyncGenerator[Output, None]:
         prompt, salt, relay = generation.prompt, generation.salt, generation.sampling.relay
-        model, is_prompt_checked = await self._model_for(generation.adapter), not (relay and relay.chat)
+        model, is_prompt_checked = (
+            await self._model_for(generation.adapter, generation.offloads),
+            not (relay and relay.chat),
+        )
         # With a hand-off the engine computes only the prompt's last token.
         cold_tokens = 1 if generation.transfer_params else len(prompt) // TOKEN_BYTES
         async with self._turn(cold_tokens) as end_turn:
@@ -318,11 +332,12 @@ class VllmClient:
         delta = ending.delta and replace(ending.delta, reasoning_tokens=last.reasoning_tokens)
         yield ending._replace(cached_tokens=cached_tokens, delta=delta)
 
-    async def _model_for(self, adapter: str) -> dict[str, Any]:
+    async def _model_for(self, adapter: str, offloads: bool) -> dict[str, Any]:
+        """The options that all the requests for one sequence share."""
         if adapter and self._guard:
             self._adapter_slots = self._adapter_slots or adapter_slots(await self.metrics())
             check_spare_slot(self._adapter_slots, self._adapters)
-        return {"model": adapter} if adapter else {}
+        return ({"model": adapter} if adapter else {}) | ({} if offloads else {_OFFLOAD_LIMIT: 0})
 
     @asynccontextmanager
     async def _turn(self, prompt_tokens: int) -> AsyncIterator[Callable[[], None]]:
@@ -349,6 +364,10 @@ class VllmClient:
     ) -> Any:
         ids = memoryview(prompt).cast("I").tolist()
         body = {"model": self._model, "prompt": ids, "cache_salt": salt.hex()} | options
+        if _OFFLOAD_LIMIT in body:  # It shares its place with any hand-off.
+            handoff = msgspec.json.decode(msgspec.json.encode(body.get("kv_transfer_params", {})))
+            limit = {_OFFLOAD_LIMIT: body.pop(_OFFLOAD_LIMIT)}
+            body["kv_transfer_params"] = Raw(msgspec.json.encode(handoff | limit))
         headers = {"Content-Type": "application/json"}
         path = CHAT_COMPLETIONS if relay and relay.chat else _COMPLETIONS
         data = msgspec.json.encode(relayed_body(relay, body) if relay else body)

@@ -31,6 +31,7 @@ class Context(Sequence):
     offer: Offer
     prefix: bytes  # The tokens before the offer's, as far as they are known.
     audience: int
+    offloads: bool = True
     reservation: Reservation = field(default_factory=Reservation)
     # Summed over its requests, by the engines' own figures. It is `None` once one of them has given none.
     computed_tokens: int | None = 0

@@ -133,6 +133,10 @@ class VllmEngine(Engine[Context]):
             context.failure, context.error = Shortage.BROKEN, error
         return context
 
+    def skip_offload(self, sequence: Context) -> None:
+        """An engine with no host memory may have no connector either, and would log a warning for each request."""
+        sequence.offloads = not self.profile.host_memory_bytes
+
     def reserve(self, sequence: Context, end_block: int, max_fraction: float, *, receives: bool) -> bool:
         offer = sequence.offer
         # The engine finds a block that another request is computing, but not one that another is fetching.
@@ -246,7 +250,11 @@ class VllmEngine(Engine[Context]):
         if export := context.inbound:
             context.inbound, tokens = None, context.tokens[: export.end_tokens * TOKEN_BYTES]
             answer = await self._client.prefill(
-                tokens, context.offer.root, fetch=export.transfer_params, adapter=context.offer.adapter
+                tokens,
+                context.offer.root,
+                fetch=export.transfer_params,
+                adapter=context.offer.adapter,
+                offloads=context.offloads,
             )
             sent, found = export.hit_tokens, answer.cached_tokens
             context.note_request(
@@ -286,7 +294,9 @@ class VllmEngine(Engine[Context]):
             return  # The next slice would compute it all again.
         await self._fetch(context)
         tokens = context.tokens[: part.end_tokens * TOKEN_BYTES]
-        answer = await self._client.prefill(tokens, offer.root, export=part.is_last, adapter=offer.adapter)
+        answer = await self._client.prefill(
+            tokens, offer.root, export=part.is_last, adapter=offer.adapter, offloads=context.offloads
+        )
         context.note_request(part.end_tokens, answer.cached_tokens)
         self._remember(context, tokens)
         if part.is_last:
@@ -357,7 +367,9 @@ class VllmEngine(Engine[Context]):
         context.sent, prompt_tokens = reply.so_far, len(context.prompt) // TOKEN_BYTES
         continuation = Continuation(reply, context.prompt, offer.root, self.window_tokens)
         generation = continuation.generation._replace(
-            transfer_params=export.transfer_params if export else None, adapter=offer.adapter
+            transfer_params=export.transfer_params if export else None,
+            adapter=offer.adapter,
+            offloads=context.offloads,
         )
         length = prompt_tokens
         self._grow(context, length)
