@@ -58,6 +58,7 @@ describes the code as it was when it was written. [The docs](../docs/README.md) 
 - [membership-without-consumers](membership-without-consumers.md): how seven hundred nodes know of each other.
 - [nats-across-slow-links](nats-across-slow-links.md): making the store's traffic cross the emulated links.
 - [store-admission](store-admission.md): a confirmed write that was lost, and keeping a forgetful node from voting.
+- [trusting-no-disk](trusting-no-disk.md): why dates could not tell a good disk, and a rule for restarts that neither loses nor deadlocks.
 - [forking-nodes-from-the-supervisor](forking-nodes-from-the-supervisor.md): starting thirty processes on two cores.
 
 ## Operating

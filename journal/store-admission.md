@@ -1,5 +1,7 @@
 # Letting a store node back in
 
+The part about old disks has been replaced by [trusting no disk](trusting-no-disk.md). The part about blank ones stands.
+
 **Problem.** `test_a_wiped_node_and_a_lagging_one_cannot_outvote_a_confirmed_write` failed once in CI, having passed every
 time that we had run it. Run 160 times, 32 at once, it failed 3 times, and the old value was still there 5 s later. So it was no
 stale read: a confirmed write was gone.

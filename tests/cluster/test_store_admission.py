@@ -1,18 +1,17 @@
-"""Store nodes that come back with a blank or an old disk."""
+"""Store nodes that come back with a blank, an old or a damaged disk."""
 
 import asyncio
 import os
 import shutil
 import signal
 import socket
-import time
 from pathlib import Path
 
 import pytest
 
 from lanternfall.cluster.handle import Cluster
-from lanternfall.cluster.roster import read_roster
-from lanternfall.cluster.store.disk import Standing, seal, seal_if_all_new, standing_of
+from lanternfall.cluster.roster import NodeEntry, read_roster
+from lanternfall.runtime.store import Table
 from tests.cluster.live import eventually, named, small_fleet
 from tests.cluster.test_store import patiently, strike, table_at
 
@@ -21,39 +20,6 @@ def greeting(cluster: Cluster, store: int) -> bytes:
     host, port = read_roster(cluster.path).stores[store].split(":")
     with socket.create_connection((host, int(port)), timeout=5) as connection:
         return connection.recv(4096).partition(b" ")[0].strip()
-
-
-def written_at(disk: Path, time_s: float) -> None:
-    for path in disk.rglob("*"):
-        os.utime(path, (time_s, time_s))
-
-
-def test_a_disk_is_sound_only_if_it_is_sealed_and_in_use_and_not_a_copy(tmp_path, monkeypatch):
-    assert standing_of(tmp_path) == Standing.BLANK
-    (tmp_path / "jetstream").mkdir()
-    (tmp_path / "jetstream/log").write_text("half caught up")
-    assert standing_of(tmp_path) == Standing.BLANK
-    seal(tmp_path)
-    sealed_s = (tmp_path / "sealed").stat().st_ctime
-    (tmp_path / "sealed").write_text(str(sealed_s + 1))  # However slow this disk was to sync.
-    assert standing_of(tmp_path) == Standing.SOUND
-
-    monkeypatch.setattr(time, "time", lambda: sealed_s + 3600)
-    assert standing_of(tmp_path) == Standing.OLD
-    written_at(tmp_path / "jetstream", sealed_s + 3590)
-    assert standing_of(tmp_path) == Standing.SOUND
-    (tmp_path / "sealed").write_text(str(sealed_s - 10))  # As a copy made 10 s after the original would read.
-    assert standing_of(tmp_path) == Standing.OLD
-    shutil.rmtree(tmp_path / "jetstream")
-    assert standing_of(tmp_path) == Standing.BLANK
-
-
-def test_a_blank_disk_is_not_sealed_beside_one_that_has_been_used(tmp_path):
-    used, blank = tmp_path / "used", tmp_path / "blank"
-    (used / "jetstream").mkdir(parents=True)
-    blank.mkdir()
-    seal_if_all_new([used, blank])
-    assert standing_of(blank) == Standing.BLANK
 
 
 @pytest.mark.live
@@ -66,7 +32,7 @@ async def test_a_node_restored_from_a_backup_and_a_lagging_one_cannot_outvote_a_
     async with table_at(cluster, 0) as at_keeper, table_at(cluster, 2) as at_lagging:
         await patiently(at_keeper.put, "promise", b"old")
         os.kill(restored.pid, signal.SIGSTOP)
-        await asyncio.sleep(3)  # A copy is known by being 2 s younger than the disk's first use.
+        await asyncio.sleep(3)
         shutil.copytree(disk, tmp_path / "backup")
         os.kill(restored.pid, signal.SIGCONT)
         os.kill(lagging.pid, signal.SIGSTOP)
@@ -108,3 +74,104 @@ async def test_a_blank_node_runs_no_server_while_a_peer_is_away_and_two_do_not_o
     async with table_at(cluster, 0) as table:
         await patiently(table.put, "afterwards", b"")
         assert (await patiently(table.get, "promise")).value == b"kept"
+
+
+def stored_at(disk: Path, table: str) -> bytes:
+    """Any replica may answer a read, so this looks in the node's own files."""
+    return b"".join(path.read_bytes() for path in disk.glob(f"jetstream/$G/streams/{table}/msgs/*.blk"))
+
+
+def kill(cluster: Cluster, *stores: NodeEntry) -> None:
+    fault = {"act": "kill", "names": [store.name for store in stores], "for_s": 0}
+    cluster._call(read_roster(cluster.path).supervisors[0], "fault", fault)
+
+
+@pytest.mark.live
+async def test_a_node_that_has_lost_a_file_or_cannot_read_one_copies_everything_again(start_cluster):
+    cluster = start_cluster(small_fleet(regions=1))
+    victim = cluster.nodes("store")[2]
+    disk = cluster.state / "disks" / victim.name
+    async with table_at(cluster, 0) as control:
+        table = Table(control.connection, "vault")
+        for n in range(4):  # Too large to share a file.
+            await patiently(table.put, f"key-{n}", f"<value {n}>".encode() + bytes(3 * 2**20))
+    eventually(lambda: b"<value 3>" in stored_at(disk, "vault"))
+    os.kill(victim.pid, signal.SIGSTOP)
+    next(
+        path for path in disk.glob("*/$G/streams/vault/msgs/*.blk") if b"<value 1>" in path.read_bytes()
+    ).unlink()
+    kill(cluster, victim)
+    eventually(lambda: named(cluster, victim.name).pid != victim.pid and greeting(cluster, 2) == b"INFO")
+    assert all(f"<value {n}>".encode() in stored_at(disk, "vault") for n in range(4))
+    assert not list(disk.glob("damaged-*"))
+
+    (group,) = (path.parent for path in disk.glob("*/$SYS/*/*/meta.inf") if "vault" in path.read_text())
+    snapshot = eventually(lambda: next(group.glob("snapshots/snap.*[0-9]"), None))
+    os.kill((victim := named(cluster, victim.name)).pid, signal.SIGSTOP)
+    snapshot.write_bytes(snapshot.read_bytes()[:-8] + b"checksum")
+    kill(cluster, victim)
+    async with table_at(cluster, 0) as control:
+        await patiently(Table(control.connection, "vault").put, "afterwards", b"<afterwards>")
+    eventually(lambda: b"<afterwards>" in stored_at(disk, "vault") and greeting(cluster, 2) == b"INFO")
+    assert all(f"<value {n}>".encode() in stored_at(disk, "vault") for n in range(4))
+
+
+@pytest.mark.live
+async def test_all_restart_and_keep_a_write_that_only_one_has_though_each_is_ahead_somewhere(
+    start_cluster, tmp_path
+):
+    """No node can sit out every stream here, so each runs a server that is deaf to some."""
+    cluster = start_cluster(small_fleet(regions=1))
+    stores = cluster.nodes("store")
+    disks = [cluster.state / "disks" / store.name for store in stores]
+    async with table_at(cluster, 0) as control:
+        tables = [Table(control.connection, f"vault-{n}") for n in range(3)]
+        for table in tables:
+            await patiently(table.put, "promise", b"<old>")
+        eventually(lambda: all(b"<old>" in stored_at(disk, table.name) for disk in disks for table in tables))
+        for store, disk in zip(stores, disks, strict=True):
+            os.kill(store.pid, signal.SIGSTOP)
+            await asyncio.sleep(0.1)
+            shutil.copytree(disk, tmp_path / store.name)
+            os.kill(store.pid, signal.SIGCONT)
+        for table in tables:
+            await patiently(table.put, "promise", b"<new>")
+        eventually(lambda: all(b"<new>" in stored_at(disk, table.name) for disk in disks for table in tables))
+
+    for store in stores:
+        os.kill(store.pid, signal.SIGSTOP)
+    await asyncio.sleep(0.1)
+    for store, disk, kept in zip(stores, disks, tables, strict=True):
+        for name in {table.name for table in tables} - {kept.name}:
+            (group,) = (path.parent for path in disk.glob("*/$SYS/*/*/meta.inf") if name in path.read_text())
+            for folder in (group, disk / "jetstream/$G/streams" / name):
+                shutil.rmtree(folder)
+                shutil.copytree(tmp_path / store.name / folder.relative_to(disk), folder)
+    kill(cluster, *stores)
+
+    async with table_at(cluster, 0) as control:
+        for table in (Table(control.connection, table.name) for table in tables):
+            await patiently(table.put, "afterwards", b"", within_s=90)
+            assert (await patiently(table.get, "promise")).value == b"<new>"
+    eventually(lambda: all(greeting(cluster, n) == b"INFO" for n in range(3)))
+    eventually(lambda: all(b"<new>" in stored_at(disk, table.name) for disk in disks for table in tables))
+
+
+@pytest.mark.live
+async def test_a_restarted_node_waits_for_an_absent_one_until_the_operator_vouches_for_it(start_cluster):
+    cluster = start_cluster(small_fleet(regions=1))
+    _, restarted, absent = cluster.nodes("store")
+    disk = cluster.state / "disks" / restarted.name
+    async with table_at(cluster, 0) as table:
+        await patiently(table.put, "promise", b"<kept>")
+        eventually(lambda: b"<kept>" in stored_at(disk, "control"))
+        os.kill(absent.pid, signal.SIGSTOP)
+        (disk / "vouched").touch()  # Too early to count: anything may happen to the disk afterwards.
+        kill(cluster, restarted)
+        eventually(lambda: named(cluster, restarted.name).pid != restarted.pid)
+        await asyncio.sleep(3)
+        assert eventually(lambda: greeting(cluster, 1)) == b"old"
+        (disk / "vouched").touch()
+        await patiently(table.put, "afterwards", b"")
+        assert (await patiently(table.get, "promise")).value == b"<kept>"
+    assert not (disk / "vouched").exists()

@@ -18,7 +18,7 @@ spec:
       securityContext:
         runAsNonRoot: true
         fsGroup: 10001
-        fsGroupChangePolicy: OnRootMismatch # Or each start would make its disk look like a copy.
+        fsGroupChangePolicy: OnRootMismatch # Or each start would change the owner of every file.
         seccompProfile: { type: RuntimeDefault }
       containers:
         - name: nats

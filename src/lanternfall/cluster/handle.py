@@ -79,8 +79,9 @@ class Cluster:
         command += [f"--fleet={fleet_file}", f"--state={directory}", f"--policy={policy}", f"--sizer={sizer}"]
         command += [f"--tls={directory / 'tls'}"] if tls else []
         with complaints.open("wb") as stderr:
+            # In the caller's process group, the kernel would wake paused nodes whenever that was orphaned.
             process = subprocess.Popen(
-                command, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, stderr=stderr
+                command, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, stderr=stderr, process_group=0
             )
         try:
             _await_roster(process, directory, complaints)

@@ -20,7 +20,7 @@ from lanternfall.cluster.processes.world import PodOrder
 from lanternfall.cluster.roster import ROSTER_FILE, Roster
 from lanternfall.cluster.roster_keeper import AWAIT_OTHERS_S, Report, RosterKeeper
 from lanternfall.cluster.setup import Setup
-from lanternfall.cluster.store.disk import seal_if_all_new
+from lanternfall.cluster.store.disk import vouch_if_all_new
 from lanternfall.cluster.store.supervised import store_door
 from lanternfall.cluster.supervisor import Fault, Supervisor
 from lanternfall.model.errors import InputError
@@ -96,7 +96,7 @@ class Machine:
                 supervisor.start(spec)
         await self._until_ready()  # A store that finds its wire closed waits a second to try again.
         if len(setup.layout.hosts) == 1:
-            seal_if_all_new([setup.directory("disks", store.name) for store in setup.layout.stores])
+            vouch_if_all_new([setup.directory("disks", store.name) for store in setup.layout.stores])
         for spec in reversed(mine):  # Each store dials those after it.
             if spec.role == "store":
                 supervisor.start(spec)

@@ -7,6 +7,7 @@ nats-py's key-value layer, whose reads go to any replica and whose expired keys 
 import asyncio
 import base64
 import logging
+import secrets
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Sequence
 from contextlib import asynccontextmanager, suppress
@@ -31,7 +32,7 @@ T = TypeVar("T")
 TIMEOUT_S = 2.0
 _RETRY_S = 0.2
 _GO_HOME_S = 30.0
-_WRONG_LAST_SEQUENCE, _NO_MESSAGE, _NO_STREAM = 10071, 10037, 10059
+_WRONG_LAST_SEQUENCE, NO_MESSAGE, _NO_STREAM = 10071, 10037, 10059
 
 
 class StoreAway(Exception):
@@ -52,6 +53,7 @@ class Connection:
         self._tls = tls.dialling if tls else None
         logging.getLogger("asyncio").addFilter(_is_worth_logging)
         self._client: Client | None = None
+        self.name = secrets.token_hex(8)  # By which the servers' advisories refer to it.
         self.count = 0  # Of connections made. Subscriptions end with the one that they were made on.
 
     @property
@@ -134,6 +136,7 @@ class Connection:
             async with asyncio.timeout(2 * TIMEOUT_S):
                 await client.connect(
                     f"nats://{address}",
+                    name=self.name,
                     user="node",
                     password=self._password,
                     tls=self._tls,
@@ -175,7 +178,7 @@ class Table:
         reply = await self.connection.ask(f"$JS.API.STREAM.MSG.GET.{self.name}", query)
         if message := reply.get("message"):
             return Entry(base64.b64decode(message.get("data", "")), message["seq"])
-        if reply["error"].get("err_code") in (_NO_MESSAGE, _NO_STREAM):
+        if reply["error"].get("err_code") in (NO_MESSAGE, _NO_STREAM):
             return Entry(b"", 0)
         raise StoreAway
 

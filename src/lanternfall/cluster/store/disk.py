@@ -1,49 +1,191 @@
-"""Judges whether a store node's disk still holds all that the node has told its peers it holds.
+"""Reads what is on a store node's disk: how far each Raft log goes, and which messages each stream has.
 
-Raft takes that on trust. A node that catches up leaves a seal on its disk, with the time in it, so a disk with
-no seal is blank. A disk that was put back from a backup has one, and gives itself away in one of two ways:
-a copy of a file is younger than what it says, and a snapshot of a volume has not been written lately.
+Nothing on a disk can prove that it is the latest, since a snapshot of it is just as consistent. So this only
+describes the disk, for `admission` to compare with the other nodes, and never looks at a date. NATS has no
+way to ask a stopped node, so its files are parsed here. `tests/cluster/test_store_disk.py` holds that to what
+the installed server writes.
+
+A node that has caught up leaves a seal on its disk. Without one, the disk counts as blank.
 """
 
+import re
+import shutil
+import struct
 import time
+from collections.abc import Iterator
 from contextlib import suppress
-from enum import StrEnum
+from dataclasses import dataclass, field
 from pathlib import Path
+from typing import NamedTuple
 
 from lanternfall.runtime.files import read_if_present, write_atomically
 
-_SEAL, _DATA = "sealed", "jetstream"
+META_GROUP = "_meta_"  # The Raft group that lists the streams. Each stream has another.
+
+_SEAL, _VOUCHER, _DATA = "sealed", "vouched", "jetstream"
+_GROUPS, _STREAMS = f"{_DATA}/$SYS/_js_", f"{_DATA}/$G/streams"
 _LEARNING = b"learning"  # In place of a seal.
-_IDLE_S = 60.0  # A running server writes every few seconds, if only to stand for election.
-_SEALING_S = 2.0
+
+_RECORD = struct.Struct("<IQ8xH")  # Its length, its sequence number, and the length of its subject.
+_HAS_HEADERS, _NOT_A_MESSAGE = 1 << 31, 3 << 62  # Flags in the first two. The second marks a deletion.
+_LOG_ENTRY = struct.Struct("<8xQ")  # Its term.
+_SNAPSHOT = struct.Struct("<QQI")  # Its term, its index, and the length of the list of peers that follows.
+_STREAM_STATE = b"\x2a\x01"  # Then varints: the count of messages, their bytes, the first and the last.
 
 
-class Standing(StrEnum):
-    SOUND = "sound"
-    OLD = "old"  # Or so it may be. A node that was down for minutes looks the same.
-    BLANK = "blank"  # Or it was, and has not finished catching up.
+class Position(NamedTuple):
+    """Of one replica in its Raft group. A greater one has everything confirmed that a lesser one has."""
+
+    looks_whole: bool = False
+    term: int = 0
+    last_index: int = 0
 
 
-def standing_of(disk: Path) -> Standing:
-    return examine(disk)[0]
+@dataclass
+class Replica:
+    """The messages that one stream has on this disk."""
+
+    is_table: bool = False
+    count: int = 0  # In a table, of keys.
+    last_seq: int = 0
+    gaps: list[range] = field(default_factory=list)  # Of numbers that were deleted, or else have been lost.
 
 
-def examine(disk: Path) -> tuple[Standing, float]:
-    """Also a time at which it was still in use. A copy's files may bear any date, so its seal says."""
-    seal = disk / _SEAL
-    try:
-        sealed_s = float(seal.read_bytes())
-        written_s = max(path.stat().st_mtime for path in (seal, disk / _DATA, *(disk / _DATA).rglob("*")))
-    except (FileNotFoundError, ValueError):
-        return Standing.BLANK, 0.0
-    if abs(seal.stat().st_ctime - sealed_s) > _SEALING_S:
-        return Standing.OLD, sealed_s
-    return Standing.OLD if time.time() - written_s > _IDLE_S else Standing.SOUND, written_s
+def read_replicas(disk: Path) -> dict[str, Replica]:
+    return {folder.name: _read_replica(folder) for folder in (disk / _STREAMS).glob("[!.]*")}
+
+
+def read_positions(disk: Path, replicas: dict[str, Replica], repaired: set[str]) -> dict[str, Position]:
+    positions = {}
+    for folder in (disk / _GROUPS).glob("*"):
+        term, index, state = _read_snapshot(folder)
+        for seq, _, entry in _records(folder):
+            if seq == index + 1:  # NATS drops whatever follows a hole.
+                index, (term,) = seq, _LOG_ENTRY.unpack_from(entry)
+        looks_whole = folder.name == META_GROUP
+        if named := re.search(rb'"stream":"(.+?)"', read_if_present(folder / "meta.inf") or b""):
+            stream = named[1].decode(errors="replace")
+            looks_whole = stream not in repaired and _looks_whole(replicas.get(stream, Replica()), state)
+        positions[folder.name] = Position(looks_whole, term, index) if index else Position()
+    return positions
+
+
+def _looks_whole(replica: Replica, snapshot_state: bytes) -> bool:
+    """A replica that is catching up fails this too, so a failure lowers its rank and condemns nothing."""
+    if not replica.is_table and any(gap.start > 1 for gap in replica.gaps):
+        return False  # Only a table deletes from the middle.
+    if not snapshot_state.startswith(_STREAM_STATE):
+        return True
+    count, _, _, last_seq, *_ = *_varints(snapshot_state[2:42]), 0, 0, 0, 0
+    may_have_shrunk = not replica.is_table and replica.last_seq > last_seq
+    return replica.last_seq >= last_seq and (replica.count >= count or may_have_shrunk)
+
+
+def _read_replica(folder: Path) -> Replica:
+    replica = Replica(b'"max_msgs_per_subject":1,' in (read_if_present(folder / "meta.inf") or b""))
+    keys, next_seq = set(), 1
+    for seq, subject, _ in _records(folder):
+        replica.last_seq = max(replica.last_seq, seq & ~_NOT_A_MESSAGE)
+        if seq & _NOT_A_MESSAGE or seq < next_seq:
+            continue
+        if seq > next_seq:
+            replica.gaps.append(range(next_seq, seq))
+        next_seq = seq + 1
+        if replica.is_table:
+            keys.add(subject)
+        replica.count = len(keys) or replica.count + 1
+    if replica.last_seq >= next_seq:
+        replica.gaps.append(range(next_seq, replica.last_seq + 1))
+    return replica
+
+
+def _read_snapshot(group: Path) -> tuple[int, int, bytes]:
+    snapshots = [(0, 0, b"")]
+    for path in group.glob("snapshots/snap.*[0-9]"):
+        with suppress(struct.error):
+            term, index, peers_bytes = _SNAPSHOT.unpack_from(content := path.read_bytes())
+            if path.name == f"snap.{term}.{index}":
+                snapshots.append((term, index, content[_SNAPSHOT.size + peers_bytes :]))
+    return max(snapshots)
+
+
+def _records(folder: Path) -> Iterator[tuple[int, bytes, memoryview]]:
+    """The number, subject and body of each, as far in each file as they are complete."""
+    for path in _blocks(folder):
+        content, at = memoryview(path.read_bytes()), 0
+        while at + _RECORD.size <= len(content):
+            length, seq, subject_bytes = _RECORD.unpack_from(content, at)
+            body_at, end = at + _RECORD.size + subject_bytes, at + (length & ~_HAS_HEADERS)
+            if not body_at < end <= len(content):
+                break
+            yield seq, bytes(content[at + _RECORD.size : body_at]), content[body_at:end]
+            at = end
+
+
+def _blocks(folder: Path) -> list[Path]:
+    return sorted(folder.glob("msgs/[0-9]*.blk"), key=lambda path: (len(path.name), path.name))
+
+
+def _varints(content: bytes) -> Iterator[int]:
+    for digits in re.findall(rb"[\x80-\xff]*[\x00-\x7f]", content):
+        yield sum((digit & 0x7F) << 7 * place for place, digit in enumerate(digits))
+
+
+def drop_indexes(disk: Path) -> None:
+    """With an index NATS skips its checksums, and takes the messages that a file has lost for deleted."""
+    for path in (*(disk / _STREAMS).glob("*/msgs/index.db"), *(disk / _GROUPS).glob("*/msgs/index.db")):
+        path.unlink()
+
+
+def closed_block_sizes(disk: Path) -> dict[Path, int]:
+    """Leaves out each stream's last file, which a power cut may tear without harm."""
+    return {path: path.stat().st_size for each in (disk / _STREAMS).glob("*") for path in _blocks(each)[:-1]}
+
+
+def streams_cut_short(sizes: dict[Path, int]) -> set[str]:
+    """Those with a file that was empty when `sizes` was taken, or has become shorter since."""
+    return {
+        path.parents[1].name
+        for path, size in sizes.items()
+        if size == 0 or (path.exists() and path.stat().st_size < size)
+    }
+
+
+def is_sealed(disk: Path) -> bool:
+    return (disk / _DATA).exists() and read_if_present(disk / _SEAL) not in (None, _LEARNING)
 
 
 def seal(disk: Path) -> None:
-    (disk / _DATA).mkdir(mode=0o700, exist_ok=True)
-    write_atomically(disk / _SEAL, str(time.time()).encode(), durably=True)
+    """Also uses up a voucher, so that no snapshot of a running node holds one."""
+    (disk / _VOUCHER).unlink(missing_ok=True)
+    damage_note(disk).unlink(missing_ok=True)
+    if not is_sealed(disk):
+        (disk / _DATA).mkdir(mode=0o700, exist_ok=True)
+        write_atomically(disk / _SEAL, str(time.time()).encode(), durably=True)
+    for damaged in disk.glob("damaged-*"):
+        shutil.rmtree(damaged)
+
+
+def damage_note(disk: Path) -> Path:
+    """The watchdog leaves this file when a server cannot read what it wrote."""
+    return disk / "unreadable"
+
+
+def is_vouched_for(disk: Path) -> bool:
+    return (disk / _VOUCHER).exists()
+
+
+def drop_old_voucher(disk: Path) -> None:
+    """One that was left beside a server's data says nothing of what has happened to the disk since."""
+    if (disk / _DATA).exists():
+        (disk / _VOUCHER).unlink(missing_ok=True)
+
+
+def vouch_if_all_new(disks: list[Path]) -> None:
+    """Whoever sees every disk of a new store can spare its nodes the seconds that it takes them to agree."""
+    if not any((disk / _DATA).exists() for disk in disks):
+        for disk in disks:
+            (disk / _VOUCHER).touch()
 
 
 def note_learning(disk: Path) -> None:
@@ -56,14 +198,7 @@ def is_half_learned(disk: Path) -> bool:
     return read_if_present(disk / _SEAL) == _LEARNING
 
 
-def set_aside(disk: Path) -> None:
+def set_aside(disk: Path, label: str) -> None:
     with suppress(FileNotFoundError):
-        (disk / _DATA).rename(disk / f"half-learned-{time.time():.0f}")
+        (disk / _DATA).rename(disk / f"{label}-{time.time():.0f}")
     (disk / _SEAL).unlink()
-
-
-def seal_if_all_new(disks: list[Path]) -> None:
-    """Whoever sees every disk of a new store can spare its nodes the seconds that it takes them to agree."""
-    if not any((disk / _DATA).exists() for disk in disks):
-        for disk in disks:
-            seal(disk)

@@ -1,4 +1,4 @@
-"""The NATS server of one store node: its settings, and the two ways in which it is run."""
+"""The NATS server of one store node: its settings, and the ways in which it is run."""
 
 import asyncio
 import os
@@ -6,9 +6,9 @@ import shutil
 import subprocess
 import sys
 import sysconfig
-from collections.abc import AsyncIterator, Sequence
-from contextlib import asynccontextmanager, suppress
-from dataclasses import dataclass
+from collections.abc import AsyncIterator, Collection, Sequence
+from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
+from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
 from typing import Any, NoReturn
@@ -22,10 +22,12 @@ from lanternfall.cluster.setup import LOOPBACK
 from lanternfall.model.errors import InputError
 from lanternfall.runtime.files import write_atomically
 from lanternfall.runtime.keys import key_for
+from lanternfall.runtime.store import Connection
 from lanternfall.runtime.tls import Tls
 
 # Its heap is mostly a few large buffers, which are quick to collect. By default Go lets a heap double first.
 _GO_SETTINGS = {"GOMAXPROCS": "4", "GOGC": "25"}
+_POLL_S = 0.05
 
 
 @dataclass(frozen=True)
@@ -56,30 +58,66 @@ def become_server(site: StoreSite) -> NoReturn:
 
 @dataclass(frozen=True)
 class Apprentice:
+    """A server in a child process, which no client can find."""
+
+    site: StoreSite
     process: subprocess.Popen[bytes]
-    health_url: str
+    address: str
+    monitor_address: str
+
+    def connection(self) -> Connection:
+        if tls := self.site.tls and Tls(self.site.tls.directory):
+            tls.dialling.check_hostname = False  # The certificate need not name the loopback address.
+        return Connection([self.address], self.site.secret, len(self.site.client_addresses), tls)
 
     async def until_caught_up(self) -> None:
+        await self.until_healthy({})
+
+    async def until_healthy(self, scope: dict[str, str]) -> None:
         async with aiohttp.ClientSession(timeout=aiohttp.ClientTimeout(5)) as session:
             while self.process.poll() is None:
                 with suppress(aiohttp.ClientError, TimeoutError):
-                    async with session.get(self.health_url) as answer:
+                    async with session.get(f"http://{self.monitor_address}/healthz", params=scope) as answer:
                         if answer.ok:
                             return
-                await asyncio.sleep(0.2)
+                await asyncio.sleep(_POLL_S)
+        await self.raise_on_exit()
+
+    async def raise_on_exit(self) -> None:
+        while self.process.poll() is None:
+            await asyncio.sleep(_POLL_S)
         raise InputError(f"nats-server exited with status {self.process.returncode}")
 
 
-@asynccontextmanager
-async def apprentice(site: StoreSite, *, is_founder: bool) -> AsyncIterator[Apprentice]:
-    """A server in a child process, which no client can find.
+def apprentice(
+    site: StoreSite, *, can_be_dialled: bool, deaf_to: Collection[str] = ()
+) -> AbstractAsyncContextManager[Apprentice]:
+    """One that cannot be dialled dials every peer. So two such never meet, and cannot elect each other.
 
-    Unless it is founding the store, it dials every peer and none can dial it. So two apprentices never meet,
-    and cannot elect each other over a node that has the data.
+    Its routes carry no message of the Raft groups in `deaf_to`, where it is as good as switched off.
     """
-    ports, settings = FreePorts(LOOPBACK), _settings(site, dials_all=not is_founder)
+    settings = _settings(site, dials_all=not can_be_dialled)
+    if deaf_to:
+        denial = {"deny": [f"$NRG.*.{group}" for group in sorted(deaf_to)]}
+        settings["cluster"]["permissions"] = {"import": denial, "export": denial}
+    return _child_server(site, settings, can_be_dialled)
+
+
+async def verify_checksums(site: StoreSite) -> None:
+    """Lets a server with no peers recover the disk, which cuts each file short at its first bad record."""
+    settings = _settings(replace(site, rank=len(site.route_addresses)))  # The last in rank dials nobody.
+    async with _child_server(site, settings, can_be_dialled=False) as server:
+        await server.until_healthy({"js-server-only": "true"})
+        server.process.kill()  # A clean stop would write snapshots of whatever is left.
+
+
+@asynccontextmanager
+async def _child_server(
+    site: StoreSite, settings: dict[str, Any], can_be_dialled: bool
+) -> AsyncIterator[Apprentice]:
+    ports = FreePorts(LOOPBACK)
     settings |= {"listen": f"{LOOPBACK}:{ports.take()}", "http": f"{LOOPBACK}:{ports.take()}"}
-    if not is_founder:
+    if not can_be_dialled:
         settings["cluster"]["listen"] = f"{LOOPBACK}:{ports.take()}"
     # It keeps our line to the supervisor open, so that nothing is restarted on this disk while it lives.
     server = subprocess.Popen(
@@ -89,11 +127,10 @@ async def apprentice(site: StoreSite, *, is_founder: bool) -> AsyncIterator[Appr
         preexec_fn=partial(die_with, os.getpid()),
     )
     try:
-        yield Apprentice(server, f"http://{settings['http']}/healthz")
+        yield Apprentice(site, server, settings["listen"], settings["http"])
     finally:
         server.terminate()
-        while server.poll() is None:
-            await asyncio.sleep(0.02)
+        server.wait()  # Without yielding, or a cancellation could leave two servers on one disk.
 
 
 def _command(site: StoreSite, settings: dict[str, Any]) -> list[str]:

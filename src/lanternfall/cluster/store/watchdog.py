@@ -2,7 +2,8 @@
 
 After such an error NATS stays up, answers pings, and never writes to that stream again. Killed, it is restarted by
 whatever started it, waits for room, and recovers as from any crash. It says so only in its log, which a full disk
-cannot hold, so the log comes here through a pipe.
+cannot hold, so the log comes here through a pipe. NATS also stays up without a stream whose Raft snapshot is
+corrupt. Then it is killed too, and a note on its disk has it copy everything again.
 
 This runs as a script, in an interpreter of its own that imports nothing else of ours, and ends when the pipe does.
 """
@@ -21,14 +22,14 @@ _WRITE_FAILED = re.compile(
     rb"\[\d+\] \S+ \S+ \[(?:WRN|ERR|FTL)\] (?:Filestore|JetStream|RAFT|Error)"
     rb".*(?:[Cc]ritical write error|will be DISABLED|no space left on device|disk quota exceeded)"
 )
+_CORRUPT = re.compile(rb"\[\d+\] \S+ \S+ \[WRN\] RAFT \[[^]]*\] Snapshot corrupt")
 
 
-def watch_this_process(log_file: Path | None) -> None:
+def watch_this_process(log_file: Path | None, damage_note: Path | None) -> None:
     """From now on its standard error, and so that of any server that it starts or becomes, goes to a watchdog."""
     reading, writing = os.pipe()
-    subprocess.Popen(
-        [sys.executable, "-I", "-S", __file__, str(os.getpid()), str(log_file or "")], stdin=reading
-    )
+    arguments = [str(os.getpid()), str(log_file or ""), str(damage_note or "")]
+    subprocess.Popen([sys.executable, "-I", "-S", __file__, *arguments], stdin=reading)
     os.dup2(writing, 2)
     os.close(reading)
     os.close(writing)
@@ -38,11 +39,14 @@ def is_write_failure(line: bytes) -> bool:
     return _WRITE_FAILED.match(line) is not None
 
 
-def _watch(pid: int, log_file: str) -> None:
+def _watch(pid: int, log_file: str, damage_note: str) -> None:
     for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):  # The server must keep its log to the end.
         signal.signal(number, signal.SIG_IGN)
     for line in sys.stdin.buffer:
-        if is_write_failure(line) and os.getppid() == pid:
+        if is_corrupt := damage_note and _CORRUPT.match(line):
+            with suppress(OSError):
+                Path(damage_note).touch()
+        if (is_corrupt or is_write_failure(line)) and os.getppid() == pid:
             with suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGKILL)
                 os.kill(pid, signal.SIGTERM)  # A container's first process is immune to the other.
@@ -62,4 +66,4 @@ def _append(line: bytes, log_file: str) -> None:
 
 
 if __name__ == "__main__":
-    _watch(int(sys.argv[1]), sys.argv[2])
+    _watch(int(sys.argv[1]), *sys.argv[2:])
