@@ -20,7 +20,7 @@ import socket
 import threading
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterator, Mapping, Sequence
 from concurrent import futures
-from contextlib import aclosing, suppress
+from contextlib import aclosing, contextmanager, suppress
 from contextvars import ContextVar
 from dataclasses import dataclass
 from time import monotonic, sleep
@@ -32,24 +32,40 @@ from openai import AsyncOpenAI, OpenAI
 from lanternfall.failover import (
     DEFAULT_DEADLINE_S,
     MAX_REDIRECTS,
+    MAX_RESUMES_IN_FLIGHT,
+    PAUSE_TICK_S,
     PROBE_TIMEOUT_S,
     Endpoint,
     Endpoints,
     Hint,
     Patience,
+    PauseDetector,
     ProbeT,
     Search,
     delivered_text_header,
+    finish_search,
     is_running,
     is_worth_moving,
     last_try_s,
+    take_turn,
+    turn_wait_s,
 )
 
-__all__ = ["AsyncResumingTransport", "Patience", "ResumingTransport", "connect", "connect_async"]
+__all__ = [
+    "AsyncPools",
+    "AsyncResumingTransport",
+    "Patience",
+    "ResumingTransport",
+    "connect",
+    "connect_async",
+]
 
 Urls = Sequence[str] | Mapping[str, Sequence[str]]
 
 _LIMITS = httpx2.Limits(max_connections=None, max_keepalive_connections=100)
+_REQUESTS_PER_POOL = 32
+_SECOND_LOOK_S = 0.02
+_TICKING_S = 30.0  # After the last request or probe was sent.
 _MAX_SDK_BACKOFF_S = 8.0
 _MAX_EVENTS_KEPT = 4096  # The text of more would not fit in a header.
 _ASK_FOR_HEARTBEATS = "keep-alive, heartbeat"
@@ -68,7 +84,7 @@ class Journey:
     """One request, across however many connections it takes."""
 
     def __init__(self, request: httpx2.Request, endpoints: Endpoints, patience: Patience) -> None:
-        self.over = False
+        self.over = self.begun = self.fell_silent = False
         self.streamed = _asks_for_stream(request)
         self.endpoint = endpoints.choose()  # If there is none, the transport must probe for one.
         self._waits_for_reply = request.url.path.endswith("/completions") and not self.streamed
@@ -81,7 +97,6 @@ class Journey:
         self.hint: Hint | None = None  # One that has come, and that the transport has yet to act on.
         self._failures = self._timeouts = self._redirects = 0
         self._failing_since_s = 0.0
-        self._begun = False
         self._event_id = self._partial = self._unconfirmed = b""
         self._delivered: list[bytes] = []  # The events passed on so far. Only a resume reads them.
         self._timeout: dict[str, float | None] = {}
@@ -92,7 +107,7 @@ class Journey:
 
     @property
     def last_try_s(self) -> float:
-        return last_try_s(self._deadline_s, self._allowed_s, accepted=self._begun)
+        return last_try_s(self._deadline_s, self._allowed_s, accepted=self.begun)
 
     @property
     def _can_move(self) -> bool:
@@ -147,11 +162,11 @@ class Journey:
         if move_to and self.endpoint and self._can_move:
             if status == 200:
                 Hint(move_to, self.endpoint, monotonic()).note_followed(monotonic())
-            elif not self._begun and self._redirects < MAX_REDIRECTS:
+            elif not self.begun and self._redirects < MAX_REDIRECTS:
                 self._redirects += 1
                 self.hint = Hint(move_to, self.endpoint, monotonic(), is_refusal=True)
                 return False
-        if self._begun and (status in (408, 429) or status >= 500):
+        if self.begun and (status in (408, 429) or status >= 500):
             return False
         if status == 503 and self._failures + 1 < len(self._endpoints.all):
             return False
@@ -160,12 +175,16 @@ class Journey:
             if monotonic() + retry_after_s >= self.last_try_s:  # The SDK would sleep through the deadline.
                 response.headers["X-Should-Retry"] = "false"
         if self.streamed and status == 200:
-            self._begun = True
+            self.begun = True
             self.silence_s = self._patience.between_bytes_s(_seconds(response.headers.get("x-heartbeat-ms")))
             self._timeout["read"] = self.silence_s  # Looked up again when the body is first read.
         return True
 
-    def move_on(self, error: Exception | None = None) -> float:
+    def leave_reads_untimed(self) -> None:
+        """For a transport that keeps to `silence_s` by itself."""
+        self._timeout["read"] = None
+
+    def move_on(self, error: Exception | None = None, *, was_paused: bool = False) -> float:
         """Leaves the scheduler, and says how long to wait before trying again. Raises if it is time to give up."""
         count, now_s = len(self._endpoints.all), monotonic()
         if not self._failures:
@@ -173,10 +192,14 @@ class Journey:
         # A search that found nobody has tried them all.
         self._failures += 1 if self.endpoint else count - self._failures % count
         self._timeouts += isinstance(error, httpx2.TimeoutException)
+        is_timeout, self.fell_silent = self.fell_silent or isinstance(error, httpx2.TimeoutException), False
         if self.endpoint and self.left_s > 0:
-            self.endpoint.eject(now_s)
+            if not is_timeout:
+                self.endpoint.eject(now_s)
+            elif not was_paused:
+                self.endpoint.note_timeout(now_s)
         self.endpoint = self.hint = None
-        if self._begun:
+        if self.begun:
             gives_up = now_s - self._failing_since_s > self._patience.outage_s
         elif self.streamed and isinstance(error, httpx2.TimeoutException):
             gives_up = now_s - self._failing_since_s > self._patience.outage_s / 4
@@ -192,6 +215,8 @@ class Journey:
 
     def sift(self, data: bytes) -> bytes:
         """What can be passed on, of all that has arrived. An ending is passed on whole or not at all."""
+        if self.endpoint:
+            self.endpoint.heard_s = monotonic()
         if self.endpoint and self._can_move and (hint := _HINT.search(data)) and is_worth_moving(self.left_s):
             self.hint = Hint(hint[1].decode(), self.endpoint, monotonic())
         *events, self._partial = (self._partial + data).split(b"\n\n")
@@ -224,6 +249,7 @@ class ResumingTransport(httpx2.BaseTransport):
         self._inner = inner or httpx2.HTTPTransport(limits=_LIMITS)
         self._threads = futures.ThreadPoolExecutor(len(self._endpoints.all), "lanternfall-probe")
         self._probes: dict[Endpoint, futures.Future[bool]] = {}  # Requests that fail together share them.
+        self._turns = {each: threading.Semaphore(MAX_RESUMES_IN_FLIGHT) for each in self._endpoints.all}
 
     def handle_request(self, request: httpx2.Request) -> httpx2.Response:
         request.read()
@@ -242,9 +268,12 @@ class ResumingTransport(httpx2.BaseTransport):
                 sleep(journey.move_on())
                 continue
             try:
-                response = self._inner.handle_request(journey.next_request(endpoint))
+                response = self._send(journey, endpoint)
             except Exception as error:
                 sleep(journey.move_on(error))
+                continue
+            if response is None:
+                journey.endpoint = None
                 continue
             if journey.takes(response):
                 return response
@@ -254,6 +283,18 @@ class ResumingTransport(httpx2.BaseTransport):
             else:
                 sleep(journey.move_on())
         return _out_of_time()
+
+    def _send(self, journey: Journey, endpoint: Endpoint) -> httpx2.Response | None:
+        """None if that scheduler failed another request while this one waited for its turn."""
+        turns, queued_s = self._turns[endpoint], monotonic()
+        has_turn = journey.begun and turns.acquire(timeout=turn_wait_s(journey.left_s))
+        try:
+            if endpoint.failed_s > queued_s:
+                return None
+            return self._inner.handle_request(journey.next_request(endpoint))
+        finally:
+            if has_turn:
+                turns.release()
 
     def close(self) -> None:
         self._threads.shutdown(wait=False, cancel_futures=True)
@@ -279,14 +320,17 @@ class ResumingTransport(httpx2.BaseTransport):
 
 
 class AsyncResumingTransport(httpx2.AsyncBaseTransport):
-    """For `AsyncOpenAI(http_client=httpx2.AsyncClient(transport=...))`."""
+    """For `AsyncOpenAI(http_client=httpx2.AsyncClient(transport=...))`. For TLS settings, give `AsyncPools`."""
 
     def __init__(
         self, urls: Urls, patience: Patience | None = None, inner: httpx2.AsyncBaseTransport | None = None
     ) -> None:
         self._endpoints, self._patience = Endpoints.of(urls, random.Random()), patience or Patience()
-        self._inner = inner or httpx2.AsyncHTTPTransport(limits=_LIMITS)
+        self.pauses = PauseDetector()
+        self._inner = inner or AsyncPools()
         self._probes: dict[Endpoint, asyncio.Task[bool]] = {}
+        self._turns = {each: asyncio.Semaphore(MAX_RESUMES_IN_FLIGHT) for each in self._endpoints.all}
+        self._ticking_until_s = 0.0
 
     async def handle_async_request(self, request: httpx2.Request) -> httpx2.Response:
         await request.aread()
@@ -305,11 +349,16 @@ class AsyncResumingTransport(httpx2.AsyncBaseTransport):
                 await asyncio.sleep(journey.move_on())
                 continue
             try:
-                response = await self._inner.handle_async_request(journey.next_request(endpoint))
+                response = await self._send(journey, endpoint)
             except Exception as error:
-                await asyncio.sleep(journey.move_on(error))
+                await asyncio.sleep(journey.move_on(error, was_paused=self.pauses.was_paused(monotonic())))
+                continue
+            if response is None:
+                journey.endpoint = None
                 continue
             if journey.takes(response):
+                if journey.begun:
+                    journey.leave_reads_untimed()
                 return response
             await _aclose(response)
             if journey.hint:
@@ -318,28 +367,100 @@ class AsyncResumingTransport(httpx2.AsyncBaseTransport):
                 await asyncio.sleep(journey.move_on())
         return _out_of_time()
 
+    async def _send(self, journey: Journey, endpoint: Endpoint) -> httpx2.Response | None:
+        """None if that scheduler failed another request while this one waited for its turn."""
+        turns, queued_s = self._turns[endpoint], monotonic()
+        has_turn = journey.begun and await take_turn(turns, journey.left_s)
+        try:
+            if endpoint.failed_s > queued_s:
+                return None
+            self._watch_for_pauses()
+            return await self._inner.handle_async_request(journey.next_request(endpoint))
+        finally:
+            if has_turn:
+                turns.release()
+
+    def _watch_for_pauses(self) -> None:
+        """An event loop that wakes late runs its timeouts before it has read what came meanwhile."""
+        is_ticking, self._ticking_until_s = self.pauses.due_s < math.inf, monotonic() + _TICKING_S
+        if not is_ticking:
+            self._tick()
+
+    def _tick(self) -> None:
+        self.pauses.tick(monotonic())
+        if monotonic() < self._ticking_until_s:
+            asyncio.get_running_loop().call_later(PAUSE_TICK_S, self._tick)
+        else:
+            self.pauses.due_s = math.inf
+
     async def aclose(self) -> None:
+        self._ticking_until_s = 0.0
         for probe in self._probes.values():
             probe.cancel()
         await self._inner.aclose()
 
     async def search(self, journey: Journey) -> Endpoint | None:
-        search = journey.search(self._probe)
-        while (wait_s := search.advance(monotonic())) is not None:
-            await asyncio.wait(search.pending, timeout=wait_s, return_when=asyncio.FIRST_COMPLETED)
-        return search.found
+        return await finish_search(journey.search(self._probe))
 
     def _probe(self, endpoint: Endpoint) -> asyncio.Task[bool]:
         async def ask() -> bool:
+            self._watch_for_pauses()
             with suppress(Exception):
                 response = await self._inner.handle_async_request(_probe_request(endpoint))
                 await response.aread()
                 return _note_probe(endpoint, response)
-            return endpoint.note_probe(monotonic(), answered=False)
+            was_paused = self.pauses.was_paused(monotonic())
+            return not was_paused and endpoint.note_probe(monotonic(), answered=False)
 
         if endpoint not in self._probes or self._probes[endpoint].done():
             self._probes[endpoint] = asyncio.create_task(ask())
         return self._probes[endpoint]
+
+
+class AsyncPools(httpx2.AsyncBaseTransport):
+    """As many small connection pools as are needed. `options` go to each `httpx2.AsyncHTTPTransport`.
+
+    One pool walks all of its connections whenever a request begins or ends, which for thousands of streams that
+    break together takes minutes.
+    """
+
+    def __init__(self, **options: Any) -> None:
+        self._options: dict[str, Any] = {"verify": httpx2.create_ssl_context(), "limits": _LIMITS} | options
+        self._pools: list[httpx2.AsyncHTTPTransport] = []
+        self._vacancies: list[
+            httpx2.AsyncHTTPTransport
+        ] = []  # Each pool, once for each request it has room for.
+
+    async def handle_async_request(self, request: httpx2.Request) -> httpx2.Response:
+        if not self._vacancies:
+            self._pools.append(httpx2.AsyncHTTPTransport(**self._options))
+            self._vacancies += [self._pools[-1]] * _REQUESTS_PER_POOL
+        pool = self._vacancies.pop()
+        try:
+            response = await pool.handle_async_request(request)
+        except BaseException:
+            self._vacancies.append(pool)
+            raise
+        assert isinstance(response.stream, httpx2.AsyncByteStream)
+        response.stream = _PooledBody(response.stream, lambda: self._vacancies.append(pool))
+        return response
+
+    async def aclose(self) -> None:
+        for pool in self._pools:
+            await pool.aclose()
+
+
+@dataclass
+class _PooledBody(httpx2.AsyncByteStream):
+    body: httpx2.AsyncByteStream
+    on_closed: Callable[[], None]
+
+    def __aiter__(self) -> AsyncIterator[bytes]:
+        return aiter(self.body)
+
+    async def aclose(self) -> None:
+        self.on_closed()
+        await self.body.aclose()
 
 
 def connect(urls: Urls, api_key: str, patience: Patience | None = None, **options: Any) -> OpenAI:
@@ -381,7 +502,7 @@ class _Events(httpx2.SyncByteStream):
     def _until_broken(self) -> Iterator[bytes]:
         """A blocking read cannot be shortened once the body has begun, so a timer cuts the last one off."""
         journey, chunks = self.journey, self.response.iter_raw()
-        with suppress(Exception):
+        with _until_it_breaks(journey):
             while (left_s := journey.left_s) > 0 or journey.over:
                 if left_s > journey.silence_s or journey.over:
                     yield next(chunks)
@@ -420,7 +541,7 @@ class _AsyncEvents(httpx2.AsyncByteStream):
             if journey.over:
                 return
             if not has_moved:
-                await asyncio.sleep(journey.move_on())
+                await asyncio.sleep(journey.move_on(was_paused=self.transport.pauses.was_paused(monotonic())))
             self.response = await self.transport.reach(self.journey)
         yield _error_event(self.journey, b"".join([data async for data in self._until_broken()]))
 
@@ -428,12 +549,30 @@ class _AsyncEvents(httpx2.AsyncByteStream):
         await _aclose(self.response)
 
     async def _until_broken(self) -> AsyncGenerator[bytes, None]:
-        journey, chunks = self.journey, self.response.aiter_raw()
-        with suppress(Exception):
+        """Silence is judged in two steps. If this process was paused, what came meanwhile is read between them."""
+        journey, chunks, loop = self.journey, self.response.aiter_raw(), asyncio.get_running_loop()
+        with _until_it_breaks(journey):
             while (left_s := journey.left_s) > 0 or journey.over:
-                async with asyncio.timeout(None if left_s > journey.silence_s or journey.over else left_s):
-                    data = await anext(chunks)
+                wait_s = journey.silence_s if journey.over else min(journey.silence_s, left_s)
+                async with asyncio.timeout(None) as timeout:
+                    first_look = loop.call_later(wait_s - _SECOND_LOOK_S, _expire_soon, timeout)
+                    try:
+                        data = await anext(chunks)
+                    finally:
+                        first_look.cancel()
                 yield data
+
+
+def _expire_soon(timeout: asyncio.Timeout) -> None:
+    timeout.reschedule(asyncio.get_running_loop().time() + _SECOND_LOOK_S)
+
+
+@contextmanager
+def _until_it_breaks(journey: Journey) -> Iterator[None]:
+    try:
+        yield
+    except Exception as error:
+        journey.fell_silent = isinstance(error, TimeoutError | httpx2.TimeoutException)
 
 
 def _close(response: httpx2.Response) -> None:

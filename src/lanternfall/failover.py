@@ -1,23 +1,29 @@
 """How long a client waits for a scheduler, and which one it tries next.
 
 The shipped client, both load generators and the fault campaign all take these rules from here, so that a benchmark
-shows what a user would get. There is no I/O, and nothing of ours is imported.
+shows what a user would get. There are no sockets here, and nothing of ours is imported.
 
 A scheduler that fails a request is ejected, and only a successful probe of `/health` lets it back in, so no request
 is spent on finding out that it is still frozen. Its neighbours may be frozen too. A client that leaves therefore
 probes the others, in waves that double, and goes to the first that answers. That is what bounds the time to reach a
 running scheduler, however many are frozen.
 
+These reactions are load, and come when there is least room for it, so each has a budget. A request's timeout
+ejects nobody while other streams are flowing from there, or if the client itself was paused. Only half of a tier
+can be kept out for past failures. Only so many resumes wait for one scheduler's answer at a time.
+
 A scheduler may also give a hint: the name of a region where a request would be served better, or `*` for any other
 scheduler. A stream is moved only once a scheduler that suits the hint has answered, so a bad hint costs one probe.
 """
 
+import asyncio
 import zlib
 from base64 import b64encode
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import chain
 from random import Random
+from time import monotonic
 from typing import Generic, Protocol, TypeVar
 
 DEFAULT_DEADLINE_S = 600.0
@@ -25,10 +31,16 @@ MIN_DEADLINE_S = 2.0  # From here up, a frozen scheduler cannot keep a client fr
 PROBE_TIMEOUT_S = 1.0
 ANY_OTHER = "*"
 MAX_REDIRECTS = 2  # Of a new request. Only its first try asks to be redirected rather than kept waiting.
+MAX_RESUMES_IN_FLIGHT = 64  # To each scheduler, from when one is sent until its status line.
+PAUSE_TICK_S = 0.025
 
 _MIN_EJECTION_S, _MAX_EJECTION_S = 1.0, 30.0
 _FORGIVEN_AFTER_S = 60.0
+_OVERPROVISIONING = 1.4  # As Envoy assumes.
 _ANSWER_IS_FRESH_S = 0.05  # A scheduler that answered this recently needs no probe.
+_HEARD_IS_FRESH_S = 0.2  # A running scheduler writes to every stream about this often.
+_MIN_PAUSE_S = 0.1
+_AFTER_PAUSE_S = 0.3  # For the timeouts that a pause caused to be raised and handled.
 _HURRY_S = 2.0  # With less time left than this, every scheduler is probed at once.
 _MIN_WAIT_S = 0.3
 _HINT_SEARCH_S = 0.6
@@ -44,6 +56,11 @@ def delivered_text_header(text: str) -> str | None:
 def is_worth_moving(left_s: float) -> bool:
     """A hint is not followed so near the deadline that a slow probe could hide the ending."""
     return left_s > _HURRY_S
+
+
+def turn_wait_s(left_s: float) -> float:
+    """The longest that a resume waits for its turn. Near its deadline it goes at once, to hear its ending."""
+    return max(left_s - _HURRY_S, 0.0)
 
 
 def last_try_s(deadline_s: float, allowed_s: float, *, accepted: bool) -> float:
@@ -78,6 +95,22 @@ class Patience:
         return self.stagger_s if left_s > _HURRY_S else 0.0
 
 
+@dataclass(slots=True)
+class PauseDetector:
+    """Knows whether this process has just stood still, from how late a timer fires every `PAUSE_TICK_S`."""
+
+    due_s: float = float("inf")  # Of the next tick.
+    woke_s: float = float("-inf")
+
+    def tick(self, now_s: float) -> None:
+        if now_s - self.due_s > _MIN_PAUSE_S:
+            self.woke_s = now_s
+        self.due_s = now_s + PAUSE_TICK_S
+
+    def was_paused(self, now_s: float) -> bool:
+        return now_s - self.due_s > _MIN_PAUSE_S or now_s - self.woke_s < _AFTER_PAUSE_S
+
+
 @dataclass(slots=True, eq=False)
 class Endpoint:
     """One scheduler, and what this client has seen of it."""
@@ -90,9 +123,16 @@ class Endpoint:
     ejections: int = 0  # In a row, each soon after the last. They lengthen the next.
     readmitted_s: float = float("-inf")
     answered_s: float = float("-inf")
+    heard_s: float = float("-inf")  # On any stream.
+    failed_s: float = float("-inf")
     sends_early_heartbeats: bool | None = None  # A probe shows whether a proxy is in the way of those.
 
+    def note_timeout(self, now_s: float) -> None:
+        if now_s - self.heard_s > _HEARD_IS_FRESH_S:
+            self.eject(now_s)
+
     def eject(self, now_s: float) -> None:
+        self.failed_s = now_s
         if self.ejected:  # Many requests fail together, and some are late to notice.
             return
         self.ejections = self.ejections + 1 if now_s - self.readmitted_s < _FORGIVEN_AFTER_S else 0
@@ -146,11 +186,20 @@ class Endpoints:
         return cls(tiers, rng)
 
     def choose(self) -> Endpoint | None:
-        """For a new request. If all are ejected there is none, and the client must probe."""
+        """For a new request. If all are ejected there is none, and the client must probe.
+
+        What is left of a tier is given only so much more than its usual share, and the rest spills to the next.
+        Otherwise each ejection would overload the survivors, and so cause another.
+        """
+        nearest = None
         for tier in self.tiers:
             if healthy := [endpoint for endpoint in tier if not endpoint.ejected]:
-                return healthy[int(self._rng.random() * len(healthy))]
-        return None
+                chosen = healthy[int(self._rng.random() * len(healthy))]
+                kept_share = _OVERPROVISIONING * len(healthy) / len(tier)
+                if kept_share >= 1 or self._rng.random() < kept_share:
+                    return chosen
+                nearest = nearest or chosen
+        return nearest
 
     def waves(self, wanted: Callable[[Endpoint], bool]) -> Iterator[list[Endpoint]]:
         """Whom to probe after a failure: one, then two, then four. The ejected come last, but they do come."""
@@ -163,6 +212,12 @@ class Endpoints:
 
     def due_for_probe(self, now_s: float) -> list[Endpoint]:
         """The ejected ones whose time is up. The caller probes each."""
+        for tier in self.tiers:
+            out = [endpoint for endpoint in tier if endpoint.ejected]
+            # When most have failed, the cause is probably load, which would then fall on the few that are left.
+            for endpoint in out if 2 * len(out) > len(tier) > 1 else ():
+                if (until_s := endpoint.failed_s + _MIN_EJECTION_S) < endpoint.ejected_until_s:
+                    endpoint.ejected_until_s = endpoint.probe_at_s = until_s
         due = [endpoint for endpoint in self.all if endpoint.ejected and endpoint.probe_at_s <= now_s]
         for endpoint in due:
             endpoint.probe_at_s = now_s + PROBE_TIMEOUT_S
@@ -239,3 +294,26 @@ class Search(Generic[ProbeT]):
             else:
                 break
         return None
+
+
+async def finish_search(search: Search[asyncio.Task[bool]]) -> Endpoint | None:
+    """Thousands of searches may share one probe. `asyncio.wait` would walk them all each time one left."""
+    loop, woken, awaited = asyncio.get_running_loop(), asyncio.Event(), set[asyncio.Task[bool]]()
+    while (wait_s := search.advance(monotonic())) is not None:
+        for probe in search.pending.keys() - awaited:
+            probe.add_done_callback(lambda _: woken.set())
+            awaited.add(probe)
+        timer = loop.call_later(wait_s, woken.set)
+        await woken.wait()
+        woken.clear()
+        timer.cancel()
+    return search.found
+
+
+async def take_turn(turns: asyncio.Semaphore, left_s: float) -> bool:
+    """Whether the resume has a turn to give back. If not, it has no more time to wait, and goes without."""
+    try:
+        async with asyncio.timeout(turn_wait_s(left_s)):
+            return await turns.acquire()
+    except TimeoutError:
+        return False

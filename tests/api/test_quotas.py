@@ -15,7 +15,7 @@ from lanternfall.api import http, quotas, streams
 from lanternfall.api.errands import INLINE_BODY_BYTES
 from lanternfall.api.quotas import CpuBudget
 from lanternfall.cluster.certificates import tls_from
-from lanternfall.runtime.listening import TlsAcceptor
+from lanternfall.runtime.listening import Acceptor
 from tests.api.rig import completion, eventually, expected
 
 BODY = json.dumps(completion()).encode()
@@ -305,7 +305,7 @@ async def test_unfinished_tls_handshakes_make_way(tmp_path):
     tls, served = tls_from(tmp_path / "tls", []), asyncio.Event()
     listening = socket.create_server(("127.0.0.1", 0))
     protocol = type("Served", (asyncio.Protocol,), {"connection_made": lambda *_: served.set()})
-    with closing(TlsAcceptor(listening, protocol, tls.for_http, limit=3)):
+    with closing(Acceptor(listening, protocol, tls.for_http, limit=3)):
         silent = [await asyncio.open_connection(*listening.getsockname()) for _ in range(6)]
         _, writer = await asyncio.open_connection(*listening.getsockname(), ssl=tls.dialling)
         await served.wait()

@@ -5,13 +5,18 @@ import gc
 import json
 from random import Random
 from time import monotonic
+from types import SimpleNamespace
 
 import pytest
 from aiohttp import web
 
 from lanternfall.api.template import ChatTemplate
 from lanternfall.api.tokenizer import load_tokenizer
+from lanternfall.bench.live import run
 from lanternfall.bench.live.clients import Client, Clients
+from lanternfall.bench.live.connection import Connection, Transcript
+from lanternfall.bench.live.generator import Report
+from lanternfall.bench.live.history import Attempt
 from lanternfall.bench.live.judge import Judge
 from lanternfall.bench.live.speech import Speech, template_frames
 from lanternfall.bench.workloads.scenario import Arrival, Thread
@@ -89,6 +94,27 @@ async def test_verdict(speech, scripts, verdict):
     judge.judge(await ended.get())
     await runner.cleanup()
     assert (judge.tally.verdicts, scripts) == ({verdict: 1}, [])
+
+
+async def test_a_cache_hit_that_the_server_does_not_know_is_not_taken_for_a_garbled_stream():
+    connection, transcript = Connection(), Transcript([Attempt("", 0.0)])
+    connection._transcript = transcript
+    connection._on_data(b'{"choices":[],"usage":{"prompt_tokens_details":{"cached_tokens":null}}}')
+    assert transcript.cached_tokens is None
+
+
+@pytest.mark.parametrize("lag_s", [5.0, None], ids=["always late", "stuck"])
+async def test_a_generator_that_cannot_keep_up_makes_the_run_void(monkeypatch, lag_s):
+    monkeypatch.setattr(run, "_VOID_AFTER_S", 0.2)
+
+    async def read():
+        await asyncio.sleep(0.01 if lag_s else 60)
+        return Report(lag_s=lag_s)
+
+    generator = run._Generator(None, SimpleNamespace(write=len))
+    generator.read = read
+    with pytest.raises(run.VoidRun):
+        await generator.run(0.0)
 
 
 def test_a_request_that_never_found_a_scheduler_to_try_is_an_error(speech):

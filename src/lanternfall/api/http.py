@@ -359,6 +359,8 @@ class Connection(asyncio.Protocol):
             self._paused = True
             self.transport.pause_reading()
             self.quota.cpu.wait(self._take_turn)
+            if self._routed and not self.busy:
+                self._listener.on_queued(self, self._incoming)
 
     def _parse(self, data: bytes) -> None:
         self._unparsed_bytes += len(data)  # The parser gathers a header for as long as it goes on.

@@ -8,6 +8,9 @@ Tenants draw on common pools, so that one can use what the others leave idle. No
 more only while it holds less than a multiple of what is still free (the dynamic threshold of shared-memory
 switches). CPU time works alike. A tenant is slowed only once it has used more than its share, and only those who
 are being slowed have to divide that share between them.
+
+Reading requests and writing tokens have a share each. Together they are most of an honest scheduler's work, so one
+share for both would slow every tenant while the event loop still had a third of its time to spare.
 """
 
 import asyncio
@@ -63,7 +66,8 @@ class CpuBudget:
         self.waiting: dict[Callable[[], None], None] = {}  # In order of arrival.
         self._share, self._weight = share, weight
         self._backlogged = set() if peers is None else peers
-        self._credit_s, self._updated_s = _BURST_S, time.monotonic()
+        self._credit_s = self._delivery_credit_s = _BURST_S
+        self._updated_s = time.monotonic()
 
     @property
     def share(self) -> float:
@@ -77,7 +81,7 @@ class CpuBudget:
 
     def is_free(self, now_s: float) -> bool:
         """Whether new work may run at once."""
-        return not self.waiting and (self._credit_s > 0 or self._refill(now_s) > 0)
+        return not self.waiting and (self._least_credit_s > 0 or self._refill(now_s) > 0)
 
     def charge(self, started_s: float, unmeasured_s: float = 0.0) -> None:
         """For work from then until now, and for what it costs the kernel or a later turn of the loop."""
@@ -87,8 +91,9 @@ class CpuBudget:
 
     def charge_delivery(self, started_s: float) -> None:
         """Running streams cannot wait, so their time holds back new work instead. That ends soon after they do."""
-        if self._refill(started_s) > -_MAX_DELIVERY_DEBT_S:
-            self._credit_s -= min(time.monotonic() - started_s, _MAX_DELIVERY_CHARGE_S)
+        self._refill(started_s)
+        if self._delivery_credit_s > -_MAX_DELIVERY_DEBT_S:
+            self._delivery_credit_s -= min(time.monotonic() - started_s, _MAX_DELIVERY_CHARGE_S)
 
     def wait(self, take_turn: Callable[[], None]) -> None:
         """Calls it when its turn comes, unless it has been taken out of `waiting` by then."""
@@ -97,11 +102,16 @@ class CpuBudget:
             self._backlogged.add(self)
             self._sleep()
 
+    @property
+    def _least_credit_s(self) -> float:
+        return min(self._credit_s, self._delivery_credit_s)
+
     def _refill(self, now_s: float) -> float:
-        if now_s > self._updated_s:
-            self._credit_s = min(self._credit_s + (now_s - self._updated_s) * self.share, _BURST_S)
+        if (elapsed_s := now_s - self._updated_s) > 0:
+            self._credit_s = min(self._credit_s + elapsed_s * self.share, _BURST_S)
+            self._delivery_credit_s = min(self._delivery_credit_s + elapsed_s * self._share, _BURST_S)
             self._updated_s = now_s
-        return self._credit_s
+        return self._least_credit_s
 
     def _sleep(self) -> None:
         # The share may grow meanwhile, so no sleep is long.
@@ -111,7 +121,7 @@ class CpuBudget:
     def _give_turns(self) -> None:
         self._refill(time.monotonic())
         try:
-            while self.waiting and self._credit_s > 0:
+            while self.waiting and self._least_credit_s > 0:
                 take_turn = next(iter(self.waiting))
                 del self.waiting[take_turn]
                 take_turn()

@@ -70,6 +70,8 @@ def show_result(result: Result, costs: Mapping[str, Any]) -> None:
         "disaggregated": "" if r.disaggregated_share is None else f"{r.disaggregated_share:.1%}",
         "lane time": _listed(r.lane_time, ".1%"),
         "a million good": dollars,
+        "failovers": f"{r.failovers:,}, of which {r.false_alarms:,} false alarms; {r.ejections:,} ejections"
+        + f"; {r.schedulers_not_counted} schedulers not counted" * bool(r.schedulers_not_counted),
         "resumes": f"{r.resumes:,}, with a p99 pause of {r.resume_pause_p99_ms:,} ms" if r.resumes else "",
         "idle events": _idle_events(r.events_without_effect),
         "truncated": f"{r.truncated:,} prompts" if r.truncated else "",

@@ -8,7 +8,8 @@ from collections.abc import Iterable
 from math import ceil
 from typing import Any, Literal, get_args
 
-from msgspec import Struct
+from msgspec import Struct, field
+from msgspec.structs import asdict
 
 from lanternfall.bench.limits import (
     HELD_GAP_P99_MS,
@@ -125,6 +126,25 @@ class Tally(Struct):
         self.colocated += other.colocated
 
 
+class Reactions(Struct):
+    """What the schedulers did about trouble after the warm-up. Each is named as in their own counters."""
+
+    failovers: int = 0
+    false_alarms: int = 0
+    ejections: int = 0
+    schedulers_not_counted: int = 0  # They restarted, or could not be asked.
+
+    @classmethod
+    def between(cls, before: "Counters", after: "Counters") -> "Reactions":
+        both = before.keys() & after.keys()
+        totals = {name: sum(after[each][name] - before[each][name] for each in both) for name in REACTIONS}
+        return cls(**totals, schedulers_not_counted=len({name for name, _ in before.keys() ^ after.keys()}))
+
+
+REACTIONS = ("failovers", "false_alarms", "ejections")
+Counters = dict[tuple[str, int], dict[str, int]]  # By scheduler and incarnation.
+
+
 class Books(Struct, kw_only=True):
     """What the world saw of a run, which its clients could not."""
 
@@ -132,6 +152,7 @@ class Books(Struct, kw_only=True):
     limit_violations: int = 0
     lane_time: dict[str, float] = {}  # Shares of all lanes' time after the warm-up.
     events_without_effect: list[dict[str, object]] = []
+    reactions: Reactions = field(default_factory=Reactions)
 
 
 class Watched(Struct):
@@ -171,6 +192,10 @@ class Result(Struct, kw_only=True):
     conversations_served_share: float | None = (
         None  # Those with every turn completed. None if there were none.
     )
+    failovers: int = 0
+    false_alarms: int = 0
+    ejections: int = 0
+    schedulers_not_counted: int = 0
     resumes: int
     resume_pause_p99_ms: int = 0  # Of the longest gaps of the streams that were resumed.
     events_without_effect: list[dict[str, object]] = []
@@ -236,6 +261,7 @@ def score(
         conversations_served_share=1 - tally.broken_conversations / tally.conversations
         if tally.conversations
         else None,
+        **asdict(books.reactions),
         resumes=tally.resumes,
         resume_pause_p99_ms=percentile(tally.pause_ms, 0.99),
         events_without_effect=books.events_without_effect,

@@ -36,7 +36,7 @@ def bench(
     """Run a workload against real processes over HTTP, check every token, and score it."""
     import asyncio
 
-    from lanternfall.bench.live.run import LiveRun
+    from lanternfall.bench.live.run import LiveRun, VoidRun
     from lanternfall.bench.live.target import own_cluster, running_cluster
     from lanternfall.bench.report import progress
     from lanternfall.bench.workloads.scenario import Shard
@@ -54,7 +54,10 @@ def bench(
         progress(target.scenario.duration_s, options.measure_from_s) as show,
     ):
         run = LiveRun(options, target, share, start_at, processes, history, beside_schedulers, ramp)
-        part = asyncio.run(run.run(show))
+        try:
+            part = asyncio.run(run.run(show))
+        except* VoidRun as voids:
+            raise SystemExit(f"lanternfall: the run is void, because {voids.exceptions[0]}.") from None
     _conclude([part], json, {"part": part} if share.of > 1 else {})
 
 

@@ -14,9 +14,11 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any, Self
 from urllib.parse import urlsplit
+from urllib.request import HTTPSHandler, ProxyHandler, build_opener
 
 import msgspec
 from msgspec import Struct
+from prometheus_client.parser import text_string_to_metric_families
 
 from lanternfall.cluster.accounts import MachineUsage
 from lanternfall.cluster.roster import ROSTER_FILE, NodeEntry, read_roster, read_users_roster
@@ -159,6 +161,28 @@ class Cluster:
         pods = [node for node in self.nodes() if node.role in POD_ROLES and node.running]
         with ThreadPoolExecutor(16) as threads:
             return {pod.name: usage for pod, usage in zip(pods, threads.map(ask, pods), strict=True) if usage}
+
+    def scheduler_metrics(self) -> list[tuple[NodeEntry, dict[str, float]]]:
+        """Of each scheduler that answers soon, by the metrics' names. Those with labels are left out."""
+        context = ssl.create_default_context(cafile=self.ca_file)
+        opener = build_opener(ProxyHandler({}), HTTPSHandler(context=context))
+
+        def ask(node: NodeEntry) -> dict[str, float]:
+            with (
+                suppress(OSError, http.client.HTTPException),
+                opener.open(f"{node.url}/metrics", timeout=3) as reply,
+            ):
+                families = text_string_to_metric_families(reply.read().decode())
+                return {
+                    each.name: each.value for family in families for each in family.samples if not each.labels
+                }
+            return {}
+
+        nodes = self.nodes("scheduler")
+        with ThreadPoolExecutor(16) as threads:
+            return [
+                (node, values) for node, values in zip(nodes, threads.map(ask, nodes), strict=True) if values
+            ]
 
     def _usage(self) -> list[MachineUsage]:
         """A machine that has been lost counts for what it last said."""

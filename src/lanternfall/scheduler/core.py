@@ -26,6 +26,7 @@ from lanternfall.model.messages.serving import (
 from lanternfall.model.node import Charter, Node, Port
 from lanternfall.model.request import Door, Ending, Request
 from lanternfall.model.token_rows import GOES_ON, ROW_BYTES, ROW_TOKENS, TOKENS, unpack_rows
+from lanternfall.scheduler.budgets import hedge_budget, timeout_budget
 from lanternfall.scheduler.gossip import Gossip
 from lanternfall.scheduler.health import Health
 from lanternfall.scheduler.hedging import Hedging
@@ -47,6 +48,9 @@ _VACATE_INTERVAL_S, _VACATE_AFTER_S, _VACATE_BELOW_FILL = 0.2, 2.0, 0.7
 _LAG_DECAY = 0.98  # At each watch.
 _REWIND_AT_MOST_EVERY_S = 0.4
 _CHEAP_RESTART_S = 0.3
+_CONFIRM_SILENCE_S = 0.7  # A suspected pod that has said nothing for this much longer is taken to be lost.
+_OVER_BUDGET_WAIT_S = 0.5
+_AWAIT_RESUME_S = 3.0
 _NEW_BACKUPS_AFTER_S = 1.5  # By then a false alarm has passed, and the recoveries have had the fabric.
 
 
@@ -69,7 +73,9 @@ class Scheduler(Node):
         self.partitions = Partitions(self, self.view, self.outlet, self.placer, self.gossip.forget_summary)
         self.inflow = Inflow(port, self._release)
         self.started_s = self._watched_s = port.now_s()
-        self._prices_term = 0
+        self._prices_term = self._budgeted_requests = 0
+        self._hedges, self._timeouts = hedge_budget(), timeout_budget()
+        self._awaiting_resume: set[int] = set()  # Attempts that run on, although their clients have hung up.
         self.handlers |= {TokenFrame: self._on_frame, Replay: self._on_replay, Prices: self._on_prices}
         self.handlers |= {Working: self._on_working, CacheHit: self._on_cache_hit}
         self.handlers |= {Relayed: self._on_relayed, Claimed: self._on_claimed}
@@ -127,10 +133,21 @@ class Scheduler(Node):
 
     def cancel(self, request: Request) -> None:
         if stream := self.outlet.by_request.get(request):
-            if self.health.is_degraded:  # Its client is probably moving. The pod is told at its next frame,
-                stream.live = 0  # unless another scheduler has claimed the stream by then.
+            if stream.live and self.health.may_be_losing_clients():
+                self._await_resume(stream)
             self.placer.abandon(stream)
             self.outlet.remove(stream)
+
+    def _await_resume(self, stream: Stream) -> None:
+        """A resume elsewhere takes over a running attempt for nothing. A cancelled one needs a failover."""
+        pod, attempt, stream.live = stream.pods[0], stream.live, 0
+        self._awaiting_resume.add(attempt)
+        self.port.call_at(self.port.now_s() + _AWAIT_RESUME_S, self._cancel_unless_claimed, pod, attempt)
+
+    def _cancel_unless_claimed(self, pod: str, attempt: int) -> None:
+        """A claim gives the stream a new attempt id, which this does not match."""
+        self._awaiting_resume.discard(attempt)
+        self.port.send(pod, Cancel(attempt))
 
     def on_peer_down(self, name: str) -> None:
         if pod := self.view.pods.get(name):
@@ -143,15 +160,32 @@ class Scheduler(Node):
 
     def _on_pod_lost(self, name: str, is_certain: bool) -> None:
         self.port.call_at(self.port.now_s() + _NEW_BACKUPS_AFTER_S, self._replace_backups, name)
-        nearby = [s for s in self.outlet.by_request.values() if name in s.pods or s.trial]
-        streams = [stream for stream in nearby if self._needs(stream, name)]
+        streams = self._streams_that_need(name)
         if not is_certain:
-            self.hedging.start(streams, name)
+            is_hedged = self._hedges.try_spend(len(streams))
+            self.hedging.start(streams if is_hedged else [each for each in streams if not each.live], name)
+            at_s = self.port.now_s() + _CONFIRM_SILENCE_S
+            self.port.call_at(at_s, self._confirm_silence, name, len(streams) if is_hedged else None)
             return
         self.hedging.on_pod_gone(name)
         for stream in streams:
             if self.outlet.holds(stream):
                 self.placer.fail_over(stream, name)
+
+    def _confirm_silence(self, name: str, hedged: int | None) -> None:
+        """`hedged` is how many streams were hedged at the first suspicion, or None if that was over budget."""
+        pod = self.view.pods.get(name)
+        if pod and pod.up:
+            if hedged:
+                self._hedges.note_wasted()
+        elif hedged is None:
+            self.hedging.start([each for each in self._streams_that_need(name) if not each.hedge], name)
+        else:
+            self._hedges.refund(hedged)
+
+    def _streams_that_need(self, pod: str) -> list[Stream]:
+        nearby = [s for s in self.outlet.by_request.values() if pod in s.pods or s.trial]
+        return [stream for stream in nearby if self._needs(stream, pod)]
 
     def _on_pod_ejected(self, pod: PodView) -> None:
         """A server's fabric takes seconds to carry all its streams, so those with another copy start from that."""
@@ -207,7 +241,8 @@ class Scheduler(Node):
                 return
         if not stream or attempt not in (stream.live, stream.replaced):
             # The grant of an attempt that is on offer may be just behind its first token.
-            if not (stream and stream.trial and stream.trial.attempt == attempt):
+            is_offered = stream and stream.trial and stream.trial.attempt == attempt
+            if not (is_offered or attempt in self._awaiting_resume):
                 self.port.send(sender, Cancel(attempt))
         elif not self.outlet.take(stream, position, tokens, end, now_s):
             self._rewind(stream, now_s)
@@ -311,14 +346,20 @@ class Scheduler(Node):
             self.port.call_at(max(stream.request.give_up_s, now_s), self._run_out, stream)
         for stream in self.outlet.overdue(now_s):
             if self.outlet.holds(stream):
-                route = stream.pods or tuple(
-                    leg.pod for leg in (stream.trial.plan.route if stream.trial else ())
-                )
-                stream.avoid.update(pod for pod in route if self._needs(stream, pod))
-                if stream.request.sampling and stream.live and not stream.hedge:
-                    self.hedging.start([stream], stream.pods[0])
-                else:
-                    self.placer.fail_over(stream, None)
+                self._on_overdue(stream, now_s)
+
+    def _on_overdue(self, stream: Stream, now_s: float) -> None:
+        route = stream.pods or tuple(leg.pod for leg in (stream.trial.plan.route if stream.trial else ()))
+        needed = [name for name in route if self._needs(stream, name)]
+        seems_well = all((pod := self.view.pods.get(name)) and pod.up for name in needed)
+        if stream.live and seems_well and not self._timeouts.try_spend():
+            self.outlet.expect_by(stream, now_s + _OVER_BUDGET_WAIT_S * (0.5 + self.port.rng.random()))
+            return
+        stream.avoid.update(needed)
+        if stream.request.sampling and stream.live and not stream.hedge:
+            self.hedging.start([stream], stream.pods[0])
+        else:
+            self.placer.fail_over(stream, None)
 
     def _shrink_decode_pool(self) -> None:
         """Streams end by themselves, but the longest would keep a server from prefilling for another minute."""
@@ -336,6 +377,9 @@ class Scheduler(Node):
         self.placer.fairness.review()
         self.placer.dominance.review()
         tally, outlet = self.tally, self.outlet
+        for budget in (self._hedges, self._timeouts):
+            budget.refill(tally.offered - self._budgeted_requests, self.open_streams)
+        self._budgeted_requests = tally.offered
         ejected = [pod for pod in self.view.pods.values() if pod.load.ejected]
         demand = Demand(
             incarnation=self.port.me.incarnation,

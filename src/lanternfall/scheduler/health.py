@@ -7,7 +7,8 @@ that by how late its own timers fire, whatever the cause.
 Being late is not enough. If the whole region is overloaded, or shares a busy machine, moving streams only adds
 work. So a late scheduler asks its neighbours, and calls itself degraded only while at least half of the group have
 long been stalling a quarter as much. No more than half can therefore be avoided at once, and a calm fleet sends no
-message at all.
+message at all. Its new requests go elsewhere at once. Its streams are told to move no faster than its neighbours
+can read their resumes, each of which costs as much as a new request.
 """
 
 from collections import deque
@@ -25,6 +26,8 @@ _MAX_STALLED_SHARE = 0.3  # Of one window.
 _LONG_WINDOW_S = 6.0  # On a busy machine, any neighbour may be lucky for one short window.
 _OUTLIER_FACTOR = 4.0
 _ASK_EVERY_S, _HINT_EVERY_S = 0.3, 0.5
+_HINTS_PER_NEIGHBOUR, _MIN_HINTS = 50, 150  # In each round.
+_CLIENTS_LEAVE_AFTER_S = 0.15  # A shorter stall makes no stream miss its heartbeat.
 _RECOVERY_S = 3.0
 _FAILOVER_BURST, _BURST_LASTS_S = 50, 5.0
 
@@ -38,12 +41,18 @@ class Health:
         self._tally, self._failovers, self._burst_s = tally, 0, float("-inf")
         self._late_share = 0.0  # How much of the window it had stalled for, when it was last late.
         self._ticked_s = self._port.now_s()
-        self._late_s = self._asked_s = self._hinted_s = float("-inf")
+        self._late_s = self._asked_s = self._hinted_s = self._long_stall_s = float("-inf")
         node.handlers |= {AskHealth: self._on_ask, TellHealth: self._on_tell}
 
     def start(self) -> None:
         self._ticked_s = self._port.now_s()
         self._port.call_at(self._ticked_s + _TICK_S, self._tick)
+
+    def may_be_losing_clients(self) -> bool:
+        """Whether a client that hangs up now is likely to resume elsewhere."""
+        now_s = self._port.now_s()
+        is_waking = now_s - self._ticked_s - _TICK_S > _CLIENTS_LEAVE_AFTER_S
+        return self.is_degraded or is_waking or now_s - self._long_stall_s < _RECOVERY_S
 
     def _tick(self) -> None:
         now_s = self._port.now_s()
@@ -53,6 +62,8 @@ class Health:
             self._burst_s = now_s
         self._failovers = self._tally.failovers
         stall_s = now_s - self._ticked_s - _TICK_S
+        if stall_s > _CLIENTS_LEAVE_AFTER_S:
+            self._long_stall_s = now_s
         if stall_s > _MIN_STALL_S and now_s - self._burst_s > _BURST_LASTS_S:
             self._stalls.append((now_s, min(stall_s, _MAX_STALL_S)))
         self._ticked_s = now_s
@@ -105,6 +116,9 @@ class Health:
             door.set_degraded(is_degraded)
         if is_degraded and now_s - self._hinted_s > _HINT_EVERY_S:
             self._hinted_s = now_s
-            for request, stream in list(self._outlet.by_request.items()):
-                if stream.accepted and self._outlet.holds(stream):
-                    door.hint(request, ANY_OTHER)
+            streams = [stream for stream in self._outlet.by_request.values() if stream.accepted]
+            count = max(_HINTS_PER_NEIGHBOUR * len(self._on_time_s), _MIN_HINTS)
+            # At random, or the same clients that ignore hints would use up every round.
+            for stream in self._port.rng.sample(streams, count) if len(streams) > count else streams:
+                if self._outlet.holds(stream):
+                    door.hint(stream.request, ANY_OTHER)

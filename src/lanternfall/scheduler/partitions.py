@@ -24,6 +24,8 @@ _TICK_S = 0.05
 _PING_AFTER_S = 0.08  # Of silence, and between pings.
 _CUT_AFTER_S = 0.24  # Of silence. A pod's frames come every 0.2 s.
 _PONG_SLACK_S = 0.06  # Beyond the round trip.
+# A cut that heals at once was a stall, and moved streams for nothing. That link is then given longer, for a while.
+_STALL_S, _PATIENT_FOR_S = 1.0, 120.0
 _IN_USE_S = 1.0  # A region that has sent no tokens for this long is not pinged, unless another is cut.
 _HINT_EVERY_S = 0.25
 # How long a cut-off scheduler waits before it looks whether a request has found a pod.
@@ -40,8 +42,12 @@ class _Contact:
     pinged_s: float = -inf
     unanswered_since_s: float = inf
     is_cut: bool = False
+    cut_s: float = -inf
+    patient_until_s: float = -inf
 
     def hear(self, now_s: float) -> None:
+        if self.is_cut and now_s - self.cut_s < _STALL_S:
+            self.patient_until_s = now_s + _PATIENT_FOR_S
         self.heard_s, self.unanswered_since_s, self.is_cut = now_s, inf, False
 
 
@@ -131,8 +137,9 @@ class Partitions:
                 contact.unanswered_since_s = min(contact.unanswered_since_s, now_s)
                 self._port.broadcast(sorted({names[(self._pings + n) % len(names)] for n in (0, 1)}), Ping())
         is_overdue = now_s - contact.unanswered_since_s > region.rtt_s + _PONG_SLACK_S
-        if is_overdue and silent_s > _CUT_AFTER_S and not contact.is_cut:
-            contact.is_cut, self._hinted_s = True, -inf
+        cut_after_s = _STALL_S if now_s < contact.patient_until_s else _CUT_AFTER_S
+        if is_overdue and silent_s > cut_after_s and not contact.is_cut:
+            contact.is_cut, contact.cut_s, self._hinted_s = True, now_s, -inf
             self._on_cut(region.spec.name)
             for stream in list(self._outlet.by_request.values()):  # Their offers will never be answered.
                 is_new = stream.trial and not stream.accepted and self._outlet.holds(stream)

@@ -41,6 +41,8 @@ _MAX_BEHIND_S = 0.3  # Beyond the usual wait for a frame.
 _SPEED_KNOWN_FOR_S = 30.0
 _WITNESSES = 3  # More than one, since a single stream may be waiting for memory.
 
+# An ejection moves all of a pod's streams. Many at once would overload the rest, which would be ejected in turn.
+_MAX_NEW_EJECTIONS, _NEW_EJECTIONS_WINDOW_S = 2, 10.0
 _MIN_EJECTION_S, _MAX_EJECTION_S, _FORGIVEN_AFTER_S = 5.0, 80.0, 120.0
 
 
@@ -74,6 +76,7 @@ class PodHealth:
         self._awaited: OrderedDict[str, Record] = OrderedDict()  # The longest unheard first.
         self._worst_late: dict[str, tuple[float, float]] = {}  # By node: how late it has been, and when.
         self._suspected_s: list[float] = []
+        self._ejected_s: list[float] = []
         self._tick_due_s, self._stood_still_s = port.now_s(), 0.0
         self.set_objectives(view.fleet.objectives)
 
@@ -205,8 +208,11 @@ class PodHealth:
     def _eject(self, name: str, record: Record, why: str, now_s: float) -> None:
         ejected = sum([bool(each.fault) and now_s - each.heard_s < 2.0 for each in self._records.values()])
         has_other = any(pod.usable and pod.name != name for pod in self._view.home.decoders)
-        if not has_other or ejected >= self._at_most(_MAX_EJECTED_SHARE):
+        self._ejected_s = [at_s for at_s in self._ejected_s if now_s - at_s < _NEW_EJECTIONS_WINDOW_S]
+        is_over_budget = len(self._ejected_s) >= _MAX_NEW_EJECTIONS
+        if not has_other or is_over_budget or ejected >= self._at_most(_MAX_EJECTED_SHARE):
             return
+        self._ejected_s.append(now_s)
         is_repeat = now_s - record.ejected_until_s < _FORGIVEN_AFTER_S
         record.ejection_s = min(2 * record.ejection_s, _MAX_EJECTION_S) if is_repeat else _MIN_EJECTION_S
         record.fault, record.ejected_until_s = f"ejected, since {why}", now_s + record.ejection_s

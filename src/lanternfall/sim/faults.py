@@ -64,6 +64,11 @@ class Faults:
                 self._world.cloud.apply(event)
         return []
 
+    def pause(self, names: list[str], for_s: float) -> None:
+        for name in names:
+            if name in self._cluster.hosts:
+                self._strike(name, Pause(for_s=for_s))
+
     def _pick(self, event: OnNodes) -> list[str]:
         nodes: list[tuple[str, str, str]] = [
             (name, self._job_of(host), host.me.region)

@@ -21,6 +21,7 @@ from lanternfall.pod.reporter import USAGE_INTERVAL_S
 
 _READY_S = 1.5
 _STORM_S = 6.0
+_STALLS_EVERY = 3  # Seeds.
 _DRAINS_WITHIN_S = 60.0  # Longer than any hold's expiry.
 _HUNG_CPU_S = 60.0
 
@@ -44,6 +45,8 @@ def run_seed(seed: int, policy: str = "lanternfall", *, hostile: bool = False) -
             for ask in draw_traffic(Random(f"traffic {seed}"), fleet, _STORM_S):
                 stage.clock.call_at(_READY_S + ask.at_s, stage.clients.send, ask)
             storm = Storm(stage, Random(f"storm {seed}"), _STORM_S)
+            if seed % _STALLS_EVERY == 0:
+                storm.add_stalls(Random(f"stalls {seed}"))
             report.faults = storm.log
             stage.run_for(_STORM_S)
             if hostile:

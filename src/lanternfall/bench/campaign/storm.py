@@ -40,6 +40,16 @@ class Storm:
                     stage.clock.call_at(at_s, self._loose, rng.choice(kinds))
                 at_s += rng.choice((0.001, 0.05, 0.3, 1.1)) * rng.uniform(0.5, 1.5)
 
+    def add_stalls(self, rng: Random) -> None:
+        """A busy machine stops a few nodes together, again and again, for long enough to be suspected."""
+        stage = self._stage
+        names = rng.sample(sorted(stage.cluster.hosts), min(len(stage.cluster.hosts), rng.choice((2, 4))))
+        at_s = stage.clock.now_s
+        while (at_s := at_s + rng.uniform(0.3, 1.5)) < self._ends_s:
+            for_s = min(rng.uniform(0.2, 0.7), self._ends_s - at_s)
+            stage.clock.call_at(at_s, stage.faults.pause, names, for_s)
+        self.log.append(f"throughout  stalls of {' '.join(names)}")
+
     def heal(self) -> None:
         """Call again and again after the storm: a pod that was told to leave may be the last that decodes."""
         stage = self._stage

@@ -8,7 +8,7 @@ from typing import Any
 
 from lanternfall.bench.event_log import EventLog
 from lanternfall.bench.live.result import Footprint
-from lanternfall.bench.score import Books, lane_shares
+from lanternfall.bench.score import REACTIONS, Books, Counters, Reactions, lane_shares
 from lanternfall.bench.workloads.scenario import Scenario
 from lanternfall.cluster.handle import Cluster
 
@@ -23,6 +23,7 @@ class _Reading:
     roles: dict[str, str]
     usd: float
     lane_s: dict[tuple[str, int], dict[str, float]]  # By pod and incarnation.
+    counters: Counters
 
 
 class Bookkeeper:
@@ -48,6 +49,7 @@ class Bookkeeper:
             limit_violations=violations,
             lane_time=_lane_time(first, closing),
             events_without_effect=self._events.without_effect(),
+            reactions=Reactions.between(first.counters, closing.counters),
         )
 
         # After a warm-up, the streams that run into the window stand for those that run out of it.
@@ -83,7 +85,14 @@ class Bookkeeper:
             for name, usage in cluster.pod_usage().items()
             if name in regions
         }
-        return _Reading(at_s, cpu_s, cluster.rss_bytes(), roles, bill.pods_usd + bill.egress_usd, lane_s)
+        counters = {
+            (node.name, node.pid or 0): {
+                n: int(values[f"lanternfall_scheduler_{n}_total"]) for n in REACTIONS
+            }
+            for node, values in cluster.scheduler_metrics()
+        }
+        usd = bill.pods_usd + bill.egress_usd
+        return _Reading(at_s, cpu_s, cluster.rss_bytes(), roles, usd, lane_s, counters)
 
 
 def _lane_time(first: _Reading, last: _Reading) -> dict[str, float]:

@@ -18,21 +18,25 @@ from lanternfall.bench.schedulers import tiers_from
 from lanternfall.bench.workloads.compose import Call
 from lanternfall.failover import (
     MAX_REDIRECTS,
+    MAX_RESUMES_IN_FLIGHT,
+    PAUSE_TICK_S,
     PROBE_TIMEOUT_S,
     Endpoint,
     Endpoints,
     Hint,
     Patience,
+    PauseDetector,
     Search,
     delivered_text_header,
+    finish_search,
     is_running,
     is_worth_moving,
     last_try_s,
+    take_turn,
 )
 from lanternfall.model.fleet import Fleet
 
 _DRAINING = "scheduler_draining"  # The one error that asks for a resume.
-_WATCH_S = 0.025
 _FREE_ATTEMPTS = 3  # After these, a client pauses between tries.
 _MOST_IDLE = 1024  # Connections to each scheduler. Any more are closed.
 _PROBE = b"GET /health HTTP/1.1\r\nHost: lanternfall\r\n\r\n"
@@ -48,6 +52,8 @@ class Client:
     timeouts: int = 0  # How often it has waited in vain for a status line.
     redirects: int = 0
     is_weighing_hint: bool = False
+    fell_silent: bool = False
+    on_status: Callable[[], None] | None = None  # Gives back the turn of a resume.
     moving_to: Endpoint | None = None  # Set while its connection is closed in order to follow a hint.
     failures: int = 0  # Since it last had a token.
     searched_until_s: float = 0.0  # The last moment at which it knew of no scheduler that answers.
@@ -93,7 +99,9 @@ class Clients:
         self._asking: dict[Connection, tuple[Client, Endpoint]] = {}
         self._probes: dict[Endpoint, asyncio.Task[bool]] = {}
         self._tasks: set[asyncio.Task[None]] = set()
-        self._watch(monotonic())
+        self._turns = {endpoint: asyncio.Semaphore(MAX_RESUMES_IN_FLIGHT) for endpoint in known}
+        self._pauses = PauseDetector()
+        self._watch()
 
     def send(self, call: Call, body: bytes, due_s: float) -> None:
         self.open += 1
@@ -107,6 +115,17 @@ class Clients:
         task = self._loop.create_task(work)
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
+
+    async def _try_in_turn(self, client: Client, endpoint: Endpoint) -> None:
+        turns, queued_s = self._turns[endpoint], monotonic()
+        has_turn = client.accepted and await take_turn(turns, client.deadline_s - queued_s)
+        if endpoint.failed_s <= queued_s:
+            client.on_status = turns.release if has_turn else None
+            self._try(client, endpoint)
+            return
+        if has_turn:
+            turns.release()
+        self._start(self._search(client))
 
     def _try(self, client: Client, endpoint: Endpoint) -> None:
         transcript, idle = client.transcript, self._idle[endpoint]
@@ -136,7 +155,10 @@ class Clients:
             async with asyncio.timeout(self._patience.first_byte_s(client.timeouts, left_s)):
                 connection = await self._dial(endpoint)
         except OSError as error:
-            client.timeouts += isinstance(error, TimeoutError)
+            client.fell_silent = isinstance(error, TimeoutError)
+            client.timeouts += client.fell_silent
+            if client.on_status:
+                client.on_status()
             self._leave(client, endpoint)
         else:
             self._ask(client, endpoint, connection)
@@ -154,6 +176,7 @@ class Clients:
         head += b"X-Deadline-Ms: %d\r\nContent-Length: %d\r\n\r\n" % (left_s * 1000, len(client.body))
         self._asking[connection] = client, endpoint
         connection.wait_s = self._patience.first_byte_s(client.timeouts, left_s)
+        connection.on_status = client.on_status
         connection.on_hint = self._on_hint if self._can_move else None
         connection.patience, connection.deadline_s = self._patience, client.deadline_s
         connection.ask(head, client.body, client.transcript, lambda: self._on_answer(connection))
@@ -171,7 +194,7 @@ class Clients:
         elif _is_final(client, attempt):
             self._end(client)
         elif moving_to:
-            self._try(client, moving_to)
+            self._start(self._try_in_turn(client, moving_to))
         else:
             self._leave(client, endpoint)
 
@@ -200,10 +223,7 @@ class Clients:
 
     async def _find(self, client: Client, hint: Hint | None = None) -> Endpoint | None:
         endpoints = self._endpoints_of[client.call.arrival.region]
-        search = Search(endpoints, self._patience, self._probe, client.last_try_s, hint)
-        while (wait_s := search.advance(monotonic())) is not None:
-            await asyncio.wait(search.pending, timeout=wait_s, return_when=asyncio.FIRST_COMPLETED)
-        return search.found
+        return await finish_search(Search(endpoints, self._patience, self._probe, client.last_try_s, hint))
 
     def _put_back(self, endpoint: Endpoint, connection: Connection) -> None:
         if connection.open and len(self._idle[endpoint]) < _MOST_IDLE:
@@ -215,8 +235,11 @@ class Clients:
         if monotonic() >= client.deadline_s:
             self._end(client)
             return
-        endpoint.eject(monotonic())
-        client.failures += 1
+        if not client.fell_silent:
+            endpoint.eject(monotonic())
+        elif not self._pauses.was_paused(monotonic()):
+            endpoint.note_timeout(monotonic())
+        client.failures, client.fell_silent = client.failures + 1, False
         self._start(self._search(client))
 
     async def _search(self, client: Client) -> None:
@@ -226,7 +249,7 @@ class Clients:
             found = await self._find(client)
             client.searched_until_s = monotonic()
             if found:
-                self._try(client, found)
+                await self._try_in_turn(client, found)
                 return
             client.failures = _FREE_ATTEMPTS + 1
         self._end(client)
@@ -249,6 +272,8 @@ class Clients:
                         self._put_back(endpoint, connection)
                     else:
                         connection.abort()
+        if attempt.status is None and self._pauses.was_paused(monotonic()):
+            return False
         answered_well = is_running(attempt.status, attempt.move_to)
         return endpoint.note_probe(monotonic(), answered=answered_well, hint=attempt.move_to)
 
@@ -256,12 +281,17 @@ class Clients:
         self.open -= 1
         self._on_end(client)
 
-    def _watch(self, due_s: float) -> None:
+    def _watch(self) -> None:
         """Silence is judged as of when this was due. If we are late, what came meanwhile is still unread."""
-        now_s = monotonic()
-        self._loop.call_later(_WATCH_S, self._watch, now_s + _WATCH_S)
-        for connection in [c for c in self._asking if c.heard_s + c.wait_s < due_s or c.deadline_s < due_s]:
+        now_s, due_s = monotonic(), self._pauses.due_s
+        self._pauses.tick(now_s)
+        self._loop.call_later(PAUSE_TICK_S, self._watch)
+        silent = [c for c in self._asking if c.heard_s + c.wait_s < due_s or c.deadline_s < due_s]
+        for connection, (_, endpoint) in self._asking.items() if silent else ():
+            endpoint.heard_s = max(endpoint.heard_s, connection.received_s)
+        for connection in silent:
             client, _ = self._asking[connection]
+            client.fell_silent = True
             client.timeouts += client.transcript.attempts[-1].status is None
             connection.abort()
         for endpoint in next(iter(self._endpoints_of.values())).due_for_probe(now_s):

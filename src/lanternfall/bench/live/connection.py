@@ -34,7 +34,7 @@ class _Choice(Struct, gc=False):
 
 
 class _Details(Struct):
-    cached_tokens: int = 0
+    cached_tokens: int | None = None  # None if the server does not know.
 
 
 class _Usage(Struct):
@@ -88,11 +88,12 @@ class Transcript:
 class Connection(asyncio.Protocol):
     def __init__(self) -> None:
         self.open = False
-        self.heard_s = 0.0
+        self.heard_s = 0.0  # Or when it was last asked, if that is later.
         # Its client leaves after `wait_s` of silence, which `patience` sets anew at the 200, or at the deadline.
         self.wait_s = self.deadline_s = 0.0
         self.patience = _DEFAULT_PATIENCE
         self.on_hint: Callable[[Connection, str], None] | None = None
+        self.on_status: Callable[[], None] | None = None  # Called once, also if no status line comes.
         self._heartbeat_s: float | None = None
         self._parser = HttpResponseParser(self)
         self._transcript = Transcript()
@@ -110,6 +111,10 @@ class Connection(asyncio.Protocol):
         self._unread, self._streaming, self.heard_s = b"", False, monotonic()
         self._shape = self._heartbeat_s = None
         self._transport.writelines((head, body))
+
+    @property
+    def received_s(self) -> float:
+        return self.heard_s if self._streaming else float("-inf")
 
     def abort(self) -> None:
         self.open = False
@@ -181,6 +186,12 @@ class Connection(asyncio.Protocol):
         if (status := self._parser.get_status_code()) >= 200:  # Anything less is a heartbeat.
             self._attempt.status, self._streaming = status, status == 200
             self.wait_s = self.patience.between_bytes_s(self._heartbeat_s)
+            self._report_status()
+
+    def _report_status(self) -> None:
+        on_status, self.on_status = self.on_status, None
+        if on_status:
+            on_status()
 
     def on_body(self, body: bytes) -> None:
         if not self._streaming:
@@ -230,6 +241,7 @@ class Connection(asyncio.Protocol):
             attempt.error, attempt.ended_s = str(chunk.error.code), self._read_s
 
     def _finish(self) -> None:
+        self._report_status()
         then, self._then = self._then, None
         self._transcript, self._attempt = Transcript(), Attempt("", 0.0)  # Late bytes must change nothing.
         if then:

@@ -1,7 +1,8 @@
 """One load-generating process: sends its shard's requests on time, whatever became of the earlier ones.
 
 It speaks to its parent in lines of JSON. It reads a `Brief`, reports when it is ready, reads the start time,
-and reports each second until it is done. It ends at once if the parent goes away.
+and reports each second until it is done. It ends at once if the parent goes away. A generator that cannot keep up
+would measure itself and not the cluster, so it reports how late it is, and the parent ends the run as void.
 """
 
 import asyncio
@@ -55,6 +56,7 @@ class Brief(Struct, kw_only=True):
 class Report(Struct):
     verdicts: dict[str, int] = {}
     final: tuple[Tally, Effort] | None = None
+    lag_s: float = 0.0  # The mean of the requests that it sent since its last report.
 
 
 class Generator:
@@ -81,7 +83,7 @@ class Generator:
         ended: deque[Client] = deque()
         clients = Clients(self._fleet, brief.schedulers, brief.nearby, brief.keys, tls, rng, ended.append)
         start_s = tell_at_s = monotonic() + start_unix_s - time.time()
-        cpu_before_s = time.process_time()
+        cpu_before_s, lags_s = time.process_time(), list[float]()
         while self._ready or clients.open or ended or not self._composed_all:
             while self._ready and (due_s := start_s + self._ready[0].arrival.at_s) <= monotonic():
                 call = self._ready.popleft()
@@ -89,10 +91,12 @@ class Generator:
                 if at_s < brief.ramp_s and 2 * rng.random() > 1 + at_s / brief.ramp_s:
                     continue
                 clients.send(call, self._speech.body(call), due_s)
-                record(judge.effort.lag_ms, monotonic() - due_s)
+                lags_s.append(monotonic() - due_s)
+                record(judge.effort.lag_ms, lags_s[-1])
             if monotonic() >= tell_at_s:
                 tell_at_s = monotonic() + 1
-                tell(Report(judge.tally.verdicts))
+                tell(Report(judge.tally.verdicts, lag_s=sum(lags_s) / max(len(lags_s), 1)))
+                lags_s.clear()
             stop_s = monotonic() + _JUDGING_S
             while ended and monotonic() < stop_s:
                 judge.judge(ended.popleft())

@@ -8,7 +8,7 @@ import sys
 import time
 from collections import Counter
 from collections.abc import AsyncIterator
-from contextlib import AsyncExitStack, asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from dataclasses import dataclass
 from itertools import takewhile
 from pathlib import Path
@@ -33,6 +33,11 @@ from lanternfall.model.errors import InputError
 _REQUESTS_PER_S_A_PROCESS = 220  # About a third of a core, so that the generator's own queueing stays small.
 _RAMP_SHARE = 0.8  # Of the warm-up.
 _LONGEST_REPORT_BYTES = 2**26
+_MAX_GENERATOR_LAG_S, _VOID_AFTER_S = 0.1, 30.0
+
+
+class VoidRun(Exception):
+    """The load that was asked for was not the load that was sent, so there is no result."""
 
 
 @dataclass(frozen=True)
@@ -175,7 +180,9 @@ class _Generator:
             process.stdin.write(msgspec.json.encode(brief) + b"\n")
             yield cls(process.stdout, process.stdin)
         finally:
-            process.stdin.close()  # Which ends it.
+            with suppress(ProcessLookupError):
+                process.kill()  # One that is stuck would not notice that its input has closed.
+            process.stdin.close()
             await process.wait()
 
     async def read(self) -> Report:
@@ -185,6 +192,16 @@ class _Generator:
 
     async def run(self, start_unix_s: float) -> tuple[Tally, Effort]:
         self._orders.write(b"%f\n" % start_unix_s)
-        while not (report := await self.read()).final:
-            self.verdicts = report.verdicts
+        loop = asyncio.get_running_loop()
+        try:
+            async with asyncio.timeout(max(start_unix_s - time.time(), 0.0) + _VOID_AFTER_S) as timeout:
+                while not (report := await self.read()).final:
+                    self.verdicts = report.verdicts
+                    if report.lag_s < _MAX_GENERATOR_LAG_S:
+                        timeout.reschedule(loop.time() + max(start_unix_s - time.time(), 0.0) + _VOID_AFTER_S)
+        except TimeoutError:
+            raise VoidRun(
+                f"a load generator has been over {_MAX_GENERATOR_LAG_S:g} s behind for {_VOID_AFTER_S:g} s. "
+                "Give it more cores or more --processes"
+            ) from None
         return report.final

@@ -7,7 +7,7 @@ from random import Random
 from lanternfall.bench.event_log import EventLog
 from lanternfall.bench.options import Options, prepare
 from lanternfall.bench.policies import cores_for
-from lanternfall.bench.score import Books, Result, Tally, lane_shares, score
+from lanternfall.bench.score import REACTIONS, Books, Counters, Reactions, Result, Tally, lane_shares, score
 from lanternfall.bench.simulated.clients import VirtualClients
 from lanternfall.bench.sizers import controller_for
 from lanternfall.bench.workloads.compose import STAND_IN
@@ -15,6 +15,7 @@ from lanternfall.bench.workloads.scenario import Scenario
 from lanternfall.model.node import Charter, Role
 from lanternfall.native.heap import use_huge_pages
 from lanternfall.runtime.cores import Cores
+from lanternfall.scheduler.core import Scheduler
 from lanternfall.sim.cluster import Build, VirtualCluster
 from lanternfall.sim.faults import Faults
 from lanternfall.sim.world import VirtualWorld
@@ -60,9 +61,9 @@ class Simulation:
     def run(self, watcher: Watcher | None = None) -> Result:
         """Until every request is judged. The cluster can be run on afterwards, to see it settle."""
         clock, scenario, clients = self.cluster.clock, self.scenario, self.clients
-        readings: list[tuple[float, dict[str, float]]] = []
+        readings: list[tuple[float, dict[str, float], Counters]] = []
         for at_s in (self.tally.measure_from_s, scenario.duration_s):
-            clock.call_at(READY_S + at_s, lambda: readings.append((self.world.usd(), self.world.lane_s())))
+            clock.call_at(READY_S + at_s, lambda: readings.append(self._reading()))
         events = EventLog(scenario)
         for event in scenario.events:
             clock.call_at(READY_S + event.at_s, lambda due: events.note(due, self.faults.apply(due)), event)
@@ -84,15 +85,24 @@ class Simulation:
             if collecting:
                 gc.enable()
 
-        (usd_before, lanes_before), (usd_after, lanes_after) = readings
+        (usd_before, lanes_before, counted_before), (usd_after, lanes_after, counted_after) = readings
         books = Books(
             usd=usd_after - usd_before,
             limit_violations=self.world.limit_violations,
             lane_time=lane_shares(lanes_before, lanes_after),
             events_without_effect=events.without_effect(),
+            reactions=Reactions.between(counted_before, counted_after),
         )
         seconds = scenario.duration_s - self.tally.measure_from_s
         return score(self.tally, books, "simulated", seconds, scenario.truncated)
+
+    def _reading(self) -> tuple[float, dict[str, float], Counters]:
+        counters = {
+            (host.me.name, host.me.incarnation): {name: getattr(host.node.tally, name) for name in REACTIONS}
+            for host in self.cluster.hosts.values()
+            if isinstance(host.node, Scheduler)
+        }
+        return self.world.usd(), self.world.lane_s(), counters
 
 
 def simulate(options: Options) -> Result:
