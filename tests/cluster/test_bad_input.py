@@ -99,9 +99,10 @@ async def test_cycles_that_nobody_has_found_are_collected_once_they_take_memory(
     assert max(sizes_mib) - sizes_mib[0] < 100  # Of the 300 that were leaked.
 
 
-def test_a_node_that_is_not_growing_is_never_stopped_for_a_collection(monkeypatch):
-    watch = GrowthWatch()
-    monkeypatch.setattr(gc, "collect", pytest.fail)
-    for _ in range(100):
-        assert b"x" * MIB
+def test_a_node_that_grows_with_its_load_is_not_stopped_for_a_collection(monkeypatch):
+    watch, streams, collections = GrowthWatch(), [], []
+    monkeypatch.setattr(gc, "collect", lambda: collections.append(len(streams)))
+    for _ in range(50):  # Each stream has about the objects and the bytes of a real one, and all take 100 MB.
+        streams += [(bytearray(15_000), [[] for _ in range(70)]) for _ in range(100)]
         watch.check()
+    assert not collections

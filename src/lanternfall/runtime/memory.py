@@ -5,15 +5,16 @@ and stands still while they are scanned. It is also too seldom for a cycle of a 
 body. Every exception that is kept in a variable can make such a cycle, in our code or in a library's, so finding
 them one at a time is not enough.
 
-So a node watches its own size, and collects in full once it has grown by some allowance since it last did. The
-allowance rises with the number of objects that survived, which is what the next pause will cost. A quiet node then
-stays close to its true size, and a busy one pauses a few times on its way to its full size, and never once there.
+So a node watches its own size, and collects in full when it has grown by more than its number of objects explains.
+Honest load brings many objects for its bytes, so it causes no pause. Leaked bodies bring few, and are soon collected.
+Cycles of many small objects are left to Python's own count.
 """
 
 import asyncio
 import ctypes
 import gc
 import logging
+import sys
 import time
 from contextlib import suppress
 
@@ -23,7 +24,7 @@ log = logging.getLogger(__name__)
 
 _CHECK_S = 0.25
 MIN_ALLOWANCE_BYTES = 16 * 2**20
-_ALLOWANCE_BYTES_PER_OBJECT = 2048
+_ALLOWANCE_BYTES_PER_OBJECT = 512  # Open streams take about 200, with prompts of 6,000 tokens.
 
 
 def quieten_collector() -> None:
@@ -43,7 +44,7 @@ class GrowthWatch:
     def __init__(self) -> None:
         self._process = psutil.Process()
         self._floor_bytes = self._process.memory_info().rss  # The least since the last collection.
-        self._allowance_bytes = MIN_ALLOWANCE_BYTES
+        self._objects_at_start = sys.getallocatedblocks()
 
     def keep_checking(self) -> None:
         asyncio.get_running_loop().call_later(_CHECK_S, self.keep_checking)
@@ -53,14 +54,15 @@ class GrowthWatch:
     def check(self) -> None:
         size_bytes = self._process.memory_info().rss
         self._floor_bytes = min(self._floor_bytes, size_bytes)
-        if size_bytes < self._floor_bytes + self._allowance_bytes:
+        if (excess_bytes := size_bytes - self._floor_bytes - MIN_ALLOWANCE_BYTES) < 0:
+            return
+        objects = sys.getallocatedblocks() - self._objects_at_start
+        if excess_bytes < objects * _ALLOWANCE_BYTES_PER_OBJECT:
             return
         started_s = time.thread_time()
-        garbage, survivors = gc.collect(), len(gc.get_objects())
-        if garbage:
+        if garbage := gc.collect():
             return_free_memory()  # Or the floor would rise by what was just freed.
-        self._allowance_bytes = MIN_ALLOWANCE_BYTES + survivors * _ALLOWANCE_BYTES_PER_OBJECT
         self._floor_bytes = self._process.memory_info().rss
-        facts = {"garbage": garbage, "survivors": survivors, "size_mib": self._floor_bytes >> 20}
+        facts = {"objects": objects, "garbage": garbage, "size_mib": self._floor_bytes >> 20}
         pause_ms = round(1000 * (time.thread_time() - started_s), 1)
         log.info("collected, since memory had grown", extra=facts | {"pause_ms": pause_ms})
