@@ -6,7 +6,7 @@ body. Every exception that is kept in a variable can make such a cycle, in our c
 them one at a time is not enough.
 
 So a node watches its own size, and collects in full when it has grown by more than its number of objects explains.
-Honest load brings many objects for its bytes, so it causes no pause. Leaked bodies bring few, and are soon collected.
+Honest load brings many objects for its bytes, so it causes no pause. Leaked bodies bring few, and soon go.
 Cycles of many small objects are left to Python's own count.
 """
 
