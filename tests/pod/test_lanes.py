@@ -1,8 +1,9 @@
 """The engine's times, against the cost model's formulas written out again."""
 
 from random import Random
+from statistics import pstdev
 
-from pytest import approx
+from pytest import approx, mark
 
 from lanternfall.engine.announcer import Announcer
 from lanternfall.engine.simulated import shares
@@ -30,16 +31,18 @@ def work(new, cached=0):
 class Engine:
     """A simulated engine under the agent's prefill scheduler."""
 
-    def __init__(self, lanes, kind="rack"):
+    def __init__(self, lanes, kind="rack", **profile):
         self.clock, self.done_s = Clock(), {}
         self.port = Host(Member("pod", "decode", "here", 1), self.clock, None, Random(0))
         charter = Charter(FLEET, b"", STAND_IN_ALPHABET)
         announcer = Announcer("pod", "us-east", FLEET)
-        self.engine = simulated_engine(self.port, charter, Profile(lanes=lanes, engine=kind), announcer)
+        self.engine = simulated_engine(
+            self.port, charter, Profile(lanes=lanes, engine=kind, **profile), announcer
+        )
         self.lanes = self.engine.lanes
         self.prefills = PrefillScheduler(self.port, self.engine, Objectives(), PrefillQueue())
 
-    def prefill(self, name, new, cached=0, due_in_s=100.0, urgent=False):
+    def prefill(self, name, new, cached=0, due_in_s=100.0, urgent=False, waits_s=0.0):
         def on_done():
             self.done_s[name] = self.clock.now_s
 
@@ -50,6 +53,7 @@ class Engine:
             Offer(1, "", (), b"", hashes, length, 0, tokens, 0, 0, 0), prefix_is_used=True
         )
         assert self.engine.reserve(sequence, blocks_for(length), 1.0, receives=False)
+        sequence.hold.settled_s = self.port.now_s() + waits_s
         if cached:
             sequence.rows, sequence.computed_tokens = shares.compute(tokens[: 4 * cached], 0, b""), cached
         task = Prefill(sequence, cached, length, work(new, cached), self.port.now_s() + due_in_s, on_done)
@@ -154,6 +158,42 @@ def test_slow_decode_is_measured_from_the_steps_that_are_made():
             assert engine.prefills.pace == 1
             engine.lanes.set_slowdown(1.5)
     assert engine.prefills.pace == approx(1.5, abs=0.01)
+
+
+def paces_under_noise(engine, slowdowns):
+    """One for each 0.2 s, in which the steps take that many times longer, give or take a tenth."""
+    for slowdown in slowdowns:
+        engine.lanes.set_slowdown(slowdown * engine.port.rng.gauss(1, 0.1))
+        engine.clock.run_until(engine.clock.now_s + 0.2)
+        engine.prefills.measure_pace()
+        yield engine.prefills.pace
+
+
+def test_noise_is_not_taken_for_a_slowdown_and_does_not_hide_one():
+    engine = Engine(1, "server")
+    engine.decode(50, 200_000)
+    # Believing every measurement, it would stray by 0.04, and be at about 1.76 after four of the slower ones.
+    assert pstdev(list(paces_under_noise(engine, [1] * 1000))[100:], mu=1) < 0.01
+    assert list(paces_under_noise(engine, [2] * 4))[-1] > 1.65
+    assert list(paces_under_noise(engine, [1.15] * 100))[-1] == approx(1.15, abs=0.04)
+
+
+@mark.parametrize("slowdown", [1, 3])
+def test_a_wait_for_the_host_link_is_not_taken_for_a_slowdown_and_does_not_hide_one(slowdown):
+    engine = Engine(1, host_memory_bytes=10**12, host_write_bytes_per_s=160e9)
+    engine.decode(50, 200_000)
+    engine.clock.run_until(1)
+    engine.prefills.measure_pace()
+    engine.lanes.set_slowdown(slowdown)
+    engine.prefills.note_memory_taken(100_000)
+    engine.prefill("behind an offload", 100, waits_s=100_000 * 516_096 / 160e9)
+    paces = []
+    for tick in range(1, 11):
+        engine.clock.run_until(1 + tick * 0.2)
+        engine.prefills.measure_pace()
+        paces.append(engine.prefills.pace)
+    assert engine.done_s["behind an offload"] > 1.3
+    assert max(paces) == 1 if slowdown == 1 else max(paces) > 2.5
 
 
 def test_short_recoveries_borrow_a_decode_lane_and_go_ahead_of_a_long_one():

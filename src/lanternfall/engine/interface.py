@@ -202,7 +202,8 @@ class Engine(ABC, Generic[S]):
         """
 
     @abstractmethod
-    def poll(self) -> Progress[S]: ...
+    def poll(self, only: list[S] | None = None) -> Progress[S]:
+        """What every reply has made since it was last polled, or `only` those that have had a first token."""
 
     @abstractmethod
     def reply_of(self, sequence: S) -> bytes:

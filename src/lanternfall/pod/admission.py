@@ -57,6 +57,9 @@ class Admission:
             limit = min(limit, _MAX_QUEUED_MEMORY)
         if not self.engine.reserve(sequence, blocks_for(end_tokens), limit, receives=receives):
             return Shortage.MEMORY
+        self.prefills.note_memory_taken(
+            end_tokens - (sequence.cached_blocks - sequence.host_blocks) * BLOCK_TOKENS
+        )
         if is_move:
             profile = self.engine.profile
             transfer_s = offer.context_tokens * profile.kv_bytes_per_token / profile.fabric_bytes_per_s

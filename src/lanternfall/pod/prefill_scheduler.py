@@ -37,9 +37,8 @@ _MAX_SQUEEZE = 1.15
 _BORROWED_SHARE = 0.5  # Of the decode lanes. Steps then take up to half as long again, for a moment.
 _FIRST_LIFE_S, _LIFE_WEIGHT = 60.0, 0.02
 _MAX_OFFSET = 0.9  # Of the promised load, by streams that are expected to end first.
-_JITTER_WEIGHT, _MAX_JITTER = 0.05, 0.2
 # Margins for an engine that strays from its pace. Decode steps average their errors out, and a batch does not.
-_BATCH_JITTERS, _STEP_JITTERS = 2.5, 0.3
+_BATCH_DEVIATIONS, _STEP_DEVIATIONS = 1.0, 0.2
 # A batch is not stretched right up to a due time, since the transfer after it may be slow.
 _BATCH_MARGIN_S = 0.02
 _PACE_WEIGHT = 0.3
@@ -52,6 +51,7 @@ class Batch:
     lane_s: float  # By the cost model. For a mixed batch, only what it adds to its step.
     ends_s: float  # As expected.
     mixed: bool
+    host_wait_s: float = 0.0  # The longest that it could wait for the host link.
     stopwatch: Stopwatch | None = None  # Unless it is mixed.
 
 
@@ -71,7 +71,6 @@ class PrefillScheduler:
         self._streams, self._load_s = 0, 0.0
         self._lead_s = 0.0  # How far recent steps are ahead of the target pace.
         self._steps, self._steps_at_s = engine.steps(), port.now_s()
-        self._jitter = 0.0  # How far one measurement usually is from the pace, as a share of it.
         self._meter = SlowdownMeter(port, self._observe)
         self._paced_at_s = self._mix_from_s = self._wakes_s = port.now_s()
 
@@ -164,18 +163,24 @@ class PrefillScheduler:
         if is_idle and self.port.now_s() - self._paced_at_s > _PACE_MEMORY_S:
             self._observe(1.0)
 
+    def note_memory_taken(self, tokens: int) -> None:
+        """As much KV cache may first have to be offloaded to host memory, and iterations can wait behind that."""
+        profile = self.profile
+        if profile.host_memory_bytes:
+            self._meter.note_host_traffic(
+                tokens * profile.kv_bytes_per_token / profile.host_write_bytes_per_s
+            )
+
     def _observe(self, pace: float) -> None:
         self._paced_at_s = self.port.now_s()
-        self._jitter += _JITTER_WEIGHT * (min(abs(pace / self.pace - 1), _MAX_JITTER) - self._jitter)
         if abs(pace - self.pace) > 1e-3:
             self.pace += _PACE_WEIGHT * (pace - self.pace)
-            self._room_s = self._objectives.decode_room_s(
-                self.profile, self.pace * (1 + _STEP_JITTERS * self._jitter)
-            )
+        margin = 1 + _STEP_DEVIATIONS * self._meter.decode_deviation
+        self._room_s = self._objectives.decode_room_s(self.profile, self.pace * margin)
 
     def _safe_work_s(self, task: Prefill) -> float:
         """The most work that an iteration which starts now may have, if the task is to end with it on time."""
-        pace = self.pace * (1 + _BATCH_JITTERS * self._jitter)
+        pace = self.pace * (1 + _BATCH_DEVIATIONS * self._meter.prefill_deviation)
         return (task.due_s - self._steps_at_s - _BATCH_MARGIN_S) / pace - self.profile.prefill_a_ms / 1000
 
     # Estimates.
@@ -406,6 +411,10 @@ class PrefillScheduler:
             lane_s = self.profile.prefill_a_ms / 1000 + work_s
             batch = Batch(list(shares), lane_s, now_s + lane_s * self.pace, mixed)
             batch.stopwatch = self._meter.start_prefill(lane_s)
+        if self.profile.host_memory_bytes:
+            host_tokens = sum([task.sequence.host_blocks for task in shares]) * BLOCK_TOKENS
+            loading_s = self.profile.host_load_s(host_tokens) if host_tokens else 0.0
+            batch.host_wait_s = max(loading_s, self._meter.host_backlog_s())
         self.running.append(batch)
         self.engine.prefill(slices, partial(self._on_done, batch), mixed=mixed)
 
@@ -420,13 +429,11 @@ class PrefillScheduler:
     def _on_done(self, batch: Batch) -> None:
         self.settle()
         if batch.stopwatch:
-            host_tokens = sum([task.sequence.host_blocks for task in batch.tasks]) * BLOCK_TOKENS
-            loading_s = self.profile.host_load_s(host_tokens) if host_tokens else 0.0
-            self.prefill_lane_s += self._meter.stop_prefill(batch.stopwatch, loading_s)
+            self.prefill_lane_s += self._meter.stop_prefill(batch.stopwatch, batch.host_wait_s)
         else:
             self.prefill_lane_s += batch.lane_s * self.pace
             if self._streams:
-                self._meter.note_decode(0.0, batch.lane_s, is_whole=True)
+                self._meter.note_mixed_prefill(batch.lane_s, batch.host_wait_s)
         self.batches_alone += not batch.mixed
         # The batch keeps its lane meanwhile, so that streams which start here have their claim on it first.
         for task in batch.tasks:

@@ -15,7 +15,10 @@ class Stream:
     context_tokens: int  # As offered.
     due_s: float  # When its first token from this pod was due.
     deadline_s: float
+    slo_s: float  # Token `i` meets the SLO if it leaves by this time, plus `i` times the TPOT objective.
     corrected_hit_tokens: int | None = None  # A client may resume from an event id that was made before it.
+    rank_s: float = 0.0  # Its place among `EarlyFrames`.
+    polled_early_s: float = float("-inf")
     asked_to_move_s: float = float("-inf")
     backup: str = ""
     replica: int = 0  # What its backup calls it.

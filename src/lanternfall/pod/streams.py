@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterable
 from itertools import islice
 from math import inf
 
-from lanternfall.engine.interface import Sequence
+from lanternfall.engine.interface import Progress, Sequence
 from lanternfall.model.blocks import BLOCK_TOKENS, TOKEN_BYTES
 from lanternfall.model.messages.engines import CacheHit, relayed
 from lanternfall.model.messages.serving import (
@@ -27,6 +27,7 @@ from lanternfall.model.messages.serving import (
     Vacate,
 )
 from lanternfall.model.token_rows import GOES_ON
+from lanternfall.pod.early_frames import EarlyFrames
 from lanternfall.pod.job import Job
 from lanternfall.pod.lingering import Lingering, replay_of
 from lanternfall.pod.node import PodNode
@@ -57,7 +58,8 @@ class Streams:
         self._owners = Owners(pod)
         self.replicas = Replicas(pod, pod.engine.replication) if pod.engine.replication else None
         self._by_request: dict[str, Stream] = {}
-        self._ticking = False
+        self.early_frames = EarlyFrames(pod)
+        self._tick_s = self._early_s = inf  # When the next regular frames go, and the next early ones.
         self._moves_until_s = 0.0  # When the fabric will have carried the streams that were asked to move.
         self._on_frames_sent = on_frames_sent
         pod.handlers |= {Keep: self._on_keep, Vacate: self._on_vacate}
@@ -83,6 +85,7 @@ class Streams:
                 offer.context_tokens,
                 due_s,
                 deadline_s,
+                inf if offer.reply.slo_in_s is None else job.offered_s + offer.reply.slo_in_s,
                 None if offer.reply.so_far else job.corrected_hit_tokens,
             )
             self.by_attempt[offer.attempt] = self._by_request[offer.reply.request_id] = stream
@@ -127,14 +130,47 @@ class Streams:
         if end != GOES_ON:
             self._stop(stream, end)
             self._prefills.on_decode_changed()
-        elif not self._ticking:
-            self._ticking = True
-            self._plan_tick(
-                -inf
-            )  # Soon, since a very short reply keeps a lane from prefill until it is polled.
+            return
+        self.early_frames.add(stream)
+        if self._tick_s == inf:
+            # Soon, since a very short reply keeps a lane from prefill until it is polled.
+            self._plan_tick(-inf)
+        elif stream.slo_s < self._tick_s:  # Or else it can wait for those frames.
+            self._plan_early_frames()
 
-    def _tick(self, planned_s: float) -> None:
-        frames, starved, ended, news = self._engine.poll()
+    def _tick(self) -> None:
+        self._send_tokens(self._engine.poll())
+        self._prefills.on_decode_changed()
+        self._ask_to_move(self.by_attempt.values(), self._surplus())
+        if self.replicas:
+            self.replicas.on_polled()
+        self._prefills.measure_pace()
+        self._on_frames_sent()
+        last_s, self._tick_s = self._tick_s, inf
+        if self.by_attempt:
+            self._plan_tick(last_s)
+            self.early_frames.on_regular_frames(len(self.by_attempt))
+            self._plan_early_frames()
+
+    def _plan_early_frames(self) -> None:
+        at_s = max(self.early_frames.next_s(self._tick_s), self._port.now_s())
+        if at_s < min(self._early_s, self._tick_s):
+            self._early_s = at_s
+            self._port.call_at(at_s, self._send_early_frames, at_s)
+
+    def _send_early_frames(self, planned_s: float) -> None:
+        if planned_s != self._early_s:
+            return
+        self._early_s = inf
+        if streams := self.early_frames.take(self._tick_s):
+            progress = self._engine.poll([stream.sequence for stream in streams])
+            self._send_tokens(progress)
+            if progress.ended:
+                self._prefills.on_decode_changed()
+            self._plan_early_frames()
+
+    def _send_tokens(self, progress: Progress[Sequence]) -> None:
+        frames, starved, ended, news = progress
         for sequence, message in news:
             self._port.send(self.by_attempt[sequence.attempt].scheduler, message)
         self._owners.send_frames(frames)
@@ -145,19 +181,10 @@ class Streams:
                 failed = Declined(stream.attempt, self._port.me.name, Shortage.BROKEN, failure=sequence.error)
                 self._port.send(stream.scheduler, failed)
             self._stop(stream, end)
-        self._prefills.on_decode_changed()
-        self._ask_to_move(self.by_attempt.values(), self._surplus())
-        if self.replicas:
-            self.replicas.on_polled()
-        self._prefills.measure_pace()
-        self._on_frames_sent()
-        self._ticking = bool(self.by_attempt)
-        if self._ticking:
-            self._plan_tick(planned_s)
 
     def _plan_tick(self, last_s: float) -> None:
-        next_s = max(last_s + self._interval_s(), self._port.now_s() + _QUIET_INTERVAL_S / 2)
-        self._port.call_at(next_s, self._tick, next_s)
+        self._tick_s = max(last_s + self._interval_s(), self._port.now_s() + _QUIET_INTERVAL_S / 2)
+        self._port.call_at(self._tick_s, self._tick)
 
     def _interval_s(self) -> float:
         interval_s = self._pod.objectives.delivery_interval_s
@@ -235,6 +262,7 @@ class Streams:
     def _forget(self, stream: Stream, reply: bytes, end: int) -> None:
         request_id = stream.reply.request_id
         del self.by_attempt[stream.attempt]
+        self.early_frames.remove(stream)
         if self._by_request.get(request_id) is stream:
             del self._by_request[request_id]
         if self.replicas:

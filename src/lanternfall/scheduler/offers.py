@@ -20,6 +20,7 @@ def offer_for(
     hashes: bytes,
     *,
     due_in_s: float,
+    rtt_s: float,
     patience_s: float,
     now_s: float,
 ) -> Offer:
@@ -34,6 +35,7 @@ def offer_for(
         plan.keeper,
         request.sampling,
         plan.backup,
+        None if request.flex else stream.limit_s - now_s - rtt_s,
     )
     first_byte, end_byte = plan.first_block * BLOCK_TOKENS * TOKEN_BYTES, trial.context_tokens * TOKEN_BYTES
     tokens = (bytes(request.tokens) + so_far)[first_byte:end_byte]

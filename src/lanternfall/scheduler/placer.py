@@ -212,7 +212,15 @@ class Placer:
         due_in_s = due_s - now_s - rtts_s[0] - 2 * self._objectives.step_target_s
         name, patience_s = self._port.me.name, self.patience_s(stream)
         offer = offer_for(
-            stream, trial, name, so_far, hashes, due_in_s=due_in_s, patience_s=patience_s, now_s=now_s
+            stream,
+            trial,
+            name,
+            so_far,
+            hashes,
+            due_in_s=due_in_s,
+            rtt_s=rtts_s[0],
+            patience_s=patience_s,
+            now_s=now_s,
         )
         self._port.send(plan.route[0].pod, offer)
         if (region := route[0].region) is not self._view.home:

@@ -1,4 +1,4 @@
-"""Ours without learned eviction or backing off from a jam, to measure what each is worth."""
+"""Ours without learned eviction, backing off from a jam or early frames, to measure what each is worth."""
 
 from functools import partial
 
@@ -22,7 +22,14 @@ def _heedless_scheduler(port: Port, charter: Charter) -> Scheduler:
     return scheduler
 
 
+def _pod_without_early_frames(port: Port, charter: Charter) -> Pod:
+    pod = Pod(port, charter)
+    pod.streams.early_frames.add = lambda stream: None  # type: ignore[method-assign]
+    return pod
+
+
 OMISSIONS = {
+    "no-early-frames": Cores(pod=_pod_without_early_frames),
     "lru-eviction": Cores(pod=partial(Pod, build_engine=recency_engine)),
     "no-back-off": Cores(scheduler=_heedless_scheduler),
 }

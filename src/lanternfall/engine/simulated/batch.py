@@ -73,6 +73,12 @@ class Batch:
     def step_to(self, step: int) -> tuple[Frames, int, Endings]:
         return decoding.step_to(self._table, self._replies, self._alphabet, step)
 
+    def step_some_to(self, slots: list[int], step: int) -> tuple[Frames, int, Endings]:
+        table, replies = self._table[slots], [self._replies[slot] for slot in slots]
+        frames, made_tokens, endings = decoding.step_to(table, replies, self._alphabet, step)
+        self._table[slots] = table
+        return frames, made_tokens, [(slots[index], end) for index, end in endings]
+
     def _grow(self) -> None:
         old = len(self._table)
         new = max(old + old // 2, 16)

@@ -303,8 +303,14 @@ class SimulatedEngine(Engine[Context]):
             self._by_slot[context.slot] = context
         on_made(context, pack_row(context.attempt, position, packed, end), end)
 
-    def poll(self) -> Progress[Context]:
+    def poll(self, only: list[Context] | None = None) -> Progress[Context]:
         by_slot = self._by_slot
+        if only:
+            frames, made_tokens, endings = self._batch.step_some_to(
+                [each.slot for each in only], int(self.lanes.steps())
+            )
+            self.lanes.context_tokens += made_tokens
+            return Progress(frames, [], [(by_slot[slot], end) for slot, end in endings])
         starved = [by_slot[slot] for slot in self._batch.short_of_room() if not self._grow(by_slot[slot])]
         frames, made_tokens, endings = self._batch.step_to(int(self.lanes.steps()))
         self.lanes.add_decode(0, made_tokens)

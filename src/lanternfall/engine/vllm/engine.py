@@ -402,11 +402,11 @@ class VllmEngine(Engine[Context]):
             self._steps.note_tokens(len(output.tokens))
         context.wake()
 
-    def poll(self) -> Progress[Context]:
+    def poll(self, only: list[Context] | None = None) -> Progress[Context]:
         rows = defaultdict[int, list[bytes]](list)
         ended: list[tuple[Context, int]] = []
         news: list[tuple[Context, CacheHit | Working | Relayed]] = []
-        for context in self._decoding:
+        for context in only or self._decoding:
             if context.end != GOES_ON or context.has_given_up:
                 ended.append((context, context.end))
                 hit_tokens = context.hit_tokens(len(context.prompt) // TOKEN_BYTES)

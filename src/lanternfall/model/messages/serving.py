@@ -63,6 +63,8 @@ class Reply(Struct, frozen=True, array_like=True, gc=False):
     keeper: str  # The pod that should hold the conversation for its next turn, if any.
     sampling: Sampling | None = None
     backup: str = ""  # The pod that should hold a replica of its KV cache while it runs.
+    # The reply's first token meets the SLO if it leaves the decode pod within this long. Flex work has none.
+    slo_in_s: Seconds | None = None
 
 
 class Offer(Message):
