@@ -675,6 +675,23 @@ async def test_a_hit_on_a_prefix_that_is_still_being_computed_counts_only_once_i
     assert told["usage"]["prompt_tokens_details"]["cached_tokens"] == hit_tokens
 
 
+@pytest.mark.parametrize(("hit_tokens", "transport"), AWAITED_HITS.values(), ids=AWAITED_HITS)
+async def test_a_failover_that_waits_for_anothers_prefill_is_recorded_as_it_turned_out(
+    rig, hit_tokens, transport
+):
+    site = await rig.start(stepping=True)
+    heard, request = await begun(site, 9), site.core.last
+    split = {"reused_tokens": 2, "moved_tokens": 0, "recomputed_tokens": 1}
+    site.core.door.placed(request, replace(PLACEMENT, prefill_pod="pod-1", awaits_prefix=True, **split))
+    if hit_tokens is not None:
+        site.core.door.measured(request, hit_tokens)
+    site.core.emit(11)
+    kept = (await site.look_up((await heard.until()).id)).json()
+    assert (kept["final"], kept["transport"], len(kept["earlier_plans"])) == (True, transport, 1)
+    assert kept["usage"]["prompt_tokens_details"]["cached_tokens"] == PLACEMENT.cached_tokens
+    assert [step["event"] for step in kept["timeline"]].count("moved") == 1
+
+
 @pytest.fixture
 def reserve(monkeypatch):
     """Each tenant has room for a burst of three requests at a scheduler, and the common room is tiny."""

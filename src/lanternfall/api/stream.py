@@ -88,11 +88,17 @@ class Stream:
     def note_cache_hit(self, cached_tokens: int) -> None:
         """The engine's own figure. After a failover it may include some of the reply, which is left out."""
         self.cached_tokens = min(cached_tokens, self.prompt_tokens)
-        if self._placement:
-            self._placement = self._placement.with_cache_hit(cached_tokens)
+        self.correct_plan(cached_tokens)
+        self._sign()
+
+    def correct_plan(self, cached_tokens: int) -> None:
+        """The first plan needs no record of this, since its hit is the request's."""
+        if granted := self._placement:
+            self._placement = granted.with_cache_hit(cached_tokens)
             self._outline = replace(self._outline, transport=self._placement.transport)
             self.plans[-1] = self.plans[-1][0], self._placement
-        self._sign()
+            if granted.awaits_prefix and (len(self.plans) > 1 or self.order.bookmark):
+                self._owner.ledger.write(self.record("measured", placement=self._placement))
 
     def accept(self) -> None:
         order, mark, plan = self.order, self.order.bookmark, self._placement

@@ -255,6 +255,8 @@ class Streams:
         elif len(stream.plans) == 1 and not request.resume:  # A later attempt's hit is on the first's work.
             stream.note_cache_hit(cached_tokens)
             self._metrics.cache_hits += max(hit_tokens - counted_tokens, 0)
+        elif stream.plans and stream.plans[-1][1].awaits_prefix:
+            stream.correct_plan(cached_tokens)
 
     def relayed(self, request: Request, deltas: list[Delta], *, from_start: bool) -> None:
         if stream := request.client:

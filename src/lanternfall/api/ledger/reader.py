@@ -38,6 +38,7 @@ from lanternfall.api.shapes import usage
 from lanternfall.api.streams import Streams
 from lanternfall.model.messages.outcomes import AskOutcome, TellOutcome
 from lanternfall.model.node import Node
+from lanternfall.model.request import Placement
 from lanternfall.runtime.store import StoreAway
 
 GRACE_S = 5.0  # After the deadline. A scheduler whose clock is then set back might otherwise serve a resume.
@@ -222,12 +223,25 @@ def _unknown(ticket: Ticket, records: list[Record], unaccounted_for: set[str]) -
     return view | {"status": "unknown", "error": None, "usage": None} | doubts
 
 
+def _plans(in_order: list[Record]) -> list[Placement]:
+    plans: list[Placement] = []
+    latest: dict[tuple[str, int], int] = {}  # The index of each connection's latest plan.
+    for record in in_order:
+        connection = record.scheduler, record.connection
+        if record.placement and record.event == "measured" and connection in latest:
+            plans[latest[connection]] = record.placement
+        elif record.placement:
+            latest[connection] = len(plans)
+            plans.append(record.placement)
+    return plans
+
+
 def _view(ticket: Ticket, records: list[Record], is_final: bool = False) -> dict[str, Any]:
     outcome = summarize(records) or Record(ticket.id, ticket.page, "accepted", ticket.arrived_ms)
     in_order = sorted(dict.fromkeys(records), key=lambda record: (record.leg, record.at_ms))
-    plans = [record.placement for record in in_order if record.placement]
+    plans = _plans(in_order)
     plan = plans[-1] if plans else None
-    hit_tokens = outcome.cached_tokens if len(plans) == 1 else None
+    hit_tokens = outcome.cached_tokens if len(plans) == 1 and _has_acceptance(records) else None
     if plan and hit_tokens is not None and (not plan.is_hit_known or hit_tokens != plan.cached_tokens):
         plan = plan.with_cache_hit(hit_tokens)
     elif plan and plan.awaits_prefix and not plan.is_disaggregated:

@@ -17,7 +17,10 @@ from msgspec.structs import replace
 
 from lanternfall.model.request import Placement
 
-Event = Literal["accepted", "resumed", "moved", "progress", "completed", "failed", "cancelled", "verdict"]
+# `measured` corrects the plan of the `moved` before it, once the pod has said what it had cached.
+Event = Literal[
+    "accepted", "resumed", "moved", "measured", "progress", "completed", "failed", "cancelled", "verdict"
+]
 Status = Literal["running", "completed", "failed", "cancelled"]
 ENDINGS = ("completed", "failed", "cancelled")
 
@@ -163,7 +166,7 @@ def timeline(records: list[Record]) -> list[dict[str, Any]]:
         return {"event": event, "at": at_ms / 1000, "scheduler": record.scheduler, **pod, **why}
 
     in_order = sorted(dict.fromkeys(records), key=lambda record: (record.leg, record.at_ms))
-    shown = [r for r in in_order if r.event not in ("progress", "verdict")]
+    shown = [r for r in in_order if r.event not in ("measured", "progress", "verdict")]
     steps = [step(record.event, record.at_ms, record) for record in shown]
     if first := next((record for record in in_order if record.first_token_ms), None):
         before = sum(
