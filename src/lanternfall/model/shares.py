@@ -11,6 +11,8 @@ from dataclasses import dataclass
 from lanternfall.model.fleet import Fleet, Link
 
 _USUAL_FIXED_FRACTION = 0.15
+# Beyond every sender's least. Without it, a large region's schedulers have too little to report on its pods.
+_MIN_SPARE_FRACTION = 0.05
 _MOST_FIXED_FRACTION = 0.75
 # The least allowance is this many of the sender's largest messages: two for bursts, one for the steady rate.
 _LEAST_MESSAGES = 3
@@ -51,7 +53,8 @@ class Shares:
         share = link.reserved_bytes_per_s
         least = _LEAST_MESSAGES * sum(n * _KINDS[k].largest_message_bytes for k, n in self._senders.items())
         self.least_reserved_bytes_per_s = least / _MOST_FIXED_FRACTION
-        self.fixed_bytes_per_s = min(max(least, share * _USUAL_FIXED_FRACTION), share * _MOST_FIXED_FRACTION)
+        wanted = max(least + share * _MIN_SPARE_FRACTION, share * _USUAL_FIXED_FRACTION)
+        self.fixed_bytes_per_s = min(wanted, share * _MOST_FIXED_FRACTION)
         self.leased_bytes_per_s = share - self.fixed_bytes_per_s
         self._squeeze = min(1.0, self.fixed_bytes_per_s / least)  # Below 1 only where loading would refuse.
         weights = sum(_KINDS[kind].weight for kind, senders in self._senders.items() if senders)

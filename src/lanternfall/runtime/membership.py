@@ -30,6 +30,8 @@ _EAGER_POLL_S, _EAGER_FOR_S = 0.3, 10.0  # A node that has just started is seldo
 _BEAT_S = 2.0
 _SILENCE_S = 10.0  # With the roll's doubt, a member is gone some 15 s after its last heartbeat.
 _REREAD_S = 600.0  # Well within the time that departures are kept.
+# Every node rereads every record, so beyond this many they do it less often. At worst, the dead stay listed longer.
+_REREAD_MEMBERS = 1000
 _KEEP_DEPARTURES_S = 3600
 _KEEP_SILENT_SCHEDULERS_S = 48 * 3600  # One may be serving still, which whoever revokes a key must be told.
 _BATCH = 1000
@@ -52,7 +54,8 @@ async def read_members(table: Table) -> list[MemberRecord] | None:
 
 
 def _question(table: Table, sequence: int, **options: int) -> tuple[str, dict[str, Any]]:
-    return f"$JS.API.DIRECT.GET.{table.name}", {"seq": sequence, "next_by_subj": f"{table.name}.*", **options}
+    """Any filter but `>`, even one that matches as much, makes NATS walk all of the subjects for each batch."""
+    return f"$JS.API.DIRECT.GET.{table.name}", {"seq": sequence, "next_by_subj": ">", **options}
 
 
 async def _read_from(table: Table, sequence: int, learn: Callable[[MemberRecord, int], None]) -> bool:
@@ -164,7 +167,8 @@ class Membership:
             await self._table.create()
             raise StoreAway
         if whole:
-            self._read_on, self._reread_at_s = connection, monotonic() + _REREAD_S * (1 + random())
+            reread_s = _REREAD_S * max(len(self._revisions) / _REREAD_MEMBERS, 1.0)
+            self._read_on, self._reread_at_s = connection, monotonic() + reread_s * (1 + random())
             self._roll.listed(self._revisions, monotonic())
             if self._me.name not in self._revisions:
                 self._joined_revision = 0

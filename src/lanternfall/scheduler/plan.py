@@ -1,11 +1,14 @@
 """What a planner is asked, and what it answers."""
 
 from dataclasses import dataclass, field
+from itertools import islice
 from random import Random
 
 from lanternfall.model.messages.serving import Leg, Urgency
 from lanternfall.model.request import Alternative, Request
 from lanternfall.scheduler.view import FleetView, PodView, RegionView
+
+_POOL_DRAWS = 12  # If none of so many servers in a decode pool has room, it should grow.
 
 
 @dataclass(slots=True)
@@ -50,15 +53,21 @@ class Planner:
         """The best plan that may meet the need, counted into the view; or `None`."""
         raise NotImplementedError
 
+    def draw_from_pool(self, region: RegionView) -> list[PodView]:
+        """A few servers of its decode pool, so that a plan costs no more in a large region."""
+        return self.rng.sample(region.decode_pool, min(len(region.decode_pool), _POOL_DRAWS))
+
     def plan_move(self, need: Need, leaving: PodView, attempt: int) -> Plan | None:
         """Hands a running stream, cache and all, to another pod of its region."""
         region = leaving.region
         pool = region.decoders
         if leaving.is_server:  # The decode pool, or else the next in line, so that streams stay packed.
-            roomy = [
-                pod for pod in pool if pod is not leaving and pod.usable and pod.has_room(need.context_tokens)
-            ]
-            pool = [pod for pod in roomy if pod.duty.decodes] or roomy[:1]
+
+            def has_room(pod: PodView) -> bool:
+                return pod is not leaving and pod.usable and pod.has_room(need.context_tokens)
+
+            drawn = self.draw_from_pool(region)
+            pool = list(filter(has_room, drawn)) or list(islice(filter(has_room, pool), 1))
         targets = self.rng.sample(pool, min(len(pool), 4))
         targets = [pod for pod in targets if pod is not leaving and pod.usable and pod.load.transfers]
         if not (targets and leaving.load.transfers):

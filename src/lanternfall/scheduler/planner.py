@@ -6,7 +6,7 @@ them; it does that sooner where links are so cheap that cache beats recomputing.
 """
 
 from bisect import bisect
-from itertools import accumulate
+from itertools import accumulate, chain, islice
 from operator import attrgetter
 from random import Random
 
@@ -24,6 +24,9 @@ from lanternfall.scheduler.view import FleetView, PodView, RegionView
 _USUAL_DECODE_LANE_S = 0.1
 _ALTERNATE_CACHED_SHARE = 0.2
 _LONG_CONTEXT_TOKENS = 6000  # Half a second to compute again.
+_POOL_SERVERS_A_NEWCOMER = (
+    40  # A large pool grows by several servers at once, or the newcomer's fabric is swamped.
+)
 
 
 class JointPlanner(Planner):
@@ -159,20 +162,28 @@ class JointPlanner(Planner):
         return [way for way in ways if way]
 
     def _decoder(self, need: Need, region: RegionView) -> PodView | None:
-        """The cheaper of two, or else any with room, or else the first in line."""
+        """The cheaper of two, or else another with room, or else one of the first in line.
+
+        A large pool always has some servers that only just seem to have room, and have none by now. A long context
+        would use up its offers on those, so each time that the pool declines, the next must have room for one more.
+        """
         if need.urgency is Urgency.RECOVERY and (chosen := self._recovery.decoder(need, region)):
             return chosen
-        if pods := [
-            pod
-            for pod in self._some(region.light_decoders)
-            if pod.has_room(need.context_tokens) and _decodes(need, pod)
-        ]:
+        known = self.view.pods
+        declines = sum([name in known and known[name].duty is Duty.DECODE for name in need.avoid])
+
+        def fits(pod: PodView) -> bool:
+            return pod.has_room(need.context_tokens * (1 + declines)) and _decodes(need, pod)
+
+        if pods := list(filter(fits, self._some(region.light_decoders))):
             return min(pods, key=attrgetter("decode_usd_per_s"))
-        pods = [pod for pod in region.decoders if _decodes(need, pod)]
-        roomy = [pod for pod in pods if pod.has_room(need.context_tokens)]
-        if pool := [pod for pod in roomy if pod.duty is Duty.DECODE]:
-            return self.rng.choice(pool)
-        return next(iter(roomy or pods), None)
+        drawn = self.draw_from_pool(region)
+        if pod := next(filter(fits, drawn), None):
+            return pod
+        line = region.decoders if need.urgency is Urgency.RECOVERY else region.next_decoders
+        if first := list(islice(filter(fits, line), 1 + len(region.decode_pool) // _POOL_SERVERS_A_NEWCOMER)):
+            return self.rng.choice(first) if len(first) > 1 else first[0]
+        return next((pod for pod in chain(drawn, line) if _decodes(need, pod)), None)
 
 
 def _decodes(need: Need, pod: PodView) -> bool:

@@ -52,6 +52,8 @@ class RegionView:
     decoders: list["PodView"] = field(default_factory=list)
     light_pods: list["PodView"] = field(default_factory=list)  # The least occupied third.
     light_decoders: list["PodView"] = field(default_factory=list)
+    decode_pool: list["PodView"] = field(default_factory=list)
+    next_decoders: list["PodView"] = field(default_factory=list)  # Racks, and then the servers on standby.
     leaving_pool: list["PodView"] = field(default_factory=list)  # Servers outside it that still have streams.
     has_prefill_pool: bool = False  # Whether enough servers only prefill for long prompts to be left to them.
     occupancy: float = 0.0
@@ -273,8 +275,9 @@ class FleetView:
         region.decoders = [pod for pod in region.decoders if not pod.is_server] + servers
         both = [pod for pod in region.decoders if pod.duty is Duty.BOTH]
         # The whole pool, since a server that has just joined would have its fabric swamped by all new streams.
-        pool = [pod for pod in servers if pod.duty is Duty.DECODE]
+        region.decode_pool = pool = [pod for pod in servers if pod.duty is Duty.DECODE]
         region.light_decoders = _lightest(both, "decode_usd_per_s") + pool
+        region.next_decoders = both + [pod for pod in servers if pod.duty is Duty.STANDBY]
         region.leaving_pool = [pod for pod in servers if pod.load.streams and not pod.duty.decodes]
         prefillers = [pod for pod in region.pods if pod.duty is not Duty.DECODE]
         is_idle = [not pod.wait_s for pod in prefillers if pod.is_server and not pod.load.streams]

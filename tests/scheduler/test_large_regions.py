@@ -1,0 +1,68 @@
+"""A region of 1,440 servers, as one scheduler sees it."""
+
+from random import Random
+
+import msgspec
+
+from lanternfall.link.pacer import Pacer
+from lanternfall.model.fleets import load_fleet
+from lanternfall.model.messages.serving import Urgency
+from lanternfall.model.messages.status import Load, Summary
+from lanternfall.model.node import Member
+from lanternfall.model.request import Request
+from lanternfall.native.clock import Clock
+from lanternfall.scheduler.plan import Need
+from lanternfall.scheduler.planner import JointPlanner
+from lanternfall.scheduler.split import Duty
+from lanternfall.scheduler.view import FleetView, PodView
+from lanternfall.sim.host import Host
+
+FLEET = load_fleet("servers")
+
+
+def load_of(number, decode_fill=0.0, memory_fill=0.0):
+    lanes = int(not decode_fill)
+    queue = 0.1, 0.0  # A batch is about to end, and nothing waits.
+    name = f"us-east-pod-{number}"
+    return Load(name, 1, True, True, lanes, lanes, *queue, decode_fill, memory_fill, 1.0, 0, 0, 0, 0)
+
+
+def planner_with_a_pool(decode_fill, memory_fill):
+    view = FleetView(FLEET, "us-east")
+    loads = [load_of(n, decode_fill, memory_fill) if n < 360 else load_of(n) for n in range(1440)]
+    pods = [view.report(view.home, load, 0.0) for load in loads]
+    for _ in range(40):  # The share of idle servers is smoothed.
+        view.rank(view.home, pods)
+    return JointPlanner(view, Random(0))
+
+
+def need_for(tokens):
+    request = Request("id", "default", bytes(4 * tokens), b"", b"", 300, 0.0, 600.0)
+    return Need(request, tokens, b"", FLEET.ttft_s("default", tokens), Urgency.NEW, set(), 300)
+
+
+def test_a_long_prompt_does_not_spend_its_offers_on_servers_that_only_just_seem_to_have_room():
+    planner, need = planner_with_a_pool(0.9, 0.89), need_for(64_000)
+    for pod in planner.view.home.light_decoders:  # As in a burst, before the pool has grown.
+        pod.load = msgspec.structs.replace(pod.load, memory_fill=0.89)
+    first = planner.view.pods[planner.plan(need).route[0].pod]
+    assert first.duty is Duty.DECODE
+    need.avoid.add(first.name)
+    assert planner.view.pods[planner.plan(need).route[0].pod].duty is Duty.STANDBY
+
+
+def test_a_full_pool_is_not_searched_whole_and_overflows_to_several_servers(monkeypatch):
+    planner, looks, has_room = planner_with_a_pool(0.9, 0.89), [], PodView.has_room
+    for pod in planner.view.home.light_decoders:
+        pod.decode_fill = 1.0
+    monkeypatch.setattr(PodView, "has_room", lambda pod, tokens: looks.append(pod) or has_room(pod, tokens))
+    decoders = {planner.plan(need_for(8000)).route[0].pod for _ in range(30)}
+    assert len(looks) < 30 * 100
+    assert len(decoders) > 3
+
+
+def test_a_scheduler_can_inform_all_of_a_far_regions_schedulers():
+    size_bytes = len(msgspec.msgpack.encode(Summary(1, [load_of(n) for n in range(1440)], [], [])))
+    host = Host(Member("me", "scheduler", "us-east", 1), Clock(), None, Random(0))
+    followers, summaries_per_s = FLEET.regions[1].schedulers, 2.5
+    assert Pacer(host, FLEET, "eu-west", print).bytes_per_s > size_bytes * followers * summaries_per_s
