@@ -46,6 +46,6 @@ def added_up(events: list[Any]) -> dict[int, dict[str, Any]]:
 
 
 def events_in(text: str) -> list[Any]:
-    if not text.startswith(("data:", "id:")):
+    if not text.startswith(("data:", "id:", ":")):
         return [json.loads(text)]
     return [json.loads(line[6:]) for line in text.splitlines() if line.startswith("data: {")]
