@@ -55,6 +55,7 @@ describes the code as it was when it was written. [The docs](../docs/README.md) 
 - [relayed-replies](relayed-replies.md): tools and grammars through a failover, and an adapter that leaked into other replies.
 - [the-engine-makes-the-prompt](the-engine-makes-the-prompt.md): why our own rendering could not be proved right, and what the engine's costs.
 - [waiting-at-admission](waiting-at-admission.md): a burst that the engine alone would serve, and a queue that costs the same however long it is.
+- [a-drop-in-front](a-drop-in-front.md): a benchmark that reported false times through us, and starting with no fleet file.
 - [one-agent-on-vllm](one-agent-on-vllm.md): slices, KV events and memory on a real engine, and a race that has no result yet.
 - [the-socket-port](the-socket-port.md): what a message costs, and keeping the link's share on real sockets.
 - [membership-without-consumers](membership-without-consumers.md): how seven hundred nodes know of each other.

@@ -11,6 +11,7 @@ import asyncio
 import itertools
 import json
 import sys
+from collections.abc import Callable
 from contextlib import suppress
 from random import Random
 from typing import Any
@@ -124,7 +125,8 @@ class FakeVllm:
         self.reports_hits = self.takes_chat_tokens = True
         self.has_render_route, self.parses_reasoning = True, False
         self.default_max_tokens = WINDOW_TOKENS
-        self.renders = 0
+        self.renders, self.model_source = 0, "maker/model"
+        self.spell: Callable[[list[int]], str] = str
         self.event_tokens, self.spelling = 1, "t"  # A busy vLLM puts several tokens in one event.
         self.capacity_blocks, self.used = 4096, 0.0
         self.caches_prefixes, self.adapter_slots = True, 2
@@ -139,6 +141,7 @@ class FakeVllm:
         app.add_routes(
             [web.post("/tokenize", self._tokenize), web.post("/v1/chat/completions/render", self._render)]
         )
+        app.add_routes([web.post("/detokenize", self._detokenize)])
         self.runner = web.AppRunner(app, handler_cancellation=True, shutdown_timeout=0.1)
         await self.runner.setup()
         await web.TCPSite(self.runner, "127.0.0.1", port).start()
@@ -166,7 +169,12 @@ class FakeVllm:
             return web.Response(text="\n".join(lines))
         adapter = {"id": "adapter", "parent": "base", "max_model_len": None}
         return web.json_response(
-            {"data": [adapter, {"id": "base", "parent": None, "max_model_len": WINDOW_TOKENS}]}
+            {
+                "data": [
+                    adapter,
+                    {"id": "base", "root": self.model_source, "parent": None, "max_model_len": WINDOW_TOKENS},
+                ]
+            }
         )
 
     async def _tokenize(self, http: web.Request) -> web.Response:
@@ -174,6 +182,9 @@ class FakeVllm:
         body = await http.json()
         body.pop("response_format", None)
         return web.json_response({"tokens": prompt_for(body)})
+
+    async def _detokenize(self, http: web.Request) -> web.Response:
+        return web.json_response({"prompt": self.spell((await http.json())["tokens"])})
 
     async def _render(self, http: web.Request) -> web.Response:
         if not self.has_render_route:

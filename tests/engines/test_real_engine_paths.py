@@ -431,3 +431,16 @@ async def test_by_default_a_burst_of_several_seconds_waits_its_turn(rig):
     assert [heard.tokens for heard in await asyncio.gather(*map(site.run, bodies))] == list(
         map(reply_to, bodies)
     )
+
+
+async def test_a_scheduler_that_has_just_started_does_not_yet_blame_the_store(rig):
+    site = await rig.start()
+
+    async def store_writable() -> bool | None:
+        headers = {"Authorization": site.door._operator.decode()}
+        answer = await site.http.post(f"{site.url}/admin/glance", json={"regions": []}, headers=headers)
+        return answer.json()["store_writable"]
+
+    assert await store_writable() is None
+    site.core.started_s -= 60
+    assert await store_writable() is False

@@ -73,3 +73,26 @@ async def test_with_no_engine_a_chat_gets_503_and_its_resume_an_ending(rig):
     assert (await site.open(CHAT)).response.status_code == 503
     resumed = await site.open(CHAT, last_event_id=first.marks[-1][0])
     assert resumed.response.json()["error"]["code"] == "resume_timed_out"
+
+
+PICTURE = {"image_url": {"url": "http://127.0.0.1/secret.png"}, "type": "image_url"}
+
+
+async def test_what_is_not_served_is_refused_in_plain_words_and_never_reaches_an_engine(rig):
+    site = await rig.start()
+    for path, fields, status, words in (
+        ("completions", {"echo": True}, 400, "`echo` is not supported"),
+        ("chat/completions", {"echo": True}, 400, "`echo` is not supported"),
+        ("chat/completions", {"prompt_logprobs": 0}, 400, "`prompt_logprobs` is not supported"),
+        ("completions", {"use_beam_search": True, "n": 2}, 400, "`use_beam_search` is not supported"),
+        ("chat/completions", {"model": "another"}, 404, "must be lanternfall. A fleet serves one base model"),
+        ("chat/completions", {"messages": [{"role": "user", "content": [PICTURE]}]}, 400, "images, audio"),
+        ("responses", {"input": "Hello"}, 404, "The Responses and Messages APIs are not served"),
+        ("messages", {}, 404, "The Responses and Messages APIs are not served"),
+    ):
+        body = ({"prompt": "Hello"} if path == "completions" else CHAT) | fields
+        response = await site.http.post(
+            f"{site.url}/v1/{path}", json=body, headers={"Authorization": "Bearer ada"}
+        )
+        assert (response.status_code, words in response.json()["error"]["message"]) == (status, True), fields
+    assert (rig.calls, [engine.renders for engine in rig.engines]) == ([], [0, 0])

@@ -17,6 +17,7 @@ if TYPE_CHECKING:
     from lanternfall.scheduler.core import Scheduler
 
 _LISTED_REQUESTS = 6
+_FIRST_WRITE_S = 10.0  # A new scheduler may take this long to find out whether the store takes writes.
 
 
 class GlanceAsk(Struct, frozen=True):
@@ -86,6 +87,7 @@ def glance(
     scheduler: "Scheduler", metrics: Metrics, ledger: Writer, keyring: Keyring, ask: GlanceAsk
 ) -> Glance:
     tally, view = scheduler.tally, scheduler.view
+    is_starting = scheduler.port.now_s() < scheduler.started_s + _FIRST_WRITE_S
     counts: dict[str, float] = {
         "offered": tally.offered,
         "refused": tally.refused,
@@ -116,7 +118,7 @@ def glance(
         metrics.first_token_s.buckets(),
         regions,
         [_request(packed, started_ms) for packed in ledger.newest(_LISTED_REQUESTS)],
-        metrics.store_writable(),
+        metrics.store_writable() or (None if is_starting else False),
         metrics.unspooled_records(),
         metrics.token_s.buckets(),
         {tenant.name: _tenant(keyring.accounts[tenant.name]) for tenant in view.fleet.tenants},

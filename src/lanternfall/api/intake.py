@@ -250,7 +250,9 @@ class Intake:
     def _check_model(self, options: Options) -> None:
         if options.model not in (None, self._model, *self._adapters):
             names = " or ".join((self._model, *self._adapters))
-            raise ApiError(404, "model_not_found", f"`model` must be {names}.", "model")
+            raise ApiError(
+                404, "model_not_found", f"`model` must be {names}. A fleet serves one base model.", "model"
+            )
 
     def _tokenize(self, options: Options, chat: bool, cache_domain: str, now_s: float) -> bytes:
         self._check_model(options)

@@ -209,7 +209,9 @@ def read_options(
     ]
     for name in asking:
         if name not in _PASSED_ON:
-            raise invalid(name, "would change the reply, and is not supported", "unsupported_parameter")
+            raise invalid(
+                name, "is not supported, and to ignore it would change the reply", "unsupported_parameter"
+            )
         if not has_real_engines:
             raise invalid(name, "would change the reply, and needs real engines", "unsupported_parameter")
     options = convert(given, Options)
@@ -244,6 +246,9 @@ def convert(value: Any, kind: type[T], field: str = "") -> T:
     except msgspec.ValidationError as error:
         problem, _, path = str(error).rpartition(" - at `$")
         param = (field + path.rstrip("`")).lstrip(".") if problem else field
+        if re.fullmatch(r"messages\[\d+\]\.content\[\d+\]\.type", param):
+            problem = "must be `text`: images, audio, video and files are not supported"
+            raise invalid(param, problem, "unsupported_parameter") from None
         if missing := re.fullmatch(r"Object missing required field `(\w+)`", problem):
             raise invalid(f"{param}.{missing[1]}", "is required", "missing_parameter") from None
         raise invalid(param, f"is not valid: {(problem or path)[:200]}") from None

@@ -26,7 +26,13 @@ _DEFAULT_BASE_PORT = 10_000
 
 
 def up(
-    fleet: Annotated[str, Option(metavar="NAME|FILE", help="A built-in fleet, or a fleet file.")] = "laptop",
+    fleet: Annotated[
+        str | None, Option(metavar="NAME|FILE", help="A built-in fleet, or a fleet file. By default laptop.")
+    ] = None,
+    engine: Annotated[
+        list[str] | None,
+        Option(metavar="URL", help="A running vLLM server, in place of --fleet. Give it for each."),
+    ] = None,
     scale: Annotated[float, Option(help="Shrinks or grows pods and schedulers.")] = 1.0,
     state: State = DEFAULT_STATE,
     policy: Policy = "lanternfall",
@@ -53,11 +59,20 @@ def up(
     from lanternfall.dashboard.server import run_dashboard
     from lanternfall.model.fleets import load_fleet, with_shed
 
+    if engine and (fleet or scale != 1 or "," in machines):
+        raise InputError(
+            "--engine makes a fleet for one machine, so it takes no --fleet, --scale or --machines"
+        )
+    fleet = (
+        str(_write_fleet_file(engine, tokenizer, make_state_directory(state)))
+        if engine
+        else fleet or "laptop"
+    )
     chosen, hosts = with_shed(load_fleet(fleet, scale), shed), [host.strip() for host in machines.split(",")]
     if schedulers:
         chosen = _with_schedulers(chosen, schedulers)
     if tokenizer:
-        chosen = replace(chosen, tokenizer=str(tokenizer.resolve()))
+        chosen = replace(chosen, tokenizer=str(tokenizer.absolute()))
     if not all(re.fullmatch(r"[\w.-]+", host) for host in hosts):
         raise InputError(f"--machines must list host names or IPv4 addresses, not {machines}")
     for name, value in ("--machine", machine), ("--wire-machines", wire_machines):
@@ -74,6 +89,11 @@ def up(
         dashboard = roster.dashboard if sys.stdout.isatty() else roster.dashboard.partition("#")[0]
         print(f"  API        {scheduler}/v1\n  Dashboard  {dashboard}")
         print(f"  Keys and every node's address are in {state / 'cluster.json'}. Ctrl-C stops.", flush=True)
+        if engine:
+            print(
+                f"  The model is {chosen.model}. To start again without timing it: --fleet {fleet}",
+                flush=True,
+            )
 
     cores = chosen_cores(policy, sizer)
     launch.up(
@@ -90,6 +110,19 @@ def up(
         on_serving=announce,
         until_stdin_closes=until_stdin_closes,
     )
+
+
+def _write_fleet_file(urls: list[str], tokenizer: Path | None, state: Path) -> Path:
+    import asyncio
+    from functools import partial
+
+    from lanternfall.calibration.discovery import fleet_file_for
+
+    path = state / "engines.toml"
+    path.write_text(
+        asyncio.run(fleet_file_for(urls, tokenizer, partial(print, flush=True))), encoding="utf-8"
+    )
+    return path
 
 
 def _with_schedulers(fleet: "Fleet", option: str) -> "Fleet":

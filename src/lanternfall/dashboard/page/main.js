@@ -71,7 +71,7 @@ async function refreshPicture() {
     picture = await get("picture");
   } catch (error) {
     document.body.classList.add("stale");
-    draw("health", html`<span class="pill bad">● ${error.status ? error.message : "No answer from the dashboard's process"}</span>`);
+    draw("health", html`<span class="pill ${error.status === 503 ? "warn" : "bad"}">● ${error.status ? error.message : "No answer from the dashboard's process"}</span>`);
     if (error.status === 401) byId("unlock").hidden = false;
     return;
   }

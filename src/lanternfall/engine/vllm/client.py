@@ -88,6 +88,7 @@ class Prefill(NamedTuple):
 
 class _Model(Struct):
     id: str
+    root: str | None = None
     parent: str | None = None  # A LoRA adapter names its base model here, and has no window of its own.
     max_model_len: int | None = None
 
@@ -138,8 +139,9 @@ class VllmClient:
         self.window_tokens = 0  # Until it has said.
         self.last_token_s = float("-inf")  # On the monotonic clock.
         self.caches_prefixes = True
-        self._model = ""
-        self._adapters = self._adapter_slots = 0
+        self.model = self.model_source = ""  # The name that it serves, and what it was started with.
+        self.adapters: list[str] = []
+        self._adapter_slots = 0
         self._named_device = device_in(url)
         self._guard: PrefillGuard | None = None  # Only a CPU engine has one.
         self._session = aiohttp.ClientSession(
@@ -162,8 +164,9 @@ class VllmClient:
         base = next((model for model in models if model.parent is None), None)
         if base is None or not base.max_model_len:
             raise EngineError("it lists no base model with a `max_model_len`")
-        self._model, self.window_tokens = base.id, base.max_model_len
-        self._adapters = sum(model.parent is not None for model in models)
+        self.model, self.window_tokens = base.id, base.max_model_len
+        self.model_source = base.root or base.id
+        self.adapters = [model.id for model in models if model.parent is not None]
 
     async def metrics(self) -> str:
         """Empty if it serves none."""
@@ -196,7 +199,7 @@ class VllmClient:
     async def post(self, path: str, body: dict[str, Any], kind: type[T], *, prefill_tokens: int = 0) -> T:
         """A call to the base model whose answer is not streamed."""
         data, headers = (
-            msgspec.json.encode(body | {"model": self._model}),
+            msgspec.json.encode(body | {"model": self.model}),
             {"Content-Type": "application/json"},
         )
         turn = self._turn(prefill_tokens) if prefill_tokens else nullcontext()
@@ -336,7 +339,7 @@ class VllmClient:
         """The options that all the requests for one sequence share."""
         if adapter and self._guard:
             self._adapter_slots = self._adapter_slots or adapter_slots(await self.metrics())
-            check_spare_slot(self._adapter_slots, self._adapters)
+            check_spare_slot(self._adapter_slots, len(self.adapters))
         return ({"model": adapter} if adapter else {}) | ({} if offloads else {_OFFLOAD_LIMIT: 0})
 
     @asynccontextmanager
@@ -363,7 +366,7 @@ class VllmClient:
         self, prompt: bytes, salt: bytes, options: dict[str, Any], relay: Relay | None = None
     ) -> Any:
         ids = memoryview(prompt).cast("I").tolist()
-        body = {"model": self._model, "prompt": ids, "cache_salt": salt.hex()} | options
+        body = {"model": self.model, "prompt": ids, "cache_salt": salt.hex()} | options
         if _OFFLOAD_LIMIT in body:  # It shares its place with any hand-off.
             handoff = msgspec.json.decode(msgspec.json.encode(body.get("kv_transfer_params", {})))
             limit = {_OFFLOAD_LIMIT: body.pop(_OFFLOAD_LIMIT)}

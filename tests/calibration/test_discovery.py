@@ -1,0 +1,64 @@
+"""`up --engine` makes a fleet file from running engines. `tests/real` runs the whole command on vLLM."""
+
+import pytest
+from msgspec.structs import replace
+
+from lanternfall.calibration import discovery
+from lanternfall.calibration.points import Points
+from lanternfall.model.errors import InputError
+from lanternfall.model.fleets import load_fleet
+from tests.api.rig import TOKENIZER
+from tests.calibration.test_calibrate import timings
+from tests.engines.fake_vllm import FakeVllm
+
+
+@pytest.fixture
+async def engines(tmp_path, monkeypatch):
+    """Their model is in Hugging Face's cache, and their decode steps take over 120 ms."""
+
+    async def measure(*_: object) -> Points:
+        points = timings()
+        points.decode[:] = [replace(point, step_ms=10 * point.step_ms) for point in points.decode]
+        return points
+
+    monkeypatch.setattr(discovery, "measure", measure)
+    monkeypatch.setenv("HF_HUB_CACHE", str(tmp_path))
+    for folder in ("refs", "snapshots/abc"):
+        (tmp_path / "models--maker--model" / folder).mkdir(parents=True)
+    (tmp_path / "models--maker--model/refs/main").write_text("abc")
+    (tmp_path / "models--maker--model/snapshots/abc/tokenizer.json").symlink_to(TOKENIZER.path)
+    both = [FakeVllm(), FakeVllm()]
+    for engine in both:
+        engine.spell = TOKENIZER.decode
+    yield {await engine.start(): engine for engine in both}
+    for engine in both:
+        await engine.runner.cleanup()
+
+
+async def test_the_file_names_what_the_engines_serve_and_has_objectives_that_they_can_meet(engines, tmp_path):
+    first, second = engines
+    path = tmp_path / "fleet.toml"
+    path.write_text(await discovery.fleet_file_for([f"{first}/v1/", f"{second}?device=gpu"], None, print))
+    fleet = load_fleet(str(path))
+    assert (fleet.model, fleet.adapters) == ("base", ("adapter",))
+    assert fleet.regions[0].engines == (first, f"{second}?device=gpu")
+    assert fleet.tokenizer == str(tmp_path / "models--maker--model/snapshots/abc/tokenizer.json")
+    assert fleet.objectives.tpot_s > fleet.default_profile.step_s(16, 16_000) > 0.12
+
+
+@pytest.mark.parametrize(
+    ("change", "complaint"),
+    [
+        ({"model_source": "/elsewhere"}, "not on this machine.*--tokenizer"),
+        (
+            {"spell": lambda tokens: TOKENIZER.decode([token + 1 for token in tokens])},
+            "not the tokenizer of URL",
+        ),
+        ({"is_dead": True}, "--engine URL: /health answered 503"),
+    ],
+)
+async def test_an_engine_that_would_not_work_is_refused_by_name(engines, change, complaint):
+    second = list(engines)[1]
+    vars(engines[second]).update(change)
+    with pytest.raises(InputError, match=complaint.replace("URL", second)):
+        await discovery.fleet_file_for(list(engines), None, print)
