@@ -38,6 +38,9 @@ checksums, and takes a lost tail for deleted messages. So the index is dropped, 
 | Condemn a disk by its own files | A replica that is catching up looks damaged. Two such would need an operator after a plain kill |
 | **Its own files only lower its rank; the others' messages condemn it** | |
 
+At first a node that went ahead of a peer judged by its own files alone. In 1 of 16 trials a table's file happened to be cut exactly between two records, which looks like deleted
+keys, and the node ran on without 10 of 54 writes. So nodes that restart together now compare their tables' keys before any goes.
+
 A corrupt Raft snapshot was a surprise: NATS logs it, and runs on without that stream. The watchdog now treats that as damage.
 
 ## What it costs

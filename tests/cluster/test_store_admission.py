@@ -158,6 +158,33 @@ async def test_all_restart_and_keep_a_write_that_only_one_has_though_each_is_ahe
 
 
 @pytest.mark.live
+@pytest.mark.parametrize("holder_restarts", [False, True])
+async def test_a_node_that_cannot_tell_that_it_has_lost_a_file_does_not_go_before_a_lagging_one(
+    start_cluster, holder_restarts
+):
+    cluster = start_cluster(small_fleet(regions=1))
+    lagging, holder, victim = cluster.nodes("store")
+    disks = [cluster.state / "disks" / store.name for store in (lagging, holder, victim)]
+    values = [f"<value {n}>".encode() for n in range(7)]
+    async with table_at(cluster, 1) as control:
+        table = Table(control.connection, "vault")
+        await patiently(table.put, "first", b"<first>")
+        eventually(lambda: b"<first>" in stored_at(disks[0], "vault"))
+        os.kill(lagging.pid, signal.SIGSTOP)
+        for n, value in enumerate(values):  # The first two cannot share a file, and the rest hide the loss.
+            await patiently(table.put, f"key-{n}", value + bytes(2_100_000 if n < 2 else 0))
+    eventually(lambda: all(values[-1] in stored_at(disk, "vault") for disk in disks[1:]))
+    os.kill(victim.pid, signal.SIGSTOP)
+    files = disks[2].glob("*/$G/streams/vault/msgs/*.blk")
+    next(path for path in files if values[0] in path.read_bytes()).unlink()
+    (group,) = (path.parent for path in disks[2].glob("*/$SYS/*/*/meta.inf") if "vault" in path.read_text())
+    kill(cluster, lagging, victim, *[holder] * holder_restarts)
+    eventually(lambda: all(v in stored_at(disk, "vault") for v in values for disk in disks), within_s=90)
+    # Had it gone first, all would have hung on which node was elected.
+    assert group.name not in (cluster.state / "logs" / f"{victim.name}.log").read_text()
+
+
+@pytest.mark.live
 async def test_a_restarted_node_waits_for_an_absent_one_until_the_operator_vouches_for_it(start_cluster):
     cluster = start_cluster(small_fleet(regions=1))
     _, restarted, absent = cluster.nodes("store")

@@ -21,7 +21,7 @@ LEARNING = Word(Standing.BLANK, is_learning=True)
 
 
 def old(index: int, *, term: int = 1, looks_whole: bool = True, rank: int = 0) -> Word:
-    return Word(Standing.OLD, rank, {META_GROUP: Position(looks_whole, term, index)})
+    return Word(Standing.OLD, rank, {META_GROUP: Position(looks_whole, term, index)}, has_compared=True)
 
 
 MONDAY, TUESDAY, FRIDAY = old(1), old(2), old(5)
@@ -42,6 +42,7 @@ TURNS = {
         [old(9, looks_whole=False), MONDAY, TUESDAY],
         [False, True, True],
     ),
+    "nobody goes before all have compared their tables": ([FRIDAY, Word(Standing.OLD), RUNNING], [False]),
     "old goes before damaged": ([MONDAY, DAMAGED, RUNNING], [True]),
     "blank disks do not start afresh beside a damaged one": ([BLANK, BLANK, DAMAGED], [False, False]),
     "of five, only a bare majority goes": ([old(n) for n in range(1, 6)], [False, False, True, True, True]),
@@ -67,7 +68,9 @@ def test_whatever_the_logs_and_whoever_decides_first_each_group_leaves_out_one_n
         for ns in product([1, 2, 3], repeat=2)
     ]
     for positions, order in product(product(logs, repeat=len(waiting)), permutations(waiting)):
-        nodes = [Word(Standing.OLD, n, positions[n]) for n in waiting] + [RUNNING] * running
+        nodes = [Word(Standing.OLD, n, positions[n], has_compared=True) for n in waiting] + [
+            RUNNING
+        ] * running
         for n in order * 2:
             nodes[n].joined |= groups_to_join(nodes[n], nodes[:n] + nodes[n + 1 :])
         for group in groups:

@@ -19,17 +19,18 @@ the whole argument.
 import asyncio
 import logging
 from collections.abc import Coroutine, Sequence
-from contextlib import AsyncExitStack, suppress
+from contextlib import AsyncExitStack, closing, suppress
 from enum import StrEnum
 from time import monotonic
 from typing import NoReturn
 
 import msgspec
 from msgspec import Struct
+from nats.errors import Error as NatsError
 
 from lanternfall.cluster.store import disk
 from lanternfall.cluster.store.disk import META_GROUP, Position, Replica
-from lanternfall.cluster.store.quorum import commit_to_all, others_have_any
+from lanternfall.cluster.store.quorum import commit_to_all, others_have_any, read_lasting_keys
 from lanternfall.cluster.store.server import (
     Apprentice,
     StoreSite,
@@ -40,11 +41,13 @@ from lanternfall.cluster.store.server import (
 from lanternfall.cluster.store.space import wait_for_room
 from lanternfall.cluster.store.watchdog import watch_this_process
 from lanternfall.runtime.rest import rest
-from lanternfall.runtime.store import TIMEOUT_S, Connection
+from lanternfall.runtime.store import TIMEOUT_S, Connection, StoreAway
 
 log = logging.getLogger(__name__)
 
 _POLL_S = 0.2
+_KEYS_REQUEST = b"keys\r\n"
+_COMPARING_S = 15.0  # To read a peer's tables across a slow link.
 _FOUNDING_S = 45.0  # Ample for three nodes to share whatever streams are whole.
 
 
@@ -61,6 +64,7 @@ class Word(Struct):
     standing: Standing
     rank: int = 0
     positions: dict[str, Position] = {}  # By Raft group, as they were when it started.
+    has_compared: bool = False  # Its tables with its peers'. Until then its positions may fall.
     joined: set[str] = set()  # The groups in which it may already be voting.
     is_learning: bool = False  # A blank node, while its apprentice runs and so may vote.
 
@@ -71,6 +75,10 @@ class Word(Struct):
     def parse(line: bytes) -> "Word":
         first, _, details = line.partition(b" ")
         return Word(Standing.RUNNING) if first == b"INFO" else msgspec.json.decode(details, type=Word)
+
+    def doubt(self, groups: set[str]) -> None:
+        for group in groups & self.positions.keys():
+            self.positions[group] = self.positions[group]._replace(looks_whole=False)
 
     def order_in(self, group: str) -> tuple[Position, Position, int]:
         """Of two that have never seen a stream, the one that goes must be the one that can hear of it."""
@@ -90,6 +98,8 @@ def groups_to_join(me: Word, peers: Sequence[Word]) -> set[str]:
         return peer.standing != Standing.RUNNING
 
     if any(peer.is_learning for peer in peers):  # That one votes, and these two could elect each other.
+        return set()
+    if not all(word.has_compared for word in (me, *peers) if word.standing == Standing.OLD):
         return set()
     return {
         group
@@ -128,16 +138,21 @@ async def examine(site: StoreSite) -> tuple[Word, dict[str, Replica]]:
         disk.drop_indexes(site.disk)
         await verify_checksums(site)
         replicas = disk.read_replicas(site.disk)
-        positions = disk.read_positions(site.disk, replicas, disk.streams_cut_short(sizes))
-        if positions.get(META_GROUP, Position()).last_index:
-            return Word(Standing.OLD, site.rank, positions), replicas
+        me = Word(Standing.OLD, site.rank, disk.read_positions(site.disk, replicas))
+        me.doubt(disk.groups_of(site.disk, disk.streams_cut_short(sizes)))
+        if me.positions.get(META_GROUP, Position()).last_index:
+            return me, replicas
     return Word(Standing.BLANK), {}
 
 
 async def admit(site: StoreSite, me: Word, replicas: dict[str, Replica]) -> None:
-    def greet(_: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        writer.write(bytes(me))
-        writer.close()
+    async def greet(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        # Python 3.11 logs an exception for each handler that is cancelled, as these are on admission.
+        with closing(writer), suppress(OSError, asyncio.CancelledError):
+            writer.write(bytes(me))
+            async with asyncio.timeout(TIMEOUT_S):
+                if await reader.read(len(_KEYS_REQUEST)) == _KEYS_REQUEST:
+                    writer.write(msgspec.json.encode({name: r.lasting_keys for name, r in replicas.items()}))
 
     async def earn() -> None:
         if me.standing == Standing.OLD and not await _rejoin(site, me, replicas):
@@ -173,7 +188,10 @@ async def _rejoin(site: StoreSite, me: Word, replicas: dict[str, Replica]) -> bo
     async def until_more_to_join() -> None:
         while True:
             peers = await _ask_peers(site)
-            if len(peers) == len(site.peers) and (more := groups_to_join(me, peers) - me.joined):
+            all_answered = len(peers) == len(site.peers)
+            if all_answered and not me.has_compared and any(p.standing != Standing.RUNNING for p in peers):
+                await _compare_tables(site, me, replicas, peers)
+            elif all_answered and (more := groups_to_join(me, peers) - me.joined):
                 groups.update(known_groups(*peers))
                 me.joined |= more
                 log.info("going first", extra={"groups": sorted(me.joined)})
@@ -197,6 +215,36 @@ async def _rejoin(site: StoreSite, me: Word, replicas: dict[str, Replica]) -> bo
             if await _first_of(commit_and_compare(connection), until_more_to_join(), *exits) == 0:
                 break
     return is_whole
+
+
+async def _compare_tables(site: StoreSite, me: Word, replicas: dict[str, Replica], peers: list[Word]) -> None:
+    """A node that goes first has no leader to ask about its gaps, and in a table they prove nothing."""
+    tables = {name: replica for name, replica in replicas.items() if replica.is_table}
+
+    async def keys_of_running(address: str) -> dict[str, dict[str, int]]:
+        connection = Connection([address], site.secret, len(site.client_addresses), site.tls)
+        async with connection.kept():
+            while not connection.is_up:
+                await rest(_POLL_S)
+            return {name: await read_lasting_keys(connection, name) for name in tables}
+
+    async def keys_of_waiting(address: str) -> dict[str, dict[str, int]]:
+        reader, writer = await asyncio.open_connection(*address.rsplit(":", 1))
+        with closing(writer):
+            await reader.readline()
+            writer.write(_KEYS_REQUEST)
+            return msgspec.json.decode(await reader.read(), type=dict[str, dict[str, int]])
+
+    with suppress(OSError, NatsError, StoreAway, msgspec.DecodeError):
+        for address, peer in zip(site.peers, peers, strict=True):
+            if tables and peer.standing in (Standing.RUNNING, Standing.OLD):
+                async with asyncio.timeout(_COMPARING_S):
+                    keys = await (keys_of_waiting if peer.standing == Standing.OLD else keys_of_running)(
+                        address
+                    )
+                lacking = {name for name, table in tables.items() if table.lacks_any(keys.get(name, {}))}
+                me.doubt(disk.groups_of(site.disk, lacking))
+        me.has_compared = True
 
 
 async def _discard(site: StoreSite) -> None:

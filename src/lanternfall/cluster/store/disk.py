@@ -8,6 +8,7 @@ the installed server writes.
 A node that has caught up leaves a seal on its disk. Without one, the disk counts as blank.
 """
 
+import hashlib
 import re
 import shutil
 import struct
@@ -28,6 +29,7 @@ _LEARNING = b"learning"  # In place of a seal.
 
 _RECORD = struct.Struct("<IQ8xH")  # Its length, its sequence number, and the length of its subject.
 _HAS_HEADERS, _NOT_A_MESSAGE = 1 << 31, 3 << 62  # Flags in the first two. The second marks a deletion.
+_HEADERS_BYTES = 256  # More than ours take, at the start of a record's body.
 _LOG_ENTRY = struct.Struct("<8xQ")  # Its term.
 _SNAPSHOT = struct.Struct("<QQI")  # Its term, its index, and the length of the list of peers that follows.
 _STREAM_STATE = b"\x2a\x01"  # Then varints: the count of messages, their bytes, the first and the last.
@@ -49,13 +51,25 @@ class Replica:
     count: int = 0  # In a table, of keys.
     last_seq: int = 0
     gaps: list[range] = field(default_factory=list)  # Of numbers that were deleted, or else have been lost.
+    # The last number of each of a table's keys, by `key_digest`. Those in the second have no time to live.
+    keys: dict[str, int] = field(default_factory=dict)
+    lasting_keys: dict[str, int] = field(default_factory=dict)
+
+    def lacks_any(self, lasting_keys: dict[str, int]) -> bool:
+        """Of another replica's, whether that one is ahead or behind. Only a later value can replace these."""
+        return any(self.keys.get(key, 0) < seq <= self.last_seq for key, seq in lasting_keys.items())
+
+
+def key_digest(subject: bytes) -> str:
+    """Anyone may ask a waiting node for its keys, so it does not give their names."""
+    return hashlib.blake2b(subject, digest_size=8).hexdigest()
 
 
 def read_replicas(disk: Path) -> dict[str, Replica]:
     return {folder.name: _read_replica(folder) for folder in (disk / _STREAMS).glob("[!.]*")}
 
 
-def read_positions(disk: Path, replicas: dict[str, Replica], repaired: set[str]) -> dict[str, Position]:
+def read_positions(disk: Path, replicas: dict[str, Replica]) -> dict[str, Position]:
     positions = {}
     for folder in (disk / _GROUPS).glob("*"):
         term, index, state = _read_snapshot(folder)
@@ -63,11 +77,19 @@ def read_positions(disk: Path, replicas: dict[str, Replica], repaired: set[str])
             if seq == index + 1:  # NATS drops whatever follows a hole.
                 index, (term,) = seq, _LOG_ENTRY.unpack_from(entry)
         looks_whole = folder.name == META_GROUP
-        if named := re.search(rb'"stream":"(.+?)"', read_if_present(folder / "meta.inf") or b""):
-            stream = named[1].decode(errors="replace")
-            looks_whole = stream not in repaired and _looks_whole(replicas.get(stream, Replica()), state)
+        if stream := _stream_of(folder):
+            looks_whole = _looks_whole(replicas.get(stream, Replica()), state)
         positions[folder.name] = Position(looks_whole, term, index) if index else Position()
     return positions
+
+
+def groups_of(disk: Path, streams: set[str]) -> set[str]:
+    return {folder.name for folder in (disk / _GROUPS).glob("*") if _stream_of(folder) in streams}
+
+
+def _stream_of(group: Path) -> str | None:
+    named = re.search(rb'"stream":"(.+?)"', read_if_present(group / "meta.inf") or b"")
+    return named[1].decode(errors="replace") if named else None
 
 
 def _looks_whole(replica: Replica, snapshot_state: bytes) -> bool:
@@ -83,8 +105,8 @@ def _looks_whole(replica: Replica, snapshot_state: bytes) -> bool:
 
 def _read_replica(folder: Path) -> Replica:
     replica = Replica(b'"max_msgs_per_subject":1,' in (read_if_present(folder / "meta.inf") or b""))
-    keys, next_seq = set(), 1
-    for seq, subject, _ in _records(folder):
+    next_seq = 1
+    for seq, subject, body in _records(folder):
         replica.last_seq = max(replica.last_seq, seq & ~_NOT_A_MESSAGE)
         if seq & _NOT_A_MESSAGE or seq < next_seq:
             continue
@@ -92,8 +114,11 @@ def _read_replica(folder: Path) -> Replica:
             replica.gaps.append(range(next_seq, seq))
         next_seq = seq + 1
         if replica.is_table:
-            keys.add(subject)
-        replica.count = len(keys) or replica.count + 1
+            key = key_digest(subject)
+            replica.keys[key] = replica.lasting_keys[key] = seq
+            if b"Nats-TTL" in bytes(body[:_HEADERS_BYTES]):
+                del replica.lasting_keys[key]
+        replica.count = len(replica.keys) or replica.count + 1
     if replica.last_seq >= next_seq:
         replica.gaps.append(range(next_seq, replica.last_seq + 1))
     return replica

@@ -1,7 +1,7 @@
 """What a waiting store node asks of the nodes that vote: that they commit, and whether they have what it lacks.
 
 A server that is deaf to a Raft group answers calls to JetStream with "no leader", sooner than the leader can, and
-NATS delivers only the first answer. So both questions have a way round that.
+NATS delivers only the first answer. So the questions here have ways round that.
 """
 
 import asyncio
@@ -13,12 +13,14 @@ import msgspec
 from nats.aio.msg import Msg
 from nats.errors import Error as NatsError
 
+from lanternfall.cluster.store.disk import key_digest
 from lanternfall.runtime.rest import rest
 from lanternfall.runtime.store import NO_MESSAGE, TIMEOUT_S, Connection, StoreAway
 
 log = logging.getLogger(__name__)
 
 _RETRY_S = 0.2
+_MAX_KEYS = 10_000  # Our largest table has one for each node.
 # NATS has no empty write. This is one that goes through a stream's log, and that both its terms make idle.
 _PURGE_NOTHING = b'{"filter": "nothing", "seq": 2}'
 
@@ -54,6 +56,16 @@ async def others_have_any(connection: Connection, stream: str, gap: range) -> bo
             if "Nats-Sequence" in headers or headers.get("Status") == "404":
                 return int(headers.get("Nats-Sequence", 0)) in gap
         await rest(_RETRY_S)
+
+
+async def read_lasting_keys(connection: Connection, table: str) -> dict[str, int]:
+    """As `Replica.lasting_keys`, from a server with no majority. One that has never had a leader gives none."""
+    keys, query = {}, {"seq": 1, "next_by_subj": ">", "batch": _MAX_KEYS}
+    async with connection.ask_for_batch(f"$JS.API.DIRECT.GET.{table}", query, TIMEOUT_S) as next_reply:
+        while "Status" not in (headers := (await next_reply()).headers or {}):
+            if "Nats-TTL" not in headers:
+                keys[key_digest(headers["Nats-Subject"].encode())] = int(headers["Nats-Sequence"])
+    return keys
 
 
 async def _ask_leader(connection: Connection, subject: str, body: bytes) -> dict[str, Any]:
