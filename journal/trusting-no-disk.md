@@ -43,6 +43,12 @@ keys, and the node ran on without 10 of 54 writes. So nodes that restart togethe
 
 A corrupt Raft snapshot was a surprise: NATS logs it, and runs on without that stream. The watchdog now treats that as damage.
 
+## Measured
+
+The four scripts pass. The audit ran 84 rounds of seven plans, half of them across three regions; the last 24 had the comparison of tables. No write was lost of 54,890 confirmed, and no round was stuck.
+It excused 1,024, all in `random` rounds that destroyed every copy. The store was whole again, and checked, a median of 16 s after the last fault, and at worst 27 s, much as before (15 and 28).
+The two plans that [can fail](audit-of-the-store.md) by spoiling all three disks were not run again. With TLS and three regions, all three nodes took writes 9 and 11 s after two were killed, and 14 and 16 s after all were.
+
 ## What it costs
 
 - With one node away, restarting another stops the store until the first is back or an operator vouches. That is the price of not trusting a recent disk.
