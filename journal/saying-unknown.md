@@ -38,3 +38,15 @@ A final answer's `plan` and `timeline` used to grow as late records came. It is 
 
 In one audit of 300 s on `laptop`, with 31 faults, four of which restarted schedulers, all 3,125 replies that clients saw complete were `completed` and final. Of the 391 that did not
 complete, 251 became final and 140 stayed `unknown`. Most deadlines there are 40 s. The default of 600 s would leave more.
+
+## Could a pod settle them? No
+
+Three more audits (live, `laptop`, seed 1, 300 s, 31 faults, no burst, every stream resumable) left 148 of 366, 139 of 396 and 150 of 412 unfinished requests
+`unknown`: 40%, 35% and 36%. Nothing that bears on this changed between them. All but four of those 437 had an ending on record, a hang-up or a deadline, with its usage
+under `last_known`. So what is missing is not how far the stream got. It is whether a scheduler that later restarted had served a resume.
+
+The stream's pod cannot say. A scheduler that cannot reach it serves the resume from another pod, and does not wait to tell the first. To rule that out a reader
+would need the word of every pod that ran meanwhile, with those that were preempted, or else a resume would have to wait for a witness just when things are broken.
+A verdict on one pod's word could be contradicted by a client that has the whole reply, so we did not build it.
+
+What does settle them is not being resumable. A stream without `X-Resumable` has no event ids, so any ending on its one connection is final at once.
