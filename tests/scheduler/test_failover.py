@@ -136,6 +136,17 @@ def test_a_lost_message_costs_only_time(kind):
     assert (client.outcome, rig.held()) == ("length", {})
 
 
+@pytest.mark.parametrize(("flex", "late"), [(False, 1), (True, 0)])
+def test_the_controller_is_not_told_that_flex_work_was_late(flex, late):
+    rig = Rig()
+    client = rig.ask(3000, flex=flex)
+    rig.run_for(0.05)
+    rig.lose_next(TokenFrame)
+    rig.cluster.kill(pod_of(client), silently=True)
+    rig.finish()
+    assert rig.schedulers()[0].outlet.late == late
+
+
 def test_an_offer_that_nobody_answers_expires_soon_however_late_it_is_due():
     """Campaign seed 644: a late offer, whose cancel had passed it, held memory for 100 s."""
     rig = Rig(prefill=1, decode=1, lanes=1)
