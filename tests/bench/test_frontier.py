@@ -6,7 +6,7 @@ from typer.testing import CliRunner
 from lanternfall.bench.options import Options, setting_of
 from lanternfall.bench.sizers import parse_sizer
 from lanternfall.bench.sizers.hindsight import hindsight_usd
-from lanternfall.bench.sizers.trial import simulated_trial
+from lanternfall.bench.sizers.trial import fluid_trial, simulated_trial
 from lanternfall.bench.workloads.demand import DEMAND_SHAPES, day, rates_of
 from lanternfall.cli.main import app
 from lanternfall.model.errors import InputError
@@ -92,3 +92,10 @@ def test_a_day_that_the_samples_would_not_cover_is_refused(seconds, tmp_path):
     command = ["frontier", "fixed", "--fluid", f"--seconds={seconds}", f"--out={tmp_path}"]
     with pytest.raises(InputError, match="multiple of 30"):
         CliRunner().invoke(app, command, catch_exceptions=False)
+
+
+def test_foresight_is_ready_for_a_ramp_with_no_reserve_that_dpp_misses():
+    options = Options(fleet="lanternfall", scale=0.1, workload="launch", seconds=600, warmup_s=300)
+    options = replace(options, preemptions_per_pod_hour=0)
+    knowing, blind = (fluid_trial(v, options) for v in ("foresight", "dpp,surge_share=0"))
+    assert knowing.worst_minute_share > 0.98 and blind.worst_minute_share < 0.95

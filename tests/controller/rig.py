@@ -7,18 +7,22 @@ from msgspec.structs import replace
 from lanternfall.bench.sizers import controller_for
 from lanternfall.bench.sizers.fluid import FluidFleet, Serving
 from lanternfall.controller.core import Controller
+from lanternfall.model.fleet import Sizing
 from lanternfall.model.fleets import load_fleet
 
 POD_S = 0.02
 
 
 class Rig(FluidFleet):
-    """Six regions of two prefill and six decode pods, each asked for `demand_pods` of work."""
+    """Six regions of two prefill and six decode pods, each asked for `demand_pods` of work.
+
+    Unless it is given `sizing`, the controller is past its surge trial, whose reserve would hide all others.
+    """
 
     def __init__(self, sizer="dpp", demand_pods=4.0, seed=0, serving=None, **fleet_changes):
         fleet = load_fleet("lanternfall", 0.1)
         regions = tuple(replace(region, prefill_pods=2, decode_pods=6) for region in fleet.regions)
-        fleet = replace(fleet, **{"regions": regions} | fleet_changes)
+        fleet = replace(fleet, **{"regions": regions, "sizing": Sizing(surge_trial_s=0)} | fleet_changes)
         self.demand_pods = dict.fromkeys(fleet.region_named, demand_pods)
         serving = serving or Serving(pod_s_per_request=POD_S, cache_elasticity=0, cold_work=0)
         super().__init__(

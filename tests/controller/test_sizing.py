@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.bench.sizers.fluid import Serving
+from lanternfall.model.fleet import Sizing
 from lanternfall.model.fleets import load_fleet
 from lanternfall.world.events import Reclaim, SetBootFailures, SetPrice
 from tests.controller.rig import POD_S, Rig
@@ -36,9 +37,90 @@ def test_steady_demand_leaves_the_fleet_still():
             changes.append(at_s)
         assert rig.total() == len(rig.pods)  # Nothing is booting.
     # It learns that this demand brings no surprises, which frees one pod of the reserve.
-    assert changes == [pytest.approx(1000, abs=100)]
+    assert changes == [pytest.approx(2560, abs=100)]
     assert set(rig.pods) < early and len(rig.pods) == len(early) - 1
     assert rig.launches.total() == launches
+
+
+def surge(rig, factor):
+    """Returns the worst good share in a surge that is over before any pod could boot."""
+    usual = rig.demand_pods
+    rig.demand_pods = {name: factor * pods for name, pods in usual.items()}
+    rig.run(50)
+    rig.demand_pods = usual
+    return rig.worst_good_share(50)
+
+
+def test_a_new_controller_has_room_for_a_surge():
+    rig = Rig(sizing=Sizing())
+    rig.run(500)
+    assert surge(rig, 1.45) > 0.99
+
+
+def test_that_room_is_given_up_after_a_long_calm_and_kept_again_after_a_surge():
+    rig = Rig(sizing=Sizing())
+    rig.run(500)
+    launches, at_first = rig.launches.total(), rig.total()
+    rig.run(1500)
+    assert rig.total() < 0.85 * at_first and rig.launches.total() <= launches + 1
+    assert surge(rig, 1.45) < 0.95
+    rig.run(2000)
+    assert surge(rig, 1.45) > 0.98
+
+
+def test_a_region_whose_requests_cannot_afford_the_journey_keeps_its_pods_however_dear():
+    rig = Rig(
+        serving=Serving(POD_S, cache_elasticity=0, cold_work=0, least_forwarded=0, forwarding_misses=0.5)
+    )
+    rig.cloud.apply(SetPrice(region="asia-east", factor=2))
+    rig.run(3000)
+    assert rig.rented()["asia-east"] >= 4
+    assert sum(second.good for second in rig.seconds) > 0.995 * sum(second.offered for second in rig.seconds)
+
+
+def test_a_region_that_has_never_forwarded_is_allowed_to_try():
+    rig = Rig(serving=Serving(POD_S, cache_elasticity=0, cold_work=0, least_forwarded=0))
+    rig.cloud.apply(SetPrice(region="asia-east", factor=2))
+    rig.run(1200)
+    assert rig.rented()["asia-east"] == 1
+
+
+def test_no_pod_is_retired_while_hits_are_falling():
+    rig = Rig(serving=Serving(POD_S, cache_elasticity=0, cold_work=0, hit_ratio=0.9))
+    rig.run(400)
+    before = set(rig.pods)
+    rig.demand_pods = dict.fromkeys(rig.demand_pods, 2.0)
+    rig.serving = dataclasses.replace(rig.serving, hit_ratio=0.7)
+    rig.run(200)
+    assert set(rig.pods) == before
+    rig.run(400)
+    assert rig.total() < 0.75 * len(before)
+
+
+def test_refused_requests_count_as_demand_even_if_the_dearest_are_refused_first():
+    rig = Rig(boot_s=600)
+    rig.run(1300)
+    usual_pods = rig.snapshot().gauges["demand_pods"]
+    for host in rig.cluster.hosts.values():
+        if host.me.role == "scheduler":  # It refuses a third as many requests to shed the same work.
+            report, before = host.node.report, host.node._counts.refused
+            host.node.report = lambda d, report=report, before=before: report(
+                replace(d, refused=int(before + (d.refused - before) / 3))
+            )
+    rig.demand_pods = {name: 2 * pods for name, pods in rig.demand_pods.items()}
+    rig.run(200)
+    assert rig.snapshot().gauges["demand_pods"] > 1.9 * usual_pods
+
+
+def test_memory_that_a_servers_streams_fill_counts_beside_the_prefill_that_it_displaces():
+    servers = load_fleet("servers", 0.0125)
+    rig = Rig("fixed", demand_pods=8, regions=servers.regions, profiles=servers.profiles)
+    for pod in rig.pods.values():
+        pod.report = lambda usage, report=pod.report: report(replace(usage, held_fraction=0.3))
+    rig.run(40)
+    traffic = rig.snapshot().regions["us-east"].traffic
+    assert traffic.decode_load_pods == pytest.approx(0.3 * 18)
+    assert traffic.load_pods > traffic.decode_load_pods + 5
 
 
 def test_booting_pods_are_counted_so_a_surge_is_not_bought_twice():
@@ -134,9 +216,10 @@ def test_what_forwarding_costs_is_learned_and_keeps_pods_in_a_dear_region(forwar
 
 
 def test_pods_gather_where_the_notice_covers_a_boot_and_need_less_reserve_there():
-    warned = Rig()
+    sizer = "dpp,surge_share=0"  # Or the step below would buy both the same reserve against surges.
+    warned = Rig(sizer)
     regions = tuple(replace(region, preemption_notice_s=30) for region in warned.fleet.regions)
-    unwarned = Rig(regions=regions)
+    unwarned = Rig(sizer, regions=regions)
     for rig in (warned, unwarned):
         rig.demand_pods = dict.fromkeys(rig.demand_pods, 2.0)
         rig.run(300)

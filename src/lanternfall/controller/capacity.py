@@ -5,7 +5,7 @@ A sizer needs three figures that no fleet file can give, since they depend on th
 
 - the *usable* share of lanes, above which requests miss their SLO;
 - how much work a pod's cache saves, which is lost with the pod;
-- what it costs to serve a request in another region, in lost cache hits and in misses.
+- what it costs to serve a request in another region, in lost cache hits.
 
 A wrong figure must be corrected here and not by the latency debt, because a debt settles where the fleet
 just avoids missing, which would leave nothing in reserve.
@@ -16,7 +16,7 @@ import math
 import numpy as np
 from msgspec import Struct, field
 
-from lanternfall.controller.sizer import View
+from lanternfall.controller.sizer import Traffic, View
 from lanternfall.model.cost import Profile
 from lanternfall.model.fleet import Fleet
 
@@ -32,12 +32,18 @@ _USABLE_MEMORY_S = 3600.0
 
 _ONLY_COPY_SHARE = 0.3  # Of a pod's hits. The rest are on system prompts and the like, which others hold too.
 _HITS_RISE_S, _HITS_FALL_S = 20.0, 120.0  # Thinking a cache worth too little is the dangerous mistake.
+_LOST_HITS_SHARE = 0.15  # A rise this large in the uncached share of prompts is more than noise.
 
 _MAX_LOST_CACHE = 0.1
 _PRIOR_FORWARDING_COST = 0.3
 _MIN_FORWARDING_COST, _MAX_FORWARDING_COST = 0.05, 4.0  # Other things being equal, a request stays at home.
 _FORWARDING_PRIOR_S = 0.25  # As much evidence as a minute in which regions forward 0 or 50% of requests.
 _FORWARDING_MEMORY_S = 1800.0
+
+_AMPLE_SHARE = 1.45  # Of its own demand. With this much capacity a region need not forward even a burst.
+_FORWARDING_MISSES = 0.04  # The most of its requests that may miss, were all work equally easy to forward.
+_UNTRIED_S = 0.8  # As if every request had been forwarded for this long, and had missed.
+_MIN_TRIED_SHARE = 0.02
 
 
 def pod_speed(fleet: Fleet, region: str, decode_share: float) -> float:
@@ -52,8 +58,38 @@ def pod_speed(fleet: Fleet, region: str, decode_share: float) -> float:
     return float(own.lanes / standard.lanes / ((1 - decode_share) * prefill + decode_share * decode))
 
 
+class ForwardingRecord(Struct):
+    """How one region's requests have fared when it forwarded them. The sums are in seconds of its traffic.
+
+    Short prompts have no time for a long journey, and a remote region has only long ones. No fleet-wide figure
+    shows that, so each region has a latency debt of its own, which is set against how much it has forwarded.
+    """
+
+    debt_s: float = 0.0
+    forwarded_s: float = 0.0
+
+    def observe(self, traffic: Traffic, elapsed_s: float, is_at_floor: bool) -> None:
+        """A region that is held at its floor counts as forwarding a little, or it might never get to try."""
+        kept = math.exp(-elapsed_s / _FORWARDING_MEMORY_S)
+        forwarded = max(
+            min(traffic.forwarded_per_s / traffic.offered_per_s, 1.0), _MIN_TRIED_SHARE * is_at_floor
+        )
+        missed = min(traffic.missed_per_s / traffic.offered_per_s, 1.0)
+        self.forwarded_s = kept * self.forwarded_s + elapsed_s * forwarded
+        self.debt_s = kept * self.debt_s + elapsed_s * missed
+
+    def local_share(self, fleet_debt: float) -> float:
+        """The least capacity that the region must have, as a share of its own demand.
+
+        It starts ample and falls with the evidence, since undoing a step too far takes a boot.
+        """
+        miss_odds = min((self.debt_s + _UNTRIED_S) / (self.forwarded_s + _UNTRIED_S), 1.0)
+        return _AMPLE_SHARE * max(1 - _FORWARDING_MISSES / (1 + fleet_debt) / miss_odds, 0.0)
+
+
 class Capacity(Struct):
     hit_ratio: float = 0.0  # Of prompt tokens, smoothed.
+    is_losing_hits: bool = False
     usable_offset: float = 0.0  # From the prior, towards which it decays.
     missing_for_s: float = 0.0
     forwarding_xy_s: float = 0.0  # The decaying sums of a regression: see `observe_forwarding`.
@@ -86,6 +122,7 @@ class Capacity(Struct):
         if prompt_tokens := sum(region.traffic.prompt_tokens_per_s for region in view.regions.values()):
             cached_tokens = sum(region.traffic.cached_tokens_per_s for region in view.regions.values())
             error = cached_tokens / prompt_tokens - self.hit_ratio
+            self.is_losing_hits = -error > _LOST_HITS_SHARE * max(1 - self.hit_ratio, 0.1)
             memory_s = _HITS_RISE_S if error > 0 else _HITS_FALL_S
             self.hit_ratio += error * (1 - math.exp(-view.elapsed_s / memory_s))
 
@@ -104,13 +141,13 @@ class Capacity(Struct):
         if is_contradicted and utilisation > _MIN_TELLING_UTILISATION:
             self.usable_offset += _USABLE_GAIN * error * min(view.elapsed_s / fleet.sizing.slot_s, 1.0)
 
-    def observe_forwarding(self, view: View, miss_weight: float) -> None:
+    def observe_forwarding(self, view: View) -> None:
         """Compares regions that forward much with those that forward little, at one moment.
 
         So a change that touches them all, such as cold caches or longer prompts, is not blamed on forwarding.
         A region that has just shrunk is left out, since it forwards more and has also lost its cache.
         The cost of forwarding a share `s` is taken to be `forwarding_cost * s**2 / 2`, since a planner sends
-        first the requests that lose least. A miss counts as `miss_weight` requests' work.
+        first the requests that lose least.
         """
         warm = [r.traffic for name, r in view.regions.items() if self.lost_cache[name] < _MAX_LOST_CACHE]
         traffic = [t for t in warm if t.offered_per_s > 0 and t.prompt_tokens_per_s > 0]
@@ -120,7 +157,6 @@ class Capacity(Struct):
         weights /= weights.sum()
         uncached = np.array([1 - t.cached_tokens_per_s / t.prompt_tokens_per_s for t in traffic])
         cost = (1 - view.decode_share) * uncached / max(float(weights @ uncached), 0.01)
-        cost += miss_weight * np.array([t.missed_per_s / t.offered_per_s for t in traffic])
         x = np.array([min(t.forwarded_per_s / t.offered_per_s, 1.0) ** 2 / 2 for t in traffic])
         x -= weights @ x
         kept = math.exp(-view.elapsed_s / _FORWARDING_MEMORY_S)

@@ -8,12 +8,13 @@ unwanted ones can go yet. So capacity moves to a cheaper region by arriving ther
 
 import math
 from dataclasses import dataclass, replace
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
 from msgspec import Struct, field
 
-from lanternfall.controller.capacity import Capacity, pod_speed
+from lanternfall.controller.capacity import Capacity, ForwardingRecord, pod_speed
 from lanternfall.controller.objective import Objective, minimise
 from lanternfall.controller.outlook import Outlook
 from lanternfall.controller.queues import Queues
@@ -23,6 +24,7 @@ from lanternfall.model.fleet import Fleet
 
 _DRAIN_BOOTS = 0.25  # A retired pod is billed while it drains, for about this share of a boot.
 _RETIRING_WORK_SHARE = 0.1  # Of the fleet: the most extra work that one slot may cause by retiring pods.
+_LOCAL_SLACK = 1.1  # Pods go only from this far above a region's floor, or noise would keep moving them.
 _MIN_CROWDING = 0.6  # Of the usable share. Below it, work per request falls no further.
 
 
@@ -43,6 +45,13 @@ class Tuning:
 class _Forecast(Struct, array_like=True):
     age_s: float
     later_pods: float  # For one horizon after it was made.
+    ready_per_s: float  # The request rate that pods were kept for. A brief dip does not lower it.
+
+
+class _Demand(NamedTuple):
+    later_pods: float  # The demand to order pods for.
+    present_pods: float  # The demand that serving pods must be kept for.
+    surge_pods: float  # What a surge would bring. The fleet has room for this whatever pods cost.
 
 
 class _Memory(Struct):
@@ -50,6 +59,7 @@ class _Memory(Struct):
     capacity: Capacity = field(default_factory=Capacity)
     risks: RiskHistory = field(default_factory=RiskHistory)
     queues: Queues = field(default_factory=Queues)
+    forwarding: dict[str, ForwardingRecord] = field(default_factory=dict)  # By region.
     forecasts: list[_Forecast] = field(default_factory=list)  # Oldest first.
     serving_pods: float = 0.0
     watched_s: float = 0.0
@@ -68,23 +78,26 @@ class DriftPlusPenalty:
         kept.queues.update(self._fleet, view, kept.outlook, kept.capacity.usable, speeds.tolist())
         rented = _pools([region.rented for region in regions])
         serving = rented - _pools([region.booting for region in regions])
-        later_pods, present_pods = self._forecast(view, kept)
-        later = self._objective(view, kept, speeds, later_pods, rented)
+        later_pods, present_pods, surge_pods = self._forecast(view, kept)
+        later = self._objective(view, kept, speeds, later_pods, surge_pods, rented)
 
         in_stock = np.array([region.spot_in_stock for region in regions])
         room = np.array([region.room_pods for region in regions])
         high = rented + np.concatenate([room * in_stock, room])
         most = np.array([region.rented.pods for region in regions]) + room
-        fewest = np.minimum(self._fewest, most)
+        local = np.array(
+            [self._local_floor_pods(kept, *each) for each in zip(view.regions, speeds, strict=True)]
+        )
+        fewest = np.maximum(self._fewest, local.round()).clip(max=most)
         # Until demand has been watched for a horizon, its absence proves nothing.
         # And a boot that is half paid for is seen through, so that a passing signal cannot undo an order.
         low = rented * ((kept.watched_s < self._horizon_s) | (serving < rented))
         kept.watched_s += view.elapsed_s
         wanted = minimise(later, low, high, fewest, most)
         if (wanted < serving).any():
-            now = replace(
-                self._objective(view, kept, speeds, present_pods, serving), retire_cost=np.zeros_like(rented)
-            )
+            now = self._objective(view, kept, speeds, present_pods, surge_pods, serving)
+            now = replace(now, retire_cost=np.zeros_like(rented))
+            fewest = np.maximum(fewest, (_LOCAL_SLACK * local).round()).clip(max=sum(np.hsplit(serving, 2)))
             needed = minimise(now, np.minimum(wanted, serving), serving, fewest, most)
             wanted = np.where(wanted < serving, needed, wanted)
             wanted = self._gradually(view, kept, serving, wanted)
@@ -97,17 +110,29 @@ class DriftPlusPenalty:
             "usable": kept.capacity.usable,
             "forwarding_cost": kept.capacity.forwarding_cost,
             "forecast_error": kept.risks.forecast_error,
+            "surge_pods": surge_pods,
+        }
+        gauges |= {
+            f"local_share/{r}": record.local_share(kept.queues.debt) for r, record in kept.forwarding.items()
         }
         gauges |= {f"queue_pod_s/{name}": queue for name, queue in kept.queues.work_pod_s.items()}
         forwarding_pod_s = kept.capacity.forwarding_cost * kept.outlook.pod_s_per_request
         prices = kept.queues.prices(self._fleet, view, speeds.tolist(), forwarding_pod_s)
         return Plan(sizes, prices, gauges), msgspec.json.encode(kept)
 
+    @staticmethod
+    def _local_floor_pods(kept: _Memory, region: str, speed: float) -> float:
+        """The fewest pods with which the region would forward no more than its requests can bear."""
+        share = kept.forwarding[region].local_share(kept.queues.debt)
+        return share * kept.outlook.demand_pods(region) / (kept.capacity.usable * speed)
+
     def _gradually(self, view: View, kept: _Memory, serving: Vector, wanted: Vector) -> Vector:
         """Puts off some retirements. Each moves streams and loses cache, and the rest must absorb that work."""
         load_pods = sum(region.traffic.load_pods for region in view.regions.values())
         work_pods = load_pods / serving.sum() * (1 + kept.capacity.cache_worth(view.decode_share))
         most = max(_RETIRING_WORK_SHARE * serving.sum() / max(work_pods, 1e-9), 1.0)
+        if kept.capacity.is_losing_hits:  # It may be short of memory, and then each pod less means more work.
+            most = 0.0
         wanted = wanted.copy()
         while (serving - wanted).clip(min=0).sum() > most:
             wanted[np.argmax(serving - wanted)] += 1
@@ -130,32 +155,48 @@ class DriftPlusPenalty:
         # A slot in which pods came or went mixes two fleets, and recoveries miss whatever the utilisation.
         if abs(serving_pods - kept.serving_pods) <= 0.02 * serving_pods and not kept.outlook.unsettled_s:
             kept.capacity.observe_utilisation(fleet, view, utilisation)
-        if utilisation < 0.95 * kept.capacity.usable and not kept.outlook.unsettled_s:
-            kept.capacity.observe_forwarding(view, tuning.miss_weight / fleet.sizing.v)
+        # In a full fleet, or one that has just lost pods, requests miss wherever they are sent.
+        has_room = utilisation < 0.92 * kept.capacity.usable and not kept.outlook.unsettled_s
+        if has_room:
+            kept.capacity.observe_forwarding(view)
+        for speed, (name, region) in zip(speeds.tolist(), view.regions.items(), strict=True):
+            record = kept.forwarding.setdefault(name, ForwardingRecord())
+            if has_room and region.traffic.offered_per_s:
+                floor_pods = _LOCAL_SLACK * self._local_floor_pods(kept, name, speed)
+                record.observe(region.traffic, view.elapsed_s, region.serving_pods < floor_pods + 1)
         kept.serving_pods = serving_pods
         return speeds
 
-    def _forecast(self, view: View, kept: _Memory) -> tuple[float, float]:
-        """The demand to order pods for, and the demand that serving pods must be kept for."""
+    def _peak_pods(self, view: View, outlook: Outlook) -> float:
+        """The most demand within a horizon. A fall is not forecast, since a pod can be retired at once."""
+        return max(sum(outlook.demand_pods(name, s) for name in view.regions) for s in (0.0, self._horizon_s))
+
+    def _forecast(self, view: View, kept: _Memory) -> _Demand:
         outlook = kept.outlook
         now_pods = sum(outlook.demand_pods(name) for name in view.regions)
-        # A fall is not forecast: a pod can be retired at once, so there is nothing to gain by foreseeing it.
-        later_pods = max(sum(outlook.demand_pods(name, self._horizon_s) for name in view.regions), now_pods)
+        later_pods = self._peak_pods(view, outlook)
         for forecast in kept.forecasts:
             forecast.age_s += view.elapsed_s
         due = [forecast for forecast in kept.forecasts if forecast.age_s >= self._horizon_s]
         if due and due[-1].later_pods and kept.watched_s > 2 * self._horizon_s:  # The first ones are guesses.
             actual_pods = view.offered_per_s * outlook.pod_s_per_request
             kept.risks.observe_forecast(due[-1].later_pods, actual_pods, view.elapsed_s / self._horizon_s)
-        kept.forecasts = [*kept.forecasts[len(due) :], _Forecast(0.0, later_pods)]
+        if due and kept.watched_s > self._horizon_s + 2 * self._slot_s:
+            kept.risks.observe_surge(due[-1].ready_per_s, view, self._slot_s)
         patience_s = self._tuning.patience * self._horizon_s
-        return later_pods, max(f.later_pods for f in kept.forecasts if f.age_s < patience_s)
+        present_pods = max([later_pods, *(f.later_pods for f in kept.forecasts if f.age_s < patience_s)])
+        ready_per_s = present_pods / max(outlook.pod_s_per_request, 1e-9)
+        kept.forecasts = [*kept.forecasts[len(due) :], _Forecast(0.0, later_pods, ready_per_s)]
+        surge_share = kept.risks.surge_share(self._fleet.sizing, kept.watched_s)
+        return _Demand(later_pods, present_pods, now_pods * (1 + surge_share))
 
     def _objective(
-        self, view: View, kept: _Memory, speeds: Vector, demand_pods: float, start: Vector
+        self, view: View, kept: _Memory, speeds: Vector, demand_pods: float, surge_pods: float, start: Vector
     ) -> Objective:
         tuning, fleet, regions = self._tuning, self._fleet, view.regions.values()
         local = np.array([kept.outlook.demand_pods(name, self._horizon_s) for name in view.regions])
+        # The room for a surge is best kept where the surge would arrive.
+        in_a_surge = local * max(surge_pods / max(local.sum(), 1e-9), 1.0)
         queues = np.array([kept.queues.work_pod_s[name] for name in view.regions])
         prices = np.array(
             [r.spot_usd_per_hour for r in regions] + [r.on_demand_usd_per_hour for r in regions]
@@ -172,8 +213,9 @@ class DriftPlusPenalty:
             start=start,
             usable_pods=usable_pods,
             unhealthy_pods=np.array([region.unhealthy_pods for region in regions], float),
-            local_pods=local + queues / self._slot_s,
+            local_pods=in_a_surge + queues / self._slot_s,
             forwarding_weight=fleet.sizing.v * kept.capacity.forwarding_cost / local.clip(min=1),
+            surge_pods=surge_pods,
             shortfall=Shortfall.expected(
                 fleet, kept.risks, demand_pods, spot_pods, cache_worth, tuning.surge_odds
             ),

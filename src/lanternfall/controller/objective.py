@@ -23,6 +23,7 @@ class Objective:
     unhealthy_pods: Vector  # By region: rented, but carrying nothing.
     local_pods: Vector  # Each region's demand, plus its queue spread over one slot.
     forwarding_weight: Vector
+    surge_pods: float  # Any capacity short of this counts as missed.
     shortfall: Shortfall
     debt_weight: float  # What a pod's worth of missed requests costs.
 
@@ -36,6 +37,7 @@ class Objective:
         capacity = (spot + on_demand - self.unhealthy_pods).clip(min=0) * self.usable_pods
         forwarded = (self.local_pods - capacity).clip(min=0)
         missed = self.shortfall(capacity.sum(axis=1), spot * self.usable_pods)
+        missed += (self.surge_pods - capacity.sum(axis=1)).clip(min=0)
         value: Vector = penalty + forwarded**2 @ self.forwarding_weight / 2 + self.debt_weight * missed
         return value
 

@@ -15,8 +15,9 @@ from msgspec import Struct, field
 from numpy.typing import NDArray
 
 from lanternfall.controller.capacity import REWARMING_S
+from lanternfall.controller.outlook import CHANCE_SIGMAS
 from lanternfall.controller.sizer import View
-from lanternfall.model.fleet import Fleet
+from lanternfall.model.fleet import Fleet, Sizing
 from lanternfall.model.messages.control import prefills_for_s
 
 Vector = NDArray[np.float64]
@@ -35,6 +36,7 @@ _PRIOR_FORECAST_ERROR = 0.03
 _ERROR_MEMORY_HORIZONS = 10.0
 _MAX_COUNTED_ERROR = 0.3  # One leap must not buy a reserve that lasts for hours.
 _SURGE_MEAN = 0.15  # As a share of demand.
+_SURGE_MEMORY_S = 24 * 3600.0  # Surges tend to come at the same hour.
 
 # Shares of demand: the steps in which surprises are counted, and the headroom that their cost is tabled for.
 _STEP = 0.01
@@ -49,6 +51,7 @@ class RiskHistory(Struct):
     preempted_pods: dict[str, float] = field(default_factory=dict)
     spot_pod_hours: dict[str, float] = field(default_factory=dict)
     forecast_error: float = _PRIOR_FORECAST_ERROR  # The root mean square of what came above a forecast.
+    largest_surge: float = 0.0  # Of the request rate above its forecast, as a share. It fades.
 
     def observe_losses(self, view: View) -> None:
         kept = math.exp(-view.elapsed_s / _LOSS_MEMORY_S)
@@ -62,6 +65,20 @@ class RiskHistory(Struct):
         error = min(max(actual_pods / forecast_pods - 1, 0.0), _MAX_COUNTED_ERROR)
         gain = 1 - math.exp(-elapsed_horizons / _ERROR_MEMORY_HORIZONS)
         self.forecast_error = math.sqrt((1 - gain) * self.forecast_error**2 + gain * 2 * error**2)
+
+    def observe_surge(self, forecast_per_s: float, view: View, slot_s: float) -> None:
+        chance_per_s = CHANCE_SIGMAS * math.sqrt(view.offered_per_s / slot_s)
+        surge = min((view.offered_per_s - chance_per_s) / max(forecast_per_s, 1 / slot_s) - 1, 1.0)
+        self.largest_surge = max(self.largest_surge * math.exp(-view.elapsed_s / _SURGE_MEMORY_S), surge)
+
+    def surge_share(self, sizing: Sizing, watched_s: float) -> float:
+        """The sudden rise in demand to keep room for.
+
+        No pod can boot in time for one, and a short calm does not show that none will come. So a new controller
+        assumes the worst, and gives up that room slowly, down to what the surges that it has seen would need.
+        """
+        untried = min(max(1.5 - watched_s / max(2 * sizing.surge_trial_s, 1e-9), 0.0), 1.0)
+        return min(max(untried * sizing.surge_share, self.largest_surge), sizing.surge_share)
 
     def losses_per_pod_hour(self, fleet: Fleet) -> Vector:
         """By region. Reclaims are rare, so a region's own record moves it only slowly from the fleet's."""

@@ -143,14 +143,16 @@ class Telemetry:
         ticks = [totals[region] for _, totals in self._window]
         reports = [usage for name in pods if (usage := self.usage_of(now_s, name))]
         decode_pods = sum(t.decode_pod_s for t in ticks) / span_s
-        busy_pods = decode_pods + sum(t.prefill_pod_s for t in ticks) / span_s
+        prefill_pods = sum(t.prefill_pod_s for t in ticks) / span_s
         # Memory fills before lanes do when contexts are long, and then it is the load.
         held_by_decode = sum(usage.held_fraction for usage in reports if usage.role == "decode")
+        if self._fleet.profile_of(region, "decode").lanes == 1:
+            decode_pods = max(decode_pods, held_by_decode)  # A server that is full of streams cannot prefill.
         return Traffic(
             offered_per_s=sum(t.offered for t in ticks) / span_s,
             refused_per_s=sum(t.refused for t in ticks) / span_s,
             late_per_s=sum(t.late for t in ticks) / span_s,
-            load_pods=max(busy_pods, held_by_decode),
+            load_pods=max(prefill_pods + decode_pods, held_by_decode),
             decode_load_pods=max(decode_pods, held_by_decode),
             waiting_pod_s=sum(u.queued_s / self._fleet.profile_of(region, u.role).lanes for u in reports),
             forwarded_per_s=sum(t.forwarded for t in ticks) / span_s,

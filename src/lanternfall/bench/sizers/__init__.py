@@ -21,10 +21,18 @@ from lanternfall.model.errors import InputError
 from lanternfall.model.fleet import Fleet
 from lanternfall.model.node import Charter, Node, Port
 
+_OF_THE_FLEET = ("v", "surge_share", "surge_trial_s")  # Settings of `dpp` that override the fleet file's.
 
-def _dpp(fleet: Fleet, v: float | None = None, **tuning: float) -> Sizer:
-    sizing = replace(fleet.sizing, v=v or fleet.sizing.v)
-    return DriftPlusPenalty(replace(fleet, sizing=sizing), Tuning(**tuning))
+
+def tuned(fleet: Fleet, settings: dict[str, float]) -> tuple[Fleet, Tuning]:
+    """What `dpp` is built from."""
+    sizing = replace(fleet.sizing, **{key: value for key, value in settings.items() if key in _OF_THE_FLEET})
+    tuning = Tuning(**{key: value for key, value in settings.items() if key not in _OF_THE_FLEET})
+    return replace(fleet, sizing=sizing), tuning
+
+
+def _dpp(fleet: Fleet, **settings: float) -> Sizer:
+    return DriftPlusPenalty(*tuned(fleet, settings))
 
 
 def _settings_of(kind: Any) -> list[str]:
@@ -34,7 +42,7 @@ def _settings_of(kind: Any) -> list[str]:
 # How to build each from a fleet and its settings, and what those settings are called.
 SIZERS: dict[str, tuple[Callable[..., Sizer], list[str]]] = {
     "fixed": (Fixed, []),
-    "dpp": (_dpp, ["v", *_settings_of(Tuning)]),
+    "dpp": (_dpp, [*_OF_THE_FLEET, *_settings_of(Tuning)]),
     "threshold": (Threshold, _settings_of(Threshold)),
     "forecast": (Forecast, _settings_of(Forecast)),
 }
@@ -46,6 +54,8 @@ _MAY_BE_ZERO = (
     "step_down_gap",
     "crowding",
     "surge_odds",
+    "surge_share",
+    "surge_trial_s",
 )
 
 

@@ -42,6 +42,8 @@ class Serving:
     usable: float = 0.99  # The share of lanes in use at which requests begin to miss,
     softness: float = 0.01  # and how gradually.
     forwarding_cost: float = 0.05  # Forwarding a share `s` adds this times `s**2 / 2` to a region's work.
+    least_forwarded: float = 0.06  # Requests follow their cache abroad, however much room they have at home.
+    forwarding_misses: float = 0.0  # The share of the other forwarded requests that miss.
 
 
 def serving_of(fleet: Fleet) -> Serving:
@@ -230,11 +232,16 @@ class FluidFleet:
         busy = {r: min(scale * loads[r] / pods[r], 1.0) if pods[r] else 0.0 for r in pods}
         for pod in self.pods.values():
             pod.step(busy[pod.port.me.region], model.decode_share)
+        good_per_s = 0.0
         for region, scheduler in self._schedulers.items():
             extra_prefill = (waste[region] + model.cold_work * self._coldness) / (1 - model.decode_share)
             uncached = min((1 - model.hit_ratio) * (1 + extra_prefill), 1.0)
-            scheduler.step(offered[region], missed, forwarded[region], uncached)
-        self.seconds += [Second(offered_per_s, offered_per_s * (1 - missed), busy_pods)] * STEP_S
+            own_missed = missed + (1 - missed) * model.forwarding_misses * forwarded[region]
+            scheduler.step(
+                offered[region], own_missed, max(forwarded[region], model.least_forwarded), uncached
+            )
+            good_per_s += offered[region] * (1 - own_missed)
+        self.seconds += [Second(offered_per_s, good_per_s, busy_pods)] * STEP_S
 
 
 def _share_out(

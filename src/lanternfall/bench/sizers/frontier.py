@@ -19,9 +19,8 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from lanternfall.bench.options import Options, prepare
-from lanternfall.bench.sizers import parse_sizer
 from lanternfall.bench.sizers.hindsight import hindsight_usd
-from lanternfall.bench.sizers.trial import SAMPLE_S, Trial, fluid_trial, simulated_trial
+from lanternfall.bench.sizers.trial import SAMPLE_S, Trial, fluid_trial, settings_of, simulated_trial
 from lanternfall.bench.workloads.demand import DEMAND_SHAPES
 from lanternfall.model.errors import InputError
 from lanternfall.runtime.files import write_atomically
@@ -65,7 +64,7 @@ def run_trials(
 ) -> list[Point]:
     """On that many seeds, from the one in `options`."""
     for variant in variants:
-        parse_sizer(variant)
+        settings_of(variant)
     prepare(options)  # So that a bad option is reported once, before anything starts.
     if options.workload not in DEMAND_SHAPES:
         raise InputError(f"--workload must be one of {', '.join(DEMAND_SHAPES)}, not {options.workload}")

@@ -63,7 +63,7 @@ def hindsight_usd(
             on_demand_paid = on_demand[t] + sum(on_demand_orders[n] for n in booting)
             solver.addConstr(spot_paid + on_demand_paid <= quota)
             solver.addConstr(spot_paid + on_demand_paid >= region.min_pods)
-            factor = region.spot_price_factor * _mean_factor(events, region.name, from_s, until_s)
+            factor = region.spot_price_factor * mean_price_factor(events, region.name, from_s, until_s)
             per_hour = profile.spot_usd_per_hour * factor * spot_paid
             usd.append((per_hour + profile.on_demand_usd_per_hour * on_demand_paid) * (step_s / 3600))
         speed = pod_speed(fleet, region.name, decode_share)
@@ -78,7 +78,7 @@ def hindsight_usd(
     return float(solver.getInfo().mip_dual_bound)
 
 
-def _mean_factor(events: Sequence[Event], region: str, from_s: float, until_s: float) -> float:
+def mean_price_factor(events: Sequence[Event], region: str, from_s: float, until_s: float) -> float:
     factor, at_s, total = 1.0, from_s, 0.0
     for event in events:
         if isinstance(event, SetPrice) and event.region in (None, region) and event.at_s < until_s:

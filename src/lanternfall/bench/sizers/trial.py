@@ -9,14 +9,18 @@ from msgspec.structs import replace
 from lanternfall.bench.limits import HELD_IN_EACH_PART, HELD_OVERALL
 from lanternfall.bench.options import Options, prepare, setting_of
 from lanternfall.bench.score import Result, Tally
-from lanternfall.bench.simulated.run import Simulation
-from lanternfall.bench.sizers import controller_for
+from lanternfall.bench.simulated.run import READY_S, Simulation
+from lanternfall.bench.sizers import controller_for, parse_sizer, tuned
 from lanternfall.bench.sizers.fluid import FluidFleet, serving_of
+from lanternfall.bench.sizers.foresight import SETTINGS, Foresight
 from lanternfall.bench.workloads.chat import Rates
 from lanternfall.bench.workloads.demand import DEMAND_SHAPES, Shape, rates_of
 from lanternfall.bench.workloads.peak import chat_mix
 from lanternfall.bench.workloads.scenario import Setting
+from lanternfall.controller.core import Controller
 from lanternfall.model.fleet import Fleet
+from lanternfall.model.node import Charter, Port
+from lanternfall.sim.cluster import Build
 from lanternfall.world.cloud import Cloud
 from lanternfall.world.events import MarketEvent
 
@@ -50,8 +54,30 @@ class Trial(Struct):
         return self.usd / max(self.good, 1) * 1e6
 
 
+def settings_of(variant: str) -> dict[str, float]:
+    """A trial may also name `foresight`, which takes the settings of `dpp`."""
+    name, comma, settings = variant.partition(",")
+    return parse_sizer(("dpp" if name == "foresight" else name) + comma + settings)[1]
+
+
+def _controller(variant: str, options: Options, starts_s: float) -> Build:
+    """`starts_s` is how long after the controllers the workload starts."""
+    if variant.partition(",")[0] != "foresight":
+        return controller_for(variant)
+    scenario, settings = prepare(options), SETTINGS | settings_of(variant)
+    rates = _arriving(DEMAND_SHAPES[options.workload or "day"], setting_of(options, scenario.fleet))
+
+    def build(port: Port, charter: Charter) -> Controller:
+        fleet, tuning = tuned(charter.fleet, settings)
+        zero_s = port.now_s() + starts_s  # Each node's clock has an origin of its own.
+        sizer = Foresight(fleet, tuning, rates, scenario.events, lambda: max(port.now_s() - zero_s, 0.0))
+        return Controller(port, charter, sizer)
+
+    return build
+
+
 def simulated_trial(variant: str, options: Options) -> Trial:
-    simulation = Simulation(options, controller=controller_for(variant))
+    simulation = Simulation(options, controller=_controller(variant, options, READY_S))
     fleet, world = simulation.scenario.fleet, simulation.world
     samples: list[Sample] = []
     busy_s = 0.0
@@ -80,7 +106,7 @@ def fluid_trial(variant: str, options: Options) -> Trial:
     setting = setting_of(options, scenario.fleet)
     rates = _arriving(DEMAND_SHAPES[options.workload or "day"], setting)
     fleet = replace(scenario.fleet, controllers=1)
-    model = FluidFleet(fleet, rates, controller_for(variant), options.seed, serving_of(fleet))
+    model = FluidFleet(fleet, rates, _controller(variant, options, 0.0), options.seed, serving_of(fleet))
     clock, first = model.cluster.clock, int(setting.warmup_s)
     for event in scenario.events:
         if isinstance(event, MarketEvent):
@@ -119,4 +145,4 @@ def _arriving(shape: Shape, setting: Setting) -> Rates:
             follow_ups += gain * (odds * rate - follow_ups)
             chance = rng.gauss(0, 1 / math.sqrt(_BURST_S * rate))
             rates[region].append(rate * max((1.21 if rng.random() < 1 / 8 else 0.97) + chance, 0.0))
-    return lambda region, at_s: rates[region][int(at_s // _BURST_S)]
+    return lambda region, at_s: rates[region][min(int(at_s // _BURST_S), len(rates[region]) - 1)]
