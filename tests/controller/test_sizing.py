@@ -335,19 +335,6 @@ def test_a_pod_that_stays_ejected_is_replaced():
     assert "us-east-pod-0" not in rig.pods and len(rig.pods) == 48
 
 
-def test_a_lasting_shortage_of_decode_or_memory_raises_its_price_in_that_region_alone():
-    rig = Rig(boot_s=600)  # So that nothing is resized meanwhile.
-    for name, pod in rig.pods.items():
-        if name.startswith("us-west") and pod.role == "decode":
-            pod.report = lambda usage, report=pod.report: report(replace(usage, held_fraction=1.0))
-        elif name.startswith("us-west"):
-            pod.report = lambda usage, report=pod.report: report(replace(usage, held_fraction=0.9))
-    rig.run(40)
-    prices = rig.cluster.hosts["us-east-scheduler-0"].node.prices.regions
-    assert prices["us-west"].decode_factor > 1 and prices["us-west"].memory_factor > 1
-    assert prices["us-east"].decode_factor == prices["us-east"].memory_factor == 1
-
-
 def test_a_cache_that_was_worth_much_does_not_keep_pods_once_the_traffic_has_gone():
     rig = Rig(serving=Serving(POD_S, decode_share=0.02, cold_work=0, hit_ratio=0.99), boot_s=30)
     rig.run(600)

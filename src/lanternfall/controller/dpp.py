@@ -116,8 +116,7 @@ class DriftPlusPenalty:
             f"local_share/{r}": record.local_share(kept.queues.debt) for r, record in kept.forwarding.items()
         }
         gauges |= {f"queue_pod_s/{name}": queue for name, queue in kept.queues.work_pod_s.items()}
-        forwarding_pod_s = kept.capacity.forwarding_cost * kept.outlook.pod_s_per_request
-        prices = kept.queues.prices(self._fleet, view, speeds.tolist(), forwarding_pod_s)
+        prices = kept.queues.prices(self._fleet, view, speeds.tolist())
         return Plan(sizes, prices, gauges), msgspec.json.encode(kept)
 
     @staticmethod

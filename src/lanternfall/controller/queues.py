@@ -14,58 +14,39 @@ from msgspec import Struct, field
 from lanternfall.controller.outlook import Outlook
 from lanternfall.controller.sizer import View, lane_factor
 from lanternfall.model.fleet import Fleet
-from lanternfall.model.messages.control import Prices, RegionPrices
+from lanternfall.model.messages.control import Prices
 
 _MAX_MISSES = 0.03  # One slot's charge is capped, so that one outage is not paid for all day.
 _MAX_DEBT = 10.0
 _MAX_QUEUE_SLOTS = 0.5
-_PINNED_SHARE = 0.8  # Of memory, the most that running requests should pin. The rest is for the prefix cache.
 
 
 class Queues(Struct):
-    """The first three are by region, in pod seconds."""
-
-    work_pod_s: dict[str, float] = field(default_factory=dict)  # Any lane can prefill, so this is all work.
-    decode_pod_s: dict[str, float] = field(default_factory=dict)
-    memory_pod_s: dict[str, float] = field(default_factory=dict)
+    work_pod_s: dict[str, float] = field(default_factory=dict)  # By region. Any lane can prefill or decode.
     debt: float = 0.0  # In seconds of all traffic, missed beyond the allowance.
 
     def update(self, fleet: Fleet, view: View, outlook: Outlook, usable: float, speeds: list[float]) -> None:
         """Booting pods count as service, or a queue would go on ordering what is already on its way."""
         elapsed_s, slot_s, regions = view.elapsed_s, fleet.sizing.slot_s, view.regions.values()
-
-        def advance(queue: dict[str, float], name: str, excess_pods: float, size_pods: float) -> None:
-            backlog_pod_s = queue.get(name, 0.0) + elapsed_s * excess_pods
-            queue[name] = min(max(backlog_pod_s, 0.0), _MAX_QUEUE_SLOTS * slot_s * size_pods)
-
         for speed, (name, region) in zip(speeds, view.regions.items(), strict=True):
             traffic, pods = region.traffic, region.serving_pods
             work_pods = speed * (traffic.load_pods + traffic.waiting_pod_s / slot_s)
             work_pods += traffic.missed_per_s * outlook.pod_s_per_request
             capacity_pods = usable * speed * (pods + region.booting.pods)
-            advance(self.work_pod_s, name, work_pods - capacity_pods, outlook.demand_pods(name))
-            advance(self.decode_pod_s, name, traffic.decode_load_pods - usable * traffic.decode_pods, pods)
-            advance(self.memory_pod_s, name, traffic.pinned_pods - _PINNED_SHARE * pods, pods)
+            backlog_pod_s = self.work_pod_s.get(name, 0.0) + elapsed_s * (work_pods - capacity_pods)
+            max_pod_s = _MAX_QUEUE_SLOTS * slot_s * outlook.demand_pods(name)
+            self.work_pod_s[name] = min(max(backlog_pod_s, 0.0), max_pod_s)
         coming = sum(r.booting.pods for r in regions) / max(sum(r.rented.pods for r in regions), 1)
         share = min(max(view.miss_share - coming, 0.0), _MAX_MISSES)
         self.debt = min(max(self.debt + elapsed_s * (share - fleet.sizing.miss_share), 0.0), _MAX_DEBT)
 
-    def prices(self, fleet: Fleet, view: View, speeds: list[float], forwarding_pod_s: float) -> Prices:
-        """`forwarding_pod_s` is what the last request costs a region that forwards all of its own."""
+    def prices(self, fleet: Fleet, view: View, speeds: list[float]) -> Prices:
         regions = list(zip(speeds, view.regions.items(), strict=True))
         marginal_usd_per_hour = min(region.lowest_usd_per_hour / speed for speed, (_, region) in regions)
-        factors, others = {}, {}
+        factors = {}
         for speed, (name, region) in regions:
-            traffic, slot_pod_s = region.traffic, fleet.sizing.slot_s * max(region.rented.pods, 1)
+            slot_pod_s = fleet.sizing.slot_s * max(region.rented.pods, 1)
             listed = lane_factor(fleet, name, marginal_usd_per_hour * speed)
             factors[name] = listed * (1 + self.work_pod_s[name] / speed / slot_pod_s)
-            forwarded = (
-                min(traffic.forwarded_per_s / traffic.offered_per_s, 1.0) if traffic.offered_per_s else 0
-            )
-            others[name] = RegionPrices(
-                decode_factor=1 + self.decode_pod_s[name] / slot_pod_s,
-                memory_factor=1 + self.memory_pod_s[name] / slot_pod_s,
-                forwarding_lane_s=forwarded * forwarding_pod_s * fleet.default_profile.lanes,
-            )
         unit_factor = marginal_usd_per_hour / fleet.default_profile.spot_usd_per_hour
-        return Prices(0, factors, 1 + self.debt / _MAX_DEBT, others, unit_factor)
+        return Prices(0, factors, 1 + self.debt / _MAX_DEBT, unit_factor)

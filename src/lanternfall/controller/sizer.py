@@ -31,8 +31,6 @@ class Traffic(Struct, frozen=True):
     forwarded_per_s: float = 0.0  # Placed in another region.
     prompt_tokens_per_s: float = 0.0  # Of accepted requests, as are the cached tokens.
     cached_tokens_per_s: float = 0.0
-    decode_pods: int = 0  # Those that can decode, now.
-    pinned_pods: float = 0.0  # Memory that running requests hold now, in pods' worth.
 
     @property
     def missed_per_s(self) -> float:

@@ -158,8 +158,6 @@ class Telemetry:
             forwarded_per_s=sum(t.forwarded for t in ticks) / span_s,
             prompt_tokens_per_s=sum(t.prompt_tokens for t in ticks) / span_s,
             cached_tokens_per_s=sum(t.cached_tokens for t in ticks) / span_s,
-            decode_pods=sum(usage.role == "decode" for usage in reports),
-            pinned_pods=sum(usage.held_fraction for usage in reports),
         )
 
     def _span_s(self) -> float:

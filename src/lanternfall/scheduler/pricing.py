@@ -63,12 +63,11 @@ class Pricing:
         """For being served in another region. A recovery goes wherever there is room."""
         if need.urgency is Urgency.RECOVERY:
             return 0.0
-        view = self._view
-        return max(self._least_toll_s, view.forwarding_lane_s) * self._lane_usd_per_s * view.unit_factor
+        return self._least_toll_s * self._lane_usd_per_s * self._view.unit_factor
 
     def _memory_usd(self, pod: PodView, blocks: float) -> float:
         """For filling that pod's memory with cache that pushes out as much as would take `blocks` to recompute."""
-        return blocks * self._block_usd * self._view.unit_factor * pod.region.memory_factor
+        return blocks * self._block_usd * self._view.unit_factor
 
     def prefill(
         self, need: Need, held: Holdings, pod: PodView, source: PodView | None

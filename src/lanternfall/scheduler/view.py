@@ -13,7 +13,7 @@ from operator import attrgetter
 from lanternfall.model.blocks import BLOCK_TOKENS
 from lanternfall.model.cost import MAX_CONTEXT_TOKENS, Profile
 from lanternfall.model.fleet import Fleet, Region
-from lanternfall.model.messages.control import Prices, RegionPrices
+from lanternfall.model.messages.control import Prices
 from lanternfall.model.messages.links import LinkState
 from lanternfall.model.messages.serving import Shortage, Urgency
 from lanternfall.model.messages.status import Load
@@ -40,7 +40,6 @@ _MAX_FABRIC_FILL = 0.8
 _OWN_MEMORY_SHARE = 0.75
 _SERVER_REGION_SLOPE = 0.8  # Their queues swing more, and a steeper price sends requests abroad for nothing.
 _LEAST_PREFILL_SERVERS = 4  # With fewer, long prompts need the standby and the decode pool too.
-_MAX_FORWARDING_LANE_S = 1.0
 _KEYS_PER_BLOCK = 0.6  # Of one region, with what it hears of the others.
 
 
@@ -60,9 +59,7 @@ class RegionView:
     idle: float = 1.0  # The share of its lanes with nothing to do.
     prefill_idle: float = 1.0  # The share of its servers with no stream that have nothing to do.
     congestion: float = 1.0
-    price_factor: float = 1.0  # From the controller, as are the next two.
-    decode_factor: float = 1.0
-    memory_factor: float = 1.0
+    price_factor: float = 1.0  # From the controller.
     usd_per_lane_s: float = 0.0  # A typical pod's here, all factors included.
     links: dict[str, LinkState] = field(default_factory=dict)  # Outbound.
     links_heard_s: float = float("-inf")
@@ -124,8 +121,7 @@ class PodView:
     def decode_usd_per_s(self) -> float:
         fill = max(self.decode_fill, self.load.memory_fill)
         crowding = 0.0 if self.is_server else 20 * max(fill - 0.85, 0.0)  # A decode pool is meant to be full.
-        usd_per_s = self.base_usd_per_lane_s * self.region.decode_factor
-        return usd_per_s * (self.region.congestion + fill + crowding)
+        return self.base_usd_per_lane_s * (self.region.congestion + fill + crowding)
 
     @property
     def urgent_wait_s(self) -> float:
@@ -180,7 +176,6 @@ class FleetView:
         self.by_number: dict[int, PodView] = {}
         self.duties: Callable[[list[Load], float], dict[str, Duty]] = duties
         self.delay_factor = self.unit_factor = 1.0
-        self.forwarding_lane_s = 0.0
         self.occupancy, self.idle = 0.0, 1.0  # Of the whole fleet, as far as it can be reached.
         profile = fleet.default_profile
         pod_blocks = (
@@ -296,14 +291,7 @@ class FleetView:
         self.delay_factor = min(max(prices.delay_factor, 0.1), 100.0)
         self.unit_factor = _bounded(prices.unit_factor)
         for name, region in self.regions.items():
-            own = prices.regions.get(name, RegionPrices())
             region.price_factor = _bounded(prices.factors.get(name, 1.0))
-            region.decode_factor, region.memory_factor = (
-                _bounded(own.decode_factor),
-                _bounded(own.memory_factor),
-            )
-            if region is self.home:
-                self.forwarding_lane_s = min(own.forwarding_lane_s, _MAX_FORWARDING_LANE_S)
         for pod in self.pods.values():
             self._set_price(pod)
 

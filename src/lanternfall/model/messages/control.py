@@ -2,8 +2,6 @@
 
 from typing import Literal
 
-from msgspec import Struct, field
-
 from lanternfall.model.messages.base import Amount, Id, Message, Quantity, Seconds
 
 NOTICE_DRAIN_S = 30.0  # A pod takes new streams until this much of a preemption notice is left.
@@ -50,19 +48,12 @@ class Demand(Message):
     ejected: tuple[str, ...] = ()  # The pods of its own region that it gives no work now.
 
 
-class RegionPrices(Struct, frozen=True, array_like=True, gc=False):
-    decode_factor: Quantity = 1.0  # How much dearer a lane is for decode than for prefill.
-    memory_factor: Quantity = 1.0  # How much dearer than usual it is to fill memory there.
-    forwarding_lane_s: Quantity = 0.0  # What it costs to serve one more of its requests elsewhere.
-
-
 class Prices(Message):
     """From the leading controller to every scheduler."""
 
     term: Id  # Of the leadership. Receivers ignore an older one.
     factors: dict[str, Quantity]  # By region: dollars and queue price of a lane, as a multiple of base spot.
     delay_factor: Quantity = 1.0  # The latency debt: how much dearer than usual a second of delay is.
-    regions: dict[str, RegionPrices] = field(default_factory=dict)
     # What a lane second now costs, as a multiple of base spot. Delay, memory and forwarding are priced in those.
     unit_factor: Quantity = 1.0
 
