@@ -120,6 +120,12 @@ async def clients(start_cluster, request):
     assert clients.cluster.violations() == 0
 
 
+# With room for a second surge, one region's quota could not hold the whole load. And a region keeps its pods if its
+# requests miss, as a few do here whenever the machine is busy.
+THRIFTY = replace(FLEET, sizing=replace(FLEET.sizing, surge_share=0, miss_share_in_a_minute=0.5))
+
+
+@pytest.mark.parametrize("clients", [(THRIFTY, "dpp")], indirect=True, ids=["dpp"])
 async def test_pods_follow_a_surge_then_a_price_spike_then_a_lull_and_no_stream_breaks(clients):
     clients.per_s = SURGE_PER_S
     await clients.until(lambda: min(len(clients.pods(r)) for r in FLEET.region_named) >= 2, "a surge")

@@ -57,12 +57,16 @@ def test_a_new_controller_has_room_for_a_surge():
     assert surge(rig, 1.45) > 0.99
 
 
-def test_that_room_is_given_up_after_a_long_calm_and_kept_again_after_a_surge():
+def test_half_of_that_room_is_given_up_after_a_long_calm_and_kept_again_after_a_surge():
     rig = Rig(sizing=Sizing())
     rig.run(500)
     launches, at_first = rig.launches.total(), rig.total()
-    rig.run(1500)
-    assert rig.total() < 0.85 * at_first and rig.launches.total() <= launches + 1
+    rig.run(800)
+    pods = set(rig.pods)
+    rig.run(2000)
+    assert set(rig.pods) == pods and len(pods) < 0.85 * at_first and rig.launches.total() <= launches + 1
+    assert surge(rig, 1.2) > 0.99
+    rig.run(600)
     assert surge(rig, 1.45) < 0.95
     rig.run(2000)
     assert surge(rig, 1.45) > 0.98
@@ -216,10 +220,9 @@ def test_what_forwarding_costs_is_learned_and_keeps_pods_in_a_dear_region(forwar
 
 
 def test_pods_gather_where_the_notice_covers_a_boot_and_need_less_reserve_there():
-    sizer = "dpp,surge_share=0"  # Or the step below would buy both the same reserve against surges.
-    warned = Rig(sizer)
+    warned = Rig()
     regions = tuple(replace(region, preemption_notice_s=30) for region in warned.fleet.regions)
-    unwarned = Rig(sizer, regions=regions)
+    unwarned = Rig(regions=regions)
     for rig in (warned, unwarned):
         rig.demand_pods = dict.fromkeys(rig.demand_pods, 2.0)
         rig.run(300)

@@ -138,11 +138,13 @@ def test_a_lost_message_costs_only_time(kind):
 
 @pytest.mark.parametrize(("flex", "late"), [(False, 1), (True, 0)])
 def test_the_controller_is_not_told_that_flex_work_was_late(flex, late):
-    rig = Rig()
+    rig = Rig(decode=1)
     client = rig.ask(3000, flex=flex)
     rig.run_for(0.05)
-    rig.lose_next(TokenFrame)
-    rig.cluster.kill(pod_of(client), silently=True)
+    host = rig.cluster.hosts[pod_of(client)]
+    host.pause()
+    rig.run_for(2)
+    host.wake()
     rig.finish()
     assert rig.schedulers()[0].outlet.late == late
 

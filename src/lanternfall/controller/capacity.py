@@ -41,8 +41,8 @@ _FORWARDING_PRIOR_S = 0.25  # As much evidence as a minute in which regions forw
 _FORWARDING_MEMORY_S = 1800.0
 
 _AMPLE_SHARE = 1.45  # Of its own demand. With this much capacity a region need not forward even a burst.
-_FORWARDING_MISSES = 0.04  # The most of its requests that may miss, were all work equally easy to forward.
-_UNTRIED_S = 0.8  # As if every request had been forwarded for this long, and had missed.
+_MISSES_MARGIN = 0.8
+_UNTRIED_HORIZONS = 0.006  # As if every request had been forwarded for this long, and had missed.
 _MIN_TRIED_SHARE = 0.02
 
 
@@ -78,13 +78,15 @@ class ForwardingRecord(Struct):
         self.forwarded_s = kept * self.forwarded_s + elapsed_s * forwarded
         self.debt_s = kept * self.debt_s + elapsed_s * missed
 
-    def local_share(self, fleet_debt: float) -> float:
+    def local_share(self, allowed_misses: float, horizon_s: float) -> float:
         """The least capacity that the region must have, as a share of its own demand.
 
-        It starts ample and falls with the evidence, since undoing a step too far takes a boot.
+        What it then forwards would cause no more than the allowed share of misses. The figure starts ample and
+        falls with the evidence, since undoing a step too far takes `horizon_s`.
         """
-        miss_odds = min((self.debt_s + _UNTRIED_S) / (self.forwarded_s + _UNTRIED_S), 1.0)
-        return _AMPLE_SHARE * max(1 - _FORWARDING_MISSES / (1 + fleet_debt) / miss_odds, 0.0)
+        untried_s = _UNTRIED_HORIZONS * horizon_s
+        miss_odds = min((self.debt_s + untried_s) / (self.forwarded_s + untried_s), 1.0)
+        return _AMPLE_SHARE * max(1 - _MISSES_MARGIN * allowed_misses / miss_odds, 0.0)
 
 
 class Capacity(Struct):

@@ -24,7 +24,7 @@ from lanternfall.model.fleet import Fleet
 
 _DRAIN_BOOTS = 0.25  # A retired pod is billed while it drains, for about this share of a boot.
 _RETIRING_WORK_SHARE = 0.1  # Of the fleet: the most extra work that one slot may cause by retiring pods.
-_LOCAL_SLACK = 1.1  # Pods go only from this far above a region's floor, or noise would keep moving them.
+_LOCAL_SLACK = 1.1  # Spot pods go only from this far above a region's floor, or noise would move them.
 _MIN_CROWDING = 0.6  # Of the usable share. Below it, work per request falls no further.
 
 
@@ -97,7 +97,10 @@ class DriftPlusPenalty:
         if (wanted < serving).any():
             now = self._objective(view, kept, speeds, present_pods, surge_pods, serving)
             now = replace(now, retire_cost=np.zeros_like(rented))
-            fewest = np.maximum(fewest, (_LOCAL_SLACK * local).round()).clip(max=sum(np.hsplit(serving, 2)))
+            spot, on_demand = np.hsplit(serving, 2)
+            fewest = np.maximum(
+                fewest.clip(max=spot + on_demand), (_LOCAL_SLACK * local).round().clip(max=spot)
+            )
             needed = minimise(now, np.minimum(wanted, serving), serving, fewest, most)
             wanted = np.where(wanted < serving, needed, wanted)
             wanted = self._gradually(view, kept, serving, wanted)
@@ -113,16 +116,16 @@ class DriftPlusPenalty:
             "surge_pods": surge_pods,
         }
         gauges |= {
-            f"local_share/{r}": record.local_share(kept.queues.debt) for r, record in kept.forwarding.items()
+            f"floor_pods/{name}": pods for name, pods in zip(view.regions, local.tolist(), strict=True)
         }
         gauges |= {f"queue_pod_s/{name}": queue for name, queue in kept.queues.work_pod_s.items()}
         prices = kept.queues.prices(self._fleet, view, speeds.tolist())
         return Plan(sizes, prices, gauges), msgspec.json.encode(kept)
 
-    @staticmethod
-    def _local_floor_pods(kept: _Memory, region: str, speed: float) -> float:
+    def _local_floor_pods(self, kept: _Memory, region: str, speed: float) -> float:
         """The fewest pods with which the region would forward no more than its requests can bear."""
-        share = kept.forwarding[region].local_share(kept.queues.debt)
+        allowed_misses = self._fleet.sizing.miss_share_in_a_minute / (1 + kept.queues.debt)
+        share = kept.forwarding[region].local_share(allowed_misses, self._horizon_s)
         return share * kept.outlook.demand_pods(region) / (kept.capacity.usable * speed)
 
     def _gradually(self, view: View, kept: _Memory, serving: Vector, wanted: Vector) -> Vector:
@@ -155,7 +158,9 @@ class DriftPlusPenalty:
         if abs(serving_pods - kept.serving_pods) <= 0.02 * serving_pods and not kept.outlook.unsettled_s:
             kept.capacity.observe_utilisation(fleet, view, utilisation)
         # In a full fleet, or one that has just lost pods, requests miss wherever they are sent.
-        has_room = utilisation < 0.92 * kept.capacity.usable and not kept.outlook.unsettled_s
+        fewest_pods = max(min(serving_pods, kept.serving_pods), 1e-9)
+        offered = view.offered_per_s * kept.outlook.pod_s_per_request / fewest_pods
+        has_room = max(utilisation, offered) < 0.92 * kept.capacity.usable and not kept.outlook.unsettled_s
         if has_room:
             kept.capacity.observe_forwarding(view)
         for speed, (name, region) in zip(speeds.tolist(), view.regions.items(), strict=True):

@@ -75,10 +75,10 @@ class RiskHistory(Struct):
         """The sudden rise in demand to keep room for.
 
         No pod can boot in time for one, and a short calm does not show that none will come. So a new controller
-        assumes the worst, and gives up that room slowly, down to what the surges that it has seen would need.
+        assumes the worst, and then slowly gives up half of that room, unless the surges that it sees need more.
         """
-        untried = min(max(1.5 - watched_s / max(2 * sizing.surge_trial_s, 1e-9), 0.0), 1.0)
-        return min(max(untried * sizing.surge_share, self.largest_surge), sizing.surge_share)
+        assumed = min(max(1.5 - watched_s / max(2 * sizing.surge_trial_s, 1e-9), 0.5), 1.0)
+        return min(max(assumed * sizing.surge_share, self.largest_surge), sizing.surge_share)
 
     def losses_per_pod_hour(self, fleet: Fleet) -> Vector:
         """By region. Reclaims are rare, so a region's own record moves it only slowly from the fleet's."""

@@ -89,7 +89,7 @@ class Sizing(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     slot_s: Annotated[float, Meta(ge=1)] = 15.0
     preemptions_per_pod_hour: NotNegative = 0.44  # What to expect of spot pods, until it has been measured.
     surge_share: NotNegative = 0.5  # The largest sudden rise in demand that room is ever kept for.
-    surge_trial_s: NotNegative = 600.0  # That room is kept for this long at first, though no surge was seen.
+    surge_trial_s: NotNegative = 600.0  # All of that room is kept for this long at first, and half for ever.
     miss_share: Annotated[float, Meta(gt=0, le=0.02)] = 0.005  # Of requests: more than this builds up debt.
     # A shortage that misses this share of a minute's requests costs twice its misses, and a deeper one more.
     miss_share_in_a_minute: Annotated[float, Meta(gt=0, le=1)] = 0.05
