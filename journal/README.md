@@ -15,7 +15,8 @@ describes the code as it was when it was written. [The docs](../docs/README.md) 
 - [eviction](eviction.md): what to drop, when memory turns over about as fast as people reply.
 - [directory-race](directory-race.md): ways to know which pods hold a prefix, raced against each other.
 - [running-nearly-full](running-nearly-full.md): how close to 100% lanes can run while requests stay on time.
-- [objectives-and-shedding](objectives-and-shedding.md): latency objectives in the fleet file, and why nothing is shed by default.
+- [objectives-and-shedding](objectives-and-shedding.md): latency objectives in the fleet file, and shedding as a limit.
+- [past-the-limit](past-the-limit.md): why more load gave fewer good requests, and the queue bound, retry throttle and shedding that cure it.
 - [recovering-from-a-lost-pod](recovering-from-a-lost-pod.md): moving 3,000 live streams at once.
 - [noticing-a-bad-pod](noticing-a-bad-pod.md): hedging after a third of a second, ejecting outliers, and false alarms.
 - [a-second-copy](a-second-copy.md): replicas against the prefill pod's copy, and what each failure now costs.

@@ -124,7 +124,7 @@ def test_a_trace_runs_on_the_fleet_that_is_named_at_its_scale(tmp_path, monkeypa
     for more in "", "--fleet servers --scale 0.025 --shed 0.01":
         CliRunner().invoke(app, ["compare", "--trace", trace, "--out", str(tmp_path), *more.split()])
     assert [(case.fleet, case.scale, case.shed) for case in cases] == [
-        ("laptop", 1, None),
+        ("laptop", 1, 0),
         ("servers", 0.025, 0.01),
     ]
 

@@ -16,7 +16,7 @@ from tests.scheduler.rig import Rig, pod_of, stall_s, text
 
 def after_a_dip(policy):
     """Links that are just wide enough narrow for 5 s. This is the score from 10 s after they widen again."""
-    options = Options(workload="light", load=22, warmup_s=20, seconds=5, policy=policy)
+    options = Options(shed=0, workload="light", load=22, warmup_s=20, seconds=5, policy=policy)
     scenario = prepare(options)
     events = [
         SetLink(at_s=at_s, source=link.source, target=link.target, gbps=gbps)

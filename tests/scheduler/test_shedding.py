@@ -1,64 +1,116 @@
 """Whom a full fleet sheds, and how many."""
 
+from collections import Counter
 from random import Random
 
 import pytest
 
+from lanternfall.model.blocks import TOKEN_BYTES
 from lanternfall.model.cost import Profile
-from lanternfall.model.fleet import Fleet, Tenant
+from lanternfall.model.fleet import Fleet, Region, Tenant
 from lanternfall.model.objectives import Objectives, TenantObjectives
+from lanternfall.model.request import Request
 from lanternfall.scheduler.shedding import LoadShedder
+from lanternfall.scheduler.tally import Tally
+from lanternfall.scheduler.view import FleetView
 
 PROFILE = Profile()
-REQUESTS, LONG_REQUESTS = 20_000, 4000
-TENANTS = Tenant(name="usual"), Tenant(name="exempt", objectives=TenantObjectives(shed=0))
+PROMPTS = {tokens: bytes(tokens * TOKEN_BYTES) for tokens in (500, 1000, 3000, 8000, 30_000)}
+TENANTS = (
+    Tenant(name="usual"),
+    Tenant(name="small"),
+    Tenant(name="exempt", objectives=TenantObjectives(shed=0)),
+)
+MEAN_WORK_S = sum(PROFILE.work_s(tokens, 0) for tokens in PROMPTS) / len(PROMPTS)
+REQUESTS_PER_S = 100
 
 
-def shed(occupancy, no_room_share=0.0, idle=0.0, limit=0.01, tenant="usual"):
-    """A fifth of the requests are long, and each has a random part of its prompt cached."""
-    fleet = Fleet(name="any", regions=(), tenants=TENANTS, objectives=Objectives(shed=limit))
-    rng, shedder, refused = Random(0), LoadShedder(fleet), []
-    for n in range(REQUESTS):
-        tokens = 30_000 if n % 5 == 0 else 1000
-        cold_tokens = tokens * rng.random() ** 4
-        if rng.random() < no_room_share:
-            shedder.note_no_room()
-        prefill_s = PROFILE.prefill_s(cold_tokens, tokens - cold_tokens)
-        if shedder.sheds(tenant, tokens, prefill_s, occupancy, idle):
-            refused.append((tokens, cold_tokens))
-        assert len(refused) <= limit * (n + 1)
-    return refused
+class Lanes:
+    """A shedder in front of lanes that queue two seconds of work, and find no room for any more."""
+
+    def __init__(self, occupancy=2.0, **objectives):
+        regions = (Region(name="r", cloud="any", prefill_pods=0, decode_pods=1, schedulers=1),)
+        view = FleetView(
+            Fleet(name="any", regions=regions, tenants=TENANTS, objectives=Objectives(**objectives)), "r"
+        )
+        view.occupancy = occupancy
+        self._rng, self._queued_s = Random(0), 0.0
+        self._shedder = LoadShedder(view, Tally(), self._rng)
+
+    def run(self, load, seconds, tenant_of=lambda n: "usual"):
+        """Counts requests by outcome, and by outcome and length or tenant."""
+        counts = Counter()
+        for n in range(seconds * REQUESTS_PER_S):
+            tokens, tenant = self._rng.choice(list(PROMPTS)), tenant_of(n)
+            outcome = self._ask(Request("", tenant, PROMPTS[tokens], b"", b"", 1, 0.0, 600.0), load)
+            counts.update([outcome, (outcome, tokens), (outcome, tenant), "all", tokens, tenant])
+            if n % REQUESTS_PER_S == 0:
+                self._shedder.review()
+        return counts
+
+    def _ask(self, request, load):
+        self._queued_s = max(self._queued_s - 1 / REQUESTS_PER_S, 0.0)
+        if self._shedder.sheds(request):
+            return "shed"
+        if self._queued_s > 2:
+            self._shedder.note_no_room(request)
+            return "no room"
+        work_s = PROFILE.work_s(len(request.tokens) // TOKEN_BYTES, 0)
+        self._queued_s += load * work_s / MEAN_WORK_S / REQUESTS_PER_S
+        return "served"
 
 
 def test_nothing_is_shed_while_there_is_room():
-    assert shed(occupancy=1.0) == []
+    assert Lanes().run(0.95, 60)["shed"] == 0
 
 
-def test_queues_at_some_pods_shed_nothing_while_other_lanes_stand_idle():
-    assert shed(occupancy=2.0, idle=0.06) == []
+def test_a_burst_sheds_nothing_though_some_of_it_finds_no_room():
+    lanes = Lanes()
+    counts = lanes.run(2, 3) + lanes.run(0.9, 20)
+    assert counts["no room"] > 20 and counts["shed"] == 0
 
 
-def test_idle_lanes_that_requests_cannot_use_do_not_count_as_room():
-    assert shed(occupancy=0.8, idle=0.3, no_room_share=0.005)
+def test_nothing_is_shed_for_requests_that_an_idle_fleet_cannot_place():
+    assert Lanes(occupancy=0.3).run(2, 30)["shed"] == 0
 
 
-def test_a_full_fleet_sheds_only_the_coldest_long_prompts_and_never_starves_them():
-    refused = shed(occupancy=2.0)
-    assert 0.015 * LONG_REQUESTS < len(refused) <= 0.04 * LONG_REQUESTS
-    assert all(tokens == 30_000 and cold_tokens > 20_000 for tokens, cold_tokens in refused)
+def test_an_overload_sheds_the_costliest_and_so_serves_more():
+    lanes = Lanes()
+    lanes.run(1.3, 30)
+    counts = lanes.run(1.3, 60)
+    assert counts["shed"] > counts["no room"]
+    assert counts["shed", 30_000] > 0.9 * counts["shed"] and counts["shed", 500] == counts["shed", 1000] == 0
+    assert counts["served"] > 1.1 * Lanes(shed=0).run(1.3, 60)["served"]
+
+
+@pytest.mark.parametrize("load", [1.5, 2, 4])
+def test_no_length_is_starved(load):
+    lanes = Lanes()
+    lanes.run(load, 20)
+    counts = lanes.run(load, 60)
+    for tokens in PROMPTS:
+        assert counts["served", tokens] / counts[tokens] > 0.55 * counts["served"] / counts["all"]
 
 
 @pytest.mark.parametrize("limit", [0, 0.001, 0.01, 0.05])
 def test_no_overload_takes_it_past_its_limit(limit):
-    assert 0.6 * limit * REQUESTS <= len(shed(2.0, no_room_share=0.5, limit=limit)) <= limit * REQUESTS
+    counts = Lanes(shed=limit).run(2, 200)
+    assert 0.6 * limit * counts["all"] <= counts["shed"] <= limit * counts["all"]
+    assert counts["shed", 30_000] <= 4 * limit * counts[30_000]
 
 
-def test_a_generous_limit_is_used_only_as_far_as_requests_find_no_room():
-    calm, overloaded = shed(occupancy=2.0, limit=0.3), shed(occupancy=2.0, no_room_share=0.1, limit=0.3)
-    assert len(calm) < 0.6 * len(overloaded)
-    assert 0.35 * LONG_REQUESTS < len(overloaded) < 0.6 * LONG_REQUESTS
-    assert all(tokens == 30_000 for tokens, _ in overloaded)
+def test_it_stops_within_a_minute_of_the_overload():
+    lanes = Lanes()
+    assert lanes.run(4, 60)["shed"]
+    lanes.run(0.9, 45)
+    assert lanes.run(0.9, 30)["shed"] == 0
+
+
+def test_a_tenant_within_its_share_loses_nothing_to_it():
+    counts = Lanes().run(2, 60, lambda n: "usual" if n % 10 else "small")
+    assert counts["shed", "usual"] > 0 == counts["shed", "small"]
 
 
 def test_a_tenant_can_be_exempt():
-    assert shed(occupancy=2.0, no_room_share=0.1, tenant="exempt") == []
+    counts = Lanes().run(2, 60, lambda n: "usual" if n % 2 else "exempt")
+    assert counts["shed", "usual"] > 0 == counts["shed", "exempt"]

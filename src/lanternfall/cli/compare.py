@@ -40,7 +40,10 @@ def compare(
     warmup_s: Annotated[float, typer.Option("--warmup", help="Caches need about 150 s.")] = 150,
     reusable: o.Reusable = 0.7,
     events: o.Events = None,
-    shed: o.Shed = None,
+    shed: Annotated[
+        float,
+        typer.Option(help="The largest share of requests that may be shed. Goodput is measured with none."),
+    ] = 0.0,
     out: Annotated[
         Path, typer.Option(help="For the report, and every run. Runs found here are reused.")
     ] = Path("results/compare"),

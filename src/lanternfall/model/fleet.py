@@ -129,6 +129,11 @@ class Fleet(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True, dict=
     def _tenant_objectives(self) -> dict[str, Objectives]:
         return {tenant.name: tenant.objectives.over(self.objectives) for tenant in self.tenants}
 
+    @cached_property
+    def max_shed(self) -> float:
+        """The highest limit on shedding that any tenant has."""
+        return max([each.shed for each in (self.objectives, *self._tenant_objectives.values())])
+
     def objectives_of(self, tenant: str) -> Objectives:
         return self._tenant_objectives.get(tenant, self.objectives)
 

@@ -31,7 +31,7 @@ class Objectives(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     delivery_interval_ms: Annotated[float, Meta(ge=1, le=1000)] = 200.0
     # Where engines can, a running context this long has a replica, and so survives its pod with a short pause.
     replicate_from_tokens: Annotated[int, Meta(ge=0)] = 0
-    shed: Share = 0.0  # The largest share of requests that may be refused to make room for cheaper ones.
+    shed: Share = 1.0  # The largest share of requests that may be refused to make room for cheaper ones.
     shed_length_factor: Factor = 4.0  # Prompts of any one length may lose this many times that share.
 
     @property
@@ -59,6 +59,14 @@ class Objectives(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     def ttft_s(self, profile: Profile, prompt_tokens: int) -> float:
         """How long a request may wait for its first token."""
         return self.ttft_base_ms / 1000 + self.ttft_prefill_factor * profile.prefill_s(prompt_tokens)
+
+    def max_queue_s(self, slack_s: float, work_s: float) -> float:
+        """How long a queue a new prefill may join, given how long it could wait and still be on time.
+
+        The slack that a long prefill has for being long is kept for the more urgent ones that will pass it. If that
+        were used up too, queues would fill with prefills that nothing can pass, and only more of those would fit.
+        """
+        return max(self.ttft_base_ms / 1000, slack_s - work_s)
 
     def decode_room_s(self, profile: Profile, slowdown: float = 1.0) -> float:
         """How much decode load one lane can carry and still keep its streams on time."""

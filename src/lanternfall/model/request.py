@@ -178,7 +178,7 @@ class Placement(Struct, frozen=True, gc=False):
 
 class Refusal(Enum):
     BUSY = "busy"  # 429
-    SHED = "shed"  # 429, although it had a plan on time.
+    SHED = "shed"  # 429, to make room for cheaper requests.
     NO_PODS = "no_pods"  # 503
 
 

@@ -103,6 +103,7 @@ class Admission:
         assert task is not None
         finish_s, others_on_time = prefills.quote(task)
         alone_s = prefills.alone_s(task)
+        queue_s = finish_s - now_s - alone_s
         finish_s = max(finish_s, job.ready_s + alone_s)
         job.answer.ready_in_s = finish_s - now_s
         if task.urgent:
@@ -114,5 +115,9 @@ class Admission:
             task.work_s > _LONG_PREFILL_S and 1 < lanes <= len(prefills.queue.tasks) + 1
         )
         if job.offer.urgency is Urgency.THRIFTY and is_in_the_way and not job.only_supplies:
+            return False
+        # With one lane it is memory that bounds the queue.
+        max_queue_s = prefills.objectives.max_queue_s(task.due_s - now_s - alone_s, task.work_s)
+        if prefills.profile.lanes > 1 and queue_s > max_queue_s:
             return False
         return others_on_time and finish_s <= task.due_s

@@ -66,7 +66,7 @@ class PrefillScheduler:
         self.prefill_lane_s = self.decode_lane_s = 0.0  # Totals, as is the next.
         self.batches_alone = 0
         self.servers_in_region = 1
-        self._objectives, self._step_target_s = objectives, objectives.step_target_s
+        self.objectives, self._step_target_s = objectives, objectives.step_target_s
         self._room_s = objectives.decode_room_s(self.profile)
         self._streams, self._load_s = 0, 0.0
         self._lead_s = 0.0  # How far recent steps are ahead of the target pace.
@@ -138,7 +138,7 @@ class PrefillScheduler:
 
     def nominal_fill(self, extra_s: float) -> float:
         """`decode_fill`, were this pod running at its proper speed."""
-        return self.decode_fill(extra_s) * self._room_s / self._objectives.decode_room_s(self.profile)
+        return self.decode_fill(extra_s) * self._room_s / self.objectives.decode_room_s(self.profile)
 
     @property
     def too_slow(self) -> bool:
@@ -147,13 +147,13 @@ class PrefillScheduler:
 
     def set_objectives(self, objectives: Objectives) -> None:
         self.settle()
-        self._objectives, self._step_target_s = objectives, objectives.step_target_s
+        self.objectives, self._step_target_s = objectives, objectives.step_target_s
         self.refit()
 
     def refit(self) -> None:
         """After the engine has changed its profile."""
         self.profile = self.engine.profile
-        self._room_s = self._objectives.decode_room_s(self.profile, self.pace)
+        self._room_s = self.objectives.decode_room_s(self.profile, self.pace)
 
     def measure_pace(self) -> None:
         """Called now and then."""
@@ -176,7 +176,7 @@ class PrefillScheduler:
         if abs(pace - self.pace) > 1e-3:
             self.pace += _PACE_WEIGHT * (pace - self.pace)
         margin = 1 + _STEP_DEVIATIONS * self._meter.decode_deviation
-        self._room_s = self._objectives.decode_room_s(self.profile, self.pace * margin)
+        self._room_s = self.objectives.decode_room_s(self.profile, self.pace * margin)
 
     def _safe_work_s(self, task: Prefill) -> float:
         """The most work that an iteration which starts now may have, if the task is to end with it on time."""

@@ -374,8 +374,7 @@ class Scheduler(Node):
             self.view.set_prices(prices)
 
     def _each_second(self) -> None:
-        self.placer.fairness.review()
-        self.placer.dominance.review()
+        self.placer.review()
         tally, outlet = self.tally, self.outlet
         for budget in (self._hedges, self._timeouts):
             budget.refill(tally.offered - self._budgeted_requests, self.open_streams)

@@ -3,6 +3,8 @@
 While ordinary requests are being refused, a growing part of the traffic is *held back*: pods take it only
 where it is in nobody's way. That part comes off the top of the tenants who ask most for their weight, so the
 others find room, and no capacity is wasted. It shrinks again as soon as ordinary requests get in.
+
+While `LoadShedder` is coping with an overload, it does this job instead.
 """
 
 from collections import defaultdict
@@ -62,28 +64,32 @@ class Fairness:
         else:
             ordinary = min(ordinary * _EASING, 1.0)
         self._held_back = min(1 - max(ordinary, _LEAST_ORDINARY * served**2), _MOST_HELD_BACK)
-        self._odds = self._off_the_top() if self._held_back and len(self._asked_tokens) > 1 else {}
+        self._odds = {}
+        if self._held_back and len(self._asked_tokens) > 1:
+            self._odds = shortfalls(self._asked_tokens, self._weights, 1 - self._held_back, self._served)
         self._asked_tokens = defaultdict(
             float, {t: n * _MEMORY for t, n in self._asked_tokens.items() if n > 1}
         )
         self._asked = self._refused = self._stranded = 0
 
-    def _off_the_top(self) -> dict[str, float]:
-        """Deals out what is not held back, by weight, from the smallest tenant up. Gives what each is short by.
 
-        One that asks for less than its share of what is being served is never short.
-        """
-        asked = self._asked_tokens
-        weights = {tenant: self._weights.get(tenant, 1.0) for tenant in asked}
-        left_tokens, left_weight = sum(asked.values()) * (1 - self._held_back), sum(weights.values())
-        served_for_each_weight = sum(asked.values()) * self._served / left_weight
-        odds = {}
-        for tenant in sorted(asked, key=lambda tenant: asked[tenant] / weights[tenant]):
-            share_tokens = max(left_tokens, 0.0) * weights[tenant] / left_weight
-            if asked[tenant] > max(share_tokens, served_for_each_weight * weights[tenant]):
-                odds[tenant] = 1 - share_tokens / asked[tenant]
-            else:
-                share_tokens = asked[tenant]
-            left_tokens -= share_tokens
-            left_weight -= weights[tenant]
-        return odds
+def shortfalls(
+    asked: dict[str, float], weights: dict[str, float], allowed_share: float, served_share: float
+) -> dict[str, float]:
+    """Deals out a share of all that is asked, by weight, from the smallest tenant up. Gives what each is short by.
+
+    One that asks for less than its share of what is being served is never short.
+    """
+    weights = {tenant: weights.get(tenant, 1.0) for tenant in asked}
+    left, left_weight = sum(asked.values()) * allowed_share, sum(weights.values())
+    served_for_each_weight = sum(asked.values()) * served_share / left_weight
+    short = {}
+    for tenant in sorted(asked, key=lambda tenant: asked[tenant] / weights[tenant]):
+        share = max(left, 0.0) * weights[tenant] / left_weight
+        if asked[tenant] > max(share, served_for_each_weight * weights[tenant]):
+            short[tenant] = 1 - share / asked[tenant]
+        else:
+            share = asked[tenant]
+        left -= share
+        left_weight -= weights[tenant]
+    return short

@@ -4,6 +4,8 @@ Failover is just another attempt, on the prompt plus what was delivered. An acce
 it keeps trying until its deadline, unless real engines reject it or fail it again and again.
 """
 
+from collections import defaultdict
+
 from lanternfall.model.blocks import BLOCK_TOKENS, HASH_BYTES, TOKEN_BYTES, PrefixHasher, reusable_blocks
 from lanternfall.model.fleet import Fleet
 from lanternfall.model.generation import DIVERGED, EngineFailure
@@ -26,6 +28,12 @@ _MOST_WAITS = 4
 _WAIT_S = 0.06
 # Only this many of the requests that wait to run late ask at once, so a long queue costs no more than a short one.
 _LATE_TRIES, _LATE_RETRY_S = 8, 0.03
+# In an overload a retry costs a plan and a copy of the prompt, and only takes the room of another request. So, as
+# in gRPC, each refusal for want of room adds one to its tenant's debt, and each grant forgives a little. While the
+# debt is over half of its limit, a new request gets few offers, waits only once, and is not tried late.
+_MAX_RETRY_DEBT, _FORGIVEN_BY_A_GRANT, _DEBT_KEPT_EACH_SECOND = 40.0, 0.1, 0.95
+_SATURATED_LAG_S = 0.08  # An event loop this far behind has no time for retries either.
+_THROTTLED_OFFERS = 3  # Servers decline many offers even when they have room, so fewer would leave them idle.
 _ANSWER_S = 1.0  # Beyond the round trips, for an offer to be answered.
 _PATIENCE_S = 1.0  # For a running stream's next frame. It doubles with each failover, in case all are slow.
 _MOST_PATIENCE_S = 16.0
@@ -49,7 +57,9 @@ class Placer:
 
     def __init__(self, node: Node, planner: Planner, outlet: Outlet, tally: Tally) -> None:
         self.fairness = Fairness(node.charter.fleet, node.port.rng)
-        self._shedder, self._objectives = LoadShedder(node.charter.fleet), node.charter.fleet.objectives
+        self.shedder = LoadShedder(planner.view, tally, node.port.rng)
+        self._objectives = node.charter.fleet.objectives
+        self._retry_debt: defaultdict[str, float] = defaultdict(float)  # By tenant.
         self.dominance = Dominance(node, planner.view, outlet)
         self._port, self.planner, self._view = node.port, planner, planner.view
         self._outlet, self._tally = outlet, tally
@@ -62,23 +72,39 @@ class Placer:
         node.handlers |= {Granted: self._on_granted, Move: self._on_move}
 
     def reconfigure(self, fleet: Fleet) -> None:
-        self._shedder, self._objectives = LoadShedder(fleet), fleet.objectives
+        self._objectives = fleet.objectives
         self.fairness.reconfigure(fleet)
         self.dominance.reconfigure(fleet)
         self.backups.min_tokens = fleet.objectives.replicate_from_tokens
+
+    def review(self) -> None:
+        """Called each second."""
+        self.shedder.review()
+        self.fairness.review()
+        self.dominance.review()
+        debts = {
+            tenant: debt * _DEBT_KEPT_EACH_SECOND for tenant, debt in self._retry_debt.items() if debt > 1
+        }
+        self._retry_debt = defaultdict(float, debts)
 
     def admit(self, stream: Stream) -> None:
         """Places a new request."""
         request = stream.request
         tokens = len(request.tokens) // TOKEN_BYTES
-        if is_rationed := self.fairness.note_asked(request.tenant, tokens):
+        is_rationed = self.fairness.note_asked(request.tenant, tokens)
+        self.dominance.note_asked(request.tenant)
+        if self.has_pods() and self.shedder.sheds(request):
+            self.refuse(stream, is_shed=True)
+            return
+        if self.shedder.is_coping:  # It shares the fleet by weight too, and knows more of costs.
+            is_rationed = True
+        elif is_rationed:
             hashes = request.hashes[: reusable_blocks(tokens) * HASH_BYTES]
             cached_blocks = max(Holdings(self._view, hashes).blocks.values(), default=0)
             cold_tokens = max(tokens - cached_blocks * BLOCK_TOKENS, 1)
             stream.held_back = self.fairness.holds_back(request.tenant, cold_tokens)
-        self.dominance.note_asked(request.tenant)
         standing = self.dominance.standing(request.tenant)
-        # A short prefill commits no lane for long, so where `Fairness` is at work, its finer choice stands.
+        # A short prefill commits no lane for long, so where either is at work, its finer choice stands.
         if standing is Standing.DOMINANT and not (is_rationed and tokens <= _SHORT_PROMPT_TOKENS):
             stream.held_back = True
         if standing is Standing.FULL:
@@ -105,6 +131,8 @@ class Placer:
             self._wait(stream, now_s + _WAIT_S * min(1.5**stream.waits, 8) * (0.5 + self._port.rng.random()))
         elif self._awaits_news():
             self._wait(stream, now_s + 0.2)
+        elif self._is_throttled(stream) and stream.waits:
+            self._settle_for_less(stream)
         elif stream.waits < _MOST_WAITS and not stream.gave_up_on_good and due_s - now_s > 3 * _WAIT_S:
             stream.avoid.clear()
             self._wait(stream, now_s + max(_WAIT_S, (due_s - now_s) / 20))
@@ -195,12 +223,6 @@ class Placer:
         plan = self._plan(stream, need)
         if plan is None:
             return False
-        is_first_plan = urgency is Urgency.NEW and not (stream.offers or request.flex or stream.accepted)
-        if is_first_plan and self._shedder.sheds(
-            request.tenant, length, plan.prefill_s, self._view.occupancy, self._view.idle
-        ):
-            self.refuse(stream, is_shed=True)
-            return True
         if urgency <= Urgency.MOVE:
             due_s = now_s + plan.predicted_s + _ANSWER_S / 2
         self.backups.protect(plan, length)
@@ -265,6 +287,8 @@ class Placer:
             self._outlet.door.placed(stream.request, placement)
         if not stream.accepted and self._outlet.holds(stream):
             stream.accepted = True
+            tenant = stream.request.tenant
+            self._retry_debt[tenant] = max(self._retry_debt[tenant] - _FORGIVEN_BY_A_GRANT, 0.0)
             decode = self._view.pods.get(sender)
             self._tally.note_accepted(
                 trial.context_tokens, placement, bool(decode and decode.region is not self._view.home)
@@ -342,10 +366,19 @@ class Placer:
             self._port.call_at(
                 self._port.now_s() + (0 if stream.waits < _MOST_OFFERS else _WAIT_S), self.place, stream
             )
-        elif stream.offers < _MOST_OFFERS + 2 * stream.gave_up_on_good or self._awaits_news():
+        elif stream.offers < self._max_offers(stream) or self._awaits_news():
             self.place(stream)
         else:
             self._settle_for_less(stream)
+
+    def _is_throttled(self, stream: Stream) -> bool:
+        return self.lag_s > _SATURATED_LAG_S or self._is_in_debt(stream)
+
+    def _is_in_debt(self, stream: Stream) -> bool:
+        return self._retry_debt[stream.request.tenant] > _MAX_RETRY_DEBT / 2 and not stream.request.flex
+
+    def _max_offers(self, stream: Stream) -> int:
+        return _THROTTLED_OFFERS if self._is_throttled(stream) else _MOST_OFFERS + 2 * stream.gave_up_on_good
 
     def _wait(self, stream: Stream, until_s: float) -> None:
         stream.waits = min(stream.waits + 1, 100)
@@ -353,8 +386,8 @@ class Placer:
 
     def _settle_for_less(self, stream: Stream) -> None:
         """It cannot be good. It may still run late where that harms nobody; otherwise it is refused."""
-        if not stream.gave_up_on_good:
-            stream.gave_up_on_good = True
+        is_first_time, stream.gave_up_on_good = not stream.gave_up_on_good, True
+        if is_first_time and not self._is_in_debt(stream):
             stream.avoid.clear()
             self.place(stream)
         elif self._may_wait_late(stream):
@@ -362,8 +395,11 @@ class Placer:
                 self._port.call_at(self._port.now_s() + _LATE_RETRY_S, self._serve_late_queue)
             self._late_queue[stream] = None
         else:
-            if not stream.held_back:
-                self._shedder.note_no_room()
+            tenant = stream.request.tenant
+            self._retry_debt[tenant] = min(self._retry_debt[tenant] + 1, _MAX_RETRY_DEBT)
+            # A dominant tenant is refused as soon as anything queues, which is no sign that the fleet is full.
+            if self.dominance.standing(tenant) is not Standing.DOMINANT or not stream.held_back:
+                self.shedder.note_no_room(stream.request)
             self.refuse(stream, is_stranded=not stream.held_back)
 
     def _may_wait_late(self, stream: Stream) -> bool:
@@ -386,7 +422,7 @@ class Placer:
                 self.place(stream)
 
     def refuse(self, stream: Stream, *, is_stranded: bool = False, is_shed: bool = False) -> None:
-        self.fairness.note_refused(is_stranded=is_stranded)
+        self.fairness.note_refused(is_stranded=is_stranded and not self.shedder.is_coping)
         self.abandon(stream)
         self._outlet.remove(stream)
         self._tally.refused += 1

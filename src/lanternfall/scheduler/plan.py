@@ -39,7 +39,7 @@ class Plan:
     reason: str
     alternatives: tuple[Alternative, ...] = ()
     alternates: tuple[str, ...] = ()  # As in `Offer`.
-    prefill_s: float = 0.0  # The lane time that it takes. Load shedding ranks requests by this.
+    prefill_s: float = 0.0  # The lane time that it takes.
     backup: str = ""  # Set by `Backups`, after planning.
 
 

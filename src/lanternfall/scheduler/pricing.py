@@ -37,6 +37,7 @@ _EXPORT_WAIT_S, _EXPORT_LANE_S = 0.08, 0.01  # For the one-token request with wh
 _BLOCKED_SHARE = 0.5  # Of a server's wait for a prefix. Other work arrives to fill the rest.
 _SERVER_QUEUE_AHEAD = 0.8  # A prefill that cannot go first still passes some of the queue.
 _QUEUE_JUMPED = 0.7  # Pods order by slack, so a request in a hurry passes about this share of a queue.
+_QUEUE_MET = 0.5  # One that is in no hurry waits for at least about this share.
 _THRIFTY_WAIT_S = 0.1
 _MOST_RELAYED_TOKENS = 100_000 // TOKEN_BYTES  # A pod's fixed share of a link carries no longer a prompt.
 _NOTICED_ON_FABRIC_TOKENS = 16_000  # Less crosses a fabric too quickly to matter.
@@ -96,6 +97,8 @@ class Pricing:
             usd += self._server_usd(need, held, pod, ready_s)
         else:
             soonest_s, likely_s = _times_on_rack(need, pod, ready_s, work_s)
+            if _queue_is_too_long(need, pod, work_s):
+                return None
         if soonest_s > need.budget_s or (need.urgency is Urgency.THRIFTY and pod.wait_s > _THRIFTY_WAIT_S):
             return None
         usd += fetch.usd + work_s * pod.load.pace * pod.prefill_usd_per_s
@@ -174,6 +177,13 @@ def _times_on_rack(need: Need, pod: PodView, ready_s: float, work_s: float) -> t
     running_s = ready_s + work_s * pod.prefill_stretch
     ahead_s = pod.urgent_wait_s if need.budget_s <= URGENT_S else pod.wait_s
     return running_s + ahead_s * (1 - _QUEUE_JUMPED), running_s + pod.wait_s
+
+
+def _queue_is_too_long(need: Need, pod: PodView, work_s: float) -> bool:
+    """Whether a rack would surely decline, so that the prompt need not be sent to find out."""
+    if need.urgency is not Urgency.NEW or need.budget_s <= URGENT_S or pod.profile.lanes == 1:
+        return False
+    return _QUEUE_MET * pod.wait_s > pod.objectives.max_queue_s(need.budget_s - work_s, work_s)
 
 
 def _times_on_server(need: Need, pod: PodView, ready_s: float, work_s: float) -> tuple[float, float]:

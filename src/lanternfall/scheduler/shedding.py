@@ -1,93 +1,200 @@
-"""Load shedding: refuses a request that has a plan on time, to make room for several cheaper ones.
+"""Load shedding: while the fleet cannot serve every request, refuses the costliest before they are planned.
 
-Left alone, a full fleet refuses whoever has least slack, which is short requests, and refusing those frees
-almost nothing. One cold 30,000-token prompt takes the lane time of ten ordinary requests. So an operator may
-allow the costliest requests to be refused instead, up to a share of all requests (`objectives.shed`).
+Left alone, a full fleet refuses whoever happens to fit worst, which may be every prompt of some length, and each
+refusal takes plans and offers. Here a request costs the lane time that it would take. The next turn of a
+conversation under way is mostly cached, and so is cheap: new ones, and those whose KV cache is gone, go first.
 
-That share is a limit and not a target. Shedding starts only when the fleet is saturated, and grows with the
-share of requests that find no room. Each request that is shed is paid for from two token buckets: one for all
-requests, and one for prompts of like length, so that long prompts are not starved.
+*How much* is shed follows the requests that find no room. Each second they raise a pressure, which falls again when
+there are few. It takes seconds to build up, so a burst sheds nothing. A fleet with room does no work here at all.
 
-It is asked after planning, so it treats every policy alike.
+*Whose* requests are shed follows the tenants' weights: the work comes off those who ask most, and each loses its
+costliest. No length of prompt is starved, since each keeps a floor that follows the share of all that is served.
+The operator's limit (`objectives.shed`) is kept by token buckets.
+
+It is asked before planning, so it treats every policy alike, and a refusal sends nothing to any pod.
 """
 
+import math
 from collections import defaultdict, deque
 from dataclasses import dataclass, field
+from random import Random
 
-from lanternfall.model.fleet import Fleet
-from lanternfall.model.objectives import Objectives
+from lanternfall.model.blocks import BLOCK_TOKENS, HASH_BYTES, TOKEN_BYTES, reusable_blocks
+from lanternfall.model.request import Request
+from lanternfall.scheduler.fairness import shortfalls
+from lanternfall.scheduler.holdings import Holdings
+from lanternfall.scheduler.tally import Tally
+from lanternfall.scheduler.view import FleetView
 
-# Saturated means any two of three signs: queues, no idle lanes, and a recent request that found no room. Several
-# that found none are enough alone, since lanes may stand idle where a policy cannot use them.
-_SATURATED_OCCUPANCY, _SATURATED_IDLE = 1.3, 0.025
-_ONE_NO_ROOM, _SEVERAL_NO_ROOM = 0.001, 0.003  # As shares of recent requests.
-_SHED_FOR_EACH_NO_ROOM = 8.0
-# A request that costs this many times the mean is worth shedding before anything has found no room.
-_COSTLY = 5.0
+# With the pressure x past the point where shedding starts, a share of exp(-x) of the work asked for is let in.
+_MAX_EXCESS = 3.0
+_GAIN = 0.4  # Each second. Queues take about two seconds to answer, so a higher gain would oscillate.
+_TOLERATED_NO_ROOM = 0.02  # A fleet in which every request finds room has lanes to spare.
+_RELEASE = 0.004  # For each second of calm so far, so that even the highest pressure is gone within a minute.
+_LEAK = 0.01  # It keeps schedulers that see the same trouble at the same pressure.
+# A costly request that finds no room counts for several, but one alone must not look like an overload.
+_MAX_NO_ROOM_WEIGHT, _MIN_SAMPLE_REQUESTS = 5.0, 50
+_BUSY_OCCUPANCY = 0.6  # Below this, whatever keeps a request from being placed, it is not other requests.
+
+_LENGTH_FLOOR = 0.6  # Prompts of each length are served at least this many times as often as all prompts.
 _MAX_SAVED_REQUESTS = 4.0  # In a bucket that has not been spent.
 _WINDOW_REQUESTS = 400
+_MEMORY = 0.8  # Of the totals, from one second to the next.
+_TIE_BREAK = 0.02  # Costs are blurred by this share, so that a part of many equal requests can be shed.
 
 
 @dataclass(slots=True)
-class _Bucket:
-    """Allows a share of the requests that it has been told of to be shed, and never more."""
+class _Totals:
+    """Of the last few seconds. A request that was shed counts as refused too."""
 
-    saved_requests: float = 0.0
-    recent_prefills_s: deque[float] = field(default_factory=lambda: deque(maxlen=_WINDOW_REQUESTS))
+    asked: float = 0.0
+    asked_s: float = 0.0
+    refused: float = 0.0
+    refused_s: float = 0.0
 
-    def earn(self, share: float, prefill_s: float) -> None:
-        self.saved_requests = min(self.saved_requests + share, _MAX_SAVED_REQUESTS)
-        self.recent_prefills_s.append(prefill_s)
+    @property
+    def mean_served_s(self) -> float:
+        return max(self.asked_s - self.refused_s, 0.0) / max(self.asked - self.refused, 1.0)
 
-    def share_costlier_than(self, prefill_s: float) -> float:
-        return sum([other_s > prefill_s for other_s in self.recent_prefills_s]) / len(self.recent_prefills_s)
+    def fade(self) -> None:
+        self.asked, self.asked_s = self.asked * _MEMORY, self.asked_s * _MEMORY
+        self.refused, self.refused_s = self.refused * _MEMORY, self.refused_s * _MEMORY
+
+
+@dataclass(slots=True)
+class _Tenant:
+    asked_s: float = 0.0  # It fades as the totals do.
+    # The cost of each recent request, and the bit length of its prompt.
+    recent: deque[tuple[float, int]] = field(default_factory=lambda: deque(maxlen=_WINDOW_REQUESTS))
+    threshold_s: float = math.inf  # Its requests that cost this much are shed.
+
+    def aim(self, share_of_work: float, limit: float, starved_lengths: set[int]) -> bool:
+        """Sets the threshold that would have shed that much of its work. False if the limit is in the way."""
+        excess_s, allowed = (
+            share_of_work * sum([cost_s for cost_s, _ in self.recent]),
+            limit * len(self.recent),
+        )
+        for cost_s, length in sorted(self.recent, reverse=True):
+            if allowed <= 0:
+                return False
+            self.threshold_s, excess_s = cost_s, excess_s - cost_s
+            allowed -= length not in starved_lengths
+            if excess_s <= 0:
+                break
+        return True
 
 
 class LoadShedder:
-    def __init__(self, fleet: Fleet) -> None:
-        self._fleet = fleet
-        # Tenants with the same limit share its buckets, so that the costliest of all their requests go first.
-        self._buckets: defaultdict[float, _Bucket] = defaultdict(_Bucket)
-        self._length_buckets: defaultdict[tuple[float, int], _Bucket] = defaultdict(_Bucket)
-        self._mean_prefill_s, self._asked = 0.0, 0
-        self._no_room_share = 0.0  # Of recent requests.
+    def __init__(self, view: FleetView, tally: Tally, rng: Random) -> None:
+        self._view, self._tally, self._rng = view, tally, rng
+        self.is_coping = False  # It is shedding, and no limit keeps it from shedding as much as it should.
+        self._pressure, self._calm_s = 0.0, 0
+        self._admitted, self._no_room = 0, 0.0  # In this second.
+        # The rest is kept up only from a request that finds no room until the pressure is back at zero.
+        self._is_watching = False
+        self._totals = _Totals()
+        self._tenants: defaultdict[str, _Tenant] = defaultdict(_Tenant)
+        # How many may yet be refused, by the bit length of the prompt, without starving that length.
+        self._spare: defaultdict[int, float] = defaultdict(float)
+        # How many the operator allows to be shed, by limit and bit length, with 0 for all lengths.
+        self._allowed: defaultdict[tuple[float, int], float] = defaultdict(float)
 
-    def note_no_room(self) -> None:
+    def sheds(self, request: Request) -> bool:
+        """Asked once about each new request."""
+        is_shed = self._is_watching and not request.flex and self._judge(request)
+        self._admitted += not is_shed
+        return is_shed
+
+    def note_no_room(self, request: Request) -> None:
         """A new request was refused because no pod would take it."""
-        self._no_room_share += 1 / _WINDOW_REQUESTS
+        view = self._view
+        is_busy = max(view.occupancy, view.home.occupancy) > _BUSY_OCCUPANCY
+        if request.flex or not is_busy or not view.fleet.max_shed:
+            return
+        self._is_watching = True
+        cost_s, mean_s = self._cost_of(request)[0], self._totals.mean_served_s
+        self._no_room += min(max(cost_s / mean_s, 1.0), _MAX_NO_ROOM_WEIGHT) if mean_s else 1.0
+        self._count_refusal(request, cost_s)
 
-    def sheds(self, tenant: str, prompt_tokens: int, prefill_s: float, occupancy: float, idle: float) -> bool:
-        """Asked at most once for each request, about the prefill time of its best plan."""
-        self._no_room_share *= 1 - 1 / _WINDOW_REQUESTS
-        self._asked += 1
-        self._mean_prefill_s += (prefill_s - self._mean_prefill_s) / min(self._asked, _WINDOW_REQUESTS)
-        objectives = self._fleet.objectives_of(tenant)
-        if not objectives.shed:
+    def review(self) -> None:
+        """Called each second."""
+        no_room = min(self._no_room / max(self._admitted, _MIN_SAMPLE_REQUESTS), 1.0)
+        self._admitted, self._no_room = 0, 0.0
+        self._calm_s = 0 if no_room > _TOLERATED_NO_ROOM / 2 else self._calm_s + 1
+        change = _GAIN * (no_room - _TOLERATED_NO_ROOM) - _RELEASE * self._calm_s
+        change -= _LEAK * self._excess()
+        self._pressure = min(max(self._pressure + change, 0.0), self._view.fleet.max_shed + _MAX_EXCESS)
+        self._is_watching = self._pressure > 0
+        self._set_thresholds()
+        self._totals.fade()
+        for tenant in self._tenants.values():
+            tenant.asked_s *= _MEMORY
+        if not self._is_watching:
+            self._tenants.clear()
+
+    def _excess(self) -> float:
+        """The less that may be shed, the less harm a false start can do, and so the less pressure it takes."""
+        return max(self._pressure - self._view.fleet.max_shed, 0.0)
+
+    def _set_thresholds(self) -> None:
+        fleet, totals = self._view.fleet, self._totals
+        asked_s = {name: tenant.asked_s for name, tenant in self._tenants.items()}
+        short: dict[str, float] = {}
+        if self._excess() and totals.asked_s:
+            served = max(1 - totals.refused_s / totals.asked_s, 0.0)
+            weights = {tenant.name: tenant.weight for tenant in fleet.tenants}
+            short = shortfalls(asked_s, weights, math.exp(-self._excess()), served)
+        self.is_coping = bool(short)
+        starved = {length for length, spare in self._spare.items() if spare < 0}
+        for name, tenant in self._tenants.items():
+            tenant.threshold_s = math.inf
+            if name in short and not tenant.aim(short[name], fleet.objectives_of(name).shed, starved):
+                self.is_coping = False
+
+    def _judge(self, request: Request) -> bool:
+        cost_s, cached_share = self._cost_of(request)
+        cost_s *= 1 + _TIE_BREAK * self._rng.random()
+        tenant, objectives = self._tenants[request.tenant], self._view.fleet.objectives_of(request.tenant)
+        length = _length_of(request)
+        tenant.recent.append((cost_s, length))
+        tenant.asked_s += cost_s
+        self._totals.asked += 1
+        self._totals.asked_s += cost_s
+
+        served = max(1 - self._totals.refused / self._totals.asked, 0.0)
+        self._spare[length] = min(self._spare[length] + 1 - _LENGTH_FLOOR * served, _MAX_SAVED_REQUESTS)
+        limits = {
+            (objectives.shed, 0): objectives.shed,
+            (objectives.shed, length): objectives.shed_of_one_length,
+        }
+        for key, share in limits.items():
+            self._allowed[key] = min(self._allowed[key] + share, _MAX_SAVED_REQUESTS)
+        # When few of this length can be spared, it is the prompts with least cached that go.
+        can_spare = self._spare[length] >= 1 + (_MAX_SAVED_REQUESTS - 1) * cached_share
+        if cost_s < tenant.threshold_s or not can_spare or any(self._allowed[key] < 1 for key in limits):
             return False
-        overall = self._buckets[objectives.shed]
-        # Prompts are of like length if they lie between the same two powers of two.
-        alike = self._length_buckets[objectives.shed, prompt_tokens.bit_length()]
-        overall.earn(objectives.shed, prefill_s)
-        alike.earn(objectives.shed_of_one_length, prefill_s)
-        if (
-            min(overall.saved_requests, alike.saved_requests) < 1
-            or not self._is_saturated(occupancy, idle)
-            or not self._is_worth_shedding(prefill_s, objectives, alike)
-        ):
-            return False
-        overall.saved_requests -= 1
-        alike.saved_requests -= 1
+        for key in limits:
+            self._allowed[key] -= 1
+        self._count_refusal(request, cost_s)
         return True
 
-    def _is_saturated(self, occupancy: float, idle: float) -> bool:
-        no_room_signs = (self._no_room_share > _ONE_NO_ROOM) + (self._no_room_share > _SEVERAL_NO_ROOM)
-        return no_room_signs + (occupancy > _SATURATED_OCCUPANCY) + (idle < _SATURATED_IDLE) >= 2
+    def _count_refusal(self, request: Request, cost_s: float) -> None:
+        self._totals.refused += 1
+        self._totals.refused_s += cost_s
+        length = _length_of(request)
+        self._spare[length] = max(self._spare[length] - 1, -_MAX_SAVED_REQUESTS)
 
-    def _is_worth_shedding(self, prefill_s: float, objectives: Objectives, alike: _Bucket) -> bool:
-        """It must be among the costliest of its length, and cost more than the mean of all."""
-        if prefill_s <= self._mean_prefill_s:
-            return False
-        share = objectives.shed_of_one_length
-        if prefill_s <= _COSTLY * self._mean_prefill_s:
-            share = min(share, _SHED_FOR_EACH_NO_ROOM * self._no_room_share * objectives.shed_length_factor)
-        return alike.share_costlier_than(prefill_s) < share
+    def _cost_of(self, request: Request) -> tuple[float, float]:
+        """The lane time that it would take at the pod that has most of its prompt, and the share cached there."""
+        fleet, tokens = self._view.fleet, len(request.tokens) // TOKEN_BYTES
+        profile, objectives = fleet.default_profile, fleet.objectives
+        hashes = request.hashes[: reusable_blocks(tokens) * HASH_BYTES]
+        cached_tokens = Holdings(self._view, hashes).most_blocks * BLOCK_TOKENS
+        share_of_lane = profile.decode_load_s(1, tokens) / objectives.decode_room_s(profile)
+        decode_s = share_of_lane * objectives.step_target_s * self._tally.expected_output_tokens(request)
+        return profile.work_s(tokens - cached_tokens, cached_tokens) + decode_s, cached_tokens / tokens
+
+
+def _length_of(request: Request) -> int:
+    """Prompts are of like length if they lie between the same two powers of two."""
+    return (len(request.tokens) // TOKEN_BYTES).bit_length()

@@ -1,4 +1,4 @@
-"""Ours without learned eviction, backing off from a jam or early frames, to measure what each is worth."""
+"""Ours without learned eviction, backing off, the retry throttle or early frames, to measure their worth."""
 
 from functools import partial
 
@@ -7,7 +7,9 @@ from lanternfall.model.node import Charter, Port
 from lanternfall.pod.core import Pod
 from lanternfall.runtime.cores import Cores
 from lanternfall.scheduler.core import Scheduler
+from lanternfall.scheduler.placer import Placer
 from lanternfall.scheduler.road import Road
+from lanternfall.scheduler.stream import Stream
 
 
 class _OpenRoad(Road):
@@ -15,8 +17,19 @@ class _OpenRoad(Road):
         return 0.0
 
 
+class _UnthrottledPlacer(Placer):
+    def _is_throttled(self, stream: Stream) -> bool:
+        return False
+
+    _is_in_debt = _is_throttled
+
+
+class _UnthrottledScheduler(Scheduler):
+    placer_kind = _UnthrottledPlacer
+
+
 def _heedless_scheduler(port: Port, charter: Charter) -> Scheduler:
-    scheduler = Scheduler(port, charter)
+    scheduler = _UnthrottledScheduler(port, charter)
     for region in scheduler.view.regions.values():
         region.road = _OpenRoad()
     return scheduler
@@ -31,5 +44,6 @@ def _pod_without_early_frames(port: Port, charter: Charter) -> Pod:
 OMISSIONS = {
     "no-early-frames": Cores(pod=_pod_without_early_frames),
     "lru-eviction": Cores(pod=partial(Pod, build_engine=recency_engine)),
+    "no-retry-throttle": Cores(scheduler=_UnthrottledScheduler),
     "no-back-off": Cores(scheduler=_heedless_scheduler),
 }

@@ -23,7 +23,7 @@ Sizer = Annotated[
 Seed = Annotated[int, typer.Option(help="Chooses the traffic and the victims of events.")]
 Shed = Annotated[
     float | None,
-    typer.Option(help="The largest share of requests that may be shed. By default the fleet file's, or 0."),
+    typer.Option(help="The largest share of requests that may be shed. By default the fleet file's, or 1."),
 ]
 Json = Annotated[Path | None, typer.Option("--json", help="Write the result here.")]
 Workload = Annotated[str | None, _traffic("A built-in workload (docs/workloads.md). By default, peak.")]
