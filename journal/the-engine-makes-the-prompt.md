@@ -45,4 +45,5 @@ I assumed that a missing route is a `404`, and so did my fake engine. vLLM says 
 vLLM never sends text that ends in U+FFFD, and drops it if the reply ends there. We now hold it back too, for up to 1,024 tokens. Reading its code for `stop_reason` showed two more differences:
 of two stop strings inside one token it takes the one that ends first, where we took the one that began first; and a stop token has no text even if it is not a control token.
 
-**Still different:** if an engine caps `max_tokens` (`--override-generation-config`), and we do not learn that from the render route, a greedy reply that fails over gets the cap again.
+An engine may also cap every `max_tokens` (`--override-generation-config`). A greedy reply that failed over got that cap afresh, and so ran on past its ending.
+Before it first continues a reply, a pod now draws the same complaint to learn the cap.

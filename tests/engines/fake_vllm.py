@@ -124,7 +124,7 @@ class FakeVllm:
         self.has_connector = self.is_dead = self.is_hung = False
         self.reports_hits = self.takes_chat_tokens = True
         self.has_render_route, self.parses_reasoning = True, False
-        self.default_max_tokens = WINDOW_TOKENS
+        self.default_max_tokens = self.max_tokens_cap = WINDOW_TOKENS
         self.renders, self.model_source = 0, "maker/model"
         self.spell: Callable[[list[int]], str] = str
         self.event_tokens, self.spelling = 1, "t"  # A busy vLLM puts several tokens in one event.
@@ -213,6 +213,10 @@ class FakeVllm:
         if http.match_info["chat"]:
             given = body["kv_transfer_params"].pop("prompt_token_ids")
             body["prompt"] = given if self.takes_chat_tokens else [1, 2]
+        body["max_tokens"] = min(body["max_tokens"], self.max_tokens_cap)
+        if body.get("min_tokens", 0) > body["max_tokens"]:
+            complaint = f"min_tokens must be less than or equal to max_tokens={body['max_tokens']}"
+            return web.json_response(_error(complaint), status=400)
         prompt, is_probe = body["prompt"], body["prompt"] == [0]
         self.calls += [] if is_probe else [body]
         while self.is_hung:

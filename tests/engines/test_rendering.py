@@ -4,7 +4,7 @@ import pytest
 
 from tests.api.rig import completion, eventually
 from tests.engines.agents import HISTORY, QUESTION, added_up
-from tests.engines.fake_vllm import prompt_for
+from tests.engines.fake_vllm import prompt_for, reply_to
 from tests.engines.test_real_engine_paths import rig as rig
 
 CHAT = {"messages": QUESTION, "temperature": 0, "stream": True, "return_token_ids": True}
@@ -96,3 +96,11 @@ async def test_what_is_not_served_is_refused_in_plain_words_and_never_reaches_an
         )
         assert (response.status_code, words in response.json()["error"]["message"]) == (status, True), fields
     assert (rig.calls, [engine.renders for engine in rig.engines]) == ([], [0, 0])
+
+
+async def test_an_engines_cap_on_max_tokens_counts_from_the_start_of_a_reply_that_fails_over(rig):
+    site = await rig.start()
+    rig.set_all(max_tokens_cap=20, breaks_after=12, token_s=0.01)
+    heard = await site.run(completion(100, temperature=0))
+    assert (heard.tokens, heard.ending) == (reply_to(completion(20, temperature=0)), "length")
+    assert max(len(call["prompt"]) for call in rig.calls) > 3

@@ -7,6 +7,7 @@ goes as token ids too: see `relay`. The cache salt keeps tenants' prefixes apart
 import asyncio
 import logging
 import os
+import re
 import time
 from collections.abc import AsyncGenerator, AsyncIterator, Callable
 from contextlib import aclosing, asynccontextmanager, nullcontext, suppress
@@ -141,7 +142,7 @@ class VllmClient:
         self.caches_prefixes = True
         self.model = self.model_source = ""  # The name that it serves, and what it was started with.
         self.adapters: list[str] = []
-        self._adapter_slots = 0
+        self._adapter_slots = self._max_reply_tokens = 0  # Until they are needed.
         self._named_device = device_in(url)
         self._guard: PrefillGuard | None = None  # Only a CPU engine has one.
         self._session = aiohttp.ClientSession(
@@ -176,7 +177,7 @@ class VllmClient:
 
     def learn_device(self, metrics: str) -> None:
         """Needed once for each start of the engine."""
-        self._adapter_slots = 0
+        self._adapter_slots = self._max_reply_tokens = 0
         if self._named_device:
             is_cpu = self._named_device == "cpu"
         else:  # A scrape that failed shows nothing new.
@@ -205,6 +206,27 @@ class VllmClient:
         turn = self._turn(prefill_tokens) if prefill_tokens else nullcontext()
         async with turn, self._call("POST", path, data=data, headers=headers) as response:
             return msgspec.json.decode(await response.read(), type=kind)
+
+    async def token_limit(self, path: str, body: dict[str, Any]) -> int | None:
+        """Where it would end that request's reply. No route shows its limits, but this complaint names them."""
+        try:
+            await self.post(path, body | {"min_tokens": self.window_tokens}, _Answer)
+        except EngineError as error:
+            if not error.failure.is_permanent:
+                raise
+            if found := re.search(r"max_tokens=(\d+)", error.failure.message):
+                return int(found[1])
+        log.warning(
+            "%s did not say where it ends a reply, so it is taken to have no limit of its own", self.url
+        )
+        return None
+
+    async def max_reply_tokens(self) -> int:
+        """An operator may have it cap every request's `max_tokens`."""
+        if not self._max_reply_tokens:
+            longest = {"prompt": [0], "max_tokens": self.window_tokens - 1}
+            self._max_reply_tokens = await self.token_limit(_COMPLETIONS, longest) or self.window_tokens
+        return self._max_reply_tokens
 
     async def prefill(
         self,

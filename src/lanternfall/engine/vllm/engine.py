@@ -365,6 +365,10 @@ class VllmEngine(Engine[Context]):
             context.tokens + ahead,
         )
         context.sent, prompt_tokens = reply.so_far, len(context.prompt) // TOKEN_BYTES
+        if given_in_context(
+            reply
+        ):  # The engine would count its own cap from here, and not from the reply's start.
+            reply = replace(reply, max_tokens=min(reply.max_tokens, await self._client.max_reply_tokens()))
         continuation = Continuation(reply, context.prompt, offer.root, self.window_tokens)
         generation = continuation.generation._replace(
             transfer_params=export.transfer_params if export else None,

@@ -8,7 +8,6 @@ with the chat route, and the others are refused.
 
 import asyncio
 import logging
-import re
 from array import array
 from http import HTTPStatus
 from typing import Any
@@ -148,21 +147,9 @@ class Renderer:
                 raise EngineError("its /tokenize and its chat route give different prompts", _NEEDS_RENDER)
             if not self._agreeing_kinds:
                 self._parses_reasoning = answer.usage.get("completion_tokens_details") is not None
-                self._default_max_tokens = await self._ask_default_max_tokens(probe, len(tokens))
+                limit = await self._client.token_limit(CHAT_COMPLETIONS, probe)
+                self._default_max_tokens = self._unless_window(limit, len(tokens))
             self._agreeing_kinds.add(kind)
-
-    async def _ask_default_max_tokens(self, probe: Body, prompt_tokens: int) -> int | None:
-        """No route of a stock server shows the model's `max_new_tokens`, but this complaint names it."""
-        impossible = probe | {"min_tokens": self._client.window_tokens}
-        try:
-            await self._client.post(CHAT_COMPLETIONS, impossible, _ChatAnswer)
-        except EngineError as error:
-            if not error.failure.is_permanent:
-                raise
-            if found := re.search(r"max_tokens=(\d+)", error.failure.message):
-                return self._unless_window(int(found[1]), prompt_tokens)
-        log.warning("the engine did not say where it ends a chat that has no `max_tokens`")
-        return None
 
     def _unless_window(self, max_tokens: int | None, prompt_tokens: int) -> int | None:
         """Engines' windows may differ, and a resume must be given the same limit by any of them."""
