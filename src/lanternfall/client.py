@@ -63,7 +63,7 @@ __all__ = [
 Urls = Sequence[str] | Mapping[str, Sequence[str]]
 
 _LIMITS = httpx2.Limits(max_connections=None, max_keepalive_connections=100)
-_REQUESTS_PER_POOL = 32
+_REQUESTS_PER_POOL = 16
 _SECOND_LOOK_S = 0.02
 _TICKING_S = 30.0  # After the last request or probe was sent.
 _MAX_SDK_BACKOFF_S = 8.0
@@ -425,7 +425,8 @@ class AsyncPools(httpx2.AsyncBaseTransport):
     """
 
     def __init__(self, **options: Any) -> None:
-        self._options: dict[str, Any] = {"verify": httpx2.create_ssl_context(), "limits": _LIMITS} | options
+        limits = httpx2.Limits(max_connections=None, max_keepalive_connections=_REQUESTS_PER_POOL)
+        self._options: dict[str, Any] = {"verify": httpx2.create_ssl_context(), "limits": limits} | options
         self._pools: list[httpx2.AsyncHTTPTransport] = []
         self._vacancies: list[
             httpx2.AsyncHTTPTransport

@@ -3,6 +3,7 @@
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from lanternfall.api.encoders import Fastokens, HuggingFace
 from lanternfall.api.keys import STRANGERS
@@ -62,8 +63,11 @@ def encoders():
     return TOKENIZER.encoders_for(FLEET)
 
 
-def test_the_first_tenant_has_the_fastest_engine(encoders):
-    assert isinstance(encoders["tenant ada"], Fastokens)
+def test_the_heaviest_domain_has_the_fastest_engine_and_the_first_wins_a_tie(encoders):
+    assert isinstance(encoders["domain ada"], Fastokens)
+    assert isinstance(
+        TOKENIZER.encoders_for(replace(FLEET, tenants=FLEET.tenants[:2]))["tenant ada"], Fastokens
+    )
 
 
 PIECES = [" ", "\r\n", "the", "'s", "1234", "東京", "<think>", "<｜User｜>"]  # noqa: RUF001
@@ -71,12 +75,12 @@ PIECES = [" ", "\r\n", "the", "'s", "1234", "東京", "<think>", "<｜User｜>"]
 
 @given(st.lists(st.text(max_size=5) | st.sampled_from(PIECES)).map("".join))
 def test_tokenize_without_a_key_gives_the_ids_that_a_tenant_gets(encoders, text):
-    tenants, strangers = encoders["tenant ada"], encoders[STRANGERS]
+    tenants, strangers = encoders["domain ada"], encoders[STRANGERS]
     assert tenants.encode(text) == strangers.encode(text)
     assert tenants.encode_untrusted([text, ""]) == strangers.encode_untrusted([text, ""])
 
 
-@pytest.mark.parametrize("key", ["ada", "bob"])
+@pytest.mark.parametrize("key", ["twin-1", "bob"])
 async def test_half_a_character_is_refused_whichever_engine_would_read_it(site, key):
     headers = {"Authorization": f"Bearer {key}"}
     reply = await site.http.post(f"{site.url}/tokenize", content=rb'{"prompt": "\ud800"}', headers=headers)

@@ -95,7 +95,7 @@ async def test_streams_that_lose_their_scheduler_together_resume_a_few_at_a_time
         reads = asyncio.gather(*[read_all(http, lost.url) for _ in range(streams)])
         await eventually(lambda: len(lost.core.jobs) == streams)
         # A pool's cost for each request grows with its connections.
-        assert max(len(pool._pool.connections) for pool in pools._pools) <= 32
+        assert max(len(pool._pool.connections) for pool in pools._pools) <= 16
         await asyncio.sleep(0.2)
         rig.kill(lost)
         assert all(body.endswith(b"data: [DONE]\n\n") for body in await reads)

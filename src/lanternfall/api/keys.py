@@ -5,6 +5,7 @@ takes can tell an attacker about a hash at most.
 """
 
 from collections.abc import Sequence
+from collections import defaultdict
 from dataclasses import replace
 from hashlib import sha256
 
@@ -96,8 +97,11 @@ class Keyring:
 
 
 def cache_domains(fleet: Fleet) -> list[str]:
-    """In the order of the fleet's tenants, and the strangers' last."""
-    return [*dict.fromkeys(map(_cache_domain, fleet.tenants)), STRANGERS]
+    """The one whose tenants weigh most comes first, since it will probably send most. The strangers' is last."""
+    weights = defaultdict[str, float](float)
+    for tenant in fleet.tenants:
+        weights[_cache_domain(tenant)] += tenant.weight
+    return [*sorted(weights, key=lambda domain: -weights[domain]), STRANGERS]
 
 
 def _cache_domain(tenant: Tenant) -> str:

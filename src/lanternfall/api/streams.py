@@ -41,7 +41,7 @@ from lanternfall.native.events import Pen, write_rows
 
 log = logging.getLogger(__name__)
 
-ROWS_AT_ONCE = 32  # Half a millisecond of writes. A first token may wait that long at each of its hops.
+ROWS_AT_ONCE = 128  # Two milliseconds of writes. A first token may wait that long at each of its hops.
 SWEEP_S = 0.05
 _SCAN_S = 1.3 * SWEEP_S
 MAX_LEGS = 4  # Resumes are never refused, so this is what stops one request from becoming many.

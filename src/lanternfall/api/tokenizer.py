@@ -67,7 +67,7 @@ class Tokenizer:
         return self._first_encoders(1)[0]
 
     def encoders_for(self, fleet: Fleet) -> dict[str, Encoder]:
-        """One for each cache domain. The fastest goes to the first tenant's."""
+        """One for each cache domain. The fastest goes to the one that weighs most."""
         domains = cache_domains(fleet)
         return dict(zip(domains, self._first_encoders(len(domains)), strict=True))
 
