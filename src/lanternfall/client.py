@@ -65,6 +65,7 @@ Urls = Sequence[str] | Mapping[str, Sequence[str]]
 _LIMITS = httpx2.Limits(max_connections=None, max_keepalive_connections=100)
 _REQUESTS_PER_POOL = 16
 _SECOND_LOOK_S = 0.02
+_PROBES_WHILE_PAUSED = 3  # One that failed would send all who wait for it round again.
 _TICKING_S = 30.0  # After the last request or probe was sent.
 _MAX_SDK_BACKOFF_S = 8.0
 _MAX_EVENTS_KEPT = 4096  # The text of more would not fit in a header.
@@ -404,13 +405,15 @@ class AsyncResumingTransport(httpx2.AsyncBaseTransport):
 
     def _probe(self, endpoint: Endpoint) -> asyncio.Task[bool]:
         async def ask() -> bool:
-            self._watch_for_pauses()
-            with suppress(Exception):
-                response = await self._inner.handle_async_request(_probe_request(endpoint))
-                await response.aread()
-                return _note_probe(endpoint, response)
-            was_paused = self.pauses.was_paused(monotonic())
-            return not was_paused and endpoint.note_probe(monotonic(), answered=False)
+            for _ in range(_PROBES_WHILE_PAUSED):
+                self._watch_for_pauses()
+                with suppress(Exception):
+                    response = await self._inner.handle_async_request(_probe_request(endpoint))
+                    await response.aread()
+                    return _note_probe(endpoint, response)
+                if not self.pauses.was_paused(monotonic()):
+                    return endpoint.note_probe(monotonic(), answered=False)
+            return False
 
         if endpoint not in self._probes or self._probes[endpoint].done():
             self._probes[endpoint] = asyncio.create_task(ask())

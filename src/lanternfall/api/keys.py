@@ -4,8 +4,8 @@ Only hashes of keys are kept. Keys are long and random, so a fast hash is enough
 takes can tell an attacker about a hash at most.
 """
 
-from collections.abc import Sequence
 from collections import defaultdict
+from collections.abc import Sequence
 from dataclasses import replace
 from hashlib import sha256
 
