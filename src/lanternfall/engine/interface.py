@@ -168,8 +168,8 @@ class Engine(ABC, Generic[S]):
         """Whether every layer is here up to that block. If so, the sequence goes on from there."""
 
     @abstractmethod
-    def store(self, reply: Keep, audience: int) -> None:
-        """Adds a reply's KV cache to its prompt's, if that is still here."""
+    def store(self, reply: Keep, audience: int) -> int:
+        """Adds a reply's KV cache to its prompt's, if that is still here. Returns how many blocks that lacks."""
 
     # Prefill.
 

@@ -1,5 +1,6 @@
-"""Uses a preemption notice to hand a pod's warmest KV cache to its neighbours, before it vanishes with the pod.
+"""Hands cached contexts to other pods: to a keeper that has evicted one, and to neighbours before a preemption.
 
+A preemption notice is used to save the pod's warmest KV cache before it vanishes with the pod.
 The neighbours' memories are full too, so each context that they take pushes out their coldest. That is a gain only
 for what is warmer than theirs, so the newest go first, and no more than half of the pod's memory goes at all. An
 engine need not list what it holds: the agent remembers the conversations that it keeps. Each is exported as any
@@ -13,7 +14,7 @@ from itertools import count
 
 from lanternfall.engine.interface import ALL_LAYERS, Sequence
 from lanternfall.model.blocks import BLOCK_TOKENS, HASH_BYTES
-from lanternfall.model.messages.serving import AskCacheTargets, CacheTargets, Keep, Offer, Urgency
+from lanternfall.model.messages.serving import AskCacheTargets, CacheTargets, Keep, KeepWanted, Offer, Urgency
 from lanternfall.pod.node import PodNode
 from lanternfall.pod.prefill_queue import Prefill
 
@@ -36,7 +37,7 @@ class CacheHandover:
         self._fabric_free_s = 0.0
         self._has_started = False
         self._exports = 0  # Begun, and not yet sent.
-        pod.handlers[CacheTargets] = self._on_targets
+        pod.handlers |= {CacheTargets: self._on_targets, KeepWanted: self._on_keep_wanted}
 
     @property
     def is_running(self) -> bool:
@@ -57,12 +58,16 @@ class CacheHandover:
         if schedulers:
             self._port.send(self._port.rng.choice(schedulers), AskCacheTargets())
         while self._targets and self._fabric_free_s < now_s + _TICK_S and (hashes := pod.kept.take_newest()):
-            self._export(hashes, now_s)
+            self._hand_over(hashes, now_s)
 
     def _on_targets(self, _: str, targets: CacheTargets) -> None:
         self._targets = [name for name in targets.pods if name != self._port.me.name]
 
-    def _export(self, hashes: bytes, now_s: float) -> None:
+    def _on_keep_wanted(self, keeper: str, wanted: KeepWanted) -> None:
+        # A decode pod's memory is nearly all held, and this holds only what a stream has just let go.
+        self._export(wanted.hashes, wanted.first_block, keeper, 1.0)
+
+    def _hand_over(self, hashes: bytes, now_s: float) -> None:
         keys = [hashes[at : at + HASH_BYTES] for at in range(0, len(hashes), HASH_BYTES)]
         first_block = next((n for n, key in enumerate(keys) if key not in self._sent_to), len(keys))
         if len(keys) - first_block < _MIN_BLOCKS:
@@ -71,29 +76,35 @@ class CacheHandover:
         target = self._sent_to[keys[first_block - 1]] if 2 * first_block > len(keys) else ""
         if target not in self._targets:
             target, first_block = self._targets[next(self._turns) % len(self._targets)], 0
-        length = len(keys) * BLOCK_TOKENS + 1
+        if blocks := self._export(hashes, first_block, target, _MAX_MEMORY_FILL):
+            self._sent_to |= dict.fromkeys(keys[: first_block + blocks], target)
+            self._left_blocks -= blocks
+            send_s = blocks * self._block_bytes / self._engine.profile.fabric_bytes_per_s
+            self._fabric_free_s = max(self._fabric_free_s, now_s) + send_s / _SHARE_OF_FABRIC
+
+    def _export(self, hashes: bytes, first_block: int, target: str, max_fraction: float) -> int:
+        """Sends as much of the context as is cached, from that block on. Returns how many blocks."""
+        length, now_s = len(hashes) // HASH_BYTES * BLOCK_TOKENS + 1, self._port.now_s()
         offer = Offer(0, "", (), b"", hashes, length, 0, b"", Urgency.THRIFTY, 0.0, 0.0)
         sequence = self._engine.open(offer, prefix_is_used=True)
-        end_block = sequence.cached_blocks
+        self._engine.skip_offload(sequence)
+        end_block: int = sequence.cached_blocks
         if end_block - first_block < _MIN_BLOCKS or not self._engine.reserve(
-            sequence, end_block, _MAX_MEMORY_FILL, receives=False
+            sequence, end_block, max_fraction, receives=False
         ):
             self._engine.close(sequence, 0)
-            return
-        self._sent_to |= dict.fromkeys(keys[:end_block], target)
-        self._left_blocks -= end_block - first_block
+            return 0
         self._exports += 1
-        send_s = (end_block - first_block) * self._block_bytes / self._engine.profile.fabric_bytes_per_s
-        self._fabric_free_s = max(self._fabric_free_s, now_s) + send_s / _SHARE_OF_FABRIC
         send = partial(self._send, sequence, hashes[: end_block * HASH_BYTES], first_block, target)
         if self._engine.capabilities.exports_at_once:
             send()
-            return
-        tokens, prefills = end_block * BLOCK_TOKENS, self._pod.prefills
-        work_s = prefills.profile.work_s(1, tokens)
-        task = Prefill(sequence, tokens - 1, tokens, work_s, now_s + _EXPORT_DUE_S, send)
-        prefills.enqueue(task)
-        self._port.call_at(max(sequence.ready_s, now_s), prefills.release, task, task.done_tokens)
+        else:
+            tokens, prefills = end_block * BLOCK_TOKENS, self._pod.prefills
+            work_s = prefills.profile.work_s(1, tokens)
+            task = Prefill(sequence, tokens - 1, tokens, work_s, now_s + _EXPORT_DUE_S, send, exports=True)
+            prefills.enqueue(task)
+            self._port.call_at(max(sequence.ready_s, now_s), prefills.release, task, task.done_tokens)
+        return end_block - first_block
 
     def _send(self, sequence: Sequence, hashes: bytes, first_block: int, target: str) -> None:
         sent_s = self._port.now_s()

@@ -95,7 +95,8 @@ class Jobs:
         if offer.reply and onward and onward[0].computes and self._admission.has_time_to_prefill(job):
             self._close(job)
             leg, onward = Leg(leg.pod, computes=True), ()
-            job = self._open(downstream, replace(offer, route=(leg,), reply=replace(offer.reply, keeper="")))
+            reply = offer.reply if offer.reply.keeper == leg.pod else replace(offer.reply, keeper="")
+            job = self._open(downstream, replace(offer, route=(leg,), reply=reply))
             job.answer.prefill_pod = leg.pod
         if job.sequence.failure is not None:
             self._fail(job, job.sequence.failure)
@@ -126,9 +127,10 @@ class Jobs:
 
     def _open(self, downstream: str, offer: Offer) -> Job:
         now_s, leg = self._port.now_s(), offer.route[0]
-        sequence = self._engine.open(
-            offer, prefix_is_used=leg.computes or not (offer.reply or leg.takes_over)
-        )
+        is_source = offer.route[-1].pod == leg.pod and not leg.takes_over
+        sequence = self._engine.open(offer, prefix_is_used=leg.computes or is_source)
+        if offer.reply.keeper != leg.pod if offer.reply else leg.gives_up:
+            self._engine.skip_offload(sequence)  # A spare copy would only push kept ones out of host memory.
         reused_tokens = sequence.cached_blocks * BLOCK_TOKENS
         answer = Granted(offer.attempt, 0.0, blocks_for(offer.context_tokens), 0, reused_tokens)
         answer.host_tokens = sequence.host_blocks * BLOCK_TOKENS
@@ -398,9 +400,8 @@ class Jobs:
         offer, pod = job.offer, job.offer.alternates[0]
         assert offer.reply is not None
         route = offer.route[0], replace(offer.route[1], pod=pod, expected_blocks=0)
-        job.offer = replace(
-            offer, route=route, alternates=offer.alternates[1:], reply=replace(offer.reply, keeper=pod)
-        )
+        reply = offer.reply if route[1].gives_up else replace(offer.reply, keeper=pod)
+        job.offer = replace(offer, route=route, alternates=offer.alternates[1:], reply=reply)
         job.answer.prefill_pod = pod
         self._pass_on(job, route[1:])
 

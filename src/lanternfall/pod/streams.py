@@ -3,7 +3,8 @@
 A reply's tokens stay here for a while after it stops, for whatever reason, so that a client which lost its
 scheduler can have them through another. Its KV cache goes to the *keeper*, the pod that holds its prompt, which is
 where the conversation's next turn will look. Decode pods' memory is mostly live streams, so the keeper is usually
-the prefill pod, and only the reply's few blocks have to go back.
+the prefill pod, and only the reply's few blocks have to go back. If a long reply has outlasted the keeper's copy of
+its prompt, the keeper asks for that too.
 """
 
 from collections import defaultdict
@@ -21,6 +22,7 @@ from lanternfall.model.messages.serving import (
     Declined,
     Evacuate,
     Keep,
+    KeepWanted,
     Move,
     Shortage,
     TokenFrame,
@@ -89,6 +91,8 @@ class Streams:
                 None if offer.reply.so_far else job.corrected_hit_tokens,
             )
             self.by_attempt[offer.attempt] = self._by_request[offer.reply.request_id] = stream
+            if offer.context_tokens >= _WORTH_RETURNING_TOKENS:  # Its next turn may not wait for the reply.
+                self._engine.publish_end(job.sequence, job.audience)
             if self.replicas:
                 self.replicas.start(stream, offer.reply.backup)
         return shortage
@@ -278,9 +282,11 @@ class Streams:
         if self.replicas and (stream := self.by_attempt.get(change.attempt)):
             self.replicas.start(stream, change.backup)
 
-    def _on_keep(self, _: str, keep: Keep) -> None:
-        self._engine.store(keep, self._pod.announcer.home_bit)
+    def _on_keep(self, sender: str, keep: Keep) -> None:
+        missing_blocks = self._engine.store(keep, self._pod.announcer.home_bit)
         self._pod.kept.note(keep.hashes)
+        if missing_blocks:
+            self._port.send(sender, KeepWanted(keep.hashes, keep.piece.first_block - missing_blocks))
 
     def attach(self, scheduler: str, attach: Attach) -> None:
         stream = self._by_request.get(attach.request_id)

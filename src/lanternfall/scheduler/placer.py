@@ -10,6 +10,7 @@ from lanternfall.model.blocks import BLOCK_TOKENS, HASH_BYTES, TOKEN_BYTES, Pref
 from lanternfall.model.fleet import Fleet
 from lanternfall.model.generation import DIVERGED, EngineFailure
 from lanternfall.model.messages.serving import Attach, Cancel, Declined, Granted, Move, Shortage, Urgency
+from lanternfall.model.messages.status import STATUS_INTERVAL_S
 from lanternfall.model.node import Node
 from lanternfall.model.request import Refusal
 from lanternfall.scheduler.backups import Backups
@@ -18,13 +19,14 @@ from lanternfall.scheduler.fairness import Fairness
 from lanternfall.scheduler.holdings import Holdings
 from lanternfall.scheduler.offers import offer_for, placement_of, with_prefill_on
 from lanternfall.scheduler.outlet import Outlet
-from lanternfall.scheduler.plan import Need, Plan, Planner
+from lanternfall.scheduler.plan import LONG_CONTEXT_TOKENS, Need, Plan, Planner
 from lanternfall.scheduler.shedding import LoadShedder
 from lanternfall.scheduler.stream import Stream, Trial
 from lanternfall.scheduler.tally import Tally
 
 _MOST_OFFERS = 6
 _MOST_WAITS = 4
+_PATIENT_OFFERS = 3  # Between two waits.
 _WAIT_S = 0.06
 # Only this many of the requests that wait to run late ask at once, so a long queue costs no more than a short one.
 _LATE_TRIES, _LATE_RETRY_S = 8, 0.03
@@ -110,6 +112,7 @@ class Placer:
         if standing is Standing.FULL:
             self.refuse(stream)
         else:
+            stream.patient_until_s = request.arrived_s + self._wait_for_holder_s(stream, tokens)
             self.place(stream)
 
     def place(self, stream: Stream) -> None:
@@ -131,6 +134,8 @@ class Placer:
             self._wait(stream, now_s + _WAIT_S * min(1.5**stream.waits, 8) * (0.5 + self._port.rng.random()))
         elif self._awaits_news():
             self._wait(stream, now_s + 0.2)
+        elif self._is_patient(stream):
+            self._wait_patiently(stream)
         elif self._is_throttled(stream) and stream.waits:
             self._settle_for_less(stream)
         elif stream.waits < _MOST_WAITS and not stream.gave_up_on_good and due_s - now_s > 3 * _WAIT_S:
@@ -169,6 +174,33 @@ class Placer:
         stream.live, stream.replaced, stream.pods = 0, 0, ()
         self._outlet.listen_to(stream, 0, 0.0)
         self._outlet.expect_by(stream, float("inf"))
+
+    def _wait_for_holder_s(self, stream: Stream, tokens: int) -> float:
+        """How long a long context that is mostly cached on a server may wait for room near there.
+
+        That is as long as computing it from nothing would take, but at most half of its slack. A cold prompt is not
+        so patient, since it would then take the room of many cheaper requests.
+        """
+        profile, request = self._view.fleet.default_profile, stream.request
+        if profile.lanes > 1 or tokens < LONG_CONTEXT_TOKENS or request.flex or stream.held_back:
+            return 0.0
+        cached_tokens = Holdings(self._view, request.hashes).most_blocks * BLOCK_TOKENS
+        if cached_tokens < max(LONG_CONTEXT_TOKENS, tokens / 2):
+            return 0.0
+        cold_s = profile.prefill_s(tokens)
+        return min(cold_s, (min(stream.limit_s, request.deadline_s) - request.arrived_s - cold_s) / 2)
+
+    def _is_patient(self, stream: Stream) -> bool:
+        """Even in an overload, since it is cheap to serve and dear to refuse; but not in a saturated scheduler."""
+        is_waiting = not stream.accepted and self._port.now_s() < stream.patient_until_s
+        return is_waiting and self.lag_s <= _SATURATED_LAG_S
+
+    def _wait_patiently(self, stream: Stream) -> None:
+        """Until the pods have reported again."""
+        stream.avoid.clear()
+        self._port.call_at(
+            min(self._port.now_s() + STATUS_INTERVAL_S, stream.patient_until_s), self.place, stream
+        )
 
     def _terms(self, stream: Stream, now_s: float) -> tuple[Urgency, float]:
         """How hard to press, and when the next token is due here."""
@@ -220,6 +252,7 @@ class Placer:
             stream.avoid.add(stream.hedge.pods[0])
         need = Need(request, length, reusable, due_s - now_s, urgency, stream.avoid, output_tokens, now_s)
         need.room_tokens = self._view.room_tokens(urgency, now_s)
+        need.can_wait = self._is_patient(stream)
         plan = self._plan(stream, need)
         if plan is None:
             return False
@@ -228,6 +261,7 @@ class Placer:
         self.backups.protect(plan, length)
         trial = stream.trial = Trial(self._next_attempt(stream), plan, urgency, length, due_s)
         stream.offers += 1
+        stream.patient_offers += need.can_wait
         self._tally.offers += 1
         route = [self._view.pods[leg.pod] for leg in plan.route]
         rtts_s = [pod.region.rtt_s for pod in route]
@@ -366,7 +400,9 @@ class Placer:
             self._port.call_at(
                 self._port.now_s() + (0 if stream.waits < _MOST_OFFERS else _WAIT_S), self.place, stream
             )
-        elif stream.offers < self._max_offers(stream) or self._awaits_news():
+        elif self._is_patient(stream) and not stream.offers % _PATIENT_OFFERS:
+            self._wait_patiently(stream)
+        elif stream.offers - stream.patient_offers < self._max_offers(stream) or self._awaits_news():
             self.place(stream)
         else:
             self._settle_for_less(stream)

@@ -9,6 +9,7 @@ from lanternfall.model.request import Alternative, Request
 from lanternfall.scheduler.view import FleetView, PodView, RegionView
 
 _POOL_DRAWS = 12  # If none of so many servers in a decode pool has room, it should grow.
+LONG_CONTEXT_TOKENS = 6000  # Half a second to compute again.
 
 
 @dataclass(slots=True)
@@ -22,6 +23,7 @@ class Need:
     expected_output_tokens: float  # From recent replies; never from the request's simulated length.
     now_s: float = 0.0
     room_tokens: dict[RegionView, float] = field(default_factory=dict)  # Only where a road is jammed.
+    can_wait: bool = False  # If there is no plan now, it will be asked for again while it still has slack.
 
     def can_reach(self, region: RegionView, cached_tokens: int) -> bool:
         """Whether the road there has room for the rest of the context."""

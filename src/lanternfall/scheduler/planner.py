@@ -2,7 +2,8 @@
 
 Candidates are few whatever the fleet's size: the prefix's holders, two lightly loaded pods at home, and two in
 one cheaper region. Only when none of those will do does it look at every region, and at moving cache between
-them; it does that sooner where links are so cheap that cache beats recomputing.
+them; it does that sooner where links are so cheap that cache beats recomputing. A long context that a server holds
+is not computed again for want of room while the request can still wait.
 """
 
 from bisect import bisect
@@ -14,7 +15,7 @@ from lanternfall.model.blocks import BLOCK_TOKENS, HASH_BYTES
 from lanternfall.model.messages.serving import Urgency
 from lanternfall.scheduler.holdings import Holdings
 from lanternfall.scheduler.options import Option, PrefillOption
-from lanternfall.scheduler.plan import Need, Plan, Planner
+from lanternfall.scheduler.plan import LONG_CONTEXT_TOKENS, Need, Plan, Planner
 from lanternfall.scheduler.pricing import Pricing
 from lanternfall.scheduler.recovery import Recovery
 from lanternfall.scheduler.split import Duty
@@ -23,7 +24,6 @@ from lanternfall.scheduler.view import FleetView, PodView, RegionView
 
 _USUAL_DECODE_LANE_S = 0.1
 _ALTERNATE_CACHED_SHARE = 0.2
-_LONG_CONTEXT_TOKENS = 6000  # Half a second to compute again.
 _POOL_SERVERS_A_NEWCOMER = (
     40  # A large pool grows by several servers at once, or the newcomer's fabric is swamped.
 )
@@ -43,6 +43,11 @@ class JointPlanner(Planner):
         if abroad := self._cheaper_region(need, held):
             pods += [*held.by_region.get(abroad, ())[:1], *self._some(abroad.light_pods)]
         options = self._options(need, held, pods, across=self.pricing.links_are_cheap)
+        if need.can_wait and (holder := _holder_to_wait_for(held, options)):
+            near = holder.region.light_pods
+            options += self._options(need, held, [*self._some(near), *self._some(near)], across=False)
+            if _holder_to_wait_for(held, options):
+                return None
         if not options:
             tried_in = {view.pods[name].region for name in need.avoid if name in view.pods}
             for region in view.regions.values():
@@ -68,10 +73,25 @@ class JointPlanner(Planner):
         prefill = options[0].prefill
         prefill.pod.add_prefill(prefill.work_s)
         options[0].decode.add_stream(need.context_tokens)
-        plan = plan_from(options, need.context_tokens, self.view.home)
+        decode_keeps = self._decode_keeps(need, options[0])
+        plan = plan_from(options, need.context_tokens, self.view.home, decode_keeps=decode_keeps)
         if alternates := self._alternates(need, options[0]):
             plan.alternates, plan.first_block = alternates, 0
         return plan
+
+    def _decode_keeps(self, need: Need, option: Option) -> bool:
+        """Whether the conversation should rest in its decode server's host memory, which would otherwise be empty.
+
+        The decode pool takes its share of the conversations that are not yet on their prefill server, so that all
+        the region's host memory turns over at about the same rate.
+        """
+        decode, prefill, profile = option.decode, option.prefill, option.decode.profile
+        if not (decode.is_server and profile.host_memory_bytes) or decode is prefill.pod:
+            return False
+        if 2 * prefill.own_blocks * BLOCK_TOKENS > need.context_tokens:
+            return False
+        pool_share = len(decode.region.decode_pool) / max(len(decode.region.pods), 1)
+        return self.rng.random() < pool_share * min(profile.host_memory_bytes / profile.memory_bytes, 1.0)
 
     def _alternates(self, need: Need, option: Option) -> tuple[str, ...]:
         """Other servers of a far region that would do nearly as well, if little of the prompt is cached."""
@@ -126,7 +146,7 @@ class JointPlanner(Planner):
         # The server that decoded the last turn may still have it, and then little has to move.
         last = next((pod for pod in held.blocks if pod.duty is Duty.DECODE), None)
         options = []
-        is_long = need.context_tokens > _LONG_CONTEXT_TOKENS and need.urgency is not Urgency.RECOVERY
+        is_long = need.context_tokens > LONG_CONTEXT_TOKENS and need.urgency is not Urgency.RECOVERY
         for prefill in prefills:
             pod = prefill.pod
             own = pod if pod.duty.decodes or need.urgency is Urgency.RECOVERY else None
@@ -184,6 +204,15 @@ class JointPlanner(Planner):
         if first := list(islice(filter(fits, line), 1 + len(region.decode_pool) // _POOL_SERVERS_A_NEWCOMER)):
             return self.rng.choice(first) if len(first) > 1 else first[0]
         return next((pod for pod in chain(drawn, line) if _decodes(need, pod)), None)
+
+
+def _holder_to_wait_for(held: Holdings, options: list[Option]) -> PodView | None:
+    """The server with the most of the context, if every option would compute a long run of that again."""
+    cached_blocks = max([option.prefill.cached_blocks for option in options], default=0)
+    if (held.most_blocks - cached_blocks) * BLOCK_TOKENS < LONG_CONTEXT_TOKENS:
+        return None
+    holder = next(iter(held.blocks))
+    return holder if holder.is_server else None
 
 
 def _decodes(need: Need, pod: PodView) -> bool:

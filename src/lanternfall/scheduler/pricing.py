@@ -20,8 +20,10 @@ _DELAY_PRICE = 0.15  # Lane seconds, for each second that the first token takes.
 # In a large fleet a far stream has a connection to itself, and five packets a second, so fewer and larger
 # requests should travel. In a small one they share frames, and cost a link next to nothing.
 _TOLL_S = 0.3  # Lane seconds.
-# News of a far server's one lane is stale, so small requests that travel are often declined.
-_SERVER_TOLL_S = 0.5
+# News of a far server's one lane is stale, so requests that travel are often declined, and a small one has no time
+# to ask again. For the others the toll is low, so that conversations leave a busy region at their start.
+_SERVER_TOLL_S, _HURRIED_SERVER_TOLL_S = 0.1, 0.5
+_HURRIED_S = 0.75
 _TOLL_FROM_PODS, _WHOLE_TOLL_PODS = 100, 400
 # As shares of the time to recompute a token. A second copy pushes out cache that would have been hit.
 _REPLICA_RENT = 1.0  # Kept for a cache lifetime.
@@ -51,7 +53,9 @@ class Pricing:
         self._block_usd = profile.work_s(BLOCK_TOKENS, 0) * self._lane_usd_per_s  # To recompute one.
         pods = sum(region.pods for region in view.fleet.regions)
         share_of_toll = min(max((pods - _TOLL_FROM_PODS) / (_WHOLE_TOLL_PODS - _TOLL_FROM_PODS), 0.0), 1.0)
-        self._least_toll_s = _SERVER_TOLL_S if profile.lanes == 1 else share_of_toll * _TOLL_S
+        self._toll_s = self._hurried_toll_s = share_of_toll * _TOLL_S
+        if profile.lanes == 1:
+            self._toll_s, self._hurried_toll_s = max(self._toll_s, _SERVER_TOLL_S), _HURRIED_SERVER_TOLL_S
         block_gb = profile.kv_bytes_per_token * BLOCK_TOKENS / 1e9
         egress_usd = [link.egress_usd_per_gb * block_gb for link in view.fleet.links]
         self.links_are_cheap = any(usd < 3 * self._block_usd for usd in egress_usd)
@@ -64,10 +68,11 @@ class Pricing:
         """For being served in another region. A recovery goes wherever there is room."""
         if need.urgency is Urgency.RECOVERY:
             return 0.0
-        return self._least_toll_s * self._lane_usd_per_s * self._view.unit_factor
+        toll_s = self._hurried_toll_s if need.budget_s < _HURRIED_S else self._toll_s
+        return toll_s * self._lane_usd_per_s * self._view.unit_factor
 
-    def _memory_usd(self, pod: PodView, blocks: float) -> float:
-        """For filling that pod's memory with cache that pushes out as much as would take `blocks` to recompute."""
+    def _memory_usd(self, blocks: float) -> float:
+        """For filling a pod's memory with cache that pushes out as much as would take `blocks` to recompute."""
         return blocks * self._block_usd * self._view.unit_factor
 
     def prefill(
@@ -111,7 +116,7 @@ class Pricing:
         if pod.duty is Duty.DECODE:
             rent_blocks += need.context_tokens / BLOCK_TOKENS * _DECODE_POOL_RENT
         blocked_s = max(ready_s - pod.wait_s, 0.0) * _BLOCKED_SHARE
-        return self._memory_usd(pod, rent_blocks) + blocked_s * pod.prefill_usd_per_s
+        return self._memory_usd(rent_blocks) + blocked_s * pod.prefill_usd_per_s
 
     def _fetch(
         self, need: Need, held: Holdings, source: PodView, pod: PodView, blocks: int
@@ -122,11 +127,12 @@ class Pricing:
             rent = _FAR_REPLICA_RENT
         if not (way := crossing(self._view, source, pod, blocks * BLOCK_TOKENS, need.budget_s)):
             return None
-        wait_s, usd = 0.0, way.usd + (0.0 if pod.is_server else self._memory_usd(pod, blocks * rent))
+        wait_s, usd = 0.0, way.usd + (0.0 if pod.is_server else self._memory_usd(blocks * rent))
         if host_blocks := min(held.blocks[source] - held.gpu_blocks.get(source, 0), blocks):
             wait_s = source.profile.host_load_s(host_blocks * BLOCK_TOKENS)
         if not source.load.exports_at_once:
-            if source.name in need.avoid:
+            # One that had no room for the prefill may well have room for an export.
+            if source.name in need.avoid and not need.can_wait:
                 return None
             wait_s = max(wait_s, source.load.next_lane_s) + _EXPORT_WAIT_S
             usd += _EXPORT_LANE_S * source.base_usd_per_lane_s * source.region.congestion
@@ -168,7 +174,7 @@ class Pricing:
             way = crossing(self._view, pod, decode, moved_tokens, need.budget_s, prefill.work_s)
         # A prefill pod's partner probably has much of the same prefix pinned already.
         shared_blocks = prefill.cached_blocks / 2 if decode is pod.partner else 0
-        rent_usd = self._memory_usd(decode, (moved_tokens / BLOCK_TOKENS - shared_blocks) * _TRANSIT_RENT)
+        rent_usd = self._memory_usd((moved_tokens / BLOCK_TOKENS - shared_blocks) * _TRANSIT_RENT)
         return way and Crossing(way.seconds, way.usd + rent_usd, way.layered)
 
 

@@ -53,6 +53,10 @@ class Stream:
 
     offers: int = 0
     waits: int = 0  # Since it last had a grant.
+    patient_until_s: float = float(
+        "-inf"
+    )  # Until then it waits for room, and does not settle for a worse plan.
+    patient_offers: int = 0  # Those made meanwhile, which do not count against its limit.
     failovers: int = 0
     engine_failure: EngineFailure | None = None  # The latest.
     engine_failures: int = 0  # How many there have been while the reply stood at `failed_at_position`.

@@ -9,14 +9,16 @@ from lanternfall.scheduler.view import RegionView
 _LOSERS_KEPT = 2
 
 
-def plan_from(options: list[Option], context_tokens: int, home: RegionView) -> Plan:
-    """`options` are cheapest first."""
+def plan_from(
+    options: list[Option], context_tokens: int, home: RegionView, *, decode_keeps: bool = False
+) -> Plan:
+    """`options` are cheapest first. With `decode_keeps`, the conversation is to rest on the decode pod."""
     best = options[0]
     pod, decode = best.prefill.pod, best.decode
     return Plan(
-        route=_route(best),
+        route=_route(best, decode_keeps=decode_keeps),
         first_block=best.prefill.cached_blocks,
-        keeper=(pod if pod.region is decode.region else decode).name,
+        keeper=(pod if pod.region is decode.region and not decode_keeps else decode).name,
         predicted_s=best.predicted_s,
         cost_usd=best.cost_usd,
         reason=_reason(options, home),
@@ -25,9 +27,9 @@ def plan_from(options: list[Option], context_tokens: int, home: RegionView) -> P
     )
 
 
-def _route(option: Option) -> tuple[Leg, ...]:
-    prefill, pod = option.prefill, option.prefill.pod
-    route = [Leg(pod.name, True, prefill.own_blocks, option.handoff.layered, option.handoff.seconds)]
+def _route(option: Option, *, decode_keeps: bool) -> tuple[Leg, ...]:
+    prefill, pod, handoff = option.prefill, option.prefill.pod, option.handoff
+    route = [Leg(pod.name, True, prefill.own_blocks, handoff.layered, handoff.seconds, decode_keeps)]
     if option.decode is not pod:
         route.insert(0, Leg(option.decode.name, False, option.decode_blocks))
     if source := prefill.source:

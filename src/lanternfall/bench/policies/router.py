@@ -20,7 +20,7 @@ from lanternfall.model.messages.serving import Leg, Urgency
 from lanternfall.model.messages.status import Load
 from lanternfall.pod.admission import DECODE_LIMIT
 from lanternfall.scheduler.holdings import Holdings
-from lanternfall.scheduler.plan import Need, Plan, Planner
+from lanternfall.scheduler.plan import LONG_CONTEXT_TOKENS, Need, Plan, Planner
 from lanternfall.scheduler.view import FleetView, PodView, RegionView
 
 _EASY_DECODE_FILL = 0.75
@@ -69,7 +69,10 @@ class Router(Planner):
         held = Holdings(self.view, need.hashes)
         hits = {region: held.deepest_blocks(region) * BLOCK_TOKENS for region in held.by_region}
         self._turn += 1
+        least_hit = max(hits.values(), default=0) - LONG_CONTEXT_TOKENS
         for region in self._regions(need, hits):
+            if need.can_wait and self._rule.stays and hits.get(region, 0) < least_hit:
+                continue
             if plan := self._plan_in(region, need, held):
                 return plan
         return None
@@ -110,7 +113,8 @@ class Router(Planner):
         rule, tokens, pool = self._rule, need.context_tokens, self._pools_of(region).prefill
         if not need.can_reach(region, 0):
             return None
-        holder = next((pod for pod in held.by_region.get(region, ()) if pod.name not in need.avoid), None)
+        holders = held.by_region.get(region, ())
+        holder = next((pod for pod in holders if need.can_wait or pod.name not in need.avoid), None)
         best_hit = held.blocks[holder] * BLOCK_TOKENS if holder else 0
         after_s = self.view.fleet.objectives.first_step_s + region.rtt_s
         after_s += 0.0 if region is self.view.home else rule.abroad_wait_s
@@ -145,13 +149,18 @@ class Router(Planner):
         pod, decode_pod, cached = prefill.pod, (decode or prefill).pod, cached_at(prefill.pod)
         own_blocks, is_split = held.blocks.get(pod, 0), decode_pod is not pod
         route = [Leg(decode_pod.name, False)] if is_split else []
-        route.append(Leg(pod.name, True, own_blocks, is_split and bool(rule.by_layer)))
+        decode_keeps = is_split and 2 * own_blocks * BLOCK_TOKENS <= tokens and self._draws(rule.decode_keeps)
+        route.append(Leg(pod.name, True, own_blocks, is_split and bool(rule.by_layer), gives_up=decode_keeps))
         if holder and cached > own_blocks * BLOCK_TOKENS:
             route.append(Leg(holder.name, False, cached // BLOCK_TOKENS))
         self._count(need, pod, decode_pod, cached)
-        keeper, reason = pod if rule.returns_reply else decode_pod, f"the {type(rule).__name__} rule"
+        keeper = pod if rule.returns_reply and not decode_keeps else decode_pod
+        reason = f"the {type(rule).__name__} rule"
         prefill_s = pod.profile.prefill_s(tokens - cached, cached)
         return Plan(tuple(route), 0, keeper.name, takes_s(prefill), 0.0, reason, prefill_s=prefill_s)
+
+    def _draws(self, odds: float) -> bool:
+        return odds > 0 and self.rng.random() < odds
 
     def _candidates(self, pods: list[PodView], need: Need, held: Holdings) -> list[Candidate]:
         """Those with room, in an order that turns, so that ties are shared out."""

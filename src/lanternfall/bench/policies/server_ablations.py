@@ -6,7 +6,7 @@ from math import inf
 from random import Random
 
 from lanternfall.bench.policies.stock_pods import FirstCome
-from lanternfall.model.messages.serving import Keep, Vacate
+from lanternfall.model.messages.serving import Keep, KeepWanted, Vacate
 from lanternfall.model.messages.status import Load
 from lanternfall.model.node import Charter, Port
 from lanternfall.pod.core import Pod
@@ -14,11 +14,13 @@ from lanternfall.pod.prefill_scheduler import PrefillScheduler
 from lanternfall.runtime.cores import Cores
 from lanternfall.scheduler.core import Scheduler
 from lanternfall.scheduler.holdings import Holdings
-from lanternfall.scheduler.options import PrefillOption
+from lanternfall.scheduler.options import Option, PrefillOption
+from lanternfall.scheduler.placer import Placer
 from lanternfall.scheduler.plan import Need
 from lanternfall.scheduler.planner import JointPlanner
 from lanternfall.scheduler.pricing import Pricing
 from lanternfall.scheduler.split import Duty
+from lanternfall.scheduler.stream import Stream
 from lanternfall.scheduler.view import FleetView, PodView
 
 _FIXED_DECODE_SHARE = 0.27  # The best for `peak`.
@@ -50,6 +52,20 @@ class _NoFetchPricing(Pricing):
 
 class _NoFetchPlanner(JointPlanner):
     pricing_kind = _NoFetchPricing
+
+
+class _PrefillKeepsPlanner(JointPlanner):
+    def _decode_keeps(self, need: Need, option: Option) -> bool:
+        return False
+
+
+class _ImpatientPlacer(Placer):
+    def _wait_for_holder_s(self, stream: Stream, tokens: int) -> float:
+        return 0.0
+
+
+class _ImpatientScheduler(Scheduler):
+    placer_kind = _ImpatientPlacer
 
 
 class _WholePrompts(PrefillScheduler):
@@ -86,6 +102,14 @@ def _pod_that_hides_its_end(port: Port, charter: Charter) -> Pod:
     return pod
 
 
+def _pod_that_offloads_everything(port: Port, charter: Charter) -> Pod:
+    pod = Pod(port, charter)
+    pod.engine.skip_offload = lambda sequence: None  # type: ignore[method-assign]
+    return pod
+
+
+_PREFILL_KEEPS = partial(Scheduler, planner=_PrefillKeepsPlanner)
+
 SERVER_ABLATIONS = {
     "no-decode-pool": _with_duties(_all_do_both),
     "fixed-split": _with_duties(_fixed_duties),
@@ -96,4 +120,8 @@ SERVER_ABLATIONS = {
     "early-reservation": Cores(pod=_EarlyReservationPod),
     "no-reply-return": Cores(pod=partial(_pod_that_ignores, Keep)),
     "no-decode-affinity": Cores(pod=_pod_that_hides_its_end),
+    "no-write-back": Cores(pod=partial(_pod_that_ignores, KeepWanted)),
+    "no-wait-for-holder": Cores(scheduler=_ImpatientScheduler),
+    "no-decode-keeper": Cores(scheduler=_PREFILL_KEEPS),
+    "offload-everything": Cores(scheduler=_PREFILL_KEEPS, pod=_pod_that_offloads_everything),
 }

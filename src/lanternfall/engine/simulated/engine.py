@@ -160,12 +160,13 @@ class SimulatedEngine(Engine[Context]):
             self.memory.commit(sequence.hold, sequence.hashes, sequence.rows)
         return True
 
-    def store(self, reply: Keep, audience: int) -> None:
+    def store(self, reply: Keep, audience: int) -> int:
         memory, piece, now_s = self.memory, reply.piece, self.port.now_s()
         self._fabric_in.carry(self._size_bytes(piece), now_s)
         hold = memory.pin(memory.find(reply.hashes, piece.first_block, now_s, is_hit=False)[0], now_s)
+        missing_blocks = piece.first_block - hold.tip.end
         if (
-            hold.tip.end == piece.first_block
+            not missing_blocks
             and piece.layer_group == ALL_LAYERS
             and pieces.is_sound(piece, reply.hashes)
             and shares.state_before(piece.data) == shares.state_after(hold.tip.rows)
@@ -175,6 +176,7 @@ class SimulatedEngine(Engine[Context]):
             memory.commit(hold, reply.hashes, piece.data, piece.first_block)
             memory.keep(hold, audience, now_s)
         memory.release(hold, now_s)
+        return missing_blocks
 
     def add_to_host(self, tip: Extent, hashes: bytes, rows: bytes) -> Extent:
         """Takes the blocks that follow `tip` from the fabric. The caller then evicts to make up for them."""

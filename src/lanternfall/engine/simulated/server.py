@@ -82,9 +82,9 @@ class ServerEngine(SimulatedEngine):
         self.waiting.pop(sequence, None)
         super().close(sequence, audience)
 
-    def store(self, reply: Keep, audience: int) -> None:
+    def store(self, reply: Keep, audience: int) -> int:
         self._owed_s += self.profile.work_s(1, len(reply.hashes) // HASH_BYTES * BLOCK_TOKENS)
-        super().store(reply, audience)
+        return super().store(reply, audience)
 
     def prefill(self, slices: list[Slice[Context]], on_done: Callable[[], None], *, mixed: bool) -> None:
         work_s, self._owed_s = self._owed_s + _SUBMIT_S * (not mixed), 0.0

@@ -243,8 +243,9 @@ class VllmEngine(Engine[Context]):
             return True
         return sequence.cached_blocks >= end_block
 
-    def store(self, reply: Keep, audience: int) -> None:
+    def store(self, reply: Keep, audience: int) -> int:
         """No real engine sends one: a reply's KV cache stays where it was made, and is announced from there."""
+        return 0
 
     async def _fetch(self, context: Context) -> None:
         if export := context.inbound:

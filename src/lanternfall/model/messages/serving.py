@@ -47,7 +47,7 @@ class Leg(Struct, frozen=True, array_like=True, gc=False):
     expected_blocks: TokenCount = 0  # What the plan believes that it holds.
     layered: bool = False  # It sends each layer as it is made, rather than all at the end.
     transfer_s: Quantity = 0.0  # How long after its prefill the last of its cache should land.
-    gives_up: bool = False  # A source: the conversation moves, so its own copy is spare afterwards.
+    gives_up: bool = False  # Another pod is to keep the conversation, so this one's copy is spare afterwards.
     takes_over: Id = 0  # An attempt that is decoding there, and that this one replaces.
 
 
@@ -147,6 +147,13 @@ class Keep(Message):
 
     hashes: bytes  # From the start of the conversation.
     piece: Piece
+
+
+class KeepWanted(Message):
+    """The keeper evicted some of the prompt while the reply ran, and has it only up to this block."""
+
+    hashes: bytes
+    first_block: TokenCount
 
 
 class AskCacheTargets(Message):
