@@ -57,6 +57,24 @@ def test_hanging_up_does_not_put_a_request_ahead_of_another_tenants(has_rival, p
     assert (offers[0].urgency, client.outcome) == (urgency, "length")
 
 
+def test_a_dominant_tenants_short_prefills_are_ordinary_work_until_they_alone_exceed_its_share():
+    def standings(tokens, each_tick):
+        rig = Rig(decode=2, regions=2, lanes=4)
+        rig.ask(100, 2, tenant="small", region="r1")
+        seen = set()
+        for _ in range(80):
+            for _ in range(each_tick):
+                rig.ask(tokens, 2)
+            rig.run_for(0.1)
+            far = rig.cluster.hosts["r1-scheduler-0"].node.placer.dominance
+            seen.add((far.standing("large", prefill_s=0.1), far.standing("large", prefill_s=2)))
+        return seen
+
+    within, dominant = Standing.WITHIN_SHARE, Standing.DOMINANT
+    assert (within, dominant) in standings(20_000, 3) and (dominant, dominant) not in standings(20_000, 3)
+    assert (dominant, dominant) in standings(4000, 10)
+
+
 def test_a_scheduler_that_wakes_to_a_backlog_of_reports_finds_no_tenant_dominant():
     rig = Rig(decode=2, regions=2, lanes=4)
     frozen = rig.cluster.hosts["r0-scheduler-0"]

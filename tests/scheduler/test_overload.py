@@ -13,14 +13,17 @@ from tests.scheduler.rig import Rig
 
 
 @cache
-def sessions(load, shed=None, is_queue_bounded=True):
-    """All from one tenant, so that sharing between tenants plays no part."""
+def sessions(load, shed=None, is_queue_bounded=True, rival=None):
+    """All from one tenant, except for those of `rival`, who sends a tenth."""
     options = Options(workload="sessions", load=load, warmup_s=90, seconds=30, seed=1, shed=shed)
     region = Region(name="r", cloud="any", prefill_pods=0, decode_pods=1, schedulers=1)
     scenario = prepare(options, Fleet(name="one rack", regions=(region,), controllers=0))
     arrivals = scenario.arrivals
     scenario = replace(
-        scenario, arrivals=lambda shard: (replace(a, tenant="consumer") for a in arrivals(shard))
+        scenario,
+        arrivals=lambda shard: (
+            a if a.tenant == rival else replace(a, tenant="consumer") for a in arrivals(shard)
+        ),
     )
     with pytest.MonkeyPatch.context() as patch:
         if not is_queue_bounded:
@@ -41,6 +44,10 @@ def test_with_no_shedding_it_is_the_bound_on_the_queue_that_prevents_collapse():
     assert bounded.shed == 0
     assert bounded.good > sessions(1).good
     assert bounded.good > 2 * unbounded.good
+
+
+def test_a_dominant_tenant_keeps_its_conversations_under_way():
+    assert sessions(1, rival="developers").good > 0.8 * sessions(1).good
 
 
 def test_an_overloaded_fleet_refuses_without_offering_prompts_to_pod_after_pod():

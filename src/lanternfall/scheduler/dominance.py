@@ -9,6 +9,9 @@ tenant is active. All its new work is then best effort, which pods take only whe
 no capacity, and leaves the headroom to the others. A running stream cannot be asked to wait, though, so once
 streams fill most of all the lanes, a tenant that has more than its share of them gets no more.
 
+A tenant's share goes to its short prefills first: they are best effort only if they alone exceed it. Otherwise a
+large tenant would lose turns of its conversations at random, and those would come back cold and costlier.
+
 Work is charged when it is granted, so hanging up does not undo it. Lost reports only make the figures low.
 """
 
@@ -25,6 +28,7 @@ from lanternfall.scheduler.view import FleetView
 
 # A tenant's prefill is a leaky bucket that drains at its share of the lanes. These are in seconds of draining.
 _BURST_S, _MAX_BACKLOG_S = 1.0, 30.0
+_SHORT_PREFILL_S = 0.6
 _ACTIVE_S = 60.0  # A tenant that asked for something this lately is expected back.
 _REPORT_LASTS_S, _MIN_REPORT_GAP_S = 3.0, 0.5
 _SAMPLED_STREAMS = 500  # To add up all of a busy scheduler's would stall it for milliseconds.
@@ -48,9 +52,11 @@ class Dominance:
         self._active_s: dict[str, float] = {}
         self.reconfigure(node.charter.fleet)
         self._unreported_s: defaultdict[str, float] = defaultdict(float)  # Its keys are all who have asked.
+        self._unreported_short_s: defaultdict[str, float] = defaultdict(float)
         self._reports: dict[str, tuple[float, dict[str, float]]] = {}  # By scheduler: when, and decode lanes.
-        # These two are fleet-wide, as of the last review, with what is known to have been granted since.
+        # These three are fleet-wide, as of the last review, with what is known to have been granted since.
         self._prefill_s: defaultdict[str, float] = defaultdict(float)
+        self._short_prefill_s: defaultdict[str, float] = defaultdict(float)
         self._decode_lanes: defaultdict[str, float] = defaultdict(float)
         self._reviewed_s = node.port.now_s()
         self._lanes = self._prefill_lanes = 1
@@ -66,7 +72,8 @@ class Dominance:
             str, float
         ] = {}  # Only of tenants that have a rival. The next review fills it.
 
-    def standing(self, tenant: str) -> Standing:
+    def standing(self, tenant: str, prefill_s: float = float("inf")) -> Standing:
+        """For a request with that much to prefill."""
         share = self._max_shares.get(tenant)
         if share is None:
             return Standing.UNRIVALLED
@@ -74,7 +81,8 @@ class Dominance:
         if decode_lanes > share * self._lanes and sum(self._decode_lanes.values()) > _SCARCE * self._lanes:
             return Standing.FULL
         allowed_s = share * self._prefill_lanes * (_BURST_S + self._node.port.now_s() - self._reviewed_s)
-        if self._prefill_s[tenant] > allowed_s or decode_lanes > share * self._room_lanes:
+        granted_s = self._short_prefill_s if prefill_s <= _SHORT_PREFILL_S else self._prefill_s
+        if granted_s[tenant] > allowed_s or decode_lanes > share * self._room_lanes:
             return Standing.DOMINANT
         return Standing.WITHIN_SHARE
 
@@ -85,6 +93,9 @@ class Dominance:
         prefill_s = self._profile.work_s(max(context_tokens - cached_tokens, 0), cached_tokens)
         self._unreported_s[tenant] += prefill_s
         self._prefill_s[tenant] += prefill_s
+        if prefill_s <= _SHORT_PREFILL_S:
+            self._unreported_short_s[tenant] += prefill_s
+            self._short_prefill_s[tenant] += prefill_s
         self._decode_lanes[tenant] += self._lanes_for(context_tokens)
 
     def review(self) -> None:
@@ -96,9 +107,10 @@ class Dominance:
         self._size_up_fleet()
         # With no pod in sight there is nothing to share, and a refusal must give that reason.
         self._max_shares = self._shares_of_rivals(now_s) if self._lanes else {}
-        for tenant, prefill_s in self._prefill_s.items():
-            drained_s = self._max_shares.get(tenant, 1.0) * self._prefill_lanes
-            self._prefill_s[tenant] = min(max(prefill_s - drained_s, 0.0), drained_s * _MAX_BACKLOG_S)
+        for granted_s in (self._prefill_s, self._short_prefill_s):
+            for tenant, prefill_s in granted_s.items():
+                drained_s = self._max_shares.get(tenant, 1.0) * self._prefill_lanes
+                granted_s[tenant] = min(max(prefill_s - drained_s, 0.0), drained_s * _MAX_BACKLOG_S)
 
     def _lanes_for(self, context_tokens: int) -> float:
         return self._profile.decode_load_s(1, context_tokens) / self._lane_room_s
@@ -116,9 +128,12 @@ class Dominance:
         node, me, running = self._node, self._node.port.me.name, self._running_here()
         if self._unreported_s or running:
             others = [name for name in node.names_of("scheduler") if name != me]
-            node.port.broadcast(others, TenantUsage(dict(self._unreported_s), running))
+            node.port.broadcast(
+                others, TenantUsage(dict(self._unreported_s), running, dict(self._unreported_short_s))
+            )
         self._active_s |= dict.fromkeys(self._unreported_s, now_s)
         self._unreported_s.clear()
+        self._unreported_short_s.clear()
         self._reports[me] = now_s, running
         self._reports = {name: r for name, r in self._reports.items() if now_s - r[0] < _REPORT_LASTS_S}
         self._decode_lanes.clear()
@@ -151,4 +166,6 @@ class Dominance:
         for tenant, prefill_s in usage.prefill_s.items():
             if tenant in self._weights:
                 self._active_s[tenant] = now_s
-                self._prefill_s[tenant] += 0.0 if is_backlog else prefill_s
+                if not is_backlog:
+                    self._prefill_s[tenant] += prefill_s
+                    self._short_prefill_s[tenant] += usage.short_prefill_s.get(tenant, 0.0)

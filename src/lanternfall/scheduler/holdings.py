@@ -2,6 +2,8 @@
 
 from operator import itemgetter
 
+from lanternfall.model.blocks import BLOCK_TOKENS, HASH_BYTES, TOKEN_BYTES, reusable_blocks
+from lanternfall.model.request import Request
 from lanternfall.scheduler.view import FleetView, PodView, RegionView
 
 WORTH_FETCHING_BLOCKS = 2
@@ -35,3 +37,9 @@ class Holdings:
             pod for pod, blocks in self.blocks.items() if pod.region is home or blocks >= least_blocks
         ]
         return worth_it[:_MOST_HOLDERS]
+
+
+def cached_tokens_of(view: FleetView, request: Request) -> int:
+    """The most of its prompt that any pod is believed to hold. It is never all."""
+    hashes = request.hashes[: reusable_blocks(len(request.tokens) // TOKEN_BYTES) * HASH_BYTES]
+    return Holdings(view, hashes).most_blocks * BLOCK_TOKENS

@@ -6,7 +6,7 @@ it keeps trying until its deadline, unless real engines reject it or fail it aga
 
 from collections import defaultdict
 
-from lanternfall.model.blocks import BLOCK_TOKENS, HASH_BYTES, TOKEN_BYTES, PrefixHasher, reusable_blocks
+from lanternfall.model.blocks import HASH_BYTES, TOKEN_BYTES, PrefixHasher, reusable_blocks
 from lanternfall.model.fleet import Fleet
 from lanternfall.model.generation import DIVERGED, EngineFailure
 from lanternfall.model.messages.serving import Attach, Cancel, Declined, Granted, Move, Shortage, Urgency
@@ -16,7 +16,7 @@ from lanternfall.model.request import Refusal
 from lanternfall.scheduler.backups import Backups
 from lanternfall.scheduler.dominance import Dominance, Standing
 from lanternfall.scheduler.fairness import Fairness
-from lanternfall.scheduler.holdings import Holdings
+from lanternfall.scheduler.holdings import cached_tokens_of
 from lanternfall.scheduler.offers import offer_for, placement_of, with_prefill_on
 from lanternfall.scheduler.outlet import Outlet
 from lanternfall.scheduler.plan import LONG_CONTEXT_TOKENS, Need, Plan, Planner
@@ -101,11 +101,12 @@ class Placer:
         if self.shedder.is_coping:  # It shares the fleet by weight too, and knows more of costs.
             is_rationed = True
         elif is_rationed:
-            hashes = request.hashes[: reusable_blocks(tokens) * HASH_BYTES]
-            cached_blocks = max(Holdings(self._view, hashes).blocks.values(), default=0)
-            cold_tokens = max(tokens - cached_blocks * BLOCK_TOKENS, 1)
+            cold_tokens = tokens - cached_tokens_of(self._view, request)
             stream.held_back = self.fairness.holds_back(request.tenant, cold_tokens)
-        standing = self.dominance.standing(request.tenant)
+        if (standing := self.dominance.standing(request.tenant)) is Standing.DOMINANT:
+            cached_tokens = cached_tokens_of(self._view, request)
+            prefill_s = self._view.fleet.default_profile.work_s(tokens - cached_tokens, cached_tokens)
+            standing = self.dominance.standing(request.tenant, prefill_s)
         # A short prefill commits no lane for long, so where either is at work, its finer choice stands.
         if standing is Standing.DOMINANT and not (is_rationed and tokens <= _SHORT_PROMPT_TOKENS):
             stream.held_back = True
@@ -433,9 +434,8 @@ class Placer:
         else:
             tenant = stream.request.tenant
             self._retry_debt[tenant] = min(self._retry_debt[tenant] + 1, _MAX_RETRY_DEBT)
-            # A dominant tenant is refused as soon as anything queues, which is no sign that the fleet is full.
-            if self.dominance.standing(tenant) is not Standing.DOMINANT or not stream.held_back:
-                self.shedder.note_no_room(stream.request)
+            is_dominant = stream.held_back and self.dominance.standing(tenant) is Standing.DOMINANT
+            self.shedder.note_no_room(stream.request, was_best_effort=is_dominant)
             self.refuse(stream, is_stranded=not stream.held_back)
 
     def _may_wait_late(self, stream: Stream) -> bool:

@@ -19,10 +19,10 @@ from collections import defaultdict, deque
 from dataclasses import dataclass, field
 from random import Random
 
-from lanternfall.model.blocks import BLOCK_TOKENS, HASH_BYTES, TOKEN_BYTES, reusable_blocks
+from lanternfall.model.blocks import TOKEN_BYTES
 from lanternfall.model.request import Request
 from lanternfall.scheduler.fairness import shortfalls
-from lanternfall.scheduler.holdings import Holdings
+from lanternfall.scheduler.holdings import cached_tokens_of
 from lanternfall.scheduler.tally import Tally
 from lanternfall.scheduler.view import FleetView
 
@@ -91,7 +91,7 @@ class LoadShedder:
         self._pressure, self._calm_s = 0.0, 0
         self._admitted, self._no_room = 0, 0.0  # In this second.
         # The rest is kept up only from a request that finds no room until the pressure is back at zero.
-        self._is_watching = False
+        self._is_watching = self._has_refused = False
         self._totals = _Totals()
         self._tenants: defaultdict[str, _Tenant] = defaultdict(_Tenant)
         # How many may yet be refused, by the bit length of the prompt, without starving that length.
@@ -105,15 +105,19 @@ class LoadShedder:
         self._admitted += not is_shed
         return is_shed
 
-    def note_no_room(self, request: Request) -> None:
-        """A new request was refused because no pod would take it."""
+    def note_no_room(self, request: Request, *, was_best_effort: bool = False) -> None:
+        """A new request was refused because no pod would take it.
+
+        Best-effort work is refused as soon as anything queues, so it counts only if its length is being starved.
+        """
         view = self._view
         is_busy = max(view.occupancy, view.home.occupancy) > _BUSY_OCCUPANCY
         if request.flex or not is_busy or not view.fleet.max_shed:
             return
-        self._is_watching = True
+        self._is_watching = self._has_refused = True
         cost_s, mean_s = self._cost_of(request)[0], self._totals.mean_served_s
-        self._no_room += min(max(cost_s / mean_s, 1.0), _MAX_NO_ROOM_WEIGHT) if mean_s else 1.0
+        if not was_best_effort or self._spare[_length_of(request)] < 0:
+            self._no_room += min(max(cost_s / mean_s, 1.0), _MAX_NO_ROOM_WEIGHT) if mean_s else 1.0
         self._count_refusal(request, cost_s)
 
     def review(self) -> None:
@@ -124,7 +128,7 @@ class LoadShedder:
         change = _GAIN * (no_room - _TOLERATED_NO_ROOM) - _RELEASE * self._calm_s
         change -= _LEAK * self._excess()
         self._pressure = min(max(self._pressure + change, 0.0), self._view.fleet.max_shed + _MAX_EXCESS)
-        self._is_watching = self._pressure > 0
+        self._is_watching, self._has_refused = self._has_refused or self._pressure > 0, False
         self._set_thresholds()
         self._totals.fade()
         for tenant in self._tenants.values():
@@ -188,8 +192,7 @@ class LoadShedder:
         """The lane time that it would take at the pod that has most of its prompt, and the share cached there."""
         fleet, tokens = self._view.fleet, len(request.tokens) // TOKEN_BYTES
         profile, objectives = fleet.default_profile, fleet.objectives
-        hashes = request.hashes[: reusable_blocks(tokens) * HASH_BYTES]
-        cached_tokens = Holdings(self._view, hashes).most_blocks * BLOCK_TOKENS
+        cached_tokens = cached_tokens_of(self._view, request)
         share_of_lane = profile.decode_load_s(1, tokens) / objectives.decode_room_s(profile)
         decode_s = share_of_lane * objectives.step_target_s * self._tally.expected_output_tokens(request)
         return profile.work_s(tokens - cached_tokens, cached_tokens) + decode_s, cached_tokens / tokens

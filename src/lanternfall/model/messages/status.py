@@ -89,6 +89,7 @@ class TenantUsage(Message):
 
     prefill_s: dict[str, Quantity]  # Lane time granted since the last report, to each tenant that has asked.
     decode_lanes: dict[str, Quantity]  # What its running streams need, by the cost model.
+    short_prefill_s: dict[str, Quantity]  # The part of `prefill_s` that went to short prefills.
 
 
 class Ping(Message):
