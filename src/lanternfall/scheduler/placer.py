@@ -435,7 +435,7 @@ class Placer:
             tenant = stream.request.tenant
             self._retry_debt[tenant] = min(self._retry_debt[tenant] + 1, _MAX_RETRY_DEBT)
             is_dominant = stream.held_back and self.dominance.standing(tenant) is Standing.DOMINANT
-            self.shedder.note_no_room(stream.request, was_best_effort=is_dominant)
+            self.shedder.note_no_room(stream.request, was_best_effort=is_dominant or stream.request.flex)
             self.refuse(stream, is_stranded=not stream.held_back)
 
     def _may_wait_late(self, stream: Stream) -> bool:

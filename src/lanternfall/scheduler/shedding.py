@@ -101,18 +101,18 @@ class LoadShedder:
 
     def sheds(self, request: Request) -> bool:
         """Asked once about each new request."""
-        is_shed = self._is_watching and not request.flex and self._judge(request)
+        is_shed = self._is_watching and self._judge(request)
         self._admitted += not is_shed
         return is_shed
 
     def note_no_room(self, request: Request, *, was_best_effort: bool = False) -> None:
         """A new request was refused because no pod would take it.
 
-        Best-effort work is refused as soon as anything queues, so it counts only if its length is being starved.
+        Best-effort work may be refused by a fleet that is not full, so it counts only if its length is starved.
         """
         view = self._view
         is_busy = max(view.occupancy, view.home.occupancy) > _BUSY_OCCUPANCY
-        if request.flex or not is_busy or not view.fleet.max_shed:
+        if not is_busy or not view.fleet.max_shed:
             return
         self._is_watching = self._has_refused = True
         cost_s, mean_s = self._cost_of(request)[0], self._totals.mean_served_s
