@@ -185,7 +185,7 @@ class Placer:
         profile, request = self._view.fleet.default_profile, stream.request
         if profile.lanes > 1 or tokens < LONG_CONTEXT_TOKENS or request.flex or stream.held_back:
             return 0.0
-        cached_tokens = Holdings(self._view, request.hashes).most_blocks * BLOCK_TOKENS
+        cached_tokens = cached_tokens_of(self._view, request)
         if cached_tokens < max(LONG_CONTEXT_TOKENS, tokens / 2):
             return 0.0
         cold_s = profile.prefill_s(tokens)
