@@ -2,6 +2,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from lanternfall.controller.telemetry import Telemetry
+from lanternfall.model.messages.control import Demand
 from lanternfall.model.messages.engines import CacheHit
 from lanternfall.model.messages.serving import Attach
 from lanternfall.model.messages.status import Status
@@ -156,3 +158,34 @@ def test_a_resume_is_told_a_hit_that_was_not_known_when_its_request_was_accepted
     scheduler.port.send(pod_of(follower), Attach(1 << 32, request_id, 0, claim=False))
     rig.run_for(0.1)
     assert follower.placements[0].awaits_prefix and hits == [CacheHit(1 << 32, 7936)]
+
+
+def test_the_sizer_is_told_of_work_that_waits_at_admission():
+    rig = Rig(decode=1, engine="server", lanes=1)
+    (scheduler,) = rig.schedulers()
+    fleet = replace(scheduler.charter.fleet, objectives=Objectives(admission_wait_ms=60_000))
+    scheduler.reconfigure(fleet)
+    telemetry, me = Telemetry(fleet), scheduler.port.me
+    scheduler.port.broadcast = lambda to, message, broadcast=scheduler.port.broadcast: (
+        telemetry.on_demand(rig.clock.now_s, me, message)
+        if isinstance(message, Demand)
+        else broadcast(to, message)
+    )
+    for _ in range(100):
+        rig.ask(2000, 2)
+    for _ in range(5):
+        telemetry.tick(rig.clock.now_s)
+        rig.run_for(1)
+    traffic = telemetry.traffic(rig.clock.now_s, "r0", [])
+    assert (traffic.refused_per_s, 10 < traffic.waiting_pod_s < 16) == (0, True)
+
+
+def test_clients_that_keep_a_pod_busy_for_ever_do_not_starve_one_another():
+    rig = Rig(decode=1, engine="server", lanes=1)
+    (scheduler,) = rig.schedulers()
+    scheduler.reconfigure(replace(scheduler.charter.fleet, objectives=Objectives(admission_wait_ms=60_000)))
+    while rig.clock.now_s < 90:
+        for _ in range(128 - len(rig.clients.open)):
+            rig.ask(2000, 2)
+        rig.run_for(0.01)
+    assert (scheduler.tally.refused, rig.clients.seen["length"] > 300) == (0, True)

@@ -148,13 +148,17 @@ class Telemetry:
         held_by_decode = sum(usage.held_fraction for usage in reports if usage.role == "decode")
         if self._fleet.profile_of(region, "decode").lanes == 1:
             decode_pods = max(decode_pods, held_by_decode)  # A server that is full of streams cannot prefill.
+        waiting_pod_s = sum(u.queued_s / self._fleet.profile_of(region, u.role).lanes for u in reports)
+        for name, heard_s in self._schedulers_heard_s[region].items():
+            if now_s - heard_s < FRESH_S:
+                waiting_pod_s += self._demand[name][1].waiting_s / self._fleet.default_profile.lanes
         return Traffic(
             offered_per_s=sum(t.offered for t in ticks) / span_s,
             refused_per_s=sum(t.refused for t in ticks) / span_s,
             late_per_s=sum(t.late for t in ticks) / span_s,
             load_pods=max(prefill_pods + decode_pods, held_by_decode),
             decode_load_pods=max(decode_pods, held_by_decode),
-            waiting_pod_s=sum(u.queued_s / self._fleet.profile_of(region, u.role).lanes for u in reports),
+            waiting_pod_s=waiting_pod_s,
             forwarded_per_s=sum(t.forwarded for t in ticks) / span_s,
             prompt_tokens_per_s=sum(t.prompt_tokens for t in ticks) / span_s,
             cached_tokens_per_s=sum(t.cached_tokens for t in ticks) / span_s,

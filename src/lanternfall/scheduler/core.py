@@ -391,6 +391,7 @@ class Scheduler(Node):
             cached_tokens=tally.cached_tokens,
             output_tokens=outlet.output_tokens,
             first_token_s=outlet.first_token_s,
+            waiting_s=self.placer.waiting_prefill_s(),
             ejected=tuple([pod.name for pod in ejected if pod.region is self.view.home]),
         )
         self.port.broadcast(self.names_of("controller"), demand)

@@ -69,6 +69,7 @@ class Placer:
         self._hasher = PrefixHasher(node.charter.secret)
         self._serial = node.port.rng.randrange(1, 2**31)
         self._late_queue: dict[Stream, None] = {}  # Oldest first. A timer runs while it is not empty.
+        self._expired_s = float("-inf")  # When one of those was last refused.
         self.lag_s = 0.0  # The longest that this process has lately kept an event waiting.
         self.had_pods_s = node.port.now_s()  # When it last knew of a pod in service, or else when it started.
         node.handlers |= {Granted: self._on_granted, Move: self._on_move}
@@ -217,6 +218,8 @@ class Placer:
             lag_margin_s = min(_LAGS_ON_THE_WAY * self.lag_s, _MOST_LAG_MARGIN_S)
             margin_s = self._objectives.delivery_interval_s + _DELIVERY_MARGIN_S + lag_margin_s
             due_s = min(stream.limit_s - margin_s, request.deadline_s)
+        if self._is_starving(stream, now_s):  # A pod may not keep it waiting for longer than we would.
+            return Urgency.NEW, min(due_s, stream.wait_until_s + stream.limit_s - request.arrived_s)
         is_thrifty = stream.gave_up_on_good or stream.held_back
         return Urgency.THRIFTY if is_thrifty else Urgency.NEW, due_s
 
@@ -432,6 +435,8 @@ class Placer:
                 self._port.call_at(self._port.now_s() + _LATE_RETRY_S, self._serve_late_queue)
             self._late_queue[stream] = None
         else:
+            if stream in self._late_queue:
+                self._expired_s = self._port.now_s()
             tenant = stream.request.tenant
             self._retry_debt[tenant] = min(self._retry_debt[tenant] + 1, _MAX_RETRY_DEBT)
             is_dominant = stream.held_back and self.dominance.standing(tenant) is Standing.DOMINANT
@@ -441,6 +446,21 @@ class Placer:
     def _may_wait_late(self, stream: Stream) -> bool:
         is_only_busy = not (stream.held_back or stream.engine_failure) and self.has_pods()
         return is_only_busy and self._port.now_s() < stream.wait_until_s
+
+    def _is_starving(self, stream: Stream, now_s: float) -> bool:
+        """Whether it has waited so long that it no longer gives way to requests that can be on time.
+
+        A fixed number of clients can keep a fleet busy for ever, and yet all be served. But if requests are
+        refused even so, the overload is real, and to serve the old first would only make every one late.
+        """
+        wait_s = stream.wait_until_s - stream.request.arrived_s
+        is_old = stream in self._late_queue and now_s > stream.wait_until_s - wait_s / 2
+        return is_old and now_s > self._expired_s + wait_s
+
+    def waiting_prefill_s(self) -> float:
+        """No pod knows of this work, and it is not refused, so nothing else would show it to the sizer."""
+        profile = self._view.fleet.default_profile
+        return sum([profile.work_s(len(each.request.tokens) // TOKEN_BYTES, 0) for each in self._late_queue])
 
     def _serve_late_queue(self) -> None:
         """The oldest ask again, and so do those whose time is up, for the last time."""

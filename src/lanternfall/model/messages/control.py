@@ -46,6 +46,9 @@ class Demand(Message):
     output_tokens: Amount
     first_token_s: Quantity  # Summed.
     ejected: tuple[str, ...] = ()  # The pods of its own region that it gives no work now.
+    waiting_s: Quantity = (
+        0.0  # The cold prefill, in lane seconds, of the requests that wait at admission now.
+    )
 
 
 class Prices(Message):
