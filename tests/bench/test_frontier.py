@@ -4,7 +4,6 @@ from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from lanternfall.bench.options import Options, setting_of
-from lanternfall.bench.sizers import parse_sizer
 from lanternfall.bench.sizers.hindsight import hindsight_usd
 from lanternfall.bench.sizers.trial import fluid_trial, simulated_trial
 from lanternfall.bench.workloads.demand import DEMAND_SHAPES, day, rates_of
@@ -12,6 +11,7 @@ from lanternfall.cli.main import app
 from lanternfall.model.errors import InputError
 from lanternfall.model.fleet import Sizing
 from lanternfall.model.fleets import load_fleet
+from lanternfall.runtime.cores import parse_sizer
 from lanternfall.world.events import Reclaim, SetPrice
 
 LAPTOP = load_fleet("laptop")  # Three to six pods in each of three regions, at $6 a minute, booting in two.

@@ -4,11 +4,11 @@ from collections import Counter
 
 from msgspec.structs import replace
 
-from lanternfall.bench.sizers import controller_for
 from lanternfall.bench.sizers.fluid import FluidFleet, Serving
 from lanternfall.controller.core import Controller
 from lanternfall.model.fleet import Sizing
 from lanternfall.model.fleets import load_fleet
+from lanternfall.runtime.cores import controller_for
 
 POD_S = 0.02
 

@@ -5,9 +5,9 @@ import pytest
 
 from lanternfall.bench.options import Options
 from lanternfall.bench.simulated.run import Simulation
-from lanternfall.bench.sizers import controller_for
 from lanternfall.model.cost import Profile
 from lanternfall.model.fleet import Fleet, Region, Sizing
+from lanternfall.runtime.cores import controller_for
 
 FLEET = Fleet(
     name="prefill-heavy",

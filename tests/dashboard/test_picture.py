@@ -6,8 +6,7 @@ from lanternfall.dashboard.picture import Answers, Painter
 from lanternfall.dashboard.rates import Window, figures, quantile_ms
 from lanternfall.dashboard.text import print_status
 from lanternfall.model.fleets import load_fleet
-from lanternfall.model.messages.cloud import Instance, Order
-from lanternfall.world.link import Reading
+from lanternfall.model.messages.cloud import Instance, Order, Reading
 from tests.dashboard.rig import answers_of, glance, with_a_failing_pod
 
 LAPTOP = load_fleet("laptop")

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from lanternfall.model.messages.serving import DropReplica, Replicate
 from lanternfall.world.events import Evict
+from lanternfall.world.memory_audit import is_over_its_memory
 from tests.scheduler.rig import Rig, memory_of, pod_of, stall_s, text
 
 
@@ -116,4 +117,4 @@ def test_a_backup_whose_new_role_has_no_host_memory_lets_its_replicas_go():
     engine = rig.pod(stream.backup).hardware
     engine.refit(replace(engine.profile, host_memory_bytes=0))
     rig.finish()
-    assert not engine.is_over_its_memory()
+    assert not is_over_its_memory(engine)

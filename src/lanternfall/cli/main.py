@@ -3,30 +3,13 @@
 import os
 import sys
 from collections.abc import Callable
+from importlib.metadata import version
+from typing import Annotated
 
 import typer
 
-from lanternfall.cli import (
-    bench,
-    calibrate,
-    campaign,
-    chat,
-    check,
-    compare,
-    demo,
-    deploy,
-    drain,
-    explain,
-    frontier,
-    herding,
-    node,
-    peers,
-    reference,
-    sim,
-    status,
-    transports,
-    up,
-)
+from lanternfall.cli import calibrate, chat, deploy, drain, explain, node, reference, status, up
+from lanternfall.model import plugins
 from lanternfall.model.errors import InputError
 
 app = typer.Typer(
@@ -36,8 +19,9 @@ app = typer.Typer(
     pretty_exceptions_enable=False,  # They print local variables, which may hold keys.
 )
 
-_COMMANDS: dict[str, list[Callable[..., None]]] = {
-    "Run a cluster": [demo.demo, up.up, node.node, deploy.keys, deploy.store, deploy.publish],
+# A command that is given by its name is the lab's.
+_COMMANDS: dict[str, list[Callable[..., None] | str]] = {
+    "Run a cluster": ["demo", up.up, node.node, deploy.keys, deploy.store, deploy.publish],
     "Operate one": [
         status.status,
         deploy.dashboard,
@@ -46,25 +30,47 @@ _COMMANDS: dict[str, list[Callable[..., None]]] = {
         drain.drain,
         calibrate.calibrate,
     ],
-    "Measure and check": [
-        sim.sim,
-        bench.bench,
-        bench.merge,
-        check.check,
-        campaign.campaign,
-        reference.reference,
-    ],
-    "Compare and study": [
-        compare.compare,
-        peers.peers,
-        frontier.frontier,
-        herding.herding,
-        transports.transports,
-    ],
+    "Measure and check": ["sim", "bench", "merge", "check", "campaign", reference.reference],
+    "Compare and study": ["compare", "peers", "frontier", "herding", "transports"],
 }
-for _heading, _commands in _COMMANDS.items():
-    for _command in _commands:
-        app.command(rich_help_panel=_heading)(_command)
+
+
+def _add_commands() -> None:
+    for heading, commands in _COMMANDS.items():
+        for command in commands:
+            if not isinstance(command, str):
+                app.command(rich_help_panel=heading)(command)
+            elif point := plugins.installed(plugins.COMMANDS).get(command):
+                app.command(command, rich_help_panel=heading)(point.load())
+            else:
+                _add_missing_command(command)
+
+
+def _add_missing_command(name: str) -> None:
+    """It takes any arguments, so that the user hears what is missing and not that an option is unknown."""
+    any_arguments = {"allow_extra_args": True, "ignore_unknown_options": True}
+
+    @app.command(name, hidden=True, add_help_option=False, context_settings=any_arguments)
+    def refuse() -> None:
+        raise plugins.needs_lab(f"`{name}`")
+
+
+def _print_version(is_asked: bool) -> None:
+    if is_asked:
+        print(f"lanternfall {version('lanternfall')}")
+        raise typer.Exit
+
+
+@app.callback()
+def _options(
+    _: Annotated[
+        bool, typer.Option("--version", callback=_print_version, is_eager=True, help="Print the version.")
+    ] = False,
+) -> None:
+    """The options that come before a command."""
+
+
+_add_commands()
 
 
 def main() -> None:

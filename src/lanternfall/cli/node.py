@@ -10,12 +10,10 @@ from typer import Argument, Option
 
 from lanternfall.cli.shared.node_options import (
     DEFAULT_STATE,
-    Policy,
     Sizer,
     State,
     Stores,
     TlsDirectory,
-    chosen_cores,
     store_addresses,
 )
 from lanternfall.model.errors import InputError
@@ -39,7 +37,6 @@ def node(
     port: Annotated[int, Option(min=0, max=65535, help="For other nodes. 0 is any.")] = 0,
     http_port: Annotated[int, Option(min=0, max=65535, help="For HTTP. 0 is any.")] = 0,
     state: State = DEFAULT_STATE,
-    policy: Policy = "lanternfall",
     sizer: Sizer = "dpp",
     tls: TlsDirectory = None,
     kubernetes: Annotated[
@@ -57,7 +54,9 @@ def node(
     """Add one node to a running cluster, until interrupted."""
     from lanternfall.cluster import launch
     from lanternfall.cluster.setup import make_state_directory, read_secret
+    from lanternfall.controller.provider import EmulatedProvider
     from lanternfall.runtime.commands.provider import CommandProvider, read_commands
+    from lanternfall.runtime.cores import Cores, controller_for
     from lanternfall.runtime.kubernetes.api import read_places
     from lanternfall.runtime.kubernetes.provider import KubernetesProvider
     from lanternfall.runtime.tls import Tls
@@ -69,7 +68,7 @@ def node(
         )
     if (kubernetes or commands) and (role != "controller" or (kubernetes and commands)):
         raise InputError("--kubernetes and --commands are for a controller, which takes one of them")
-    provider: Callable[[Node], Provider] | None = None
+    provider: Callable[[Node], Provider] = EmulatedProvider
     if kubernetes:
         provider = partial(KubernetesProvider, read_places(kubernetes))
     elif commands:
@@ -88,7 +87,7 @@ def node(
         roles[role],
         name,
         region,
-        chosen_cores(policy, sizer, provider),
+        Cores(controller=controller_for(sizer, provider=provider)),
         make_state_directory(state),
         stores=store_addresses(store),
         secret=read_secret(secret_file),

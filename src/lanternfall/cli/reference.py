@@ -6,7 +6,7 @@ from typing import Annotated
 
 import typer
 
-from lanternfall.cli.shared.run_options import Fleet
+from lanternfall.cli.shared.node_options import Fleet
 from lanternfall.model.errors import InputError
 
 

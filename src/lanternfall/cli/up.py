@@ -9,13 +9,11 @@ from typer import Option
 
 from lanternfall.cli.shared.node_options import (
     DEFAULT_STATE,
-    Policy,
+    Shed,
     Sizer,
     State,
     TlsDirectory,
-    chosen_cores,
 )
-from lanternfall.cli.shared.run_options import Shed
 from lanternfall.model.errors import InputError
 
 if TYPE_CHECKING:
@@ -35,7 +33,7 @@ def up(
     ] = None,
     scale: Annotated[float, Option(help="Shrinks or grows pods and schedulers.")] = 1.0,
     state: State = DEFAULT_STATE,
-    policy: Policy = "lanternfall",
+    policy: Annotated[str, Option(help="How requests are placed. The lab has the others.")] = "lanternfall",
     sizer: Sizer = "dpp",
     shed: Shed = None,
     schedulers: Annotated[str, Option(metavar="N[,N...]", help="In every region, or in each in turn.")] = "",
@@ -58,6 +56,7 @@ def up(
     from lanternfall.cluster.setup import make_state_directory, read_secret
     from lanternfall.dashboard.server import run_dashboard
     from lanternfall.model.fleets import load_fleet, with_shed
+    from lanternfall.runtime.cores import chosen_cores
 
     if engine and (fleet or scale != 1 or "," in machines):
         raise InputError(

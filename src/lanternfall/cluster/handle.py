@@ -26,9 +26,9 @@ from lanternfall.cluster.setup import lock_for_up, make_state_directory
 from lanternfall.model.errors import InputError
 from lanternfall.model.fleet import Fleet
 from lanternfall.model.messages import control
+from lanternfall.model.messages.cloud import Reading
 from lanternfall.model.node import POD_ROLES
 from lanternfall.world.events import Event
-from lanternfall.world.link import Reading
 
 _START_S, _STOP_S, _CALL_S = 180.0, 20.0, 90.0
 _BAD_INPUT_STATUS = 2

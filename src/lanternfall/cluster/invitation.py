@@ -25,12 +25,24 @@ T = TypeVar("T")
 
 INVITATION_KEY = "invitation"
 _AWAIT_STORE_S, _AWAIT_NEWER_S = 20.0, 10.0
+_CHECK_S, _RETRY_S = 30.0, 0.25
 
 
 class Invitation(Struct):
     layout: Layout
     alphabet: bytes
     serial: int = 0  # Of the live settings in its fleet.
+
+
+async def keep_published(table: Table, invitation: Invitation) -> None:
+    content, written = msgspec.msgpack.encode(invitation), 0
+    while True:
+        try:
+            if not written or (await table.get(INVITATION_KEY)).revision != written:
+                written = await table.put(INVITATION_KEY, content)
+            await rest(_CHECK_S)  # The store may lose every disk, and the invitation with them.
+        except StoreAway:
+            await rest(_RETRY_S)
 
 
 def fetch(stores: Sequence[str], secret: bytes, tls: Tls | None, copy: Path) -> Invitation:

@@ -16,6 +16,7 @@ from lanternfall.api.ledger.archive import retained_bytes
 from lanternfall.api.tokenizer import load_tokenizer
 from lanternfall.api.witness.collector import collector_from
 from lanternfall.cluster.children import Line
+from lanternfall.cluster.emulation import check_up_can_run
 from lanternfall.cluster.invitation import fetch
 from lanternfall.cluster.layout import Layout, Spec, lay_out
 from lanternfall.cluster.machine import Machine, RunDashboard
@@ -58,6 +59,7 @@ def up(
         raise InputError(
             "`rents_engines` needs a cluster of `store`, `publish` and `node`, since its engines would outlive `up`"
         )
+    check_up_can_run(fleet)
     allow_many_files()
     collector_from()  # A bad setting is refused once, here, and not by each scheduler.
     lock_for_up(state)

@@ -13,7 +13,7 @@ from itertools import combinations
 from msgspec import Struct
 
 from lanternfall.model.fleet import Fleet
-from lanternfall.model.messages.cloud import CLOUD_NODE
+from lanternfall.model.messages.cloud import CLOUD_NODE, PodRole
 from lanternfall.model.node import Role, starting_nodes, store_regions
 from lanternfall.model.settings import digest
 
@@ -31,6 +31,14 @@ class Spec(Struct, frozen=True):
     http_port: int
     route_port: int = 0  # A store's, for other stores.
     far_region: str | None = None  # Set for a wire: the emulator of both links between two regions.
+
+
+class PodOrder(Struct, frozen=True):
+    """A pod that the emulated cloud wants a machine to run."""
+
+    name: str
+    role: PodRole
+    region: str
 
 
 class Forward(Struct, frozen=True):

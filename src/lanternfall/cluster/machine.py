@@ -13,10 +13,10 @@ from time import monotonic
 from lanternfall.api.tokenizer import load_tokenizer
 from lanternfall.cluster.admin import AdminDoor
 from lanternfall.cluster.children import Line
-from lanternfall.cluster.layout import DASHBOARD_NODE, Spec
+from lanternfall.cluster.emulation import find_emulation
+from lanternfall.cluster.layout import DASHBOARD_NODE, PodOrder, Spec
 from lanternfall.cluster.ports import CountedPorts, FreePorts
 from lanternfall.cluster.processes.roles import run_node
-from lanternfall.cluster.processes.world import PodOrder
 from lanternfall.cluster.roster import ROSTER_FILE, Roster
 from lanternfall.cluster.roster_keeper import AWAIT_OTHERS_S, Report, RosterKeeper
 from lanternfall.cluster.setup import Setup
@@ -75,9 +75,11 @@ class Machine:
         setup, supervisor = self._setup, self._supervisor
         door = AdminDoor(setup)
         door.offer("fault", supervisor.inflict, Fault)
-        door.offer("usage", supervisor.usage)
+        door.offer("retire", supervisor.retire, str)
         door.offer("pods", self._run_only, list[PodOrder])
         door.offer("nodes", self._roster.on_report, Report)
+        if emulation := find_emulation():
+            emulation.meter_machine(setup, supervisor, door)
         try:
             await doors.enter_async_context(door.open(setup.layout.supervisor_ports[setup.machine]))
             for store in setup.layout.stores:

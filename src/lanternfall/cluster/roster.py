@@ -58,6 +58,11 @@ class Roster(Struct, frozen=True):
         return bool(self.world)
 
     @property
+    def is_supervised(self) -> bool:
+        """Whether `up` runs it."""
+        return bool(self.supervisors)
+
+    @property
     def tls(self) -> Tls | None:
         return Tls(Path(self.ca_file).parent) if self.ca_file else None
 

@@ -14,6 +14,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from lanternfall.cluster.admin import AdminClient, Unreachable
+from lanternfall.cluster.emulation import find_emulation
 from lanternfall.cluster.roster import NodeEntry, Roster
 from lanternfall.cluster.setup import Setup
 from lanternfall.runtime.keys import key_for
@@ -104,7 +105,7 @@ class RosterKeeper:
             dashboard=f"{setup.url_of(layout.dashboard)}/#key={key_for('dashboard', setup.secret)}",
             nodes=[node for _, nodes in sorted(by_machine.items()) for node in nodes],
             operator_key=setup.operator_key,
-            world=setup.url_of(layout.world),
+            world=setup.url_of(layout.world) if find_emulation() else "",
             supervisors=setup.supervisor_urls,
             stores=[layout.address(store) for store in layout.stores],
             ca_file=str(setup.tls.ca_file) if setup.tls else None,

@@ -8,16 +8,13 @@ import signal
 import socket
 from collections import defaultdict
 from collections.abc import Callable, Iterable
-from contextlib import suppress
 from dataclasses import dataclass, field
 from time import monotonic
 from typing import Literal
 
-import psutil
 from msgspec import Struct
 from msgspec.structs import replace
 
-from lanternfall.cluster.accounts import MachineUsage, read_tally
 from lanternfall.cluster.children import HURRY, Line, fork
 from lanternfall.cluster.layout import Spec
 from lanternfall.cluster.roster import NodeEntry
@@ -59,7 +56,7 @@ class Supervisor:
     ) -> None:
         self._setup, self._run_node, self._on_change = setup, run_node, on_change
         self._loop = asyncio.get_running_loop()
-        self._spent_cpu_s: defaultdict[str, float] = defaultdict(float)  # By incarnations that have ended.
+        self.spent_cpu_s: defaultdict[str, float] = defaultdict(float)  # By incarnations that have ended.
         self.children: dict[str, Child] = {}
 
     def entries(self) -> list[NodeEntry]:
@@ -82,6 +79,11 @@ class Supervisor:
         child.signal(signal.SIGKILL)
         self._on_change()
 
+    def retire(self, name: str) -> None:
+        """The node is not started again once it has exited."""
+        if child := self.children.get(name):
+            child.wanted = False
+
     def inflict(self, fault: Fault) -> None:
         until_s = monotonic() + fault.for_s
         for child in filter(None, map(self.children.get, fault.names)):
@@ -94,20 +96,6 @@ class Supervisor:
                 child.down_until_s = max(child.down_until_s, until_s)
                 child.wipe |= fault.act == "wipe"
                 child.signal(signal.SIGTERM if fault.act == "drain" else signal.SIGKILL)
-
-    def usage(self) -> MachineUsage:
-        usage = MachineUsage(dict(self._spent_cpu_s), {}, {})
-        for name, child in self.children.items():
-            if child.line:
-                with suppress(psutil.Error):
-                    process = psutil.Process(child.pid)
-                    family = [process, *(process.children() if child.spec.far_region else ())]  # Its strands.
-                    usage.cpu_s[name] = self._spent_cpu_s[name] + sum(sum(p.cpu_times()[:4]) for p in family)
-                    usage.rss_bytes[name] = sum(p.memory_info().rss for p in family)
-        usage.tallies = {
-            path.name: read_tally(path) for path in self._setup.directory("tallies").glob("[!.]*")
-        }
-        return usage
 
     async def stop(self, children: Iterable[Child], within_s: float) -> None:
         """Asks first, and then insists."""
@@ -133,6 +121,7 @@ class Supervisor:
             child.wipe = False
             shutil.rmtree(setup.directory("disks", spec.name), ignore_errors=True)
         if not child.wanted:
+            self._on_change()
             return
         if (wait_s := child.down_until_s - monotonic()) > 0:
             self._loop.call_later(wait_s, self._revive, child)
@@ -167,7 +156,7 @@ class Supervisor:
         self._loop.remove_reader(line)
         line.close()
         _, status, spent = os.wait4(child.pid, 0)
-        self._spent_cpu_s[child.spec.name] += spent.ru_utime + spent.ru_stime
+        self.spent_cpu_s[child.spec.name] += spent.ru_utime + spent.ru_stime
         child.line = None
         child.exited.set()
         code = os.waitstatus_to_exitcode(status)

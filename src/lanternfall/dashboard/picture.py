@@ -14,10 +14,9 @@ from lanternfall.cluster.roster import NodeEntry
 from lanternfall.controller.state import Snapshot
 from lanternfall.dashboard.rates import Figures, Slope, TenantFigures, Window, figures, tenant_figures
 from lanternfall.model.fleet import BYTES_PER_S_PER_GBPS, Fleet, Link, Region
-from lanternfall.model.messages.cloud import Instance, Listing
+from lanternfall.model.messages.cloud import Instance, Listing, Reading
 from lanternfall.model.node import POD_ROLES
 from lanternfall.model.settings import SettingsStatus
-from lanternfall.world.link import Reading
 
 _LISTED_REQUESTS = 12
 _SLOW = 1.5  # Times what its profile says, as for the alert `PodSlow`.

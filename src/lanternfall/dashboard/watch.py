@@ -18,9 +18,8 @@ from lanternfall.cluster.roster import NodeEntry, Roster, read_users_roster
 from lanternfall.controller.state import Snapshot
 from lanternfall.dashboard.picture import Answers, Painter, Picture
 from lanternfall.model.errors import InputError
-from lanternfall.model.messages.cloud import CLOUD_NODE, Listing
+from lanternfall.model.messages.cloud import CLOUD_NODE, Listing, Reading
 from lanternfall.model.settings import SettingsStatus, startup_digest
-from lanternfall.world.link import Reading
 
 _CONNECT_S, _READ_S = 1.5, 6.0
 _STORE_WRITE = aiohttp.ClientTimeout(total=2.0)  # As long as any node waits for one.
@@ -128,7 +127,7 @@ class Watch:
                 answers.listing = await call(url, "listing", None, Listing | None)
         elif node.role == "link":
             await call(url, "settings")  # Nothing else would show that a standby has gone.
-        elif node.role == "store" and not answers.is_emulated:
+        elif node.role == "store" and not self.roster.is_supervised:
             if not await store_greets(url, _CONNECT_S):
                 raise Unreachable(may_have_acted=False)
         elif node.role == "store":
@@ -137,7 +136,7 @@ class Watch:
         elif node.is_wire:
             readings = await call(url, "readings", None, list[Reading])
             answers.readings += readings
-        elif node.name == CLOUD_NODE:
+        elif node.name == CLOUD_NODE and answers.is_emulated:
             answers.pods_usd = sum((await call(url, "bill", None, dict[str, float])).values())
             answers.at_s = time.time()  # The bill's rate needs the bill's own time.
             answers.listing = await call(url, "listing", None, Listing)

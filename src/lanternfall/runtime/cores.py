@@ -1,11 +1,19 @@
 """Which core runs each role. Baselines and planted bugs are other sets of cores, never switches in these."""
 
-from collections.abc import Callable
-from dataclasses import dataclass
+import dataclasses
+from collections.abc import Callable, Collection
+from typing import Any
+
+from msgspec import structs
 
 from lanternfall.controller.core import Controller
+from lanternfall.controller.dpp import DriftPlusPenalty, Tuning
 from lanternfall.controller.fixed import Fixed
+from lanternfall.controller.provider import EmulatedProvider, Provider
+from lanternfall.controller.sizer import Sizer
 from lanternfall.link.gate import Gate
+from lanternfall.model import plugins
+from lanternfall.model.errors import InputError
 from lanternfall.model.fleet import Fleet
 from lanternfall.model.node import POD_ROLES, Charter, Node, Port, Role
 from lanternfall.pod.core import Pod
@@ -18,7 +26,7 @@ def _fixed_controller(port: Port, charter: Charter) -> Node:
     return Controller(port, charter, Fixed(charter.fleet))
 
 
-@dataclass(frozen=True)
+@dataclasses.dataclass(frozen=True)
 class Cores:
     scheduler: Callable[[Port, Charter], Scheduler] = Scheduler
     pod: Build = Pod
@@ -39,3 +47,94 @@ class Cores:
             "controller": self.controller,
         }
         return builders[role]
+
+
+_OF_THE_FLEET = ("v", "surge_share", "surge_trial_s")  # Settings of `dpp` that override the fleet file's.
+_MAY_BE_ZERO = (
+    "steering",
+    "tolerance",
+    "cool_down_s",
+    "floor_share",
+    "step_down_gap",
+    "crowding",
+    "surge_odds",
+    "surge_share",
+    "surge_trial_s",
+)
+
+
+def tuned(fleet: Fleet, settings: dict[str, float]) -> tuple[Fleet, Tuning]:
+    """What `dpp` is built from."""
+    sizing = structs.replace(
+        fleet.sizing, **{key: value for key, value in settings.items() if key in _OF_THE_FLEET}
+    )
+    tuning = Tuning(**{key: value for key, value in settings.items() if key not in _OF_THE_FLEET})
+    return structs.replace(fleet, sizing=sizing), tuning
+
+
+def _dpp(fleet: Fleet, **settings: float) -> Sizer:
+    return DriftPlusPenalty(*tuned(fleet, settings))
+
+
+def _settings_of(kind: Any) -> list[str]:
+    return [field.name for field in dataclasses.fields(kind) if field.name != "fleet"]
+
+
+def _sizer_named(name: str) -> tuple[Callable[..., Sizer], list[str]]:
+    """How to build it from a fleet and its settings, and what those settings are called."""
+    if name == "fixed":
+        return Fixed, []
+    if name == "dpp":
+        return _dpp, [*_OF_THE_FLEET, *_settings_of(Tuning)]
+    others = plugins.installed(plugins.SIZERS)
+    if not others:
+        raise plugins.needs_lab(f"--sizer {name}, like any but fixed and dpp,")
+    if name not in others:
+        raise InputError(f"--sizer must be one of fixed, dpp, {', '.join(others)}, not {name}")
+    kind = others[name].load()
+    return kind, _settings_of(kind)
+
+
+def read_settings(variant: str, known: Collection[str]) -> dict[str, float]:
+    """Those that follow the name in a word such as `dpp,v=2`. Each must be `known`."""
+    name, *pairs = variant.split(",")
+    try:
+        settings = {key: float(value) for key, value in (pair.split("=") for pair in pairs)}
+    except ValueError:
+        raise InputError(f"{variant}: write each setting as name=number") from None
+    if unknown := settings.keys() - known:
+        choices = f"its settings are {', '.join(known)}" if known else "it has none"
+        raise InputError(f"{variant}: {name} has no setting {min(unknown)}; {choices}")
+    return settings
+
+
+def parse_sizer(sizer: str) -> tuple[str, dict[str, float]]:
+    """Reads a name with its settings, such as `dpp,v=2` or `threshold,target=0.7,cool_down_s=300`."""
+    name = sizer.partition(",")[0]
+    settings = read_settings(sizer, _sizer_named(name)[1])
+    for key, value in settings.items():
+        if not (0 < value < float("inf") or (value == 0 and key in _MAY_BE_ZERO)):
+            raise InputError(f"{sizer}: {key} cannot be {value:g}")
+    return name, settings
+
+
+def controller_for(
+    sizer: str, *, change_roles: bool = True, provider: Callable[[Node], Provider] = EmulatedProvider
+) -> Callable[[Port, Charter], Controller]:
+    """A policy that tunes its own split of prefill and decode pods turns `change_roles` off."""
+    name, settings = parse_sizer(sizer)
+    build = _sizer_named(name)[0]
+    return lambda port, charter: Controller(
+        port, charter, build(charter.fleet, **settings), provider, change_roles
+    )
+
+
+def chosen_cores(policy: str, sizer: str) -> Cores:
+    """By the values of `--policy` and `--sizer`. The product has one policy, and all the others are the lab's."""
+    if policy == "lanternfall":
+        cores = Cores()
+    elif lab := plugins.installed(plugins.POLICIES).get("lab"):
+        cores = lab.load()(policy)
+    else:
+        raise plugins.needs_lab(f"--policy {policy}, like any but lanternfall,")
+    return dataclasses.replace(cores, controller=controller_for(sizer, change_roles=not cores.split))

@@ -8,9 +8,10 @@ import msgspec
 from lanternfall.link.pacer import FRAMING_BYTES, Pacer
 from lanternfall.model.fleet import Fleet
 from lanternfall.model.messages import Bulk, Message
+from lanternfall.model.messages.cloud import Reading
 from lanternfall.native.clock import Clock
 from lanternfall.sim.host import Host
-from lanternfall.world.link import EmulatedLink, Reading
+from lanternfall.world.link import EmulatedLink
 
 IN_REGION_DELAY_S = 0.0003
 

@@ -12,6 +12,7 @@ from lanternfall.sim.cluster import Build, VirtualCluster
 from lanternfall.sim.host import Host
 from lanternfall.world.cloud import Cloud
 from lanternfall.world.cloud_desk import CloudDesk
+from lanternfall.world.memory_audit import is_over_its_memory
 
 _TICK_S = 0.25
 
@@ -76,7 +77,7 @@ class VirtualWorld:
         self.cloud.tick()
         self._ticks += 1
         for host, pod in self.pods()[self._ticks % self._ticks_an_audit :: self._ticks_an_audit]:
-            self._memory_violations += pod.hardware.is_over_its_memory()
+            self._memory_violations += is_over_its_memory(pod.hardware)
             self._read_usage(host, pod)
         self._last_usage = {host: usage for host, usage in self._last_usage.items() if host.alive}
 

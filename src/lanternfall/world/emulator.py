@@ -12,8 +12,9 @@ from time import monotonic
 import msgspec
 
 from lanternfall.model.fleet import Fleet
+from lanternfall.model.messages.cloud import Reading
 from lanternfall.world.exchange import Count, Exchange, listener
-from lanternfall.world.link import EmulatedLink, Reading
+from lanternfall.world.link import EmulatedLink
 from lanternfall.world.relay import Direction, call_at, hand_back
 from lanternfall.world.strand import Orders
 from lanternfall.world.strands import Strand

@@ -10,29 +10,13 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any
 
-from msgspec import Struct
-
 from lanternfall.model.fleet import BYTES_PER_S_PER_GBPS, Fleet, Link
+from lanternfall.model.messages.cloud import Reading
 from lanternfall.world.meter import Meter
 
 QUEUE_REAL_BYTES = 32_000_000  # For each queue. It stands for routers and socket buffers together.
 _TURN_S = 0.004
 _COMMITTED_S = 2 * _TURN_S
-
-
-class Reading(Struct, frozen=True):
-    """A link as only the world knows it. All bytes are charged bytes."""
-
-    source: str
-    target: str
-    gbps: float
-    cut: bool
-    carried_bytes: int
-    egress_usd: float
-    queued_bytes: int
-    peak_bytes_per_s: int
-    violations: int
-    blurred_bytes: int  # Checked only against a stretch longer than a second, since the emulator had stalled.
 
 
 @dataclass(slots=True)

@@ -8,12 +8,11 @@ import dataclasses
 from lanternfall.bench.policies.router import Router, split
 from lanternfall.bench.policies.rules import Dynamo, LlmD, Mooncake, RoundRobin, Rule, SkyWalker, Smg
 from lanternfall.bench.policies.stock_pods import stock_pod
-from lanternfall.bench.settings import read_settings
 from lanternfall.model.cost import Profile
 from lanternfall.model.errors import InputError
 from lanternfall.model.fleet import Fleet
 from lanternfall.model.node import Charter, Port
-from lanternfall.runtime.cores import Cores
+from lanternfall.runtime.cores import Cores, read_settings
 from lanternfall.scheduler.core import Scheduler
 
 RULES: dict[str, Rule] = {

@@ -9,12 +9,11 @@ from lanternfall.bench.options import Options, prepare
 from lanternfall.bench.policies import cores_for
 from lanternfall.bench.score import REACTIONS, Books, Counters, Reactions, Result, Tally, lane_shares, score
 from lanternfall.bench.simulated.clients import VirtualClients
-from lanternfall.bench.sizers import controller_for
 from lanternfall.bench.workloads.compose import STAND_IN
 from lanternfall.bench.workloads.scenario import Scenario
 from lanternfall.model.node import Charter, Role
 from lanternfall.native.heap import use_huge_pages
-from lanternfall.runtime.cores import Cores
+from lanternfall.runtime.cores import Cores, controller_for
 from lanternfall.scheduler.core import Scheduler
 from lanternfall.sim.cluster import Build, VirtualCluster
 from lanternfall.sim.faults import Faults

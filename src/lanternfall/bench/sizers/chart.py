@@ -6,9 +6,9 @@ from pathlib import Path
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 
-from lanternfall.bench.sizers import parse_sizer
 from lanternfall.bench.sizers.frontier import Bounds, Point
 from lanternfall.bench.sizers.trial import SAMPLE_S
+from lanternfall.runtime.cores import parse_sizer
 
 _COLOURS = {"dpp": "#d9480f", "threshold": "#1971c2", "forecast": "#2f9e44", "fixed": "#495057"}
 

@@ -10,7 +10,6 @@ from lanternfall.bench.limits import HELD_IN_EACH_PART, HELD_OVERALL
 from lanternfall.bench.options import Options, prepare, setting_of
 from lanternfall.bench.score import Result, Tally
 from lanternfall.bench.simulated.run import READY_S, Simulation
-from lanternfall.bench.sizers import controller_for, parse_sizer, tuned
 from lanternfall.bench.sizers.fluid import FluidFleet, serving_of
 from lanternfall.bench.sizers.foresight import SETTINGS, Foresight
 from lanternfall.bench.workloads.chat import Rates
@@ -20,6 +19,7 @@ from lanternfall.bench.workloads.scenario import Setting
 from lanternfall.controller.core import Controller
 from lanternfall.model.fleet import Fleet
 from lanternfall.model.node import Charter, Port
+from lanternfall.runtime.cores import controller_for, parse_sizer, tuned
 from lanternfall.sim.cluster import Build
 from lanternfall.world.cloud import Cloud
 from lanternfall.world.events import MarketEvent

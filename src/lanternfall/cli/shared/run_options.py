@@ -8,12 +8,14 @@ from typing import Annotated, Any
 
 import typer
 
+from lanternfall.cli.shared.node_options import Fleet as Fleet
+from lanternfall.cli.shared.node_options import Shed as Shed
+
 
 def _traffic(text: str, *names: str) -> Any:
     return typer.Option(*names, help=text, rich_help_panel="Traffic")
 
 
-Fleet = Annotated[str, typer.Option(help="A fleet file, or a built-in fleet (docs/fleet-file.md).")]
 Scale = Annotated[float, typer.Option(help="Multiplies pods, schedulers and a built-in workload's rate.")]
 Policy = Annotated[str, typer.Option(help="Who places requests: lanternfall, or a baseline.")]
 Sizer = Annotated[
@@ -21,10 +23,6 @@ Sizer = Annotated[
     typer.Option(help="Who sizes the pools: fixed, dpp, threshold or forecast, with any settings: dpp,v=2."),
 ]
 Seed = Annotated[int, typer.Option(help="Chooses the traffic and the victims of events.")]
-Shed = Annotated[
-    float | None,
-    typer.Option(help="The largest share of requests that may be shed. By default the fleet file's, or 1."),
-]
 Json = Annotated[Path | None, typer.Option("--json", help="Write the result here.")]
 Workload = Annotated[str | None, _traffic("A built-in workload (docs/workloads.md). By default, peak.")]
 Seconds = Annotated[float | None, _traffic("Time after the warm-up. By default 60, or the whole trace.")]

@@ -10,6 +10,7 @@ from lanternfall.cluster.children import Line
 from lanternfall.cluster.setup import Setup
 from lanternfall.pod.core import Pod
 from lanternfall.world.events import Evict, Slow
+from lanternfall.world.memory_audit import is_over_its_memory
 
 log = logging.getLogger(__name__)
 
@@ -29,7 +30,7 @@ class PodKeeper:
         pod, role, tally = self._pod, self._pod.port.me.role, read_tally(self._tally_file)
         while True:
             await asyncio.sleep(_AUDIT_S)
-            if pod.hardware.is_over_its_memory():
+            if is_over_its_memory(pod.hardware):
                 log.error("over the memory limit")
                 tally.violations += 1
                 tally.write(self._tally_file)

@@ -1,17 +1,14 @@
 """What a pod's process holds: a simulated engine, perhaps behind vLLM's dialect, or a real one."""
 
-from collections.abc import Coroutine
 from functools import partial
 from typing import cast
 
 from lanternfall.cluster.admin import AdminDoor
 from lanternfall.cluster.children import Line
-from lanternfall.cluster.processes.pod_keeper import PodKeeper
+from lanternfall.cluster.emulation import Duty, find_emulation, require_emulation
 from lanternfall.cluster.settings import Reconfigure
 from lanternfall.cluster.setup import Setup
 from lanternfall.engine.vllm.engine import VllmEngine
-from lanternfall.engines.pod_door.local_desk import LocalDesk
-from lanternfall.engines.pod_door.routes import PodDoor
 from lanternfall.model.messages.cloud import CLOUD_NODE
 from lanternfall.model.messages.control import Drain
 from lanternfall.model.messages.engines import Render
@@ -27,18 +24,15 @@ def vllm_pod(port: Port, charter: Charter, url: str) -> Pod:
 
 def build_pod(
     setup: Setup, port: Port, door: AdminDoor, line: Line
-) -> tuple[Node, Coroutine[None, None, None], Reconfigure | None]:
-    """The core, the duty that must run beside it, and how its own API takes up new tenants, if it has one."""
+) -> tuple[Node, list[Duty], Reconfigure | None]:
+    """The core, the duties that must run beside it, and how its own API takes up new tenants, if it has one."""
     charter = setup.charter
     node: Node
     reconfigure_door = None
     if url := engine_urls(charter.fleet).get(port.me.name):
         node = vllm_pod(port, charter, url)
     elif charter.fleet.pod_doors:
-        desk = LocalDesk(port, charter, setup.cores.pod)
-        pod_door = PodDoor(desk)
-        door.app.add_routes(pod_door.routes())
-        node, reconfigure_door = desk.pod, pod_door.reconfigure
+        node, reconfigure_door = require_emulation("a fleet with `pod_doors`").build_pod(setup, port, door)
     else:
         node = setup.cores.pod(port, charter)
     pod = cast(Pod, node)
@@ -46,5 +40,6 @@ def build_pod(
     door.offer("jobs", lambda: pod.jobs_now)
     door.offer("streams", lambda: len(pod.streams.by_attempt))
     if isinstance(pod.engine, VllmEngine):
-        return pod, pod.engine.watch(pod.reporter.send_status), None
-    return pod, PodKeeper(setup, pod, door, line).run(), reconfigure_door
+        return pod, [pod.engine.watch(pod.reporter.send_status)], None
+    emulation = find_emulation()
+    return pod, [emulation.audit_pod(setup, pod, door, line)] if emulation else [], reconfigure_door

@@ -15,10 +15,10 @@ from lanternfall.api.server import FrontDoor
 from lanternfall.api.streams import ROWS_AT_ONCE
 from lanternfall.cluster.admin import AdminDoor
 from lanternfall.cluster.children import HURRY, Line
+from lanternfall.cluster.emulation import Duty, find_emulation, require_emulation
+from lanternfall.cluster.invitation import Invitation, keep_published
 from lanternfall.cluster.layout import Spec
 from lanternfall.cluster.processes.pod_kinds import build_pod
-from lanternfall.cluster.processes.wire import Wire
-from lanternfall.cluster.processes.world import World
 from lanternfall.cluster.settings import SettingsFollower
 from lanternfall.cluster.setup import Setup
 from lanternfall.cluster.store.admission import become_store
@@ -66,7 +66,10 @@ async def _run(setup: Setup, spec: Spec, line: Line) -> None:
     log.info("starting", extra={"role": spec.role, "region": spec.region})
     if spec.far_region:
         door = AdminDoor(setup)
-        async with Wire(setup, spec, door).running(), door.open(spec.http_port):
+        async with (
+            require_emulation("an emulated link").run_links(setup, spec, door),
+            door.open(spec.http_port),
+        ):
             quieten_collector()
             line.report("ready")
             await stopping
@@ -142,15 +145,18 @@ async def _run_behind_admin_door(setup: Setup, station: Station, line: Line, sto
         return facts | {"store": station.membership.in_touch}
 
     me, door = station.port.me, AdminDoor(setup, health)
-    duties: list[Coroutine[None, None, None]] = []
+    duties: list[Duty] = []
     node: Node
     reconfigure_door = None
     if me.role == "world":
-        world = World(setup, station, door)
-        node, duties = world.desk, [world.run()]
+        duties = [keep_published(station.control, Invitation(setup.layout, setup.alphabet.tobytes()))]
+        if emulation := find_emulation():
+            node, duty = emulation.build_cloud(setup, station, door)
+            duties.append(duty)
+        else:
+            node = Node(station.port, setup.charter)
     elif me.role in POD_ROLES:
-        node, duty, reconfigure_door = build_pod(setup, station.port, door, line)
-        duties = [duty]
+        node, duties, reconfigure_door = build_pod(setup, station.port, door, line)
     else:
         node = setup.cores.for_role(me.role)(station.port, setup.charter)
     REGISTRY.register(CoreMetrics(node))
@@ -192,7 +198,7 @@ async def _report_ready(station: Station, line: Line) -> None:
 
 
 @asynccontextmanager
-async def _meanwhile(*duties: Coroutine[None, None, None]) -> AsyncIterator[None]:
+async def _meanwhile(*duties: Duty) -> AsyncIterator[None]:
     async with asyncio.TaskGroup() as group:
         tasks = [group.create_task(duty) for duty in duties]
         yield

@@ -17,11 +17,11 @@ from lanternfall.cluster.accounts import Tally
 from lanternfall.cluster.admin import AdminDoor
 from lanternfall.cluster.layout import Spec
 from lanternfall.cluster.setup import Setup
+from lanternfall.model.messages.cloud import Reading
 from lanternfall.runtime.files import read_if_present, write_if_room
 from lanternfall.runtime.outbox import split_address
 from lanternfall.world.emulator import Emulator
 from lanternfall.world.events import Partition, SetLink
-from lanternfall.world.link import Reading
 from lanternfall.world.strands import strands_for
 from lanternfall.world.targets import links_cut_by
 

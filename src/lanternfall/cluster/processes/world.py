@@ -9,39 +9,27 @@ import time
 from contextlib import aclosing, suppress
 from random import Random
 
-import msgspec
-from msgspec import Struct
-
 from lanternfall.cluster.admin import AdminClient, AdminDoor, Unreachable
-from lanternfall.cluster.invitation import INVITATION_KEY, Invitation
+from lanternfall.cluster.layout import PodOrder
 from lanternfall.cluster.processes.faults import Faults, Notice
 from lanternfall.cluster.setup import Setup
 from lanternfall.model.messages.cloud import PodRole
 from lanternfall.model.messages.control import Drain
 from lanternfall.runtime.files import read_if_present, write_if_room
-from lanternfall.runtime.rest import rest
 from lanternfall.runtime.station import Station
-from lanternfall.runtime.store import StoreAway
 from lanternfall.world.cloud import Cloud
 from lanternfall.world.cloud_desk import CloudDesk
 from lanternfall.world.events import Event
 
 _TICK_S = 0.25
 _REMIND_S = 1.0
-_INVITE_S = 30.0
-
-
-class PodOrder(Struct, frozen=True):
-    name: str
-    role: PodRole
-    region: str
 
 
 class World:
     """It is also the cloud's `Machines`."""
 
     def __init__(self, setup: Setup, station: Station, door: AdminDoor) -> None:
-        self._setup, self._station = setup, station
+        self._setup = setup
         self._client = AdminClient(setup)
         self._pods: dict[str, PodOrder] = {}
         self._changed = [asyncio.Event() for _ in setup.layout.hosts]
@@ -68,7 +56,6 @@ class World:
 
     async def run(self) -> None:
         async with aclosing(self._client), asyncio.TaskGroup() as group:
-            group.create_task(self._invite())
             for machine in range(len(self._changed)):
                 group.create_task(self._remind(machine))
             while True:
@@ -99,15 +86,3 @@ class World:
             with suppress(TimeoutError):
                 async with asyncio.timeout(_REMIND_S):
                     await changed.wait()
-
-    async def _invite(self) -> None:
-        table, setup = self._station.control, self._setup
-        invitation = msgspec.msgpack.encode(Invitation(setup.layout, setup.alphabet.tobytes()))
-        written = 0
-        while True:
-            try:
-                if not written or (await table.get(INVITATION_KEY)).revision != written:
-                    written = await table.put(INVITATION_KEY, invitation)
-                await rest(_INVITE_S)  # The store may lose every disk, and the invitation with them.
-            except StoreAway:
-                await rest(_TICK_S)

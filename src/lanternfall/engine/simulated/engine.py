@@ -32,7 +32,6 @@ from lanternfall.model.cost import Profile
 from lanternfall.model.messages.serving import Keep, Offer, Piece, Reply, Shortage
 from lanternfall.model.node import Charter, Port
 from lanternfall.model.token_rows import GOES_ON, pack_row
-from lanternfall.native.weighing import total_length
 
 _GROW_BLOCKS = 2  # A stream's memory grows by this much at a time, or else by one block.
 _STORE_MAX_FRACTION = 0.95
@@ -425,10 +424,9 @@ class SimulatedEngine(Engine[Context]):
         cache.evict_from_host(blocks, now_s)
         cache.evict(gpu_blocks, now_s, offload=False)
 
-    def is_over_its_memory(self) -> bool:
-        """Counts the data that is really in each memory, without the ledgers that are meant to bound it."""
-        extents, block_bytes = self.memory.cache.extents, self.memory.block_bytes
-        blocks = total_length(extents, Extent, "rows") / ROW_BYTES
+    def count_uncached_blocks(self) -> float:
+        """Counts the data that running contexts hold outside the prefix cache, without asking any ledger."""
+        blocks = 0.0
         for context in self.contexts:
             if context.early is not None:
                 blocks += blocks_for(self._length_of(context)) - context.hold.tip.end
@@ -436,8 +434,4 @@ class SimulatedEngine(Engine[Context]):
                 blocks += max(len(context.rows) / ROW_BYTES - context.hold.tip.end, 0)
             elif context.inbound:
                 blocks += context.inbound.arrived_blocks
-        host_blocks = total_length(extents, Extent, "host_rows") / ROW_BYTES
-        return (
-            blocks * block_bytes > self.profile.memory_bytes
-            or host_blocks * block_bytes > self.profile.host_memory_bytes
-        )
+        return blocks

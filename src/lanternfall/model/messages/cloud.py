@@ -61,3 +61,18 @@ class Listing(Message):
     quotes: dict[str, Quote]  # By region.
     account: Id = 0  # A new one has nothing to do with what was rented before, whatever the names.
     troubles: tuple[str, ...] = ()  # Phrases for an operator.
+
+
+class Reading(Struct, frozen=True):
+    """An emulated link, as only its emulator knows it. All bytes are charged bytes."""
+
+    source: str
+    target: str
+    gbps: float
+    cut: bool
+    carried_bytes: int
+    egress_usd: float
+    queued_bytes: int
+    peak_bytes_per_s: int
+    violations: int
+    blurred_bytes: int  # Checked only against a stretch longer than a second, since the emulator had stalled.

@@ -1,0 +1,106 @@
+"""The product as it is deployed: the lab, matplotlib and HiGHS cannot be imported, and add no entry points."""
+
+import asyncio
+import json
+import subprocess
+import sys
+import tomllib
+from contextlib import AsyncExitStack
+from pathlib import Path
+
+import aiohttp
+import pytest
+
+from tests.engines.fake_vllm import FakeVllm, reply_to
+
+ALONE = """
+import importlib.metadata, sys
+sys.modules.update(dict.fromkeys({hidden}))  # None there makes the import fail.
+importlib.metadata.entry_points = lambda group: []
+from lanternfall.cli.main import main
+main()
+"""
+FLEET = """
+name = "alone"
+model = "base"
+controllers = 0
+stores = 1
+objectives = {{ tpot_ms = 500, ttft_base_ms = 20000 }}
+regions = [{{ name = "here", cloud = "own", prefill_pods = 0, decode_pods = 1, engines = ["{engine}"] }}]
+"""
+
+
+def lanternfall(*arguments: str) -> list[str]:
+    project = tomllib.loads((Path(__file__).parents[2] / "pyproject.toml").read_text())
+    contracts = project["tool"]["importlinter"]["contracts"]
+    lab = [module for contract in contracts for module in contract.get("protected_modules", ())]
+    hidden = ["lanternfall_lab", "matplotlib", "highspy", *lab]
+    return [sys.executable, "-c", ALONE.format(hidden=hidden), *arguments]
+
+
+def run(folder: Path, *arguments: str) -> subprocess.CompletedProcess[str]:
+    return subprocess.run(lanternfall(*arguments), cwd=folder, capture_output=True, text=True, timeout=120)
+
+
+@pytest.mark.parametrize(
+    "command", ["sim --workload peak", "up", "up --policy no-positions", "up --sizer threshold"]
+)
+def test_what_needs_the_lab_says_so_in_one_line(command, tmp_path):
+    result = run(tmp_path, *command.split())
+    assert (result.returncode, result.stderr.count("\n")) == (2, 1)
+    assert "needs the package lanternfall-lab" in result.stderr
+
+
+def test_a_node_cannot_be_given_a_planted_bug_even_where_the_lab_is_installed(tmp_path):
+    arguments = ["node", "scheduler", "--store=a:1", "--region=here", "--policy=no-positions"]
+    command = [sys.executable, "-m", "lanternfall", *arguments]
+    result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, timeout=120)
+    assert result.returncode == 2
+    assert "No such option" in result.stderr
+
+
+def test_it_tells_its_version(tmp_path):
+    project = tomllib.loads((Path(__file__).parents[2] / "pyproject.toml").read_text())
+    assert run(tmp_path, "--version").stdout == f"lanternfall {project['project']['version']}\n"
+
+
+@pytest.mark.live
+async def test_it_serves_from_a_running_engine_and_then_from_one_that_replaces_it(tmp_path):
+    async def start(*arguments: str) -> None:
+        process = await asyncio.create_subprocess_exec(
+            *lanternfall(*arguments), cwd=tmp_path, stdout=subprocess.PIPE
+        )
+        stack.push_async_callback(process.communicate)
+        stack.callback(process.terminate)
+        assert await process.stdout.readline(), "it exited"
+
+    async def operate(*arguments: str) -> dict:
+        result = await asyncio.to_thread(run, tmp_path, *arguments, "--json")
+        assert result.returncode == 0, result.stderr
+        return json.loads(result.stdout)
+
+    async def serves_from(engine: FakeVllm) -> bool:
+        body = {"model": "base", "prompt": [5, 6, 7], "max_tokens": 12, "temperature": 0}
+        url = next(node["url"] for node in roster["nodes"] if node["role"] == "scheduler")
+        async with (
+            aiohttp.ClientSession(headers={"Authorization": f"Bearer {roster['api_key']}"}) as session,
+            session.post(f"{url}/v1/completions", json=body | {"return_token_ids": True}) as response,
+        ):
+            return (await response.json())["choices"][0]["token_ids"] == reply_to(body) and bool(engine.calls)
+
+    async with AsyncExitStack() as stack:
+        first, second = FakeVllm(), FakeVllm()
+        urls = [await first.start(), await second.start()]
+        stack.push_async_callback(first.runner.cleanup)
+        stack.push_async_callback(second.runner.cleanup)
+        (tmp_path / "fleet.toml").write_text(FLEET.format(engine=urls[0]))
+        await start("up", "--fleet=fleet.toml")
+        roster = json.loads((tmp_path / ".lanternfall/cluster.json").read_text())
+        assert await serves_from(first)
+        assert (await operate("status"))["down"] == []
+
+        await start(
+            "node", "decode", "--region=here", f"--store={roster['stores'][0]}", f"--engine={urls[1]}"
+        )
+        assert (await operate("drain", "here-pod-0", "--force"))["outcome"] == "stopped"
+        assert await serves_from(second)
