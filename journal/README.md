@@ -10,6 +10,8 @@ describes the code as it was when it was written. [The docs](../docs/README.md) 
 - [one-agent-over-an-engine](one-agent-over-an-engine.md): one pod for racks, stock servers and vLLM, and host memory as a second tier.
 - [servers-as-one-machine](servers-as-one-machine.md): how much of a rack's goodput ordinary servers can have, and where the rest goes.
 - [binding-late](binding-late.md): putting off when a prefill runs pays, and putting off where does not.
+- [noisy-engines](noisy-engines.md): early frames for streams that are short of slack, and telling noise from a slowdown.
+- [large-regions](large-regions.md): why long prompts failed among 288 servers, and what 1,440 cost a scheduler and the store.
 - [travelling-offers](travelling-offers.md): how up to three pods and a gate agree to one plan.
 - [one-regional-cache](one-regional-cache.md): keeping one copy of each prefix in a region.
 - [eviction](eviction.md): what to drop, when memory turns over about as fast as people reply.

@@ -95,7 +95,8 @@ Why the misses:
 - **Two racks to a region.** One rack must load all of the other's contexts over one host link, and has few lanes to spare.
 - **Servers' pauses.** After 0.33 s of silence come the holder's running slice (up to 0.39 s, and it cannot be interrupted), the replies so far, the transfer and a step.
 - **Servers' `outages`.** A tenth of a region's servers is a third of its decode pool. The pool steps close to the TPOT objective, so a short prompt that pauses for a second never catches up.
-  Calm minutes were themselves only 99.5 to 99.9% good.
+  Calm minutes were themselves only 99.5 to 99.9% good. We ran it again on 216 servers after [early frames](noisy-engines.md) and failover budgets, and once events told a server's job by its streams
+  (seed 101, 300 s after 180 s). At 80% of goodput it was 99.62% good, and 98.9% in the worst minute, which is the preemption's. At load 0.8 it was 99.35% and 98.4%, against 98.87% and 96.7% at `30afe4a`. The cause stands.
 - **Live `outages`, and the live lost region.** With two regions, three quarters of the demand is in one. Cut off, or lost, it has too few pods left, and requests are refused. On live servers most misses had fallen behind, as above.
 - **A frozen scheduler on live racks.** Over a thousand streams resume at once, on three shared cores. We did not find where the time goes.
 

@@ -48,7 +48,7 @@ nor `servers-tiered` 1,277. So shedding is worth 2–3% on racks, and under 2% o
 Lanes are about as full as on racks. What is lost is hits. While a reply is decoded its context is held twice, once by the server that
 will keep it and once by the one that decodes. And the decode servers, a quarter of all memory, keep next to nothing that is asked for again. With host memory it is the same
 (61% against 66%). The baselines, once tuned, keep their prefill servers over 85% busy and hit as often as we do, so 1.3× was never there to win by filling lanes.
-We have not traced the long prompts' misses at 288 pods. With 7% of lanes idle there, we suspect that the few servers which the planner samples all have a queue.
+We have not traced the long prompts' misses at 288 pods. With 7% of lanes idle there, we suspect that the few servers which the planner samples all have a queue. ([That was wrong.](large-regions.md))
 
 
 ## Other traffic
@@ -120,7 +120,7 @@ It is still in the cores, because without it the pool cannot shrink while long r
 
 **Noise takes our whole lead.** We hold 0.75 and not 0.79, and Mooncake holds 0.78. About 1% of our streams fall behind at any high load, since the decode pool is packed
 to within 1% of the TPOT objective, and a pace that follows the noise admits too many. With the pace averaged ten times more slowly, and a wider margin, we held 0.81 (99.13%) and not 0.83.
-But the pod was then slower to learn of a real slowdown, and failed that test. So it is only in the history, as "Try following a noisy engine's pace slowly". It needs a way to tell a shift from noise.
+But the pod was then slower to learn of a real slowdown, and failed that test. So it is only in the history, as "Try following a noisy engine's pace slowly". It needs a way to tell a shift from noise, [which came later](noisy-engines.md).
 
 With a narrow fabric the pool grows to 36–42% of servers to spread the transfers, and streams still fall behind.
 Neither policy was tuned for either change.

@@ -3,6 +3,7 @@
 from random import Random
 
 import msgspec
+from msgspec.structs import replace
 
 from lanternfall.link.pacer import Pacer
 from lanternfall.model.fleets import load_fleet
@@ -43,8 +44,8 @@ def need_for(tokens):
 
 def test_a_long_prompt_does_not_spend_its_offers_on_servers_that_only_just_seem_to_have_room():
     planner, need = planner_with_a_pool(0.9, 0.89), need_for(64_000)
-    for pod in planner.view.home.light_decoders:  # As in a burst, before the pool has grown.
-        pod.load = msgspec.structs.replace(pod.load, memory_fill=0.89)
+    for pod in planner.view.home.decode_pool:  # As in a burst, before the pool has grown.
+        pod.load = replace(pod.load, memory_fill=0.89)
     first = planner.view.pods[planner.plan(need).route[0].pod]
     assert first.duty is Duty.DECODE
     need.avoid.add(first.name)
@@ -66,3 +67,16 @@ def test_a_scheduler_can_inform_all_of_a_far_regions_schedulers():
     host = Host(Member("me", "scheduler", "us-east", 1), Clock(), None, Random(0))
     followers, summaries_per_s = FLEET.regions[1].schedulers, 2.5
     assert Pacer(host, FLEET, "eu-west", print).bytes_per_s > size_bytes * followers * summaries_per_s
+
+
+def test_the_smallest_context_window_follows_the_pods_that_come_and_go():
+    view = FleetView(FLEET, "us-east")
+    view.report(view.home, replace(load_of(0), window_tokens=32_000), 0.0)
+    view.report(view.home, load_of(1), 0.0)
+    assert view.window_tokens() == 32_000
+    view.report(view.home, replace(load_of(1), window_tokens=8000), 0.0)
+    assert view.window_tokens() == 8000
+    restarted = view.report(view.home, replace(load_of(1), incarnation=2, window_tokens=16_000), 0.0)
+    assert view.window_tokens() == 16_000
+    view.drop(restarted)
+    assert view.window_tokens() == 32_000

@@ -5,6 +5,7 @@ from the region's smoothed occupancy, which is what a lane second is worth there
 queue, which spreads work inside the region.
 """
 
+from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from itertools import pairwise
@@ -184,6 +185,7 @@ class FleetView:
         pods = max(region.pods for region in fleet.regions)
         self.directory = Directory(int(pods * min(pod_blocks, 400_000) * _KEYS_PER_BLOCK))
         self._last_number = 0
+        self._pods_by_window: Counter[int] = Counter()  # So that no request has to look at every pod.
 
     def report(self, region: RegionView, load: Load, now_s: float) -> PodView:
         pod = self.pods.get(load.pod)
@@ -191,6 +193,9 @@ class FleetView:
             pod = self._add(region, load, now_s)
         elif pod.load.decodes != load.decodes or pod.load.transfers != load.transfers:
             self._set_profile(pod, load)
+        if pod.load.window_tokens != load.window_tokens:
+            self._pods_by_window[load.window_tokens] += 1
+            self._pods_by_window[pod.load.window_tokens] -= 1
         pod.load, pod.heard_s, pod.up = load, now_s, True
         queue_s = load.queued_s * load.pace / max(load.prefill_lanes, 1)
         pod.decode_fill, pod.slack_s = load.decode_fill, load.slack_s
@@ -215,8 +220,10 @@ class FleetView:
 
     def window_tokens(self) -> int:
         """The smallest context window that a pod has reported, so that any stream can fail over to any pod."""
-        pods = list(self.pods.values())  # A copy, because long prompts are checked on another thread.
-        return min([MAX_CONTEXT_TOKENS, *filter(None, [pod.load.window_tokens for pod in pods])])
+        windows = list(
+            self._pods_by_window.items()
+        )  # A copy, because long prompts are checked on another thread.
+        return min([MAX_CONTEXT_TOKENS, *[tokens for tokens, pods in windows if tokens and pods]])
 
     def room_tokens(self, urgency: Urgency, now_s: float) -> dict[RegionView, float]:
         """The most that an offer may carry to each region whose road is jammed."""
@@ -232,6 +239,7 @@ class FleetView:
     def drop(self, pod: PodView) -> None:
         """Its directory entries die with its number."""
         pod.up = False
+        self._pods_by_window[pod.load.window_tokens] -= 1
         del self.pods[pod.name], self.by_number[pod.number], self.by_number[pod.number + 1]
 
     def rank(self, region: RegionView, pods: list[PodView]) -> None:
@@ -303,6 +311,7 @@ class FleetView:
         self._last_number = number
         pod = PodView(load.pod, number, region, load, now_s, self.fleet.objectives)
         self.pods[load.pod] = self.by_number[number] = self.by_number[number + 1] = pod
+        self._pods_by_window[load.window_tokens] += 1
         self._set_profile(pod, load)
         return pod
 
