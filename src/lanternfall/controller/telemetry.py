@@ -33,7 +33,6 @@ class _Totals:
     cached_tokens: float = 0.0
     prefill_pod_s: float = 0.0
     decode_pod_s: float = 0.0
-    deferred_pod_s: float = 0.0
 
 
 class Telemetry:
@@ -89,11 +88,6 @@ class Telemetry:
                     max(demand.cached_tokens - last[1].cached_tokens, 0), prompt_tokens
                 )
                 self._schedulers_heard_s[scheduler.region][scheduler.name] = now_s
-                for region, lane_s in demand.deferred_lane_s.items():
-                    lane_s -= last[1].deferred_lane_s.get(region, 0.0)
-                    self._open[region].deferred_pod_s += (
-                        lane_s / self._fleet.profile_of(region, "decode").lanes
-                    )
                 for name in demand.ejected:
                     self._ejections.setdefault(name, {})[scheduler.name] = now_s
         self._demand[scheduler.name] = now_s, demand
@@ -158,14 +152,12 @@ class Telemetry:
         for name, heard_s in self._schedulers_heard_s[region].items():
             if now_s - heard_s < FRESH_S:
                 waiting_pod_s += self._demand[name][1].waiting_s / self._fleet.default_profile.lanes
-        load_pods = max(prefill_pods + decode_pods, held_by_decode)
-        pressing = max(1 - sum(t.deferred_pod_s for t in ticks) / span_s / max(load_pods, 1e-9), 0.0)
         return Traffic(
             offered_per_s=sum(t.offered for t in ticks) / span_s,
             refused_per_s=sum(t.refused for t in ticks) / span_s,
             late_per_s=sum(t.late for t in ticks) / span_s,
-            load_pods=pressing * load_pods,
-            decode_load_pods=pressing * max(decode_pods, held_by_decode),
+            load_pods=max(prefill_pods + decode_pods, held_by_decode),
+            decode_load_pods=max(decode_pods, held_by_decode),
             waiting_pod_s=waiting_pod_s,
             forwarded_per_s=sum(t.forwarded for t in ticks) / span_s,
             prompt_tokens_per_s=sum(t.prompt_tokens for t in ticks) / span_s,

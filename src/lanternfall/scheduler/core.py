@@ -27,7 +27,6 @@ from lanternfall.model.node import Charter, Node, Port
 from lanternfall.model.request import Door, Ending, Request
 from lanternfall.model.token_rows import GOES_ON, ROW_BYTES, ROW_TOKENS, TOKENS, unpack_rows
 from lanternfall.scheduler.budgets import hedge_budget, timeout_budget
-from lanternfall.scheduler.deferral import RELEASE_INTERVAL_S, Deferral
 from lanternfall.scheduler.gossip import Gossip
 from lanternfall.scheduler.health import Health
 from lanternfall.scheduler.hedging import Hedging
@@ -72,7 +71,6 @@ class Scheduler(Node):
         self.gossip = Gossip(self, self.view, self.pod_health, self._on_pod_lost, self._on_pod_ejected)
         self.health = Health(self, self.outlet, self.tally)
         self.partitions = Partitions(self, self.view, self.outlet, self.placer, self.gossip.forget_summary)
-        self.deferral = Deferral(port, self.outlet, self.placer, self.tally)
         self.inflow = Inflow(port, self._release)
         self.started_s = self._watched_s = port.now_s()
         self._prices_term = self._budgeted_requests = 0
@@ -112,7 +110,6 @@ class Scheduler(Node):
         self.partitions.start()
         self.every(_WATCH_INTERVAL_S, self._watch)
         self.every(_VACATE_INTERVAL_S, self._shrink_decode_pool)
-        self.every(RELEASE_INTERVAL_S, self.deferral.release)
         self.every(1.0, self._each_second)
 
     def submit(self, request: Request) -> None:
@@ -124,8 +121,6 @@ class Scheduler(Node):
         self.outlet.add(stream, request.give_up_s)
         if request.deadline_s - request.arrived_s < 5:  # The watch is too coarse for so small a margin.
             self.port.call_at(request.give_up_s, self._run_out, stream)
-        if request.resume is None and self.deferral.takes(stream):
-            return
         if request.resume is None:
             self.tally.offered += 1
             self.partitions.watch_admission(stream)
@@ -397,7 +392,6 @@ class Scheduler(Node):
             output_tokens=outlet.output_tokens,
             first_token_s=outlet.first_token_s,
             waiting_s=self.placer.waiting_prefill_s(),
-            deferred_lane_s=dict(tally.deferred_lane_s),
             ejected=tuple([pod.name for pod in ejected if pod.region is self.view.home]),
         )
         self.port.broadcast(self.names_of("controller"), demand)

@@ -316,8 +316,6 @@ class Placer:
         self._outlet.listen_to(stream, 0 if stream.hedge else trial.attempt, patience_s)
         self._outlet.expect_by(stream, max(trial.due_s, now_s + 1.5 * granted.ready_in_s) + patience_s)
         placement = placement_of(trial, granted, stream.offers)
-        if stream.request.flex and stream.accepted and stream.held_back and not stream.was_granted:
-            self._note_deferred(stream, trial)
         stream.was_granted = True
         if trial.urgency is not Urgency.MOVE:
             self.dominance.note_granted(stream.request.tenant, trial.context_tokens, granted.cached_tokens)
@@ -353,13 +351,6 @@ class Placer:
             self._tally.declines[declined.shortage] += 1
             # A revoked transfer left whole blocks at the decode pod, which is no worse a choice for it.
             self.fail_over(stream, None if declined.pod == stream.pods[0] else declined.pod)
-
-    def _note_deferred(self, stream: Stream, trial: Trial) -> None:
-        if pod := self._view.pods.get(trial.plan.route[0].pod):
-            objectives, totals, region = self._objectives, self._tally.deferred_lane_s, pod.region.spec.name
-            share = pod.profile.decode_load_s(1, trial.context_tokens) / objectives.decode_room_s(pod.profile)
-            decode_s = share * objectives.step_target_s * self._tally.expected_output_tokens(stream.request)
-            totals[region] = totals.get(region, 0.0) + trial.plan.prefill_s + decode_s
 
     def _on_engine_failure(self, stream: Stream, pod: str, failure: EngineFailure) -> None:
         """Passes a permanent failure on. Others are retried a few times, elsewhere if possible, with backoff."""

@@ -21,7 +21,6 @@ class Tally:
     suspicions: int = 0  # This and the next count pods.
     ejections: int = 0
     declines: Counter[Shortage] = field(default_factory=Counter)
-    deferred_lane_s: dict[str, float] = field(default_factory=dict)  # Estimated, by where it ran.
     mean_reply_tokens: float = 300.0
 
     def note_accepted(self, prompt_tokens: int, placement: Placement, is_forwarded: bool) -> None:

@@ -8,18 +8,16 @@ the starting fleet is what one would rent to serve that level everywhere. A shap
 seconds. Boots, notices and preemption rates are not, so following the sun is far harder here than in life.
 """
 
-import dataclasses
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from functools import partial
-from heapq import merge
 
 import numpy as np
 from msgspec.structs import replace
 
 from lanternfall.bench.workloads.chat import Rates, conversations
 from lanternfall.bench.workloads.peak import REQUESTS_PER_S, chat_mix
-from lanternfall.bench.workloads.scenario import Arrival, Scenario, Setting, Shard
+from lanternfall.bench.workloads.scenario import Scenario, Setting
 from lanternfall.bench.workloads.weather import wandering_links
 from lanternfall.world.market import market_events
 
@@ -110,16 +108,3 @@ def on_spot_market(shape: Shape, setting: Setting) -> Scenario:
     sizing = replace(setting.fleet.sizing, preemptions_per_pod_hour=setting.preemptions_per_pod_hour)
     fleet = replace(setting.fleet, sizing=sizing)
     return Scenario(fleet, setting.duration_s, arrivals, [*wandering_links(setting), *market])
-
-
-def flex_day(setting: Setting) -> Scenario:
-    """`day`, in which a fifth of the requests are single `flex` turns that can wait an hour."""
-    chat, rates = chat_mix(setting), rates_of(day, setting)
-    flex = dataclasses.replace(chat, name="flex", follow_up_odds=0, flex=True, deadline_s=3600)
-
-    def arrivals(shard: Shard) -> Iterator[Arrival]:
-        pressing = conversations(chat, lambda region, at_s: 0.8 * rates(region, at_s), setting, shard)
-        patient = conversations(flex, lambda region, at_s: 0.2 * rates(region, at_s), setting, shard)
-        return iter(merge(pressing, patient, key=lambda arrival: arrival.at_s))
-
-    return dataclasses.replace(on_spot_market(day, setting), arrivals=arrivals)

@@ -2,8 +2,6 @@
 
 from typing import Literal
 
-from msgspec import field
-
 from lanternfall.model.messages.base import Amount, Id, Message, Quantity, Seconds
 
 NOTICE_DRAIN_S = 30.0  # A pod takes new streams until this much of a preemption notice is left.
@@ -51,7 +49,6 @@ class Demand(Message):
     waiting_s: Quantity = (
         0.0  # The cold prefill, in lane seconds, of the requests that wait at admission now.
     )
-    deferred_lane_s: dict[str, Quantity] = field(default_factory=dict)  # Of work that took only idle room.
 
 
 class Prices(Message):
