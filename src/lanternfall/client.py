@@ -30,7 +30,10 @@ import httpx2
 from openai import AsyncOpenAI, OpenAI
 
 from lanternfall.failover import (
+    ANY_OTHER,
     DEFAULT_DEADLINE_S,
+    HINT_LASTS_S,
+    MAX_MOVES_IN_FLIGHT,
     MAX_REDIRECTS,
     MAX_RESUMES_IN_FLIGHT,
     PAUSE_TICK_S,
@@ -98,6 +101,7 @@ class Journey:
         self.hint: Hint | None = None  # One that has come, and that the transport has yet to act on.
         self._failures = self._timeouts = self._redirects = 0
         self._failing_since_s = 0.0
+        self._moves: threading.Semaphore | None = None
         self._event_id = self._partial = self._unconfirmed = b""
         self._delivered: list[bytes] = []  # The events passed on so far. Only a resume reads them.
         self._timeout: dict[str, float | None] = {}
@@ -114,6 +118,22 @@ class Journey:
     def _can_move(self) -> bool:
         return self._patience.follows_hints and len(self._endpoints.all) > 1
 
+    def may_follow_hint(self, moves: threading.Semaphore) -> bool:
+        """A stream that still flows leaves in its turn, which it keeps until `end_move`. Meanwhile it reads on."""
+        hint, now_s = self.hint, monotonic()
+        if hint and hint.move_to == ANY_OTHER:
+            if now_s - hint.given_s > HINT_LASTS_S or not self._endpoints.is_worth_leaving(hint.giver):
+                self.hint = None
+            elif moves.acquire(blocking=False):
+                self.hint, self._moves = Hint(ANY_OTHER, hint.giver, now_s), moves
+            return self._moves is not None
+        return hint is not None
+
+    def end_move(self) -> None:
+        moves, self._moves = self._moves, None
+        if moves:
+            moves.release()
+
     def search(self, probe: Callable[[Endpoint], ProbeT]) -> Search[ProbeT]:
         return Search(self._endpoints, self._patience, probe, self.last_try_s, self.hint)
 
@@ -123,6 +143,8 @@ class Journey:
         if hint and found:
             hint.note_followed(monotonic())
             self.endpoint = found
+        else:
+            self.end_move()
         return found is not None
 
     def next_request(self, endpoint: Endpoint) -> httpx2.Request:
@@ -250,6 +272,7 @@ class ResumingTransport(httpx2.BaseTransport):
         self._inner = inner or httpx2.HTTPTransport(limits=_LIMITS)
         self._threads = futures.ThreadPoolExecutor(len(self._endpoints.all), "lanternfall-probe")
         self._probes: dict[Endpoint, futures.Future[bool]] = {}  # Requests that fail together share them.
+        self.moves = threading.Semaphore(MAX_MOVES_IN_FLIGHT)
         self._turns = {each: threading.Semaphore(MAX_RESUMES_IN_FLIGHT) for each in self._endpoints.all}
 
     def handle_request(self, request: httpx2.Request) -> httpx2.Response:
@@ -327,7 +350,7 @@ class AsyncResumingTransport(httpx2.AsyncBaseTransport):
         self, urls: Urls, patience: Patience | None = None, inner: httpx2.AsyncBaseTransport | None = None
     ) -> None:
         self._endpoints, self._patience = Endpoints.of(urls, random.Random()), patience or Patience()
-        self.pauses = PauseDetector()
+        self.pauses, self.moves = PauseDetector(), threading.Semaphore(MAX_MOVES_IN_FLIGHT)
         self._inner = inner or AsyncPools()
         self._probes: dict[Endpoint, asyncio.Task[bool]] = {}
         self._turns = {each: asyncio.Semaphore(MAX_RESUMES_IN_FLIGHT) for each in self._endpoints.all}
@@ -490,17 +513,21 @@ class _Events(httpx2.SyncByteStream):
             for data in self._until_broken():
                 if events := journey.sift(data):
                     yield events
-                if journey.hint and (has_moved := journey.follow_hint(self.transport.search(journey))):
+                if journey.may_follow_hint(self.transport.moves) and (
+                    has_moved := journey.follow_hint(self.transport.search(journey))
+                ):
                     break
-            self.close()
+            _close(self.response)
             if journey.over:
                 return
             if not has_moved:
                 sleep(journey.move_on())
             self.response = self.transport.reach(self.journey)
+            journey.end_move()
         yield _error_event(self.journey, b"".join(self._until_broken()))
 
     def close(self) -> None:
+        self.journey.end_move()
         _close(self.response)
 
     def _until_broken(self) -> Iterator[bytes]:
@@ -537,19 +564,21 @@ class _AsyncEvents(httpx2.AsyncByteStream):
                 async for data in chunks:
                     if events := journey.sift(data):
                         yield events
-                    if journey.hint and (
+                    if journey.may_follow_hint(self.transport.moves) and (
                         has_moved := journey.follow_hint(await self.transport.search(journey))
                     ):
                         break
-            await self.aclose()
+            await _aclose(self.response)
             if journey.over:
                 return
             if not has_moved:
                 await asyncio.sleep(journey.move_on(was_paused=self.transport.pauses.was_paused(monotonic())))
             self.response = await self.transport.reach(self.journey)
+            journey.end_move()
         yield _error_event(self.journey, b"".join([data async for data in self._until_broken()]))
 
     async def aclose(self) -> None:
+        self.journey.end_move()
         await _aclose(self.response)
 
     async def _until_broken(self) -> AsyncGenerator[bytes, None]:
@@ -604,7 +633,9 @@ def _note_probe(endpoint: Endpoint, response: httpx2.Response) -> bool:
     endpoint.sends_early_heartbeats = "x-early-heartbeats" in response.headers
     hint, region = response.headers.get("x-move-to"), response.headers.get("x-lanternfall-region", "")
     answered = is_running(response.status_code, hint)
-    return endpoint.note_probe(monotonic(), answered=answered, hint=hint, region=region)
+    return endpoint.note_probe(
+        monotonic(), answered=answered, hint=hint, region=region, can_serve=response.status_code < 500
+    )
 
 
 def _asks_for_stream(request: httpx2.Request) -> bool:

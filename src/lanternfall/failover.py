@@ -9,8 +9,9 @@ probes the others, in waves that double, and goes to the first that answers. Tha
 running scheduler, however many are frozen.
 
 These reactions are load, and come when there is least room for it, so each has a budget. A request's timeout
-ejects nobody while other streams are flowing from there, or if the client itself was paused. Only half of a tier
-can be kept out for past failures. Only so many resumes wait for one scheduler's answer at a time.
+ejects nobody while other streams are flowing from there, or if the client itself was paused. When most of a tier
+is out, those of it that still answer are used, as with Envoy's panic threshold. Only so many resumes wait for one
+scheduler's answer at a time, and only a few streams at a time leave a scheduler that is merely slow.
 
 A scheduler may also give a hint: the name of a region where a request would be served better, or `*` for any other
 scheduler. A stream is moved only once a scheduler that suits the hint has answered, so a bad hint costs one probe.
@@ -32,6 +33,8 @@ PROBE_TIMEOUT_S = 1.0
 ANY_OTHER = "*"
 MAX_REDIRECTS = 2  # Of a new request. Only its first try asks to be redirected rather than kept waiting.
 MAX_RESUMES_IN_FLIGHT = 64  # To each scheduler, from when one is sent until its status line.
+MAX_MOVES_IN_FLIGHT = 16  # Of streams that still flow. If moving them is slow, few are held up by it.
+HINT_LASTS_S = 1.0  # A scheduler that is still slow will have given it again.
 PAUSE_TICK_S = 0.025
 
 _MIN_EJECTION_S, _MAX_EJECTION_S = 1.0, 30.0
@@ -118,6 +121,7 @@ class Endpoint:
     url: str
     region: str  # Empty until it is known.
     ejected: bool = False
+    ejected_s: float = 0.0
     ejected_until_s: float = 0.0  # At the least: it must then answer a probe.
     probe_at_s: float = 0.0
     ejections: int = 0  # In a row, each soon after the last. They lengthen the next.
@@ -125,26 +129,37 @@ class Endpoint:
     answered_s: float = float("-inf")
     heard_s: float = float("-inf")  # On any stream.
     failed_s: float = float("-inf")
+    is_only_slow: bool = False  # It was ejected on its own advice, and has failed nothing since.
     sends_early_heartbeats: bool | None = None  # A probe shows whether a proxy is in the way of those.
 
     def note_timeout(self, now_s: float) -> None:
         if now_s - self.heard_s > _HEARD_IS_FRESH_S:
             self.eject(now_s)
 
-    def eject(self, now_s: float) -> None:
-        self.failed_s = now_s
+    def eject(self, now_s: float, *, is_only_slow: bool = False) -> None:
+        self.is_only_slow = is_only_slow
+        if not is_only_slow:
+            self.failed_s = now_s
         if self.ejected:  # Many requests fail together, and some are late to notice.
             return
         self.ejections = self.ejections + 1 if now_s - self.readmitted_s < _FORGIVEN_AFTER_S else 0
-        self.ejected, self.answered_s = True, float("-inf")
+        self.ejected, self.ejected_s, self.answered_s = True, now_s, float("-inf")
         ejection_s = min(_MIN_EJECTION_S * 4.0 ** min(self.ejections, 5), _MAX_EJECTION_S)
         self.ejected_until_s = self.probe_at_s = now_s + ejection_s
 
-    def note_probe(self, now_s: float, *, answered: bool, hint: str | None = None, region: str = "") -> bool:
+    def note_probe(
+        self,
+        now_s: float,
+        *,
+        answered: bool,
+        hint: str | None = None,
+        region: str = "",
+        can_serve: bool = True,
+    ) -> bool:
         """Takes the outcome of a probe, and returns `answered`. A hint in the answer means that it is degraded."""
         self.region = self.region or region
         if not answered or hint:
-            self.eject(now_s)
+            self.eject(now_s, is_only_slow=answered and can_serve)
         else:
             self.answered_s = now_s
             if self.ejected and now_s >= self.ejected_until_s:
@@ -193,13 +208,21 @@ class Endpoints:
         """
         nearest = None
         for tier in self.tiers:
-            if healthy := [endpoint for endpoint in tier if not endpoint.ejected]:
+            healthy = [endpoint for endpoint in tier if not endpoint.ejected]
+            if _is_mostly_out(tier, len(healthy)):
+                healthy = [endpoint for endpoint in tier if not endpoint.ejected or endpoint.is_only_slow]
+            if healthy:
                 chosen = healthy[int(self._rng.random() * len(healthy))]
                 kept_share = _OVERPROVISIONING * len(healthy) / len(tier)
                 if kept_share >= 1 or self._rng.random() < kept_share:
                     return chosen
                 nearest = nearest or chosen
         return nearest
+
+    def is_worth_leaving(self, endpoint: Endpoint) -> bool:
+        """For one that says that it is slow. If most of its tier would then be out, its streams stay."""
+        tier = next(tier for tier in self.tiers if endpoint in tier)
+        return not _is_mostly_out(tier, sum(not each.ejected and each is not endpoint for each in tier))
 
     def waves(self, wanted: Callable[[Endpoint], bool]) -> Iterator[list[Endpoint]]:
         """Whom to probe after a failure: one, then two, then four. The ejected come last, but they do come."""
@@ -214,14 +237,18 @@ class Endpoints:
         """The ejected ones whose time is up. The caller probes each."""
         for tier in self.tiers:
             out = [endpoint for endpoint in tier if endpoint.ejected]
-            # When most have failed, the cause is probably load, which would then fall on the few that are left.
-            for endpoint in out if 2 * len(out) > len(tier) > 1 else ():
-                if (until_s := endpoint.failed_s + _MIN_EJECTION_S) < endpoint.ejected_until_s:
+            for endpoint in out if _is_mostly_out(tier, len(tier) - len(out)) else ():
+                if (until_s := endpoint.ejected_s + _MIN_EJECTION_S) < endpoint.ejected_until_s:
                     endpoint.ejected_until_s = endpoint.probe_at_s = until_s
         due = [endpoint for endpoint in self.all if endpoint.ejected and endpoint.probe_at_s <= now_s]
         for endpoint in due:
             endpoint.probe_at_s = now_s + PROBE_TIMEOUT_S
         return due
+
+
+def _is_mostly_out(tier: Sequence[Endpoint], healthy: int) -> bool:
+    """The cause is then probably load, which would only follow the requests to wherever they were sent."""
+    return len(tier) > 1 and 2 * healthy < len(tier)
 
 
 @dataclass(frozen=True, slots=True)
@@ -239,7 +266,7 @@ class Hint:
     def note_followed(self, now_s: float) -> None:
         """A hint that names a region is about one request. The other kind is about the scheduler."""
         if self.move_to == ANY_OTHER:
-            self.giver.eject(now_s)
+            self.giver.eject(now_s, is_only_slow=not self.is_refusal)
 
 
 class Probe(Protocol):

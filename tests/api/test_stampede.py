@@ -148,6 +148,18 @@ def test_the_last_scheduler_of_a_region_is_not_given_all_of_its_requests():
     assert 300 < chosen.count("d") < 400 and set(chosen) == {"d", "e"}
 
 
+def test_when_most_of_a_region_is_slow_its_requests_and_streams_stay():
+    endpoints = Endpoints.of({"near": ["a", "b", "c"], "far": ["d"]}, Random(0))
+    a, b, c, _ = endpoints.all
+    assert endpoints.is_worth_leaving(a)
+    a.note_probe(0, answered=True, hint="*")
+    assert not endpoints.is_worth_leaving(b)
+    b.note_probe(0, answered=True, hint="*")
+    assert {endpoints.choose() for _ in range(100)} == {a, b, c}
+    b.note_probe(1, answered=True, hint="*", can_serve=False)
+    assert b not in {endpoints.choose() for _ in range(100)}
+
+
 def test_when_most_of_a_region_has_failed_its_past_failures_are_not_held_against_it():
     endpoints = Endpoints.of({"near": ["a", "b", "c"]}, Random(0))
     a, b, _ = endpoints.all

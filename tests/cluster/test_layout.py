@@ -63,3 +63,8 @@ def test_only_a_node_that_the_shares_do_not_already_allow_for_needs_a_seat():
     seatless = replace(fleet, regions=tuple(replace(region, guests=0) for region in fleet.regions))
     with pytest.raises(InputError, match="guests"):
         _is_guest(replace(published, fleet=seatless), "extra", "scheduler", "us-east", rented=False)
+
+
+def test_stores_take_the_machines_that_the_wires_leave():
+    layout = lay_out(load_fleet("laptop"), [f"host-{n}" for n in range(9)], count(10_000).__next__, 6)
+    assert sorted(spec.machine for spec in (*layout.stores, *layout.wires)) == [3, 4, 5, 6, 7, 8]

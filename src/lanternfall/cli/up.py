@@ -41,7 +41,10 @@ def up(
     tls: TlsDirectory = None,
     machines: Annotated[str, Option(metavar="HOST,...", help="Every machine of the cluster.")] = "127.0.0.1",
     machine: Annotated[int, Option(min=0, help="Which of them this is, from 0.")] = 0,
-    wire_machines: Annotated[int, Option(min=0, help="How many of the last run only link emulators.")] = 0,
+    wire_machines: Annotated[
+        int,
+        Option(min=0, help="How many of the last run only link emulators (and, given enough, the stores)."),
+    ] = 0,
     base_port: Annotated[
         int | None, Option(min=1, max=65535, help="Count ports from here. 10000 with several machines.")
     ] = None,

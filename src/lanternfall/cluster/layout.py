@@ -9,6 +9,7 @@ from collections import Counter
 from collections.abc import Callable, Sequence
 from functools import cached_property
 from itertools import combinations
+from math import comb
 
 from msgspec import Struct
 
@@ -55,7 +56,7 @@ class Layout(Struct, frozen=True, dict=True):
     supervisor_ports: tuple[int, ...]
     nodes: tuple[Spec, ...]
     forwards: dict[str, list[Forward]]  # By wire.
-    wire_machines: int = 0  # The last so many hosts run wires and nothing else.
+    wire_machines: int = 0  # The last so many hosts run wires, and the stores too if there are enough.
 
     @cached_property
     def stores(self) -> list[Spec]:
@@ -122,8 +123,12 @@ def lay_out(
 
     for_wires = list(range(first_for_wires, len(hosts)))
 
+    # A store node is as busy as a scheduler, so stores take any of those machines that the wires leave.
+    stores_stand_apart = wire_machines >= comb(len(fleet.regions), 2) + fleet.stores
+
     def place(name: str, role: Role, region: str, far_region: str | None = None) -> Spec:
-        machines, hand = (for_wires, "") if far_region and for_wires else (machines_of[region], region)
+        is_apart = for_wires and (far_region or (role == "store" and stores_stand_apart))
+        machines, hand = (for_wires, "") if is_apart else (machines_of[region], region)
         machine = machines[dealt[hand] % len(machines)]
         dealt[hand] += 1
         route_port = next_port() if role == "store" else 0

@@ -6,7 +6,7 @@ They wait, eject and probe by the shipped client's own rules, from `lanternfall.
 import asyncio
 import ssl
 from collections.abc import Callable, Coroutine
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from dataclasses import dataclass, field
 from random import Random
 from time import monotonic
@@ -17,6 +17,9 @@ from lanternfall.bench.live.history import Attempt
 from lanternfall.bench.schedulers import tiers_from
 from lanternfall.bench.workloads.compose import Call
 from lanternfall.failover import (
+    ANY_OTHER,
+    HINT_LASTS_S,
+    MAX_MOVES_IN_FLIGHT,
     MAX_REDIRECTS,
     MAX_RESUMES_IN_FLIGHT,
     PAUSE_TICK_S,
@@ -37,6 +40,7 @@ from lanternfall.failover import (
 from lanternfall.model.fleet import Fleet
 
 _DRAINING = "scheduler_draining"  # The one error that asks for a resume.
+_SCAN_S = 0.2  # No client waits for less than this.
 _FREE_ATTEMPTS = 3  # After these, a client pauses between tries.
 _MOST_IDLE = 1024  # Connections to each scheduler. Any more are closed.
 _PROBE = b"GET /health HTTP/1.1\r\nHost: lanternfall\r\n\r\n"
@@ -52,11 +56,21 @@ class Client:
     timeouts: int = 0  # How often it has waited in vain for a status line.
     redirects: int = 0
     is_weighing_hint: bool = False
+    hinted_s: float = 0.0
+    has_moved: asyncio.Event | None = None  # Set at the status line that follows a hinted move.
     fell_silent: bool = False
-    on_status: Callable[[], None] | None = None  # Gives back the turn of a resume.
+    turn: asyncio.Semaphore | None = None  # That its resume holds.
     moving_to: Endpoint | None = None  # Set while its connection is closed in order to follow a hint.
     failures: int = 0  # Since it last had a token.
     searched_until_s: float = 0.0  # The last moment at which it knew of no scheduler that answers.
+
+    def on_status(self) -> None:
+        """Called also when no status line will come."""
+        turn, self.turn = self.turn, None
+        if turn:
+            turn.release()
+        if self.has_moved:
+            self.has_moved.set()
 
     @property
     def accepted(self) -> bool:
@@ -100,7 +114,9 @@ class Clients:
         self._probes: dict[Endpoint, asyncio.Task[bool]] = {}
         self._tasks: set[asyncio.Task[None]] = set()
         self._turns = {endpoint: asyncio.Semaphore(MAX_RESUMES_IN_FLIGHT) for endpoint in known}
+        self._moves = asyncio.Semaphore(MAX_MOVES_IN_FLIGHT)
         self._pauses = PauseDetector()
+        self._scan_at_s, self._nearly_silent = 0.0, list[Connection]()
         self._watch()
 
     def send(self, call: Call, body: bytes, due_s: float) -> None:
@@ -120,7 +136,7 @@ class Clients:
         turns, queued_s = self._turns[endpoint], monotonic()
         has_turn = client.accepted and await take_turn(turns, client.deadline_s - queued_s)
         if endpoint.failed_s <= queued_s:
-            client.on_status = turns.release if has_turn else None
+            client.turn = turns if has_turn else None
             self._try(client, endpoint)
             return
         if has_turn:
@@ -157,8 +173,7 @@ class Clients:
         except OSError as error:
             client.fell_silent = isinstance(error, TimeoutError)
             client.timeouts += client.fell_silent
-            if client.on_status:
-                client.on_status()
+            client.on_status()
             self._leave(client, endpoint)
         else:
             self._ask(client, endpoint, connection)
@@ -209,17 +224,30 @@ class Clients:
 
     def _on_hint(self, connection: Connection, move_to: str) -> None:
         client, endpoint = self._asking[connection]
-        if not client.is_weighing_hint and is_worth_moving(client.deadline_s - monotonic()):
+        client.hinted_s = monotonic()
+        if not client.is_weighing_hint:
             client.is_weighing_hint = True
-            self._start(self._move(client, connection, Hint(move_to, endpoint, monotonic())))
+            self._start(self._weigh_hint(client, connection, endpoint, move_to))
+
+    async def _weigh_hint(
+        self, client: Client, connection: Connection, giver: Endpoint, move_to: str
+    ) -> None:
+        endpoints = self._endpoints_of[client.call.arrival.region]
+        async with self._moves if move_to == ANY_OTHER else nullcontext():
+            now_s = monotonic()
+            is_wanted = now_s - client.hinted_s < HINT_LASTS_S and is_worth_moving(client.deadline_s - now_s)
+            if is_wanted and (move_to != ANY_OTHER or endpoints.is_worth_leaving(giver)):
+                await self._move(client, connection, Hint(move_to, giver, now_s))
+        client.is_weighing_hint = False
 
     async def _move(self, client: Client, connection: Connection, hint: Hint) -> None:
-        found = await self._find(client, hint)
-        client.is_weighing_hint = False
+        """Returns once the stream has its next status line, or has ended or stayed."""
+        found = self._asking.get(connection) == (client, hint.giver) and await self._find(client, hint)
         if found and self._asking.get(connection) == (client, hint.giver):
             hint.note_followed(monotonic())
-            client.moving_to = found
+            client.moving_to, client.has_moved = found, asyncio.Event()
             connection.abort()
+            await client.has_moved.wait()
 
     async def _find(self, client: Client, hint: Hint | None = None) -> Endpoint | None:
         endpoints = self._endpoints_of[client.call.arrival.region]
@@ -275,10 +303,13 @@ class Clients:
         if attempt.status is None and self._pauses.was_paused(monotonic()):
             return False
         answered_well = is_running(attempt.status, attempt.move_to)
-        return endpoint.note_probe(monotonic(), answered=answered_well, hint=attempt.move_to)
+        return endpoint.note_probe(
+            monotonic(), answered=answered_well, hint=attempt.move_to, can_serve=attempt.status == 200
+        )
 
     def _end(self, client: Client) -> None:
         self.open -= 1
+        client.on_status()
         self._on_end(client)
 
     def _watch(self) -> None:
@@ -286,7 +317,10 @@ class Clients:
         now_s, due_s = monotonic(), self._pauses.due_s
         self._pauses.tick(now_s)
         self._loop.call_later(PAUSE_TICK_S, self._watch)
-        silent = [c for c in self._asking if c.heard_s + c.wait_s < due_s or c.deadline_s < due_s]
+        if now_s >= self._scan_at_s:  # Looking at every connection at every tick took a fifth of the process.
+            self._scan_at_s = now_s + _SCAN_S
+            self._nearly_silent = [c for c in self._asking if c.is_silent_by(now_s + _SCAN_S + PAUSE_TICK_S)]
+        silent = [c for c in self._nearly_silent if c in self._asking and c.is_silent_by(due_s)]
         for connection, (_, endpoint) in self._asking.items() if silent else ():
             endpoint.heard_s = max(endpoint.heard_s, connection.received_s)
         for connection in silent:

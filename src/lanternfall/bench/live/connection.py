@@ -116,6 +116,9 @@ class Connection(asyncio.Protocol):
     def received_s(self) -> float:
         return self.heard_s if self._streaming else float("-inf")
 
+    def is_silent_by(self, at_s: float) -> bool:
+        return self.heard_s + self.wait_s < at_s or self.deadline_s < at_s
+
     def abort(self) -> None:
         self.open = False
         self._transport.abort()

@@ -20,7 +20,15 @@ from lanternfall.bench.simulated.prober import Prober
 from lanternfall.bench.simulated.stream_table import NO_STREAM, Progress, StreamTable
 from lanternfall.bench.workloads.compose import CONTEXTS_KEPT, STAND_IN, Call, Composer, Recipe
 from lanternfall.bench.workloads.scenario import Scenario, Shard, Text
-from lanternfall.failover import MAX_REDIRECTS, Endpoint, Endpoints, Hint, Patience, is_worth_moving
+from lanternfall.failover import (
+    ANY_OTHER,
+    MAX_REDIRECTS,
+    Endpoint,
+    Endpoints,
+    Hint,
+    Patience,
+    is_worth_moving,
+)
 from lanternfall.model.blocks import PrefixHasher
 from lanternfall.model.node import Charter, Node, Port
 from lanternfall.model.request import FAST_HEARTBEAT_S, FAST_QUIET_S, QUIET_S, Desk, Request, Resume
@@ -170,6 +178,9 @@ class VirtualClients:
         client: Client = request.client
         is_free = self._can_move and request in door.requests and not client.move_to
         if not (is_free and client.endpoint and is_worth_moving(client.deadline_s - self.clock.now_s)):
+            return
+        endpoints = self._probers[client.call.arrival.region].endpoints
+        if move_to == ANY_OTHER and not endpoints.is_worth_leaving(client.endpoint):
             return
         client.move_to, hint = move_to, Hint(move_to, client.endpoint, self.clock.now_s)
 

@@ -79,13 +79,16 @@ class Prober:
                 clock.call_at(clock.now_s + one_way_s, settle, False)
 
         def answer(door: VirtualDoor) -> None:
-            is_best_avoided = door.is_degraded or not cast(Scheduler, door.host.node).has_pods()
-            clock.call_at(clock.now_s + one_way_s, settle, True, ANY_OTHER if is_best_avoided else None)
+            can_serve = cast(Scheduler, door.host.node).has_pods()
+            hint = ANY_OTHER if door.is_degraded or not can_serve else None
+            clock.call_at(clock.now_s + one_way_s, settle, True, hint, can_serve)
 
-        def settle(answered: bool, hint: str | None = None) -> None:
+        def settle(answered: bool, hint: str | None = None, can_serve: bool = True) -> None:
             if not probe.done():
                 del self._probes[endpoint]
-                probe.answered = endpoint.note_probe(clock.now_s, answered=answered, hint=hint)
+                probe.answered = endpoint.note_probe(
+                    clock.now_s, answered=answered, hint=hint, can_serve=can_serve
+                )
                 for waiter in probe.waiters:
                     waiter()
 
