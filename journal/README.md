@@ -49,6 +49,7 @@ describes the code as it was when it was written. [The docs](../docs/README.md) 
 - [charging-every-caller](charging-every-caller.md): keeping one tenant, or a stranger, from shutting out the rest.
 - [leaving-a-bad-scheduler](leaving-a-bad-scheduler.md): heartbeats, margins and hints that move clients off a frozen, slow or cut-off scheduler.
 - [a-cheaper-scheduler](a-cheaper-scheduler.md): native delivery, shelved prompts, and first tokens at 70% CPU.
+- [native-code-and-libraries](native-code-and-libraries.md): what each C module saves alone, and what a library's hashes, exporter and Kubernetes client cost.
 - [a-tokenizer-for-each-domain](a-tokenizer-for-each-domain.md): closing a timing leak inside a library.
 - [the-outcome-ledger](the-outcome-ledger.md): one final answer for each request, without a write for each.
 - [a-full-disk](a-full-disk.md): a store that stayed dead, and green, after its disk had room again.

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections import Counter
+from contextlib import suppress
 
 import pytest
 from aiohttp import web
@@ -143,6 +144,28 @@ async def test_a_broken_collector_costs_only_traces(fault, rig, monkeypatch):
         assert (len(callers), await counted(site, "traces_skipped")) == (1, 3 * MOST_TRACES)
     await asyncio.wait_for(site.door.drain(0), 30)
     server.close()
+
+
+async def test_an_answer_that_never_ends_is_not_read(rig, monkeypatch):
+    async def answer(request: web.Request) -> web.StreamResponse:
+        await request.read()
+        response = web.StreamResponse()
+        await response.prepare(request)
+        with suppress(ConnectionError):
+            while True:
+                await response.write(bytes(1024))
+                await asyncio.sleep(0.01)
+        return response
+
+    app = web.Application()
+    app.router.add_post("/v1/traces", answer)
+    async with Server(app) as server:
+        monkeypatch.setenv("OTEL_EXPORTER_OTLP_ENDPOINT", str(server.make_url("/")))
+        site = await rig.start()
+        await site.run(completion(), traceparent=SAMPLED)
+        async with asyncio.timeout(60):
+            while not await counted(site, "traces_exported"):
+                await asyncio.sleep(0.05)
 
 
 async def test_trouble_is_logged_with_its_request_id_and_a_flood_of_it_is_counted(rig, caplog):

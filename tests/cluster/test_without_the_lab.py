@@ -2,6 +2,8 @@
 
 import asyncio
 import json
+import os
+import re
 import subprocess
 import sys
 import tomllib
@@ -30,11 +32,11 @@ regions = [{{ name = "here", cloud = "own", prefill_pods = 0, decode_pods = 1, e
 """
 
 
-def lanternfall(*arguments: str) -> list[str]:
+def lanternfall(*arguments: str, without: str = "") -> list[str]:
     project = tomllib.loads((Path(__file__).parents[2] / "pyproject.toml").read_text())
     contracts = project["tool"]["importlinter"]["contracts"]
     lab = [module for contract in contracts for module in contract.get("protected_modules", ())]
-    hidden = ["lanternfall_lab", "matplotlib", "highspy", *lab]
+    hidden = ["lanternfall_lab", "matplotlib", "highspy", without, *lab]
     return [sys.executable, "-c", ALONE.format(hidden=hidden), *arguments]
 
 
@@ -57,6 +59,18 @@ def test_a_node_cannot_be_given_a_planted_bug_even_where_the_lab_is_installed(tm
     result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, timeout=120)
     assert result.returncode == 2
     assert "No such option" in result.stderr
+
+
+def test_up_says_which_native_module_is_missing(tmp_path):
+    (tmp_path / "fleet.toml").write_text(FLEET.format(engine="http://127.0.0.1:1"))
+    command = lanternfall(
+        "up", "--fleet=fleet.toml", "--until-stdin-closes", without="lanternfall.native._sieve"
+    )
+    env = os.environ | {"LANTERNFALL_PURE": ""}
+    result = subprocess.run(
+        command, cwd=tmp_path, env=env, input="", capture_output=True, text=True, timeout=120
+    )
+    assert re.search(r"native modules are missing \(.*sieve", result.stderr)
 
 
 def test_it_tells_its_version(tmp_path):

@@ -57,8 +57,6 @@ def node(
     from lanternfall.controller.provider import EmulatedProvider
     from lanternfall.runtime.commands.provider import CommandProvider, read_commands
     from lanternfall.runtime.cores import Cores, controller_for
-    from lanternfall.runtime.kubernetes.api import read_places
-    from lanternfall.runtime.kubernetes.provider import KubernetesProvider
     from lanternfall.runtime.tls import Tls
 
     roles: dict[str, Role] = {each: each for each in launch.ROLES_STARTED_ALONE}
@@ -70,6 +68,9 @@ def node(
         raise InputError("--kubernetes and --commands are for a controller, which takes one of them")
     provider: Callable[[Node], Provider] = EmulatedProvider
     if kubernetes:
+        from lanternfall.runtime.kubernetes.api import read_places
+        from lanternfall.runtime.kubernetes.provider import KubernetesProvider
+
         provider = partial(KubernetesProvider, read_places(kubernetes))
     elif commands:
         env = {"LANTERNFALL_STORE": store, "LANTERNFALL_SECRET_FILE": str(secret_file.resolve())}

@@ -2,8 +2,10 @@
 
 import asyncio
 import dataclasses
+import logging
 import shutil
 import socket
+import sys
 from collections.abc import Callable, Sequence
 from functools import partial
 from pathlib import Path
@@ -29,12 +31,15 @@ from lanternfall.cluster.store.space import require_capacity
 from lanternfall.model.errors import InputError
 from lanternfall.model.fleet import Fleet
 from lanternfall.model.node import POD_ROLES, Role, engine_urls, starting_nodes
+from lanternfall.native import describe_missing
 from lanternfall.runtime.commands.book import is_rented_name
 from lanternfall.runtime.cores import Cores
 from lanternfall.runtime.files import read_if_present, write_atomically
 from lanternfall.runtime.logs import log_to
 from lanternfall.runtime.open_files import allow_many_files
 from lanternfall.runtime.tls import Tls
+
+log = logging.getLogger(__name__)
 
 ROLES_STARTED_ALONE: tuple[Role, ...] = ("scheduler", "prefill", "decode", "link", "controller")
 
@@ -79,12 +84,19 @@ def up(
     alphabet = load_tokenizer(fleet.tokenizer).alphabet
     setup = Setup(layout, secret or own_secret(state), alphabet, cores, state, machine, tls)
     log_to(setup.directory("logs") / "supervisor.log", "supervisor")
+    _warn_of_missing_native_modules()
 
     async def run() -> None:
         await Machine(setup, ports, run_dashboard, on_serving).run(until_stdin_closes)
 
     asyncio.run(run())  # Not uvloop, whose state does not survive a fork.
     unfinished_run.unlink()
+
+
+def _warn_of_missing_native_modules() -> None:
+    if warning := describe_missing():
+        log.warning(warning)
+        print(f"lanternfall: {warning}", file=sys.stderr, flush=True)
 
 
 def _begin_run(state: Path, layout: Layout) -> Path:
@@ -140,6 +152,7 @@ def node(
     spec = Spec(name, role, region, machine, port or free.take(), http_port or free.take())
     alphabet = np.frombuffer(invitation.alphabet, np.uint32)
     setup = Setup(layout, secret, alphabet, cores, state, machine, tls, stores, is_guest, invitation.serial)
+    _warn_of_missing_native_modules()
     on_starting(setup.url_of(spec))
     try:
         run_core(setup, spec, Line())

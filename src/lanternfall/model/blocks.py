@@ -8,9 +8,8 @@ have one.
 
 from hashlib import sha256
 
-from lanternfall.native.hashing import BLOCK_TOKENS as BLOCK_TOKENS
-from lanternfall.native.hashing import HASH_BYTES as HASH_BYTES
-from lanternfall.native.hashing import chain
+from lanternfall.native.buckets import HASH_BYTES as HASH_BYTES
+from lanternfall.native.mixing import BLOCK_TOKENS as BLOCK_TOKENS
 from lanternfall.native.mixing import LAYER_GROUPS as LAYER_GROUPS
 
 TOKEN_BYTES = 4  # Tokens travel as little-endian uint32.
@@ -40,12 +39,16 @@ class PrefixHasher:
 
     def chain(self, previous: bytes, tokens: bytes) -> bytes:
         """The hashes of the whole blocks in `tokens`, which follow the root or block named `previous`."""
-        return chain(self._key, previous, tokens)
+        key, hashes = self._key, []
+        for end in range(BLOCK_BYTES, len(tokens) + 1, BLOCK_BYTES):
+            previous = sha256(key + previous + tokens[end - BLOCK_BYTES : end]).digest()[:HASH_BYTES]
+            hashes.append(previous)
+        return b"".join(hashes)
 
     def extend(self, root: bytes, hashes: bytes, tokens: bytes) -> bytes:
         """The hashes of all of `tokens`, given `hashes` for some prefix of them (or none)."""
         hashed_bytes = len(hashes) // HASH_BYTES * BLOCK_BYTES
-        return hashes + chain(self._key, hashes[-HASH_BYTES:] or root, tokens[hashed_bytes:])
+        return hashes + self.chain(hashes[-HASH_BYTES:] or root, tokens[hashed_bytes:])
 
 
 def shared_blocks(one: bytes, other: bytes) -> int:

@@ -1,7 +1,7 @@
 """The few measured hot spots that are written twice: `NAME.py` says what each does, `NAME.c` does it faster.
 
 The C is optional. Without a compiler, or with `LANTERNFALL_PURE=1`, the Python twins run, and give the same
-answers. Nothing here decides anything.
+answers. `LANTERNFALL_PURE=NAME,...` does that for some modules alone. Nothing here decides anything.
 """
 
 import os
@@ -12,19 +12,29 @@ from typing import Any, TypeVar
 _Twin = TypeVar("_Twin", bound=Callable[..., Any])
 
 TWIN_OF: dict[Callable[..., Any], Callable[..., Any]] = {}  # By what stands in for each.
+_missing: set[str] = set()
 
 
-def compiled(twin: _Twin, home: str = "") -> _Twin:
-    """Replaces a function or class of `NAME.py` by its namesake in `NAME.c`, if that was built.
-
-    `home` names that module for a twin which was defined elsewhere.
-    """
-    if os.environ.get("LANTERNFALL_PURE") == "1":
+def compiled(twin: _Twin) -> _Twin:
+    """Replaces a function or class of `NAME.py` by its namesake in `NAME.c`, if that was built."""
+    package, _, name = twin.__module__.rpartition(".")
+    if {"1", name} & set(os.environ.get("LANTERNFALL_PURE", "").split(",")):
         return twin
     try:
-        module = import_module(f"{__name__}._{(home or twin.__module__).rpartition('.')[2]}")
+        module = import_module(f"{package}._{name}")
     except ImportError:
+        _missing.add(name)
         return twin
     namesake: _Twin = getattr(module, twin.__name__)
     TWIN_OF[namesake] = twin
     return namesake
+
+
+def describe_missing() -> str | None:
+    """A warning for the operator, if any module that this process uses was not built or did not load."""
+    if not _missing:
+        return None
+    return (
+        f"native modules are missing ({', '.join(sorted(_missing))}), so this process will use more CPU; "
+        "install a C compiler and Python's headers, and then install Lanternfall again"
+    )

@@ -7,8 +7,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lanternfall.native import compiled
-from lanternfall.native.hashing import HASH_BYTES
 
+HASH_BYTES = 8
 POD_BITS = 15
 WAYS = 4
 _POD_MASK = np.uint32(2**POD_BITS - 1)

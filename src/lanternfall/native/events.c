@@ -52,51 +52,38 @@ static uint64_t extend_digest(uint64_t digest, uint64_t key, const unsigned char
     return digest % PRIME;
 }
 
-/* BLAKE2s-256 (RFC 7693) of at most one block, which is padded with zeros. Leaves the digest's start in `mac`. */
-static void blake2s(const char block[64], uint32_t size, unsigned char mac[MAC_BYTES]) {
-    static const uint32_t IV[8] = {0x6A09E667, 0xBB67AE85, 0x3C6EF372, 0xA54FF53A,
-                                   0x510E527F, 0x9B05688C, 0x1F83D9AB, 0x5BE0CD19};
-    static const uint64_t SIGMA[10] = { /* One hexadecimal digit for each word. */
-        0x0123456789abcdef, 0xea489fd61c02b753, 0xb8c052fdae367194, 0x7931dcbe265a40f8, 0x905724afe1bc683d,
-        0x2c6a0b834d75fe19, 0xc51fed4a0763928b, 0xdb7ec13950f4862a, 0x6fe9b308c2d714a5, 0xa2847615fb9e3cd0};
-    uint32_t m[16], v[16], h[8];
-    memcpy(m, block, 64);
-    memcpy(h, IV, 32);
-    h[0] ^= 0x01010020;
-    memcpy(v, h, 32);
-    memcpy(v + 8, IV, 32);
-    v[12] ^= size;
-    v[14] = ~v[14];
-#define STIR(a, b, c, d, word, r, s) \
-    v[a] += v[b] + m[SIGMA[round] >> (60 - 4 * (word)) & 15]; \
-    v[d] ^= v[a], v[d] = v[d] >> r | v[d] << (32 - r), v[c] += v[d]; \
-    v[b] ^= v[c], v[b] = v[b] >> s | v[b] << (32 - s);
-#define G(i, a, b, c, d) STIR(a, b, c, d, 2 * i, 16, 12) STIR(a, b, c, d, 2 * i + 1, 8, 7)
-#pragma GCC unroll 10
-    for (int round = 0; round < 10; round++) {
-        G(0, 0, 4, 8, 12) G(1, 1, 5, 9, 13) G(2, 2, 6, 10, 14) G(3, 3, 7, 11, 15)
-        G(4, 0, 5, 10, 15) G(5, 1, 6, 11, 12) G(6, 2, 7, 8, 13) G(7, 3, 4, 9, 14)
-    }
-    for (int i = 0; i < 8; i++) h[i] ^= v[i] ^ v[i + 8];
-    memcpy(mac, h, MAC_BYTES);
+static PyObject *blake2s, *digest_name; /* `hashlib.blake2s`, and "digest". */
+
+/* Leaves the start of the message's digest in `mac`. It is -1 on an error. */
+static int hash(const char *message, Py_ssize_t size, unsigned char mac[MAC_BYTES]) {
+    PyObject *bytes = PyBytes_FromStringAndSize(message, size);
+    int collects = PyGC_Disable(); /* A collection could run a finaliser, which `make_event` cannot allow. */
+    PyObject *state = bytes ? PyObject_CallOneArg(blake2s, bytes) : NULL;
+    PyObject *digest = state ? PyObject_CallMethodNoArgs(state, digest_name) : NULL;
+    if (collects) PyGC_Enable();
+    if (digest) memcpy(mac, PyBytes_AS_STRING(digest), MAC_BYTES);
+    Py_XDECREF(bytes);
+    Py_XDECREF(state);
+    Py_XDECREF(digest);
+    return digest ? 0 : -1;
 }
 
+/* It is NULL on an error. */
 static char *put_signed_mark(char *at, const Pen *pen, unsigned char end) {
-    char block[64] = {0}, *mark = put(block, PyBytes_AS_STRING(pen->key), KEY_BYTES), *stop = mark;
+    char block[64], *mark = put(block, PyBytes_AS_STRING(pen->key), KEY_BYTES), *stop = mark;
     double left_ms = (pen->deadline_s - pen->written_s) * 1000;
     uint32_t numbers[] = {pen->position, left_ms > 0 ? (uint32_t)Py_MIN(left_ms, UINT32_MAX) : 0};
     for (int i = 0; i < 2; i++) stop = put(put_number(stop, numbers[i], 16), ".", 1);
     stop = put_number(stop, end, 10);
     at = put(put(at, mark, stop - mark), ".", 1);
     unsigned char mac[MAC_BYTES], pad[MAC_BYTES];
-    blake2s(block, put(stop, (const char *)&pen->digest, DIGEST_BYTES) - block, mac);
-    memset(mark, 0, sizeof block - KEY_BYTES);
-    blake2s(block, put(mark, (const char *)mac, MAC_BYTES) - block, pad);
+    if (hash(block, put(stop, (const char *)&pen->digest, DIGEST_BYTES) - block, mac)) return NULL;
+    if (hash(block, put(mark, (const char *)mac, MAC_BYTES) - block, pad)) return NULL;
     for (int i = 0; i < DIGEST_BYTES; i++) pad[i] ^= pen->digest >> 8 * i;
     return put_hex(put_hex(at, mac, MAC_BYTES), pad, DIGEST_BYTES);
 }
 
-/* `texts` are bytes objects. No Python code runs in here, so nothing can change between measuring and writing. */
+/* `texts` are bytes objects. No Python code may run in here, or they could change between measuring and writing. */
 static PyObject *make_event(Pen *pen, const unsigned char *tokens, Py_ssize_t count, PyObject *const *texts,
                             Py_ssize_t text_count, unsigned char end, double now_s, int as_chunk) {
     Py_ssize_t key_bytes = pen->key && PyBytes_Check(pen->key) ? PyBytes_GET_SIZE(pen->key) : -1;
@@ -116,7 +103,10 @@ static PyObject *make_event(Pen *pen, const unsigned char *tokens, Py_ssize_t co
     for (int filled = !key_bytes; filled < 3 && (hole = memchr(pattern, 0, pattern_end - pattern)); filled++) {
         at = put(at, pattern, hole - pattern);
         pattern = hole + 1;
-        if (filled == 0) at = put_signed_mark(at, pen, end);
+        if (filled == 0 && !(at = put_signed_mark(at, pen, end))) {
+            if (buffer != usual) PyMem_Free(buffer);
+            return NULL;
+        }
         for (Py_ssize_t i = 0; filled == 1 && i < text_count; i++)
             at = put(at, PyBytes_AS_STRING(texts[i]), PyBytes_GET_SIZE(texts[i]));
         for (Py_ssize_t i = 0; filled == 2 && i < count; i++) {
@@ -230,6 +220,10 @@ static PyModuleDef definition = {
     .m_methods = (PyMethodDef[]){{"write_rows", write_rows, METH_VARARGS}, {"digest_of", digest_of, METH_VARARGS}, {NULL}}};
 
 PyMODINIT_FUNC PyInit__events(void) {
+    PyObject *hashlib = PyImport_ImportModule("hashlib");
+    blake2s = hashlib ? PyObject_GetAttrString(hashlib, "blake2s") : NULL;
+    Py_XDECREF(hashlib);
+    if (!blake2s || !(digest_name = PyUnicode_InternFromString("digest"))) return NULL;
     PyObject *module = PyModule_Create(&definition);
     if (module && PyModule_AddType(module, &PenType)) Py_CLEAR(module);
     return module;

@@ -9,13 +9,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from lanternfall.native import compiled
-from lanternfall.native.hashing import BLOCK_TOKENS
 
 Words = NDArray[np.uint64]
 
 MASK = 2**64 - 1
 POSITION_STEP = 0x9E3779B97F4A7C15
 POSITION_WORDS: Words = np.arange(1, 2**17 + 1, dtype=np.uint64) * np.uint64(POSITION_STEP)
+BLOCK_TOKENS = 128
 LAYER_GROUPS = 4  # A block travels whole, or in this many parts.
 
 _FIRST_FACTOR, _SECOND_FACTOR = 0xBF58476D1CE4E5B9, 0x94D049BB133111EB

@@ -1,51 +1,67 @@
-"""Posts spans to an OpenTelemetry collector, by OTLP over HTTP, as the standard `OTEL_` variables say.
+"""Hands spans to OpenTelemetry's exporter, which posts them by OTLP over HTTP as the `OTEL_` variables say.
 
-One post is in flight at most, it has a time limit, and it is never repeated. So a collector that is dead, slow
-or babbling costs a few traces and nothing else.
+The exporter blocks, so it runs on a thread that nothing waits for. One batch is in flight at most, and the answer's
+body is never read. So a collector that is dead, slow or babbling costs a few traces and nothing else.
 """
 
+import asyncio
 import os
 from collections.abc import Mapping
+from concurrent.futures import Future
 from dataclasses import dataclass
-from urllib.parse import unquote, urlsplit
+from functools import cached_property
+from threading import Thread
+from typing import Any
+from urllib.parse import urlsplit
 
-import aiohttp
-from opentelemetry.proto.collector.trace.v1.trace_service_pb2 import ExportTraceServiceRequest
-from opentelemetry.proto.trace.v1.trace_pb2 import Span
+import requests
+from opentelemetry.exporter.otlp.proto.http.trace_exporter import OTLPSpanExporter
+from opentelemetry.sdk.resources import Resource
+from opentelemetry.sdk.trace import ReadableSpan
+from opentelemetry.sdk.trace.export import SpanExportResult
 
-from lanternfall.api.witness.spans import attributes
 from lanternfall.model.errors import InputError
 from lanternfall.model.node import Member
 
-_POST_S = 5.0
+_POST_S = 5.0  # For one batch, which is sent again only if the collector says that it is busy.
 _DEFAULT_RATIO = "0.01"
+
+
+class _Session(requests.Session):
+    """By default the exporter would read an answer of any length, and keep dialling a collector that is dead."""
+
+    def send(self, request: requests.PreparedRequest, **options: Any) -> requests.Response:
+        try:
+            response = super().send(request, **options | {"stream": True})
+        except requests.ConnectionError as error:
+            raise OSError(str(error)) from None
+        response.close()
+        return response
 
 
 @dataclass(frozen=True)
 class Collector:
     url: str
-    headers: dict[str, str]
     service: str
     ratio: float  # Of the requests that bring no `traceparent`.
 
-    async def post(self, session: aiohttp.ClientSession, me: Member, spans: list[Span]) -> bool:
-        """Whether the collector took them. Its answer's body is never read."""
-        batch = ExportTraceServiceRequest()
-        ours = batch.resource_spans.add()
-        who = {"service.name": self.service, "service.instance.id": me.name, "cloud.region": me.region}
-        ours.resource.attributes.extend(attributes(who))
-        ours.scope_spans.add(spans=spans).scope.name = "lanternfall"
-        try:
-            async with session.post(
-                self.url,
-                data=batch.SerializeToString(),
-                headers=self.headers | {"Content-Type": "application/x-protobuf"},
-                timeout=aiohttp.ClientTimeout(total=_POST_S),
-                allow_redirects=False,
-            ) as response:
-                return response.status == 200
-        except (aiohttp.ClientError, OSError):
-            return False
+    def resource_for(self, me: Member) -> Resource:
+        return Resource(
+            {"service.name": self.service, "service.instance.id": me.name, "cloud.region": me.region}
+        )
+
+    async def post(self, spans: list[ReadableSpan]) -> bool:
+        """Whether the collector took them."""
+        exporter, result = self._exporter, Future[SpanExportResult]()
+        result.set_running_or_notify_cancel()  # A drain may stop waiting, but it cannot stop the thread.
+        Thread(target=lambda: result.set_result(exporter.export(spans)), daemon=True).start()
+        return await asyncio.wrap_future(result) is SpanExportResult.SUCCESS
+
+    @cached_property
+    def _exporter(self) -> OTLPSpanExporter:
+        session = _Session()
+        session.trust_env = False
+        return OTLPSpanExporter(self.url, timeout=_POST_S, session=session)
 
 
 def collector_from(environment: Mapping[str, str] = os.environ) -> Collector | None:
@@ -62,6 +78,4 @@ def collector_from(environment: Mapping[str, str] = os.environ) -> Collector | N
         ratio = -1.0
     if not 0 <= ratio <= 1:
         raise InputError("OTEL_TRACES_SAMPLER_ARG must be a number from 0 to 1")
-    pairs = (pair.partition("=") for pair in environment.get("OTEL_EXPORTER_OTLP_HEADERS", "").split(","))
-    headers = {name.strip(): unquote(value.strip()) for name, _, value in pairs if value}
-    return Collector(url, headers, environment.get("OTEL_SERVICE_NAME") or "lanternfall", ratio)
+    return Collector(url, environment.get("OTEL_SERVICE_NAME") or "lanternfall", ratio)

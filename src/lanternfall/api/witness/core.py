@@ -8,8 +8,6 @@ import asyncio
 import logging
 import time
 
-import aiohttp
-
 from lanternfall.api.ledger.records import Event
 from lanternfall.api.metrics import Metrics
 from lanternfall.api.stream import Stream
@@ -61,28 +59,27 @@ class Witness:
             )
 
     async def keep_exporting(self) -> None:
-        async with aiohttp.ClientSession() as session:
-            while True:
-                await asyncio.sleep(TELL_S)
-                await self._export(session)
+        while True:
+            await asyncio.sleep(TELL_S)
+            await self._export()
 
     async def close(self, within_s: float) -> None:
         """Tells of the streams that a drain has just ended."""
         self.write_lines()
-        async with aiohttp.ClientSession() as session:
-            exporting = asyncio.create_task(self._export(session))
-            await asyncio.wait([exporting], timeout=within_s)
-            exporting.cancel()
+        exporting = asyncio.create_task(self._export())
+        await asyncio.wait([exporting], timeout=within_s)
+        exporting.cancel()
 
-    async def _export(self, session: aiohttp.ClientSession) -> None:
+    async def _export(self) -> None:
         visits, self._to_trace = self._to_trace, []
         if not (visits and self._collector):
             return
         spans, epoch_s = [], time.time() - time.monotonic()
+        resource = self._collector.resource_for(self._me)
         for visit in visits:
-            spans += spans_of(visit, self._model, epoch_s)
+            spans += spans_of(visit, self._model, resource, epoch_s)
             await asyncio.sleep(0)  # Tokens go first.
-        if await self._collector.post(session, self._me, spans):
+        if await self._collector.post(spans):
             self._metrics.exported_traces += len(visits)
         else:
             self._metrics.lost_traces += len(visits)

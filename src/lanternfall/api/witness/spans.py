@@ -13,8 +13,10 @@ import os
 from collections.abc import Iterator, Mapping
 from itertools import pairwise
 
-from opentelemetry.proto.common.v1.common_pb2 import AnyValue, KeyValue
-from opentelemetry.proto.trace.v1.trace_pb2 import Span, Status
+from opentelemetry.sdk.resources import Resource
+from opentelemetry.sdk.trace import ReadableSpan
+from opentelemetry.sdk.util.instrumentation import InstrumentationScope
+from opentelemetry.trace import SpanContext, SpanKind, Status, StatusCode
 
 from lanternfall.api.witness.context import context_of
 from lanternfall.api.witness.visit import Visit
@@ -22,41 +24,38 @@ from lanternfall.model.request import Placement
 
 Facts = Mapping[str, str | int | float | None]
 
+_SCOPE = InstrumentationScope("lanternfall")
 _MOST_PLANS = 32  # A stream that moved more often shows its last span for the rest.
 
 
-def spans_of(visit: Visit, model: str, epoch_s: float) -> list[Span]:
+def spans_of(visit: Visit, model: str, resource: Resource, epoch_s: float) -> list[ReadableSpan]:
     """`epoch_s` is the Unix time at which the monotonic clock read 0."""
     trace_id, parent_id = context_of(visit.request_id, visit.traceparent)
 
-    def span(name: str, start_s: float, end_s: float, facts: Facts, parent: bytes) -> Span:
-        return Span(
-            trace_id=trace_id,
-            span_id=os.urandom(8),
-            parent_span_id=parent,
-            name=name,
-            kind=Span.SPAN_KIND_INTERNAL,
-            start_time_unix_nano=int((epoch_s + start_s) * 1e9),
-            end_time_unix_nano=int((epoch_s + end_s) * 1e9),
-            attributes=attributes(facts),
+    def context(span_id: bytes) -> SpanContext:
+        return SpanContext(int.from_bytes(trace_id), int.from_bytes(span_id), is_remote=False)
+
+    root = context(os.urandom(8))
+
+    def span(name: str, start_s: float, end_s: float, facts: Facts, is_root: bool = False) -> ReadableSpan:
+        has_failed = is_root and visit.event == "failed"
+        return ReadableSpan(
+            name,
+            context=root if is_root else context(os.urandom(8)),
+            parent=(context(parent_id) if parent_id else None) if is_root else root,
+            resource=resource,
+            attributes={key: value for key, value in facts.items() if value is not None},
+            kind=SpanKind.SERVER if is_root else SpanKind.INTERNAL,
+            status=Status(StatusCode.ERROR, visit.reason) if has_failed else Status(),
+            start_time=int((epoch_s + start_s) * 1e9),
+            end_time=int((epoch_s + end_s) * 1e9),
+            instrumentation_scope=_SCOPE,
         )
 
     operation = "chat" if visit.chat else "text_completion"
     facts = {"gen_ai.operation.name": operation, "gen_ai.request.model": model, **_of_request(visit)}
-    root = span(f"{operation} {model}", visit.arrived_s, visit.ended_s, facts, parent_id)
-    root.kind = Span.SPAN_KIND_SERVER
-    if visit.event == "failed":
-        root.status.code, root.status.message = Status.STATUS_CODE_ERROR, visit.reason
-    return [root, *(span(*phase, root.span_id) for phase in _phases(visit))]
-
-
-def attributes(facts: Facts) -> list[KeyValue]:
-    def wrap(value: str | int | float) -> AnyValue:
-        if isinstance(value, str):
-            return AnyValue(string_value=value)
-        return AnyValue(int_value=value) if isinstance(value, int) else AnyValue(double_value=value)
-
-    return [KeyValue(key=key, value=wrap(value)) for key, value in facts.items() if value is not None]
+    whole = span(f"{operation} {model}", visit.arrived_s, visit.ended_s, facts, is_root=True)
+    return [whole, *(span(*phase) for phase in _phases(visit))]
 
 
 def _phases(visit: Visit) -> Iterator[tuple[str, float, float, Facts]]:

@@ -1,11 +1,20 @@
 """The five calls that we make of a Kubernetes API server, and the file that says where each region's is."""
 
-import ssl
+import asyncio
+import logging
+import os
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
 from pathlib import Path
 from typing import Any
 
-import aiohttp
+import httpx2
 import msgspec
+from lightkube import ApiError, AsyncClient, ConfigError, KubeConfig
+from lightkube.config.models import Cluster, User
+from lightkube.generic_resource import create_namespaced_resource
+from lightkube.operators import exists
+from lightkube.types import PatchType
 from msgspec import Struct, field
 
 from lanternfall.model.errors import InputError
@@ -15,6 +24,10 @@ Object = dict[str, Any]
 
 _ACCOUNT = "/var/run/secrets/kubernetes.io/serviceaccount"
 _CALL_S = 5.0
+_KINDS = {
+    f"{kind.lower()}s": create_namespaced_resource("", "v1", kind, f"{kind.lower()}s")
+    for kind in ("ConfigMap", "Pod", "PodTemplate")
+}
 
 
 class Place(Struct, frozen=True, forbid_unknown_fields=True):
@@ -50,45 +63,54 @@ class ApiFailure(Exception):
 
 
 class Api:
-    def __init__(self, session: aiohttp.ClientSession, place: Place) -> None:
-        self._session, self._place = session, place
-        self._tls: ssl.SSLContext | None = None
+    """Objects stay plain dictionaries, so that a pod's template keeps fields that lightkube's models lack."""
+
+    def __init__(self, place: Place) -> None:
+        self._place = place
+        self._client: AsyncClient | None = None
 
     async def get(self, kind: str, name: str) -> Object:
-        return await self._call("GET", f"{kind}/{name}")
+        async with self._calling() as client:
+            return await client.get(_KINDS[kind], name)
 
     async def find(self, kind: str, label: str) -> list[Object]:
         """With no `resourceVersion`, the answer reflects every write that finished before the call."""
-        return (await self._call("GET", f"{kind}?labelSelector={label}")).get("items") or []
+        async with self._calling() as client:
+            return [each async for each in client.list(_KINDS[kind], labels={label: exists()})]
 
-    async def create(self, kind: str, body: Object) -> Object:
-        return await self._call("POST", kind, body)
+    async def create(self, kind: str, body: Object) -> None:
+        async with self._calling() as client:
+            await client.create(_KINDS[kind](**body))
 
-    async def patch(self, kind: str, name: str, body: Object) -> Object:
+    async def patch(self, kind: str, name: str, body: Object) -> None:
         """Fails with 409 if `body` names a `resourceVersion` that is not the latest."""
-        return await self._call("PATCH", f"{kind}/{name}", body)
+        async with self._calling() as client:
+            await client.patch(_KINDS[kind], name, body, patch_type=PatchType.MERGE)
 
     async def delete(self, kind: str, name: str) -> None:
-        await self._call("DELETE", f"{kind}/{name}")
+        async with self._calling() as client:
+            await client.delete(_KINDS[kind], name)
 
-    async def _call(self, method: str, path: str, body: Object | None = None) -> Object:
-        place = self._place
+    async def aclose(self) -> None:
+        if self._client:
+            await self._client.close()
+
+    @asynccontextmanager
+    async def _calling(self) -> AsyncIterator[AsyncClient]:
+        """The client is made on first use, so that one region's missing file fails only that region's calls."""
         try:
-            if self._tls is None and place.server.startswith("https:"):
-                self._tls = ssl.create_default_context(cafile=place.ca_file)
-            token = Path(place.token_file).read_text().strip()  # Each time, since the kubelet renews it.
-            content_type = "application/merge-patch+json" if method == "PATCH" else "application/json"
-            async with self._session.request(
-                method,
-                f"{place.server}/api/v1/namespaces/{place.namespace}/{path}",
-                data=None if body is None else msgspec.json.encode(body),
-                headers={"Authorization": f"Bearer {token}", "Content-Type": content_type},
-                ssl=self._tls or True,
-                timeout=aiohttp.ClientTimeout(total=_CALL_S),
-            ) as response:
-                answer = msgspec.json.decode(await response.read(), type=Object)
-        except (aiohttp.ClientError, OSError, ValueError) as error:
+            self._client = self._client or self._connect()
+            async with asyncio.timeout(_CALL_S):
+                yield self._client
+        except ApiError as error:
+            raise ApiFailure(error.response.status_code, error.status.message or "") from None
+        except (httpx2.HTTPError, ConfigError, OSError, ValueError) as error:
             raise ApiFailure(0, repr(error)) from None
-        if response.status >= 300:
-            raise ApiFailure(response.status, str(answer.get("message", "")))
-        return answer
+
+    def _connect(self) -> AsyncClient:
+        place = self._place
+        ca_file = os.path.abspath(place.ca_file) if place.server.startswith("https:") else None
+        cluster, user = Cluster(place.server, certificate_auth=ca_file), User(token_file=place.token_file)
+        config = KubeConfig.from_one(cluster=cluster, user=user, namespace=place.namespace)
+        logging.getLogger("httpx2").setLevel(logging.WARNING)  # Or it would log every call.
+        return AsyncClient(config, trust_env=False)

@@ -12,8 +12,6 @@ import asyncio
 import logging
 from collections.abc import Callable
 
-import aiohttp
-
 from lanternfall.controller.provider import list_prices
 from lanternfall.model.messages.cloud import Listing, Order
 from lanternfall.model.node import Node
@@ -29,9 +27,10 @@ class KubernetesProvider:
     def __init__(self, places: dict[str, Place], node: Node) -> None:
         fleet = node.charter.fleet
         require_every_region(places, fleet)
-        self._now_s, self._session = node.port.now_s, aiohttp.ClientSession()
+        self._now_s = node.port.now_s
+        self._apis = {name: Api(places[name]) for name in fleet.region_named}
         self._pools = {
-            region.name: Pool(Api(self._session, places[region.name]), places[region.name], fleet, region)
+            region.name: Pool(self._apis[region.name], places[region.name], fleet, region)
             for region in fleet.regions
         }
         self._quotes = list_prices(fleet)
@@ -67,8 +66,11 @@ class KubernetesProvider:
 
     async def _close_with_the_loop(self) -> None:
         """A core is never told to stop, so it cannot tell us."""
-        async with self._session:
+        try:
             await asyncio.Future()
+        finally:
+            for api in self._apis.values():
+                await api.aclose()
 
     async def _round(self, region: str, term: int, launches: list[Order], terminations: set[str]) -> None:
         try:
