@@ -19,7 +19,8 @@ from lanternfall.runtime.frames import ProtocolError, frame
 
 # Adding a kind of message, or a field with a default at the end of one, leaves both of these alone. Any other
 # change raises VERSION, and OLDEST_VERSION follows a release later, so that neighbours can always be mixed.
-VERSION, OLDEST_VERSION = 1, 1
+# Version 2 was an exception: it cannot read version 1's prices or tenants' usage.
+VERSION, OLDEST_VERSION = 2, 2
 MAX_GREETING_BYTES = 1024
 
 
