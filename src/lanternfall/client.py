@@ -221,11 +221,12 @@ class Journey:
                 self.endpoint.eject(now_s)
             elif not was_paused:
                 self.endpoint.note_timeout(now_s)
+        max_silent_s = self._max_silent_s()
         self.endpoint = self.hint = None
         if self.begun:
             gives_up = now_s - self._failing_since_s > self._patience.outage_s
         elif self.streamed and isinstance(error, httpx2.TimeoutException):
-            gives_up = now_s - self._failing_since_s > self._patience.outage_s / 4
+            gives_up = now_s - self._failing_since_s > max_silent_s
         else:  # It gets one round, since the SDK has its own retries, unless those could outlast the deadline.
             gives_up = self._failures >= count and self.left_s > _MAX_SDK_BACKOFF_S
         if gives_up:
@@ -235,6 +236,17 @@ class Journey:
         if self._failures % count or self._failures == 1:
             return 0.0
         return max(min(random.uniform(0.1, 0.5), self.left_s / 8), 0.0)
+
+    def _max_silent_s(self) -> float:
+        """How long a new stream goes on trying while it hears nothing.
+
+        A proxy passes on no `102`, so behind one a request that waits its turn at admission is just as silent as
+        one at a frozen scheduler. It then has as long as it would have with the stock SDK.
+        """
+        frozen_s = self._patience.outage_s / 4
+        if self.endpoint and self.endpoint.sends_early_heartbeats:
+            return frozen_s
+        return max(frozen_s, self._request.extensions.get("timeout", {}).get("read") or math.inf)
 
     def sift(self, data: bytes) -> bytes:
         """What can be passed on, of all that has arrived. An ending is passed on whole or not at all."""

@@ -112,6 +112,15 @@ async def test_the_client_raises_by_itself_at_its_deadline(rig, frozen, read, st
     assert raised.value.code == "deadline_exceeded"
 
 
+@pytest.mark.parametrize("read", [read_async, read_sync])
+async def test_behind_a_proxy_the_client_outwaits_a_queue_at_admission(site, read, monkeypatch):
+    monkeypatch.setattr("lanternfall.client._ASK_FOR_HEARTBEATS", "keep-alive")  # As a proxy passes it on.
+    submit, loop = site.core.submit, asyncio.get_running_loop()
+    site.core.submit = lambda request: loop.call_later(0.7, lambda: request.client and submit(request))
+    chunks = await read([site.url], 60_000, Patience(admission_s=0.05, outage_s=0.2, silence_s=30))
+    assert chunks[-1].choices[0].finish_reason
+
+
 async def test_the_retries_of_the_sdk_do_not_restart_the_deadline(site, monkeypatch):
     monkeypatch.setattr("lanternfall.api.errors._RETRY_AFTER_MS", (100, 100))
     site.core.refusal = Refusal.BUSY
