@@ -80,6 +80,17 @@ async def test_a_request_that_was_waiting_when_its_key_was_revoked_is_refused(ri
     writer.close()
 
 
+async def test_a_request_that_waits_at_admission_is_refused_if_its_own_key_is_revoked(site):
+    submit, waiting = site.core.submit, []
+    site.core.submit = waiting.append
+    revoked, kept = (asyncio.create_task(site.open(completion(5), key)) for key in ("bob", "ada"))
+    await eventually(lambda: len(waiting) == 2)
+    await site.door.reconfigure(with_tenants(replace(tenant("new key"), name="bob")))
+    for request in [request for request in waiting if request.client]:
+        submit(request)
+    assert ((await revoked).response.status_code, (await kept).response.status_code) == (401, 200)
+
+
 async def test_a_removed_tenants_tokenizer_is_freed_without_the_collector(site):
     await site.door.reconfigure(with_tenants(tenant("new")))
     await site.run({"messages": [{"role": "user", "content": "Hello"}], "stream": True}, "new")

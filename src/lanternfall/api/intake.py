@@ -46,6 +46,7 @@ class Order:
 
     request: Request
     account: Account
+    authorization: bytes  # The key may be revoked before the request is accepted.
     ticket: Ticket
     bookmark: Bookmark | None
     fingerprint: bytes  # Of all that decides the reply.
@@ -196,8 +197,9 @@ class Intake:
         traceparent = http.headers.get(b"traceparent", b"")
         is_resumable = (_asks_for_ids(http) or bookmark is not None) and options.stream
         stops = [] if relay else options.stops  # The engine matches those of a relayed reply.
+        caller = account, http.headers.get(b"authorization", b"")
         return Order(
-            request, account, ticket, bookmark, fingerprint, stops, chat, *wishes, traceparent, is_resumable
+            request, *caller, ticket, bookmark, fingerprint, stops, chat, *wishes, traceparent, is_resumable
         )
 
     def _delivered(self, header: bytes, account: Account) -> bytes:

@@ -147,6 +147,9 @@ class FrontDoor:
         """Takes up other tenants. Keys are checked for each request, so a revoked one fails at its next."""
         await self._intake.add_cache_domains(fleet)
         self._keyring.set_tenants(fleet.tenants)
+        for stream in [stream for stream in self.streams.open.values() if not stream.accepted]:
+            if self._keyring.find(stream.order.authorization) is not stream.order.account:
+                stream.fail(replace(BAD_KEY))  # It might wait at admission for another minute.
         self._writer.pages.reconfigure(fleet)
         self.streams.limits.review()
         await self._intake.drop_other_cache_domains(fleet)
