@@ -88,6 +88,12 @@ def test_a_spoiled_stream_is_named(check, number, changes):
     assert check.__doc__ in broken(record)
 
 
+def test_ids_that_were_not_asked_for_are_named():
+    record = honest()
+    record.exchanges[0].asks_for_ids = False
+    assert broken(record) == {streams.has_no_ids_unasked.__doc__}
+
+
 def test_time_spent_connecting_is_shown_and_is_excused_only_if_something_was_stalled():
     record = honest()
     first, second = record.exchanges[0].attempts

@@ -45,7 +45,9 @@ async def attempt(
 ) -> Attempt:
     made = Attempt(scheduler["name"], monotonic(), after)
     exchange.attempts.append(made)
-    headers = site.key | {"X-Deadline-Ms": str(round(exchange.allowed_s * 1000)), "X-Resumable": "1"}
+    headers = site.key | {"X-Deadline-Ms": str(round(exchange.allowed_s * 1000))}
+    if exchange.asks_for_ids:
+        headers["X-Resumable"] = "1"
     if after:
         headers["Last-Event-ID"] = after.id
 

@@ -85,6 +85,11 @@ def report(record: Record) -> bool:
             f"  {manner:11}",
             dict(Counter(fate(e) for e in record.exchanges if e.manner == manner).most_common()),
         )
+    for asks_for_ids, sort in ((True, "resumable"), (False, "other")):
+        asked = [e for e in record.exchanges if e.lookups and e.asks_for_ids == asks_for_ids]
+        unfinished = [exchange for exchange in asked if fate(exchange) != "completed"]
+        unknown = sum(exchange.lookups[-1].unknown for exchange in unfinished)
+        print(f"Of {len(unfinished)} {sort} requests that did not complete, {unknown} stayed unknown.")
     print("Memory of each role's longest-lived process:")
     for role, life in sorted({life[0].role: life for life in sorted(lives(record), key=len)}.items()):
         sizes = " -> ".join(f"{life[(len(life) - 1) * quarter // 4].resident_mb:.0f}" for quarter in range(5))

@@ -28,6 +28,8 @@ def may_stay_unknown(record: Record, exchange: Exchange) -> bool:
         until_s = closed_s + LEDGER_DUE_S
         return not all(awake(record, scheduler, from_s, until_s) for scheduler in record.pulses)
     stops = [f for f in record.faults if "scheduler" in f.what and "SIGSTOP" not in f.what]
+    if not exchange.asks_for_ids:  # No other scheduler can have served it.
+        stops = [f for f in stops if exchange.attempts[0].scheduler in f.victims]
     if ending := next((made for made in exchange.attempts if made.completed), None):
         # A completion needs no other witness, and is on its scheduler's disk before the client hears of it.
         stops = [f for f in stops if f.what == "wipe scheduler" and ending.scheduler in f.victims]

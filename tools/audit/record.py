@@ -87,6 +87,7 @@ class Exchange:
     allowed_s: float
     attempts: list[Attempt] = field(default_factory=list)
     lookups: list[Lookup] = field(default_factory=list)
+    asks_for_ids: bool = True  # With `X-Resumable`.
 
     @property
     def accepted(self) -> bool:

@@ -119,6 +119,8 @@ def refuses_at_the_door(record: Record, exchange: Exchange) -> Iterator[str]:
 
 def resumes_anywhere(record: Record, exchange: Exchange) -> Iterator[str]:
     """Tokens come with ids, any id resumes at any scheduler under the same request id, and never gets 429."""
+    if not exchange.asks_for_ids:
+        return
     for made in exchange.attempts:
         if made.status and not made.request_id:
             yield "a response has no X-Request-Id"
@@ -133,6 +135,12 @@ def resumes_anywhere(record: Record, exchange: Exchange) -> Iterator[str]:
     for opening in exchange.attempts[0].chunks[:1] if exchange.body.get("stream") else ():
         if opening.tokens or not opening.id:
             yield "no empty chunk with an id follows the 200"
+
+
+def has_no_ids_unasked(record: Record, exchange: Exchange) -> Iterator[str]:
+    """A stream whose client did not ask to resume has no ids."""
+    if not exchange.asks_for_ids and any(chunk.id for made in exchange.attempts for chunk in made.chunks):
+        yield "an event has an id"
 
 
 def stays_ended(record: Record, exchange: Exchange) -> Iterator[str]:
@@ -166,6 +174,7 @@ CHECKS = (
     never_closes_quietly,
     refuses_at_the_door,
     resumes_anywhere,
+    has_no_ids_unasked,
     stays_ended,
     fails_over,
     keeps_alive,

@@ -94,7 +94,10 @@ class Traffic:
         if len(words) < 10_000:
             self.conversations.append(words + expected.tokens)
         allowed_s = rng.uniform(1, 8) if manner == "hurried" else self.allowed_s
-        return Exchange(manner, path, body, len(prompt), expected, round(allowed_s, 3))
+        exchange = Exchange(manner, path, body, len(prompt), expected, round(allowed_s, 3))
+        # Half of the clients that never resume do not ask to be able to, like a stock SDK.
+        exchange.asks_for_ids = manner not in ("plain", "quitting") or len(prompt) % 2 == 0
+        return exchange
 
     async def follow(self, exchange: Exchange) -> None:
         rng, manner = self.rng, exchange.manner
