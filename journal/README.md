@@ -36,6 +36,7 @@ describes the code as it was when it was written. [The docs](../docs/README.md) 
 
 - [sizing-rule](sizing-rule.md): drift plus penalty, and how far it gets.
 - [a-cheaper-reserve](a-cheaper-reserve.md): what the sizer did not know, and what learning it saved.
+- [safe-sizing](safe-sizing.md): room for a surge, a floor for each region, and what they cost.
 - [spot-market](spot-market.md): how hard the market hits, and what a preemption costs.
 - [controller-leadership](controller-leadership.md): spending money safely when the leader can die at any moment.
 - [renting-pods-from-kubernetes](renting-pods-from-kubernetes.md): fencing an old leader with one ConfigMap.

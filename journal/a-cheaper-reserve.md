@@ -91,6 +91,8 @@ the bit. We did not measure whether the prices of decode, memory and forwarding 
 
 ## What is still wrong
 
+[safe-sizing](safe-sizing.md) takes up the first three, and measures the prices above.
+
 - **A smaller reserve loses some loads that `threshold` holds.** On servers a leap of 60% cost one minute at 94.6%. No sizer can boot a pod in time, so only idle pods
   hold that, and with flat prices idle pods are all that `dpp` can save on.
 - **One region's misses do not count enough.** On `short-chats`, `asia-east` was 94.2% good while the fleet was 99%. We think that its short prompts cannot afford

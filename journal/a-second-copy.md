@@ -71,6 +71,7 @@ With 30 s of notice, and hits counted over the 100 s or so that follow:
 | 9 of 216 servers | 63.01% | 63.07% |
 
 On racks it frees a point of lane time while it matters. On servers we could measure no gain. It sends nothing on a calm day.
+The controller was cutting the handover short in these runs. [safe-sizing](safe-sizing.md) has the figures without that bug.
 
 ## The targets
 
