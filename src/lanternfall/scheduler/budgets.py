@@ -9,7 +9,7 @@ better evidence, and the stream's deadline is watched meanwhile. A pod that is k
 from dataclasses import dataclass
 from math import inf
 
-_MAX_DEBT_S = 60.0
+_MAX_DEBT_S = 180.0  # Of refilling. One large pod's streams must not put a budget out of use for an hour.
 
 
 @dataclass(slots=True)

@@ -52,7 +52,7 @@ class Health:
         """Whether a client that hangs up now is likely to resume elsewhere."""
         now_s = self._port.now_s()
         is_waking = now_s - self._ticked_s - _TICK_S > _CLIENTS_LEAVE_AFTER_S
-        return self.is_degraded or is_waking or now_s - self._long_stall_s < _RECOVERY_S
+        return is_waking or now_s - max(self._long_stall_s, self._hinted_s) < _RECOVERY_S
 
     def _tick(self) -> None:
         now_s = self._port.now_s()
