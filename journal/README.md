@@ -21,6 +21,7 @@ describes the code as it was when it was written. [The docs](../docs/README.md) 
 - [past-the-limit](past-the-limit.md): why more load gave fewer good requests, and the queue bound, retry throttle and shedding that cure it.
 - [recovering-from-a-lost-pod](recovering-from-a-lost-pod.md): moving 3,000 live streams at once.
 - [noticing-a-bad-pod](noticing-a-bad-pod.md): hedging after a third of a second, ejecting outliers, and false alarms.
+- [never-amplifying-trouble](never-amplifying-trouble.md): what collapsed the full-size runs, and a budget for every reaction.
 - [a-second-copy](a-second-copy.md): replicas against the prefill pod's copy, and what each failure now costs.
 
 ## Links
