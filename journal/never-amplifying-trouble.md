@@ -60,7 +60,7 @@ The shipped client, when all its streams lose their scheduler at once (CPU secon
 
 | Streams | 1,250 | 2,500 | 5,000 |
 |---|--:|--:|--:|
-| `30afe4a` | 6.1 | 26.4 | no result in 170 s |
+| `30afe4a` | 6.1 | 26.4 | 71.0, and only 2,576 completed |
 | Now | 1.9 | 3.7 | 9.6 |
 
 Most of the old cost was not the probes but httpx's pool, which walks every connection whenever a request begins or ends. What is left above linear is Python's garbage collector (0.4, 1.1 and 3.5 s).
