@@ -47,20 +47,18 @@ def test_streams_share_one_server_and_the_others_prefill():
     assert rig.held() == {}
 
 
-def test_the_decode_pool_grows_with_the_streams_and_shrinks_by_moving_the_last():
-    rig, long_replies = Rig(decode=8, **SERVER, **SMALL_BATCHES), []
-    for turn in range(24):
-        client = rig.ask(500, 1500 if turn % 6 == 0 else 300, ignore_eos=True)
-        long_replies += [client] * (turn % 6 == 0)
+def test_the_decode_pool_grows_with_the_streams_and_shrinks_as_they_end():
+    rig, clients = Rig(decode=8, **SERVER, **SMALL_BATCHES), []
+    for _ in range(24):
+        clients.append(rig.ask(500, 300, ignore_eos=True))
         rig.run_for(0.25)
     assert 3 <= len(decoding(rig)) <= 4
-    first_pods = {pod_of(client) for client in long_replies}
-    for _ in range(200):  # Enough prefill to keep every other server busy.
-        rig.ask(8000, 1)
-        rig.run_for(0.1)
-    assert len({pod_of(client) for client in long_replies}) < len(first_pods)
+    for _ in range(30):  # Streams still come, but no more than one server can hold.
+        clients.append(rig.ask(500, 100, ignore_eos=True))
+        rig.run_for(1)
+    assert len(decoding(rig)) == 1
     rig.finish()
-    assert max(stall_s(client) for client in long_replies) < 0.6
+    assert max(stall_s(client) for client in clients) < 0.6
 
 
 def test_a_short_prompt_passes_a_long_one_that_has_started_on_the_same_server():

@@ -13,7 +13,6 @@ class Stream:
     reply: Reply
     audience: int
     context_tokens: int  # As offered.
-    due_s: float  # When its first token from this pod was due.
     deadline_s: float
     slo_s: float  # Token `i` meets the SLO if it leaves by this time, plus `i` times the TPOT objective.
     corrected_hit_tokens: int | None = None  # A client may resume from an event id that was made before it.

@@ -26,7 +26,6 @@ from lanternfall.model.messages.serving import (
     Move,
     Shortage,
     TokenFrame,
-    Vacate,
 )
 from lanternfall.model.token_rows import GOES_ON
 from lanternfall.pod.early_frames import EarlyFrames
@@ -49,7 +48,6 @@ _MOVE_FABRIC_SHARE, _MOVE_BACKLOG_S = 0.8, 0.15
 _EXPORT_STRETCH = 2.0  # An export computes half a block on average, and may take a quarter of each step.
 # A shorter context costs the fabric too little for schedulers to be told that it is still here.
 _WORTH_RETURNING_TOKENS = 6000
-_MOVE_PAUSE_S = 0.4  # A stream is moved for the region's sake only if it is this far ahead of its objective.
 
 
 class Streams:
@@ -64,7 +62,7 @@ class Streams:
         self._tick_s = self._early_s = inf  # When the next regular frames go, and the next early ones.
         self._moves_until_s = 0.0  # When the fabric will have carried the streams that were asked to move.
         self._on_frames_sent = on_frames_sent
-        pod.handlers |= {Keep: self._on_keep, Vacate: self._on_vacate}
+        pod.handlers |= {Keep: self._on_keep}
         pod.handlers |= {Evacuate: self._on_evacuate, ChangeBackup: self._on_change_backup}
 
     def start(self, job: Job) -> Shortage | None:
@@ -76,8 +74,6 @@ class Streams:
             job.sequence, owner, answer.ahead, answer.ahead_cache, self._on_first_token
         )
         if shortage is None:
-            now_s = self._port.now_s()
-            due_s = now_s if offer.reply.so_far else job.due_s  # How far ahead it was before is not known.
             deadline_s = job.offered_s + offer.reply.deadline_in_s
             stream = Stream(
                 job.sequence,
@@ -85,7 +81,6 @@ class Streams:
                 offer.reply,
                 job.audience,
                 offer.context_tokens,
-                due_s,
                 deadline_s,
                 inf if offer.reply.slo_in_s is None else job.offered_s + offer.reply.slo_in_s,
                 None if offer.reply.so_far else job.corrected_hit_tokens,
@@ -211,15 +206,6 @@ class Streams:
 
     def _on_evacuate(self, scheduler: str, _: Evacuate) -> None:
         self._ask_to_move((s for s in self.by_attempt.values() if s.scheduler == scheduler), _MOVES_PER_TICK)
-
-    def _on_vacate(self, _: str, __: Vacate) -> None:
-        movable = (stream for stream in self.by_attempt.values() if self._can_pause(stream))
-        self._ask_to_move(movable, _GENTLE_MOVES_PER_TICK)
-
-    def _can_pause(self, stream: Stream) -> bool:
-        made_tokens = (len(self._engine.reply_of(stream.sequence)) - len(stream.reply.so_far)) // TOKEN_BYTES
-        lead_s = stream.due_s + made_tokens * self._pod.objectives.tpot_s - self._port.now_s()
-        return lead_s > _MOVE_PAUSE_S + 2 * self._transfer_s(stream)
 
     def _transfer_s(self, stream: Stream) -> float:
         """The fabric's time, or for a short context on a stock engine, the decode steps' time that it takes."""

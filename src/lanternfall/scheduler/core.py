@@ -21,7 +21,6 @@ from lanternfall.model.messages.serving import (
     Listening,
     Replay,
     TokenFrame,
-    Vacate,
 )
 from lanternfall.model.node import Charter, Node, Port
 from lanternfall.model.request import Door, Ending, Request
@@ -38,13 +37,11 @@ from lanternfall.scheduler.placer import RESUME_YIELDS_S, Placer
 from lanternfall.scheduler.plan import Planner
 from lanternfall.scheduler.planner import JointPlanner
 from lanternfall.scheduler.pod_health import PodHealth
-from lanternfall.scheduler.split import BUSY_IDLE
 from lanternfall.scheduler.stream import Stream
 from lanternfall.scheduler.tally import Tally
 from lanternfall.scheduler.view import FleetView, PodView
 
 _WATCH_INTERVAL_S = 0.1
-_VACATE_INTERVAL_S, _VACATE_AFTER_S, _VACATE_BELOW_FILL = 0.2, 2.0, 0.7
 _LAG_DECAY = 0.98  # At each watch.
 _REWIND_AT_MOST_EVERY_S = 0.4
 _CHEAP_RESTART_S = 0.3
@@ -109,7 +106,6 @@ class Scheduler(Node):
         self.health.start()
         self.partitions.start()
         self.every(_WATCH_INTERVAL_S, self._watch)
-        self.every(_VACATE_INTERVAL_S, self._shrink_decode_pool)
         self.every(1.0, self._each_second)
 
     def submit(self, request: Request) -> None:
@@ -360,13 +356,6 @@ class Scheduler(Node):
             self.hedging.start([stream], stream.pods[0])
         else:
             self.placer.fail_over(stream, None)
-
-    def _shrink_decode_pool(self) -> None:
-        """Streams end by themselves, but the longest would keep a server from prefilling for another minute."""
-        home = self.view.home
-        for pod in home.leaving_pool if home.prefill_idle < BUSY_IDLE else ():
-            if pod.heard_s - pod.pooled_s > _VACATE_AFTER_S and pod.decode_fill < _VACATE_BELOW_FILL:
-                self.port.send(pod.name, Vacate())
 
     def _on_prices(self, _: str, prices: Prices) -> None:
         if prices.term >= self._prices_term:

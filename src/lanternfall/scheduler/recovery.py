@@ -21,7 +21,7 @@ _MAX_DECODE_FILL, _MAX_MEMORY_FILL = 1.12, 0.975  # Just under what a pod admits
 _WORK_WEIGHT = 1.0  # Recomputing delays other requests by about as much as it does this one.
 _NO_ROOM_PENALTY_S = 1.0
 _FULL_SERVER_STRETCH = 25.0  # It gives a prefill only 2 ms of each step.
-_PREFILL_SERVER_PENALTY_S = 0.15  # A stream halves such a server's prefill speed until it is moved again.
+_PREFILL_SERVER_PENALTY_S = 0.15  # A stream halves such a server's prefill speed until it ends.
 
 
 @dataclass(slots=True)

@@ -4,7 +4,7 @@ A server with any stream pays a decode step's fixed cost twenty times a second, 
 streams are packed onto as few servers as can keep them on time: the *decode pool*. The others hold no stream, and
 prefill at full speed. A server can do either job, so nothing is reconfigured and nobody is told. The pool is simply
 the fullest servers, as many as the region's streams need now, and every scheduler works out much the same one from
-the same reports. A server that has dropped out of it is asked to hand its last streams to the others.
+the same reports. A server that has dropped out of it gets no new streams, and so soon has none.
 
 The next servers in line are on *standby*. They are given only short prefills, so that they can take the streams
 that the pool has no room for, and so join it. No other server may take a new stream, since one stray stream would
@@ -24,7 +24,7 @@ _BUSY_FABRIC = 0.6  # Beyond this, transfers slow each other enough to make firs
 
 # Packing is worth its risks only while prefill could use the servers that it frees. With a greater share of those
 # idle than this, the pool is left looser, which also makes tokens come sooner.
-BUSY_IDLE = 0.12
+_BUSY_IDLE = 0.12
 _MIN_TARGET_FILL = 0.8
 _IDLE_POOL_SHARE = 0.12  # Of idle servers, so that traffic which starts at once does not swamp one fabric.
 
@@ -57,7 +57,7 @@ def duties(loads: list[Load], idle: float) -> dict[str, Duty]:
 
     `idle` is the share of the servers with no stream that have nothing to do.
     """
-    target_fill = max(_TARGET_FILL - max(idle - BUSY_IDLE, 0.0), _MIN_TARGET_FILL)
+    target_fill = max(_TARGET_FILL - max(idle - _BUSY_IDLE, 0.0), _MIN_TARGET_FILL)
     size = ceil(_servers_needed([load for load in loads if load.decode_fill]) / target_fill)
     size = max(size, round(len(loads) * idle * _IDLE_POOL_SHARE), 1)
     standby_end = size + ceil(size * _STANDBY_SHARE)

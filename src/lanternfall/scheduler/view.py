@@ -54,7 +54,6 @@ class RegionView:
     light_decoders: list["PodView"] = field(default_factory=list)
     decode_pool: list["PodView"] = field(default_factory=list)
     next_decoders: list["PodView"] = field(default_factory=list)  # Racks, and then the servers on standby.
-    leaving_pool: list["PodView"] = field(default_factory=list)  # Servers outside it that still have streams.
     has_prefill_pool: bool = False  # Whether enough servers only prefill for long prompts to be left to them.
     occupancy: float = 0.0
     idle: float = 1.0  # The share of its lanes with nothing to do.
@@ -84,7 +83,6 @@ class PodView:
     base_usd_per_lane_s: float = 0.0
     is_server: bool = False  # It has one lane and can hand KV cache on, so it should do one job at a time.
     duty: Duty = Duty.BOTH
-    pooled_s: float = 0.0  # When it was last in the decode pool.
 
     # These start from the last report, and rise with what this scheduler has sent there since.
     occupancy: float = 0.0
@@ -273,15 +271,12 @@ class FleetView:
         servers = [self.pods[name] for name in duty_of]
         for pod, duty in zip(servers, duty_of.values(), strict=True):
             pod.duty = duty
-            if duty is Duty.DECODE:
-                pod.pooled_s = pod.heard_s
         region.decoders = [pod for pod in region.decoders if not pod.is_server] + servers
         both = [pod for pod in region.decoders if pod.duty is Duty.BOTH]
         # The whole pool, since a server that has just joined would have its fabric swamped by all new streams.
         region.decode_pool = pool = [pod for pod in servers if pod.duty is Duty.DECODE]
         region.light_decoders = _lightest(both, "decode_usd_per_s") + pool
         region.next_decoders = both + [pod for pod in servers if pod.duty is Duty.STANDBY]
-        region.leaving_pool = [pod for pod in servers if pod.load.streams and not pod.duty.decodes]
         prefillers = [pod for pod in region.pods if pod.duty is not Duty.DECODE]
         is_idle = [not pod.wait_s for pod in prefillers if pod.is_server and not pod.load.streams]
         region.prefill_idle += _SMOOTHING * (sum(is_idle) / max(len(is_idle), 1) - region.prefill_idle)

@@ -61,11 +61,6 @@ _ON_TIERED_SERVERS: dict[str, dict[str, float]] = {
 }
 
 
-class _FixedSplitScheduler(Scheduler):
-    def _shrink_decode_pool(self) -> None:
-        """A baseline's decode pods would never prefill, so emptying one would only cost it transfers."""
-
-
 def rule_of(variant: str, profile: Profile) -> Rule:
     """Its defaults for that kind of pod, with the settings that follow its name."""
     name = variant.partition(",")[0]
@@ -87,9 +82,7 @@ def cores_of(variant: str) -> Cores:
         return rule_of(variant, fleet.default_profile)
 
     def scheduler(port: Port, charter: Charter) -> Scheduler:
-        return _FixedSplitScheduler(
-            port, charter, lambda view, rng: Router(view, rng, rule_for(view.fleet), port.now_s)
-        )
+        return Scheduler(port, charter, lambda view, rng: Router(view, rng, rule_for(view.fleet), port.now_s))
 
     return Cores(
         scheduler=scheduler,

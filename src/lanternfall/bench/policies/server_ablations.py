@@ -6,7 +6,7 @@ from math import inf
 from random import Random
 
 from lanternfall.bench.policies.stock_pods import FirstCome
-from lanternfall.model.messages.serving import Keep, KeepWanted, Vacate
+from lanternfall.model.messages.serving import Keep, KeepWanted
 from lanternfall.model.messages.status import Load
 from lanternfall.model.node import Charter, Port
 from lanternfall.pod.core import Pod
@@ -113,7 +113,6 @@ _PREFILL_KEEPS = partial(Scheduler, planner=_PrefillKeepsPlanner)
 SERVER_ABLATIONS = {
     "no-decode-pool": _with_duties(_all_do_both),
     "fixed-split": _with_duties(_fixed_duties),
-    "no-vacating": Cores(pod=partial(_pod_that_ignores, Vacate)),
     "no-fetch": Cores(scheduler=partial(Scheduler, planner=_NoFetchPlanner)),
     "whole-prompts": Cores(pod=_WholePromptsPod),
     "first-come": Cores(pod=_FirstComePod),

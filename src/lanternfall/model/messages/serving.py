@@ -227,10 +227,6 @@ class Claimed(Message):
     attempt: Id
 
 
-class Vacate(Message):
-    """The region's other decode pods have room for this pod's streams, and it would then prefill at full speed."""
-
-
 class Evacuate(Message):
     """The sender has ejected this pod, and wants its own streams moved as fast as they can go."""
 
