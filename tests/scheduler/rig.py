@@ -21,7 +21,9 @@ def memory_of(blocks):
 
 
 class Rig(Stage):
-    def __init__(self, *, decode=2, prefill=0, schedulers=1, regions=1, rtt_ms=40, cores=None, **profile):
+    def __init__(
+        self, *, decode=2, prefill=0, schedulers=1, regions=1, rtt_ms=40, cores=None, seed=0, **profile
+    ):
         names = [f"r{n}" for n in range(regions)]
         pods = {"prefill_pods": prefill, "decode_pods": decode, "schedulers": schedulers}
         fleet = Fleet(
@@ -35,7 +37,7 @@ class Rig(Stage):
             controllers=0,
         )
         self.tamper = lambda sender, to, message: message  # May change a message, or lose it by giving None.
-        super().__init__(fleet, cores or Cores())
+        super().__init__(fleet, cores or Cores(), seed)
         self.run_for(2.5)
 
     def send(self, sender, to, message):

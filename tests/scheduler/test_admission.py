@@ -98,8 +98,8 @@ def test_replies_that_outgrow_memory_together_all_finish_within_it():
     assert {client.outcome for client in clients} == {"length"}
 
 
-def test_a_small_tenant_is_served_while_a_large_one_floods_the_fleet():
-    rig = Rig(decode=1, lanes=2)
+def served_in_a_flood(seed):
+    rig = Rig(decode=1, lanes=2, seed=seed)
     small, large = [], []
     for tick in range(300):  # The large one asks for four times what the pod can prefill.
         large += [rig.ask(2000, 2) for _ in range(2)]
@@ -111,8 +111,14 @@ def test_a_small_tenant_is_served_while_a_large_one_floods_the_fleet():
     def served(clients):
         return np.mean([client.accepted for client in clients[len(clients) // 3 :]])
 
-    assert served(small) >= 0.95
-    assert 0.1 < served(large) < 0.3
+    return served(small), served(large)
+
+
+def test_a_small_tenant_is_served_while_a_large_one_floods_the_fleet():
+    # One run scores only twenty of the small one's requests, and can pass by the luck of its timers' phases.
+    small, large = np.mean([served_in_a_flood(seed) for seed in range(16)], axis=0)
+    assert small >= 0.95
+    assert 0.1 < large < 0.3
 
 
 @pytest.mark.parametrize("leader_stays", [True, False])

@@ -4,7 +4,8 @@ While ordinary requests are being refused, a growing part of the traffic is *hel
 where it is in nobody's way. That part comes off the top of the tenants who ask most for their weight, so the
 others find room, and no capacity is wasted. It shrinks again as soon as ordinary requests get in.
 
-While `LoadShedder` is coping with an overload, it does this job instead.
+While `LoadShedder` is coping with an overload, it takes this job over, since it knows more of costs. It needs many
+seconds to catch up with a flood, so what is held back then shrinks at its usual pace, and does not stop at once.
 """
 
 from collections import defaultdict

@@ -99,9 +99,7 @@ class Placer:
         if self.has_pods() and self.shedder.sheds(request):
             self.refuse(stream, is_shed=True)
             return
-        if self.shedder.is_coping:  # It shares the fleet by weight too, and knows more of costs.
-            is_rationed = True
-        elif is_rationed:
+        if is_rationed:
             cold_tokens = tokens - cached_tokens_of(self._view, request)
             stream.held_back = self.fairness.holds_back(request.tenant, cold_tokens)
         if (standing := self.dominance.standing(request.tenant)) is Standing.DOMINANT:
@@ -109,6 +107,7 @@ class Placer:
             prefill_s = self._view.fleet.default_profile.work_s(tokens - cached_tokens, cached_tokens)
             standing = self.dominance.standing(request.tenant, prefill_s)
         # A short prefill commits no lane for long, so where either is at work, its finer choice stands.
+        is_rationed |= self.shedder.is_coping
         if standing is Standing.DOMINANT and not (is_rationed and tokens <= _SHORT_PROMPT_TOKENS):
             stream.held_back = True
         if standing is Standing.FULL:
