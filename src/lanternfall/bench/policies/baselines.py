@@ -46,7 +46,7 @@ _ON_SERVERS: dict[str, dict[str, float]] = {
     "smg": {"least_match": 0.03},
     "dynamo": {"overlap_weight": 4} | _REPLY_STAYS,
     "llm-d": {"prefix_weight": 6, "token_load": 1},
-    "mooncake": {"fetch_weight": 100, "most_wait_s": 0.1} | _REPLY_STAYS,
+    "mooncake": {"fetch_weight": 100, "most_wait_s": 0.1, "decode_overlap_weight": 0.1},
     "skywalker": {"least_match": 0.05, "most_wait_s": 0.15, "patience": 4},
     "colocated-packed": {"prefill_share": 0, "overlap_weight": 4},
 }
