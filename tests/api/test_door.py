@@ -216,8 +216,9 @@ async def test_a_stop_string_across_tokens_is_never_shown_and_frees_the_pod(rig)
 
 
 async def test_a_long_prompt_is_tokenised_aside_while_other_requests_go_on(site, monkeypatch):
-    prompt, encode, may_finish = expected([7], 60_000), TOKENIZER.encoder.encode, threading.Event()
-    monkeypatch.setattr(TOKENIZER.encoder, "encode", lambda text, **_: may_finish.wait(30) and encode(text))
+    encoder = site.door._intake._encoders["tenant ada"]
+    prompt, encode, may_finish = expected([7], 60_000), encoder.encode, threading.Event()
+    monkeypatch.setattr(encoder, "encode", lambda text, **_: may_finish.wait(30) and encode(text))
     long = asyncio.create_task(site.run(completion(prompt=TOKENIZER.decode(prompt))))
     await eventually(lambda: site.door._errands.tasks)
     assert (await site.run(completion())).ending == "length" and not long.done()
