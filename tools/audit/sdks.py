@@ -1,0 +1,165 @@
+"""Real SDKs, straight and behind real proxies, while nodes fail and settings are published.
+
+    python -m tools.audit.sdks [--seconds S] [--rate R] [--seed N]
+
+The stock SDK may be cut off with its scheduler, but must then raise. The shipped client, which is the one thing
+of ours that this imports, must complete every stream that was accepted. nginx is used if it is installed.
+"""
+
+import argparse
+import asyncio
+import json
+import shutil
+import tempfile
+import warnings
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import ExitStack
+from itertools import count
+from pathlib import Path
+from random import Random
+from time import monotonic
+
+import openai
+
+from lanternfall.client import connect_async
+from tools.audit import client, outcomes, proxies, streams
+from tools.audit.doors import bearer, laptop_with
+from tools.audit.faults import Faults
+from tools.audit.oracle import Oracle
+from tools.audit.record import Attempt, Exchange, Lookup, Record
+from tools.audit.site import COMMAND, Site, running
+
+DEADLINE_S, FAULT_EVERY_S, PUBLISH_EVERY_S = 40, 7, 11
+
+
+def fleet_file(version: int) -> str:
+    """Each version replaces a key, and changes the weights, the wait at admission and shedding."""
+    tenants = {"steady": f"weight = {1 + version % 3}", "rotated": ""}
+    fleet = laptop_with(tenants, {"steady": "steady", "rotated": f"rotated-{version}"})
+    return f"{fleet}\n[objectives]\nadmission_wait_ms = {5000 * (version % 2)}\nshed = {version % 3 / 2}\n"
+
+
+async def publish_often(site: Site, record: Record, out: Path) -> None:
+    for version in count(1):
+        await asyncio.sleep(PUBLISH_EVERY_S)
+        if monotonic() > record.until_s:
+            return
+        (out / "next.toml").write_text(fleet_file(version))
+        options = "publish", "--fleet", out / "next.toml", "--state", site.file.parent
+        process = await asyncio.create_subprocess_exec(COMMAND, *options, stdout=asyncio.subprocess.PIPE)
+        said = (await process.communicate())[0].decode()
+        for node in site.nodes("scheduler") if process.returncode == 0 else ():
+            status, _ = await site.fetch(node["url"] + "/v1/models", None, bearer(f"rotated-{version - 1}"))
+            if status == 200 and node["name"] not in said:
+                record.probes["A key is revoked wherever `publish` does not say otherwise."] = node["name"]
+
+
+async def ask(sdk: openai.AsyncOpenAI, exchange: Exchange) -> None:
+    """The SDK hides its connections, so they are recorded as one attempt."""
+    made = exchange.attempts[0]
+    try:
+        events = await sdk.completions.create(
+            model="lanternfall",
+            prompt=exchange.body["prompt"],
+            stream=True,
+            stream_options={"include_usage": True},
+            extra_body=exchange.body,
+            extra_headers={"X-Deadline-Ms": str(DEADLINE_S * 1000)},
+        )
+        made.status, made.request_id = 200, events.response.headers["X-Request-Id"]
+        async for chunk in events:
+            client.note(made, None, chunk.to_dict(warnings=False))
+        made.done, made.closed = True, "cleanly"
+    except openai.APIError as error:
+        made.error = {"code": error.code or type(error).__name__}
+    made.closed_s = monotonic()
+
+
+async def look_up(site: Site, exchange: Exchange, rng: Random) -> None:
+    node, asked_s = rng.choice(site.nodes("scheduler")), monotonic()
+    url = f"{node['url']}/v1/requests/{exchange.attempts[0].request_id}"
+    status, text = await site.fetch(url, headers=bearer("steady"))
+    exchange.lookups.append(Lookup(asked_s, node["name"], status, json.loads(text or "{}")))
+
+
+def shipped_client_completes(record: Record, exchange: Exchange) -> Iterator[str]:
+    """The shipped client completes every stream that was accepted."""
+    if exchange.manner.startswith("shipped") and exchange.accepted and not exchange.attempts[0].completed:
+        yield f"it ended with {exchange.attempts[0].error}"
+
+
+async def observe(file: Path, options: argparse.Namespace, out: Path) -> Record:
+    site, rng, oracle = Site(file), Random(options.seed), Oracle.load(None)
+    urls = [node["url"] for node in site.nodes("scheduler")]
+    openings = [rng.choices(oracle.alphabet, k=size) for size in (0, 128, 700, 6000)]
+
+    async def visit(manner: str) -> None:
+        prompt = rng.choice(openings) + rng.choices(oracle.alphabet, k=rng.randint(1, 300))
+        body = {"prompt": prompt, "max_tokens": rng.choice((2, 40, 300)), "return_token_ids": True}
+        exchange = Exchange(manner, "", body, len(prompt), oracle.reply(prompt, body), DEADLINE_S)
+        exchange.attempts.append(Attempt(manner, monotonic()))
+        record.exchanges.append(exchange)
+        await ask(sdks[manner], exchange)
+        for wait_s in (0, 3, DEADLINE_S) if exchange.accepted else ():
+            await asyncio.sleep(wait_s)
+            await look_up(site, exchange, rng)
+
+    with ExitStack() as stack:
+        fronts = {"envoy": proxies.envoy} | ({"nginx": proxies.nginx} if shutil.which("nginx") else {})
+        routes = {name: [stack.enter_context(front(out, urls))] for name, front in fronts.items()}
+        sdks = {}
+        for name, route in ({"direct": urls} | routes).items():
+            sdks[f"shipped, {name}"] = connect_async(route, "steady")
+            sdks[f"stock, {name}"] = openai.AsyncOpenAI(base_url=route[0] + "/v1", api_key="steady")
+        record = Record(due_s := monotonic(), monotonic() + options.seconds, faults_known=True)
+        async with site.http, asyncio.TaskGroup() as tasks:
+            tasks.create_task(Faults(site, record, Random(options.seed)).strike(FAULT_EVERY_S))
+            tasks.create_task(publish_often(site, record, out))
+            while (due_s := due_s + rng.expovariate(options.rate)) < record.until_s:
+                await asyncio.sleep(due_s - monotonic())
+                tasks.create_task(visit(rng.choice(list(sdks))))
+    return record
+
+
+CHECKS = (
+    streams.exact,
+    streams.unchanged,
+    streams.never_closes_quietly,
+    shipped_client_completes,
+    outcomes.is_settled,
+    outcomes.never_denies,
+)
+
+
+def report(record: Record) -> bool:
+    fates = Counter(
+        (e.manner, (e.attempts[0].error or {}).get("code", "completed")) for e in record.exchanges
+    )
+    print(*(f"{manner}: {number} {fate}" for (manner, fate), number in sorted(fates.items())), sep="\n")
+    found = {promise: [complaint] for promise, complaint in record.probes.items()}
+    for check in CHECKS:
+        found[str(check.__doc__)] = [
+            f"{line} [{e.manner}]" for e in record.exchanges for line in check(record, e)
+        ]
+    for promise, lines in found.items():
+        print("BROKEN" if lines else "kept  ", promise, *lines[:4])
+    return not any(found.values()) and any(fate == "completed" for _, fate in fates)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser("python -m tools.audit.sdks", description=__doc__)
+    parser.add_argument("--seconds", type=float, default=150)
+    parser.add_argument("--rate", type=float, default=10, help="requests a second")
+    parser.add_argument("--seed", type=int, default=1, help="for the traffic and the faults")
+    warnings.filterwarnings("ignore", "deprecated")  # The SDK's `completions`.
+    options, out = parser.parse_args(), Path(tempfile.mkdtemp(prefix="sdks-"))
+    (out / "fleet.toml").write_text(fleet_file(0))
+    with running(out / "state", ["--fleet", str(out / "fleet.toml")]) as file:
+        passed = report(asyncio.run(observe(file, options, out)))
+    print(f"VERDICT: {'PASS' if passed else 'FAIL'}. The cluster's files are in {out}.")
+    return not passed
+
+
+if __name__ == "__main__":
+    raise SystemExit(main())
