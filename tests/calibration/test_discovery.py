@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.calibration import discovery
+from lanternfall.calibration.hardware import describe
 from lanternfall.calibration.points import Points
 from lanternfall.model.errors import InputError
 from lanternfall.model.fleets import load_fleet
@@ -62,3 +63,19 @@ async def test_an_engine_that_would_not_work_is_refused_by_name(engines, change,
     vars(engines[second]).update(change)
     with pytest.raises(InputError, match=complaint.replace("URL", second)):
         await discovery.fleet_file_for(list(engines), None, print)
+
+
+async def test_a_request_costs_as_long_as_it_holds_up_a_running_stream(engines):
+    (busy_url, busy), (spare_url, spare) = engines.items()
+    for engine in (busy, spare):
+        engine.token_s, engine.prefill_s = 0.005, 0.04
+    busy.requests_stop_streams = True
+    costs_ms = [
+        next(
+            each.value
+            for each in await describe(url, None, None, 1024, None, None)
+            if each.key == "request_ms"
+        )
+        for url in (busy_url, spare_url)
+    ]
+    assert costs_ms[0] > costs_ms[1] + 15

@@ -11,6 +11,7 @@ import asyncio
 import itertools
 import json
 import sys
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from random import Random
@@ -113,6 +114,7 @@ class FakeVllm:
         self.replies: list[list[int]] = []  # What it set out to say in each reply.
         self.token_s = self.prefill_s = 0.0
         self.prompt_token_s, self._lane = 0.0, asyncio.Lock()  # Unlike `prefill_s`, this is spent in turn.
+        self.requests_stop_streams = False  # For `prefill_s`, as when HTTP and the model share a core.
         self.quirk = 0  # Engines with different quirks sample differently.
         self.repeats_itself = True  # If not, each request has a quirk of its own, as in bfloat16.
         self.is_paused = False  # As by SIGSTOP: it answers nothing, and its streams stand still.
@@ -221,7 +223,10 @@ class FakeVllm:
         self.calls += [] if is_probe else [body]
         while self.is_hung:
             await asyncio.sleep(0.01)
-        await self._take_time(self.prefill_s)
+        if self.requests_stop_streams:
+            time.sleep(self.prefill_s)
+        else:
+            await self._take_time(self.prefill_s)
         ends = range(BLOCK_TOKENS, len(prompt), BLOCK_TOKENS)
         cached_tokens = max((end for end in ends if tuple(prompt[:end]) in self._cached), default=0)
         if self.prompt_token_s:

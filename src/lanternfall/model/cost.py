@@ -42,8 +42,14 @@ class Profile(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     decode_d_ms: Positive = 23.36
     decode_e_ms: NotNegative = 0.06814
     decode_f_ms: NotNegative = 1.668e-5
+    # What one more request takes from a server's other work. It matters where HTTP and the model share a core.
+    request_ms: NotNegative = 0.0
     on_demand_usd_per_hour: Positive = 1025.0
     spot_usd_per_hour: Positive = 360.0
+
+    @property
+    def request_s(self) -> float:
+        return self.request_ms / 1000
 
     def work_s(self, new_tokens: float, cached_tokens: float) -> float:
         """The part of an iteration that one chunk adds. It is the same however the tokens are chunked."""

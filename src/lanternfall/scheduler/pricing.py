@@ -135,7 +135,8 @@ class Pricing:
             if source.name in need.avoid and not need.can_wait:
                 return None
             wait_s = max(wait_s, source.load.next_lane_s) + _EXPORT_WAIT_S
-            usd += _EXPORT_LANE_S * source.base_usd_per_lane_s * source.region.congestion
+            lane_s = _EXPORT_LANE_S + source.profile.request_s + pod.profile.request_s
+            usd += lane_s * source.base_usd_per_lane_s * source.region.congestion
         return Crossing(way.seconds + wait_s, usd, wait_s=wait_s)
 
     def join(self, need: Need, held: Holdings, prefill: PrefillOption, decode: PodView) -> Option | None:
@@ -175,7 +176,8 @@ class Pricing:
         # A prefill pod's partner probably has much of the same prefix pinned already.
         shared_blocks = prefill.cached_blocks / 2 if decode is pod.partner else 0
         rent_usd = self._memory_usd((moved_tokens / BLOCK_TOKENS - shared_blocks) * _TRANSIT_RENT)
-        return way and Crossing(way.seconds, way.usd + rent_usd, way.layered)
+        request_usd = decode.profile.request_s * decode.prefill_usd_per_s
+        return way and Crossing(way.seconds, way.usd + rent_usd + request_usd, way.layered)
 
 
 def _times_on_rack(need: Need, pod: PodView, ready_s: float, work_s: float) -> tuple[float, float]:

@@ -22,7 +22,7 @@ from lanternfall.engine.simulated.extent import Extent
 from lanternfall.engine.simulated.memory import Hold
 from lanternfall.model.blocks import BLOCK_TOKENS, HASH_BYTES, blocks_for, reusable_blocks
 from lanternfall.model.cost import Profile
-from lanternfall.model.messages.serving import Keep, Shortage
+from lanternfall.model.messages.serving import Keep, Piece, Shortage
 from lanternfall.model.node import Charter, Port
 
 _SUBMIT_S = 0.001  # The agent sees a batch end only when its requests return, so the lane idles for a moment.
@@ -99,7 +99,26 @@ class ServerEngine(SimulatedEngine):
                     context.failure = Shortage.MEMORY
                     continue
             work_s += self._compute(part)
-        self._run(slices, work_s, on_done, mixed=self.lanes.streams > 0)
+        is_mixed = self.lanes.streams > 0
+        # The fixed cost of a prefill that runs alone has one request in it.
+        work_s += self.profile.request_s * (len(slices) - (not is_mixed))
+        self._run(slices, work_s, on_done, mixed=is_mixed)
+
+    def decode(
+        self,
+        sequence: Context,
+        owner: int,
+        ahead: bytes,
+        ahead_kv: bytes,
+        on_first_token: Callable[[Context, bytes, int], None],
+    ) -> Shortage | None:
+        self._owed_s += self.profile.request_s  # Some server rendered its prompt, and this one stands for it.
+        return super().decode(sequence, owner, ahead, ahead_kv, on_first_token)
+
+    def receive(self, sequence: Context, piece: Piece, fabric_s: float | None) -> bool:
+        if self.profile.request_s and sequence.inbound is None:
+            self._owed_s += self.profile.request_s
+        return super().receive(sequence, piece, fabric_s)
 
     def _after_slice(self, part: Slice[Context]) -> None:
         context = part.sequence
