@@ -50,7 +50,8 @@ class Region(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
 
     @property
     def quota_pods(self) -> int:
-        return self.max_pods or 2 * self.pods
+        """Engines that are listed by name cannot be added to."""
+        return self.max_pods or len(self.engines) or 2 * self.pods
 
 
 class Link(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):

@@ -74,6 +74,15 @@ class Objectives(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
         return max(self.step_target_s / slowdown - fixed_s, 0.05 * fixed_s)
 
 
+def pays_to_split(profile: Profile, objectives: Objectives, servers: int) -> bool:
+    """Only if the fixed costs of all the servers' decode steps add up to at least one server's time.
+
+    That is the most that a split can save, and it has costs of its own: transfers, second copies, and shorter lists
+    of servers to choose from. Otherwise each server does both jobs, and KV cache moves only when that is cheaper.
+    """
+    return servers * profile.step_s(0, 0) >= objectives.step_target_s
+
+
 class TenantObjectives(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     """What a tenant leaves out is as for the whole fleet."""
 

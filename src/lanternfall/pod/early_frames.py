@@ -61,6 +61,13 @@ class EarlyFrames:
             stream.polled_early_s = self._pod.port.now_s() + _ROUNDING_S
         return streams
 
+    def slack_s(self) -> float:
+        """How long all could stand still, and those that are on time stay so."""
+        now_s = self._pod.port.now_s()
+        return next(
+            (slack_s for each in self._streams if (slack_s := self._send_by_s(each) - now_s) >= 0), inf
+        )
+
     def _cannot_wait(self, regular_s: float) -> dict[Stream, float]:
         tpot_s, now_s = self._pod.objectives.tpot_s, self._pod.port.now_s()
         # A rank counts fractions of a step, so it can be one step out.

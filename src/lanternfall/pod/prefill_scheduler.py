@@ -8,9 +8,13 @@ are made as long as the slack of what is in them allows.
 A lane that decodes pays a fixed cost at every step too. So prefill takes every lane that the streams can spare,
 and runs there alone at full speed. Only when the streams need every lane, as any stream does on a server, are small
 slices mixed into decode steps, at a rate that keeps the streams within their TPOT.
+
+Where servers are too few to be parted, all prefill is mixed, and that rate would make first tokens late while the
+streams were seconds ahead of their SLO. There they lend their lead, and slices are longer and follow at once.
 """
 
 import math
+from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 from typing import Any
@@ -18,13 +22,16 @@ from typing import Any
 from lanternfall.engine.interface import Engine, Slice
 from lanternfall.model.blocks import BLOCK_TOKENS
 from lanternfall.model.node import Port
-from lanternfall.model.objectives import Objectives
+from lanternfall.model.objectives import Objectives, pays_to_split
 from lanternfall.pod.prefill_queue import Prefill, PrefillQueue
 from lanternfall.pod.slowdown import SlowdownMeter, Stopwatch
 
 _MIN_SPARE_S = 0.002  # A mixed prefill gets at least this much of each step, so that it ends.
 _MIXED_STEPS = 2  # A slice waits for the step under way, and so has the spare time of two.
 _SMALL_BATCH_S = 0.15
+_LEND_OVER_S, _KEPT_SLACK_S = 0.5, 0.1  # The streams' lead is spent over about this long, but for a margin.
+_MAX_LENT_SHARE = 0.6  # Of a server's time. Each slice also waits for one step, and shares the next.
+_MIN_SLICE_REQUESTS = 3  # A slice has at least as much work as this many requests cost.
 _LENT_SLACK_SHARE, _SHORT_TASK_S = 0.3, 0.2
 _MIN_BATCH_S = 0.05
 # With many servers, an urgent request can always find one whose slice is about to end.
@@ -65,7 +72,9 @@ class PrefillScheduler:
         self.pace = 1.0  # Measured time over modelled time.
         self.prefill_lane_s = self.decode_lane_s = 0.0  # Totals, as is the next.
         self.batches_alone = 0
-        self.servers_in_region = 1
+        self.servers_in_region = self.quota_servers = 1
+        self.streams_slack_s: Callable[[], float] = lambda: 0.0
+        self.lent_s = 0.0  # What the streams' lead adds to each step's spare time.
         self.objectives, self._step_target_s = objectives, objectives.step_target_s
         self._room_s = objectives.decode_room_s(self.profile)
         self._streams, self._load_s = 0, 0.0
@@ -94,6 +103,17 @@ class PrefillScheduler:
             is_mixing = bool(self.running) and self.running[0].mixed
             self._meter.note_decode(elapsed_s, (steps - self._steps) * step_s, is_whole=not is_mixing)
         self._steps, self._steps_at_s = steps, now_s
+        self.lent_s = self._lendable_s() if self._mixes_every_prefill() else 0.0
+
+    def _mixes_every_prefill(self) -> bool:
+        return self.profile.lanes == 1 and not (
+            self.engine.capabilities.transfers
+            and pays_to_split(self.profile, self.objectives, self.quota_servers)
+        )
+
+    def _lendable_s(self) -> float:
+        step_s, slack_s = self._step_target_s, self.streams_slack_s() - _KEPT_SLACK_S
+        return max(min(step_s * slack_s / _LEND_OVER_S, step_s * _MAX_LENT_SHARE - self._own_spare_s()), 0.0)
 
     def _modelled_step_s(self) -> float:
         """On the fullest of the lanes that are not prefilling, or 0 if there are none."""
@@ -234,6 +254,9 @@ class PrefillScheduler:
 
     def _spare_s(self) -> float:
         """How much prefill each decode step has room for."""
+        return self._own_spare_s() + self.lent_s
+
+    def _own_spare_s(self) -> float:
         return max(self._room_s - self._expected_load_s() / self.profile.lanes, _MIN_SPARE_S)
 
     def _slice_s(self, lanes: int) -> float:
@@ -386,7 +409,9 @@ class PrefillScheduler:
                 self._wakes_s = self._mix_from_s
                 self.port.call_at(self._wakes_s, self._dispatch)
             return shares
-        left_s = _MIXED_STEPS * self._spare_s()
+        left_s = max(_MIXED_STEPS * self._spare_s(), _MIN_SLICE_REQUESTS * self.profile.request_s)
+        if self._mixes_every_prefill():
+            left_s = max(left_s, min(self.streams_slack_s() - _KEPT_SLACK_S, _SMALL_BATCH_S) / self.pace)
         for task in ready:
             if left_s > 0 and task not in shares:
                 shares[task] = left_s
@@ -405,6 +430,7 @@ class PrefillScheduler:
             work_s += left_s - task.work_s
             slices.append(Slice(task.sequence, end_tokens, is_last, task.on_layer))
         if mixed:
+            work_s += self.profile.request_s * len(slices)
             self._mix_from_s = max(self._mix_from_s, now_s) + work_s / self._spare_s() * self._step_target_s
             batch = Batch(list(shares), work_s, now_s + self._step_target_s + work_s * self.pace, mixed)
         else:

@@ -96,6 +96,7 @@ class Reporter:
             slack_s=min(max(prefills.slack_s(), 0.0), MAX_SLACK_S) if tasks else MAX_SLACK_S,
             fabric_fill=self._fabric_fill,
             host_fill=occupancy.host,
+            lent_s=prefills.lent_s,
             replicates=pod.engine.replicates,
             window_tokens=pod.engine.window_tokens,
             fault=pod.engine.fault,

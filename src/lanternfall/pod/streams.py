@@ -59,6 +59,7 @@ class Streams:
         self.replicas = Replicas(pod, pod.engine.replication) if pod.engine.replication else None
         self._by_request: dict[str, Stream] = {}
         self.early_frames = EarlyFrames(pod)
+        pod.prefills.streams_slack_s = self.early_frames.slack_s
         self._tick_s = self._early_s = inf  # When the next regular frames go, and the next early ones.
         self._moves_until_s = 0.0  # When the fabric will have carried the streams that were asked to move.
         self._on_frames_sent = on_frames_sent

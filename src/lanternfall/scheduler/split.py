@@ -14,9 +14,7 @@ halve its prefill speed for as long as it ran.
 from enum import Enum, auto
 from math import ceil
 
-from lanternfall.model.cost import Profile
 from lanternfall.model.messages.status import Load
-from lanternfall.model.objectives import Objectives
 
 _TARGET_FILL = 0.98  # The rest absorbs the streams that schedulers send before the next report.
 FULL_MEMORY = 0.95  # A pod takes no new stream beyond this.
@@ -41,15 +39,6 @@ class Duty(Enum):
     @property
     def decodes(self) -> bool:
         return self in (Duty.BOTH, Duty.DECODE)
-
-
-def pays_to_split(profile: Profile, objectives: Objectives, servers: int) -> bool:
-    """Only if the fixed costs of all the servers' decode steps add up to at least one server's time.
-
-    That is the most that a split can save, and it has costs of its own: transfers, second copies, and shorter lists
-    of servers to choose from. Otherwise each server does both jobs, and KV cache moves only when that is cheaper.
-    """
-    return servers * profile.step_s(0, 0) >= objectives.step_target_s
 
 
 def duties(loads: list[Load], idle: float) -> dict[str, Duty]:

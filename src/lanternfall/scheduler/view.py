@@ -18,11 +18,11 @@ from lanternfall.model.messages.control import Prices
 from lanternfall.model.messages.links import LinkState
 from lanternfall.model.messages.serving import Shortage, Urgency
 from lanternfall.model.messages.status import Load
-from lanternfall.model.objectives import Objectives
+from lanternfall.model.objectives import Objectives, pays_to_split
 from lanternfall.native.buckets import POD_BITS
 from lanternfall.scheduler.directory import Directory
 from lanternfall.scheduler.road import Road
-from lanternfall.scheduler.split import FULL_MEMORY, Duty, duties, pays_to_split
+from lanternfall.scheduler.split import FULL_MEMORY, Duty, duties
 
 _FREE_OCCUPANCY = 0.55  # Below this nobody waits, so there is nothing to price.
 _FREE_REGION_OCCUPANCY = 0.7  # Higher, or noise alone would send requests abroad.
@@ -133,7 +133,8 @@ class PodView:
         if self.load.prefill_lanes:
             return self.load.pace
         room_s = self.objectives.decode_room_s(self.profile)
-        return self.objectives.step_target_s / max((1 - self.decode_fill) * room_s, 0.002)
+        spare_s = max((1 - self.decode_fill) * room_s, 0.002)
+        return self.objectives.step_target_s / (spare_s + self.load.lent_s)
 
     def add_prefill(self, work_s: float) -> None:
         lanes = max(self.load.prefill_lanes, 1)

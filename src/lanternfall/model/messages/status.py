@@ -45,6 +45,7 @@ class Load(Struct, frozen=True, array_like=True, gc=False):
     fabric_fill: Quantity = 0.0  # The share of its fabric that receiving KV cache has lately taken.
     replicates: bool = False  # Whether it can send and hold replicas of running contexts.
     ejected: bool = False  # Set by a scheduler of its region, with `open` and `fault`, and never by the pod.
+    lent_s: Quantity = 0.0  # What its streams' lead adds to the spare time of each decode step.
 
 
 class KeyChanges(Struct, frozen=True, array_like=True, gc=False):
