@@ -1,7 +1,7 @@
 """Real vLLM servers on CPU, running the tiny model."""
 
 import json
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
@@ -22,6 +22,8 @@ SETTINGS = {
     "VLLM_SERVER_DEV_MODE": "1",  # For `/reset_prefix_cache`.
     "VLLM_NO_USAGE_STATS": "1",
 }
+# On a CPU, NixlConnector moves its engine to the machine's last core, so all engines would share that one.
+_STAY_ON_OWN_CORES = "import os\nos.sched_setaffinity = lambda *_: None\n"
 
 
 def vllm_command(tools: Path, model: Path) -> list[str]:
@@ -32,15 +34,20 @@ def vllm_command(tools: Path, model: Path) -> list[str]:
 
 
 @contextmanager
-def vllm_servers(tools: Path, model: Path, log: Path, *flags_of_each: list[str]) -> Iterator[dict[str, int]]:
-    """Yields each one's URL and process id."""
-    command = vllm_command(tools, model)
+def vllm_servers(
+    tools: Path, model: Path, log: Path, *flags_of_each: list[str], cores: Sequence[int] = ()
+) -> Iterator[dict[str, int]]:
+    """Yields each one's URL and process id. With `cores`, each is kept to one of them."""
+    command, site = vllm_command(tools, model), log.parent / "site"
+    site.mkdir(exist_ok=True)
+    (site / "sitecustomize.py").write_text(_STAY_ON_OWN_CORES)
     pids = {}
     with ExitStack() as stack:
-        for flags in flags_of_each:
-            port, env = free_port(), SETTINGS | {"VLLM_NIXL_SIDE_CHANNEL_PORT": str(free_port())}
+        for number, flags in enumerate(flags_of_each):
+            port, pinning = free_port(), ["taskset", "-c", str(cores[number])] if cores else []
+            env = SETTINGS | {"VLLM_NIXL_SIDE_CHANNEL_PORT": str(free_port()), "PYTHONPATH": str(site)}
             pids[f"http://{HOST}:{port}"] = stack.enter_context(
-                running([*command, *flags, f"--port={port}"], log, env)
+                running([*pinning, *command, *flags, f"--port={port}"], log, env)
             )
         for url in pids:
             await_reply(url, "none", MODEL_NAME, log)

@@ -6,13 +6,15 @@ import json
 import os
 import time
 import urllib.request
+from collections import Counter
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Annotated
 
 import msgspec
+import psutil
 import typer
 import uvloop
 from msgspec.structs import replace
@@ -23,13 +25,22 @@ from lanternfall.bench.peers.stands import one_region
 from lanternfall.bench.peers.tiny_model import write_model
 from lanternfall.bench.score import Result
 from lanternfall.bench.studies.engine_race.client import Climb
-from lanternfall.bench.studies.engine_race.traffic import WINDOW_TOKENS, Stairs, goodput_per_s, predict
+from lanternfall.bench.studies.engine_race.traffic import (
+    WINDOW_TOKENS,
+    Stairs,
+    Traffic,
+    goodput_per_s,
+    predict,
+    scaled_to_overload,
+)
 from lanternfall.calibration.fit import fit_phases
 from lanternfall.calibration.hardware import describe
+from lanternfall.calibration.points import Points
 from lanternfall.calibration.probe import measure
 from lanternfall.cluster.handle import Cluster
 from lanternfall.model.cost import Profile
 from lanternfall.model.fleet import Fleet
+from lanternfall.model.node import POD_ROLES
 from lanternfall.model.objectives import Objectives
 
 _SETTLE_S = 3.0
@@ -41,19 +52,26 @@ _CONTENDER = "lanternfall[,hands-off=0], or smg or vllm-router with any of ,pref
 
 def race(
     contenders: Annotated[list[str], typer.Argument(help=_CONTENDER)],
+    traffic: Traffic = "peak",
     seed: int = 0,
-    engines: int = 4,
-    step_s: float = 30.0,
+    engines: Annotated[
+        int, typer.Option(help="Each takes a core, and all else runs on those that are left.")
+    ] = 4,
+    step_s: float = 40.0,
     loads: Annotated[
-        str, typer.Option(help="Of each step, where a first simulation holds 1.")
-    ] = "0.45,0.5,0.65,0.8,0.92,1.05,1.2,1.4",
+        str, typer.Option(help="Of each step, where 1 is well past what a simulation holds.")
+    ] = "0.4,0.52,0.64,0.76,0.88,1",
     profile_file: Annotated[
-        Path | None, typer.Option(help="Keeps the calibration, so that a later race has the same steps.")
+        Path | None, typer.Option(help="Keeps the calibration, so that a later race has the same limits.")
     ] = None,
     tools: Path = Path(".peers"),
 ) -> None:
-    with TemporaryDirectory() as name, _engines(tools, Path(name), engines) as urls:
-        print("the engines are up", flush=True)
+    cores = sorted(os.sched_getaffinity(0))
+    if len(cores) <= engines:
+        raise typer.BadParameter(f"{engines} engines need {engines + 1} cores")
+    with TemporaryDirectory() as name, _engines(tools, Path(name), cores[:engines]) as pids:
+        os.sched_setaffinity(0, cores[engines:])
+        urls, log = list(pids), Path(name) / "log"
         if profile_file and profile_file.exists():
             asyncio.run(_calibrated(urls, _WARM_UP_TOKENS))
             profile = msgspec.json.decode(profile_file.read_bytes(), type=Profile)
@@ -65,33 +83,60 @@ def race(
         fleet = one_region(0, engines, profile)
         region = replace(fleet.regions[0], engines=tuple(urls), engines_hand_off=True)
         fleet = replace(fleet, regions=(region,), model=MODEL_NAME, objectives=_OBJECTIVES)
-        rough_per_s = _rough_goodput_per_s(fleet)
-        stairs = Stairs([float(load) * rough_per_s for load in loads.split(",")], step_s, seed)
+        stairs = scaled_to_overload(
+            Stairs(traffic, [float(x) for x in loads.split(",")], step_s, seed), fleet
+        )
         _report("predicted", predict(stairs, fleet))
         first_replies: dict[int, int] = {}
         for contender in contenders:
-            for url in urls:
-                _empty_cache(url)
-            with _set_up(contender, fleet, tools, Path(name) / "log") as (url, key):
-                await_reply(url, key, MODEL_NAME, Path(name) / "log")
-                time.sleep(_SETTLE_S)
-                climb = Climb(stairs, fleet, url, key)
-                gc.disable()  # Its pauses would be blamed on the contender.
-                uvloop.run(climb.run())
-                gc.enable()
+            climb = _take_turn(contender, stairs, fleet, list(pids.values()), tools, log)
             differ = sum(first_replies.setdefault(n, crc) != crc for n, crc in climb.replies.items())
-            _report(contender, stairs.scored(climb.tallies))
             print(f"  {differ} of {len(climb.replies)} replies differ from an earlier contender's", end="; ")
-            print(
-                f"worst send lag {climb.worst_send_lag_s:.2f} s; load average {os.getloadavg()[0]:.0f}",
-                flush=True,
-            )
+            print(f"worst send lag {climb.worst_send_lag_s:.2f} s", flush=True)
+
+
+def _take_turn(
+    contender: str, stairs: Stairs, fleet: Fleet, engine_pids: list[int], tools: Path, log: Path
+) -> Climb:
+    for url in fleet.regions[0].engines:
+        _empty_cache(url)
+    with _set_up(contender, fleet, tools, log) as (url, key, part_of_pid):
+        await_reply(url, key, MODEL_NAME, log)
+        time.sleep(_SETTLE_S)
+        climb, before_s = Climb(stairs, fleet, url, key), _cpu_s(part_of_pid, engine_pids)
+        gc.disable()  # Its pauses would be blamed on the contender.
+        uvloop.run(climb.run())
+        gc.enable()
+        spent_s = _cpu_s(part_of_pid, engine_pids) - before_s
+    _report(contender, stairs.scored(climb.tallies))
+    requests = sum(sum(tally.verdicts.values()) for tally in climb.tallies)
+    print("  CPU ms/request:", ", ".join(f"{part} {1000 * s / requests:.1f}" for part, s in spent_s.items()))
+    return climb
+
+
+def _cpu_s(part_of_pid: dict[int, str], engine_pids: list[int]) -> Counter[str]:
+    """So far, by part. A process that is not named counts with its nearest ancestor that is."""
+    spent_s = Counter[str]()
+
+    def add(process: psutil.Process, part: str, part_of_children: str) -> None:
+        with suppress(psutil.NoSuchProcess):
+            spent_s[part] += sum(process.cpu_times()[:2])  # type: ignore[assignment]
+            for child in process.children():
+                if child.pid not in part_of_pid:
+                    add(child, part_of_children, part_of_children)
+
+    for pid, part in part_of_pid.items():
+        add(psutil.Process(pid), part, part)
+    for pid in engine_pids:  # A server's first process renders, tokenises and speaks HTTP.
+        add(psutil.Process(pid), "vLLM's API servers", "vLLM's cores")
+    return spent_s
 
 
 @contextmanager
-def _engines(tools: Path, folder: Path, count: int) -> Iterator[list[str]]:
+def _engines(tools: Path, folder: Path, cores: list[int]) -> Iterator[dict[str, int]]:
+    """Yields each one's URL and process id."""
     flags, queries = [], []
-    for number in range(count):
+    for number in range(len(cores)):
         events, replay = f"ipc://{folder}/events-{number}", f"ipc://{folder}/replay-{number}"
         config = json.dumps({"enable_kv_cache_events": True, "endpoint": events, "replay_endpoint": replay})
         flags.append(
@@ -103,8 +148,8 @@ def _engines(tools: Path, folder: Path, count: int) -> Iterator[list[str]]:
             ]
         )
         queries.append(f"?kv_events={events}&kv_replay={replay}")
-    with vllm_servers(tools, write_model(folder / "model"), folder / "log", *flags) as pids:
-        yield [url + query for url, query in zip(pids, queries, strict=True)]
+    with vllm_servers(tools, write_model(folder / "model"), folder / "log", *flags, cores=cores) as pids:
+        yield {url + query: pids[url] for url, query in zip(pids, queries, strict=True)}
 
 
 async def _calibrated(urls: list[str], context_tokens: int) -> Profile:
@@ -112,23 +157,12 @@ async def _calibrated(urls: list[str], context_tokens: int) -> Profile:
     timings = await asyncio.gather(
         *[measure(url, None, None, context_tokens, 32, lambda _: None, 0) for url in urls]
     )
-    fitted = {
-        key: value for fit in fit_phases(timings[0]).values() for key, value in fit.coefficients.items()
-    }
-    settings = await describe(urls[0], urls[1], None, context_tokens // 2, None, None)
+    pooled = Points(
+        [p for each in timings for p in each.prefill], [p for each in timings for p in each.decode]
+    )
+    fitted = {key: value for fit in fit_phases(pooled).values() for key, value in fit.coefficients.items()}
+    settings = await describe(urls[0], urls[1], None, context_tokens, None, None)
     return msgspec.convert({**fitted, **{key: value for key, value, _ in settings}}, Profile)
-
-
-def _rough_goodput_per_s(fleet: Fleet) -> float:
-    """As a rate of the stairs, which counts conversations that are later cut short."""
-    low_per_s, high_per_s = 0.5, 25.0 * fleet.regions[0].pods
-    for _ in range(7):
-        rate_per_s = (low_per_s * high_per_s) ** 0.5
-        if goodput_per_s(predict(Stairs([rate_per_s] * 2, 240.0, 0), fleet)):
-            low_per_s = rate_per_s
-        else:
-            high_per_s = rate_per_s
-    return low_per_s
 
 
 def _empty_cache(url: str) -> None:
@@ -143,14 +177,22 @@ def _empty_cache(url: str) -> None:
 
 
 @contextmanager
-def _set_up(contender: str, fleet: Fleet, tools: Path, log: Path) -> Iterator[tuple[str, str]]:
-    """Yields its URL and key."""
+def _set_up(
+    contender: str, fleet: Fleet, tools: Path, log: Path
+) -> Iterator[tuple[str, str, dict[int, str]]]:
+    """Yields its URL, its key, and what each of its processes is."""
     name, *given = contender.split(",")
     settings, region = dict(each.split("=") for each in given), fleet.regions[0]
     if name == "lanternfall":
         region = replace(region, engines_hand_off=settings.get("hands-off") != "0")
         with Cluster.start(replace(fleet, regions=(region,))) as cluster:
-            yield cluster.nodes("scheduler")[0].url, cluster.api_key
+            assert cluster.process is not None
+            parts = {node.pid: "agents" if node.role in POD_ROLES else node.role for node in cluster.nodes()}
+            yield (
+                cluster.nodes("scheduler")[0].url,
+                cluster.api_key,
+                parts | {cluster.process.pid: "supervisor"},
+            )
         return
     urls, port, prefill = (
         [url.partition("?")[0] for url in region.engines],
@@ -172,8 +214,8 @@ def _set_up(contender: str, fleet: Fleet, tools: Path, log: Path) -> Iterator[tu
         ]
     else:
         command += ["--worker-urls", *urls]
-    with running(command, log):
-        yield f"http://{HOST}:{port}", "none"
+    with running(command, log) as pid:
+        yield f"http://{HOST}:{port}", "none", {pid: "router"}
 
 
 def _report(name: str, steps: list[Result]) -> None:

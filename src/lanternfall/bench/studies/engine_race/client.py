@@ -21,7 +21,7 @@ from lanternfall.bench.workloads.compose import Call
 from lanternfall.model.fleet import Fleet
 
 _GIVE_UP_S = 60.0
-_HOPELESS_SHARE = 0.2  # Once this much of a step is not good, higher ones are not tried.
+_HOPELESS_SHARE = 0.15  # Once this much of a step is not good, higher ones are not tried.
 
 
 class Climb:
@@ -64,11 +64,16 @@ class Climb:
             self._speech.body(call).replace(simulated, real),
             self.tallies[self._stairs.step_at(call.arrival.at_s)],
         )
+        # Some of the routers' policies keep a conversation on one engine only if they are told which it is.
+        conversation = str(call.past[0][0] if call.past else call.message)
+        headers = dict.fromkeys(("X-Session-ID", "X-SMG-Routing-Key"), str(crc32(conversation.encode())))
         tokens: list[int] = []
         deliveries: list[tuple[float, int]] = []  # When each came, and the position of its first token.
         verdict: Verdict = "error"
         with suppress(aiohttp.ClientError, OSError):
-            async with session.post(f"{self._url}/v1/chat/completions", data=body) as response:
+            async with session.post(
+                f"{self._url}/v1/chat/completions", data=body, headers=headers
+            ) as response:
                 verdict = "refused" if response.status in (429, 503) else verdict
                 async for line in response.content:
                     event = json.loads(line[5:]) if line.startswith(b"data: {") else {}
