@@ -47,8 +47,8 @@ def test_streams_that_are_ahead_lend_their_time_to_prefill_and_stay_on_time(monk
 def test_four_engines_that_are_listed_by_name_are_not_parted_as_if_they_could_become_eight():
     region = FLEET.regions[0]
     listed = replace(region, engines=tuple(f"http://engine-{number}" for number in range(4)))
-    assert pays_to_split(PROFILE, FLEET.objectives, region.quota_pods)
-    assert not pays_to_split(PROFILE, FLEET.objectives, listed.quota_pods)
+    assert pays_to_split(PROFILE, FLEET.objectives, region.planned_pods)
+    assert not pays_to_split(PROFILE, FLEET.objectives, listed.planned_pods)
 
 
 def test_no_turn_has_the_reply_that_a_simulated_engine_gave_to_the_last():

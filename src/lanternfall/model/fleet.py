@@ -50,8 +50,12 @@ class Region(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
 
     @property
     def quota_pods(self) -> int:
-        """Engines that are listed by name cannot be added to."""
-        return self.max_pods or len(self.engines) or 2 * self.pods
+        return self.max_pods or 2 * self.pods
+
+    @property
+    def planned_pods(self) -> int:
+        """As many as it should be arranged for. No sizer adds to engines that are listed by name."""
+        return self.max_pods or len(self.engines) or self.quota_pods
 
 
 class Link(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):

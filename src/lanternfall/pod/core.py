@@ -60,7 +60,7 @@ class Pod(PodNode):
     def on_members(self, members: Mapping[str, Member]) -> None:
         super().on_members(members)
         here = self.port.me.region
-        self.prefills.quota_servers = self.charter.fleet.region_named[here].quota_pods
+        self.prefills.planned_servers = self.charter.fleet.region_named[here].planned_pods
         self.prefills.servers_in_region = sum(
             [m.region == here and m.role in POD_ROLES for m in members.values()]
         )

@@ -72,7 +72,7 @@ class PrefillScheduler:
         self.pace = 1.0  # Measured time over modelled time.
         self.prefill_lane_s = self.decode_lane_s = 0.0  # Totals, as is the next.
         self.batches_alone = 0
-        self.servers_in_region = self.quota_servers = 1
+        self.servers_in_region = self.planned_servers = 1
         self.streams_slack_s: Callable[[], float] = lambda: 0.0
         self.lent_s = 0.0  # What the streams' lead adds to each step's spare time.
         self.objectives, self._step_target_s = objectives, objectives.step_target_s
@@ -108,7 +108,7 @@ class PrefillScheduler:
     def _mixes_every_prefill(self) -> bool:
         return self.profile.lanes == 1 and not (
             self.engine.capabilities.transfers
-            and pays_to_split(self.profile, self.objectives, self.quota_servers)
+            and pays_to_split(self.profile, self.objectives, self.planned_servers)
         )
 
     def _lendable_s(self) -> float:

@@ -315,7 +315,9 @@ class FleetView:
         spec = pod.region.spec
         pod.profile = profile = self.fleet.profile_of(spec.name, "decode" if load.decodes else "prefill")
         pod.is_server = (
-            profile.lanes == 1 and load.transfers and pays_to_split(profile, pod.objectives, spec.quota_pods)
+            profile.lanes == 1
+            and load.transfers
+            and pays_to_split(profile, pod.objectives, spec.planned_pods)
         )
         pod.duty = Duty.PREFILL if pod.is_server else Duty.BOTH
         self._set_price(pod)
