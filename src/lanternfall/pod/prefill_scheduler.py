@@ -103,7 +103,8 @@ class PrefillScheduler:
             is_mixing = bool(self.running) and self.running[0].mixed
             self._meter.note_decode(elapsed_s, (steps - self._steps) * step_s, is_whole=not is_mixing)
         self._steps, self._steps_at_s = steps, now_s
-        self.lent_s = self._lendable_s() if self._mixes_every_prefill() else 0.0
+        lends = (self._streams or self.promised_s) and self._mixes_every_prefill()
+        self.lent_s = self._lendable_s() if lends else 0.0
 
     def _mixes_every_prefill(self) -> bool:
         return self.profile.lanes == 1 and not (

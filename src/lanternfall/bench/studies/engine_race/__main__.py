@@ -57,10 +57,10 @@ def race(
     engines: Annotated[
         int, typer.Option(help="Each takes a core, and all else runs on those that are left.")
     ] = 4,
-    step_s: float = 40.0,
+    step_s: float = 32.0,
     loads: Annotated[
         str, typer.Option(help="Of each step, where 1 is well past what a simulation holds.")
-    ] = "0.4,0.52,0.64,0.76,0.88,1",
+    ] = "0.35,0.46,0.58,0.71,0.85,1",
     profile_file: Annotated[
         Path | None, typer.Option(help="Keeps the calibration, so that a later race has the same limits.")
     ] = None,
