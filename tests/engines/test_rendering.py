@@ -1,5 +1,7 @@
 """A prompt that comes as text is made by an engine. `tests/real` compares the results with vLLM's own."""
 
+import time
+
 import pytest
 
 from tests.api.rig import completion, eventually
@@ -71,8 +73,19 @@ async def test_with_no_engine_a_chat_gets_503_and_its_resume_an_ending(rig):
     rig.set_all(is_dead=True)
     await eventually(lambda: all(pod.load.fault for pod in site.core.view.pods.values()))
     assert (await site.open(CHAT)).response.status_code == 503
-    resumed = await site.open(CHAT, last_event_id=first.marks[-1][0])
-    assert resumed.response.json()["error"]["code"] == "resume_timed_out"
+    resumed = await site.run(CHAT, last_event_id=first.marks[-1][0])
+    assert (resumed.id, resumed.ending) == (first.id, "resume_timed_out")
+
+
+async def test_a_resume_that_waits_for_an_engine_to_render_it_hears_its_ending_before_the_deadline(rig):
+    site = await rig.start()
+    rig.set_all(token_s=0.05)
+    deadline_s = time.monotonic() + 4
+    first = await (await site.open(CHAT, x_deadline_ms="4000")).until(lambda heard: heard.tokens)
+    rig.set_all(is_dead=True)
+    await eventually(lambda: all(pod.load.fault for pod in site.core.view.pods.values()))
+    resumed = await site.run(CHAT, last_event_id=first.marks[-1][0])
+    assert resumed.response.status_code == 200 and time.monotonic() < deadline_s
 
 
 PICTURE = {"image_url": {"url": "http://127.0.0.1/secret.png"}, "type": "image_url"}

@@ -24,6 +24,7 @@ class ApiError(Exception):
     param: str | None = None
     move_to: str = ""  # A hint: the region, or `ANY_OTHER` scheduler, where the request would fare better.
     request_status: str = ""  # `unknown`, if this ends one connection and the request may have completed.
+    ends_stream_of: str = ""  # The id of an accepted request. Its client takes only an event as an ending.
 
     def for_a_resume(self) -> "ApiError":
         """The same error, in words that make no claim about the request.

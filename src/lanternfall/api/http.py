@@ -184,7 +184,11 @@ class Connection(asyncio.Protocol):
         self._finish()
 
     def refuse(self, error: ApiError, request_id: str = "") -> None:
-        self.respond(error.status, error.body, request_id, error.headers)
+        if error.ends_stream_of:
+            self.begin_events(error.ends_stream_of, b"", b"")
+            self.end_events(b"data: %b\n\n" % error.body)
+        else:
+            self.respond(error.status, error.body, request_id, error.headers)
 
     def begin_events(self, request_id: str, headers: bytes, data: bytes) -> None:
         headers += b"Content-Type: text/event-stream\r\nCache-Control: no-cache\r\nX-Accel-Buffering: no\r\n"

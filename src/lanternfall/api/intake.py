@@ -29,7 +29,7 @@ from lanternfall.model.cost import MAX_CONTEXT_TOKENS, MAX_TOKENIZED_TOKENS
 from lanternfall.model.fleet import Fleet
 from lanternfall.model.generation import RenderedPrompt
 from lanternfall.model.node import Charter
-from lanternfall.model.request import Request, Resume
+from lanternfall.model.request import Request, Resume, deadline_margin_s
 from lanternfall.runtime.memory import return_free_memory
 
 T = TypeVar("T")
@@ -112,9 +112,12 @@ class Intake:
         return isinstance(_one_prompt(options.prompt), str)
 
     def time_left_s(self, http: HttpRequest, account: Account) -> float:
-        if ticket := self._resumed_ticket(http, account):
-            return ticket.deadline_ms / 1000 - self._wall_s()
-        return http.arrived_s + _allowed_ms(http.headers.get(b"x-deadline-ms")) / 1000 - time.monotonic()
+        """Until the request would be given up."""
+        if ticket := self.resumed_ticket(http, account):
+            allowed_s = (ticket.deadline_ms - ticket.arrived_ms) / 1000
+            return ticket.deadline_ms / 1000 - deadline_margin_s(allowed_s) - self._wall_s()
+        allowed_s = _allowed_ms(http.headers.get(b"x-deadline-ms")) / 1000
+        return http.arrived_s + allowed_s - deadline_margin_s(allowed_s) - time.monotonic()
 
     def order(
         self,
@@ -131,7 +134,7 @@ class Intake:
         allowed_ms = max(1, allowed_ms - int(http.unread_s * 1000))
         arrived_ms = int((self._wall_s() - (time.monotonic() - http.arrived_s)) * 1000)
         # A template may print the date, and a resume after midnight must still get the same prompt.
-        resumed = self._resumed_ticket(http, account)
+        resumed = self.resumed_ticket(http, account)
         first_arrived_s = (resumed.arrived_ms if resumed else arrived_ms) / 1000
         tokens = (
             rendered.tokens
@@ -241,7 +244,7 @@ class Intake:
         room = MAX_CONTEXT_TOKENS - prompt_tokens
         return min(asked or (room if chat else _VLLM_COMPLETION_TOKENS), room)
 
-    def _resumed_ticket(self, http: HttpRequest, account: Account) -> Ticket | None:
+    def resumed_ticket(self, http: HttpRequest, account: Account) -> Ticket | None:
         request_id = http.headers.get(b"last-event-id", b"").strip().partition(b".")[0]
         return (
             self._notary.read_ticket(account.name, request_id.decode(errors="replace"))

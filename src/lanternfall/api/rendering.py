@@ -30,6 +30,7 @@ T = TypeVar("T")
 _FIRST_TIMEOUT_S = 0.5  # Then another pod is asked as well, and the wait doubles.
 _MAX_TIMEOUT_S = 4.0
 _MAX_WAIT_S = 20.0
+_MIN_RESUME_WAIT_S = 0.1  # One that comes late may still be owed the end of a reply that completed.
 _AWAIT_PODS_S, _POLL_S = 1.0, 0.05
 _MAX_FAILURES = 4
 
@@ -45,15 +46,15 @@ class EngineRendering:
         order = partial(self._intake.order, http, account, chat)
         if not await work(partial(self._intake.has_text, http, chat)):
             return await work(order)
-        is_resume = b"last-event-id" in http.headers
-        if is_resume:
+        if resumed := self._intake.resumed_ticket(http, account):
             # An event id is signed over its prompt, so it proves our own rendering right. That needs no engine
             # to be alive, and keeps the date that a template printed before midnight.
             with suppress(ApiError):
                 return await work(order)
         left_s = self._intake.time_left_s(http, account)
-        wait_s = max(left_s, _AWAIT_PODS_S) if is_resume else min(left_s, _MAX_WAIT_S)
-        rendered = await self._render(connection, http, wait_s, is_for_chat_route=chat, is_resume=is_resume)
+        wait_s = max(left_s, _MIN_RESUME_WAIT_S) if resumed else min(left_s, _MAX_WAIT_S)
+        resumed_id = resumed.id if resumed else ""
+        rendered = await self._render(connection, http, wait_s, is_for_chat_route=chat, resumed_id=resumed_id)
         return await work(partial(order, rendered=rendered))
 
     async def preview(self, connection: Connection, http: HttpRequest, account: Account | None) -> bytes:
@@ -77,15 +78,16 @@ class EngineRendering:
         wait_s: float,
         *,
         is_for_chat_route: bool = False,
-        is_resume: bool = False,
+        resumed_id: str = "",
     ) -> RenderedPrompt:
         ask = Render(self._scheduler.port.rng.getrandbits(63), bytes(http.body), is_for_chat_route)
         self._answers[ask.id] = asyncio.Queue()
         try:
             async with asyncio.timeout(wait_s), connection.quota.renders:
-                return await self._ask_pods(connection, ask, is_resume)
+                return await self._ask_pods(connection, ask, is_resume=bool(resumed_id))
         except TimeoutError:
-            raise (errors.DEADLINE.for_a_resume() if is_resume else replace(errors.BUSY)) from None
+            error = errors.DEADLINE.for_a_resume() if resumed_id else errors.BUSY
+            raise replace(error, ends_stream_of=resumed_id) from None
         finally:
             del self._answers[ask.id]
 

@@ -44,6 +44,17 @@ class Resume:
         )
 
 
+def deadline_margin_s(allowed_s: float) -> float:
+    """How long before its deadline a request is ended with an error.
+
+    The scheduler may freeze just before then. From a deadline of 2 s up, the margin covers a missed heartbeat
+    and two round trips across the world: one to find a running scheduler, and one to hear the ending from it.
+    """
+    if allowed_s < 1.0:  # There is no time to move, so the margin is only for the error's way back.
+        return 0.15 * allowed_s
+    return min(0.5 * allowed_s, 0.75 + 0.045 * allowed_s, 1.25)
+
+
 class Prompt(Protocol):
     """Packed tokens in some smaller form. `len` is that of its `bytes`."""
 
@@ -98,15 +109,8 @@ class Request:
 
     @property
     def give_up_s(self) -> float:
-        """When the request is ended with an error. It is the same instant for every resume.
-
-        The scheduler may freeze just before then. From a deadline of 2 s up, the margin covers a missed heartbeat
-        and two round trips across the world: one to find a running scheduler, and one to hear the ending from it.
-        """
-        allowed_s = self.allowed_s
-        if allowed_s < 1.0:  # There is no time to move, so the margin is only for the error's way back.
-            return self.deadline_s - 0.15 * allowed_s
-        return self.deadline_s - min(0.5 * allowed_s, 0.75 + 0.045 * allowed_s, 1.25)
+        """When the request is ended with an error. It is the same instant for every resume."""
+        return self.deadline_s - deadline_margin_s(self.allowed_s)
 
     @property
     def heartbeat_s(self) -> float:
