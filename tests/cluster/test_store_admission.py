@@ -202,3 +202,40 @@ async def test_a_restarted_node_waits_for_an_absent_one_until_the_operator_vouch
         await patiently(table.put, "afterwards", b"")
         assert (await patiently(table.get, "promise")).value == b"<kept>"
     assert not (disk / "vouched").exists()
+
+
+@pytest.mark.live
+async def test_keys_that_have_expired_do_not_put_a_restored_node_and_a_lagging_one_first(
+    start_cluster, tmp_path
+):
+    cluster = start_cluster(small_fleet(regions=1))
+    stores = lagging, holder, restored = cluster.nodes("store")
+    disks = [cluster.state / "disks" / store.name for store in stores]
+    whole_file = bytes(2_100_000)
+    async with table_at(cluster, 2) as control:
+        table = Table(control.connection, "vault")
+        await patiently(table.put, "promise", b"<old>" + whole_file)
+        eventually(lambda: b"<old>" in stored_at(disks[2], "vault"))
+        os.kill(restored.pid, signal.SIGSTOP)
+        await asyncio.sleep(0.1)
+        shutil.copytree(disks[2] / "jetstream", tmp_path / "backup")
+        os.kill(restored.pid, signal.SIGCONT)
+        for name, keep_s in (("brief", 12), ("briefer", 11), ("long", 3600)):
+            await patiently(table.put, name, f"<{name}>".encode() + whole_file, keep_s=keep_s)
+        eventually(lambda: all(b"<long>" in stored_at(disk, "vault") for disk in disks))
+        os.kill(holder.pid, signal.SIGTERM)  # It writes a snapshot, which counts all four keys.
+        eventually(lambda: named(cluster, holder.name).pid != holder.pid and greeting(cluster, 1) == b"INFO")
+        os.kill(lagging.pid, signal.SIGSTOP)
+        await patiently(table.put, "promise", b"<new>")
+    eventually(lambda: b"<brief" not in stored_at(disks[1], "vault"), within_s=30)
+    for store in (named(cluster, holder.name), restored):
+        os.kill(store.pid, signal.SIGSTOP)
+    await asyncio.sleep(0.1)
+    shutil.rmtree(disks[2] / "jetstream")
+    shutil.copytree(tmp_path / "backup", disks[2] / "jetstream")
+    kill(cluster, *stores)
+
+    async with table_at(cluster, 0) as control:
+        table = Table(control.connection, "vault")
+        await patiently(table.put, "afterwards", b"", within_s=90)
+        assert (await patiently(table.get, "promise")).value[:5] == b"<new>"

@@ -1,6 +1,7 @@
 """What a store node makes of its own disk. The files are those that the installed NATS server writes."""
 
 import asyncio
+import json
 import os
 import shutil
 import signal
@@ -26,6 +27,7 @@ from tests.cluster.test_store import patiently, table_at
 from tests.cluster.test_store_admission import stored_at
 
 KEYS = 6  # Two to a file.
+RETENTION_S = 4
 
 
 @pytest.fixture(scope="module")
@@ -43,6 +45,12 @@ def stopped_disks() -> Iterator[dict[str, Path]]:
                 value = f"<value {n}>".encode() + bytes(1_500_000)
                 await patiently(Table(control.connection, "vault").put, f"key-{n}", value)
                 eventually(lambda value=value: value in stored_at(disk, "vault"))
+            records = {"name": "records", "num_replicas": 3, "max_age": RETENTION_S * 10**9}
+            await patiently(
+                control.connection.ask, "$JS.API.STREAM.CREATE.records", json.dumps(records).encode()
+            )
+            await patiently(control.connection.ask, "records", b"<record>")
+            eventually(lambda: b"<record>" in stored_at(disk, "records"))
 
     with Cluster.start(small_fleet(regions=1)) as cluster:
         store = cluster.nodes("store")[0]
@@ -57,13 +65,13 @@ def copy_of(disk: Path, tmp_path: Path) -> Path:
     return shutil.copytree(disk, tmp_path / str(len(list(tmp_path.iterdir()))))
 
 
-async def examined(disk: Path) -> tuple[Standing, Position | None, Replica | None]:
+async def examined(disk: Path, stream: str = "vault") -> tuple[Standing, Position | None, Replica | None]:
     nowhere = [f"127.0.0.1:{port}" for port in (1, 2, 3)]
     me, replicas = await examine(
         StoreSite("store-0", 0, nowhere, nowhere, "127.0.0.1", 1, 1, disk, b"secret")
     )
-    groups = [path.parent.name for path in disk.glob("*/$SYS/*/*/meta.inf") if "vault" in path.read_text()]
-    return me.standing, me.positions.get(groups[0]) if groups else None, replicas.get("vault")
+    groups = [path.parent.name for path in disk.glob("*/$SYS/*/*/meta.inf") if stream in path.read_text()]
+    return me.standing, me.positions.get(groups[0]) if groups else None, replicas.get(stream)
 
 
 @pytest.mark.live
@@ -77,6 +85,14 @@ async def test_a_disk_ranks_by_its_logs_and_not_by_its_dates(stopped_disks, tmp_
     assert standing == Standing.OLD
     assert later > earlier > Position(True, 0, 0)
     assert (replica.count, len(replica.gaps)) == (KEYS, 1)  # A table's numbers begin far above 1.
+
+
+@pytest.mark.live
+async def test_records_that_expire_while_a_node_is_stopped_do_not_lower_its_rank(stopped_disks, tmp_path):
+    """A restored node and a lagging one would then go first, and elect each other."""
+    await asyncio.sleep(RETENTION_S)
+    _, position, replica = await examined(copy_of(stopped_disks["latest"], tmp_path), "records")
+    assert (replica.count, replica.last_seq, position.looks_whole) == (0, 1, True)
 
 
 def flip_a_bit(path: Path) -> None:

@@ -8,6 +8,7 @@ from itertools import permutations, product
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from lanternfall.cluster.ports import FreePorts
 from lanternfall.cluster.setup import LOOPBACK
@@ -43,6 +44,10 @@ TURNS = {
         [False, True, True],
     ),
     "nobody goes before all have compared their tables": ([FRIDAY, Word(Standing.OLD), RUNNING], [False]),
+    "a peer that has gone first is no longer out": (
+        [FRIDAY, replace(TUESDAY, joined={META_GROUP}), RUNNING],
+        [False],
+    ),
     "old goes before damaged": ([MONDAY, DAMAGED, RUNNING], [True]),
     "blank disks do not start afresh beside a damaged one": ([BLANK, BLANK, DAMAGED], [False, False]),
     "of five, only a bare majority goes": ([old(n) for n in range(1, 6)], [False, False, True, True, True]),

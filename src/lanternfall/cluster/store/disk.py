@@ -99,7 +99,8 @@ def _looks_whole(replica: Replica, snapshot_state: bytes) -> bool:
     if not snapshot_state.startswith(_STREAM_STATE):
         return True
     count, _, _, last_seq, *_ = *_varints(snapshot_state[2:42]), 0, 0, 0, 0
-    may_have_shrunk = not replica.is_table and replica.last_seq > last_seq
+    # Where messages expire, a count that has fallen since the snapshot proves nothing.
+    may_have_shrunk = not replica.is_table or len(replica.keys) > len(replica.lasting_keys)
     return replica.last_seq >= last_seq and (replica.count >= count or may_have_shrunk)
 
 
