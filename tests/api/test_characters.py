@@ -33,7 +33,7 @@ async def test_endless_first_bytes_do_not_hold_a_stream_up(rig):
     site = await rig.start(stepping=True)
     heard = await site.open(completion(5000))
     site.core.jobs[site.core.last].left = [HALF_A_CHARACTER] * 5000
-    for _ in range(300):
+    for _ in range(1024 // 7 + 1):  # No more than two events' worth is held back.
         site.core.emit(7)
     assert set((await heard.until(lambda heard: heard.tokens)).text) == {"\ufffd"}
 

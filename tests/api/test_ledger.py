@@ -55,7 +55,8 @@ async def store(rig, tmp_path, monkeypatch, request):
     monkeypatch.setattr(FleetClock, "ahead_s", 0, raising=False)
     monkeypatch.setattr(FleetClock, "now_s", lambda self: time.time() + self.ahead_s)
     monkeypatch.setattr(writer, "SHIP_S", 0.05)
-    if "reserve" not in request.fixturenames:  # As with one tenant. The rig has several, only for their keys.
+    # As with one tenant. The rig has several, only for their keys.
+    if not {"reserve", "shard"} & set(request.fixturenames):
         monkeypatch.setattr(pages.Pages, "needs_reserve", False)
     store = Store(tmp_path / "store")
     rig.store, keeping = store.connection, asyncio.create_task(store.connection.keep())
@@ -354,12 +355,27 @@ async def test_a_store_that_lost_its_disks_does_not_pass_for_complete(rig, store
     assert await outcome(first, heard) == UNKNOWN
 
 
-async def test_records_that_the_store_confirmed_and_then_lost_are_missed(rig, store, tmp_path, monkeypatch):
-    first, second = await registered(rig, "a", "b")
+@pytest.fixture(params=[0, 1], ids=["common room", "reserve"])
+def shard(request, monkeypatch):
+    """The one that takes the test's records."""
+    monkeypatch.setattr(pages.Pages, "needs_reserve", bool(request.param))
+    return request.param
+
+
+async def writing_to(shard, rig):
+    sites = await registered(rig, "a", "b")
+    await eventually(lambda: all(site.door.streams.ledger._archive.has_reserve == shard for site in sites))
+    return sites
+
+
+async def test_records_that_the_store_confirmed_and_then_lost_are_missed(
+    rig, store, tmp_path, monkeypatch, shard
+):
+    first, second = await writing_to(shard, rig)
     heard = await begun(first, 5)
     await hang_up(first, heard)
     await shipped(first)
-    stream = tmp_path / "store/jetstream/$G/streams/outcomes-0"
+    stream = tmp_path / f"store/jetstream/$G/streams/outcomes-{shard}"
     await store.kill()
     shutil.copytree(stream, tmp_path / "backup")
     await store.start()
@@ -377,21 +393,21 @@ async def test_records_that_the_store_confirmed_and_then_lost_are_missed(rig, st
 
 
 @pytest.mark.parametrize("then", ["nothing", "it writes again", "it restarts"])
-async def test_coverage_that_outlives_its_records_is_not_believed(rig, monkeypatch, then):
+async def test_coverage_that_outlives_its_records_is_not_believed(rig, monkeypatch, then, shard):
     monkeypatch.setattr(archive, "_UNWATCHED_S", 0)
-    first, second = await registered(rig, "a", "b")
+    first, second = await writing_to(shard, rig)
     heard = await begun(first, 5)
     await hang_up(first, heard)
     await shipped(first)
     pages = first.door.streams.ledger._archive
-    kept = pages.last_confirmed[0].sequence
+    kept = pages.last_confirmed[shard].sequence
     second.core.stepping = False
     await second.run(completion(), last_event_id=heard.marks[-1][0])
     await let_deadlines_pass(monkeypatch, first, second)
     second.door.streams.ledger._recent.clear()
     # No connection breaks, as for a scheduler that is talking to the one node that survives.
-    for sequence in range(kept, second.door.streams.ledger._archive.last_confirmed[0].sequence):
-        assert (await pages._api("MSG.DELETE", 0, {"seq": sequence + 1}))["success"]
+    for sequence in range(kept, second.door.streams.ledger._archive.last_confirmed[shard].sequence):
+        assert (await pages._api("MSG.DELETE", shard, {"seq": sequence + 1}))["success"]
     if then == "it restarts":
         rig.kill(second)
         second = await rig.start("b")

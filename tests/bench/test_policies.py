@@ -63,6 +63,7 @@ def test_without_shedding_an_overload_refuses_more_requests():
     ours, without = simulate(replace(overload, shed=0.1)), simulate(replace(overload, shed=0))
     assert ours.shed > without.shed == 0
     assert without.refused > ours.refused
+    assert min(ours.good_by_band["under 2k"], without.good_by_band["under 2k"]) > 0.95
 
 
 @pytest.mark.parametrize("policy", ["lanternfall", "dynamo,prefill_share=0.67"])

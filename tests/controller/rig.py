@@ -19,10 +19,14 @@ class Rig(FluidFleet):
     Unless it is given `sizing`, the controller keeps no room for surges, which would hide its other reserves.
     """
 
+    surge_share = 0.0
+
     def __init__(self, sizer="dpp", demand_pods=4.0, seed=0, serving=None, **fleet_changes):
         fleet = load_fleet("lanternfall", 0.1)
         regions = tuple(replace(region, prefill_pods=2, decode_pods=6) for region in fleet.regions)
-        fleet = replace(fleet, **{"regions": regions, "sizing": Sizing(surge_share=0)} | fleet_changes)
+        fleet = replace(
+            fleet, **{"regions": regions, "sizing": Sizing(surge_share=self.surge_share)} | fleet_changes
+        )
         self.demand_pods = dict.fromkeys(fleet.region_named, demand_pods)
         serving = serving or Serving(pod_s_per_request=POD_S, cache_elasticity=0, cold_work=0)
         super().__init__(

@@ -12,7 +12,14 @@ from tests.controller.rig import POD_S, Rig
 SIZERS = ["dpp", "threshold", "forecast"]
 
 
+@pytest.fixture(params=[0, Sizing().surge_share], ids=["no room for surges", "default"])
+def either_sizing(request, monkeypatch):
+    """Without room for surges a fault is harder to ride out, but it is the default that users run."""
+    monkeypatch.setattr(Rig, "surge_share", request.param)
+
+
 @pytest.mark.parametrize("sizer", SIZERS)
+@pytest.mark.usefixtures("either_sizing")
 def test_a_surge_adds_pods_and_a_lull_takes_them_away(sizer):
     rig = Rig(sizer, demand_pods=3, boot_s=30)
     rig.run(250)
@@ -64,7 +71,7 @@ def test_half_of_that_room_is_given_up_after_a_long_calm_and_kept_again_after_a_
     rig.run(800)
     pods = set(rig.pods)
     rig.run(2000)
-    assert set(rig.pods) == pods and len(pods) < 0.85 * at_first and rig.launches.total() <= launches + 1
+    assert set(rig.pods) == pods and len(pods) < 0.85 * at_first and rig.launches.total() == launches
     assert surge(rig, 1.2) > 0.99
     rig.run(600)
     assert surge(rig, 1.45) < 0.95
@@ -127,6 +134,7 @@ def test_memory_that_a_servers_streams_fill_counts_beside_the_prefill_that_it_di
     assert traffic.load_pods > traffic.decode_load_pods + 5
 
 
+@pytest.mark.usefixtures("either_sizing")
 def test_booting_pods_are_counted_so_a_surge_is_not_bought_twice():
     rig = Rig(demand_pods=3)
     rig.run(300)
@@ -138,6 +146,7 @@ def test_booting_pods_are_counted_so_a_surge_is_not_bought_twice():
     assert most <= 1.2 * rig.total()
 
 
+@pytest.mark.usefixtures("either_sizing")
 def test_capacity_arrives_in_a_cheaper_region_before_it_leaves_a_dear_one():
     rig = Rig()
     rig.run(300)
@@ -155,6 +164,7 @@ def test_higher_v_rents_fewer_pods():
     assert rigs[0].total() > rigs[1].total() > rigs[2].total()
 
 
+@pytest.mark.usefixtures("either_sizing")
 def test_there_is_headroom_for_losing_half_a_region_at_once():
     rig = Rig()
     rig.run(300)
@@ -164,6 +174,7 @@ def test_there_is_headroom_for_losing_half_a_region_at_once():
 
 
 @pytest.mark.parametrize("sizer", SIZERS)
+@pytest.mark.usefixtures("either_sizing")
 def test_with_spot_sold_out_it_rents_on_demand_and_later_goes_back(sizer):
     rig = Rig(sizer, boot_s=30)
     rig.run(200)
@@ -232,6 +243,7 @@ def test_pods_gather_where_the_notice_covers_a_boot_and_need_less_reserve_there(
     assert warned.total() < unwarned.total()
 
 
+@pytest.mark.usefixtures("either_sizing")
 def test_replacements_are_ordered_elsewhere_while_noticed_pods_fill_their_regions_quota():
     rig = Rig(demand_pods=5)
     rig.cloud.apply(SetPrice(region="us-east", factor=0.5))
@@ -253,6 +265,7 @@ def test_hardware_is_bought_by_the_price_of_its_work_and_not_of_a_pod(lanes, usd
     assert rig.worst_good_share(600) > 0.995
 
 
+@pytest.mark.usefixtures("either_sizing")
 def test_a_region_that_keeps_losing_pods_is_left_for_safer_ones():
     rig = Rig(boot_s=60)
     for _ in range(12):
@@ -318,6 +331,7 @@ def eject(rig, names):
     scheduler.report = lambda demand, report=scheduler.report: report(replace(demand, ejected=names))
 
 
+@pytest.mark.usefixtures("either_sizing")
 def test_ejected_pods_are_not_capacity():
     rig = Rig()
     rig.run(400)
@@ -338,6 +352,7 @@ def test_a_pod_that_stays_ejected_is_replaced():
     assert "us-east-pod-0" not in rig.pods and len(rig.pods) == 48
 
 
+@pytest.mark.usefixtures("either_sizing")
 def test_a_cache_that_was_worth_much_does_not_keep_pods_once_the_traffic_has_gone():
     rig = Rig(serving=Serving(POD_S, decode_share=0.02, cold_work=0, hit_ratio=0.99), boot_s=30)
     rig.run(600)
@@ -346,6 +361,7 @@ def test_a_cache_that_was_worth_much_does_not_keep_pods_once_the_traffic_has_gon
     assert rig.total() == 6
 
 
+@pytest.mark.usefixtures("either_sizing")
 def test_a_fleet_that_lives_on_its_cache_shrinks_gradually_and_misses_nothing():
     serving = Serving(
         POD_S, decode_share=0.2, cache_elasticity=0, hit_ratio=0.95, cold_work=1.2, warming_s=40

@@ -14,9 +14,9 @@ from lanternfall.world.events import Kill, Partition, Preempt, SetLink
 from tests.scheduler.rig import Rig, pod_of, stall_s, text
 
 
-def after_a_dip(policy):
+def after_a_dip(policy, shed=0):
     """Links that are just wide enough narrow for 5 s. This is the score from 10 s after they widen again."""
-    options = Options(shed=0, workload="light", load=22, warmup_s=20, seconds=5, policy=policy)
+    options = Options(shed=shed, workload="light", load=22, warmup_s=20, seconds=5, policy=policy)
     scenario = prepare(options)
     events = [
         SetLink(at_s=at_s, source=link.source, target=link.target, gbps=gbps)
@@ -28,8 +28,9 @@ def after_a_dip(policy):
     return result
 
 
-def test_the_load_is_held_again_within_ten_seconds_of_a_jam():
-    assert after_a_dip("lanternfall").held
+@pytest.mark.parametrize("shed", [0, None], ids=["with no shedding", "by default"])
+def test_the_load_is_held_again_within_ten_seconds_of_a_jam(shed):
+    assert after_a_dip("lanternfall", shed).held
 
 
 def test_without_backing_off_the_jam_outlasts_its_cause():

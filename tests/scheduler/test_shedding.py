@@ -10,6 +10,7 @@ from lanternfall.model.cost import Profile
 from lanternfall.model.fleet import Fleet, Region, Tenant
 from lanternfall.model.objectives import Objectives, TenantObjectives
 from lanternfall.model.request import Request
+from lanternfall.scheduler import shedding
 from lanternfall.scheduler.shedding import LoadShedder
 from lanternfall.scheduler.tally import Tally
 from lanternfall.scheduler.view import FleetView
@@ -34,7 +35,7 @@ class Lanes:
             Fleet(name="any", regions=regions, tenants=TENANTS, objectives=Objectives(**objectives)), "r"
         )
         view.occupancy = occupancy
-        self._rng, self._queued_s = Random(0), 0.0
+        self._rng, self._queued_s, self._limit = Random(0), 0.0, view.fleet.max_shed
         self._shedder = LoadShedder(view, Tally(), self._rng)
 
     def run(self, load, seconds, tenant_of=lambda n: "usual"):
@@ -44,6 +45,7 @@ class Lanes:
             tokens, tenant = self._rng.choice(list(PROMPTS)), tenant_of(n)
             outcome = self._ask(Request("", tenant, PROMPTS[tokens], b"", b"", 1, 0.0, 600.0), load)
             counts.update([outcome, (outcome, tokens), (outcome, tenant), "all", tokens, tenant])
+            assert counts["shed"] <= self._limit * counts["all"]
             if n % REQUESTS_PER_S == 0:
                 self._shedder.review()
         return counts
@@ -81,6 +83,26 @@ def test_an_overload_sheds_the_costliest_and_so_serves_more():
     assert counts["shed"] > counts["no room"]
     assert counts["shed", 30_000] > 0.9 * counts["shed"] and counts["shed", 500] == counts["shed", 1000] == 0
     assert counts["served"] > 1.1 * Lanes(shed=0).run(1.3, 60)["served"]
+
+
+def test_a_long_prompt_that_is_cached_is_not_shed_while_cold_ones_can_be(monkeypatch):
+    lanes, rng, shed = Lanes(), Random(1), Counter()
+    is_cached, sheds = False, lanes._shedder.sheds
+
+    def sheds_by_cache(request):
+        nonlocal is_cached
+        is_cached = rng.random() < 0.3
+        shed[is_cached] += (is_shed := sheds(request))
+        return is_shed
+
+    monkeypatch.setattr(lanes._shedder, "sheds", sheds_by_cache)
+    monkeypatch.setattr(
+        shedding,
+        "cached_tokens_of",
+        lambda _, request: is_cached * (len(request.tokens) // TOKEN_BYTES - 128),
+    )
+    lanes.run(1.3, 90)
+    assert shed[False] > 100 and shed[True] == 0
 
 
 @pytest.mark.parametrize("load", [1.5, 2, 4])
