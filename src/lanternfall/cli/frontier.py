@@ -51,6 +51,7 @@ def frontier(
         warmup_s=warmup_s,
         preemptions_per_pod_hour=preemptions_per_pod_hour,
         seed=seed,
+        shed=0,  # A day is held, or not, without it.
     )
     points = run_trials(sizers or _USUAL, options, seeds, out, fluid, jobs)
     table = Table(

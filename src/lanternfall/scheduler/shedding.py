@@ -28,7 +28,7 @@ from lanternfall.scheduler.view import FleetView
 
 # With the pressure x past the point where shedding starts, a share of exp(-x) of the work asked for is let in.
 _MAX_EXCESS = 3.0
-_GAIN = 0.4  # Each second. Queues take about two seconds to answer, so a higher gain would oscillate.
+_GAIN = 0.4  # Each second. Queues take a few seconds to answer, which a higher gain would not wait for.
 _TOLERATED_NO_ROOM = 0.02  # A fleet in which every request finds room has lanes to spare.
 _RELEASE = 0.004  # For each second of calm so far, so that even the highest pressure is gone within a minute.
 _LEAK = 0.01  # It keeps schedulers that see the same trouble at the same pressure.

@@ -78,6 +78,7 @@ def _main(
         seed=int(seed),
         warmup_s=150,
         seconds=60,
+        shed=0,
     )
     print(f"{policy} on {workload}:", ", ".join(f"{name} {value}" for name, value in race(options).items()))
 
