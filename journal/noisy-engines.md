@@ -56,6 +56,7 @@ About one measurement in a hundred on that tiered run is still too slow. We did 
 | | 0.985 | 102 | 99.61% | 99.36% | |
 | | 1.0 | 1 | 98.22% | 97.84% | |
 
-Both fleets hold and fail the same loads with noise as without, and the loads are under 2% apart. Ten minutes after 300 s is harder. On seed 103, with noise, racks held 0.975 (99.14%), and `servers` did not hold 0.86 (98.82%).
+Both fleets hold and fail the same loads with noise as without, and the loads are under 2% apart. Ten minutes after 300 s is harder. On seed 103, racks held 0.975 with noise and without (99.14% and 99.13%).
+`servers` held 0.845 with noise (99.45%), and did not hold 0.86 either way (98.82%, and 98.97% steady). So noise costs under 2% of goodput there, against a target of 3%.
 
 The baselines run on the same agent, so they have both changes. With noise `mooncake` held 0.78 (99.48%, seed 1) and not 0.81 (97.53%, seed 102). Its misses are refusals, so it gains little.
