@@ -56,7 +56,7 @@ _ON_TIERED_SERVERS: dict[str, dict[str, float]] = {
     "smg": {"prefill_share": 0.72},
     "dynamo": {"prefill_share": 0.72} | _RETURNS_REPLY,
     "llm-d": {"prefill_share": 0.72, "prefix_weight": 20},
-    "mooncake": {"prefill_share": 0.694, "fetch_weight": 200} | _RETURNS_REPLY,
+    "mooncake": {"prefill_share": 0.694, "fetch_weight": 200, "decode_keeps": 0.3} | _RETURNS_REPLY,
     "skywalker": {"prefill_share": 0.72},
 }
 

@@ -145,6 +145,10 @@ class Router(Planner):
                 prefills = can_prefill([decode])
         if not (prefills := prefills or can_prefill(self._candidates(pool, need, held))):
             return None
+        if need.can_wait and rule.stays:
+            prefills = [each for each in prefills if best_hit - cached_at(each.pod) < LONG_CONTEXT_TOKENS]
+            if not prefills:
+                return None
         prefill = rule.choose(prefills, tokens)
         pod, decode_pod, cached = prefill.pod, (decode or prefill).pod, cached_at(prefill.pod)
         own_blocks, is_split = held.blocks.get(pod, 0), decode_pod is not pod

@@ -46,7 +46,7 @@ class Rule:
     local_tokens: float = 0.0  # A prefill shorter than this stays on the decode pod.
     by_layer: float = 0.0  # Whether KV cache is sent layer by layer, during the prefill.
     returns_reply: float = 0.0  # Whether a reply's KV cache goes back to the prefill pod, for the next turn.
-    stays: float = 1.0  # Whether a long context that can wait does so for the region that holds it.
+    stays: float = 1.0  # Whether a long context that can wait does so, and is not computed again.
     decode_keeps: float = 0.0  # The share of new conversations that rest in a decode pod's host memory.
     host_weight: float = 1.0  # What a hit in host memory counts for, where one in GPU memory counts for 1.
     decode_overlap_weight: float = 0.0  # How much a decode pod's hit counts against its load.
