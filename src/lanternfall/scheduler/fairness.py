@@ -5,7 +5,7 @@ where it is in nobody's way. That part comes off the top of the tenants who ask 
 others find room, and no capacity is wasted. It shrinks again as soon as ordinary requests get in.
 
 While `LoadShedder` is coping with an overload, it takes this job over, since it knows more of costs. It needs many
-seconds to catch up with a flood, so what is held back then shrinks at its usual pace, and does not stop at once.
+seconds to catch up with a flood, so a tenant that asks for most of the fleet is let go only at the usual pace.
 """
 
 from collections import defaultdict
@@ -23,6 +23,7 @@ _MOST_HELD_BACK = 0.97
 # Holding back knows less of costs than shedding does, and left to overshoot it kept an overload going.
 _LEAST_ORDINARY = 0.9
 _MEAN_WEIGHT = 0.02
+_FLOOD_SHARE = 0.7  # Of all tokens asked for. Ordinary traffic is uneven, and one tenant may well have half.
 
 
 class Fairness:
@@ -44,6 +45,9 @@ class Fairness:
         self._asked_tokens[tenant] += tokens
         self._asked += 1
         return tenant in self._odds
+
+    def is_flooding(self, tenant: str) -> bool:
+        return self._asked_tokens[tenant] > _FLOOD_SHARE * sum(self._asked_tokens.values())
 
     def holds_back(self, tenant: str, cold_tokens: int) -> bool:
         """A tenant's costliest go first. To refuse a cached follow-up frees little, and it comes back cold."""

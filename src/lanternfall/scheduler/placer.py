@@ -99,7 +99,7 @@ class Placer:
         if self.has_pods() and self.shedder.sheds(request):
             self.refuse(stream, is_shed=True)
             return
-        if is_rationed:
+        if is_rationed and (not self.shedder.is_coping or self.fairness.is_flooding(request.tenant)):
             cold_tokens = tokens - cached_tokens_of(self._view, request)
             stream.held_back = self.fairness.holds_back(request.tenant, cold_tokens)
         if (standing := self.dominance.standing(request.tenant)) is Standing.DOMINANT:
