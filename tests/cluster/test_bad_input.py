@@ -100,6 +100,7 @@ async def test_cycles_that_nobody_has_found_are_collected_once_they_take_memory(
 
 
 def test_a_node_that_grows_with_its_load_is_not_stopped_for_a_collection(monkeypatch):
+    gc.collect()  # Garbage from earlier tests, freed midway, would cancel out the objects that this one adds.
     watch, streams, collections = GrowthWatch(), [], []
     monkeypatch.setattr(gc, "collect", lambda: collections.append(len(streams)))
     for _ in range(50):  # Each stream has about the objects and the bytes of a real one, and all take 100 MB.
