@@ -92,6 +92,8 @@ class LoadShedder:
         self._admitted, self._no_room = 0, 0.0  # In this second.
         # The rest is kept up only from a request that finds no room until the pressure is back at zero.
         self._is_watching = self._has_refused = False
+        # It stands still meanwhile. Were it to fall, every new request would cost less than the threshold.
+        self._mean_reply_tokens = tally.mean_reply_tokens
         self._totals = _Totals()
         self._tenants: defaultdict[str, _Tenant] = defaultdict(_Tenant)
         # How many may yet be refused, by the bit length of the prompt, without starving that length.
@@ -135,6 +137,7 @@ class LoadShedder:
             tenant.asked_s *= _MEMORY
         if not self._is_watching:
             self._tenants.clear()
+            self._mean_reply_tokens = self._tally.mean_reply_tokens
 
     def _excess(self) -> float:
         """The less that may be shed, the less harm a false start can do, and so the less pressure it takes."""
@@ -194,7 +197,7 @@ class LoadShedder:
         profile, objectives = fleet.default_profile, fleet.objectives
         cached_tokens = cached_tokens_of(self._view, request)
         share_of_lane = profile.decode_load_s(1, tokens) / objectives.decode_room_s(profile)
-        decode_s = share_of_lane * objectives.step_target_s * self._tally.expected_output_tokens(request)
+        decode_s = share_of_lane * objectives.step_target_s * min(self._mean_reply_tokens, request.max_tokens)
         return profile.work_s(tokens - cached_tokens, cached_tokens) + decode_s, cached_tokens / tokens
 
 
