@@ -44,6 +44,9 @@ class Fairness:
         """Told of each new request. True if its tenant is over its share, so that it may be held back."""
         self._asked_tokens[tenant] += tokens
         self._asked += 1
+        return self.is_rationed(tenant)
+
+    def is_rationed(self, tenant: str) -> bool:
         return tenant in self._odds
 
     def is_flooding(self, tenant: str) -> bool:

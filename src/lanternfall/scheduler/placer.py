@@ -414,7 +414,11 @@ class Placer:
         return self.lag_s > _SATURATED_LAG_S or self._is_in_debt(stream)
 
     def _is_in_debt(self, stream: Stream) -> bool:
-        return self._retry_debt[stream.request.tenant] > _MAX_RETRY_DEBT / 2 and not stream.request.flex
+        """The part of a flood that is not held back is bounded already, so it keeps its retries."""
+        tenant, fairness = stream.request.tenant, self.fairness
+        if self._retry_debt[tenant] <= _MAX_RETRY_DEBT / 2 or stream.request.flex:
+            return False
+        return stream.held_back or not (fairness.is_rationed(tenant) and fairness.is_flooding(tenant))
 
     def _max_offers(self, stream: Stream) -> int:
         return _THROTTLED_OFFERS if self._is_throttled(stream) else _MOST_OFFERS + 2 * stream.gave_up_on_good
