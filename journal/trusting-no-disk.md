@@ -41,6 +41,9 @@ checksums, and takes a lost tail for deleted messages. So the index is dropped, 
 At first a node that went ahead of a peer judged by its own files alone. In 1 of 16 trials a table's file happened to be cut exactly between two records, which looks like deleted
 keys, and the node ran on without 10 of 54 writes. So nodes that restart together now compare their tables' keys before any goes.
 
+A false doubt is as dangerous as a missed one, since it leaves the good copy out. A count of messages below the snapshot's was taken for damage, though expiry lowers it too: with one disk restored and one node
+lagging, [that lost a confirmed write](changed-tests-checked.md#the-stores-rule). The count now matters only in tables that show no key with a time to live.
+
 A corrupt Raft snapshot was a surprise: NATS logs it, and runs on without that stream. The watchdog now treats that as damage.
 
 ## Measured

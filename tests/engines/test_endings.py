@@ -40,6 +40,7 @@ async def test_a_pod_that_is_lost_after_its_first_tokens_changes_no_ending(rig, 
     rig.set_all(token_s=0.005)
     heard, tokens = await site.run(body, x_deadline_ms="8000"), reply_to(body)
     assert (heard.tokens, heard.ending, len(tokens)) == (tokens, ending_of(body, tokens)[0], length)
+    assert lost
 
 
 @pytest.mark.parametrize("ending", ["abort", "error"])

@@ -119,11 +119,11 @@ def refuses_at_the_door(record: Record, exchange: Exchange) -> Iterator[str]:
 
 def resumes_anywhere(record: Record, exchange: Exchange) -> Iterator[str]:
     """Tokens come with ids, any id resumes at any scheduler under the same request id, and never gets 429."""
-    if not exchange.asks_for_ids:
-        return
     for made in exchange.attempts:
         if made.status and not made.request_id:
             yield "a response has no X-Request-Id"
+        if not exchange.asks_for_ids:
+            continue
         if made.after and made.status not in (None, 200, 503):
             yield f"a resume got {made.status}: {made.error}"
         if made.after and made.status == 503 and not made.retry_after:

@@ -1,0 +1,55 @@
+# The changed tests, checked
+
+Every test, rig and checker that was changed or deleted since 30afe4a was read by someone who had not written it, and so were those that the sixth audit left.
+"Planted" means that the bug was put into a copy of the code. All figures are simulated, except the store's, which are live on one machine.
+
+| Test | What changed | Verdict | Evidence |
+|---|---|---|---|
+| `test_store_turns.py` | Log positions for dates; the same nine rows, and more | As strict. One row added | Planted: order reversed, 8 fail; no wait for a learner, 1 fails. Counting a peer that has joined as still out passed, hence the row |
+| `test_store_admission.py`, `test_store_disk.py` | Three tests of dates gave way to tests of logs and damage. The live tests' assertions are unchanged | As strict. **The rule had a hole**, below | Planted: trusting an old disk, a blank one, or a new one beside a used one. Each fails its tests |
+| `test_admission.py`, a small tenant in a flood | One seed became the mean of 16, after that seed fell to 0.90 | **Weaker, and it hid a regression.** Restored, below | 16 of 120 seeds were under the old bound, against 1 at 30afe4a |
+| `test_shedding.py` | Rewritten for a new shedder | **Weaker.** Restored | Planted: a shedder blind to the KV cache passed, as did the tests of overload. It fails now. The limit is again checked after every request |
+| `test_policies.py`, overload | No longer requires that shedding helps short prompts | The old claim is false now, but nothing took its place. Over 95% of them must now be good either way | With and without shedding, 59% and 30% were good at 30afe4a, and 98% and 99% now |
+| `test_jams.py` | Runs with `shed=0`; its control also lacks the retry throttle | As strict, but it left out the default. It runs both now | Planted: with no backing off, 10 of 17 fail, this one among them |
+| `bench/test_hints.py`, the partition | Its precondition reads a third run, without early frames | As strict: the claims about hints, the load and the seed are the same, and a better control makes a tenth harder | Planted: a client that ignores hints fails. A scheduler that hints but never redirects passes, as it did at 30afe4a |
+| `controller/rig.py` | Keeps no room for surges | As strict, but no old test ran the default sizing. Ten now run both | With the default, 69 of 77 pass. The other 8 look at reserves or estimates that the room hides |
+| `test_steady_demand_leaves_the_fleet_still` | Exactly one retirement from 400 to 4,000 s | Stricter than after 35e066f. Before it, none was allowed up to 1,000 s, which holds again | By default it adds a pod at 420 s, sheds seven by 1,180 s and is then still. That test allowed a later launch, and now allows none |
+| `test_a_fleet_that_lives_on_its_cache...` (35e066f) | New there | Sound, by reading | It bounds the size, the step and the misses |
+| `controller/test_live.py`, surge, spike and lull | Its fleet keeps no room for surges, and may miss | The same assertions, on **other settings** | It fails on the defaults, by design. No live test follows a surge with the defaults; the fault tests there keep them |
+| `test_prices.py`, `test_sizing.py`, `test_hashing.py`, `test_servers.py` | Deleted, or no longer look for moves | They went with their code | A server with one long reply now stays in the decode pool until that ends |
+| `test_ledger.py` | The tenants' reserve is off in the old tests | As strict, but no test lost the reserve's records. Two now do | With it on, 42 of 48 pass. The other 6 name the first shard |
+| `test_characters.py` | Endless first bytes are held back, as vLLM holds them | **Looser, by design.** Tightened from 2,100 tokens to the 1,024 that the code holds | With a stop string they are held until the reply ends, by reading |
+| `test_cache_domains.py`, `test_door.py`, `test_relayed_replies.py`, `test_real_engine_paths.py`, `test_compare.py`, `test_settings.py` | Inputs follow new defaults; assertions are the same | As strict | By reading |
+| `test_events.py`, `test_outlet.py`, `test_resume.py`, the rigs | A digest for a CRC; `X-Resumable` | As strict. Streams without ids have tests of their own | By reading |
+| `tools/audit` | A null `cached_tokens` is a finding. Half of the plain clients ask for no ids | Stricter on `unknown`. Streams without ids were no longer checked for `X-Request-Id`. Restored | By reading |
+| `test_nothing_is_shipped_without_a_connector` | Counts hand-offs in the engines' log | Stricter | Planted, on real vLLM: a pod that believes in its connector fails, with 9 hand-offs asked for 2 |
+| `test_what_the_engine_rejects...` | Counts from the test's start | As strict: exactly 5 | By reading |
+| `real/test_vllm_relay.py` | Arguments are compared as text. In adc658d its engines got a second adapter slot | Stricter. The one-slot engine that failed has a test of its own, and is refused | By reading |
+| `test_each_turn_goes_to_the_engine...` | Hits are prompt tokens less those computed | As strict: the old counter included slices that hit earlier slices | By reading |
+| `test_a_full_mirror_forgets...` | Ported to the announcer | As strict | Planted: forgetting a prompt's start first fails |
+| The sixth audit's two, in `test_resume.py` and `test_sized_engines.py` | One new; one requires the exact list of actions | Sound, and stricter | Planted: without the rounding, both rows fail |
+
+Most new tests were read too, and none was found that cannot fail. `test_a_pod_that_is_lost_after_its_first_tokens...` did not assert that the pod was lost, and now does.
+
+## The store's rule
+
+The argument holds if the logs are ranked truly. But a replica that "looks damaged" ranks last, so a false doubt leaves the good copy out. One arose whenever a replica had fewer messages than its last Raft snapshot
+counted, which expiry also causes. With one node lagging, one restored from a backup and all three restarted, the two elected each other, and **a confirmed write was lost**, with one bad disk.
+It was shown on a table with expiring keys. The stream of outcomes was ranked as falsely after a clean stop, once its oldest records had expired.
+
+The count now matters only in a table that shows no key with a time to live. Gaps, the last sequence number and the comparison of keys with peers are as before. Both new tests fail without the change.
+The list of members can still be doubted falsely, after a departure has expired and its file has gone. That was found by reading, is not fixed, and is in [guarantees](../docs/guarantees.md#what-the-store-has-confirmed-is-kept).
+
+## The small tenant
+
+| 120 seeds, default shedding | Its requests refused | Seeds under 0.95 | The large one is served |
+|---|---|---|---|
+| 30afe4a | 0.9% | 1 | 0.100 |
+| When the test was replaced | 3.1% | 16 | 0.103 |
+| With no retry throttle | 1.2% | 5 | 0.101 |
+| **The part of a flood that is not held back keeps its retries** | 1.8% | 7 | 0.102 |
+
+So half of the regression remains. The first seed must again reach 0.95, no seed may fall under 0.85, and the mean must reach 0.975.
+
+The old floor of 0.1 for the large tenant was a coin's toss: it is the baseline's mean. With the fix, the mean of the 16 seeds was exactly 0.100, and failed it. The floor is kept, on the mean of 64 seeds, which can
+tell 0.102 from 0.100. That change is the checker's own.
