@@ -7,6 +7,7 @@ from dataclasses import replace
 import msgspec
 import pytest
 
+from lanternfall.bench.live import demo
 from lanternfall.bench.options import Options, prepare
 from lanternfall.bench.simulated.run import READY_S, Simulation, simulate
 from lanternfall.bench.workloads.scenario import Shard
@@ -25,6 +26,12 @@ def test_a_light_load_is_held_at_the_price_of_its_pods():
     assert result.held and result.offered > 100 and sum(result.transports.values()) == result.offered
     assert result.usd == pytest.approx(9 * 360 * 10 / 3600, rel=0.05)
     assert result.prefix_hit_ratio > 0 and 0 < result.lane_time["prefill"] < 1
+
+
+def test_the_demos_load_is_disaggregated_and_uses_every_transport():
+    result = simulate(demo.OPTIONS)
+    assert result.held and result.disaggregated_share > 0.25
+    assert all(result.transports[name] >= 10 for name in ("reuse", "recompute", "ship", "stream"))
 
 
 @pytest.mark.parametrize(

@@ -27,10 +27,13 @@ from lanternfall.model.fleet import BYTES_PER_S_PER_GBPS
 from lanternfall.model.reference import reply
 from lanternfall.world.events import SetLink
 
-_OPTIONS = Options(workload="light", warmup_s=2, seconds=32)
+OPTIONS = Options(fleet="demo", workload="light", load=7, warmup_s=2, seconds=32)
 _QUESTIONS = ("Why is the sky blue?", "Plan a weekend in Lisbon.", "Explain consensus to a child.")
 _REPLY_TOKENS = 200
 _SOURCE, _TARGET = "us-east", "eu-west"
+_KEY = """
+A disaggregated request was prefilled on one pod and decoded on another. A transport is how its KV cache got
+to the decode pod. The planner chose the pods and the transport of each request by cost, and none was forced."""
 
 
 @dataclass
@@ -62,7 +65,7 @@ class _Demo:
         )
         with Live(console=self._console, get_renderable=self._picture, transient=True, refresh_per_second=8):
             async with asyncio.TaskGroup() as tasks:
-                load = tasks.create_task(LiveRun(_OPTIONS, self._target).run(note_load))
+                load = tasks.create_task(LiveRun(OPTIONS, self._target).run(note_load))
                 for n, chat in enumerate(self._chats):
                     tasks.create_task(self._talk(chat, n))
                 await self._break_things()
@@ -70,6 +73,7 @@ class _Demo:
         result, _ = summarise([load.result()])
         self._console.rule("The score of the background load")
         show_result(result, {})
+        self._console.print(_KEY, style="dim")
         return result.kept_promises and not self.wrong_chats
 
     async def _break_things(self) -> None:
@@ -177,5 +181,5 @@ def demo() -> bool:
 
     console = Console(highlight=False)
     console.print("Starting a cluster in three regions...")
-    with own_cluster(_OPTIONS) as target:
+    with own_cluster(OPTIONS) as target:
         return asyncio.run(run(target))
