@@ -11,7 +11,7 @@ overload it grew to 80%. Only our policy shed, so part of our lead over the base
 **Which objectives a tenant may have.** TTFT and shedding concern one request. TPOT is the step of a batch that tenants share, so
 a tenant's own would need batches of its own, and each batch pays 23 ms a step whatever it carries. We left that out.
 
-**The default is no shedding.** We weighed three:
+**The default was no shedding,** until [a collapse under overload](past-the-limit.md) led to a new shedder that is on by default. We weighed three:
 
 | Default | For | Against |
 |---|---|---|

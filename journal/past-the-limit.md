@@ -1,3 +1,100 @@
 # Past the limit
 
-**Problem.** On racks, more load gave fewer good requests. [docs/overload.md](../docs/overload.md) says what was built.
+**Problem.** On racks, more load gave fewer good requests. On a trace of long sessions that 12 racks held at 431 requests a second, 587 offered gave 384 good, and
+858 gave 291 and falling. Nearly all of the 8–32k band was refused, after 3.4 offers a request. [docs/overload.md](../docs/overload.md) says what was built, and has the final curves.
+
+All figures here are simulated, one run each. Unless a row says otherwise they are on **a third of the fleet** (its first two regions at scale 0.025: four racks, or 72 servers),
+with that trace scored from 240 s to 480 s. That fleet holds about 144 a second of it. "1.4×" offers 197, and "2×" offers 290.
+
+**Cause.** A request's limit grows with its prompt, so a long cold prompt has seconds of slack. A rack admitted anything that was on time and made nobody late. Its queue therefore grew
+until everything in it was about to be late. Then nothing could pass, and the only newcomer that fitted was one with even more slack. Cached turns were refused, and came back cold.
+
+## The bound on a rack's queue
+
+With `--shed 0`, at 1.4×:
+
+| A new prefill is declined if | Good a second | Conversations served whole |
+|---|--:|--:|
+| it would be late, or make another late (as it was) | 130 | 42% |
+| it would wait over 1.5 s | 90 | 33% |
+| the queue holds over 1, 2 or 3 s of work for each lane | 109, 136, 145 | 20–41% |
+| it would use over 40% of its slack, with cached turns moved up the queue | 96; 115 with the 1.5 s too | 26–29% |
+| it would wait over 1.5 s plus twice what its cache saves | 181 | 86% |
+| **it would wait over 0.5 s plus twice what its cache saves** | **183** | **89%** |
+| `llm-d`, whose pods have had that last bound all along | 155 | 48% |
+
+The code states the winner by slack: `max(ttft_base, slack − own work)`. That is nearly the same at the default objectives, and lets patient tenants and `flex` work wait as they should.
+
+**Wrong guesses.** I expected a bound that is the same for everyone to work. It is worse than none: a refused turn's tokens are only added to the next turn's, so refusing at random
+frees almost nothing. I also expected ordering to do it, but the cold prefills that are passed again and again reach the brink just the same.
+
+**Is it shedding?** It looks at how long a request would queue and at what it has cached, never at other requests' costs, and it has the form that every baseline's pod has under `--shed 0`.
+But in effect it falls on long cold prompts, and that should be known when goodputs are compared.
+
+**It is sensitive.** With `slack − 0.85 × own work`, 2× gave 151 with no shedding, against 209. With shedding both gave 200.
+
+**What it costs.** Near the limit it moves the misses to the longest band. On the whole fleet, `peak` at load 0.99 (seeds 7 and 8, 120 s after 150 s) went from 98.5% and 98.2% good to
+99.8% and 99.7%, but prompts over 32k from 97% and 96% to 93% and 92%. So that load is held neither way, 0.975 is held, and goodput is about what it was. Spreading a long
+prompt's offers over its slack won back one or two points of that band for 20% more traffic, and was left out.
+
+**Servers do without it.** Their queues are bounded by memory. It helped on `peak` (98.1% to 99.5% at load 0.85) and hurt on Mooncake's conversations (99.5% to 98.7%).
+
+**The baselines** already had it on racks. For `llm-d` at 1.4× (155), a tighter wait gave 153, more patience 143, refusing what would be late 151, and first come first served 154. So they stay as they were.
+
+## Refusing cheaply
+
+At 2× with no shedding, for each request offered:
+
+| | Good a second | Plans | Offers | Prompt tokens sent |
+|---|--:|--:|--:|--:|
+| The bound alone | 218 | 2.9 | 2.3 | 52,800 |
+| With a budget of one retry for ten requests | 221 | 1.1 | 1.1 | 12,900 |
+| **With a throttle, and a planner that knows the bound** | 209 | 1.1 | 0.8 | 4,200 |
+| As built, with shedding | 200 | 0.8 | 0.7 | 2,900 |
+
+The rows with more good requests starve the longest band (29% good against 75%). A plain budget would also bite on servers, which decline a fifth of all offers at loads that they hold.
+So the throttle follows refusals, as gRPC's does. It first allowed one offer, and `tool-loops` on servers fell from 361 to 259 with 13% of lanes idle: the throttle made the refusals that kept it on. It now allows three.
+
+## Shedding, on by default
+
+With the bound, shedding buys few requests. It is there because the bound alone starves long prompts, and because a request that is shed costs no plan and no offer.
+[The old shedder](objectives-and-shedding.md) could not be a default: it started at the first sign of a queue, knew nothing of tenants, and with a generous limit had no floor for any length.
+
+| Tried | Result |
+|---|---|
+| A floor for each length of 0.65, or 0.55, of the overall share | 154 or 165 good on `sessions`. Each tenth costs about 5%. We took 0.6, which leaves some slack over the half that we aim for |
+| Marking a conversation as under way (its cached prefix ends where no other request's did), and counting it at a quarter of its cost | No gain. Conversations served whole went from 47% to 44% on the trace, and from 44% to 42% on `tool-loops` |
+| Ranking by cost times the uncached share | No gain: 52% to 50%, and 51% to 50% |
+| Never shedding what is cheaper than the mean | No gain, and it starved long prompts in a cold start |
+| Releasing faster when lanes are idle | 237 against 249 on `flex-batch` |
+| Exempting `flex` work | 204 against 249: it took the lanes while interactive requests were shed around it |
+| Leaving `Fairness` to act first, unseen by the shedder | It hid the overload, and 0.4% was shed while 56% was refused |
+
+So a conversation under way is favoured only because it is cheap. On `tool-loops`, where a new conversation is cheap too, it is a turn with a very large tool output that goes, and the rest of its conversation with it.
+
+**The floor has a price.** At 2×, the bound alone serves 221 a second and 69% of conversations whole. With the floor it is 200 and 53%, because one long cold prompt takes the room of several new conversations.
+
+## Traffic that broke it
+
+- **One tenant with nine tenths of the trace** fell to 70 a second, and began refusing below goodput. A dominant tenant's requests were all best effort, so it lost cached turns at random.
+  Its share now goes to its short prefills first, which gives 161. That is still under the 178 or so of a lone tenant, since its long prompts may not queue at all.
+- **A small tenant beside a flood** was served 15–50% of the time on half of all seeds, when the shedder took over from `Fairness` at once. `Fairness` now eases off at its usual pace.
+- **A cold start at twice the load or more** on `sessions` leaves the longest band at or under half of the overall share for the first minute or so (one rack: 20% against 40% at 2×, and 10% against 32% at 3×).
+  Everything is cold then, and the floors together ask for more than there is. This is not fixed.
+
+| Other traffic, at about twice its goodput | Ours | Baseline, with the same shedding |
+|---|--:|--:|
+| Racks, against `llm-d`: the trace | 199 | 196 |
+| `mixed` | 305 | 257 |
+| `long-documents` | 153 | 151 |
+| `short-chats` | 935 | 901 |
+| `flash-crowd` | 301 | 277 |
+| `flex-batch` | 249 | 225 |
+| `laptop`, against `llm-d`: Mooncake's conversations | 275 | 226 |
+| Mooncake's synthetic trace | 398 | 256 |
+| Azure's conversations | **1,210** | 1,239 |
+| Servers, against `mooncake` with its split for `peak`: `peak` | 253 | 208 |
+| `mixed` | 224 | 185 |
+| `long-documents` | 87 | 63 |
+
+No band of ours was under half of the overall share in those runs. Azure's trace lasts 12 s at that speed, so shedding had hardly begun. On servers `mooncake` left 13–53% of its lanes idle, and another split would do better.
