@@ -1,22 +1,32 @@
-"""Ours with one of its ideas for servers left out, to measure what each is worth."""
+"""Ours with one of its ideas for servers left out, to measure what each is worth, and two that lost."""
 
 from collections.abc import Callable
 from functools import partial
 from math import inf
 from random import Random
 
+from msgspec.structs import replace
+
 from lanternfall.bench.policies.stock_pods import FirstCome
-from lanternfall.model.messages.serving import Keep, KeepWanted
+from lanternfall.engine.simulated import pieces
+from lanternfall.engine.simulated.engine import Context
+from lanternfall.engine.simulated.server import ServerEngine
+from lanternfall.engine.simulated.shares import ROW_BYTES
+from lanternfall.model.blocks import BLOCK_TOKENS
+from lanternfall.model.messages.serving import Keep, KeepWanted, Offer, Urgency
 from lanternfall.model.messages.status import Load
 from lanternfall.model.node import Charter, Port
+from lanternfall.pod.admission import Admission
 from lanternfall.pod.core import Pod
+from lanternfall.pod.job import Job
+from lanternfall.pod.jobs import Jobs
 from lanternfall.pod.prefill_scheduler import PrefillScheduler
 from lanternfall.runtime.cores import Cores
 from lanternfall.scheduler.core import Scheduler
 from lanternfall.scheduler.holdings import Holdings
 from lanternfall.scheduler.options import Option, PrefillOption
 from lanternfall.scheduler.placer import Placer
-from lanternfall.scheduler.plan import Need
+from lanternfall.scheduler.plan import LONG_CONTEXT_TOKENS, Need
 from lanternfall.scheduler.planner import JointPlanner
 from lanternfall.scheduler.pricing import Pricing
 from lanternfall.scheduler.split import Duty
@@ -24,6 +34,8 @@ from lanternfall.scheduler.stream import Stream
 from lanternfall.scheduler.view import FleetView, PodView
 
 _FIXED_DECODE_SHARE = 0.27  # The best for `peak`.
+_LONG_AGO_S = 1e6
+_MAX_IN_PLACE_S = 0.1
 
 
 def _all_do_both(loads: list[Load], idle: float) -> dict[str, Duty]:
@@ -108,6 +120,54 @@ def _pod_that_offloads_everything(port: Port, charter: Charter) -> Pod:
     return pod
 
 
+class _OneCopyEngine(ServerEngine):
+    """Evicts a context first once it has been handed on. No stock engine can be told to."""
+
+    def close(self, sequence: Context, audience: int) -> None:
+        cache, tip = self.memory.cache, sequence.hold.tip
+        super().close(sequence, audience)
+        for own_children, extent in enumerate(tip.path() if sequence.reply is None else ()):
+            if extent.pins or extent.children > min(own_children, 1):
+                break
+            extent.used_s -= _LONG_AGO_S
+        cache._offer_for_eviction(tip, self.port.now_s())
+
+    def stop_decoding(self, sequence: Context, *, finished: bool, export: bool) -> Keep | None:
+        """Even a reply that completes no block sends one back, so that the keeper asks for the rest."""
+        keep = super().stop_decoding(sequence, finished=finished, export=export)
+        if keep or not (export and finished and (blocks := sequence.hold.tip.end)):
+            return keep
+        rows = self.memory.cache.rows_to(sequence.hold.tip)[-ROW_BYTES:]
+        return Keep(sequence.hashes, pieces.cut(rows, sequence.hashes, blocks - 1))
+
+
+class _InPlaceAdmission(Admission):
+    def has_time_to_prefill(self, job: Job) -> bool:
+        """A long context too, if little of it is new."""
+        offer, cached_blocks = job.offer, job.sequence.cached_blocks
+        if offer.context_tokens <= LONG_CONTEXT_TOKENS or offer.urgency is not Urgency.NEW:
+            return super().has_time_to_prefill(job)
+        cached_tokens = cached_blocks * BLOCK_TOKENS
+        work_s = self.prefills.profile.work_s(offer.context_tokens - cached_tokens, cached_tokens)
+        is_small = work_s < _MAX_IN_PLACE_S and cached_blocks >= offer.first_block
+        return is_small and self.prefills.spare_time_for_s(work_s) < offer.due_in_s / 2
+
+
+class _InPlaceJobs(Jobs):
+    _keeper = ""  # Of the offer that was opened last.
+
+    def _open(self, downstream: str, offer: Offer) -> Job:
+        """A long context that the decode pod prefills unasked still goes back to the keeper that was planned."""
+        if offer.reply and offer.context_tokens > LONG_CONTEXT_TOKENS:
+            self._keeper = offer.reply.keeper or self._keeper
+            offer = replace(offer, reply=replace(offer.reply, keeper=self._keeper))
+        return super()._open(downstream, offer)
+
+
+class _InPlacePod(Pod):
+    admission_kind, jobs_kind = _InPlaceAdmission, _InPlaceJobs
+
+
 _PREFILL_KEEPS = partial(Scheduler, planner=_PrefillKeepsPlanner)
 
 SERVER_ABLATIONS = {
@@ -123,4 +183,6 @@ SERVER_ABLATIONS = {
     "no-wait-for-holder": Cores(scheduler=_ImpatientScheduler),
     "no-decode-keeper": Cores(scheduler=_PREFILL_KEEPS),
     "offload-everything": Cores(scheduler=_PREFILL_KEEPS, pod=_pod_that_offloads_everything),
+    "one-copy": Cores(pod=partial(Pod, build_engine=_OneCopyEngine)),
+    "prefill-in-place": Cores(pod=_InPlacePod),
 }
