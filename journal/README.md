@@ -9,6 +9,7 @@ describes the code as it was when it was written. [The docs](../docs/README.md) 
 - [lanes-not-pods](lanes-not-pods.md): why prefill and decode are parted lane by lane, inside a pod.
 - [one-agent-over-an-engine](one-agent-over-an-engine.md): one pod for racks, stock servers and vLLM, and host memory as a second tier.
 - [servers-as-one-machine](servers-as-one-machine.md): how much of a rack's goodput ordinary servers can have, and where the rest goes.
+- [keeping-conversations](keeping-conversations.md): waiting for the server that holds a context, what to demote to host memory, and why one copy lost.
 - [binding-late](binding-late.md): putting off when a prefill runs pays, and putting off where does not.
 - [noisy-engines](noisy-engines.md): early frames for streams that are short of slack, and telling noise from a slowdown.
 - [large-regions](large-regions.md): why long prompts failed among 288 servers, and what 1,440 cost a scheduler and the store.

@@ -101,7 +101,7 @@ The other demand shapes, and the workloads with faults, were not compared.
 The first five matter. The joint choice of transport again shows no gain that we can measure. The rest are within the noise on `peak`.
 Three of them pay on `tool-loops`: at load 0.9, ours was 99.32% good, and 96.87% with no fetching, 97.90% with no decode affinity and 98.44% with no reply return.
 Counting on streams that will end gained 0.3 to 0.4 points on `surge` and on seed 1, and lost as much on `flash-crowd`. **Vacating showed no gain** on `peak`, `surge`, `flash-crowd`, `light`, `long-documents` or `short-chats`.
-It is still in the cores, because without it the pool cannot shrink while long replies run, but we have no figure that earns it its place. [Binding later](binding-late.md) gained nothing.
+It is still in the cores, because without it the pool cannot shrink while long replies run, but we have no figure that earns it its place. (It has [since been deleted](keeping-conversations.md#mechanisms-that-were-up-for-deletion).) [Binding later](binding-late.md) gained nothing.
 
 ## Noise, and a narrower fabric
 

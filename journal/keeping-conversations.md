@@ -1,0 +1,92 @@
+# Keeping a conversation where its KV cache is
+
+**Problem.** On `tool-loops`, servers only tied with a tuned Mooncake, and host memory made them worse. An account of lane time showed why: about a sixth
+of it recomputed KV cache that the fleet had had, and half of that was still held somewhere when the request was planned.
+
+All figures are simulated, with `--shed 0` unless they say otherwise, and are one run each. *Half fleet* is `us-east`, `eu-west` and `us-west` at scale 0.025
+(108 servers, with half the traffic), and its rates are doubled here so that they compare with the whole. Near the limit, half a point of good requests is noise.
+
+## What each change is worth
+
+Half fleet, `tool-loops` at 910 requests/s, seed 1, for 60 s after 150 s. The last three columns are the shares of lane time that recomputed KV cache.
+
+| Policy | Good | Evicted | Held in the region | Held abroad |
+|---|--:|--:|--:|--:|
+| **`lanternfall`** | **99.10%** | 7.5% | 0.5% | 1.4% |
+| `no-wait-for-holder` | 96.12% | 5.1% | 4.6% | 4.7% |
+| `no-write-back` | 97.49% | 9.7% | 0.6% | 1.2% |
+| With the old toll of 0.5 lane seconds | 98.46% | 7.6% | 0.6% | 1.6% |
+| None of these | 94.59% | 7.8% | 4.3% | 3.7% |
+
+- **Waiting for the holder.** Prices were never the trouble: they already prefer any plan that keeps the cache. Contexts were recomputed when *no* such plan was on
+  offer at that instant, because the holder had declined (which also barred it as a source) or its region's decode pool was full. Now a long context that is mostly
+  cached waits, for at most the time that recomputing would take.
+- **The toll.** A conversation's first turn is cheap, so the old toll kept it at home, and a busy region then pushed out whichever later turn found no room.
+  Requests with under 0.75 s to spare keep the old toll, so `short-chats` is as it was (97.91% before, 98.17% after, at 2,100/s).
+- **Write-back.** A prefill server's cache turns over in about 17 s here, which a long reply outlasts. The reply's blocks then came back to nothing.
+- **Announcing a long context as its stream starts.** A next turn can arrive before the last reply has ended. Nothing on `tool-loops`; on the sessions trace
+  at N = 450, 97.19% → 98.08%.
+
+**Host memory.** Half fleet of `servers-tiered`, seed 1.
+
+| What is demoted | `peak`, 668/s: good; hits | `peak`, 638/s | `tool-loops`, 1,000/s |
+|---|---|---|---|
+| Everything (`offload-everything`) | | 98.91%; 62.1% |  |
+| Only what prefill servers keep (`no-decode-keeper`) | 96.31%; 63.0% | |  |
+| **And the decode pool keeps a share** | **97.29%; 64.0%** | 99.88%; 63.8% | 98.21% |
+
+A decode server that demotes every passing context spends its host link on copies that nobody reads. One that demotes nothing leaves a sixth of the region's memory empty.
+The `peak` figures are from before early frames, with frames every 100 ms instead, and those at 638/s drew the share from all requests, not only from new conversations.
+
+## Traffic between regions
+
+Racks plan exactly as before, so nothing changes for `lanternfall-tiered` at full size. On servers more requests leave, at their start:
+
+| Workload | Forwarded | Bytes a request, without probes | Messages a request |
+|---|---|---|---|
+| `tool-loops`, half fleet, 910/s | 9.9% → 12.4% | 10.1 → 7.0 kB | 3.1 → 2.4 |
+| `peak`, half fleet, 550/s | 12.0% → 15.6% | 7.9 → 10.2 kB | 4.8 → 5.3 |
+| `outages`, whole fleet, 466/s | 8.4% → 12.0% | 6.0 → 7.3 kB | 5.9 → 6.5 |
+
+Racks forward 30% at this scale. Bytes fall on `tool-loops`, since an offer leaves out what is cached and fewer contexts travel whole. (Its first run had frames every 100 ms, which
+accounts for the messages.) From 400 servers on the toll is 0.3, as for racks; we did not measure that size.
+
+## What lost
+
+| Idea | What we saw |
+|---|---|
+| **One copy** (`one-copy`): a prefill server evicts a context first once it has handed it on, and is sent it back at the end | `peak`, 556/s: 97.62% → 99.48%, and hits 51.7% → 54.0%. `tool-loops`: 99.10% → 96.76%, as prefixes vanish under waiting requests. Sessions: 98.08% → 97.18%. Losing a decode server (`preemption`): 57 → 106 requests not good, and 0 → 8 pauses over 2 s |
+| **Prefilling a small turn on its decode server** (`prefill-in-place`) | `tool-loops`: −0.65, +0.97 and, with host memory, −0.30 points. A more eager form, for 17% of requests: +0.3, +0.3, and −0.2 on sessions |
+| The same patience for cold prompts | 99.06% → 94.27%: they take the room of many warm turns |
+| Letting a holder queue a costly turn rather than pass it on | No gain. With standby servers too it collapsed, to 53–81%: they always had a queue, so the decode pool could not grow |
+| Three times the rent on a second copy | 76%, in the same way |
+| Shorter batches (0.3 s), or short turns in batches of their own | Median TTFT 1.1 → 0.7–0.85 s, for 1–1.5% of lane time. Goodput within the noise |
+| Choosing the decode server by system prompt | −0.2 and +0.4 points |
+| A costly prefill waits behind at most 1.5 s of work | +0.3 to +1.4 points on `tool-loops`, −0.2 on `peak`. Perhaps 1%, but untried on bursty traffic. In place of the bound on queued memory: 84% |
+| Waiting out a load from host memory before submitting | 97.98% → 98.06% |
+
+One copy wins on `peak`, and would about reach its target there. It stays out because no stock engine can be told what to evict from GPU memory, and because it gives up
+the copy that recovery uses. In host memory, where advice exists, there is now one copy.
+
+**Wrong guess.** We took a decode server's spare step time for free. On these workloads the pool is bound by memory, so a longer step keeps every context there longer:
+a second of prefill there costs a second, as anywhere else.
+
+## Mechanisms that were up for deletion
+
+| Mechanism | Change in good requests without it, in points | Verdict |
+|---|---|---|
+| Vacating | `peak`: −0.26, +0.11, −0.34. `tool-loops`: +1.2. `outages`: +0.02 | **Deleted**, in "Stop vacating servers that have left the decode pool" |
+| Learned eviction | Racks, `peak`, load 0.99–1.0: −1.04, −0.42, −0.79. With host memory: +0.18 | Kept: about 1% of the racks' goodput |
+| Counting on streams that will end | Racks, five seeds: −0.47, +0.25, −0.47, +0.23, +0.16. Servers, `peak`: −0.29, −0.54, −0.56; `tool-loops`: +0.8 | Kept: without it the decode pool on `peak` takes 0.9% more of the servers, on every seed |
+| One prefill for a shared cold prefix | `flash-crowd`, one seed: −3.85 on racks, −1.35 on servers | Kept |
+| Alternate pods inside an offer | `short-chats`: −0.12, −0.72, −0.07. Two earlier seeds lost too | Kept: small, but five seeds of five |
+
+Taking out vacating's timer changed the random phases in a test of fairness, which then failed. It had been passing by luck: since the new shedder, a small tenant beside a flood was
+served 15–50% of the time on half of all seeds. Holding back stopped at once when shedding began, long before that had caught up. It now eases off for a tenant with over 70% of the traffic
+(97% served, over 40 seeds). Doing so for every large tenant cost 7% of good requests on `tool-loops` at load 1.8. The test now takes the mean of 16 seeds.
+
+## The baselines
+
+They share the pods and the placer, so they have write-back, the early announcement, the advice on host memory and the wait. Their routers also wait for a holder (`stays`), and Mooncake
+keeps a share in its decode pods' host memory (`decode_keeps`; 96.0% → 98.7% on tiered `peak` at 610/s). **Write-back helps Mooncake more than it helps us**: with replies returned, it went from
+91.9% to 99.2% on `tool-loops` at 878/s, so that is now its default. On `peak` returning replies is within the noise (+0.4 and −1.1 points).
