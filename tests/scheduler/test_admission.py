@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from lanternfall.controller.telemetry import Telemetry
 from lanternfall.model.messages.control import Demand
 from lanternfall.model.messages.engines import CacheHit
-from lanternfall.model.messages.serving import Attach
+from lanternfall.model.messages.serving import Attach, Offer, Urgency
 from lanternfall.model.messages.status import Status
 from lanternfall.model.objectives import Objectives
 from lanternfall.world.events import Evict, Kill, Preempt
@@ -196,3 +196,20 @@ def test_clients_that_keep_a_pod_busy_for_ever_do_not_starve_one_another():
             rig.ask(2000, 2)
         rig.run_for(0.01)
     assert (scheduler.tally.refused, rig.clients.seen["length"] > 300) == (0, True)
+
+
+def test_flex_work_that_was_accepted_and_loses_its_pod_goes_before_new_requests():
+    rig, urgencies = Rig(), set()
+    client = rig.ask(8000, flex=True)
+    rig.run_for(0.1)
+    assert client.accepted and not client.tokens
+
+    def note(sender, to, message):
+        if isinstance(message, Offer):
+            urgencies.add(message.urgency)
+        return message
+
+    rig.tamper = note
+    rig.cluster.hosts[pod_of(client)].pause()
+    rig.finish()
+    assert urgencies == {Urgency.RECOVERY} and client.tokens == client.ask.reply

@@ -206,7 +206,9 @@ class Placer:
     def _terms(self, stream: Stream, now_s: float) -> tuple[Urgency, float]:
         """How hard to press, and when the next token is due here."""
         request = stream.request
-        if stream.accepted and not (request.flex and not self._outlet.position(stream)):
+        if (
+            stream.accepted
+        ):  # Flex work too, or in an overload new requests would keep it out until its deadline.
             return Urgency.RECOVERY, request.deadline_s
         reply_s = self._tally.expected_output_tokens(request) * self._objectives.tpot_s
         left_s = request.deadline_s - now_s
