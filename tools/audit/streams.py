@@ -44,6 +44,9 @@ def exact(record: Record, exchange: Exchange) -> Iterator[str]:
         usage = made.usage or {}
         counts = usage.get("prompt_tokens"), usage.get("completion_tokens")
         cached = usage.get("prompt_tokens_details", {}).get("cached_tokens", -1)
+        if cached is None and made.after:
+            cached = 0
+            yield EXCUSED + "a resume did not know the cache hit"
         if counts != (exchange.prompt_tokens, len(reply.tokens)) or cached not in range(
             exchange.prompt_tokens + 1
         ):
