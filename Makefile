@@ -1,6 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 UV := .tools/bin/uv
+NATIVE := src/lanternfall/native lab/lanternfall_lab/native
 
 .PHONY: peers test-real setup demo bench lint test lock
 
@@ -11,16 +12,16 @@ $(UV):
 	.tools/bin/pip install --quiet uv==0.14.0
 
 # Compiled now, or under PYTHONDONTWRITEBYTECODE every process would compile all that it imports again.
-.venv/installed: requirements.txt pyproject.toml | $(UV)
+.venv/installed: requirements.txt pyproject.toml lab/pyproject.toml | $(UV)
 	$(UV) venv --quiet --allow-existing --python .tools/bin/python .venv
 	$(UV) pip install --quiet --python .venv --compile-bytecode --require-hashes -r requirements.txt
 	touch $@
 
-# Old modules go first: if the build then fails, for want of a compiler say, the Python twins run.
-.venv/built: .venv/installed setup.py $(wildcard src/lanternfall/native/*.[ch])
-	rm -f src/lanternfall/native/*.so
-	$(UV) pip install --quiet --python .venv --no-deps --reinstall -e .
-	$(BIN)/python -m compileall -q src
+# Old modules go first: if the build then fails, for want of a compiler say, the Python fallbacks run.
+.venv/built: .venv/installed setup.py lab/setup.py $(wildcard $(NATIVE:=/*.[ch]))
+	rm -f $(NATIVE:=/*.so)
+	$(UV) pip install --quiet --python .venv --no-deps --reinstall -e . -e lab
+	$(BIN)/python -m compileall -q src lab/lanternfall_lab
 	touch $@
 
 demo: setup
@@ -65,4 +66,4 @@ PEER_guidellm := guidellm==0.8.1
 
 lock: | $(UV)
 	$(UV) pip compile --quiet --universal --generate-hashes --python-version 3.11 --no-header \
-		--all-extras pyproject.toml -o requirements.txt
+		--all-extras --no-emit-package lanternfall pyproject.toml lab/pyproject.toml -o requirements.txt

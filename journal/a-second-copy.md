@@ -6,7 +6,7 @@ A rack at peak decodes about 900 streams. When it vanished, they paused for 1.7 
 10 s of requests were not good, because the lanes were computing the lost contexts again. The aim was a p99 pause under 1 s, none over 2 s up to 32,000 tokens,
 and under 3% of calm goodput spent on it. [Noticing sooner](noticing-a-bad-pod.md) is only the first third of that second.
 
-Figures are simulated, with seed 1 and no shedding, unless they say otherwise. They come from `python -m lanternfall.bench.studies.failures`.
+Figures are simulated, with seed 1 and no shedding, unless they say otherwise. They come from `python -m lanternfall_lab.studies.failures`.
 Goodput at scale 0.025 is about `--load 1.16` on `lanternfall-tiered`. On `servers-tiered` we took it as 1.0, where the first planner was 98.1% good. We used the same loads at scale 0.1.
 
 ## The race, on racks

@@ -4,7 +4,7 @@
 replica can follow. We began with a fixed, lossy table of a few keys for each extent. Is that the right trade?
 
 All figures are simulated, one run each: seed 11, 60 s after 150 s of warm-up, on a busy machine. Only the directory
-differs. Repeat with `python -m lanternfall.bench.studies.directory_race POLICY WORKLOAD SCALE LOAD`.
+differs. Repeat with `python -m lanternfall_lab.studies.prefix_index_race POLICY WORKLOAD SCALE LOAD`.
 
 ## Four designs
 

@@ -19,7 +19,7 @@ Now each decline by the pool makes the next server need room for one more such c
 | Six regions of 288 | 0.83; 30 after 150 | 99.25%; 92.6%, in the earlier entry | 99.85%; 100.0%, on seed 101 |
 | Six regions of 36 | 0.88; 120 after 180, seed 1 | 98.77%; 96.6% | 98.70%; 96.6% |
 
-We did not run 288 at a higher load. That run is `python -m lanternfall.bench.studies.lane_time servers 0.2 peak 0.83 150 30 101`. The two regions are the first of that one.
+We did not run 288 at a higher load. That run is `python -m lanternfall_lab.studies.lane_time servers 0.2 peak 0.83 150 30 101`. The two regions are the first of that one.
 
 ## 1,440 servers a region
 

@@ -8,7 +8,7 @@ All figures are process CPU on one busy, shared machine, where the same loop var
 
 ## Each module alone
 
-    python -m lanternfall.bench.studies.native_modules
+    python -m lanternfall_lab.studies.native_modules
 
 | Module | How it was timed | In C, µs a request | In Python | Saved, of 3 ms | Verdict |
 |---|---|--:|--:|--:|---|

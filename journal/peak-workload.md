@@ -27,7 +27,7 @@ is two to four times too quick, and it would have put most of the history inside
 
 ## Measured
 
-By `python -m lanternfall.bench.studies.census`: 900 s, one cache for all regions, starting empty. No system is involved.
+By `python -m lanternfall_lab.studies.census`: 900 s, one cache for all regions, starting empty. No system is involved.
 
 | Scale, `--reusable` | Prompt | Reusable | System | Others' document | Own document | History |
 |---|---|---|---|---|---|---|

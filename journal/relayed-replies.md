@@ -6,7 +6,7 @@ two-layer model, on two cores of a busy machine.
 
 ## Who parses
 
-`python -m lanternfall.bench.studies.relay_race` gives CPU in ms for one streamed reply of 300 tokens to a prompt of 3,004. Each figure is the
+`python -m lanternfall_lab.studies.relay_race` gives CPU in ms for one streamed reply of 300 tokens to a prompt of 3,004. Each figure is the
 mean of three replies, and there were two rounds. A reply took 2 to 3 s, and the figures include what each process does anyway in that time.
 
 | Way | Scheduler | Pod | vLLM's HTTP process |

@@ -5,7 +5,7 @@
 our old planner did not hold even half.
 
 Figures are simulated unless marked, and have no shedding unless they say so. We tuned on seed 1 and report on seeds 101 to 103.
-`python -m lanternfall.bench.studies.lane_time FLEET SCALE WORKLOAD LOAD WARMUP_S SECONDS SEED [POLICY [SHED]]` makes each of them.
+`python -m lanternfall_lab.studies.lane_time FLEET SCALE WORKLOAD LOAD WARMUP_S SECONDS SEED [POLICY [SHED]]` makes each of them.
 
 ## Where it stands
 

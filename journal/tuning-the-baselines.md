@@ -169,7 +169,7 @@ tree, which changed the agent too, one check at load 0.79 made both 0.2 points b
 
 `peak` at scale 0.05, for 600 s after 300 s. Each run takes 35-50 CPU-minutes, and 2.7 GB, or 4.5 GB with host memory:
 
-    python -m lanternfall.bench.studies.sweep --stop-early \
+    python -m lanternfall_lab.studies.sweep --stop-early \
         --all fleet=servers,scale=0.05,warmup_s=300,seconds=600,seed=101,shed=0 {mooncake,dynamo}@load={0.76,0.78,0.8}
 
 | Fleet | Policy | Highest load held | Requests/s | Good | Hits | p99 TTFT less ideal prefill | $ / M good | Not held |

@@ -10,9 +10,9 @@ from pathlib import Path
 import pytest
 from hypothesis import HealthCheck, settings
 
-from lanternfall.cluster.handle import Cluster
-from lanternfall.model.fleet import Fleet
-from lanternfall.model.fleets import load_fleet
+from lanternfall.config.fleet import Fleet
+from lanternfall.config.loader import load_fleet
+from lanternfall_lab.emulation.live_cluster import Cluster
 from tests.planning import NEXT_TEST
 
 # By default an example fails if it takes 0.2 s, as any may on a busy machine.

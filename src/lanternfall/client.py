@@ -29,7 +29,7 @@ from typing import Any
 import httpx2
 from openai import AsyncOpenAI, OpenAI
 
-from lanternfall.failover import (
+from lanternfall.client_failover import (
     ANY_OTHER,
     DEFAULT_DEADLINE_S,
     HINT_LASTS_S,

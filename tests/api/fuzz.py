@@ -20,7 +20,7 @@ from typing import Any
 
 import uvloop
 
-from lanternfall.api.options import _UNSUPPORTED, Options
+from lanternfall.api.openai import _UNSUPPORTED, Options
 from tests.api.rig import Rig, Site, completion, eventually
 
 CHAT = {

@@ -15,12 +15,12 @@ from msgspec.structs import replace
 
 from lanternfall.api.server import FrontDoor
 from lanternfall.api.tokenizer import load_tokenizer
-from lanternfall.model import reference
-from lanternfall.model.fleet import Tenant
-from lanternfall.model.fleets import load_fleet
-from lanternfall.model.node import Charter, Member, Node
-from lanternfall.model.request import Alternative, Ending, Placement, Refusal, Request
-from lanternfall.model.token_rows import AT_LENGTH, COUNT, END, ROW_WORDS, SLOT, STOPPED, TOKENS
+from lanternfall.config.fleet import Tenant
+from lanternfall.config.loader import load_fleet
+from lanternfall.protocol import reference
+from lanternfall.protocol.node import Charter, Member, Node
+from lanternfall.protocol.request import Alternative, Ending, Placement, Refusal, Request
+from lanternfall.protocol.request_token_rows import AT_LENGTH, COUNT, END, ROW_WORDS, SLOT, STOPPED, TOKENS
 from lanternfall.runtime.store import Connection
 
 TOKENIZER = load_tokenizer(None)  # As a door asks for it, or the cache would hold two.

@@ -5,8 +5,8 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from lanternfall.api.encoders import Fastokens, HuggingFace
-from lanternfall.api.keys import STRANGERS
+from lanternfall.api.tenants_keys import STRANGERS
+from lanternfall.api.tokenizer_encoders import Fastokens, HuggingFace
 from tests.api.rig import FLEET, TOKENIZER
 
 TEXT = " zyzzyva qoph"

@@ -5,8 +5,8 @@ import time
 
 import pytest
 
-from lanternfall.api import clock
-from lanternfall.model.messages.outcomes import TellTime
+from lanternfall.api import ids_clock as clock
+from lanternfall.protocol.messages_outcomes import TellTime
 from tests.api.rig import completion, eventually
 
 

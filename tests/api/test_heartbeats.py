@@ -12,8 +12,8 @@ import openai
 import pytest
 
 from lanternfall.client import Patience, connect, connect_async
-from lanternfall.failover import Endpoints
-from lanternfall.model.request import Refusal
+from lanternfall.client_failover import Endpoints
+from lanternfall.protocol.request import Refusal
 from tests.api.rig import completion, eventually
 
 pytestmark = pytest.mark.filterwarnings("ignore:deprecated")  # The SDK's `completions`.

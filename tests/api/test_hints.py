@@ -6,12 +6,12 @@ from time import monotonic
 
 import pytest
 
-from lanternfall.bench.live.clients import Clients
-from lanternfall.bench.live.speech import Speech, template_frames
-from lanternfall.bench.workloads.scenario import Arrival
 from lanternfall.client import Patience, connect, connect_async
-from lanternfall.model.blocks import TOKEN_BYTES
-from lanternfall.model.request import Refusal
+from lanternfall.protocol.request import Refusal
+from lanternfall.protocol.request_blocks import TOKEN_BYTES
+from lanternfall_lab.loadgen.clients import Clients
+from lanternfall_lab.loadgen.speech import Speech, template_frames
+from lanternfall_lab.workloads.scenario import Arrival
 from tests.api.rig import FLEET, TOKENIZER, completion, eventually, expected
 
 pytestmark = pytest.mark.filterwarnings("ignore:deprecated")  # The SDK's `completions`.

@@ -12,8 +12,8 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.client import connect_async
-from lanternfall.model.fleets import load_fleet
-from lanternfall.world.events import Kill
+from lanternfall.config.loader import load_fleet
+from lanternfall_lab.emulation.events import Kill
 from tests.api.fuzz import Victim, pester
 from tests.api.rig import TOKENIZER, Site, completion, expected, tenant
 

@@ -8,21 +8,21 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from lanternfall.api.chat_template import ModelTemplate
+from lanternfall.api.chat_template_template import DEFAULT_TEMPLATE, ChatTemplate, template_for
 from lanternfall.api.errors import ApiError
 from lanternfall.api.http import HttpRequest
 from lanternfall.api.ids import Notary, event_stem
-from lanternfall.api.intake import Intake
-from lanternfall.api.keys import Keyring
-from lanternfall.api.ledger.records import Outline
-from lanternfall.api.model_template import ModelTemplate
-from lanternfall.api.options import ChatMessage
-from lanternfall.api.quotas import Quotas
-from lanternfall.api.shapes import Shape
-from lanternfall.api.template import DEFAULT_TEMPLATE, ChatTemplate, template_for
+from lanternfall.api.openai import ChatMessage
+from lanternfall.api.preprocessor import Intake
+from lanternfall.api.request_log.records import Outline
+from lanternfall.api.stream_shapes import Shape
+from lanternfall.api.tenants import Quotas
+from lanternfall.api.tenants_keys import Keyring
 from lanternfall.api.tokenizer import load_tokenizer
-from lanternfall.model.errors import InputError
-from lanternfall.model.node import Charter
+from lanternfall.config.fleet_errors import InputError
 from lanternfall.native.events import Pen
+from lanternfall.protocol.node import Charter
 from tests.api.rig import FLEET, TENANTS, TOKENIZER
 
 EACH = "{%% for m in messages %%}%s{%% endfor %%}"

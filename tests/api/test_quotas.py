@@ -11,11 +11,12 @@ from types import SimpleNamespace
 
 import pytest
 
-from lanternfall.api import http, quotas, streams
-from lanternfall.api.errands import INLINE_BODY_BYTES
-from lanternfall.api.quotas import CpuBudget
-from lanternfall.cluster.certificates import tls_from
-from lanternfall.runtime.listening import Acceptor
+from lanternfall.api import http, tenants
+from lanternfall.api import output as streams
+from lanternfall.api.task_pool import INLINE_BODY_BYTES
+from lanternfall.api.tenants import CpuBudget
+from lanternfall.cluster.launch_certificates import tls_from
+from lanternfall.runtime.tls_listening import Acceptor
 from tests.api.rig import completion, eventually, expected
 
 BODY = json.dumps(completion()).encode()
@@ -181,7 +182,7 @@ async def test_writing_a_tenants_tokens_uses_its_cpu_time_and_leaves_little_debt
     bob, ada = (site.door.quotas.of_tenant[name].cpu for name in ("bob", "ada"))
     bob.set_share(0.1, 1)
     with monkeypatch.context() as slow_machine:
-        for module in (quotas, streams):
+        for module in (tenants, streams):
             slow_machine.setattr(module, "time", SimpleNamespace(monotonic=ticks.__next__))
         for _ in range(2000):
             site.core.emit(1)
@@ -226,7 +227,7 @@ async def test_one_request_cannot_be_resumed_into_endless_records(site, monkeypa
 
 async def test_backlogged_tenants_divide_the_cpu_by_weight(monkeypatch):
     now_s, done = [0.0], {1: 0, 3: 0}
-    monkeypatch.setattr(quotas, "time", type("Clock", (), {"monotonic": lambda: now_s[0]}))
+    monkeypatch.setattr(tenants, "time", type("Clock", (), {"monotonic": lambda: now_s[0]}))
     monkeypatch.setattr(CpuBudget, "_sleep", lambda self: None)
     peers = set()
     budgets = {weight: CpuBudget(0.5, weight, peers) for weight in done}

@@ -10,11 +10,11 @@ import httpx2
 import openai
 import pytest
 
-from lanternfall.api.ledger.records import unpack
-from lanternfall.bench.simulated.clients import MAX_SENT_BACK_TOKENS
+from lanternfall.api.request_log.records import unpack
 from lanternfall.client import Patience, connect, connect_async
-from lanternfall.failover import delivered_text_header
-from lanternfall.model.request import Ending, Refusal, Resume
+from lanternfall.client_failover import delivered_text_header
+from lanternfall.protocol.request import Ending, Refusal, Resume
+from lanternfall_lab.sim.clients import MAX_SENT_BACK_TOKENS
 from tests.api.rig import PLACEMENT, TOKENIZER, completion, eventually, expected
 
 pytestmark = pytest.mark.filterwarnings("ignore:deprecated")  # The SDK's `completions`.

@@ -10,11 +10,11 @@ import httpx2
 import pytest
 import uvloop
 
-from lanternfall.api import quotas
-from lanternfall.api.quotas import TENANTS_CPU_SHARE, CpuBudget
+from lanternfall.api import tenants
+from lanternfall.api.tenants import TENANTS_CPU_SHARE, CpuBudget
 from lanternfall.client import AsyncPools, AsyncResumingTransport, Patience
-from lanternfall.failover import MAX_RESUMES_IN_FLIGHT, Endpoints
-from lanternfall.runtime.listening import listen
+from lanternfall.client_failover import MAX_RESUMES_IN_FLIGHT, Endpoints
+from lanternfall.runtime.tls_listening import listen
 from tests.api.rig import completion, eventually
 from tests.api.test_heartbeats import raw_request
 
@@ -32,7 +32,7 @@ def client_of(transport):
 
 def test_a_tenant_is_not_slowed_while_the_event_loop_has_time_to_spare(monkeypatch):
     now_s = [0.0]
-    monkeypatch.setattr(quotas, "time", type("Clock", (), {"monotonic": lambda: now_s[0]}))
+    monkeypatch.setattr(tenants, "time", type("Clock", (), {"monotonic": lambda: now_s[0]}))
     budget = CpuBudget(TENANTS_CPU_SHARE)
     for _ in range(1000):  # Of each 10 ms, it reads requests for 2.5 and writes tokens for 4.5.
         assert budget.is_free(now_s[0])

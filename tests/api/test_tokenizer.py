@@ -8,11 +8,11 @@ import tokenizers
 from hypothesis import given
 from hypothesis import strategies as st
 
-from lanternfall.api.characters import Characters
-from lanternfall.api.stops import StopMatcher
-from lanternfall.api.template import ChatTemplate
+from lanternfall.api.chat_template_template import ChatTemplate
+from lanternfall.api.stream_stops import StopMatcher
 from lanternfall.api.tokenizer import Tokenizer
-from lanternfall.model.errors import InputError
+from lanternfall.api.tokenizer_characters import Characters
+from lanternfall.config.fleet_errors import InputError
 from tests.api.rig import TOKENIZER, expected
 
 SAMPLES = [

@@ -10,11 +10,11 @@ from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from lanternfall.calibration.fit import as_toml, fit_phases
-from lanternfall.calibration.points import Decode, Points, Prefill, read_points
+from lanternfall.calibration.fit_points import Decode, Points, Prefill, read_points
 from lanternfall.cli.main import app
-from lanternfall.model.cost import Profile
-from lanternfall.model.errors import InputError
-from lanternfall.model.fleets import BUILT_IN, load_fleet
+from lanternfall.config.cost_model import Profile
+from lanternfall.config.fleet_errors import InputError
+from lanternfall.config.loader import BUILT_IN, load_fleet
 
 PUBLISHED = Path(__file__).parents[3] / "shared/data/calibration"
 TRUTH = Profile(prefill_a_ms=9, prefill_b_ms=0.2, prefill_c_ms=4e-6, decode_d_ms=12, decode_f_ms=5e-5)

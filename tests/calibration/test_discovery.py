@@ -3,14 +3,14 @@
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.calibration import discovery
-from lanternfall.calibration.hardware import describe
-from lanternfall.calibration.points import Points
-from lanternfall.model.errors import InputError
-from lanternfall.model.fleets import load_fleet
+from lanternfall.calibration import probe_discovery as discovery
+from lanternfall.calibration.fit_hardware import describe
+from lanternfall.calibration.fit_points import Points
+from lanternfall.config.fleet_errors import InputError
+from lanternfall.config.loader import load_fleet
 from tests.api.rig import TOKENIZER
 from tests.calibration.test_calibrate import timings
-from tests.engines.fake_vllm import FakeVllm
+from tests.engine.vllm.fake_vllm import FakeVllm
 
 
 @pytest.fixture

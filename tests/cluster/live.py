@@ -10,11 +10,11 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from lanternfall.api.tokenizer import load_tokenizer
-from lanternfall.cluster.handle import Cluster
-from lanternfall.cluster.roster import NodeEntry
-from lanternfall.model import reference
-from lanternfall.model.fleet import Fleet
-from lanternfall.model.fleets import load_fleet
+from lanternfall.cluster.manifest_roster import NodeEntry
+from lanternfall.config.fleet import Fleet
+from lanternfall.config.loader import load_fleet
+from lanternfall.protocol import reference
+from lanternfall_lab.emulation.live_cluster import Cluster
 
 T = TypeVar("T")
 

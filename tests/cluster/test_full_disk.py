@@ -10,13 +10,13 @@ from urllib.error import HTTPError
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.cluster.accounts import Tally
-from lanternfall.cluster.store import space
+from lanternfall.cluster.store import disk_space as space
 from lanternfall.cluster.store.watchdog import is_write_failure
-from lanternfall.model.errors import InputError
-from lanternfall.runtime import logs
+from lanternfall.config.fleet_errors import InputError
+from lanternfall.runtime import process
+from lanternfall_lab.emulation.accounts import Tally
 from tests.cluster.live import eventually, fetch, health, named, serves_exactly, small_fleet
-from tests.cluster.test_store import patiently, table_at
+from tests.cluster.store.test_store import patiently, table_at
 
 
 @pytest.mark.live
@@ -66,7 +66,7 @@ def test_a_disk_that_is_too_small_is_refused_but_what_is_stored_counts_as_room(t
 
 def test_a_node_starts_logs_and_counts_on_a_disk_that_takes_nothing(tmp_path, capsys):
     folder = tmp_path / "unwritable"
-    handler = logs._LogFile(folder / "node.log", maxBytes=1000, backupCount=1, delay=True)
+    handler = process._LogFile(folder / "node.log", maxBytes=1000, backupCount=1, delay=True)
     handler.handle(logging.makeLogRecord({"msg": "dropped"}))
     Tally().write(folder / "tally")
     folder.mkdir()

@@ -6,8 +6,8 @@ from msgspec.structs import replace
 
 from lanternfall.cluster.launch import _is_guest
 from lanternfall.cluster.layout import Layout, lay_out
-from lanternfall.model.errors import InputError
-from lanternfall.model.fleets import load_fleet
+from lanternfall.config.fleet_errors import InputError
+from lanternfall.config.loader import load_fleet
 
 FLEET = load_fleet("lanternfall")
 

@@ -9,9 +9,9 @@ from urllib.error import URLError
 
 import pytest
 
-from lanternfall.cluster.certificates import tls_from
-from lanternfall.cluster.roster import read_roster
-from lanternfall.world.events import Kill
+from lanternfall.cluster.launch_certificates import tls_from
+from lanternfall.cluster.manifest_roster import read_roster
+from lanternfall_lab.emulation.events import Kill
 from tests.cluster.live import eventually, fetch, named, serves_exactly, small_fleet
 
 pytestmark = pytest.mark.live

@@ -12,9 +12,9 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.model.errors import InputError
-from lanternfall.model.fleets import BUILT_IN
-from lanternfall.world.events import Evict, Kill, Pause, Preempt, SetLink, SetPrice, Slow
+from lanternfall.config.fleet_errors import InputError
+from lanternfall.config.loader import BUILT_IN
+from lanternfall_lab.emulation.events import Evict, Kill, Pause, Preempt, SetLink, SetPrice, Slow
 from tests.cluster.live import eventually, fetch, health, named, serves_exactly, small_fleet
 
 pytestmark = pytest.mark.live

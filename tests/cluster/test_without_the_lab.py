@@ -13,7 +13,7 @@ from pathlib import Path
 import aiohttp
 import pytest
 
-from tests.engines.fake_vllm import FakeVllm, reply_to
+from tests.engine.vllm.fake_vllm import FakeVllm, reply_to
 
 ALONE = """
 import importlib.metadata, sys
@@ -33,10 +33,7 @@ regions = [{{ name = "here", cloud = "own", prefill_pods = 0, decode_pods = 1, e
 
 
 def lanternfall(*arguments: str, without: str = "") -> list[str]:
-    project = tomllib.loads((Path(__file__).parents[2] / "pyproject.toml").read_text())
-    contracts = project["tool"]["importlinter"]["contracts"]
-    lab = [module for contract in contracts for module in contract.get("protected_modules", ())]
-    hidden = ["lanternfall_lab", "matplotlib", "highspy", without, *lab]
+    hidden = ["lanternfall_lab", "matplotlib", "highspy", without]
     return [sys.executable, "-c", ALONE.format(hidden=hidden), *arguments]
 
 

@@ -4,11 +4,11 @@ from collections import Counter
 
 from msgspec.structs import replace
 
-from lanternfall.bench.sizers.fluid import FluidFleet, Serving
-from lanternfall.controller.core import Controller
-from lanternfall.model.fleet import Sizing
-from lanternfall.model.fleets import load_fleet
+from lanternfall.config.fleet import Sizing
+from lanternfall.config.loader import load_fleet
+from lanternfall.controller.controller import Controller
 from lanternfall.runtime.cores import controller_for
+from lanternfall_lab.studies.sizing.fluid import FluidFleet, Serving
 
 POD_S = 0.02
 

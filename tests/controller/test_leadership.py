@@ -2,8 +2,8 @@ from random import Random
 
 import pytest
 
-from lanternfall.model.messages.cloud import Launch, Order, Terminate
-from lanternfall.sim.network import Mischief
+from lanternfall.protocol.control_messages_cloud import Launch, Order, Terminate
+from lanternfall_lab.sim.network import Mischief
 from tests.controller.rig import Rig
 
 EIGHT_EACH = [8] * 6

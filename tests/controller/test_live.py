@@ -17,11 +17,11 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.api.tokenizer import load_tokenizer
-from lanternfall.cluster.roster import read_roster
-from lanternfall.model.cost import Profile
-from lanternfall.model.fleet import Fleet, Link, Region, Sizing
-from lanternfall.model.reference import reply
-from lanternfall.world.events import Kill, Pause, Preempt, SetPrice
+from lanternfall.cluster.manifest_roster import read_roster
+from lanternfall.config.cost_model import Profile
+from lanternfall.config.fleet import Fleet, Link, Region, Sizing
+from lanternfall.protocol.reference import reply
+from lanternfall_lab.emulation.events import Kill, Pause, Preempt, SetPrice
 from tests.cluster.live import fetch, named
 
 pytestmark = pytest.mark.live

@@ -3,11 +3,11 @@ import json
 import msgspec
 import pytest
 
-from lanternfall.bench.options import Options
-from lanternfall.bench.simulated.run import Simulation
-from lanternfall.model.cost import Profile
-from lanternfall.model.fleet import Fleet, Region, Sizing
+from lanternfall.config.cost_model import Profile
+from lanternfall.config.fleet import Fleet, Region, Sizing
 from lanternfall.runtime.cores import controller_for
+from lanternfall_lab.options import Options
+from lanternfall_lab.sim.run import Simulation
 
 FLEET = Fleet(
     name="prefill-heavy",

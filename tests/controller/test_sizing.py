@@ -3,10 +3,10 @@ import dataclasses
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.bench.sizers.fluid import Serving
-from lanternfall.model.fleet import Sizing
-from lanternfall.model.fleets import load_fleet
-from lanternfall.world.events import Reclaim, SetBootFailures, SetPrice
+from lanternfall.config.fleet import Sizing
+from lanternfall.config.loader import load_fleet
+from lanternfall_lab.emulation.events import Reclaim, SetBootFailures, SetPrice
+from lanternfall_lab.studies.sizing.fluid import Serving
 from tests.controller.rig import POD_S, Rig
 
 SIZERS = ["dpp", "threshold", "forecast"]

@@ -2,13 +2,13 @@
 
 from msgspec.structs import replace
 
-from lanternfall.api.glance import Glance, PodGlance, RegionGlance
-from lanternfall.cluster.roster import NodeEntry
-from lanternfall.dashboard.picture import Answers
-from lanternfall.model.fleet import Fleet
-from lanternfall.model.messages.cloud import Instance, Listing, Order, Quote
-from lanternfall.model.messages.links import LinkState
-from lanternfall.model.node import POD_ROLES, starting_nodes
+from lanternfall.api.stats import Glance, PodGlance, RegionGlance
+from lanternfall.cluster.manifest_roster import NodeEntry
+from lanternfall.config.fleet import Fleet
+from lanternfall.dashboard.snapshot import Answers
+from lanternfall.protocol.control_messages_cloud import Instance, Listing, Order, Quote
+from lanternfall.protocol.control_messages_links import LinkState
+from lanternfall.protocol.node import POD_ROLES, starting_nodes
 
 
 def glance(uptime_s: float, incarnation: int = 1, regions=None, **counts: float) -> Glance:

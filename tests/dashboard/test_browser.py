@@ -8,11 +8,11 @@ import pytest
 from msgspec.structs import asdict, replace
 from playwright.sync_api import expect, sync_playwright
 
-from lanternfall.cluster.roster import read_roster
-from lanternfall.controller.state import Decision, Snapshot
-from lanternfall.dashboard.picture import Painter
+from lanternfall.cluster.manifest_roster import read_roster
+from lanternfall.config.loader import load_fleet
+from lanternfall.controller.policy_state import Decision, Snapshot
 from lanternfall.dashboard.server import history_point
-from lanternfall.model.fleets import load_fleet
+from lanternfall.dashboard.snapshot import Painter
 from tests.cluster.live import eventually, fetch
 from tests.dashboard.rig import answers_of, with_a_failing_pod
 

@@ -14,8 +14,8 @@ from msgspec.structs import replace
 
 from lanternfall.api.tokenizer import load_tokenizer
 from lanternfall.client import connect
-from lanternfall.model import reference
-from lanternfall.world.events import Wipe
+from lanternfall.protocol import reference
+from lanternfall_lab.emulation.events import Wipe
 from tests.api.rig import tenant
 from tests.cluster.live import eventually, fetch, named, small_fleet
 

@@ -21,7 +21,7 @@ from tests.deploy.manifests import REGIONS, rendered
 # The program, as a release that speaks the given version of the wire protocol.
 _RELEASE = """
 from lanternfall.cli.main import main
-from lanternfall.runtime import handshake
+from lanternfall.runtime import connection_handshake as handshake
 handshake.VERSION += {}
 main()
 """

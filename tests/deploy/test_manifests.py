@@ -1,9 +1,9 @@
 import kubernetes_validate
 import pytest
 
-from lanternfall.model.fleets import load_fleet
-from lanternfall.model.node import starting_nodes, store_regions
-from lanternfall.runtime.kubernetes.api import read_places
+from lanternfall.config.loader import load_fleet
+from lanternfall.protocol.node import starting_nodes, store_regions
+from lanternfall.providers.kubernetes_api import read_places
 from tests.deploy.manifests import DEPLOY, NEWEST_KUBERNETES, OLDEST_KUBERNETES, REGIONS, manifest, rendered
 
 

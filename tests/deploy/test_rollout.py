@@ -15,7 +15,7 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.client import connect_async
-from lanternfall.model.fleet import Fleet
+from lanternfall.config.fleet import Fleet
 from tests.api.rig import TOKENIZER, expected, tenant
 from tests.cluster.live import small_fleet
 from tests.deploy.api_server import ApiServer, api_server

@@ -4,11 +4,11 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
+from lanternfall.config.fleet import BYTES_PER_S_PER_GBPS, Fleet, Link, Region
 from lanternfall.link.gate import Gate
-from lanternfall.model.fleet import BYTES_PER_S_PER_GBPS, Fleet, Link, Region
-from lanternfall.model.messages import links
-from lanternfall.model.node import Charter, Node, Port
-from lanternfall.sim.cluster import VirtualCluster
+from lanternfall.protocol import control_messages_links as links
+from lanternfall.protocol.node import Charter, Node, Port
+from lanternfall_lab.sim.cluster import VirtualCluster
 
 GB = 10**9
 

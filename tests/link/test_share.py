@@ -4,15 +4,15 @@ from random import Random
 
 import pytest
 
+from lanternfall.config.fleet_errors import InputError
+from lanternfall.config.fleet_shares import Shares
+from lanternfall.config.loader import BUILT_IN, load_fleet
 from lanternfall.link.gate import Gate
 from lanternfall.link.pacer import Pacer
-from lanternfall.link.slice_pace import SlicePace
-from lanternfall.model.errors import InputError
-from lanternfall.model.fleets import BUILT_IN, load_fleet
-from lanternfall.model.messages.links import LinkAsk
-from lanternfall.model.node import Node
-from lanternfall.model.shares import Shares
-from lanternfall.sim.network import Mischief
+from lanternfall.link.pacer_slice_pace import SlicePace
+from lanternfall.protocol.control_messages_links import LinkAsk
+from lanternfall.protocol.node import Node
+from lanternfall_lab.sim.network import Mischief
 from tests.link.rig import GB, Rig, two_regions
 
 LONGEST_PROMPT_BYTES = 4 * 128_000

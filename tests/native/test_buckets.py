@@ -5,7 +5,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from lanternfall.native.buckets import WAYS, holders, put, remove
-from tests.native.twins import twin_of
+from tests.native.fallbacks import twin_of
 
 SLOW = {each: twin_of(each) for each in (holders, put, remove)}
 KEYS = [Random(n).randbytes(8) for n in range(40)]

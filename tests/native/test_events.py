@@ -5,9 +5,9 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from lanternfall.model.token_rows import ROW_TOKENS, ROW_WORDS, pack_row, unpack_rows
 from lanternfall.native.events import HOLE, KEY_BYTES, Pen, digest_of, write_rows
-from tests.native.twins import twin_of
+from lanternfall.protocol.request_token_rows import ROW_TOKENS, ROW_WORDS, pack_row, unpack_rows
+from tests.native.fallbacks import twin_of
 
 WORD = st.integers(0, 2**32 - 1)
 LONG = st.integers(0, 2**64 - 1)

@@ -5,7 +5,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from lanternfall.native.mixing import compute, state_from, sum_of_terms, write_steps
-from tests.native.twins import twin_of
+from tests.native.fallbacks import twin_of
 
 slow_compute, slow_state_from, slow_sum = map(twin_of, (compute, state_from, sum_of_terms))
 

@@ -3,9 +3,9 @@ from array import array
 from hypothesis import given
 from hypothesis import strategies as st
 
-from lanternfall.model.request import Shelved
 from lanternfall.native.narrowing import narrow
-from tests.native.twins import twin_of
+from lanternfall.protocol.request import Shelved
+from tests.native.fallbacks import twin_of
 
 IDS = st.integers(0, 32).flatmap(lambda width: st.lists(st.integers(0, 2**width - 1), max_size=200))
 TOKENS = IDS.map(lambda ids: array("I", ids).tobytes())

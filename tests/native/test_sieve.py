@@ -2,9 +2,9 @@ import numpy as np
 from hypothesis import given
 from hypothesis import strategies as st
 
-from lanternfall.model.token_rows import ROW_TOKENS, ROW_WORDS
 from lanternfall.native.sieve import sift
-from tests.native.twins import twin_of
+from lanternfall.protocol.request_token_rows import ROW_TOKENS, ROW_WORDS
+from tests.native.fallbacks import twin_of
 
 SMALL = st.sampled_from([0, 1, 1, 1, 2, 2**32 - 1])
 COUNT = st.sampled_from([0, 1, ROW_TOKENS, ROW_TOKENS + 1, 2**32 - 1])

@@ -8,8 +8,8 @@ from lanternfall.native import TWIN_OF
 from lanternfall.native.mixing import compute
 
 RUN = """
-from lanternfall.bench.options import Options
-from lanternfall.bench.simulated.run import simulate
+from lanternfall_lab.options import Options
+from lanternfall_lab.sim.run import simulate
 
 result = simulate(Options(seconds=4, warmup_s=1))
 assert result.good > 100

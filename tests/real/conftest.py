@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from lanternfall.bench.peers.tiny_model import write_model
+from lanternfall_lab.studies.peers.tiny_model import write_model
 
 
 @pytest.fixture(scope="session")

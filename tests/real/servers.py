@@ -2,10 +2,10 @@
 
 from random import Random
 
-from lanternfall.bench.peers.engines import CONNECTOR as CONNECTOR
-from lanternfall.bench.peers.engines import WINDOW_TOKENS as WINDOW_TOKENS
-from lanternfall.bench.peers.engines import vllm_servers as vllm_servers
-from lanternfall.model.cost import Profile
+from lanternfall.config.cost_model import Profile
+from lanternfall_lab.studies.peers.engines import CONNECTOR as CONNECTOR
+from lanternfall_lab.studies.peers.engines import WINDOW_TOKENS as WINDOW_TOKENS
+from lanternfall_lab.studies.peers.engines import vllm_servers as vllm_servers
 
 # Roughly the tiny model on one core, with 1 GiB for its cache.
 CPU_ENGINE = Profile(

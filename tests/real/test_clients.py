@@ -10,9 +10,9 @@ from pathlib import Path
 
 import pytest
 
-from lanternfall.bench.peers.processes import program
-from lanternfall.cluster.handle import Cluster
-from tests.engines.rig import counted
+from lanternfall_lab.emulation.live_cluster import Cluster
+from lanternfall_lab.studies.peers.processes import program
+from tests.engine.vllm.rig import counted
 
 TRACE = Path(os.environ.get("MOONCAKE_TRACE", "../shared/data/traces/mooncake_conversation.jsonl.gz"))
 REQUESTS = 200

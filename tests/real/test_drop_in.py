@@ -12,8 +12,8 @@ from typing import Any
 import httpx2
 import pytest
 
-from lanternfall.cluster.handle import Cluster
-from tests.engines.agents import CALL, HISTORY, QUESTION, TOOLS, added_up, events_in
+from lanternfall_lab.emulation.live_cluster import Cluster
+from tests.engine.vllm.agents import CALL, HISTORY, QUESTION, TOOLS, added_up, events_in
 from tests.real.servers import prompt_of, vllm_servers
 from tests.real.test_vllm_relay import post
 

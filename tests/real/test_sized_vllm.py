@@ -4,9 +4,9 @@ from random import Random
 
 import pytest
 
-from lanternfall.bench.peers.engines import SETTINGS, vllm_command
-from tests.engines.rig import ask
-from tests.engines.sizing import sized_site, surge_and_lull
+from lanternfall_lab.studies.peers.engines import SETTINGS, vllm_command
+from tests.engine.vllm.rig import ask
+from tests.engine.vllm.sizing import sized_site, surge_and_lull
 from tests.real.servers import CPU_ENGINE
 
 pytestmark = pytest.mark.timeout(1200)

@@ -11,11 +11,11 @@ import pytest
 from jinja2 import TemplateError
 from msgspec.structs import replace
 
-from lanternfall.api.options import KNOWN_FIELDS, ChatMessage
-from lanternfall.api.template import template_for
+from lanternfall.api.chat_template_template import template_for
+from lanternfall.api.openai import KNOWN_FIELDS, ChatMessage
 from lanternfall.api.tokenizer import load_tokenizer
-from lanternfall.bench.peers.processes import program
-from lanternfall.model.fleets import load_fleet
+from lanternfall.config.loader import load_fleet
+from lanternfall_lab.studies.peers.processes import program
 
 pytestmark = pytest.mark.timeout(600)
 

@@ -10,9 +10,9 @@ from statistics import median
 import pytest
 
 from lanternfall.api.tokenizer import load_tokenizer
-from lanternfall.bench.peers.processes import kill
+from lanternfall_lab.studies.peers.processes import kill
 from tests.cluster.live import eventually
-from tests.engines.rig import Reply, ask, await_engines, counted, plan_of, wrapping
+from tests.engine.vllm.rig import Reply, ask, await_engines, counted, plan_of, wrapping
 from tests.real.servers import CONNECTOR, CPU_ENGINE, prompt_of, vllm_servers
 
 pytestmark = pytest.mark.timeout(900)

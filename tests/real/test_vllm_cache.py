@@ -16,12 +16,12 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.cluster.handle import Cluster
-from lanternfall.cluster.setup import own_secret
-from lanternfall.model.blocks import PrefixHasher
-from lanternfall.model.cost import Profile
+from lanternfall.cluster.layout_setup import own_secret
+from lanternfall.config.cost_model import Profile
+from lanternfall.protocol.request_blocks import PrefixHasher
+from lanternfall_lab.emulation.live_cluster import Cluster
 from tests.cluster.live import eventually
-from tests.engines.rig import Reply, ask, await_engines, counted, plan_of, wrapping
+from tests.engine.vllm.rig import Reply, ask, await_engines, counted, plan_of, wrapping
 from tests.real.servers import CONNECTOR, CPU_ENGINE, prompt_of, vllm_servers
 
 pytestmark = pytest.mark.timeout(900)

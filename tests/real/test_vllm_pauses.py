@@ -8,8 +8,8 @@ import httpx2
 import psutil
 import pytest
 
-from tests.engines.agents import added_up, events_in
-from tests.engines.rig import await_engines, counted, wrapping
+from tests.engine.vllm.agents import added_up, events_in
+from tests.engine.vllm.rig import await_engines, counted, wrapping
 from tests.real.servers import CPU_ENGINE, prompt_of, vllm_servers
 
 pytestmark = pytest.mark.timeout(900)

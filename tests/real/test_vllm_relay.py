@@ -20,12 +20,12 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.api.tokenizer import load_tokenizer
-from lanternfall.bench.peers.processes import kill
-from lanternfall.bench.peers.tiny_model import write_lora_adapter
-from lanternfall.cluster.handle import Cluster
+from lanternfall_lab.emulation.live_cluster import Cluster
+from lanternfall_lab.studies.peers.processes import kill
+from lanternfall_lab.studies.peers.tiny_model import write_lora_adapter
 from tests.cluster.live import eventually
-from tests.engines.agents import HISTORY, QUESTION, SCHEMA, TOOLS, added_up, events_in
-from tests.engines.rig import Reply, await_engines, plan_of, wrapping
+from tests.engine.vllm.agents import HISTORY, QUESTION, SCHEMA, TOOLS, added_up, events_in
+from tests.engine.vllm.rig import Reply, await_engines, plan_of, wrapping
 from tests.real.servers import CONNECTOR, CPU_ENGINE, prompt_of, vllm_servers
 
 pytestmark = pytest.mark.timeout(900)

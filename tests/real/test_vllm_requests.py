@@ -19,11 +19,11 @@ import httpx2
 import psutil
 import pytest
 
-from lanternfall.bench.peers.processes import kill
-from lanternfall.bench.peers.tiny_model import write_lora_adapter
-from lanternfall.cluster.handle import Cluster
+from lanternfall_lab.emulation.live_cluster import Cluster
+from lanternfall_lab.studies.peers.processes import kill
+from lanternfall_lab.studies.peers.tiny_model import write_lora_adapter
 from tests.cluster.live import eventually, named
-from tests.engines.rig import Reply, ask, await_engines, counted, plan_of, wrapping
+from tests.engine.vllm.rig import Reply, ask, await_engines, counted, plan_of, wrapping
 from tests.real.servers import CPU_ENGINE, WINDOW_TOKENS, prompt_of, vllm_servers
 
 pytestmark = pytest.mark.timeout(900)

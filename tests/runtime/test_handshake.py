@@ -1,9 +1,9 @@
 import pytest
 
-from lanternfall.model.node import Member
-from lanternfall.runtime import handshake
-from lanternfall.runtime.frames import FrameReader, ProtocolError
-from lanternfall.runtime.handshake import Handshake
+from lanternfall.protocol.node import Member
+from lanternfall.runtime import connection_handshake as handshake
+from lanternfall.runtime.connection_frames import FrameReader, ProtocolError
+from lanternfall.runtime.connection_handshake import Handshake
 
 ANN, BOB = Member("ann", "scheduler", "east", 1), Member("bob", "decode", "east", 2)
 

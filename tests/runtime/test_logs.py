@@ -6,7 +6,7 @@ import pytest
 
 CHATTERBOX = """
 import logging, pathlib, sys
-from lanternfall.runtime.logs import log_to
+from lanternfall.runtime.process import log_to
 log_to(pathlib.Path(sys.argv[1]), "ann", and_stdout=True)
 for number in range(20_000):
     logging.info("request", extra={"request_id": number})

@@ -3,9 +3,9 @@ from contextlib import suppress
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
-from lanternfall.model.node import Member
+from lanternfall.protocol.node import Member
 from lanternfall.runtime import membership
-from lanternfall.runtime.roll import DOUBT_S, Roll
+from lanternfall.runtime.membership_roll import DOUBT_S, Roll
 from lanternfall.runtime.store import StoreAway
 
 ME, POD = Member("me", "scheduler", "east", 1), Member("pod", "decode", "east", 5)

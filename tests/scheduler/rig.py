@@ -3,13 +3,13 @@
 from itertools import pairwise, permutations
 from random import Random
 
-from lanternfall.bench.campaign.leftovers import leftovers
-from lanternfall.bench.campaign.stage import Stage
-from lanternfall.bench.campaign.traffic import Ask, words
-from lanternfall.model.blocks import BLOCK_TOKENS
-from lanternfall.model.cost import Profile
-from lanternfall.model.fleet import Fleet, Link, Region, Tenant
+from lanternfall.config.cost_model import Profile
+from lanternfall.config.fleet import Fleet, Link, Region, Tenant
+from lanternfall.protocol.request_blocks import BLOCK_TOKENS
 from lanternfall.runtime.cores import Cores
+from lanternfall_lab.fuzz.leftovers import leftovers
+from lanternfall_lab.fuzz.stage import Stage
+from lanternfall_lab.fuzz.traffic import Ask, words
 
 
 def text(tokens, seed=0):

@@ -2,13 +2,13 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.controller.telemetry import Telemetry
-from lanternfall.model.messages.control import Demand
-from lanternfall.model.messages.engines import CacheHit
-from lanternfall.model.messages.serving import Attach, Offer, Urgency
-from lanternfall.model.messages.status import Status
-from lanternfall.model.objectives import Objectives
-from lanternfall.world.events import Evict, Kill, Preempt
+from lanternfall.config.fleet_objectives import Objectives
+from lanternfall.controller.observation import Telemetry
+from lanternfall.protocol.control_messages import Status
+from lanternfall.protocol.control_messages_control import Demand
+from lanternfall.protocol.messages import Attach, Offer, Urgency
+from lanternfall.protocol.messages_engines import CacheHit
+from lanternfall_lab.emulation.events import Evict, Kill, Preempt
 from tests.scheduler.rig import Rig, memory_of, pod_of, text
 
 

@@ -2,9 +2,9 @@
 
 from random import Random
 
-from lanternfall.bench.options import Options
-from lanternfall.bench.simulated.run import READY_S, Simulation
-from lanternfall.model.messages.serving import TokenFrame
+from lanternfall.protocol.messages import TokenFrame
+from lanternfall_lab.options import Options
+from lanternfall_lab.sim.run import READY_S, Simulation
 from tests.scheduler.rig import Rig, pod_of, stall_s
 from tests.scheduler.test_pod_health import stutter
 

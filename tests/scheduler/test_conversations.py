@@ -2,8 +2,8 @@
 
 import pytest
 
-from lanternfall.bench.policies import cores_for
-from lanternfall.model.messages.serving import Declined, Offer, Shortage
+from lanternfall.protocol.messages import Declined, Offer, Shortage
+from lanternfall_lab.policies import cores_for
 from tests.scheduler.rig import Rig, memory_of, pod_of, text
 from tests.scheduler.test_servers import HOST_LINK, SERVER, longer
 

@@ -1,7 +1,7 @@
 import pytest
 
-from lanternfall.model.messages.serving import Blocks, Cancel, Granted, Offer, TokenFrame
-from lanternfall.world.events import Kill, Partition, Pause, Preempt
+from lanternfall.protocol.messages import Blocks, Cancel, Granted, Offer, TokenFrame
+from lanternfall_lab.emulation.events import Kill, Partition, Pause, Preempt
 from tests.scheduler.rig import Rig, memory_of, pod_of, stall_s, text
 
 LOSSES = {

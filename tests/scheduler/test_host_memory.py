@@ -1,7 +1,7 @@
 """A hit in host memory is reported as one, all the way to the placement that `explain` shows."""
 
-from lanternfall.model.blocks import BLOCK_TOKENS
-from lanternfall.runtime.core_metrics import _of_pod
+from lanternfall.protocol.request_blocks import BLOCK_TOKENS
+from lanternfall.runtime.telemetry import _of_pod
 from tests.scheduler.rig import Rig, memory_of, text
 
 

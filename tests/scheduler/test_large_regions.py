@@ -5,18 +5,18 @@ from random import Random
 import msgspec
 from msgspec.structs import replace
 
+from lanternfall.config.loader import load_fleet
 from lanternfall.link.pacer import Pacer
-from lanternfall.model.fleets import load_fleet
-from lanternfall.model.messages.serving import Urgency
-from lanternfall.model.messages.status import Load, Summary
-from lanternfall.model.node import Member
-from lanternfall.model.request import Request
-from lanternfall.native.clock import Clock
-from lanternfall.scheduler.plan import Need
+from lanternfall.protocol.control_messages import Load, Summary
+from lanternfall.protocol.messages import Urgency
+from lanternfall.protocol.node import Member
+from lanternfall.protocol.request import Request
+from lanternfall.scheduler.cluster_state import FleetView, PodView
+from lanternfall.scheduler.cluster_state_split import Duty
 from lanternfall.scheduler.planner import JointPlanner
-from lanternfall.scheduler.split import Duty
-from lanternfall.scheduler.view import FleetView, PodView
-from lanternfall.sim.host import Host
+from lanternfall.scheduler.stream_plan import Need
+from lanternfall_lab.native.clock import Clock
+from lanternfall_lab.sim.host import Host
 
 FLEET = load_fleet("servers")
 

@@ -2,9 +2,9 @@
 
 import pytest
 
-from lanternfall.bench.options import Options, prepare
-from lanternfall.bench.simulated.run import Simulation
-from lanternfall.world.events import Kill, Partition, Preempt
+from lanternfall_lab.emulation.events import Kill, Partition, Preempt
+from lanternfall_lab.options import Options, prepare
+from lanternfall_lab.sim.run import Simulation
 
 STORE_AND_CONTROLLERS = [Kill(at_s=2, role=role, fraction=1.0, for_s=60) for role in ("store", "controller")]
 

@@ -5,10 +5,10 @@ from functools import cache
 
 import pytest
 
-from lanternfall.bench.options import Options, prepare
-from lanternfall.bench.simulated.run import Simulation
-from lanternfall.model.fleet import Fleet, Region
-from lanternfall.model.objectives import Objectives
+from lanternfall.config.fleet import Fleet, Region
+from lanternfall.config.fleet_objectives import Objectives
+from lanternfall_lab.options import Options, prepare
+from lanternfall_lab.sim.run import Simulation
 from tests.scheduler.rig import Rig
 
 

@@ -4,10 +4,10 @@ import numpy as np
 import pytest
 from pytest import approx
 
-from lanternfall.bench.policies import cores_for
-from lanternfall.engine.simulated.channel import SharedChannel
-from lanternfall.model.cost import Profile
-from lanternfall.model.messages.control import Drain
+from lanternfall.config.cost_model import Profile
+from lanternfall.engine.simulated.executor_channel import SharedChannel
+from lanternfall.protocol.control_messages_control import Drain
+from lanternfall_lab.policies import cores_for
 from tests.scheduler.rig import Rig, memory_of, pod_of, stall_s, text
 
 SERVER = {"engine": "server", "lanes": 1, "fabric_bytes_per_s": 1e11, "memory_bytes": memory_of(7800)}

@@ -5,15 +5,15 @@ from random import Random
 
 import pytest
 
-from lanternfall.model.blocks import TOKEN_BYTES
-from lanternfall.model.cost import Profile
-from lanternfall.model.fleet import Fleet, Region, Tenant
-from lanternfall.model.objectives import Objectives, TenantObjectives
-from lanternfall.model.request import Request
-from lanternfall.scheduler import shedding
-from lanternfall.scheduler.shedding import LoadShedder
-from lanternfall.scheduler.tally import Tally
-from lanternfall.scheduler.view import FleetView
+from lanternfall.config.cost_model import Profile
+from lanternfall.config.fleet import Fleet, Region, Tenant
+from lanternfall.config.fleet_objectives import Objectives, TenantObjectives
+from lanternfall.protocol.request import Request
+from lanternfall.protocol.request_blocks import TOKEN_BYTES
+from lanternfall.scheduler import admission_shedding as shedding
+from lanternfall.scheduler.admission_shedding import LoadShedder
+from lanternfall.scheduler.cluster_state import FleetView
+from lanternfall.scheduler.stream_tally import Tally
 
 PROFILE = Profile()
 PROMPTS = {tokens: bytes(tokens * TOKEN_BYTES) for tokens in (500, 1000, 3000, 8000, 30_000)}

@@ -25,7 +25,7 @@ from typing import Protocol, cast
 import httptools
 
 from lanternfall.api.errors import BUG, CROWDED, OVER_QUOTA, ApiError
-from lanternfall.api.quotas import Quota, Quotas, Usage
+from lanternfall.api.tenants import Quota, Quotas, Usage
 
 log = logging.getLogger(__name__)
 

@@ -16,7 +16,7 @@ from hashlib import blake2s
 from hmac import compare_digest
 
 from lanternfall.api.errors import ApiError, invalid
-from lanternfall.api.ledger.records import Outline
+from lanternfall.api.request_log.records import Outline
 from lanternfall.native.events import unseal
 
 _TICKET = struct.Struct("<QIQI")  # Page, nonce, arrival, time allowed.

@@ -17,38 +17,38 @@ import msgspec
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
 
 from lanternfall.api import errors
-from lanternfall.api.clock import FleetClock
-from lanternfall.api.errands import Errands
 from lanternfall.api.errors import ApiError
-from lanternfall.api.glance import GlanceAsk, glance
-from lanternfall.api.heartbeats import EarlyHeartbeats, asks_for_heartbeats
 from lanternfall.api.http import Connection, HttpRequest, Listener, Routed
 from lanternfall.api.ids import Notary, read_unverified
-from lanternfall.api.intake import Intake, Order
-from lanternfall.api.keys import BAD_KEY, STRANGERS, Account, Keyring
-from lanternfall.api.ledger.archive import Archive
-from lanternfall.api.ledger.coverage import Census
-from lanternfall.api.ledger.reader import NOT_FOUND, Reader
-from lanternfall.api.ledger.records import LongHistory
-from lanternfall.api.ledger.writer import Writer
+from lanternfall.api.ids_clock import FleetClock
 from lanternfall.api.metrics import Metrics
-from lanternfall.api.quotas import Quotas
-from lanternfall.api.rendering import EngineRendering
-from lanternfall.api.shapes import to_json
-from lanternfall.api.streams import SWEEP_S, Streams
+from lanternfall.api.output import SWEEP_S, Streams
+from lanternfall.api.preprocessor import Intake, Order
+from lanternfall.api.request_log.archive import Archive
+from lanternfall.api.request_log.reader import NOT_FOUND, Reader
+from lanternfall.api.request_log.records import LongHistory
+from lanternfall.api.request_log.writer import Writer
+from lanternfall.api.request_log.writer_coverage import Census
+from lanternfall.api.server_heartbeats import EarlyHeartbeats, asks_for_heartbeats
+from lanternfall.api.stats import GlanceAsk, glance
+from lanternfall.api.stream_shapes import to_json
+from lanternfall.api.task_pool import Errands
+from lanternfall.api.task_pool_rendering import EngineRendering
+from lanternfall.api.tenants import Quotas
+from lanternfall.api.tenants_keys import BAD_KEY, STRANGERS, Account, Keyring
 from lanternfall.api.tokenizer import load_tokenizer
-from lanternfall.api.witness.collector import collector_from
-from lanternfall.api.witness.core import Witness
-from lanternfall.model.cost import MAX_CONTEXT_TOKENS
-from lanternfall.model.fleet import Fleet
-from lanternfall.model.request import ANY_OTHER
+from lanternfall.api.tracing import Witness
+from lanternfall.api.tracing_collector import collector_from
+from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
+from lanternfall.config.fleet import Fleet
+from lanternfall.protocol.request import ANY_OTHER
 from lanternfall.runtime import store
-from lanternfall.runtime.keys import key_for
-from lanternfall.runtime.listening import listen
-from lanternfall.runtime.open_files import allow_many_files
+from lanternfall.runtime.process_open_files import allow_many_files
+from lanternfall.runtime.tls_keys import key_for
+from lanternfall.runtime.tls_listening import listen
 
 if TYPE_CHECKING:
-    from lanternfall.scheduler.core import Scheduler
+    from lanternfall.scheduler.scheduler import Scheduler
 
 log = logging.getLogger(__name__)
 

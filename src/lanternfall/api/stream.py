@@ -16,16 +16,16 @@ from msgspec.structs import replace
 from lanternfall.api.errors import BUG, DEADLINE, HUNG_UP, ApiError
 from lanternfall.api.http import Connection
 from lanternfall.api.ids import Notary, event_stem
-from lanternfall.api.intake import Order
-from lanternfall.api.ledger.records import Event, Outline, Record
-from lanternfall.api.ledger.writer import Writer
-from lanternfall.api.shapes import DONE, END_OF_COMMENT, KEEP_ALIVE, Shape, StopReason, to_json, usage
-from lanternfall.api.stops import StopMatcher
+from lanternfall.api.preprocessor import Order
+from lanternfall.api.request_log.records import Event, Outline, Record
+from lanternfall.api.request_log.writer import Writer
+from lanternfall.api.stream_shapes import DONE, END_OF_COMMENT, KEEP_ALIVE, Shape, StopReason, to_json, usage
+from lanternfall.api.stream_stops import StopMatcher
 from lanternfall.api.tokenizer import Tokenizer
-from lanternfall.model.blocks import TOKEN_BYTES
-from lanternfall.model.request import Placement
-from lanternfall.model.token_rows import FINISH_REASON_OF, GOES_ON, STOPPED
 from lanternfall.native.events import Pen
+from lanternfall.protocol.request import Placement
+from lanternfall.protocol.request_blocks import TOKEN_BYTES
+from lanternfall.protocol.request_token_rows import FINISH_REASON_OF, GOES_ON, STOPPED
 
 log = logging.getLogger(__name__)
 

@@ -9,13 +9,13 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from lanternfall.api.characters import Characters
-from lanternfall.api.encoders import Encoder, build_encoders
-from lanternfall.api.keys import cache_domains
-from lanternfall.api.model_template import ModelFiles
-from lanternfall.model.errors import InputError
-from lanternfall.model.fleet import Fleet
-from lanternfall.model.reference import Tokens
+from lanternfall.api.tenants_keys import cache_domains
+from lanternfall.api.tokenizer_characters import Characters
+from lanternfall.api.tokenizer_encoders import Encoder, build_encoders
+from lanternfall.api.tokenizer_model_files import ModelFiles
+from lanternfall.config.fleet import Fleet
+from lanternfall.config.fleet_errors import InputError
+from lanternfall.protocol.reference import Tokens
 
 _ALPHABET_PIECE = re.compile("[Ġ▁ ][a-z]{3,}")  # Vocabularies spell a space in one of these ways.
 

@@ -12,11 +12,11 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from lanternfall.calibration.hardware import Setting
-from lanternfall.calibration.points import Points
-from lanternfall.model.cost import Profile
-from lanternfall.model.errors import InputError
-from lanternfall.model.objectives import Objectives
+from lanternfall.calibration.fit_hardware import Setting
+from lanternfall.calibration.fit_points import Points
+from lanternfall.config.cost_model import Profile
+from lanternfall.config.fleet_errors import InputError
+from lanternfall.config.fleet_objectives import Objectives
 
 FOLDS = 5
 _POOR_ERROR_PCT = 15.0

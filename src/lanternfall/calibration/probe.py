@@ -15,8 +15,8 @@ from typing import Any
 
 import aiohttp
 
-from lanternfall.calibration.points import Decode, Points, Prefill
-from lanternfall.model.errors import InputError
+from lanternfall.calibration.fit_points import Decode, Points, Prefill
+from lanternfall.config.fleet_errors import InputError
 
 _TOKEN_IDS = range(100, 1000)  # Ordinary tokens, in any vocabulary.
 # New tokens, and the cached prefix before them, in 32nds of the longest context.

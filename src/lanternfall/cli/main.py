@@ -8,9 +8,16 @@ from typing import Annotated
 
 import typer
 
-from lanternfall.cli import calibrate, chat, deploy, drain, explain, node, reference, status, up
-from lanternfall.model import plugins
-from lanternfall.model.errors import InputError
+from lanternfall.cli import operate, serve
+from lanternfall.cli import operate_chat as chat
+from lanternfall.cli import operate_drain as drain
+from lanternfall.cli import operate_explain as explain
+from lanternfall.cli import operate_reference as reference
+from lanternfall.cli import operate_status as status
+from lanternfall.cli import serve_deploy as deploy
+from lanternfall.cli import serve_node as node
+from lanternfall.config import plugins
+from lanternfall.config.fleet_errors import InputError
 
 app = typer.Typer(
     help="A scheduler for disaggregated LLM serving across regions.",
@@ -21,14 +28,14 @@ app = typer.Typer(
 
 # A command that is given by its name is the lab's.
 _COMMANDS: dict[str, list[Callable[..., None] | str]] = {
-    "Run a cluster": ["demo", up.up, node.node, deploy.keys, deploy.store, deploy.publish],
+    "Run a cluster": ["demo", serve.up, node.node, deploy.keys, deploy.store, deploy.publish],
     "Operate one": [
         status.status,
         deploy.dashboard,
         chat.chat,
         explain.explain,
         drain.drain,
-        calibrate.calibrate,
+        operate.calibrate,
     ],
     "Measure and check": ["sim", "bench", "merge", "check", "campaign", reference.reference],
     "Compare and study": ["compare", "peers", "frontier", "herding", "transports"],

@@ -14,29 +14,29 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from lanternfall.api.ledger.archive import retained_bytes
+from lanternfall.api.request_log.archive import retained_bytes
 from lanternfall.api.tokenizer import load_tokenizer
-from lanternfall.api.witness.collector import collector_from
-from lanternfall.cluster.children import Line
-from lanternfall.cluster.emulation import check_up_can_run
-from lanternfall.cluster.invitation import fetch
+from lanternfall.api.tracing_collector import collector_from
+from lanternfall.cluster.launch_machine import Machine, RunDashboard
 from lanternfall.cluster.layout import Layout, Spec, lay_out
-from lanternfall.cluster.machine import Machine, RunDashboard
-from lanternfall.cluster.ports import CountedPorts, FreePorts
-from lanternfall.cluster.processes.pod_kinds import vllm_pod
-from lanternfall.cluster.processes.roles import run_core
-from lanternfall.cluster.roster import ROSTER_FILE, Roster
-from lanternfall.cluster.setup import Setup, bind_host_for, lock, lock_for_up, own_secret
-from lanternfall.cluster.store.space import require_capacity
-from lanternfall.model.errors import InputError
-from lanternfall.model.fleet import Fleet
-from lanternfall.model.node import POD_ROLES, Role, engine_urls, starting_nodes
+from lanternfall.cluster.layout_ports import CountedPorts, FreePorts
+from lanternfall.cluster.layout_setup import Setup, bind_host_for, lock, lock_for_up, own_secret
+from lanternfall.cluster.manifest_invitation import fetch
+from lanternfall.cluster.manifest_roster import ROSTER_FILE, Roster
+from lanternfall.cluster.roles import run_core
+from lanternfall.cluster.roles_emulation import check_up_can_run
+from lanternfall.cluster.roles_pod_kinds import vllm_pod
+from lanternfall.cluster.store.disk_space import require_capacity
+from lanternfall.cluster.supervisor_children import Line
+from lanternfall.config.fleet import Fleet
+from lanternfall.config.fleet_errors import InputError
 from lanternfall.native import describe_missing
-from lanternfall.runtime.commands.book import is_rented_name
+from lanternfall.protocol.node import POD_ROLES, Role, engine_urls, starting_nodes
+from lanternfall.providers.commands_book import is_rented_name
 from lanternfall.runtime.cores import Cores
-from lanternfall.runtime.files import read_if_present, write_atomically
-from lanternfall.runtime.logs import log_to
-from lanternfall.runtime.open_files import allow_many_files
+from lanternfall.runtime.process import log_to
+from lanternfall.runtime.process_files import read_if_present, write_atomically
+from lanternfall.runtime.process_open_files import allow_many_files
 from lanternfall.runtime.tls import Tls
 
 log = logging.getLogger(__name__)

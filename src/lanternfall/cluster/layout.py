@@ -13,10 +13,10 @@ from math import comb
 
 from msgspec import Struct
 
-from lanternfall.model.fleet import Fleet
-from lanternfall.model.messages.cloud import CLOUD_NODE, PodRole
-from lanternfall.model.node import Role, starting_nodes, store_regions
-from lanternfall.model.settings import digest
+from lanternfall.config.fleet import Fleet
+from lanternfall.config.loader_settings import digest
+from lanternfall.protocol.control_messages_cloud import CLOUD_NODE, PodRole
+from lanternfall.protocol.node import Role, starting_nodes, store_regions
 
 DASHBOARD_NODE = "dashboard"
 

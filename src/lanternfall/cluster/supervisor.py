@@ -15,11 +15,11 @@ from typing import Literal
 from msgspec import Struct
 from msgspec.structs import replace
 
-from lanternfall.cluster.children import HURRY, Line, fork
 from lanternfall.cluster.layout import Spec
-from lanternfall.cluster.roster import NodeEntry
-from lanternfall.cluster.setup import Setup
-from lanternfall.model.node import POD_ROLES
+from lanternfall.cluster.layout_setup import Setup
+from lanternfall.cluster.manifest_roster import NodeEntry
+from lanternfall.cluster.supervisor_children import HURRY, Line, fork
+from lanternfall.protocol.node import POD_ROLES
 
 log = logging.getLogger(__name__)
 

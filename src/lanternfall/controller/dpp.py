@@ -14,13 +14,13 @@ import msgspec
 import numpy as np
 from msgspec import Struct, field
 
-from lanternfall.controller.capacity import Capacity, ForwardingRecord, pod_speed
-from lanternfall.controller.objective import Objective, minimise
-from lanternfall.controller.outlook import Outlook
-from lanternfall.controller.queues import Queues
-from lanternfall.controller.risk import REACTION_S, RiskHistory, Shortfall, Vector
-from lanternfall.controller.sizer import Plan, Size, View, recall
-from lanternfall.model.fleet import Fleet
+from lanternfall.config.fleet import Fleet
+from lanternfall.controller.dpp_objective import Objective, minimise
+from lanternfall.controller.dpp_queues import Queues
+from lanternfall.controller.forecast import REACTION_S, RiskHistory, Shortfall, Vector
+from lanternfall.controller.forecast_capacity import Capacity, ForwardingRecord, pod_speed
+from lanternfall.controller.forecast_outlook import Outlook
+from lanternfall.controller.policy import Plan, Size, View, recall
 
 _DRAIN_BOOTS = 0.25  # A retired pod is billed while it drains, for about this share of a boot.
 _RETIRING_WORK_SHARE = 0.1  # Of the fleet: the most extra work that one slot may cause by retiring pods.

@@ -23,21 +23,21 @@ from aiohttp import web
 from msgspec.structs import asdict, replace
 
 from lanternfall.cluster.admin import AdminDoor, json_response
-from lanternfall.cluster.children import Line
-from lanternfall.cluster.discovery import StoreAccess
-from lanternfall.cluster.invitation import fetch
 from lanternfall.cluster.layout import DASHBOARD_NODE
-from lanternfall.cluster.ports import FreePorts
-from lanternfall.cluster.roster import ROSTER_FILE
-from lanternfall.cluster.setup import LOOPBACK, Setup
-from lanternfall.dashboard.picture import Picture
-from lanternfall.dashboard.traffic import Traffic
-from lanternfall.dashboard.watch import NoAnswer, Watch, Where, open_watch
-from lanternfall.model.errors import InputError
+from lanternfall.cluster.layout_ports import FreePorts
+from lanternfall.cluster.layout_setup import LOOPBACK, Setup
+from lanternfall.cluster.manifest import StoreAccess
+from lanternfall.cluster.manifest_invitation import fetch
+from lanternfall.cluster.manifest_roster import ROSTER_FILE
+from lanternfall.cluster.supervisor_children import Line
+from lanternfall.config.fleet_errors import InputError
+from lanternfall.dashboard.poller import NoAnswer, Watch, Where, open_watch
+from lanternfall.dashboard.server_traffic import Traffic
+from lanternfall.dashboard.snapshot import Picture
 from lanternfall.runtime.cores import Cores
-from lanternfall.runtime.keys import key_for
-from lanternfall.runtime.logs import log_to
-from lanternfall.runtime.memory import quieten_collector
+from lanternfall.runtime.process import log_to
+from lanternfall.runtime.process_memory import quieten_collector
+from lanternfall.runtime.tls_keys import key_for
 
 PAGE = Path(__file__).parent / "page"
 HISTORY_S = 180.0
@@ -180,7 +180,7 @@ class Dashboard:
 
     async def _chat(self, request: web.Request) -> web.StreamResponse:
         # Here, since the SDK takes a second to load, which `up` need not wait for.
-        from lanternfall.dashboard import chat
+        from lanternfall.dashboard import server_chat as chat
 
         ask = msgspec.json.decode(await request.read(), type=chat.Ask)
         response = web.StreamResponse(headers={"Content-Type": "application/x-ndjson"})

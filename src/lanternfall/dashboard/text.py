@@ -8,8 +8,8 @@ from rich import box
 from rich.console import Console
 from rich.table import Column, Table
 
-from lanternfall.dashboard.picture import LinkPicture, Picture, RegionPicture
-from lanternfall.dashboard.rates import TenantFigures
+from lanternfall.dashboard.snapshot import LinkPicture, Picture, RegionPicture
+from lanternfall.dashboard.snapshot_rates import TenantFigures
 
 _LISTED_DECISIONS = 5
 _LISTED_ACTIONS = 3

@@ -18,11 +18,11 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from typing import Generic, NamedTuple, TypeVar
 
-from lanternfall.model.cost import Profile
-from lanternfall.model.generation import Delta, EngineFailure
-from lanternfall.model.messages.engines import CacheHit, Relayed, Working
-from lanternfall.model.messages.serving import Keep, Offer, Piece, Shortage
+from lanternfall.config.cost_model import Profile
 from lanternfall.native.decoding import Frames
+from lanternfall.protocol.messages import Keep, Offer, Piece, Shortage
+from lanternfall.protocol.messages_engines import CacheHit, Relayed, Working
+from lanternfall.protocol.request_generation import Delta, EngineFailure
 
 ALL_LAYERS = -1  # In place of a layer group's number.
 

@@ -9,7 +9,7 @@ from bisect import bisect_right
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from lanternfall.model.messages.links import MOST_BACKLOG_S, SLICE_VALID_S
+from lanternfall.protocol.control_messages_links import MOST_BACKLOG_S, SLICE_VALID_S
 
 _MOST_TRANSFERS = 512
 _SILENT_S = 3.0

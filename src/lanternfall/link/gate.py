@@ -9,10 +9,9 @@ again. Senders learn that theirs is gone from the refusal of their next ask.
 from collections.abc import Hashable, Mapping
 
 from lanternfall.link.backlog import Transfer
-from lanternfall.link.outbound import OutboundLink
-from lanternfall.link.slice_pace import SPAN_S
-from lanternfall.model.lease import Lease
-from lanternfall.model.messages.links import (
+from lanternfall.link.gate_outbound import OutboundLink
+from lanternfall.link.pacer_slice_pace import SPAN_S
+from lanternfall.protocol.control_messages_links import (
     LinkAsk,
     LinkDone,
     LinkGrant,
@@ -24,7 +23,8 @@ from lanternfall.model.messages.links import (
     Receipt,
     SliceAsk,
 )
-from lanternfall.model.node import POD_ROLES, Charter, Member, Node, Port
+from lanternfall.protocol.node import POD_ROLES, Charter, Member, Node, Port
+from lanternfall.protocol.node_lease import Lease
 
 TERM_S = 12.0  # Renewed every 2 s, so it outlasts the 5 to 8 s that the store takes to elect a leader.
 _TICK_S = 0.1

@@ -10,11 +10,11 @@ from collections import deque
 from collections.abc import Callable
 from typing import Any
 
-from lanternfall.link.seat import Seat
-from lanternfall.model.fleet import Fleet
-from lanternfall.model.lease import CLOCK_RATE_MARGIN
-from lanternfall.model.node import Port
-from lanternfall.model.shares import Shares
+from lanternfall.config.fleet import Fleet
+from lanternfall.config.fleet_shares import Shares
+from lanternfall.link.pacer_seat import Seat
+from lanternfall.protocol.node import Port
+from lanternfall.protocol.node_lease import CLOCK_RATE_MARGIN
 
 FRAMING_BYTES = 64  # A length prefix and a TLS record, for each message.
 _QUEUE_S = 2.0  # A message that would wait longer is dropped. Its sender has tried something else by then.

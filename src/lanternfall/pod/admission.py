@@ -3,10 +3,10 @@
 from typing import Any
 
 from lanternfall.engine.interface import Engine
-from lanternfall.model.blocks import BLOCK_TOKENS, TOKEN_BYTES, blocks_for
-from lanternfall.model.messages.serving import Shortage, Urgency
-from lanternfall.pod.job import Job
 from lanternfall.pod.prefill_scheduler import PrefillScheduler
+from lanternfall.pod.state import Job
+from lanternfall.protocol.messages import Shortage, Urgency
+from lanternfall.protocol.request_blocks import BLOCK_TOKENS, TOKEN_BYTES, blocks_for
 
 OUTPUT_AHEAD_TOKENS = 192  # Memory for a reply is reserved this far ahead of it.
 

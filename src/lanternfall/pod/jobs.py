@@ -8,10 +8,17 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from lanternfall.model.blocks import BLOCK_TOKENS, LAYER_GROUPS, blocks_for
-from lanternfall.model.messages.engines import CacheHit
-from lanternfall.model.messages.links import Receipt
-from lanternfall.model.messages.serving import (
+from lanternfall.pod.admission import Admission
+from lanternfall.pod.admission_followers import Followers
+from lanternfall.pod.admission_scrutiny import grant_fits, is_whole
+from lanternfall.pod.decode import Streams
+from lanternfall.pod.kv_transfer_outbound import Outbound
+from lanternfall.pod.prefill_queue import Prefill
+from lanternfall.pod.state import Job, Phase
+from lanternfall.pod.state_far_transfer import FarTransfer
+from lanternfall.pod.state_node import PodNode
+from lanternfall.protocol.control_messages_links import Receipt
+from lanternfall.protocol.messages import (
     EXPIRY_GRACE_S,
     Attach,
     Blocks,
@@ -25,15 +32,8 @@ from lanternfall.model.messages.serving import (
     Shortage,
     Urgency,
 )
-from lanternfall.pod.admission import Admission
-from lanternfall.pod.far_sender import FarTransfer
-from lanternfall.pod.followers import Followers
-from lanternfall.pod.job import Job, Phase
-from lanternfall.pod.node import PodNode
-from lanternfall.pod.outbound import Outbound
-from lanternfall.pod.prefill_queue import Prefill
-from lanternfall.pod.scrutiny import grant_fits, is_whole
-from lanternfall.pod.streams import Streams
+from lanternfall.protocol.messages_engines import CacheHit
+from lanternfall.protocol.request_blocks import BLOCK_TOKENS, LAYER_GROUPS, blocks_for
 
 # One pod may be both an attempt's decode pod and its source, so a source's job is named with this bit added.
 _SOURCE_BIT = 1 << 31

@@ -16,7 +16,7 @@ that was set for its modelled end. Whether the agent itself keeps time is for th
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from lanternfall.model.node import Port
+from lanternfall.protocol.node import Port
 
 _WINDOW_S = 0.15  # Several decode steps, so that an engine which counts whole steps is measured well enough.
 _DECODE_TOLERANCE, _PREFILL_TOLERANCE = 1.05, 1.2

@@ -6,18 +6,18 @@ from typing import Any
 
 from msgspec import structs
 
-from lanternfall.controller.core import Controller
+from lanternfall.config import plugins
+from lanternfall.config.fleet import Fleet
+from lanternfall.config.fleet_errors import InputError
+from lanternfall.controller.controller import Controller
 from lanternfall.controller.dpp import DriftPlusPenalty, Tuning
-from lanternfall.controller.fixed import Fixed
-from lanternfall.controller.provider import EmulatedProvider, Provider
-from lanternfall.controller.sizer import Sizer
+from lanternfall.controller.policy import Sizer
+from lanternfall.controller.policy_fixed import Fixed
+from lanternfall.controller.reconciler_provider import EmulatedProvider, Provider
 from lanternfall.link.gate import Gate
-from lanternfall.model import plugins
-from lanternfall.model.errors import InputError
-from lanternfall.model.fleet import Fleet
-from lanternfall.model.node import POD_ROLES, Charter, Node, Port, Role
-from lanternfall.pod.core import Pod
-from lanternfall.scheduler.core import Scheduler
+from lanternfall.pod.agent import Pod
+from lanternfall.protocol.node import POD_ROLES, Charter, Node, Port, Role
+from lanternfall.scheduler.scheduler import Scheduler
 
 Build = Callable[[Port, Charter], Node]
 

@@ -18,9 +18,9 @@ from msgspec import Struct
 from nats.aio.msg import Msg
 from nats.errors import Error as NatsError
 
-from lanternfall.model.node import Member
-from lanternfall.runtime.rest import rest
-from lanternfall.runtime.roll import Roll
+from lanternfall.protocol.node import Member
+from lanternfall.runtime.membership_roll import Roll
+from lanternfall.runtime.process_rest import rest
 from lanternfall.runtime.store import TIMEOUT_S, StoreAway, Table
 
 log = logging.getLogger(__name__)

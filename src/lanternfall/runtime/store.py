@@ -21,10 +21,10 @@ from nats.aio.msg import Msg
 from nats.errors import Error as NatsError
 from nats.errors import NoRespondersError
 
-from lanternfall.model.node import Entry
-from lanternfall.runtime.keys import key_for
-from lanternfall.runtime.rest import rest, stop_if_cancelled
+from lanternfall.protocol.node import Entry
+from lanternfall.runtime.process_rest import rest, stop_if_cancelled
 from lanternfall.runtime.tls import Tls
+from lanternfall.runtime.tls_keys import key_for
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
 
-from lanternfall.model.errors import InputError
+from lanternfall.config.fleet_errors import InputError
 
 
 @dataclass(frozen=True)

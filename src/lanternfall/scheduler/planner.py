@@ -11,16 +11,16 @@ from itertools import accumulate, chain, islice
 from operator import attrgetter
 from random import Random
 
-from lanternfall.model.blocks import BLOCK_TOKENS, HASH_BYTES
-from lanternfall.model.messages.serving import Urgency
-from lanternfall.scheduler.holdings import Holdings
-from lanternfall.scheduler.options import Option, PrefillOption
-from lanternfall.scheduler.plan import LONG_CONTEXT_TOKENS, Need, Plan, Planner
-from lanternfall.scheduler.pricing import Pricing
-from lanternfall.scheduler.recovery import Recovery
-from lanternfall.scheduler.split import Duty
-from lanternfall.scheduler.verdict import plan_from
-from lanternfall.scheduler.view import FleetView, PodView, RegionView
+from lanternfall.protocol.messages import Urgency
+from lanternfall.protocol.request_blocks import BLOCK_TOKENS, HASH_BYTES
+from lanternfall.scheduler.cluster_state import FleetView, PodView, RegionView
+from lanternfall.scheduler.cluster_state_split import Duty
+from lanternfall.scheduler.planner_verdict import plan_from
+from lanternfall.scheduler.scoring import Pricing
+from lanternfall.scheduler.scoring_holdings import Holdings
+from lanternfall.scheduler.scoring_options import Option, PrefillOption
+from lanternfall.scheduler.scoring_recovery import Recovery
+from lanternfall.scheduler.stream_plan import LONG_CONTEXT_TOKENS, Need, Plan, Planner
 
 _USUAL_DECODE_LANE_S = 0.1
 _ALTERNATE_CACHED_SHARE = 0.2

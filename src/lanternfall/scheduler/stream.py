@@ -2,10 +2,10 @@
 
 from dataclasses import dataclass, field
 
-from lanternfall.model.generation import EngineFailure
-from lanternfall.model.messages.serving import Urgency
-from lanternfall.model.request import Placement, Request
-from lanternfall.scheduler.plan import Plan
+from lanternfall.protocol.messages import Urgency
+from lanternfall.protocol.request import Placement, Request
+from lanternfall.protocol.request_generation import EngineFailure
+from lanternfall.scheduler.stream_plan import Plan
 
 
 @dataclass(slots=True, eq=False)

@@ -20,11 +20,11 @@ from random import Random
 import msgspec
 from msgspec.structs import replace
 
-from lanternfall.cluster.handle import Cluster
-from lanternfall.cluster.roster import read_roster
-from lanternfall.model.fleet import Fleet
-from lanternfall.model.fleets import load_fleet
+from lanternfall.cluster.manifest_roster import read_roster
+from lanternfall.config.fleet import Fleet
+from lanternfall.config.loader import load_fleet
 from lanternfall.runtime.store import Connection
+from lanternfall_lab.emulation.live_cluster import Cluster
 from tools.audit.store.clients import keep_writing
 from tools.audit.store.faults import PLANS, Faults, draw
 from tools.audit.store.history import History

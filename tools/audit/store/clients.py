@@ -5,9 +5,9 @@ import time
 from collections.abc import Awaitable
 from contextlib import suppress
 
-from lanternfall.api.ledger.archive import Archive
-from lanternfall.model.fleet import Fleet
-from lanternfall.runtime.rest import rest
+from lanternfall.api.request_log.archive import Archive
+from lanternfall.config.fleet import Fleet
+from lanternfall.runtime.process_rest import rest
 from lanternfall.runtime.store import Connection, StoreAway, Table
 from tools.audit.store.history import History, Write, marks_in
 

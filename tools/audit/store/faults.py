@@ -11,9 +11,9 @@ from typing import NamedTuple
 
 import psutil
 
-from lanternfall.cluster.handle import Cluster
-from lanternfall.cluster.roster import read_roster
-from lanternfall.world.events import Partition
+from lanternfall.cluster.manifest_roster import read_roster
+from lanternfall_lab.emulation.events import Partition
+from lanternfall_lab.emulation.live_cluster import Cluster
 from tools.audit.store.history import History
 
 _DAY_S = 86_400

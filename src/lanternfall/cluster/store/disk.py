@@ -19,7 +19,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
 
-from lanternfall.runtime.files import read_if_present, write_atomically
+from lanternfall.runtime.process_files import read_if_present, write_atomically
 
 META_GROUP = "_meta_"  # The Raft group that lists the streams. Each stream has another.
 

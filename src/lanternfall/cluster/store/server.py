@@ -16,14 +16,14 @@ from typing import Any, NoReturn
 import aiohttp
 import msgspec
 
-from lanternfall.cluster.children import die_with
-from lanternfall.cluster.ports import FreePorts
-from lanternfall.cluster.setup import LOOPBACK
-from lanternfall.model.errors import InputError
-from lanternfall.runtime.files import write_atomically
-from lanternfall.runtime.keys import key_for
+from lanternfall.cluster.layout_ports import FreePorts
+from lanternfall.cluster.layout_setup import LOOPBACK
+from lanternfall.cluster.supervisor_children import die_with
+from lanternfall.config.fleet_errors import InputError
+from lanternfall.runtime.process_files import write_atomically
 from lanternfall.runtime.store import Connection
 from lanternfall.runtime.tls import Tls
+from lanternfall.runtime.tls_keys import key_for
 
 # Its heap is mostly a few large buffers, which are quick to collect. By default Go lets a heap double first.
 _GO_SETTINGS = {"GOMAXPROCS": "4", "GOGC": "25"}

@@ -9,17 +9,21 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 
-from lanternfall.engine.announcer import Announcer
+from lanternfall.config.cost_model import Profile
 from lanternfall.engine.interface import ALL_LAYERS, Engine, Occupancy, Progress, Sequence, Slice
-from lanternfall.engine.simulated import pieces, shares
-from lanternfall.engine.simulated.batch import Batch
-from lanternfall.engine.simulated.channel import Channel, SharedChannel
-from lanternfall.engine.simulated.extent import Extent
-from lanternfall.engine.simulated.lanes import Lanes
-from lanternfall.engine.simulated.memory import Hold, Memory
-from lanternfall.engine.simulated.retention import Lru
-from lanternfall.engine.simulated.shares import ROW_BYTES
-from lanternfall.model.blocks import (
+from lanternfall.engine.kv_events import Announcer
+from lanternfall.engine.simulated import kv_chunks
+from lanternfall.engine.simulated import kv_chunks_shares as shares
+from lanternfall.engine.simulated.executor import Lanes
+from lanternfall.engine.simulated.executor_batch import Batch
+from lanternfall.engine.simulated.executor_channel import Channel, SharedChannel
+from lanternfall.engine.simulated.kv_cache_manager import Hold, Memory
+from lanternfall.engine.simulated.kv_chunks_shares import ROW_BYTES
+from lanternfall.engine.simulated.prefix_cache_extent import Extent
+from lanternfall.engine.simulated.prefix_cache_retention import Lru
+from lanternfall.protocol.messages import Keep, Offer, Piece, Reply, Shortage
+from lanternfall.protocol.node import Charter, Port
+from lanternfall.protocol.request_blocks import (
     BLOCK_TOKENS,
     HASH_BYTES,
     LAYER_GROUPS,
@@ -28,10 +32,7 @@ from lanternfall.model.blocks import (
     blocks_for,
     reusable_blocks,
 )
-from lanternfall.model.cost import Profile
-from lanternfall.model.messages.serving import Keep, Offer, Piece, Reply, Shortage
-from lanternfall.model.node import Charter, Port
-from lanternfall.model.token_rows import GOES_ON, pack_row
+from lanternfall.protocol.request_token_rows import GOES_ON, pack_row
 
 _GROW_BLOCKS = 2  # A stream's memory grows by this much at a time, or else by one block.
 _STORE_MAX_FRACTION = 0.95
@@ -53,7 +54,7 @@ class Context(Sequence):
 
     rows: bytes = b""  # Its KV cache from the start. Once it decodes, only the last block's.
     computed_tokens: int = 0  # How far that reaches.
-    inbound: pieces.Inbound | None = None
+    inbound: kv_chunks.Inbound | None = None
 
     early: bytes | None = None  # The reply up to this engine's first token, from when decode is asked for.
     owner: int = 0
@@ -67,7 +68,7 @@ class Context(Sequence):
 
 class SimulatedEngine(Engine[Context]):
     retention_kind: type[Lru] = Lru
-    inbound_kind = pieces.Inbound
+    inbound_kind = kv_chunks.Inbound
 
     def __init__(self, port: Port, charter: Charter, profile: Profile, announcer: Announcer) -> None:
         self.port, self.profile = port, profile
@@ -135,7 +136,7 @@ class SimulatedEngine(Engine[Context]):
     ) -> tuple[Piece, int]:
         rows = sequence.rows or self.memory.cache.rows_to(sequence.hold.tip)
         rows = rows[first_block * ROW_BYTES : end_block * ROW_BYTES]
-        piece = pieces.cut(rows, sequence.hashes, first_block, layer_group)
+        piece = kv_chunks.cut(rows, sequence.hashes, first_block, layer_group)
         return piece, self._size_bytes(piece)
 
     def send_on_fabric(self, sequence: Context, size_bytes: int) -> float:
@@ -167,7 +168,7 @@ class SimulatedEngine(Engine[Context]):
         if (
             not missing_blocks
             and piece.layer_group == ALL_LAYERS
-            and pieces.is_sound(piece, reply.hashes)
+            and kv_chunks.is_sound(piece, reply.hashes)
             and shares.state_before(piece.data) == shares.state_after(hold.tip.rows)
             and memory.reserve_to(hold, len(reply.hashes) // HASH_BYTES, now_s, _STORE_MAX_FRACTION)
         ):
@@ -184,14 +185,14 @@ class SimulatedEngine(Engine[Context]):
         self._fabric_in.carry(size_bytes, self.port.now_s())
         return self.memory.cache.extend_on_host(tip, hashes, rows)
 
-    def _inbound_of(self, context: Context) -> pieces.Inbound:
+    def _inbound_of(self, context: Context) -> kv_chunks.Inbound:
         if context.inbound is None:
             most_blocks = blocks_for(context.context_tokens)
             context.inbound = self.inbound_kind(context.hashes, context.hold.tip.end, most_blocks)
         return context.inbound
 
     def _size_bytes(self, piece: Piece) -> int:
-        return int(pieces.share_of_blocks(piece) * self.memory.block_bytes)
+        return int(kv_chunks.share_of_blocks(piece) * self.memory.block_bytes)
 
     # Prefill.
 
@@ -355,7 +356,7 @@ class SimulatedEngine(Engine[Context]):
             self.memory.commit(sequence.hold, hashes, rows, first_block)
         if not (export and (finished or self.capabilities.exports_at_once)):
             return None
-        piece = pieces.cut(rows, hashes, first_block)
+        piece = kv_chunks.cut(rows, hashes, first_block)
         self.send_on_fabric(sequence, self._size_bytes(piece))
         return Keep(hashes, piece)
 

@@ -1,11 +1,11 @@
 """Picks the simulated engine that a profile names."""
 
-from lanternfall.engine.announcer import Announcer
+from lanternfall.config.cost_model import Profile
+from lanternfall.engine.kv_events import Announcer
 from lanternfall.engine.simulated.engine import SimulatedEngine
-from lanternfall.engine.simulated.rack import RackEngine
-from lanternfall.engine.simulated.server import ServerEngine
-from lanternfall.model.cost import Profile
-from lanternfall.model.node import Charter, Port
+from lanternfall.engine.simulated.kinds_rack import RackEngine
+from lanternfall.engine.simulated.kinds_server import ServerEngine
+from lanternfall.protocol.node import Charter, Port
 
 
 def simulated_engine(

@@ -18,10 +18,8 @@ import msgspec
 from msgspec import Raw, Struct
 from msgspec.structs import replace
 
-from lanternfall.engine.vllm.adapter_guard import adapter_slots, check_spare_slot
-from lanternfall.engine.vllm.errors import EngineAway, EngineError, error_from
-from lanternfall.engine.vllm.prefill_guard import STEP_TOKENS, PrefillGuard, looks_like_cpu
-from lanternfall.engine.vllm.relay import (
+from lanternfall.config.fleet_engine_url import device_in
+from lanternfall.engine.vllm.client_relay import (
     CHAT_COMPLETIONS,
     MAX_REPLY_BYTES,
     TOO_LARGE,
@@ -31,10 +29,12 @@ from lanternfall.engine.vllm.relay import (
     whole_choice_of,
     whole_deltas,
 )
-from lanternfall.model.blocks import TOKEN_BYTES
-from lanternfall.model.engine_url import device_in
-from lanternfall.model.generation import Delta, Relay, Sampling
-from lanternfall.model.token_rows import AT_LENGTH, GOES_ON, STOPPED
+from lanternfall.engine.vllm.errors import EngineAway, EngineError, error_from
+from lanternfall.engine.vllm.errors_adapter_guard import adapter_slots, check_spare_slot
+from lanternfall.engine.vllm.errors_prefill_guard import STEP_TOKENS, PrefillGuard, looks_like_cpu
+from lanternfall.protocol.request_blocks import TOKEN_BYTES
+from lanternfall.protocol.request_generation import Delta, Relay, Sampling
+from lanternfall.protocol.request_token_rows import AT_LENGTH, GOES_ON, STOPPED
 
 T = TypeVar("T")
 

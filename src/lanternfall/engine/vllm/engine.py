@@ -18,21 +18,31 @@ from functools import partial
 import msgspec
 from msgspec.structs import replace
 
-from lanternfall.engine.announcer import Announcer
+from lanternfall.config.cost_model import Profile
+from lanternfall.config.fleet_engine_url import endpoints_in
 from lanternfall.engine.interface import Capabilities, Engine, Occupancy, Progress, Slice
-from lanternfall.engine.vllm.block_index import BlockIndex
+from lanternfall.engine.kv_events import Announcer
 from lanternfall.engine.vllm.client import Output, VllmClient
-from lanternfall.engine.vllm.context import Context, Export
-from lanternfall.engine.vllm.continuation import Continuation, given_in_context, sampling_of, window_failure
 from lanternfall.engine.vllm.errors import EngineError
 from lanternfall.engine.vllm.health import EngineHealth
-from lanternfall.engine.vllm.kv_events import EventSubscriber
-from lanternfall.engine.vllm.memory import MemoryLedger
-from lanternfall.engine.vllm.metrics import CacheMetrics
-from lanternfall.engine.vllm.mirror import Mirror
+from lanternfall.engine.vllm.health_metrics import CacheMetrics
+from lanternfall.engine.vllm.kv_cache import EventSubscriber
+from lanternfall.engine.vllm.kv_cache_block_index import BlockIndex
+from lanternfall.engine.vllm.kv_cache_memory import MemoryLedger
+from lanternfall.engine.vllm.kv_cache_mirror import Mirror
 from lanternfall.engine.vllm.renderer import Renderer
-from lanternfall.engine.vllm.steps import StepCounter
-from lanternfall.model.blocks import (
+from lanternfall.engine.vllm.sequence import Context, Export
+from lanternfall.engine.vllm.sequence_continuation import (
+    Continuation,
+    given_in_context,
+    sampling_of,
+    window_failure,
+)
+from lanternfall.engine.vllm.sequence_steps import StepCounter
+from lanternfall.protocol.messages import Keep, Offer, Piece, Shortage
+from lanternfall.protocol.messages_engines import CacheHit, Relayed, Working
+from lanternfall.protocol.node import Charter, Port
+from lanternfall.protocol.request_blocks import (
     BLOCK_BYTES,
     BLOCK_TOKENS,
     HASH_BYTES,
@@ -41,13 +51,8 @@ from lanternfall.model.blocks import (
     blocks_for,
     reusable_blocks,
 )
-from lanternfall.model.cost import Profile
-from lanternfall.model.engine_url import endpoints_in
-from lanternfall.model.generation import Delta
-from lanternfall.model.messages.engines import CacheHit, Relayed, Working
-from lanternfall.model.messages.serving import Keep, Offer, Piece, Shortage
-from lanternfall.model.node import Charter, Port
-from lanternfall.model.token_rows import GOES_ON
+from lanternfall.protocol.request_generation import Delta
+from lanternfall.protocol.request_token_rows import GOES_ON
 
 log = logging.getLogger(__name__)
 

@@ -7,7 +7,7 @@ or an unknown model is the pod's fault, and another pod may do better. The detai
 import msgspec
 from msgspec import Struct
 
-from lanternfall.model.generation import EngineFailure
+from lanternfall.protocol.request_generation import EngineFailure
 
 _REQUEST_AT_FAULT = (400, 413, 422)
 _MAX_MESSAGE_CHARACTERS = 500

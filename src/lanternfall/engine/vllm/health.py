@@ -12,7 +12,7 @@ from collections.abc import Callable
 
 from lanternfall.engine.vllm.client import VllmClient
 from lanternfall.engine.vllm.errors import EngineAway, EngineError
-from lanternfall.engine.vllm.metrics import CacheMetrics, cache_metrics
+from lanternfall.engine.vllm.health_metrics import CacheMetrics, cache_metrics
 
 log = logging.getLogger(__name__)
 

@@ -15,13 +15,13 @@ from typing import Any
 import msgspec
 from msgspec import Struct
 
+from lanternfall.config.cost_model import MAX_TOKENIZED_TOKENS
 from lanternfall.engine.vllm.client import VllmClient
+from lanternfall.engine.vllm.client_relay import CHAT_COMPLETIONS
 from lanternfall.engine.vllm.errors import EngineError
-from lanternfall.engine.vllm.relay import CHAT_COMPLETIONS
-from lanternfall.model.cost import MAX_TOKENIZED_TOKENS
-from lanternfall.model.generation import EngineFailure, RenderedPrompt
-from lanternfall.model.messages.engines import Render, Rendered
-from lanternfall.model.node import Port
+from lanternfall.protocol.messages_engines import Render, Rendered
+from lanternfall.protocol.node import Port
+from lanternfall.protocol.request_generation import EngineFailure, RenderedPrompt
 
 log = logging.getLogger(__name__)
 

@@ -1,0 +1,1 @@
+"""The lab's commands, which entry points add to `lanternfall`."""

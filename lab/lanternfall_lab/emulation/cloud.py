@@ -1,0 +1,213 @@
+"""The emulated cloud: rents pods, takes them back, and keeps a bill of its own.
+
+Nothing here moves unless an event says so; `market.py` draws a market's events from a seed. So every sizer
+meets the same market, and a trace meets none.
+
+All that the cloud knows is in its `_Books`, which are saved before any machine is touched. A cloud that
+restarts from them repeats its last acts, which are harmless to repeat, and so neither loses a pod nor starts
+one twice.
+"""
+
+from collections.abc import Callable, Iterable
+from random import Random
+from typing import Literal, Protocol
+
+import msgspec
+from msgspec import Struct, field
+
+from lanternfall.config.fleet import Fleet
+from lanternfall.protocol.control_messages_cloud import Ending, Instance, Listing, Order, PodRole, Quote
+from lanternfall.protocol.node import starting_nodes
+from lanternfall_lab.emulation.events import MarketEvent, Reclaim, SetBootFailures, SetPrice
+
+_REMEMBERED_ENDINGS = 4096  # An order that is repeated after this many others have ended is taken for new.
+_LISTED_ENDINGS_S = 30.0
+
+
+class Machines(Protocol):
+    """What runs the pods: the simulator, or the supervisor. Every call must be harmless to repeat."""
+
+    def start(self, name: str, role: PodRole, region: str) -> None:
+        """The pod has booted."""
+
+    def warn(self, name: str, within_s: float) -> None:
+        """Hands the pod its preemption notice."""
+
+    def end(self, name: str) -> None:
+        """At once, and for good."""
+
+
+class _Rental(Struct):
+    order: Order
+    ordered_at_s: float
+    boots_at_s: float | None  # None once it runs.
+    reclaimed_at_s: float | None = None
+
+    @property
+    def state(self) -> Literal["booting", "running", "noticed"]:
+        if self.boots_at_s is not None:
+            return "booting"
+        return "running" if self.reclaimed_at_s is None else "noticed"
+
+
+class _Books(Struct):
+    billed_until_s: float
+    usd: dict[str, float]  # By region.
+    rentals: dict[str, _Rental] = field(default_factory=dict)
+    endings: dict[str, tuple[Ending, float]] = field(default_factory=dict)  # Oldest first, with their times.
+    price_factors: dict[str, float] = field(default_factory=dict)
+    sold_out_until_s: dict[str, float] = field(default_factory=dict)
+    boot_failure_fraction: float = 0.0
+    term: int = 0
+    account: int = 0  # When these books were opened, in microseconds.
+
+
+class Cloud:
+    def __init__(
+        self,
+        fleet: Fleet,
+        machines: Machines,
+        now_s: Callable[[], float],
+        rng: Random,
+        saved: bytes | None = None,
+        save: Callable[[bytes], None] | None = None,
+    ) -> None:
+        """A new cloud takes the fleet's starting pods to be running, on spot.
+
+        To outlive its process it needs `save`, the bytes last `saved`, and a clock that runs on across
+        restarts.
+        """
+        self._fleet, self._machines, self._now_s, self._rng, self._save = fleet, machines, now_s, rng, save
+        if saved is None:
+            self._books = _Books(now_s(), dict.fromkeys(fleet.region_named, 0.0), account=int(now_s() * 1e6))
+            for name, role, region in starting_nodes(fleet):
+                if role == "prefill" or role == "decode":
+                    self._books.rentals[name] = _Rental(Order(name, region, role, True), now_s(), None)
+            self._commit()
+            return
+        self._books = msgspec.json.decode(saved, type=_Books)
+        for name in self._books.endings:
+            machines.end(name)
+        for name, rental in self._books.rentals.items():
+            if rental.boots_at_s is None:
+                machines.start(name, rental.order.role, rental.order.region)
+
+    def tick(self) -> None:
+        """Call a few times a second."""
+        now_s = self._now_s()
+        for name, rental in list(self._books.rentals.items()):
+            if rental.reclaimed_at_s is not None and rental.reclaimed_at_s <= now_s:
+                self._end(name, "preempted")
+            elif rental.boots_at_s is not None and rental.boots_at_s <= now_s:
+                if self._rng.random() < self._books.boot_failure_fraction:
+                    self._end(name, "boot-failure")
+                else:
+                    rental.boots_at_s = None
+                    self._commit()
+                    self._machines.start(name, rental.order.role, rental.order.region)
+
+    def bill_usd(self) -> dict[str, float]:
+        """By region, since the start. A pod is billed from its order to its end, whatever it does."""
+        books, now_s = self._books, self._now_s()
+        hours = max(now_s - books.billed_until_s, 0.0) / 3600
+        books.billed_until_s = max(now_s, books.billed_until_s)
+        for rental in books.rentals.values():
+            order = rental.order
+            quote = self._quote(order.region, order.role)
+            usd_per_hour = quote.spot_usd_per_hour if order.spot else quote.on_demand_usd_per_hour
+            books.usd[order.region] += usd_per_hour * hours
+        return dict(books.usd)
+
+    def listing(self, number: int = 0) -> Listing:
+        books, now_s = self._books, self._now_s()
+        instances = [
+            Instance(rental.order, rental.state, max(now_s - rental.ordered_at_s, 0.0))
+            for rental in books.rentals.values()
+        ]
+        endings = {
+            name: why for name, (why, at_s) in books.endings.items() if now_s - at_s < _LISTED_ENDINGS_S
+        }
+        quotes = {region: self._quote(region, "decode") for region in self._fleet.region_named}
+        return Listing(number, books.term, instances, endings, quotes, books.account)
+
+    def admit(self, term: int) -> bool:
+        """The fence: once a term has been seen, no older one is obeyed."""
+        if term > self._books.term:
+            self._books.term = term
+            self._commit()
+        return term == self._books.term
+
+    def launch(self, order: Order) -> None:
+        books, now_s = self._books, self._now_s()
+        if order.name in books.rentals or order.name in books.endings:
+            return
+        region = self._fleet.region_named.get(order.region)
+        rented = sum(rental.order.region == order.region for rental in books.rentals.values())
+        if region is None or rented >= region.quota_pods:
+            self._record(order.name, "quota")
+        elif order.spot and now_s < books.sold_out_until_s.get(order.region, now_s):
+            self._record(order.name, "stock-out")
+        else:
+            self.bill_usd()
+            books.rentals[order.name] = _Rental(order, now_s, now_s + self._fleet.boot_s)
+            self._commit()
+
+    def terminate(self, name: str) -> None:
+        if name in self._books.rentals:
+            self._end(name, "ended")
+
+    def preempt(self, names: Iterable[str], notice_s: float) -> None:
+        at_s = self._now_s() + notice_s
+        for name in names:
+            rental = self._books.rentals.get(name)
+            if rental is None:
+                continue
+            if notice_s == 0 or rental.boots_at_s is not None:
+                self._end(name, "preempted")
+            elif rental.reclaimed_at_s is None or at_s < rental.reclaimed_at_s:
+                rental.reclaimed_at_s = at_s
+                self._commit()
+                self._machines.warn(name, notice_s)
+
+    def apply(self, event: MarketEvent) -> None:
+        books = self._books
+        self.bill_usd()  # At the old prices.
+        match event:
+            case SetPrice():
+                regions = [event.region] if event.region else self._fleet.region_named
+                books.price_factors |= dict.fromkeys(regions, event.factor)
+            case SetBootFailures():
+                books.boot_failure_fraction = event.fraction
+            case Reclaim():
+                until_s = self._now_s() + event.for_s
+                books.sold_out_until_s[event.region] = max(
+                    until_s, books.sold_out_until_s.get(event.region, 0)
+                )
+                spot = [
+                    n for n, r in books.rentals.items() if r.order.spot and r.order.region == event.region
+                ]
+                count = int(event.fraction * len(spot) + self._rng.random())  # Rounded up or down, fairly.
+                self.preempt(self._rng.sample(spot, count), event.notice_s)
+        self._commit()
+
+    def _quote(self, region: str, role: PodRole) -> Quote:
+        profile = self._fleet.profile_of(region, role)
+        factor = self._fleet.region_named[region].spot_price_factor * self._books.price_factors.get(region, 1)
+        return Quote(profile.spot_usd_per_hour * factor, profile.on_demand_usd_per_hour)
+
+    def _end(self, name: str, why: Ending) -> None:
+        self.bill_usd()
+        del self._books.rentals[name]
+        self._record(name, why)
+        self._machines.end(name)
+
+    def _record(self, name: str, why: Ending) -> None:
+        endings = self._books.endings
+        endings[name] = why, self._now_s()
+        if len(endings) > _REMEMBERED_ENDINGS:
+            del endings[next(iter(endings))]
+        self._commit()
+
+    def _commit(self) -> None:
+        if self._save:
+            self._save(msgspec.json.encode(self._books))

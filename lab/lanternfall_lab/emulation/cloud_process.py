@@ -1,0 +1,88 @@
+"""The `world` process: the emulated cloud, and the door through which an operator makes things happen.
+
+It tells each machine, every second, the whole list of pods that it should be running. So a lost call, or a
+restart at either end, is put right by the next.
+"""
+
+import asyncio
+import time
+from contextlib import aclosing, suppress
+from random import Random
+
+from lanternfall.cluster.admin import AdminClient, AdminDoor, Unreachable
+from lanternfall.cluster.layout import PodOrder
+from lanternfall.cluster.layout_setup import Setup
+from lanternfall.protocol.control_messages_cloud import PodRole
+from lanternfall.protocol.control_messages_control import Drain
+from lanternfall.runtime.node import Station
+from lanternfall.runtime.process_files import read_if_present, write_if_room
+from lanternfall_lab.emulation.cloud import Cloud
+from lanternfall_lab.emulation.cloud_cloud_desk import CloudDesk
+from lanternfall_lab.emulation.events import Event
+from lanternfall_lab.emulation.faults import Faults, Notice
+
+_TICK_S = 0.25
+_REMIND_S = 1.0
+
+
+class World:
+    """It is also the cloud's `Machines`."""
+
+    def __init__(self, setup: Setup, station: Station, door: AdminDoor) -> None:
+        self._setup = setup
+        self._client = AdminClient(setup)
+        self._pods: dict[str, PodOrder] = {}
+        self._changed = [asyncio.Event() for _ in setup.layout.hosts]
+        books = setup.directory("world") / "cloud.json"
+        saved = read_if_present(books)
+        self._cloud = Cloud(
+            setup.layout.fleet,
+            self,
+            time.time,
+            Random(),
+            saved,
+            lambda new: write_if_room(books, new, durably=True),
+        )
+        if saved is None:
+            for instance in self._cloud.listing().instances:
+                self.start(instance.order.name, instance.order.role, instance.order.region)
+        self._faults = Faults(setup, self._cloud, self._client)
+        self.desk = CloudDesk(station.port, setup.charter, self._cloud)
+        door.offer("event", self._faults.apply, Event)
+        door.offer("seed", self._faults.rng.seed, int)
+        door.offer("bill", self._cloud.bill_usd)
+        door.offer("listing", self._cloud.listing)
+        door.offer("preempt", self._faults.preempt, Notice)
+
+    async def run(self) -> None:
+        async with aclosing(self._client), asyncio.TaskGroup() as group:
+            for machine in range(len(self._changed)):
+                group.create_task(self._remind(machine))
+            while True:
+                self._cloud.tick()
+                await asyncio.sleep(_TICK_S)
+
+    def start(self, name: str, role: PodRole, region: str) -> None:
+        self._pods[name] = PodOrder(name, role, region)
+        self._changed[self._setup.layout.machine_of_pod(name, region)].set()
+
+    def warn(self, name: str, within_s: float) -> None:
+        for node in self._faults.nodes():
+            if node.name == name:
+                self._faults.deliver(node.url, "notice", Drain(term=0, within_s=within_s))
+
+    def end(self, name: str) -> None:
+        if pod := self._pods.pop(name, None):
+            self._changed[self._setup.layout.machine_of_pod(name, pod.region)].set()
+
+    async def _remind(self, machine: int) -> None:
+        layout, url = self._setup.layout, self._setup.supervisor_urls[machine]
+        changed = self._changed[machine]
+        while True:
+            changed.clear()
+            pods = [p for p in self._pods.values() if layout.machine_of_pod(p.name, p.region) == machine]
+            with suppress(Unreachable):
+                await self._client.call(url, "pods", pods)
+            with suppress(TimeoutError):
+                async with asyncio.timeout(_REMIND_S):
+                    await changed.wait()

@@ -1,0 +1,124 @@
+"""Shapes the real bytes between two regions, in both directions.
+
+It owns the two links: their rates, queues and meters. The sockets belong to an `Exchange`, in this process or,
+where there would be too many, in several strands. A cut or full link stalls a connection and never resets it.
+"""
+
+import asyncio
+import logging
+from collections.abc import Callable
+from time import monotonic
+
+import msgspec
+
+from lanternfall.config.fleet import Fleet
+from lanternfall.protocol.control_messages_cloud import Reading
+from lanternfall_lab.emulation.exchange import Count, Exchange, listener
+from lanternfall_lab.emulation.link import EmulatedLink
+from lanternfall_lab.emulation.relay import Direction, call_at, hand_back
+from lanternfall_lab.emulation.relay_shard import Orders
+from lanternfall_lab.emulation.relay_shards import Strand
+
+log = logging.getLogger(__name__)
+
+_WATCH_S = 0.05
+_SAVE_S = 1.0
+
+
+class Emulator:
+    def __init__(
+        self,
+        fleet: Fleet,
+        one: str,
+        other: str,
+        saved: bytes | None = None,
+        save: Callable[[bytes], None] | None = None,
+        secret: bytes | None = None,
+    ) -> None:
+        """What is given to `save` and comes back as `saved` carries settings and meters over a restart."""
+        self._far = {one: other, other: one}
+        self._from = {
+            source: EmulatedLink(fleet, fleet.link_between[source, target], monotonic, call_at, hand_back)
+            for source, target in self._far.items()
+        }
+        self._cache_shrink, self._save, self._secret = fleet.cache_shrink, save, secret
+        directions = {source: Direction(link, link.meter.add) for source, link in self._from.items()}
+        self._exchange = Exchange(directions, fleet.cache_shrink, secret)
+        self.strands: list[Strand] = []
+        self._timer: asyncio.TimerHandle | None = None
+        self._saved_at_s = monotonic()
+        for reading in msgspec.json.decode(saved or b"[]", type=list[Reading]):
+            self._from[reading.source].restore(reading)
+        self._saved_violations = self._violations()
+        self._refusals_told = 0
+
+    async def listen(self, host: str, port: int, strands: int = 0) -> int:
+        """Relays connections that say where they lead. Returns the port, which may have been given as 0."""
+        sock = listener(host, port, shared=strands > 0)
+        port = int(sock.getsockname()[1])
+        if strands:
+            orders = Orders(list(self._from), self._cache_shrink, self._secret, strands)
+            socks = [sock, *(listener(host, port, shared=True) for _ in range(strands - 1))]
+            self.strands = [Strand(self._from, orders, each) for each in socks]
+            await asyncio.gather(*(strand.until_ready() for strand in self.strands))
+        else:
+            await self._exchange.listen(sock)
+        self._watch()
+        return port
+
+    async def forward(self, host: str, port: int, source: str, target_host: str, target_port: int) -> int:
+        """Relays every connection to one address, as coming from the region `source`. Call after `listen`."""
+        sock = listener(host, port)
+        await self._exchange.forward(sock, source, target_host, target_port)
+        return int(sock.getsockname()[1])
+
+    def set_capacity(self, source: str, target: str, gbps: float) -> None:
+        self._link(source, target).set_capacity(gbps)
+        self._save_now()
+
+    def set_cut(self, source: str, target: str, cut: bool) -> None:
+        self._link(source, target).set_cut(cut)
+        self._save_now()
+
+    def readings(self) -> list[Reading]:
+        return [link.reading() for link in self._from.values()]
+
+    def counts(self) -> list[Count]:
+        """One for each process."""
+        return [self._exchange.count(), *(strand.count for strand in self.strands)]
+
+    def close(self) -> None:
+        self._exchange.close()
+        for strand in self.strands:
+            strand.close()
+        if self._timer:
+            self._timer.cancel()
+        self._save_now()
+
+    def _link(self, source: str, target: str) -> EmulatedLink:
+        if self._far.get(source) != target:
+            raise KeyError(f"this emulator has no link from {source} to {target}")
+        return self._from[source]
+
+    def _watch(self) -> None:
+        self._timer = asyncio.get_running_loop().call_later(_WATCH_S, self._watch)
+        if monotonic() > self._saved_at_s + _SAVE_S or self._violations() > self._saved_violations:
+            self._tell_of_refusals()
+            self._save_now()
+
+    def _tell_of_refusals(self) -> None:
+        counts = self.counts()
+        told, self._refusals_told = self._refusals_told, sum(count.refused_calls for count in counts)
+        if self._refusals_told > told:
+            log.error(
+                "out of open files or local ports, so new connections are refused; see `ulimit -n`",
+                extra={"refused": self._refusals_told - told, "sockets": [c.open_sockets for c in counts]},
+            )
+
+    def _violations(self) -> int:
+        return sum(link.meter.violations for link in self._from.values())
+
+    def _save_now(self) -> None:
+        self._saved_at_s, self._saved_violations = monotonic(), self._violations()
+        if self._save:
+            self._save(msgspec.json.encode(self.readings()))

@@ -1,0 +1,258 @@
+"""Clients that read every token as it comes and compare it with the reference, the slow and obvious way.
+
+They stand where the HTTP door would, and so also hold a scheduler to the `Door` protocol. A client whose
+scheduler dies or freezes resumes at another, after the shipped client's wait. It is owed an ending by its deadline
+if any scheduler is running.
+"""
+
+from collections import Counter
+from dataclasses import dataclass, field
+from random import Random
+from typing import cast
+
+import numpy as np
+
+from lanternfall.client_failover import MIN_DEADLINE_S, Patience, last_try_s
+from lanternfall.native.events import digest_of
+from lanternfall.protocol import request as request_model
+from lanternfall.protocol.node import Charter, Node, Port
+from lanternfall.protocol.request import Ending, Placement, Refusal, Request, Resume
+from lanternfall.protocol.request_blocks import PrefixHasher
+from lanternfall.protocol.request_token_rows import GOES_ON, TOKENS, Rows
+from lanternfall.scheduler.scheduler import Scheduler
+from lanternfall_lab.fuzz.traffic import GENEROUS_DEADLINE_S, Ask
+from lanternfall_lab.sim.cluster import Build, VirtualCluster
+from lanternfall_lab.sim.host import Host
+
+_DIGEST_KEY = 0x0123456789ABCDEF  # These clients forge nothing, so it need not be secret.
+_WATCH_S = 0.05
+_PATIENCE = Patience()
+_JUST_FROZEN_S = 2.5
+
+
+@dataclass(eq=False)
+class Client:
+    id: str
+    ask: Ask
+    sent_s: float
+    accepted: bool = False
+    tokens: list[int] = field(default_factory=list)
+    deliveries_s: list[float] = field(default_factory=list)
+    placements: list[Placement] = field(default_factory=list)
+    outcome: str = ""  # An `Ending`'s or a `Refusal`'s value, `cancelled`, or `unheard`.
+    ended_s: float = 0.0
+    connection: "tuple[Door, Request] | None" = None
+    connected_s: float = 0.0
+
+    @property
+    def deadline_s(self) -> float:
+        return self.sent_s + self.ask.deadline_s
+
+
+class Clients:
+    def __init__(self, cluster: VirtualCluster, rng: Random) -> None:
+        self.open: dict[Client, None] = {}  # A set that keeps its order, so that runs repeat.
+        self.breaches: list[str] = []  # Each starts with the name of the check that it failed.
+        self.seen: Counter[str] = Counter()
+        self.clock = cluster.clock
+        self._rng, self._hasher = rng, PrefixHasher(cluster.charter.secret)
+        self._doors: list[Door] = []
+        self._none_ran_s = float("-inf")  # When there was last no scheduler running anywhere.
+        self._watch()
+
+    def at_the_door_of(self, build: Build) -> Build:
+        def build_with_door(port: Port, charter: Charter) -> Node:
+            scheduler = cast(Scheduler, build(port, charter))
+            scheduler.door = door = Door(self, cast(Host, port), scheduler)
+            self._doors.append(door)
+            return scheduler
+
+        return build_with_door
+
+    def send(self, ask: Ask) -> Client:
+        self.seen["requests"] += 1
+        client = Client(f"request-{self.seen['requests']}", ask, self.clock.now_s)
+        self.open[client] = None
+        self.clock.call_at(client.deadline_s, self._on_deadline, client)
+        if ask.cancels_after_s is not None:
+            self.clock.call_at(client.sent_s + ask.cancels_after_s, self.finish, client, "cancelled")
+        for after_s in ask.reconnects_after_s:
+            self.clock.call_at(client.sent_s + after_s, self.reconnect, client)
+        self._connect(client)
+        return client
+
+    def reconnect(self, client: Client) -> None:
+        if not client.outcome:
+            self._hang_up(client)
+            del client.tokens[max(len(client.tokens) - self._rng.choice((0, 0, 3, 30)), 0) :]
+            self._connect(client)
+
+    def finish(self, client: Client, outcome: str) -> None:
+        if not client.outcome:
+            client.outcome, client.ended_s = outcome, self.clock.now_s
+            self.seen[outcome] += 1
+            del self.open[client]
+            self._hang_up(client)
+
+    def breach(self, check: str, client: Client, what: str) -> None:
+        self.breaches.append(f"{check}: at {self.clock.now_s:.3f} s, {client.id} {what}")
+
+    def _connect(self, client: Client) -> None:
+        """A new request may land on a frozen scheduler. A client that has had to move probes first."""
+        is_new = self.clock.now_s == client.sent_s
+        doors = [door for door in self._doors if door.answers or (is_new and door.has_just_frozen)]
+        doors = [door for door in doors if door.host.me.region == client.ask.region] or doors
+        if not doors or self.clock.now_s > last_try_s(
+            client.deadline_s, client.ask.deadline_s, accepted=client.accepted
+        ):
+            return
+        door, ask = self._rng.choice(doors), client.ask
+        root, prompt, resume = self._hasher.root("campaign"), ask.prompt.tobytes(), None
+        if client.accepted:
+            self.seen["resumes"] += 1
+            have, spent_s = np.array(client.tokens, np.uint32).tobytes(), self.clock.now_s - client.sent_s
+            sent_back = have if len(client.tokens) % 2 else b""  # Not every client sends its text back.
+            pod = client.placements[-1].decode_pod
+            resume = Resume(
+                len(client.tokens), digest_of(have, _DIGEST_KEY), _DIGEST_KEY, pod, spent_s, sent_back
+            )
+        request = Request(
+            id=client.id,
+            tenant=ask.tenant,
+            tokens=prompt,
+            root=root,
+            hashes=self._hasher.chain(root, prompt),
+            max_tokens=ask.max_tokens,
+            arrived_s=door.host.now_s(),
+            deadline_s=client.deadline_s + door.host.skew_s,
+            ignore_eos=ask.ignore_eos,
+            sim_output_tokens=ask.sim_output_tokens,
+            flex=ask.flex,
+            resume=resume,
+            client=client,
+        )
+        client.connection, client.connected_s = (door, request), self.clock.now_s
+        door.host.run(door.submit, (request,))
+
+    def _hang_up(self, client: Client) -> None:
+        if client.connection:
+            (door, request), client.connection = client.connection, None
+            door.host.run(door.cancel, (request,))
+
+    def _on_deadline(self, client: Client) -> None:
+        if client.outcome:
+            return
+        could_move = (
+            client.ask.deadline_s >= MIN_DEADLINE_S and self._none_ran_s < self.clock.now_s - 2 * _WATCH_S
+        )
+        if (client.accepted and could_move) or (client.connection and client.connection[0].host.running):
+            self.breach("lost", client, "has heard no ending by its deadline")
+        self.finish(client, "unheard")
+
+    def _watch(self) -> None:
+        self.clock.call_at(self.clock.now_s + _WATCH_S, self._watch)
+        self._doors = [door for door in self._doors if door.host.alive]
+        for door in self._doors:
+            if door.host.running:
+                door.heard_s = self.clock.now_s
+        if not any(door.answers for door in self._doors):
+            self._none_ran_s = self.clock.now_s
+        for client in [client for client in self.open if self._must_move(client)]:
+            self.reconnect(client)
+
+    def _must_move(self, client: Client) -> bool:
+        if not client.connection:
+            return True
+        door, request = client.connection
+        if door.host.running or not door.host.alive:
+            return not door.host.alive
+        if client.accepted:
+            wait_s = _PATIENCE.between_bytes_s(request.heartbeat_s)
+        else:
+            wait_s = _PATIENCE.first_byte_s(0, client.deadline_s - client.connected_s)
+        return self.clock.now_s - max(door.heard_s, client.connected_s) >= wait_s
+
+
+class Door(request_model.Door):
+    """The connections to one incarnation of one scheduler."""
+
+    def __init__(self, clients: Clients, host: Host, scheduler: Scheduler) -> None:
+        self.host, self.heard_s = host, clients.clock.now_s
+        self._clients, self._scheduler = clients, scheduler
+        self._slots: dict[Request, int | None] = {}  # Every request that the scheduler holds.
+        self._by_slot: dict[int, Request] = {}
+
+    @property
+    def answers(self) -> bool:
+        return self.host.running and bool(self._scheduler.members)
+
+    @property
+    def has_just_frozen(self) -> bool:
+        """Whether it is so recent that a client with nothing open there could not know."""
+        is_recent = self._clients.clock.now_s - self.heard_s < _JUST_FROZEN_S
+        return self.host.alive and bool(self._scheduler.members) and is_recent
+
+    def submit(self, request: Request) -> None:
+        self._slots[request] = None
+        self._scheduler.submit(request)
+
+    def cancel(self, request: Request) -> None:
+        if request in self._slots:
+            self._forget(request)
+        self._scheduler.cancel(request)
+
+    def refused(self, request: Request, why: Refusal) -> None:
+        if client := self._listener(request):
+            if client.accepted:
+                self._clients.breach("failed", client, "was refused after it had been accepted")
+            self._clients.finish(client, why.value)
+        else:
+            self._forget(request)
+
+    def accepted(self, request: Request, slot: int) -> None:
+        assert slot not in self._by_slot and self._slots[request] is None, "a slot or a request was reused"
+        self._slots[request], self._by_slot[slot] = slot, request
+        if client := self._listener(request):
+            client.accepted = True
+
+    def placed(self, request: Request, placement: Placement) -> None:
+        if client := self._listener(request):
+            self._clients.seen["placed again" if client.placements else placement.transport] += 1
+            client.placements.append(placement)
+
+    def deliver(self, rows: Rows) -> None:
+        for row in rows.tolist():
+            slot, _, _, count, end = row[:TOKENS]
+            if not (client := self._listener(self._by_slot[slot])):
+                continue
+            start, reply = len(client.tokens), client.ask.reply
+            client.tokens += row[TOKENS : TOKENS + count]
+            client.deliveries_s.append(self._clients.clock.now_s)
+            is_whole = len(client.tokens) == len(reply)
+            if client.tokens[start:] != reply[start : start + count] or is_whole != (end != GOES_ON):
+                self._clients.breach(
+                    "wrong", client, f"got tokens from {start} on that are not the reference's"
+                )
+                self._clients.finish(client, "wrong")
+
+    def ended(self, request: Request, ending: Ending) -> None:
+        if not (client := self._listener(request)):
+            self._forget(request)
+            return
+        ask, breach = client.ask, self._clients.breach
+        if ending is Ending.DEADLINE:
+            if ask.deadline_s >= GENEROUS_DEADLINE_S:
+                breach("failed", client, f"ran out of time after {len(client.tokens)} tokens")
+        elif (client.tokens, ending.value) != (ask.reply, ask.finish_reason):
+            breach("wrong", client, f"ended with {ending.value} after {len(client.tokens)} tokens")
+        self._clients.finish(client, ending.value)
+
+    def _listener(self, request: Request) -> Client | None:
+        """Nobody, if the client has left and the scheduler, being paused, has not yet been told."""
+        assert request in self._slots, "the door heard of a request that had ended"
+        client: Client = request.client
+        return client if client.connection == (self, request) else None
+
+    def _forget(self, request: Request) -> None:
+        if (slot := self._slots.pop(request)) is not None:
+            del self._by_slot[slot]

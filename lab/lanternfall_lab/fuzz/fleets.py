@@ -1,0 +1,81 @@
+"""Small, odd fleets: those in which memory, lanes and links run short after a handful of requests."""
+
+from itertools import permutations
+from random import Random
+
+from msgspec.structs import replace
+
+from lanternfall.config.cost_model import Profile
+from lanternfall.config.fleet import DEFAULT_PROFILE, Fleet, Link, Region, Sizing, Tenant
+from lanternfall.protocol.request_blocks import BLOCK_TOKENS
+
+_ODD_PROFILE = "odd"
+
+
+def draw_fleet(rng: Random) -> Fleet:
+    kv_bytes = rng.choice((2_000, 20_000, 70_000, 516_096))
+    regions = [_region(rng, f"r{n}", is_first=n == 0) for n in range(rng.choice((1, 1, 1, 2, 2, 2, 3, 4)))]
+    egress_usd_per_gb = rng.choice((0.0, 0.0, 0.05))
+    links = [
+        Link(
+            source=source.name,
+            target=target.name,
+            reserved_gbps=rng.choice((1, 10, 100)),
+            rtt_ms=rng.choice((2, 20, 80, 250)),
+            egress_usd_per_gb=egress_usd_per_gb,
+        )
+        for source, target in permutations(regions, 2)
+    ]
+    return Fleet(
+        name="campaign",
+        regions=tuple(regions),
+        links=tuple(links),
+        profiles={name: _profile(rng, kv_bytes) for name in (DEFAULT_PROFILE, _ODD_PROFILE)},
+        tenants=(Tenant(name="large", weight=3), Tenant(name="small")),
+        stores=rng.choice((1, 3)),
+        controllers=rng.choice((0, 0, 1, 2)),
+        boot_s=2.0,
+        role_change_s=rng.choice((0.0, 1.0)),
+        sizing=Sizing(slot_s=2.0),
+    )
+
+
+def fewest_tokens_of_memory(fleet: Fleet) -> int:
+    return min(profile.memory_bytes // profile.kv_bytes_per_token for profile in fleet.profiles.values())
+
+
+def _region(rng: Random, name: str, *, is_first: bool) -> Region:
+    """Only the first is sure to have a scheduler and a decode pod."""
+    return Region(
+        name=name,
+        cloud="any",
+        prefill_pods=rng.choice((0, 1, 1, 2)),
+        decode_pods=rng.choice((1, 2, 2, 3) if is_first else (0, 0, 1, 2)),
+        schedulers=rng.choice((1, 2) if is_first else (0, 1, 1, 2)),
+        gates=rng.choice((1, 1, 2)),
+        max_pods=8,
+        prefill_profile=rng.choice((DEFAULT_PROFILE, _ODD_PROFILE)),
+        decode_profile=rng.choice((DEFAULT_PROFILE, _ODD_PROFILE)),
+        spot_price_factor=rng.choice((0.3, 1.0, 3.0)),
+    )
+
+
+def _profile(rng: Random, kv_bytes: int) -> Profile:
+    profile = Profile(
+        lanes=rng.choice((1, 1, 2, 18)),
+        kv_bytes_per_token=kv_bytes,
+        memory_bytes=rng.choice((12, 40, 150, 2000)) * BLOCK_TOKENS * kv_bytes,
+        fabric_bytes_per_s=rng.choice((1e10, 1.8e12)),
+        prefill_b_ms=rng.choice((0.02, 0.077, 0.077, 0.3)),
+        decode_d_ms=rng.choice((5.0, 5.0, 10.0, 23.36)),
+        decode_e_ms=rng.choice((0.068, 0.068, 3.0)),
+    )
+    # A generator of their own leaves the rest of each seed's draws as they were before there were servers.
+    kinds = Random(repr(rng.getstate()))
+    return replace(
+        profile,
+        engine=kinds.choice(("rack", "server", "server")) if profile.lanes == 1 else "rack",
+        host_memory_bytes=kinds.choice((0, 0, 10, 60, 3000)) * BLOCK_TOKENS * kv_bytes,
+        host_read_bytes_per_s=kinds.choice((2e9, 2e11)),
+        host_write_bytes_per_s=kinds.choice((2e9, 1.6e11)),
+    )

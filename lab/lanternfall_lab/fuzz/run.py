@@ -1,0 +1,136 @@
+"""Runs one seed: storm, healing, verdict."""
+
+import signal
+import traceback
+from collections import Counter
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+from functools import partial
+from random import Random
+
+from lanternfall.pod.agent_reporter import USAGE_INTERVAL_S
+from lanternfall.protocol.messages import Offer
+from lanternfall_lab.fuzz.fault_schedule import MOST_LATE_S, Storm
+from lanternfall_lab.fuzz.fleets import draw_fleet
+from lanternfall_lab.fuzz.hostile import HostileStage
+from lanternfall_lab.fuzz.leftovers import leftovers
+from lanternfall_lab.fuzz.stage import Stage
+from lanternfall_lab.fuzz.traffic import draw_traffic
+from lanternfall_lab.policies import cores_for
+
+_READY_S = 1.5
+_STORM_S = 6.0
+_STALLS_EVERY = 3  # Seeds.
+_DRAINS_WITHIN_S = 60.0  # Longer than any hold's expiry.
+_HUNG_CPU_S = 60.0
+
+
+@dataclass
+class Report:
+    seed: int
+    breaches: list[str] = field(default_factory=list)  # Each starts with the name of its check.
+    faults: list[str] = field(default_factory=list)
+    seen: Counter[str] = field(default_factory=Counter)  # Shows what the seed exercised.
+
+
+def run_seed(seed: int, policy: str = "lanternfall", *, hostile: bool = False) -> Report:
+    """With `hostile`, nodes also get forged messages. A liar can spoil a reply, so only crashes count."""
+    fleet = draw_fleet(Random(f"fleet {seed}"))
+    stage = (HostileStage if hostile else Stage)(fleet, cores_for(policy), seed)
+    report = Report(seed)
+    try:
+        with _cpu_limit(_HUNG_CPU_S):
+            stage.run_for(_READY_S)
+            for ask in draw_traffic(Random(f"traffic {seed}"), fleet, _STORM_S):
+                stage.clock.call_at(_READY_S + ask.at_s, stage.clients.send, ask)
+            storm = Storm(stage, Random(f"storm {seed}"), _STORM_S)
+            if seed % _STALLS_EVERY == 0:
+                storm.add_stalls(Random(f"stalls {seed}"))
+            report.faults = storm.log
+            stage.run_for(_STORM_S)
+            if hostile:
+                stage.run_for(_STORM_S / 2)
+            else:
+                report.breaches += _settle(stage, storm)
+    except Exception:
+        report.breaches.append(f"crashed: at {stage.clock.now_s:.3f} s\n{traceback.format_exc(-4)}")
+    report.seen = stage.clients.seen + stage.sent + Counter(faults=len(report.faults))
+    for scheduler in stage.schedulers():
+        report.seen["failovers"] += scheduler.tally.failovers
+    return report
+
+
+def _settle(stage: Stage, storm: Storm) -> list[str]:
+    storm.heal()
+    quiet_s = stage.clock.now_s + MOST_LATE_S  # Until then, an offer that was held up may still take a hold.
+    while stage.clients.open:
+        stage.run_for(0.25)
+        storm.heal()
+    ends_s, wait_s = stage.clock.now_s + _DRAINS_WITHIN_S, 0.25
+    stage.run_for(max(wait_s, quiet_s - stage.clock.now_s))
+    while (held := _held(stage)) and stage.clock.now_s < ends_s:
+        stage.run_for(wait_s := 1.5 * wait_s)
+    held += _lingering(stage)
+    over = stage.world.limit_violations
+    return stage.clients.breaches + held + [f"over: a memory or link limit, {over} times"] * bool(over)
+
+
+def _held(stage: Stage) -> list[str]:
+    hosts = [host for host in stage.cluster.hosts.values() if host.alive]
+    return [f"leaked: {host.me.name} holds {held}" for host in hosts if (held := leftovers(host.node))]
+
+
+def _lingering(stage: Stage) -> list[str]:
+    """Pods keep replies for a while, for resumes. Their clocks are put forward rather than waited for.
+
+    An offer that lay on a dead link can reach a pod after that jump. Only a reply that such an offer is seen to
+    ask for, and that is new since the jump, gets a jump of its own, and no more.
+    """
+    offered: set[tuple[str, str]] = set()
+    for host, pod in stage.world.pods():
+        pod.handlers[Offer] = partial(_note_offer, offered, host.me.name, pod.handlers[Offer])
+    before, kept = _kept(stage), _kept_after_a_jump(stage)
+    if kept and kept.keys() <= offered and not kept.items() & before.items():
+        kept = _kept_after_a_jump(stage)
+    return [f"leaked: {name} keeps replies" for name in sorted({name for name, _ in kept})]
+
+
+def _note_offer(
+    offered: set[tuple[str, str]], pod: str, handle: Callable[[str, Offer], None], sender: str, offer: Offer
+) -> None:
+    if offer.reply:
+        offered.add((pod, offer.reply.request_id))
+    handle(sender, offer)
+
+
+def _kept_after_a_jump(stage: Stage) -> dict[tuple[str, str], float]:
+    for host, _ in stage.world.pods():
+        host.skew_s += _DRAINS_WITHIN_S
+    stage.run_for(USAGE_INTERVAL_S)
+    return _kept(stage)
+
+
+def _kept(stage: Stage) -> dict[tuple[str, str], float]:
+    """By pod and request: until when."""
+    return {
+        (host.me.name, request): until_s
+        for host, pod in stage.world.pods()
+        for request, (until_s, _, _) in pod.streams.lingering.replies.items()
+    }
+
+
+@contextmanager
+def _cpu_limit(seconds: float) -> Iterator[None]:
+    """Turns a loop that never ends into an exception with a traceback."""
+
+    def interrupt(*_: object) -> None:
+        raise TimeoutError(f"hung for {seconds:.0f} CPU-seconds")
+
+    previous = signal.signal(signal.SIGVTALRM, interrupt)
+    signal.setitimer(signal.ITIMER_VIRTUAL, seconds)
+    try:
+        yield
+    finally:
+        signal.setitimer(signal.ITIMER_VIRTUAL, 0)
+        signal.signal(signal.SIGVTALRM, previous)

@@ -1,0 +1,63 @@
+"""A virtual cluster with strict clients at its doors: what a campaign, and a test of the cores, acts on."""
+
+import operator
+from collections import Counter
+from functools import reduce
+from random import Random
+from typing import cast
+
+import msgspec
+
+from lanternfall.config.fleet import Fleet
+from lanternfall.pod.agent import Pod
+from lanternfall.protocol.control_messages_messages import all_kinds
+from lanternfall.protocol.messages_base import Message
+from lanternfall.protocol.node import Charter, Role
+from lanternfall.protocol.reference import STAND_IN_ALPHABET
+from lanternfall.runtime.cores import Cores
+from lanternfall.scheduler.scheduler import Scheduler
+from lanternfall_lab.fuzz.clients import Clients
+from lanternfall_lab.sim.cluster import Build, VirtualCluster
+from lanternfall_lab.sim.emulation import VirtualWorld
+from lanternfall_lab.sim.faults import Faults
+from lanternfall_lab.sim.host import Host
+
+_AUDIT_S = 0.25
+_encode = msgspec.msgpack.Encoder().encode
+_decode = msgspec.msgpack.Decoder(reduce(operator.or_, all_kinds())).decode
+
+
+def off_the_wire(message: Message) -> Message:
+    """A copy, made as a socket would make it. It raises if a field is out of bounds."""
+    return _decode(_encode(message))
+
+
+class Stage:
+    def __init__(self, fleet: Fleet, cores: Cores, seed: int = 0) -> None:
+        self.cluster = VirtualCluster(Charter(fleet, b"campaign", STAND_IN_ALPHABET), seed)
+        self.clock, self.network = self.cluster.clock, self.cluster.network
+        self.clients = Clients(self.cluster, Random(f"clients {seed}"))
+        self.sent: Counter[str] = Counter()  # Messages, by kind.
+        self._carry = self.network.send
+        self.network.send = self.send  # type: ignore[method-assign]
+
+        def builder_for(role: Role) -> Build:
+            build = cores.for_role(role)
+            return self.clients.at_the_door_of(build) if role == "scheduler" else build
+
+        self.world = VirtualWorld(self.cluster, builder_for, _AUDIT_S)
+        self.faults = Faults(self.world, Random(f"faults {seed}"))
+
+    def send(self, sender: Host, to: str, message: Message) -> None:
+        self.sent[type(message).__name__] += 1
+        self._carry(sender, to, off_the_wire(message))
+
+    def run_for(self, seconds: float) -> None:
+        self.clock.run_until(self.clock.now_s + seconds)
+
+    def pod(self, name: str) -> Pod:
+        return cast(Pod, self.cluster.hosts[name].node)
+
+    def schedulers(self) -> list[Scheduler]:
+        hosts = self.cluster.hosts.values()
+        return [host.node for host in hosts if host.alive and isinstance(host.node, Scheduler)]

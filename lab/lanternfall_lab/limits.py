@@ -1,0 +1,17 @@
+"""The limits that requests are scored by.
+
+They belong to the scorer, and the system under test never reads them: it takes its objectives from the fleet
+file. So a fleet file with looser objectives changes what the system does, but not what counts as good.
+"""
+
+from lanternfall.config.cost_model import Profile
+
+TPOT_LIMIT_S = 0.050  # Token i of a good reply arrives within the TTFT limit plus i of these.
+MAX_GAP_S = 2.0  # No gap between the tokens of a good reply is longer.
+PROMPT_BAND_TOKENS = (2000, 8000, 32_001)  # Prompts of every length between these must be served well.
+HELD_OVERALL, HELD_IN_EACH_PART, HELD_GAP_P99_MS = 0.99, 0.95, 250
+
+
+def ttft_limit_s(profile: Profile, prompt_tokens: int) -> float:
+    """How long a good request may wait for its first token."""
+    return 0.5 + 2 * profile.prefill_s(prompt_tokens)

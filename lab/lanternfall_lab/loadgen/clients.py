@@ -1,0 +1,345 @@
+"""Clients that see a request through to its end, at whichever scheduler will have it.
+
+They wait, eject and probe by the shipped client's own rules, from `lanternfall.client_failover`.
+"""
+
+import asyncio
+import ssl
+from collections.abc import Callable, Coroutine
+from contextlib import nullcontext, suppress
+from dataclasses import dataclass, field
+from random import Random
+from time import monotonic
+from urllib.parse import urlsplit
+
+from lanternfall.client_failover import (
+    ANY_OTHER,
+    HINT_LASTS_S,
+    MAX_MOVES_IN_FLIGHT,
+    MAX_REDIRECTS,
+    MAX_RESUMES_IN_FLIGHT,
+    PAUSE_TICK_S,
+    PROBE_TIMEOUT_S,
+    Endpoint,
+    Endpoints,
+    Hint,
+    Patience,
+    PauseDetector,
+    Search,
+    delivered_text_header,
+    finish_search,
+    is_running,
+    is_worth_moving,
+    last_try_s,
+    take_turn,
+)
+from lanternfall.config.fleet import Fleet
+from lanternfall_lab.loadgen.connection import Connection, Transcript
+from lanternfall_lab.loadgen.history import Attempt
+from lanternfall_lab.schedulers import tiers_from
+from lanternfall_lab.workloads.compose import Call
+
+_DRAINING = "scheduler_draining"  # The one error that asks for a resume.
+_SCAN_S = 0.2  # No client waits for less than this.
+_FREE_ATTEMPTS = 3  # After these, a client pauses between tries.
+_MOST_IDLE = 1024  # Connections to each scheduler. Any more are closed.
+_PROBE = b"GET /health HTTP/1.1\r\nHost: lanternfall\r\n\r\n"
+
+
+@dataclass(slots=True, eq=False)
+class Client:
+    call: Call
+    body: bytes
+    due_s: float  # When it was meant to be sent, which is what latency is counted from.
+    deadline_s: float
+    transcript: Transcript = field(default_factory=Transcript)
+    timeouts: int = 0  # How often it has waited in vain for a status line.
+    redirects: int = 0
+    is_weighing_hint: bool = False
+    hinted_s: float = 0.0
+    has_moved: asyncio.Event | None = None  # Set at the status line that follows a hinted move.
+    fell_silent: bool = False
+    turn: asyncio.Semaphore | None = None  # That its resume holds.
+    moving_to: Endpoint | None = None  # Set while its connection is closed in order to follow a hint.
+    failures: int = 0  # Since it last had a token.
+    searched_until_s: float = 0.0  # The last moment at which it knew of no scheduler that answers.
+
+    def on_status(self) -> None:
+        """Called also when no status line will come."""
+        turn, self.turn = self.turn, None
+        if turn:
+            turn.release()
+        if self.has_moved:
+            self.has_moved.set()
+
+    @property
+    def accepted(self) -> bool:
+        return any(attempt.status == 200 for attempt in self.transcript.attempts)
+
+    @property
+    def last_try_s(self) -> float:
+        return last_try_s(self.deadline_s, self.call.arrival.deadline_s, accepted=self.accepted)
+
+
+class Clients:
+    def __init__(
+        self,
+        fleet: Fleet,
+        schedulers: list[tuple[str, str]],
+        nearby: list[str],
+        keys: dict[str, str],
+        tls: ssl.SSLContext | None,
+        rng: Random,
+        on_end: Callable[[Client], None],
+        patience: Patience | None = None,
+    ) -> None:
+        """`schedulers` are URLs with their regions, `nearby` are those to prefer, and `keys` are by tenant."""
+        self.open = 0
+        self._tls, self._rng, self._on_end, self._patience = tls, rng, on_end, patience or Patience()
+        self._loop = asyncio.get_running_loop()
+        known = [Endpoint(url, region) for url, region in schedulers]
+        self._can_move = self._patience.follows_hints and len(known) > 1
+        preferred = [endpoint for endpoint in known if endpoint.url in nearby]
+        self._endpoints_of = {
+            home: Endpoints([preferred, *tiers_from(home, known, fleet)], rng) for home in fleet.region_named
+        }
+        self._heads = {
+            tenant: b"POST /v1/chat/completions HTTP/1.1\r\nHost: lanternfall\r\n"
+            b"Connection: keep-alive, heartbeat\r\nX-Resumable: 1\r\n"
+            b"Content-Type: application/json\r\nAuthorization: Bearer %s\r\n" % key.encode()
+            for tenant, key in keys.items()
+        }
+        self._idle: dict[Endpoint, list[Connection]] = {endpoint: [] for endpoint in known}
+        self._asking: dict[Connection, tuple[Client, Endpoint]] = {}
+        self._probes: dict[Endpoint, asyncio.Task[bool]] = {}
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._turns = {endpoint: asyncio.Semaphore(MAX_RESUMES_IN_FLIGHT) for endpoint in known}
+        self._moves = asyncio.Semaphore(MAX_MOVES_IN_FLIGHT)
+        self._pauses = PauseDetector()
+        self._scan_at_s, self._nearly_silent = 0.0, list[Connection]()
+        self._watch()
+
+    def send(self, call: Call, body: bytes, due_s: float) -> None:
+        self.open += 1
+        client = Client(call, body, due_s, monotonic() + call.arrival.deadline_s)
+        if endpoint := self._endpoints_of[call.arrival.region].choose():
+            self._try(client, endpoint)
+        else:
+            self._start(self._search(client))
+
+    def _start(self, work: Coroutine[None, None, None]) -> None:
+        task = self._loop.create_task(work)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+
+    async def _try_in_turn(self, client: Client, endpoint: Endpoint) -> None:
+        turns, queued_s = self._turns[endpoint], monotonic()
+        has_turn = client.accepted and await take_turn(turns, client.deadline_s - queued_s)
+        if endpoint.failed_s <= queued_s:
+            client.turn = turns if has_turn else None
+            self._try(client, endpoint)
+            return
+        if has_turn:
+            turns.release()
+        self._start(self._search(client))
+
+    def _try(self, client: Client, endpoint: Endpoint) -> None:
+        transcript, idle = client.transcript, self._idle[endpoint]
+        have = sum(len(attempt.tokens) for attempt in transcript.attempts)
+        transcript.attempts.append(
+            Attempt(endpoint.url, monotonic(), have if transcript.last_event_id else None)
+        )
+        while idle:
+            if (connection := idle.pop()).open:
+                self._ask(client, endpoint, connection)
+                return
+        self._start(self._dial_and_ask(client, endpoint))
+
+    async def _dial(self, endpoint: Endpoint) -> Connection:
+        address = urlsplit(endpoint.url)
+        tls = (self._tls or True) if address.scheme == "https" else None
+        _, connection = await self._loop.create_connection(
+            Connection, address.hostname or "", address.port or (443 if tls else 80), ssl=tls
+        )
+        if not connection.open:
+            raise ConnectionResetError
+        return connection
+
+    async def _dial_and_ask(self, client: Client, endpoint: Endpoint) -> None:
+        left_s = client.deadline_s - monotonic()
+        try:
+            async with asyncio.timeout(self._patience.first_byte_s(client.timeouts, left_s)):
+                connection = await self._dial(endpoint)
+        except OSError as error:
+            client.fell_silent = isinstance(error, TimeoutError)
+            client.timeouts += client.fell_silent
+            client.on_status()
+            self._leave(client, endpoint)
+        else:
+            self._ask(client, endpoint, connection)
+
+    def _ask(self, client: Client, endpoint: Endpoint, connection: Connection) -> None:
+        left_s = max(client.deadline_s - monotonic(), 0.001)
+        head = self._heads[client.call.arrival.tenant]
+        if self._can_move and not client.redirects:
+            head += b"X-Follows-Hints: 1\r\n"
+
+        if event_id := client.transcript.last_event_id:
+            head += b"Last-Event-ID: %s\r\n" % event_id.strip()
+            if delivered := delivered_text_header("".join(client.transcript.texts)):
+                head += b"X-Delivered-Text: %s\r\n" % delivered.encode()
+        head += b"X-Deadline-Ms: %d\r\nContent-Length: %d\r\n\r\n" % (left_s * 1000, len(client.body))
+        self._asking[connection] = client, endpoint
+        connection.wait_s = self._patience.first_byte_s(client.timeouts, left_s)
+        connection.on_status = client.on_status
+        connection.on_hint = self._on_hint if self._can_move else None
+        connection.patience, connection.deadline_s = self._patience, client.deadline_s
+        connection.ask(head, client.body, client.transcript, lambda: self._on_answer(connection))
+
+    def _on_answer(self, connection: Connection) -> None:
+        client, endpoint = self._asking.pop(connection)
+        attempt = client.transcript.attempts[-1]
+        self._put_back(endpoint, connection)
+        moving_to, client.moving_to = client.moving_to, None
+        if attempt.tokens:
+            client.failures = 0
+        if attempt.move_to and self._can_move and not client.accepted and client.redirects < MAX_REDIRECTS:
+            client.redirects += 1
+            self._start(self._redirect(client, Hint(attempt.move_to, endpoint, monotonic(), is_refusal=True)))
+        elif _is_final(client, attempt):
+            self._end(client)
+        elif moving_to:
+            self._start(self._try_in_turn(client, moving_to))
+        else:
+            self._leave(client, endpoint)
+
+    async def _redirect(self, client: Client, hint: Hint) -> None:
+        """If no scheduler suits the hint, the same one is asked again, and told that the client will stay."""
+        if found := await self._find(client, hint):
+            hint.note_followed(monotonic())
+        if monotonic() < client.last_try_s:
+            self._try(client, found or hint.giver)
+        else:
+            self._end(client)
+
+    def _on_hint(self, connection: Connection, move_to: str) -> None:
+        client, endpoint = self._asking[connection]
+        client.hinted_s = monotonic()
+        if not client.is_weighing_hint:
+            client.is_weighing_hint = True
+            self._start(self._weigh_hint(client, connection, endpoint, move_to))
+
+    async def _weigh_hint(
+        self, client: Client, connection: Connection, giver: Endpoint, move_to: str
+    ) -> None:
+        endpoints = self._endpoints_of[client.call.arrival.region]
+        async with self._moves if move_to == ANY_OTHER else nullcontext():
+            now_s = monotonic()
+            is_wanted = now_s - client.hinted_s < HINT_LASTS_S and is_worth_moving(client.deadline_s - now_s)
+            if is_wanted and (move_to != ANY_OTHER or endpoints.is_worth_leaving(giver)):
+                await self._move(client, connection, Hint(move_to, giver, now_s))
+        client.is_weighing_hint = False
+
+    async def _move(self, client: Client, connection: Connection, hint: Hint) -> None:
+        """Returns once the stream has its next status line, or has ended or stayed."""
+        found = self._asking.get(connection) == (client, hint.giver) and await self._find(client, hint)
+        if found and self._asking.get(connection) == (client, hint.giver):
+            hint.note_followed(monotonic())
+            client.moving_to, client.has_moved = found, asyncio.Event()
+            connection.abort()
+            await client.has_moved.wait()
+
+    async def _find(self, client: Client, hint: Hint | None = None) -> Endpoint | None:
+        endpoints = self._endpoints_of[client.call.arrival.region]
+        return await finish_search(Search(endpoints, self._patience, self._probe, client.last_try_s, hint))
+
+    def _put_back(self, endpoint: Endpoint, connection: Connection) -> None:
+        if connection.open and len(self._idle[endpoint]) < _MOST_IDLE:
+            self._idle[endpoint].append(connection)
+        elif connection.open:
+            connection.abort()
+
+    def _leave(self, client: Client, endpoint: Endpoint) -> None:
+        if monotonic() >= client.deadline_s:
+            self._end(client)
+            return
+        if not client.fell_silent:
+            endpoint.eject(monotonic())
+        elif not self._pauses.was_paused(monotonic()):
+            endpoint.note_timeout(monotonic())
+        client.failures, client.fell_silent = client.failures + 1, False
+        self._start(self._search(client))
+
+    async def _search(self, client: Client) -> None:
+        while (left_s := client.last_try_s - monotonic()) > 0:
+            if client.failures > _FREE_ATTEMPTS:
+                await asyncio.sleep(min(self._rng.uniform(0.1, 0.5), left_s / 8))
+            found = await self._find(client)
+            client.searched_until_s = monotonic()
+            if found:
+                await self._try_in_turn(client, found)
+                return
+            client.failures = _FREE_ATTEMPTS + 1
+        self._end(client)
+
+    def _probe(self, endpoint: Endpoint) -> asyncio.Task[bool]:
+        if endpoint not in self._probes or self._probes[endpoint].done():
+            self._probes[endpoint] = self._loop.create_task(self._ask_health(endpoint))
+        return self._probes[endpoint]
+
+    async def _ask_health(self, endpoint: Endpoint) -> bool:
+        attempt, answered = Attempt(endpoint.url, monotonic()), asyncio.Event()
+        with suppress(OSError):
+            async with asyncio.timeout(PROBE_TIMEOUT_S):
+                connection = await self._dial(endpoint)
+                connection.ask(_PROBE, b"", Transcript([attempt]), answered.set)
+                try:
+                    await answered.wait()
+                finally:
+                    if answered.is_set():
+                        self._put_back(endpoint, connection)
+                    else:
+                        connection.abort()
+        if attempt.status is None and self._pauses.was_paused(monotonic()):
+            return False
+        answered_well = is_running(attempt.status, attempt.move_to)
+        return endpoint.note_probe(
+            monotonic(), answered=answered_well, hint=attempt.move_to, can_serve=attempt.status == 200
+        )
+
+    def _end(self, client: Client) -> None:
+        self.open -= 1
+        client.on_status()
+        self._on_end(client)
+
+    def _watch(self) -> None:
+        """Silence is judged as of when this was due. If we are late, what came meanwhile is still unread."""
+        now_s, due_s = monotonic(), self._pauses.due_s
+        self._pauses.tick(now_s)
+        self._loop.call_later(PAUSE_TICK_S, self._watch)
+        if now_s >= self._scan_at_s:  # Looking at every connection at every tick took a fifth of the process.
+            self._scan_at_s = now_s + _SCAN_S
+            self._nearly_silent = [c for c in self._asking if c.is_silent_by(now_s + _SCAN_S + PAUSE_TICK_S)]
+        silent = [c for c in self._nearly_silent if c in self._asking and c.is_silent_by(due_s)]
+        for connection, (_, endpoint) in self._asking.items() if silent else ():
+            endpoint.heard_s = max(endpoint.heard_s, connection.received_s)
+        for connection in silent:
+            client, _ = self._asking[connection]
+            client.fell_silent = True
+            client.timeouts += client.transcript.attempts[-1].status is None
+            connection.abort()
+        for endpoint in next(iter(self._endpoints_of.values())).due_for_probe(now_s):
+            self._probe(endpoint)
+
+
+def _is_final(client: Client, attempt: Attempt) -> bool:
+    if attempt.completed or client.transcript.garbled:
+        return True
+    if attempt.error == _DRAINING:
+        return False
+    if attempt.status == 200:
+        return attempt.closed_cleanly or attempt.error is not None
+    if attempt.status is None:
+        return False
+    # Once accepted it keeps trying, unless it is a resume that was turned away for good.
+    return not client.accepted or (attempt.resumed_after is not None and attempt.status != 503)

@@ -1,0 +1,64 @@
+"""Policies by name. Each is a set of cores, made by subclassing ours, so none needs a switch in them.
+
+published routers   `baselines` names them: a rule from `rules`, inside a `router`, on `stock_pods`
+other directories   `directories` names them: `exact_index`, `bloom`, `homes`, and those of `staleness`
+one idea left out   `omissions`, `placement_first`, `recovery`, `server_ablations` and `transfers`
+other designs       `late_binding`
+planted bugs        `breakages` and `spoiled_cache`, which show that the checkers can fail
+stagings            `crowding` and `staleness` add to any policy what one workload needs, and `noise` engines
+                    that stray from the cost model
+"""
+
+from functools import partial
+
+from lanternfall.config.fleet_errors import InputError
+from lanternfall.runtime.cores import Cores
+from lanternfall.scheduler.scheduler import Scheduler
+from lanternfall_lab.policies.ablations.features import OMISSIONS
+from lanternfall_lab.policies.ablations.placement_first import PlacementFirst
+from lanternfall_lab.policies.ablations.servers import SERVER_ABLATIONS
+from lanternfall_lab.policies.ablations.transfers import TRANSFER_POLICIES
+from lanternfall_lab.policies.baselines import RULES, cores_of
+from lanternfall_lab.policies.crowding import with_crowding
+from lanternfall_lab.policies.mutants.defences import BREAKAGES
+from lanternfall_lab.policies.mutants.spoiled_cache import SPOILED_CACHE_POLICIES
+from lanternfall_lab.policies.noise import NOISE, with_noise
+from lanternfall_lab.policies.rejected.late_binding import LATE_BINDING_POLICIES
+from lanternfall_lab.policies.rejected.prefix_indexes import DIRECTORY_POLICIES
+from lanternfall_lab.policies.rejected.recovery import RECOVERY_POLICIES
+from lanternfall_lab.policies.staleness import with_lag
+from lanternfall_lab.workloads.preemption import CROWD
+from lanternfall_lab.workloads.stale_directory import LAG
+
+POLICIES: dict[str, Cores] = {
+    "lanternfall": Cores(),
+    **{name: cores_of(name) for name in RULES},
+    "placement-first": Cores(scheduler=partial(Scheduler, planner=PlacementFirst)),
+    **OMISSIONS,
+    **SERVER_ABLATIONS,
+    **LATE_BINDING_POLICIES,
+    **RECOVERY_POLICIES,
+    **DIRECTORY_POLICIES,
+    **TRANSFER_POLICIES,
+    **SPOILED_CACHE_POLICIES,
+    **BREAKAGES,
+}
+
+
+def cores_for(policy: str) -> Cores:
+    """A name may end with a scenario's staging, as `Scenario.staged` gives it."""
+    if policy.endswith(f"+{CROWD}"):
+        return with_crowding(cores_for(policy.removesuffix(f"+{CROWD}")))
+    if policy.endswith(f"+{LAG}"):
+        return with_lag(cores_for(policy.removesuffix(f"+{LAG}")))
+    if policy.endswith(f"+{NOISE}"):
+        return with_noise(cores_for(policy.removesuffix(f"+{NOISE}")))
+    if "," in policy and is_baseline(policy):
+        return cores_of(policy)
+    if policy not in POLICIES:
+        raise InputError(f"--policy {policy} is unknown; choose from {', '.join(POLICIES)}")
+    return POLICIES[policy]
+
+
+def is_baseline(policy: str) -> bool:
+    return policy.partition(",")[0] in RULES

@@ -1,0 +1,1 @@
+"""Our policy with one mechanism left out, to measure what that mechanism is worth."""

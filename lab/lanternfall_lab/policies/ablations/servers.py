@@ -1,0 +1,188 @@
+"""Ours with one of its ideas for servers left out, to measure what each is worth, and two that lost."""
+
+from collections.abc import Callable
+from functools import partial
+from math import inf
+from random import Random
+
+from msgspec.structs import replace
+
+from lanternfall.engine.simulated import kv_chunks
+from lanternfall.engine.simulated.engine import Context
+from lanternfall.engine.simulated.kinds_server import ServerEngine
+from lanternfall.engine.simulated.kv_chunks_shares import ROW_BYTES
+from lanternfall.pod.admission import Admission
+from lanternfall.pod.agent import Pod
+from lanternfall.pod.jobs import Jobs
+from lanternfall.pod.prefill_scheduler import PrefillScheduler
+from lanternfall.pod.state import Job
+from lanternfall.protocol.control_messages import Load
+from lanternfall.protocol.messages import Keep, KeepWanted, Offer, Urgency
+from lanternfall.protocol.node import Charter, Port
+from lanternfall.protocol.request_blocks import BLOCK_TOKENS
+from lanternfall.runtime.cores import Cores
+from lanternfall.scheduler.cluster_state import FleetView, PodView
+from lanternfall.scheduler.cluster_state_split import Duty
+from lanternfall.scheduler.dispatcher import Placer
+from lanternfall.scheduler.planner import JointPlanner
+from lanternfall.scheduler.scheduler import Scheduler
+from lanternfall.scheduler.scoring import Pricing
+from lanternfall.scheduler.scoring_holdings import Holdings
+from lanternfall.scheduler.scoring_options import Option, PrefillOption
+from lanternfall.scheduler.stream import Stream
+from lanternfall.scheduler.stream_plan import LONG_CONTEXT_TOKENS, Need
+from lanternfall_lab.policies.baselines.stock_pods import FirstCome
+
+_FIXED_DECODE_SHARE = 0.27  # The best for `peak`.
+_LONG_AGO_S = 1e6
+_MAX_IN_PLACE_S = 0.1
+
+
+def _all_do_both(loads: list[Load], idle: float) -> dict[str, Duty]:
+    return {load.pod: Duty.BOTH for load in loads}
+
+
+def _fixed_duties(loads: list[Load], idle: float) -> dict[str, Duty]:
+    names, size = sorted([load.pod for load in loads]), max(round(len(loads) * _FIXED_DECODE_SHARE), 1)
+    return {name: Duty.DECODE if place < size else Duty.PREFILL for place, name in enumerate(names)}
+
+
+def _with_duties(duties: Callable[[list[Load], float], dict[str, Duty]]) -> Cores:
+    def planner(view: FleetView, rng: Random) -> JointPlanner:
+        view.duties = duties
+        return JointPlanner(view, rng)
+
+    return Cores(scheduler=partial(Scheduler, planner=planner))
+
+
+class _NoFetchPricing(Pricing):
+    def prefill(
+        self, need: Need, held: Holdings, pod: PodView, source: PodView | None
+    ) -> PrefillOption | None:
+        return None if source else super().prefill(need, held, pod, None)
+
+
+class _NoFetchPlanner(JointPlanner):
+    pricing_kind = _NoFetchPricing
+
+
+class _PrefillKeepsPlanner(JointPlanner):
+    def _decode_keeps(self, need: Need, option: Option) -> bool:
+        return False
+
+
+class _ImpatientPlacer(Placer):
+    def _wait_for_holder_s(self, stream: Stream, tokens: int) -> float:
+        return 0.0
+
+
+class _ImpatientScheduler(Scheduler):
+    placer_kind = _ImpatientPlacer
+
+
+class _WholePrompts(PrefillScheduler):
+    def _slice_s(self, lanes: int) -> float:
+        return inf if self.profile.lanes == 1 else super()._slice_s(lanes)
+
+
+class _WholePromptsPod(Pod):
+    prefill_scheduler_kind = _WholePrompts
+
+
+class _FirstComePod(Pod):
+    queue_kind = FirstCome
+
+
+class _EarlyReservation(PrefillScheduler):
+    def note_stream_life(self, life_s: float) -> None:
+        self.stream_life_s = inf
+
+
+class _EarlyReservationPod(Pod):
+    prefill_scheduler_kind = _EarlyReservation
+
+
+def _pod_that_ignores(kind: type, port: Port, charter: Charter) -> Pod:
+    pod = Pod(port, charter)
+    del pod.handlers[kind]
+    return pod
+
+
+def _pod_that_hides_its_end(port: Port, charter: Charter) -> Pod:
+    pod = Pod(port, charter)
+    pod.engine.publish_end = lambda sequence, audience: None  # type: ignore[method-assign]
+    return pod
+
+
+def _pod_that_offloads_everything(port: Port, charter: Charter) -> Pod:
+    pod = Pod(port, charter)
+    pod.engine.skip_offload = lambda sequence: None  # type: ignore[method-assign]
+    return pod
+
+
+class _OneCopyEngine(ServerEngine):
+    """Evicts a context first once it has been handed on. No stock engine can be told to."""
+
+    def close(self, sequence: Context, audience: int) -> None:
+        cache, tip = self.memory.cache, sequence.hold.tip
+        super().close(sequence, audience)
+        for own_children, extent in enumerate(tip.path() if sequence.reply is None else ()):
+            if extent.pins or extent.children > min(own_children, 1):
+                break
+            extent.used_s -= _LONG_AGO_S
+        cache._offer_for_eviction(tip, self.port.now_s())
+
+    def stop_decoding(self, sequence: Context, *, finished: bool, export: bool) -> Keep | None:
+        """Even a reply that completes no block sends one back, so that the keeper asks for the rest."""
+        keep = super().stop_decoding(sequence, finished=finished, export=export)
+        if keep or not (export and finished and (blocks := sequence.hold.tip.end)):
+            return keep
+        rows = self.memory.cache.rows_to(sequence.hold.tip)[-ROW_BYTES:]
+        return Keep(sequence.hashes, kv_chunks.cut(rows, sequence.hashes, blocks - 1))
+
+
+class _InPlaceAdmission(Admission):
+    def has_time_to_prefill(self, job: Job) -> bool:
+        """A long context too, if little of it is new."""
+        offer, cached_blocks = job.offer, job.sequence.cached_blocks
+        if offer.context_tokens <= LONG_CONTEXT_TOKENS or offer.urgency is not Urgency.NEW:
+            return super().has_time_to_prefill(job)
+        cached_tokens = cached_blocks * BLOCK_TOKENS
+        work_s = self.prefills.profile.work_s(offer.context_tokens - cached_tokens, cached_tokens)
+        is_small = work_s < _MAX_IN_PLACE_S and cached_blocks >= offer.first_block
+        return is_small and self.prefills.spare_time_for_s(work_s) < offer.due_in_s / 2
+
+
+class _InPlaceJobs(Jobs):
+    _keeper = ""  # Of the offer that was opened last.
+
+    def _open(self, downstream: str, offer: Offer) -> Job:
+        """A long context that the decode pod prefills unasked still goes back to the keeper that was planned."""
+        if offer.reply and offer.context_tokens > LONG_CONTEXT_TOKENS:
+            self._keeper = offer.reply.keeper or self._keeper
+            offer = replace(offer, reply=replace(offer.reply, keeper=self._keeper))
+        return super()._open(downstream, offer)
+
+
+class _InPlacePod(Pod):
+    admission_kind, jobs_kind = _InPlaceAdmission, _InPlaceJobs
+
+
+_PREFILL_KEEPS = partial(Scheduler, planner=_PrefillKeepsPlanner)
+
+SERVER_ABLATIONS = {
+    "no-decode-pool": _with_duties(_all_do_both),
+    "fixed-split": _with_duties(_fixed_duties),
+    "no-fetch": Cores(scheduler=partial(Scheduler, planner=_NoFetchPlanner)),
+    "whole-prompts": Cores(pod=_WholePromptsPod),
+    "first-come": Cores(pod=_FirstComePod),
+    "early-reservation": Cores(pod=_EarlyReservationPod),
+    "no-reply-return": Cores(pod=partial(_pod_that_ignores, Keep)),
+    "no-decode-affinity": Cores(pod=_pod_that_hides_its_end),
+    "no-write-back": Cores(pod=partial(_pod_that_ignores, KeepWanted)),
+    "no-wait-for-holder": Cores(scheduler=_ImpatientScheduler),
+    "no-decode-keeper": Cores(scheduler=_PREFILL_KEEPS),
+    "offload-everything": Cores(scheduler=_PREFILL_KEEPS, pod=_pod_that_offloads_everything),
+    "one-copy": Cores(pod=partial(Pod, build_engine=_OneCopyEngine)),
+    "prefill-in-place": Cores(pod=_InPlacePod),
+}

@@ -1,0 +1,60 @@
+"""Worse ways to move cache, to measure what streaming by layer and measuring a link are each worth."""
+
+from functools import partial
+
+from msgspec.structs import replace
+
+from lanternfall.link.estimator import Capacity
+from lanternfall.link.gate import Gate
+from lanternfall.link.gate_outbound import OutboundLink
+from lanternfall.runtime.cores import Cores
+from lanternfall.scheduler.cluster_state import PodView
+from lanternfall.scheduler.planner import JointPlanner
+from lanternfall.scheduler.scheduler import Scheduler
+from lanternfall.scheduler.scoring import Pricing
+from lanternfall.scheduler.scoring_holdings import Holdings
+from lanternfall.scheduler.scoring_options import Option, PrefillOption
+from lanternfall.scheduler.stream_plan import Need
+
+
+class _ShipOnlyPricing(Pricing):
+    """Sees no prefill for a transfer to overlap with, so it never streams."""
+
+    def join(self, need: Need, held: Holdings, prefill: PrefillOption, decode: PodView) -> Option | None:
+        option = super().join(need, held, replace(prefill, work_s=0.0), decode)
+        return option and replace(option, prefill=prefill)
+
+
+class _ShipOnlyPlanner(JointPlanner):
+    pricing_kind = _ShipOnlyPricing
+
+
+class _BelievedCapacity(Capacity):
+    """Goes on believing the best that it has ever measured, as a figure in a shared table would be."""
+
+    _best_bytes_per_s = 0.0
+
+    def bytes_per_s(self, now_s: float) -> float:
+        self._best_bytes_per_s = max(self._best_bytes_per_s, self.measured_bytes_per_s)
+        self.measured_bytes_per_s = self._best_bytes_per_s
+        return self._best_bytes_per_s
+
+    def has_room(self, now_s: float) -> bool:
+        return True
+
+    def queued_s(self, bytes_per_s: float) -> float:
+        return 0.0
+
+
+class _BlindLink(OutboundLink):
+    capacity_kind = _BelievedCapacity
+
+
+class _BlindGate(Gate):
+    link_kind = _BlindLink
+
+
+TRANSFER_POLICIES = {
+    "ship-only": Cores(scheduler=partial(Scheduler, planner=_ShipOnlyPlanner)),
+    "blind-gate": Cores(gate=_BlindGate),
+}

@@ -1,0 +1,198 @@
+"""How each published router picks a prefill pod and a decode pod: re-implemented from public code and papers.
+
+The defaults here are the best that tuning found on racks, and comments give the authors' own values. A rack is 18
+of the authors' workers, so it wants a hit weighed far more heavily against load. `baselines` has the settings
+for servers. Both are recorded in journal/tuning-the-baselines.md.
+"""
+
+from dataclasses import dataclass
+
+from lanternfall.scheduler.cluster_state import PodView
+
+
+@dataclass(slots=True)
+class Candidate:
+    """One pod as a router sees it for one request. Loads count what replicas have sent since its report."""
+
+    pod: PodView
+    hit_tokens: float  # Those in host memory count for `Rule.host_weight` each.
+    requests: float  # Prefills waiting or running, and one for each lane that decodes.
+    prefill_tokens: float  # In those prefills.
+    decode_tokens: float
+    wait_s: float = 0.0  # Until a new prefill would start.
+
+    @property
+    def decode_load(self) -> float:
+        """The fuller of its batch and its memory, counting streams that are still in prefill."""
+        return max(self.pod.decode_fill, self.pod.load.memory_fill)
+
+
+@dataclass(frozen=True, kw_only=True)
+class Rule:
+    """The settings that all share. `Router` and `stock_pod` use them. A switch is 0 or 1."""
+
+    prefill_share: float = 0.0  # Of a region's pods. With none, each pod prefills its own requests.
+    most_wait_s: float = 0.1  # A pod with a longer queue is passed over,
+    patience: float = 2.0  # unless the extra wait is under this many times what its cache saves.
+    refuse_wait_s: float = 0.5  # The same two, as the pod applies them to its true queue.
+    refuses_late: float = 0.0  # Whether a pod also refuses a prefill that its queue would make late.
+    takes_turns: float = 1.0  # 1 for `TakingTurns`, 0 for `FirstCome`.
+    flex_last: float = 0.0  # Whether a server runs work that can wait at a lower priority, as vLLM can.
+    chunk_s: float = 0.3  # The longest iteration of a server: vLLM's token budget, in seconds of work.
+    overflow_from: float = 0.6  # The occupancy above which a region's lanes start to look dear,
+    overflow_slope: float = 0.0  # and how fast.
+    decode_slope: float = 0.0  # A region looks this much more occupied for each share of decode above 75%.
+    abroad_wait_s: float = 0.0  # Added to the wait at another region's pod, whose report is older.
+    local_tokens: float = 0.0  # A prefill shorter than this stays on the decode pod.
+    by_layer: float = 0.0  # Whether KV cache is sent layer by layer, during the prefill.
+    returns_reply: float = 0.0  # Whether a reply's KV cache goes back to the prefill pod, for the next turn.
+    stays: float = 1.0  # Whether a long context that can wait does so, and is not computed again.
+    decode_keeps: float = 0.0  # The share of new conversations that rest in a decode pod's host memory.
+    host_weight: float = 1.0  # What a hit in host memory counts for, where one in GPU memory counts for 1.
+    decode_overlap_weight: float = 0.0  # How much a decode pod's hit counts against its load.
+    every_block: float = 1.0  # 0 indexes only our few keys of each extent, in much less memory.
+
+    def choose(self, candidates: list[Candidate], tokens: int) -> Candidate:
+        """The pod to prefill on."""
+        raise NotImplementedError
+
+    def choose_decode(self, candidates: list[Candidate], tokens: int) -> Candidate:
+        return min(
+            candidates,
+            key=lambda each: each.decode_load - self.decode_overlap_weight * each.hit_tokens / tokens,
+        )
+
+    def fetches(self, hit_tokens: float, best_hit_tokens: float) -> bool:
+        """Whether a pod takes the region's best prefix from its holder."""
+        return False
+
+
+@dataclass(frozen=True, kw_only=True)
+class RoundRobin(Rule):
+    """Candidates come in an order that turns by one with each request."""
+
+    def choose(self, candidates: list[Candidate], tokens: int) -> Candidate:
+        return candidates[0]
+
+    def choose_decode(self, candidates: list[Candidate], tokens: int) -> Candidate:
+        return candidates[0]
+
+
+@dataclass(frozen=True, kw_only=True)
+class Smg(Rule):
+    """The SGLang gateway's `cache_aware`, fed by events: follow the prefix until load is skewed.
+
+    Its decode pool has a policy of its own. This is `least_load`, which is no worse than `power_of_two`.
+    """
+
+    balance_requests: float = 64.0
+    balance_ratio: float = 1.5
+    least_match: float = 0.1  # 0.3
+
+    def choose(self, candidates: list[Candidate], tokens: int) -> Candidate:
+        lightest = min(candidates, key=lambda each: each.requests)
+        most = max([each.requests for each in candidates])
+        if most - lightest.requests > self.balance_requests and most > self.balance_ratio * lightest.requests:
+            return lightest
+        return _best_match(candidates, self.least_match * tokens) or lightest
+
+
+@dataclass(frozen=True, kw_only=True)
+class Dynamo(Rule):
+    """The least weighted sum of this prefill, the pod's active prefills and its active decodes.
+
+    A prefill pool has no decodes, and a decode pod is chosen by its load alone.
+    """
+
+    overlap_weight: float = 128.0  # 1
+    decode_weight: float = 0.02  # 1
+    host_weight: float = 0.75
+
+    def choose(self, candidates: list[Candidate], tokens: int) -> Candidate:
+        def cost(each: Candidate) -> float:
+            own = self.overlap_weight * (tokens - each.hit_tokens)
+            return own + each.prefill_tokens + self.decode_weight * each.decode_tokens
+
+        return min(candidates, key=cost)
+
+
+@dataclass(frozen=True, kw_only=True)
+class LlmD(Rule):
+    """The highest weighted sum of prefix, queue and memory scores."""
+
+    prefix_weight: float = 40.0  # 3
+    queue_weight: float = 2.0
+    memory_weight: float = 2.0
+    host_weight: float = 0.8
+    # 1 is its later guide for disaggregation: queues are measured in tokens, and decode pods by load alone.
+    token_load: float = 0.0
+
+    def choose(self, candidates: list[Candidate], tokens: int) -> Candidate:
+        queues = [each.prefill_tokens if self.token_load else each.requests for each in candidates]
+        longest = max(queues)
+        spread = max(longest - min(queues), 1e-9)
+
+        def score(pair: tuple[Candidate, float]) -> float:
+            each, queue = pair
+            return (
+                self.prefix_weight * each.hit_tokens / tokens
+                + self.queue_weight * (longest - queue) / spread
+                + self.memory_weight * (1 - each.pod.load.memory_fill)
+            )
+
+        return max(zip(candidates, queues, strict=True), key=score)[0]
+
+    def choose_decode(self, candidates: list[Candidate], tokens: int) -> Candidate:
+        return (
+            super().choose_decode(candidates, tokens) if self.token_load else self.choose(candidates, tokens)
+        )
+
+
+@dataclass(frozen=True, kw_only=True)
+class Mooncake(Rule):
+    """The soonest predicted first token, where a pod may fetch the best prefix from any pod of its region."""
+
+    fetch_ratio: float = 1.1  # The paper's threshold, whose value it does not give.
+    least_fetch_tokens: float = 0.0  # A shorter prefix is computed again.
+    fetch_weight: float = 400.0  # 1. On so fast a fabric, a fetch costs mainly the memory for a second copy.
+    request_s: float = 0.002  # The wait expected from each request already there.
+    work_weight: float = 1.0  # Above 1, a pod that must compute more is worse than one with as long a wait.
+    by_layer: float = 1.0
+
+    def choose(self, candidates: list[Candidate], tokens: int) -> Candidate:
+        best = max([each.hit_tokens for each in candidates])
+
+        def first_token_s(each: Candidate) -> float:
+            profile = each.pod.profile
+            cached = best if self.fetches(each.hit_tokens, best) else each.hit_tokens
+            fetch_s = (cached - each.hit_tokens) * profile.kv_bytes_per_token / profile.fabric_bytes_per_s
+            wait_s = each.wait_s + self.request_s * each.requests
+            return (
+                self.fetch_weight * fetch_s
+                + wait_s
+                + self.work_weight * profile.work_s(tokens - cached, cached)
+            )
+
+        return min(candidates, key=first_token_s)
+
+    def fetches(self, hit_tokens: float, best_hit_tokens: float) -> bool:
+        return best_hit_tokens > self.fetch_ratio * hit_tokens + self.least_fetch_tokens
+
+
+@dataclass(frozen=True, kw_only=True)
+class SkyWalker(Rule):
+    """The longest match among pods where nothing waits; with none, another region.
+
+    It was published without a split, so its decode pod is simply the least loaded.
+    """
+
+    least_match: float = 0.1  # 0.5
+
+    def choose(self, candidates: list[Candidate], tokens: int) -> Candidate:
+        best = _best_match(candidates, self.least_match * tokens)
+        return best or min(candidates, key=lambda each: each.requests)
+
+
+def _best_match(candidates: list[Candidate], least_tokens: float) -> Candidate | None:
+    best = max(candidates, key=lambda each: (each.hit_tokens, -each.requests))
+    return best if best.hit_tokens > least_tokens else None

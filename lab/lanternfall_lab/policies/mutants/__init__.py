@@ -1,0 +1,1 @@
+"""Our policy with a planted bug, to show that the checker for it can fail."""

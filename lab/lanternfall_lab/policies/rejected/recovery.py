@@ -1,0 +1,73 @@
+"""Other ways to notice a lost pod, and to keep a second copy of its contexts. See journal/a-second-copy.md."""
+
+from msgspec.structs import replace
+
+from lanternfall.pod.agent import Pod
+from lanternfall.pod.kv_replication_cache_handover import CacheHandover
+from lanternfall.protocol.control_messages import Load
+from lanternfall.protocol.messages import Leg
+from lanternfall.runtime.cores import Cores
+from lanternfall.scheduler.dispatcher import Placer
+from lanternfall.scheduler.failover import PodHealth
+from lanternfall.scheduler.planner_backups import Backups
+from lanternfall.scheduler.scheduler import Scheduler
+from lanternfall.scheduler.stream_plan import Plan
+
+
+class NoBackups(Backups):
+    def protect(self, plan: Plan, context_tokens: int) -> None:
+        pass
+
+
+class PrefillCopy(Backups):
+    """A context is never decoded where it was prefilled, so the prefill pod's copy outlives the decode pod."""
+
+    def protect(self, plan: Plan, context_tokens: int) -> None:
+        first = plan.route[0]
+        pod = self._view.pods[first.pod]
+        others = [other for other in pod.region.light_decoders if other is not pod and other.usable]
+        if first.computes and others and context_tokens >= self.min_tokens:
+            decode = self._rng.choice(others)
+            decode.add_stream(context_tokens)
+            plan.route = (Leg(decode.name, False), replace(first, layered=True), *plan.route[1:])
+
+
+class _Trusting(PodHealth):
+    """Only a whole second of silence counts against a pod."""
+
+    def on_status(self, load: Load) -> Load:
+        return load
+
+
+def _scheduler(backups: type[Backups], min_tokens: int = 0, health: type[PodHealth] = PodHealth) -> Cores:
+    class OwnPlacer(Placer):
+        backups_kind = backups
+
+    class OwnScheduler(Scheduler):
+        placer_kind, pod_health_kind = OwnPlacer, health
+
+        def start(self) -> None:
+            self.placer.backups.min_tokens = min_tokens
+            super().start()
+
+    return Cores(scheduler=OwnScheduler)
+
+
+class _NoHandover(CacheHandover):
+    def start(self) -> None:
+        pass
+
+
+class _ForgetfulPod(Pod):
+    cache_handover_kind = _NoHandover
+
+
+RECOVERY_POLICIES = {
+    "no-cache-handover": Cores(pod=_ForgetfulPod),
+    "trusting": _scheduler(NoBackups, health=_Trusting),
+    "no-replicas": _scheduler(NoBackups),
+    "replicas-from-2k": _scheduler(Backups, 2000),
+    "replicas-from-8k": _scheduler(Backups, 8000),
+    "prefill-copy": _scheduler(PrefillCopy),
+    "prefill-copy-from-8k": _scheduler(PrefillCopy, 8000),
+}

@@ -1,0 +1,318 @@
+"""Judges each request, and then the load.
+
+A `Tally` holds only counts, so the tallies of many processes and machines add up exactly.
+"""
+
+from bisect import bisect
+from collections.abc import Iterable
+from math import ceil
+from typing import Any, Literal, get_args
+
+from msgspec import Struct, field
+from msgspec.structs import asdict
+
+from lanternfall.protocol.request import Transport
+from lanternfall_lab.limits import (
+    HELD_GAP_P99_MS,
+    HELD_IN_EACH_PART,
+    HELD_OVERALL,
+    MAX_GAP_S,
+    PROMPT_BAND_TOKENS,
+)
+from lanternfall_lab.workloads.scenario import Arrival
+
+Verdict = Literal["good", "late_first_token", "fell_behind", "stalled", "refused", "error", "wrong", "lost"]
+Histogram = dict[int, int]  # Counts by whole milliseconds, rounded up.
+
+BANDS = ("under 2k", "2-8k", "8-32k", "over 32k")
+COMPLETED = ("good", "late_first_token", "fell_behind", "stalled")
+
+
+def band_of(prompt_tokens: int) -> str:
+    return BANDS[bisect(PROMPT_BAND_TOKENS, prompt_tokens)]
+
+
+def judge_timing(*, flex: bool, first_late_s: float, worst_late_s: float, longest_gap_s: float) -> Verdict:
+    """For a reply that came whole, exact and by its deadline. Lateness is counted from each token's limit."""
+    if flex:
+        return "good"
+    if first_late_s > 0:
+        return "late_first_token"
+    if longest_gap_s > MAX_GAP_S:
+        return "stalled"
+    return "fell_behind" if worst_late_s > 0 else "good"
+
+
+class Tally(Struct):
+    measure_from_s: float
+    cells: dict[str, int] = {}  # By "verdict/region/minute/band". This and the rest leave the warm-up out,
+    transports: dict[str, int] = {}
+    ttft_ms: Histogram = {}
+    gap_ms: Histogram = {}
+    stall_ms: Histogram = {}  # The longest gap of each watched request that completed.
+    pause_ms: Histogram = {}  # The same, of each whose client had to change scheduler.
+    watched: int = 0
+    shed: int = 0
+    conversations: int = 0
+    broken_conversations: int = 0  # Those of which some turn was not completed.
+    disaggregated: int = 0
+    colocated: int = 0
+    prompt_tokens: int = 0
+    cached_tokens: int = 0
+    gone_hits: int = 0
+    verdicts: dict[str, int] = {}  # except for these two.
+    resumes: int = 0
+
+    def count(
+        self, verdict: Verdict, at_s: float, region: str, prompt_tokens: int, ttft_s: float | None
+    ) -> None:
+        self.verdicts[verdict] = self.verdicts.get(verdict, 0) + 1
+        if at_s >= self.measure_from_s:
+            minute = int((at_s - self.measure_from_s) // 60)
+            cell = f"{verdict}/{region}/{minute}/{band_of(prompt_tokens)}"
+            self.cells[cell] = self.cells.get(cell, 0) + 1
+            if ttft_s is not None:
+                record(self.ttft_ms, ttft_s)
+
+    def count_turn(self, verdict: Verdict, arrival: Arrival) -> None:
+        if arrival.at_s >= self.measure_from_s:
+            conversation = arrival.conversation
+            self.conversations += not conversation.is_counted
+            conversation.is_counted = True
+            if verdict not in COMPLETED and not conversation.has_missed_a_turn:
+                conversation.has_missed_a_turn = True
+                self.broken_conversations += 1
+
+    def count_watched(self, verdict: Verdict, longest_gap_s: float) -> None:
+        self.watched += 1
+        if verdict in COMPLETED:
+            record(self.stall_ms, longest_gap_s)
+
+    def count_moved(self, verdict: Verdict, longest_gap_s: float) -> None:
+        if verdict in COMPLETED:
+            record(self.pause_ms, longest_gap_s)
+
+    def count_plan(
+        self,
+        at_s: float,
+        transport: str | None,
+        is_disaggregated: bool | None,
+        prompt_tokens: int,
+        cached_tokens: int,
+    ) -> None:
+        if at_s >= self.measure_from_s:
+            if transport:
+                self.transports[transport] = self.transports.get(transport, 0) + 1
+            self.disaggregated += is_disaggregated is True
+            self.colocated += is_disaggregated is False
+            self.prompt_tokens += prompt_tokens
+            self.cached_tokens += min(cached_tokens, prompt_tokens)
+
+    def count_shed(self, at_s: float) -> None:
+        self.shed += at_s >= self.measure_from_s
+
+    def add(self, other: "Tally") -> None:
+        for name in ("cells", "transports", "ttft_ms", "gap_ms", "stall_ms", "pause_ms", "verdicts"):
+            add_counts(getattr(self, name), getattr(other, name).items())
+        self.prompt_tokens += other.prompt_tokens
+        self.cached_tokens += other.cached_tokens
+        self.gone_hits += other.gone_hits
+        self.resumes += other.resumes
+        self.watched += other.watched
+        self.shed += other.shed
+        self.conversations += other.conversations
+        self.broken_conversations += other.broken_conversations
+        self.disaggregated += other.disaggregated
+        self.colocated += other.colocated
+
+
+class Reactions(Struct):
+    """What the schedulers did about trouble after the warm-up. Each is named as in their own counters."""
+
+    failovers: int = 0
+    false_alarms: int = 0
+    ejections: int = 0
+    schedulers_not_counted: int = 0  # They restarted, or could not be asked.
+
+    @classmethod
+    def between(cls, before: "Counters", after: "Counters") -> "Reactions":
+        both = before.keys() & after.keys()
+        totals = {name: sum(after[each][name] - before[each][name] for each in both) for name in REACTIONS}
+        return cls(**totals, schedulers_not_counted=len({name for name, _ in before.keys() ^ after.keys()}))
+
+
+REACTIONS = ("failovers", "false_alarms", "ejections")
+Counters = dict[tuple[str, int], dict[str, int]]  # By scheduler and incarnation.
+
+
+class Books(Struct, kw_only=True):
+    """What the world saw of a run, which its clients could not."""
+
+    usd: float = 0.0  # After the warm-up, egress included.
+    limit_violations: int = 0
+    lane_time: dict[str, float] = {}  # Shares of all lanes' time after the warm-up.
+    events_without_effect: list[dict[str, object]] = []
+    reactions: Reactions = field(default_factory=Reactions)
+
+
+class Watched(Struct):
+    """The requests that a scenario singles out, and the longest gap that each saw."""
+
+    offered: int
+    completed: int
+    stall_p50_ms: int
+    stall_p99_ms: int
+    stall_max_ms: int
+
+
+class Result(Struct, kw_only=True):
+    runtime: Literal["live", "simulated"]
+    offered: int
+    good: int
+    completed: int
+    refused: int
+    shed: int  # Among those refused.
+    errors: int
+    wrong: int
+    lost: int
+    limit_violations: int
+    held: bool
+    not_held_because: list[str]
+    ttft_p50_ms: float
+    ttft_p99_ms: float
+    gap_p99_ms: float
+    prefix_hit_ratio: float
+    usd: float
+    usd_per_million_good: float | None  # None when nothing was good.
+    transports: dict[str, int]
+    disaggregated_share: float | None  # Of accepted requests. None when no plan is known.
+    seconds: float
+    offered_per_s: float
+    good_per_s: float
+    conversations_served_share: float | None = (
+        None  # Those with every turn completed. None if there were none.
+    )
+    failovers: int = 0
+    false_alarms: int = 0
+    ejections: int = 0
+    schedulers_not_counted: int = 0
+    resumes: int
+    resume_pause_p99_ms: int = 0  # Of the longest gaps of the streams that were resumed.
+    events_without_effect: list[dict[str, object]] = []
+    truncated: int
+    not_good: dict[str, int]
+    good_by_region: dict[str, float]
+    good_by_minute: dict[str, float]
+    good_by_band: dict[str, float]
+    lane_time: dict[str, float]
+    watched: Watched | None = None
+    gone_hits: int | None = None  # Requests that started with less cached than planned. Simulated runs only.
+
+    @property
+    def kept_promises(self) -> bool:
+        return not (self.wrong or self.lost or self.limit_violations)
+
+
+def score(
+    tally: Tally, books: Books, runtime: Literal["live", "simulated"], seconds: float, truncated: int
+) -> Result:
+    cells = [(cell.split("/"), count) for cell, count in tally.cells.items()]
+    verdicts = dict.fromkeys(get_args(Verdict), 0)
+    add_counts(verdicts, ((parts[0], count) for parts, count in cells))
+    offered, good = sum(verdicts.values()), verdicts["good"]
+    by_region = dict(sorted(_good_shares(cells, 1).items()))
+    by_minute = dict(sorted(_good_shares(cells, 2).items(), key=lambda item: int(item[0])))
+    by_band = dict(sorted(_good_shares(cells, 3).items(), key=lambda item: BANDS.index(item[0])))
+    wrong, lost = tally.verdicts.get("wrong", 0), tally.verdicts.get("lost", 0)
+    plans = tally.disaggregated + tally.colocated
+    gap_p99_ms = percentile(tally.gap_ms, 0.99)
+
+    failings = ["a promise was broken"] if wrong or lost or books.limit_violations else []
+    if (share := good / max(offered, 1)) < HELD_OVERALL:
+        failings.append(f"{share:.2%} good overall")
+    for kind, shares in {"region": by_region, "minute": by_minute, "band": by_band}.items():
+        failings += [f"{s:.1%} good in {kind} {part}" for part, s in shares.items() if s < HELD_IN_EACH_PART]
+    if gap_p99_ms > HELD_GAP_P99_MS:
+        failings.append(f"p99 gap of {gap_p99_ms} ms")
+    return Result(
+        runtime=runtime,
+        offered=offered,
+        good=good,
+        completed=sum(verdicts[verdict] for verdict in COMPLETED),
+        refused=verdicts["refused"],
+        shed=tally.shed,
+        errors=verdicts["error"],
+        wrong=wrong,
+        lost=lost,
+        limit_violations=books.limit_violations,
+        held=not failings,
+        not_held_because=failings,
+        ttft_p50_ms=percentile(tally.ttft_ms, 0.5),
+        ttft_p99_ms=percentile(tally.ttft_ms, 0.99),
+        gap_p99_ms=gap_p99_ms,
+        prefix_hit_ratio=tally.cached_tokens / max(tally.prompt_tokens, 1),
+        usd=books.usd,
+        usd_per_million_good=books.usd / good * 1e6 if good else None,
+        transports=dict.fromkeys(get_args(Transport), 0) | tally.transports,
+        disaggregated_share=tally.disaggregated / plans if plans else None,
+        seconds=seconds,
+        offered_per_s=offered / seconds if seconds else 0.0,
+        good_per_s=good / seconds if seconds else 0.0,
+        conversations_served_share=1 - tally.broken_conversations / tally.conversations
+        if tally.conversations
+        else None,
+        **asdict(books.reactions),
+        resumes=tally.resumes,
+        resume_pause_p99_ms=percentile(tally.pause_ms, 0.99),
+        events_without_effect=books.events_without_effect,
+        truncated=truncated,
+        not_good={verdict: count for verdict, count in verdicts.items() if count and verdict != "good"},
+        good_by_region=by_region,
+        good_by_minute=by_minute,
+        good_by_band=by_band,
+        lane_time=books.lane_time,
+        watched=_watched(tally) if tally.watched else None,
+        gone_hits=tally.gone_hits if runtime == "simulated" else None,
+    )
+
+
+def _watched(tally: Tally) -> Watched:
+    stalls_ms = (percentile(tally.stall_ms, fraction) for fraction in (0.5, 0.99, 1.0))
+    return Watched(tally.watched, sum(tally.stall_ms.values()), *stalls_ms)
+
+
+def lane_shares(before_s: dict[str, float], after_s: dict[str, float]) -> dict[str, float]:
+    """From two readings of the lane seconds spent on `prefill` and `decode`, and of `all` that there were."""
+    spent_s = {use: after_s[use] - before_s[use] for use in after_s}
+    if spent_s["all"] <= 0:
+        return {}
+    prefill, decode = spent_s["prefill"] / spent_s["all"], spent_s["decode"] / spent_s["all"]
+    return {"prefill": prefill, "decode": decode, "idle": max(1 - prefill - decode, 0.0)}
+
+
+def record(histogram: Histogram, seconds: float) -> None:
+    milliseconds = ceil(seconds * 1000)
+    histogram[milliseconds] = histogram.get(milliseconds, 0) + 1
+
+
+def percentile(histogram: Histogram, fraction: float) -> int:
+    """The least value that this fraction of all do not exceed, or 0 if there are none."""
+    rank = fraction * sum(histogram.values())
+    for value, count in sorted(histogram.items()):
+        rank -= count
+        if rank <= 1e-9:
+            return value
+    return 0
+
+
+def add_counts(total: dict[Any, int], more: Iterable[tuple[Any, int]]) -> None:
+    for key, count in more:
+        total[key] = total.get(key, 0) + count
+
+
+def _good_shares(cells: list[tuple[list[str], int]], column: int) -> dict[str, float]:
+    offered: dict[str, int] = {}
+    good: dict[str, int] = {}
+    add_counts(offered, ((parts[column], count) for parts, count in cells))
+    add_counts(good, ((parts[column], count) for parts, count in cells if parts[0] == "good"))
+    return {part: good.get(part, 0) / count for part, count in offered.items()}

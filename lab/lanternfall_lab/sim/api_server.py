@@ -1,0 +1,156 @@
+"""Stands where the HTTP door would on a simulated scheduler, with the clients' connections to it."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import cast
+
+import numpy as np
+
+from lanternfall.client_failover import Endpoint, last_try_s
+from lanternfall.protocol.request import Desk, Door, Ending, Placement, Refusal, Request
+from lanternfall.protocol.request_token_rows import SLOT, Rows
+from lanternfall_lab.native.clock import Clock
+from lanternfall_lab.score import Tally, Verdict, judge_timing
+from lanternfall_lab.sim.host import Host
+from lanternfall_lab.sim.stream_table import NO_STREAM, Progress, StreamTable
+from lanternfall_lab.workloads.compose import Call, Recipe
+
+
+@dataclass(slots=True, eq=False)
+class Client:
+    id: str
+    call: Call
+    recipe: Recipe
+    hashes: bytes
+    sent_s: float
+    first_due_s: float
+    progress: Progress
+    accepted: bool = False
+    decode_pod: str = ""
+    plans: tuple[tuple[float, Placement], ...] = ()  # Each with its time.
+    delay_s: float = 0.0  # From its present scheduler.
+    slot: int = 0  # At that scheduler,
+    stream: int = NO_STREAM  # and in the `StreamTable`, once it has been accepted there.
+    ending: Ending | Refusal | None = None  # Stays None if it heard none.
+    ended_s: float = 0.0
+    endpoint: Endpoint | None = None  # Its present scheduler.
+    asked_s: float = 0.0  # When it sent its request there.
+    timeouts: int = 0  # How often it has waited in vain for a status line.
+    was_resumed: bool = False
+    move_to: str = ""  # The hint that goes with its refusal, or that it is acting on.
+    redirects: int = 0
+    no_scheduler_ran: bool = False  # Whether its deadline fell while every scheduler was stopped.
+
+    @property
+    def deadline_s(self) -> float:
+        return self.sent_s + self.call.arrival.deadline_s
+
+    @property
+    def last_try_s(self) -> float:
+        return last_try_s(self.deadline_s, self.call.arrival.deadline_s, accepted=self.accepted)
+
+    def verdict(self) -> Verdict:
+        call, seen = self.call, self.progress
+        if seen.wrong:
+            return "wrong"
+        if not self.accepted:
+            return "refused" if self.ending else "error"
+        if not isinstance(self.ending, Ending) or self.ended_s > self.deadline_s:
+            return "error" if self.no_scheduler_ran else "lost"
+        if self.ending not in (Ending.STOP, Ending.LENGTH):
+            return "error"
+        if seen.tokens != len(call.reply) or self.ending.value != call.finish_reason:
+            return "wrong"
+        return judge_timing(
+            flex=call.arrival.flex,
+            first_late_s=seen.first_s - self.first_due_s,
+            worst_late_s=seen.worst_late_s,
+            longest_gap_s=seen.longest_gap_s,
+        )
+
+
+class VirtualDoor(Door):
+    def __init__(
+        self,
+        host: Host,
+        desk: Desk,
+        clock: Clock,
+        streams: StreamTable,
+        tally: Tally,
+        on_end: Callable[[Client], None],
+        on_hint: Callable[["VirtualDoor", Request, str], None],
+    ) -> None:
+        self.host = host
+        self.heard_s = clock.now_s  # When the scheduler was last able to send keep-alives.
+        self.requests: dict[Request, None] = {}  # A set that keeps its order, so that runs repeat.
+        self._desk, self._clock, self._streams = desk, clock, streams
+        self._tally, self._on_end = tally, on_end
+        self.is_degraded, self._on_hint = False, on_hint
+        self._stream_in_slot = np.full(64, NO_STREAM, np.intp)
+
+    def submit(self, request: Request) -> None:
+        if request in self.requests:
+            self._desk.submit(request)
+
+    def abandon(self, request: Request) -> Client:
+        # Even a paused scheduler hears of it first, so it never writes to a slot whose client has gone.
+        # It tells the pods only when it wakes, as a real one would, so they go on decoding for the resume.
+        if self.host.alive:
+            self.host.run_now_and_send_later(self._desk.cancel, request)
+        return self._hang_up(request)
+
+    def refused(self, request: Request, why: Refusal) -> None:
+        if why is Refusal.SHED:
+            self._tally.count_shed(request.client.call.arrival.at_s)
+        self.ended(request, why)
+
+    def hint(self, request: Request, move_to: str) -> None:
+        client: Client = request.client
+        if client.accepted:
+            self._clock.call_at(self._clock.now_s + client.delay_s, self._on_hint, self, request, move_to)
+        else:
+            client.move_to = move_to
+
+    def set_degraded(self, is_degraded: bool) -> None:
+        self.is_degraded = is_degraded
+
+    def accepted(self, request: Request, slot: int) -> None:
+        client: Client = request.client
+        measured = client.call.arrival.at_s >= self._tally.measure_from_s
+        client.accepted, client.slot, client.move_to = True, slot, ""
+        request.tokens = client.recipe  # Only a failover will read it again.
+        client.stream = self._streams.open(client.call.reply, client.progress, client.delay_s, measured)
+        if slot >= len(self._stream_in_slot):
+            self._stream_in_slot = np.append(self._stream_in_slot, np.full(slot, NO_STREAM))
+        self._stream_in_slot[slot] = client.stream
+
+    def placed(self, request: Request, placement: Placement) -> None:
+        client: Client = request.client
+        client.decode_pod = placement.decode_pod
+        client.plans += ((self._clock.now_s, placement),)
+        if not client.accepted:
+            call = client.call
+            self._tally.count_plan(
+                call.arrival.at_s,
+                placement.transport,
+                placement.is_disaggregated,
+                call.prompt_tokens,
+                placement.cached_tokens,
+            )
+            if call.arrival.at_s >= self._tally.measure_from_s:
+                self._tally.gone_hits += placement.cached_tokens < placement.expected_tokens
+
+    def deliver(self, rows: Rows) -> None:
+        self._streams.deliver(self._stream_in_slot.take(rows[:, SLOT]), rows, self._clock.now_s)
+
+    def ended(self, request: Request, ending: Ending | Refusal) -> None:
+        client = self._hang_up(request)
+        client.ending, client.ended_s = ending, self._clock.now_s + client.delay_s
+        self._on_end(client)
+
+    def _hang_up(self, request: Request) -> Client:
+        del self.requests[request]
+        client = cast(Client, request.client)
+        if client.stream != NO_STREAM:
+            self._stream_in_slot[client.slot] = NO_STREAM
+        return client

@@ -1,0 +1,63 @@
+"""A whole cluster in one process: starts and ends nodes, and tells them about each other."""
+
+from collections.abc import Callable
+from random import Random
+
+from lanternfall.protocol.node import Charter, Member, Node, Port, Role
+from lanternfall_lab.native.clock import Clock
+from lanternfall_lab.sim.host import Host
+from lanternfall_lab.sim.network import Network
+from lanternfall_lab.sim.store import StoreClient, VirtualStore
+
+Build = Callable[[Port, Charter], Node]
+
+_MEMBERSHIP_INTERVAL_S = 0.25
+
+
+class VirtualCluster:
+    def __init__(self, charter: Charter, seed: int) -> None:
+        self.charter = charter
+        self.rng = Random(seed)
+        self.clock = Clock()
+        self.network = Network(charter.fleet, self.clock)
+        self.store = VirtualStore(charter.fleet, self.clock, self.network)
+        self.hosts = self.network.hosts
+        self._members: dict[str, Member] = {}  # As the store has it. Replaced on change, never edited.
+        self._incarnations = 0
+        self._started: set[int] = set()
+        self.clock.call_at(0.0, self._spread_membership)
+
+    def add(self, name: str, role: Role, region: str, build: Build) -> Host:
+        """Makes a node, or a new incarnation of one. It starts once it can reach the store."""
+        self._incarnations += 1
+        me = Member(name, role, region, self._incarnations)
+        host = self.hosts[name] = Host(me, self.clock, self.network.send, Random(self.rng.getrandbits(64)))
+        host.store = StoreClient(self.store, host)
+        host.node = build(host, self.charter)
+        return host
+
+    def kill(self, name: str, *, silently: bool = False) -> None:
+        """A process that dies resets its connections. A machine that vanishes does not."""
+        host = self.hosts[name]
+        host.kill()
+        if silently:
+            del self.hosts[name]
+            return
+        for peer in self.hosts.values():
+            if peer.alive:
+                self.network.reset(host, peer)
+
+    def _spread_membership(self) -> None:
+        self.clock.call_at(self.clock.now_s + _MEMBERSHIP_INTERVAL_S, self._spread_membership)
+        regions = self.charter.fleet.region_named
+        in_touch = {region for region in regions if self.store.round_trip_s(region) is not None}
+        members = {name: m for name, m in self._members.items() if m.region not in in_touch}
+        members |= {name: h.me for name, h in self.hosts.items() if h.alive and h.me.region in in_touch}
+        if members != self._members:
+            self._members = members
+        for host in self.hosts.values():
+            if host.running and host.me.region in in_touch and host.node.members is not self._members:
+                host.node.on_members(self._members)
+                if host.me.incarnation not in self._started:
+                    self._started.add(host.me.incarnation)
+                    host.node.start()

@@ -1,0 +1,106 @@
+"""Carries messages between hosts: at once inside a region, and over an emulated link between two."""
+
+from dataclasses import dataclass
+from random import Random
+
+import msgspec
+
+from lanternfall.config.fleet import Fleet
+from lanternfall.link.pacer import FRAMING_BYTES, Pacer
+from lanternfall.protocol.control_messages_cloud import Reading
+from lanternfall.protocol.messages_base import Bulk, Message
+from lanternfall_lab.emulation.link import EmulatedLink
+from lanternfall_lab.native.clock import Clock
+from lanternfall_lab.sim.host import Host
+
+IN_REGION_DELAY_S = 0.0003
+
+
+@dataclass(frozen=True)
+class Mischief:
+    """The chance that a message, on any path, is lost, late (and so passed by others) or delivered twice."""
+
+    rng: Random
+    lost: float = 0.0
+    late: float = 0.0
+    repeated: float = 0.0
+    most_late_s: float = 2.0
+
+    def extra_delays_s(self) -> list[float]:
+        """One for each copy that arrives."""
+        draw = self.rng.random
+        if draw() < self.lost:
+            return []
+        delays_s = [draw() * self.most_late_s if draw() < self.late else 0.0]
+        if draw() < self.repeated:
+            delays_s.append(draw() * self.most_late_s)
+        return delays_s
+
+
+class Network:
+    def __init__(self, fleet: Fleet, clock: Clock) -> None:
+        self.hosts: dict[str, Host] = {}
+        self.cut: set[tuple[str, str]] = set()  # Directed pairs of regions between which all is lost.
+        self.mischief: Mischief | None = None
+        self.links = {
+            pair: EmulatedLink(fleet, link, lambda: clock.now_s, clock.call_at, self._deliver_at)
+            for pair, link in fleet.link_between.items()
+        }
+        self._fleet, self._clock = fleet, clock
+        self._encode = msgspec.msgpack.Encoder().encode
+
+    def set_capacity(self, source: str, target: str, gbps: float) -> None:
+        self.links[source, target].set_capacity(gbps)
+
+    def readings(self) -> list[Reading]:
+        return [link.reading() for link in self.links.values()]
+
+    def send(self, sender: Host, to: str, message: Message) -> None:
+        receiver = self.hosts.get(to)
+        if receiver is None:
+            return
+        region = receiver.me.region
+        if region == sender.me.region:
+            at_s = self._clock.now_s + IN_REGION_DELAY_S
+            if self.mischief is None:  # The hottest path of the simulator.
+                self._clock.call_at(at_s, self._arrive, sender, receiver, message)
+            else:
+                self._deliver_at(at_s, sender, receiver, message)
+        elif isinstance(message, Bulk):
+            self._enter(message.charged_bytes, True, sender, receiver, message)
+        else:
+            pacer = sender.pacers.get(region)
+            if pacer is None:
+                pacer = sender.pacers[region] = Pacer(sender, self._fleet, region, self._enter)
+            size_bytes = len(self._encode(message))
+            pacer.send(size_bytes, size_bytes + FRAMING_BYTES, False, sender, receiver, message)
+
+    def _enter(self, size_bytes: int, bulk: bool, sender: Host, receiver: Host, message: Message) -> None:
+        pair = sender.me.region, receiver.me.region
+        link, now_s = self.links[pair], self._clock.now_s
+        link.meter.add(size_bytes, now_s, now_s)
+        if pair not in self.cut and not link.is_full(bulk):
+            link.enter(now_s, size_bytes, bulk, (sender, receiver, message))
+
+    def _deliver_at(self, at_s: float, sender: Host, receiver: Host, message: Message) -> None:
+        for delay_s in self.mischief.extra_delays_s() if self.mischief else (0.0,):
+            self._clock.call_at(at_s + delay_s, self._arrive, sender, receiver, message)
+
+    def _arrive(self, sender: Host, receiver: Host, message: Message) -> None:
+        if receiver.running:
+            receiver.node.on_message(sender.me.name, message)
+        elif receiver.alive:
+            receiver.run(receiver.node.on_message, (sender.me.name, message))
+        elif (
+            self.mischief and (heir := self.hosts.get(receiver.me.name)) and heir.alive and heir.node.members
+        ):
+            self._arrive(sender, heir, message)  # So late that it reaches the next incarnation.
+        else:
+            self.reset(receiver, sender)
+
+    def reset(self, dead: Host, peer: Host) -> None:
+        """Tells `peer` that its connection to `dead` broke, if the news can get there."""
+        pair = dead.me.region, peer.me.region
+        if pair not in self.cut:
+            at_s = self._clock.now_s + IN_REGION_DELAY_S + self._fleet.delay_s(*pair)
+            self._clock.call_at(at_s, peer.run, peer.node.on_peer_down, (dead.me.name,))

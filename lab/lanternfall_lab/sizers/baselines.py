@@ -1,0 +1,116 @@
+"""Re-implementations of two published ways to size a fleet, each region by itself.
+
+Both get all that `dpp` gets from the controller: spot pods, falling back to on-demand and returning;
+immediate replacement on a preemption notice; our choice of roles; and a planner that forwards between
+regions. `steering` also lets them send traffic to cheap regions, whose pools then grow. Their defaults are
+tuned: see journal/sizing-rule.md.
+"""
+
+import math
+from dataclasses import dataclass
+
+import msgspec
+from msgspec import Struct, field
+
+from lanternfall.config.fleet import Fleet
+from lanternfall.controller.forecast_capacity import pod_speed
+from lanternfall.controller.forecast_outlook import Outlook
+from lanternfall.controller.policy import Plan, RegionView, Size, View, lane_factor, recall
+from lanternfall.protocol.control_messages_control import Prices
+
+
+class _Recommendations(Struct):
+    recent: dict[str, list[tuple[float, int]]] = field(default_factory=dict)  # Each one's age, and its pods.
+
+
+@dataclass(frozen=True)
+class Threshold:
+    """Kubernetes' horizontal pod autoscaler, on lane utilisation."""
+
+    fleet: Fleet
+    target: float = 0.68
+    cool_down_s: float = 60.0  # Shrinks only to the largest size recommended in this time.
+    tolerance: float = 0.0
+    steering: float = 0.42
+
+    def decide(self, view: View, memory: bytes) -> tuple[Plan, bytes]:
+        kept, pods = recall(memory, _Recommendations), {}
+        for name, region in view.regions.items():
+            old = kept.recent.get(name, [(0.0, region.rented.pods)])
+            recent = [(age_s + view.elapsed_s, n) for age_s, n in old if age_s < self.cool_down_s]
+            needed = region.traffic.load_pods / self.target + region.unhealthy_pods
+            rented = region.rented.pods
+            wanted = rented if abs(needed - rented) <= self.tolerance * rented else math.ceil(needed)
+            kept.recent[name] = [*recent, (0.0, wanted)]
+            # It sets a number of replicas, so pods that were preempted are replaced.
+            replicas = rented + region.preempted_pods
+            pods[name] = max(wanted, min(replicas, max(n for _, n in kept.recent[name])))
+        return _plan(self.fleet, view, pods, self.steering), msgspec.json.encode(kept)
+
+
+class _Floors(Struct):
+    outlook: Outlook = field(default_factory=Outlook)
+    pods: dict[str, int] = field(default_factory=dict)
+    age_s: float = 0.0
+
+
+@dataclass(frozen=True)
+class Forecast:
+    """Dynamo's planner: a floor from forecast demand now and then, and small steps above it by load.
+
+    Holt's method, which is ARIMA(0,2,2), stands in for its fitted ARIMA, and the rate that a pod can serve is
+    measured as it runs instead of being profiled beforehand.
+    """
+
+    fleet: Fleet
+    floor_share: float = 0.2  # Of the region's own forecast. The rest may be forwarded, or found by steps.
+    interval_s: float = 120.0
+    smoothing_s: float = 70.0
+    step_up_at: float = 0.72
+    # It steps down if the pods that remain would be this much less busy than that.
+    step_down_gap: float = 0.06
+    step_share: float = 0.03  # Dynamo steps by one pod, which is too slow for a pool of many small ones.
+    steering: float = 0.42
+
+    def decide(self, view: View, memory: bytes) -> tuple[Plan, bytes]:
+        kept, pods = recall(memory, _Floors), {}
+        load_pods = sum(region.traffic.load_pods for region in view.regions.values())
+        kept.outlook.observe(view, load_pods, self.smoothing_s, self.fleet.sizing.slot_s)
+        kept.age_s += view.elapsed_s
+        if kept.age_s >= self.interval_s:
+            kept.age_s = 0.0
+            for name in view.regions:
+                ahead = (0.0, self.fleet.boot_s + self.interval_s)
+                demand = max(kept.outlook.demand_pods(name, ahead_s) for ahead_s in ahead)
+                kept.pods[name] = math.ceil(demand * self.floor_share)
+        for name, region in view.regions.items():
+            count, load = region.rented.pods + region.preempted_pods, region.traffic.load_pods
+            step = max(math.ceil(self.step_share * count), 1)
+            load += self.step_up_at * region.unhealthy_pods
+            if load > self.step_up_at * count:
+                count += step
+            elif load < (self.step_up_at - self.step_down_gap) * (count - step) and not region.booting.pods:
+                count -= step
+            pods[name] = max(count, kept.pods.get(name, self.fleet.region_named[name].pods))
+        return _plan(self.fleet, view, pods, self.steering), msgspec.json.encode(kept)
+
+
+def _plan(fleet: Fleet, view: View, pods: dict[str, int], steering: float) -> Plan:
+    sizes, factors = {}, {}
+    for name, region in view.regions.items():
+        sizes[name] = _buy(region, max(pods[name], fleet.region_named[name].min_pods))
+        speed = pod_speed(fleet, name, view.decode_share)
+        usual_usd_per_hour = speed * fleet.default_profile.spot_usd_per_hour
+        dearness = region.lowest_usd_per_hour / usual_usd_per_hour
+        factors[name] = lane_factor(fleet, name, usual_usd_per_hour * math.pow(dearness, steering))
+    return Plan(sizes, Prices(0, factors))
+
+
+def _buy(region: RegionView, pods: int) -> Size:
+    """The cheaper kind that can be had. Pods of the other kind stay until their replacements serve."""
+    rented, booting = region.rented, region.booting
+    if region.spot_usd_per_hour > region.on_demand_usd_per_hour:
+        return Size(min(rented.spot, max(pods - rented.on_demand + booting.on_demand, 0)), pods)
+    if region.spot_in_stock:
+        return Size(pods, min(rented.on_demand, max(pods - rented.spot + booting.spot, 0)))
+    return Size(min(rented.spot, pods), max(pods - rented.spot, 0))

@@ -1,0 +1,47 @@
+"""The built-in workloads, shared by the simulator and the live load generator.
+
+Each makes a `scenario`: requests in outline, and events. Most draw conversations with `chat`, from the
+distributions in `shapes` and the regional rates in `weather`; `traces` reads recorded ones instead. Just before
+a request is sent, `compose` gives it tokens, and `replies` the answer that it must get.
+"""
+
+from collections.abc import Callable
+from functools import partial
+
+from lanternfall_lab.workloads.demand import DEMAND_SHAPES, on_spot_market
+from lanternfall_lab.workloads.herding import herding
+from lanternfall_lab.workloads.others import (
+    flash_crowd,
+    flex_batch,
+    light,
+    long_documents,
+    mixed,
+    sessions,
+    short_chats,
+    surge,
+    tool_loops,
+)
+from lanternfall_lab.workloads.outages import outages
+from lanternfall_lab.workloads.peak import peak
+from lanternfall_lab.workloads.preemption import preemption, preemption_with_notice
+from lanternfall_lab.workloads.scenario import Scenario, Setting
+from lanternfall_lab.workloads.stale_directory import stale_directory
+
+WORKLOADS: dict[str, Callable[[Setting], Scenario]] = {
+    "peak": peak,
+    **{name: partial(on_spot_market, shape) for name, shape in DEMAND_SHAPES.items()},
+    "short-chats": short_chats,
+    "long-documents": long_documents,
+    "tool-loops": tool_loops,
+    "sessions": sessions,
+    "mixed": mixed,
+    "flash-crowd": flash_crowd,
+    "flex-batch": flex_batch,
+    "surge": surge,
+    "light": light,
+    "outages": outages,
+    "herding": herding,
+    "stale-directory": stale_directory,
+    "preemption": preemption,
+    "preemption-with-notice": preemption_with_notice,
+}

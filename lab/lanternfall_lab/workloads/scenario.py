@@ -1,0 +1,106 @@
+"""What a workload is: requests in outline, with no tokens yet, and the world that they arrive in.
+
+An outline is a few integers, so a run can keep millions of conversations waiting for their next turn.
+`bench.workloads.compose` turns outlines into tokens just before they are sent.
+"""
+
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, field
+from random import Random
+from typing import NamedTuple
+
+from lanternfall.config.fleet import Fleet
+from lanternfall_lab.emulation.events import Event
+from lanternfall_lab.emulation.market import MEDIAN_PREEMPTIONS_PER_POD_HOUR
+
+DEFAULT_DEADLINE_S = 600.0
+MAX_TOKENS = 4096  # What clients allow, far above most replies, so that it tells the planner nothing.
+KEY_BITS = 44
+TENANT_SHARES = {"consumer": 0.5, "teams": 0.25, "enterprise": 0.15, "developers": 0.1}
+
+# A key and a length in tokens. Passages with one key start alike, and others differ in their first words.
+Passage = tuple[int, int]
+Text = tuple[Passage, ...]
+# The reference state and position that a reply started from, and its length: enough to write it again.
+PastReply = tuple[int, int, int]
+Past = tuple[tuple[Text, PastReply], ...]
+
+
+@dataclass(slots=True, eq=False)
+class Thread:
+    """A conversation so far. The composer adds each turn, with its reference reply."""
+
+    history: Past = ()
+    state: int | None = None  # The reference state after the last reply. None until a turn is composed.
+    hashes: bytes = b""  # Of the last prompt's blocks.
+
+
+@dataclass(slots=True, eq=False)
+class Conversation:
+    """What the turns of one conversation share, so that the score counts it once."""
+
+    is_counted: bool = False
+    has_missed_a_turn: bool = False
+
+
+@dataclass(slots=True, eq=False)
+class Arrival:
+    at_s: float  # From the start of the warm-up.
+    region: str
+    tenant: str
+    context: Text  # The system message: what other conversations may share.
+    message: Text  # The user's newest message.
+    reply_tokens: int
+    thread: Thread | None = None  # Not needed for a conversation of one turn.
+    flex: bool = False
+    deadline_s: float = DEFAULT_DEADLINE_S  # Counted from `at_s`.
+    watched: bool = False  # The result reports the stalls of these apart.
+    conversation: Conversation = field(default_factory=Conversation)
+
+
+class Shard(NamedTuple):
+    """One of several load generators. Each draws only its own conversations, from the same catalogues."""
+
+    number: int = 0
+    of: int = 1
+
+
+@dataclass(frozen=True)
+class Setting:
+    """What a built-in workload is made to fit."""
+
+    fleet: Fleet
+    size: float  # Of the fleet, where the 480-pod fleet is 1. Rates and catalogues grow with it.
+    load: float
+    warmup_s: float
+    seconds: float  # After the warm-up.
+    seed: int
+    reusable: float
+    preemptions_per_pod_hour: float = MEDIAN_PREEMPTIONS_PER_POD_HOUR  # Where there is a spot market.
+
+    @property
+    def duration_s(self) -> float:
+        return self.warmup_s + self.seconds
+
+    def rng(self, *purpose: object) -> Random:
+        """An independent stream for each purpose, so that drawing more for one does not move another."""
+        return Random(repr((self.seed, *purpose)))
+
+
+@dataclass(frozen=True)
+class Scenario:
+    fleet: Fleet  # The setting's, unless the scenario brings its own.
+    duration_s: float  # Of arrivals, warm-up included.
+    arrivals: Callable[[Shard], Iterator[Arrival]]  # In order of time.
+    events: Sequence[Event] = ()
+    tenants: Sequence[str] = tuple(TENANT_SHARES)  # They share one cache domain.
+    truncated: int = 0  # Prompts cut to fit the context window.
+    exact: bool = False  # Whether the lengths of its messages include the chat template, as a trace's do.
+    staging: str = ""  # Names what it adds to the policy, if it must place some requests itself.
+
+    def staged(self, policy: str) -> str:
+        return f"{policy}+{self.staging}" if self.staging else policy
+
+
+def length_of(text: Text) -> int:
+    return sum(tokens for _, tokens in text)

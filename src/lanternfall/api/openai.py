@@ -1,0 +1,254 @@
+"""What a request's body may say.
+
+Every option of OpenAI's and vLLM's requests is in one of three places here. `Options` has those that are
+honoured here, `_LABELS` those that ask for nothing, and `_UNSUPPORTED` the rest. Of those, `_PASSED_ON` go to a
+real engine, and the others are refused by name. A test holds this against vLLM's own schema.
+
+A field that is in none of them means nothing to a simulated engine, and SDKs and routers add many, so there it
+is let through. A real engine may be newer than these lists, and may act on it, so there it is passed on.
+"""
+
+import re
+from collections.abc import Collection
+from typing import Annotated, Any, Literal, TypeVar
+
+import msgspec
+from msgspec import Meta, Struct
+
+from lanternfall.api.errors import ApiError, invalid
+from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
+
+T = TypeVar("T")
+
+MAX_MESSAGES, MAX_STOPS, MAX_STOP_CHARACTERS = 4096, 16, 256
+MAX_CHOICES = 128
+# Decoding holds the GIL even on a thread, and 4 MB of empty arrays held it for 0.3 s. Brackets in text count too,
+# since they are quicker counted than told apart, so this is more than a context window has tokens.
+MAX_BRACKETS = 150_000
+
+Limit = Annotated[int, Meta(ge=1)]
+Share = Annotated[float, Meta(ge=0, le=1)]
+Stop = Annotated[str, Meta(min_length=1, max_length=MAX_STOP_CHARACTERS)]
+
+# Each option that is not implemented, with the values that ask for nothing.
+_UNSUPPORTED: dict[str, tuple[Any, ...]] = {
+    **dict.fromkeys(("n", "best_of", "repetition_penalty", "length_penalty"), (1,)),
+    **dict.fromkeys(("presence_penalty", "frequency_penalty", "top_logprobs", "priority"), (0,)),
+    **dict.fromkeys(("echo", "use_beam_search", "include_stop_str_in_output", "no_stop_trim"), (False,)),
+    **dict.fromkeys(("functions", "stop_token_ids", "bad_words", "documents"), ([],)),
+    **dict.fromkeys(("tool_choice", "function_call"), ("none", "auto")),
+    **dict.fromkeys(("logit_bias",), ({},)),
+    **dict.fromkeys(("guided_json", "guided_regex", "guided_choice", "guided_grammar", "regex", "ebnf"), ()),
+    **dict.fromkeys(("structured_outputs", "json_schema", "allowed_token_ids", "logits_processors"), ()),
+    **dict.fromkeys(("audio", "web_search_options", "chat_template", "truncate_prompt_tokens"), ()),
+    **dict.fromkeys(("prompt_logprobs", "prompt_embeds", "verbosity"), ()),
+    **dict.fromkeys(("logprob_token_ids", "stop_regex"), ([],)),
+    **dict.fromkeys(("store", "watermarking", "early_stopping"), (False,)),
+    **dict.fromkeys(("return_prompt_text", "return_token_offsets", "return_mm_kwargs"), (False,)),
+    **dict.fromkeys(("return_tokens_as_token_ids", "logprobs"), (False,)),  # `logprobs: 0` does ask for some.
+    **dict.fromkeys(("skip_special_tokens", "spaces_between_special_tokens", "include_reasoning"), (True,)),
+    **dict.fromkeys(("vllm_xargs", "mm_processor_kwargs", "media_io_kwargs"), ({},)),
+    **dict.fromkeys(("kv_transfer_params", "ec_transfer_params"), ({},)),
+    **dict.fromkeys(("repetition_detection", "thinking_token_budget", "truncation_side", "request_id"), ()),
+    **dict.fromkeys(("prediction", "prompt_cache_retention", "lora_path", "sampling_seed"), ()),
+    "mm_payload": ("tensors",),
+    "routed_experts_prompt_start": (0,),
+    "stream_interval": (1,),
+    "modalities": (["text"],),
+    "reasoning_effort": ("none",),
+    "response_format": ({"type": "text"},),
+    "suffix": ("",),
+}
+_PASSED_ON = {
+    *(
+        "n",
+        "repetition_penalty",
+        "presence_penalty",
+        "frequency_penalty",
+        "logit_bias",
+        "repetition_detection",
+    ),
+    *("logprobs", "top_logprobs", "logprob_token_ids", "return_tokens_as_token_ids"),
+    *("allowed_token_ids", "bad_words", "stop_token_ids", "include_stop_str_in_output"),
+    *("response_format", "structured_outputs", "tool_choice", "reasoning_effort", "thinking_token_budget"),
+    *("skip_special_tokens", "spaces_between_special_tokens", "documents"),
+}
+# Templates read these, and so may the engine's parsers.
+_FOR_CHAT = ("tools", "chat_template_kwargs", "documents", "reasoning_effort", "continue_final_message")
+# These name a request or its sender. `parallel_tool_calls` matters only with tools, and is passed on with them.
+_LABELS = {"user", "metadata", "safety_identifier", "prompt_cache_key", "session_id", "parallel_tool_calls"}
+
+
+class TextPart(Struct, gc=False):
+    type: Literal["text"]
+    text: str
+
+
+class Function(Struct):
+    name: str
+    description: str | None = None
+    parameters: dict[str, Any] | None = None
+    strict: bool | None = None
+    defer_loading: bool | None = None
+
+
+class Tool(Struct):
+    function: Function
+    type: Literal["function"] = "function"
+    defer_loading: bool | None = None
+
+
+class FunctionCall(Struct):
+    name: str
+    arguments: str | dict[str, Any] | None = None
+
+
+class ToolCall(Struct):
+    id: str
+    function: FunctionCall
+    type: Literal["function"] = "function"
+
+
+class ChatMessage(Struct):
+    role: Literal["system", "developer", "user", "assistant", "tool"]
+    content: str | list[TextPart] | None = None
+    tool_calls: list[ToolCall] | None = None
+    function_call: None = None
+    audio: None = None
+    tools: None = None
+    # The chat template decides what becomes of these.
+    name: str | None = None
+    tool_call_id: str | None = None
+    reasoning: str | None = None
+    reasoning_content: str | None = None
+
+    @property
+    def text(self) -> str:
+        content = self.content
+        return content if isinstance(content, str) else "\n".join([part.text for part in content or ()])
+
+
+class StreamOptions(Struct, frozen=True):
+    include_usage: bool | None = None
+    continuous_usage_stats: bool | None = None
+    include_obfuscation: bool | None = None
+
+
+class Options(Struct):
+    model: str | None = None
+    messages: Annotated[list[ChatMessage], Meta(min_length=1, max_length=MAX_MESSAGES)] | None = None
+    prompt: Any = None
+    add_generation_prompt: bool = True
+    continue_final_message: bool = False
+    # As in vLLM, the default is true for a prompt and false for a chat.
+    add_special_tokens: bool | None = None
+    max_tokens: Limit | None = None
+    max_completion_tokens: Limit | None = None
+    min_tokens: Annotated[int, Meta(ge=0)] = 0
+    stop: Stop | Annotated[list[Stop], Meta(max_length=MAX_STOPS)] = []
+    ignore_eos: bool = False
+    sim_output_tokens: Annotated[int, Meta(ge=1, le=MAX_CONTEXT_TOKENS)] = 0
+    stream: bool = False
+    stream_options: StreamOptions = StreamOptions()
+    return_token_ids: bool = False
+    return_token_strs: bool = False
+    cache_salt: Annotated[str, Meta(max_length=1024)] = ""
+    service_tier: Literal["auto", "default", "flex"] = "auto"
+    temperature: Annotated[float, Meta(ge=0, le=2)] | None = None
+    top_p: Share | None = None
+    min_p: Share | None = None
+    top_k: Annotated[int, Meta(ge=-1, le=2**31 - 1)] | None = None
+    seed: Annotated[int, Meta(ge=-(2**63), le=2**63 - 1)] | None = None
+    # Even their neutral values must reach an engine whose model has other defaults.
+    repetition_penalty: float | None = None
+    presence_penalty: float | None = None
+    frequency_penalty: float | None = None
+    n: Annotated[int, Meta(ge=1, le=MAX_CHOICES)] = 1
+    tools: list[Any] = []
+    documents: list[dict[str, str]] = []
+    chat_template_kwargs: dict[str, Any] = {}
+    reasoning_effort: str | None = None
+    # Not a field of the body: what a real engine is sent as it came, if the reply is relayed,
+    passed_on: dict[str, Any] = {}
+    needs_relay: bool = False  # and whether any of that asks for something.
+
+    @property
+    def chat_field(self) -> str | None:
+        """The first that is set of those that only a chat can have."""
+        return next((name for name in _FOR_CHAT if getattr(self, name)), None)
+
+    @property
+    def stops(self) -> list[str]:
+        return [self.stop] if isinstance(self.stop, str) else self.stop
+
+
+_DERIVED = {"passed_on", "needs_relay"}
+KNOWN_FIELDS = frozenset({*Options.__struct_fields__, *_LABELS, *_UNSUPPORTED} - _DERIVED)
+
+
+def read_options(
+    body: bytes | bytearray, *, has_real_engines: bool = False, read_elsewhere: Collection[str] = ()
+) -> Options:
+    if len(body) > MAX_BRACKETS and max(body.count(b"[") + body.count(b"{"), body.count(b":")) > MAX_BRACKETS:
+        raise ApiError(400, "invalid_json", f"The body has over {MAX_BRACKETS} opening brackets, or colons.")
+    try:
+        fields = msgspec.json.decode(body)
+    except (ValueError, RecursionError) as error:
+        raise ApiError(400, "invalid_json", f"The body is not valid JSON: {error}.") from None
+    if not isinstance(fields, dict):
+        raise ApiError(400, "invalid_json", "The body must be a JSON object.")
+    given = {
+        name: value
+        for name, value in fields.items()
+        if value is not None and name not in read_elsewhere and name not in _DERIVED
+    }
+    asking = [
+        name
+        for name in sorted(given.keys() & _UNSUPPORTED.keys())
+        if not any(_is_same(given[name], neutral) for neutral in _UNSUPPORTED[name])
+    ]
+    for name in asking:
+        if name not in _PASSED_ON:
+            raise invalid(
+                name, "is not supported, and to ignore it would change the reply", "unsupported_parameter"
+            )
+        if not has_real_engines:
+            raise invalid(name, "would change the reply, and needs real engines", "unsupported_parameter")
+    options = convert(given, Options)
+    if has_real_engines:
+        unknown = given.keys() - KNOWN_FIELDS
+        names = {
+            *unknown,
+            *_PASSED_ON,
+            *_FOR_CHAT,
+            "stop",
+            "parallel_tool_calls",
+            "add_generation_prompt",
+        } - {"n"}
+        if not options.tools:
+            names -= {"tools"} if "tool_choice" in asking else {"tools", "tool_choice"}
+        options.passed_on = {name: given[name] for name in sorted(given.keys() & names)}
+        options.needs_relay = bool(asking or unknown or options.chat_field)
+    if options.stream_options.include_obfuscation:
+        raise invalid("stream_options.include_obfuscation", "is not supported", "unsupported_parameter")
+    return options
+
+
+def _is_same(value: Any, neutral: Any) -> bool:
+    """As in JSON, where 0 is not false."""
+    return value == neutral and isinstance(value, bool) == isinstance(neutral, bool)
+
+
+def convert(value: Any, kind: type[T], field: str = "") -> T:
+    """Checks `value`, which stood at `field` in the body. A complaint names the exact place."""
+    try:
+        return msgspec.convert(value, kind)
+    except msgspec.ValidationError as error:
+        problem, _, path = str(error).rpartition(" - at `$")
+        param = (field + path.rstrip("`")).lstrip(".") if problem else field
+        if re.fullmatch(r"messages\[\d+\]\.content\[\d+\]\.type", param):
+            problem = "must be `text`: images, audio, video and files are not supported"
+            raise invalid(param, problem, "unsupported_parameter") from None
+        if missing := re.fullmatch(r"Object missing required field `(\w+)`", problem):
+            raise invalid(f"{param}.{missing[1]}", "is required", "missing_parameter") from None
+        raise invalid(param, f"is not valid: {(problem or path)[:200]}") from None

@@ -1,0 +1,138 @@
+"""A reply whose text is the engine's own: its tool calls, reasoning and logprobs, as its parsers gave them.
+
+Its tokens still come the usual way, and are counted and checked as any reply's are. A delta waits until the tokens
+that it stands for have been released, and is then written less whatever the client already has. A reply that is not
+streamed is the engine's own unstreamed answer, and comes all at once.
+
+A delta with logprobs takes kilobytes, so those that wait are charged to their tenant. Once it has no room for more,
+its streams that are not being read end with an error.
+"""
+
+import time
+from collections import deque
+from typing import Any
+
+import msgspec
+
+from lanternfall.api.errors import HUNG_UP, MISMATCH, UNREAD
+from lanternfall.api.http import Connection
+from lanternfall.api.passthrough_transcript import Choice, Diverged, Transcript
+from lanternfall.api.preprocessor import Order
+from lanternfall.api.request_log.records import Event
+from lanternfall.api.stream import Owner, Stream
+from lanternfall.api.stream_shapes import DONE, id_line, to_json, usage
+from lanternfall.native.events import HOLE
+from lanternfall.protocol.request_blocks import TOKEN_BYTES
+from lanternfall.protocol.request_generation import Delta
+from lanternfall.protocol.request_token_rows import GOES_ON
+
+_DELTA_OVERHEAD_BYTES = 200  # Of the Python objects around a delta's bytes.
+
+
+class RelayedStream(Stream):
+    def __init__(self, owner: Owner, connection: Connection, order: Order) -> None:
+        super().__init__(owner, connection, order)
+        self._transcript = Transcript(order.bookmark.transcript if order.bookmark else "")
+        self._waiting: deque[tuple[int, Delta]] = deque()  # Each with the position at which it ends.
+        self._received_tokens = self._waiting_bytes = 0
+        self._token_details: Any = None
+
+    def take_deltas(self, deltas: list[Delta], *, from_start: bool) -> None:
+        if from_start:
+            self._transcript.start_again()
+            self._drop_waiting()
+            self._received_tokens = 0
+        for delta in deltas:
+            self._received_tokens += len(delta.tokens) // TOKEN_BYTES
+            self._waiting.append((self._received_tokens, delta))
+        self._charge(sum(map(_size_bytes, deltas)))
+
+    def _charge(self, size_bytes: int) -> None:
+        self._waiting_bytes += size_bytes
+        self.order.account.quota.buffered_bytes.add(size_bytes)
+
+    def _drop_waiting(self) -> None:
+        self._waiting.clear()
+        self._charge(-self._waiting_bytes)
+
+    def _close(self, event: Event, reason: str) -> None:
+        self._drop_waiting()
+        super()._close(event, reason)
+
+    def _transcript_mark(self) -> str:
+        return self._transcript.mark
+
+    def _write_backlog(self) -> None:
+        if self.end and self.connection.has_hung_up():
+            self.fail(HUNG_UP, "cancelled")
+        elif self.order.streamed:
+            try:
+                self._write_events()
+            except Diverged:
+                self.fail(MISMATCH)
+        elif self.end:
+            self._answer_whole()
+
+    def _write_events(self) -> None:
+        waiting, connection, last = self._waiting, self.connection, b""
+        released_tokens = self.pen.position + len(self._backlog)
+        while waiting and waiting[0][0] <= released_tokens and not connection.congested:
+            position, delta = waiting.popleft()
+            self._charge(-_size_bytes(delta))
+            if self.end and not waiting:
+                last = self._relayed_event(position, delta, self.end)
+            elif event := self._relayed_event(position, delta, GOES_ON):
+                connection.send(event)
+        if self.closed:  # A write that fills the buffer calls this again, which may have ended the stream.
+            return
+        if waiting and connection.congested and not self.order.account.quota.buffered_bytes.has_room():
+            self.fail(UNREAD, "cancelled")
+        elif self.end and not waiting:
+            if self.order.with_usage:
+                last += self._shape.usage_event(self._usage())
+            # First, so that no client sees an ending that is not on record.
+            self._close("completed", self._transcript.finish_reason)
+            connection.end_events(self._with_preamble(last + DONE))
+
+    def _relayed_event(self, position: int, delta: Delta, end: int) -> bytes:
+        self._note_details(delta)
+        choice: Choice = msgspec.json.decode(delta.choice)
+        new = self._transcript.unsent(choice)
+        if end:
+            self._transcript.check_complete()
+        tokens = self._backlog[: max(position - self.pen.position, 0)]
+        if not (new or tokens):
+            return b""
+        del self._backlog[: len(tokens)]
+        blank: Choice = {"delta": {}} if self.order.chat else {"text": ""}
+        new = {"index": choice["index"], **blank, "logprobs": None, "finish_reason": None} | new
+        if self.order.with_token_ids:
+            new["token_ids"] = tokens.tolist()
+        stem = self._sign()
+        self.pen.pattern = b"%bdata: %b\n\n" % (id_line(stem), HOLE)
+        event = self.pen.event(tokens, self._shape.of([new]), end, time.monotonic())
+        return self._with_preamble(self._with_running_usage(event))
+
+    def _answer_whole(self) -> None:
+        deltas = [delta for _, delta in self._waiting]
+        self._note_details(deltas[-1])
+        choices = msgspec.json.Decoder(Choice).decode_lines(b"".join([delta.choice for delta in deltas]))
+        for choice in () if self.order.with_token_ids else choices:
+            del choice["token_ids"]
+        self.pen.position += len(self._backlog)
+        body = b'%b,"usage":%b}' % (self._shape.of(choices)[:-1], to_json(self._usage()))
+        self._close("completed", choices[-1]["finish_reason"])
+        headers = self._plan_header() + self._owner.health_headers
+        self.connection.respond(200, body, self.order.ticket.id, headers)
+
+    def _note_details(self, delta: Delta) -> None:
+        if delta.reasoning_tokens is not None:
+            self._token_details = {"reasoning_tokens": delta.reasoning_tokens}
+
+    def _usage(self) -> dict[str, Any]:
+        used = usage(self.prompt_tokens, self.cached_tokens, self.pen.position)
+        return used | ({"completion_tokens_details": self._token_details} if self._token_details else {})
+
+
+def _size_bytes(delta: Delta) -> int:
+    return len(delta.choice) + len(delta.tokens) + _DELTA_OVERHEAD_BYTES

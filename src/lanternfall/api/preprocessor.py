@@ -1,0 +1,379 @@
+"""From an HTTP request to a `Request` for the core, or to an error that names what is wrong."""
+
+import asyncio
+import time
+import zlib
+from array import array
+from base64 import b64decode
+from collections.abc import Callable, Collection
+from dataclasses import dataclass, replace
+from hashlib import blake2s
+from typing import Annotated, Any, TypeVar
+
+import msgspec
+from jinja2 import TemplateError
+from msgspec import Meta
+
+from lanternfall.api.chat_template_conversation import template_inputs
+from lanternfall.api.chat_template_template import template_for
+from lanternfall.api.errors import ApiError, invalid
+from lanternfall.api.http import HttpRequest
+from lanternfall.api.ids import Bookmark, Notary, Ticket
+from lanternfall.api.openai import ChatMessage, Options, convert, read_options
+from lanternfall.api.openai_sampling import relay_for, sampling_for
+from lanternfall.api.request_log.archive_pages import Pages
+from lanternfall.api.tenants_keys import BAD_KEY, Account, cache_domains
+from lanternfall.api.tokenizer import Tokenizer
+from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS, MAX_TOKENIZED_TOKENS
+from lanternfall.config.fleet import Fleet
+from lanternfall.protocol.node import Charter
+from lanternfall.protocol.request import Request, Resume, deadline_margin_s
+from lanternfall.protocol.request_blocks import BLOCK_TOKENS, HASH_BYTES, TOKEN_BYTES, PrefixHasher
+from lanternfall.protocol.request_generation import RenderedPrompt
+from lanternfall.runtime.process_memory import return_free_memory
+
+T = TypeVar("T")
+
+DEFAULT_DEADLINE_MS = 600_000
+MAX_DEADLINE_MS = 31 * 365 * 24 * 3600 * 1000  # Messages to pods can carry it. It is reported as no deadline.
+_MAX_DELIVERED_TEXT_BYTES = 32 * 1024  # It is tokenised on the event loop.
+_VLLM_COMPLETION_TOKENS = 16  # Where vLLM and OpenAI end a completion that has no `max_tokens`.
+
+
+@dataclass(slots=True)
+class Order:
+    """A request that has passed every check, and how its reply is wanted."""
+
+    request: Request
+    account: Account
+    authorization: bytes  # The key may be revoked before the request is accepted.
+    ticket: Ticket
+    bookmark: Bookmark | None
+    fingerprint: bytes  # Of all that decides the reply.
+    stops: list[str]
+    chat: bool
+    streamed: bool
+    with_token_ids: bool
+    with_usage: bool
+    with_running_usage: bool
+    traceparent: bytes
+    is_resumable: bool  # Whether its events have ids. Common readers of streams take none.
+
+
+class Intake:
+    def __init__(
+        self,
+        charter: Charter,
+        tokenizer: Tokenizer,
+        notary: Notary,
+        wall_s: Callable[[], float] = time.time,
+        window_tokens: Callable[[], int] = lambda: MAX_CONTEXT_TOKENS,
+        pages: Pages | None = None,
+    ) -> None:
+        self._wall_s, self._window_tokens = wall_s, window_tokens
+        self._has_real_engines = charter.fleet.has_real_engines
+        self._adapters, self._parses_reasoning = charter.fleet.adapters, charter.fleet.engines_parse_reasoning
+        self._model, self._tokenizer, self._notary = charter.fleet.model, tokenizer, notary
+        self._encoders = tokenizer.encoders_for(charter.fleet)
+        self._templates = {
+            domain: template_for(charter.fleet, encoder) for domain, encoder in self._encoders.items()
+        }
+        self._hasher = PrefixHasher(charter.secret)
+        self._pages = pages or Pages(charter.fleet)
+        self._token_ids: Any = list[Annotated[int, Meta(ge=0, lt=tokenizer.vocabulary_size)]]
+
+    async def add_cache_domains(self, fleet: Fleet) -> None:
+        """Must be done before any key of a new domain is honoured. Streams flow meanwhile."""
+        if new := [domain for domain in cache_domains(fleet) if domain not in self._encoders]:
+            built = await asyncio.to_thread(self._tokenizer.new_encoders, len(new))
+            encoders = dict(zip(new, built, strict=True))
+            self._templates |= {domain: template_for(fleet, encoder) for domain, encoder in encoders.items()}
+            self._encoders |= encoders
+
+    async def drop_other_cache_domains(self, fleet: Fleet) -> None:
+        """Must be done only once their keys are refused."""
+        if unused := self._encoders.keys() - cache_domains(fleet):
+            for domain in unused:
+                del self._encoders[domain], self._templates[domain]
+            await asyncio.to_thread(return_free_memory)
+
+    def has_text(self, http: HttpRequest, chat: bool | None) -> bool:
+        """Whether a real engine must render the prompt. Refuses first what an engine should never be sent.
+
+        `chat` is `None` for `/tokenize`, which takes both kinds.
+        """
+        options = read_options(http.body, has_real_engines=True)
+        self._check_model(options)
+        if chat is not None:
+            _refuse_other_routes_fields(options, chat)
+        if chat or options.messages is not None:
+            _messages(options), template_inputs(options)
+            return True
+        return isinstance(_one_prompt(options.prompt), str)
+
+    def time_left_s(self, http: HttpRequest, account: Account) -> float:
+        """Until the request would be given up."""
+        if ticket := self.resumed_ticket(http, account):
+            allowed_s = (ticket.deadline_ms - ticket.arrived_ms) / 1000
+            return ticket.deadline_ms / 1000 - deadline_margin_s(allowed_s) - self._wall_s()
+        allowed_s = _allowed_ms(http.headers.get(b"x-deadline-ms")) / 1000
+        return http.arrived_s + allowed_s - deadline_margin_s(allowed_s) - time.monotonic()
+
+    def order(
+        self,
+        http: HttpRequest,
+        account: Account,
+        chat: bool,
+        read_elsewhere: Collection[str] = (),
+        rendered: RenderedPrompt | None = None,
+    ) -> Order:
+        options = read_options(
+            http.body, has_real_engines=self._has_real_engines, read_elsewhere=read_elsewhere
+        )
+        allowed_ms = _allowed_ms(http.headers.get(b"x-deadline-ms"))
+        allowed_ms = max(1, allowed_ms - int(http.unread_s * 1000))
+        arrived_ms = int((self._wall_s() - (time.monotonic() - http.arrived_s)) * 1000)
+        # A template may print the date, and a resume after midnight must still get the same prompt.
+        resumed = self.resumed_ticket(http, account)
+        first_arrived_s = (resumed.arrived_ms if resumed else arrived_ms) / 1000
+        tokens = (
+            rendered.tokens
+            if rendered
+            else self._tokenize(options, chat, account.cache_domain, first_arrived_s)
+        )
+        _refuse_other_routes_fields(options, chat)
+        max_tokens = self._token_limit(
+            options, len(tokens) // TOKEN_BYTES, chat, b"last-event-id" in http.headers
+        )
+        if rendered and rendered.max_tokens:
+            max_tokens = min(max_tokens, rendered.max_tokens)
+        ignore_eos = options.ignore_eos if self._has_real_engines else _ignores_eos(options, max_tokens)
+        adapter = options.model if options.model and options.model in self._adapters else ""
+        root = self._hasher.root(account.cache_domain, options.cache_salt, adapter)
+        hashes = self._hasher.chain(root, tokens)
+        unhashed = tokens[len(hashes) // HASH_BYTES * BLOCK_TOKENS * TOKEN_BYTES :]
+        ending = (max_tokens, ignore_eos, options.sim_output_tokens, options.stops)
+        asked = relay = None
+        if self._has_real_engines:
+            parses_reasoning = self._parses_reasoning or bool(rendered and rendered.parses_reasoning)
+            relay = relay_for(options, max_tokens, chat=chat, parses_reasoning=parses_reasoning)
+            asked = sampling_for(options, max_tokens, "", relay)
+        facts = (chat, root, hashes[-HASH_BYTES:], unhashed, ending, asked)
+        fingerprint = blake2s(msgspec.msgpack.encode(facts)).digest()
+        bookmark = resume = None
+        if event_id := http.headers.get(b"last-event-id"):
+            if not options.stream:
+                raise invalid("stream", "must be true to resume with Last-Event-ID")
+            bookmark = self._notary.read_bookmark(account.name, fingerprint, event_id)
+            ticket = bookmark.ticket
+            allowed_ms = bookmark.allowed_ms(arrived_ms)
+            spent_s = (ticket.deadline_ms - ticket.arrived_ms - allowed_ms) / 1000
+            digest_key = self._notary.digest_key(ticket.id)
+            resume = Resume(bookmark.position, bookmark.digest, digest_key, bookmark.plan.decode_pod, spent_s)
+            delivered = self._delivered(http.headers.get(b"x-delivered-text", b""), account)
+            if resume.matches(delivered):
+                resume = replace(resume, tokens=delivered)
+        else:
+            ticket = self._notary.issue(
+                account.name, self._pages.next(account.name, http.arrived_s), arrived_ms, allowed_ms
+            )
+        request = Request(
+            id=ticket.id,
+            tenant=account.name,
+            tokens=tokens,
+            root=root,
+            hashes=hashes,
+            max_tokens=min(max_tokens * options.n, MAX_CONTEXT_TOKENS - len(tokens) // TOKEN_BYTES),
+            arrived_s=http.arrived_s,
+            deadline_s=http.arrived_s + allowed_ms / 1000,
+            ignore_eos=ignore_eos,
+            sim_output_tokens=options.sim_output_tokens,
+            flex=options.service_tier == "flex",
+            resume=resume,
+            follows_hints=b"x-follows-hints" in http.headers,
+            sampling=asked and sampling_for(options, max_tokens, ticket.id, relay),
+            adapter=adapter,
+        )
+        with_usage = bool(options.stream_options.include_usage)
+        with_running_usage = with_usage and bool(options.stream_options.continuous_usage_stats)
+        wishes = options.stream, options.return_token_ids, with_usage, with_running_usage
+        traceparent = http.headers.get(b"traceparent", b"")
+        is_resumable = (_asks_for_ids(http) or bookmark is not None) and options.stream
+        stops = [] if relay else options.stops  # The engine matches those of a relayed reply.
+        caller = account, http.headers.get(b"authorization", b"")
+        return Order(
+            request, *caller, ticket, bookmark, fingerprint, stops, chat, *wishes, traceparent, is_resumable
+        )
+
+    def _delivered(self, header: bytes, account: Account) -> bytes:
+        """The tokens of the text that the client says it has. They only save time, so a bad header is no error."""
+        if not header:
+            return b""
+        try:
+            packed = zlib.decompressobj().decompress(b64decode(header), _MAX_DELIVERED_TEXT_BYTES)
+            return _of_domain(self._encoders, account.cache_domain).encode(packed.decode())
+        except (ValueError, zlib.error):
+            return b""
+
+    def preview(self, http: HttpRequest, cache_domain: str, rendered: RenderedPrompt | None = None) -> bytes:
+        """The answer to `/tokenize`."""
+        options = read_options(http.body, has_real_engines=self._has_real_engines)
+        chat = options.messages is not None
+        packed = rendered.tokens if rendered else self._tokenize(options, chat, cache_domain, self._wall_s())
+        tokens = memoryview(packed).cast("I")
+        if chat and options.prompt is not None:
+            raise invalid("prompt", "cannot be given with `messages`", "unsupported_parameter")
+        if len(tokens) > MAX_TOKENIZED_TOKENS:
+            raise invalid("messages" if chat else "prompt", "is far too long", "context_length_exceeded")
+        texts = [self._tokenizer.texts[token] for token in tokens] if options.return_token_strs else None
+        sizes = {"count": len(tokens), "max_model_len": self._window_tokens()}
+        return msgspec.json.encode({**sizes, "tokens": tokens.tolist(), "token_strs": texts})
+
+    def _token_limit(self, options: Options, prompt_tokens: int, chat: bool, is_resume: bool) -> int:
+        """The same at every scheduler, whatever each has heard of the engines, because a resume depends on it."""
+        field = "messages" if chat else "prompt"
+        if not self._has_real_engines:
+            return _max_tokens(options, prompt_tokens, field)
+        asked = options.max_completion_tokens or options.max_tokens
+        window_tokens = MAX_CONTEXT_TOKENS if is_resume else self._window_tokens()
+        _check_prompt_length(prompt_tokens, field, window_tokens)
+        if asked and asked > window_tokens:
+            problem = f"is above the model's context window of {window_tokens} tokens"
+            raise invalid(_limit_field(options), problem, "context_length_exceeded")
+        # As in vLLM, a smaller limit is allowed even if the window will end the reply first.
+        room = MAX_CONTEXT_TOKENS - prompt_tokens
+        return min(asked or (room if chat else _VLLM_COMPLETION_TOKENS), room)
+
+    def resumed_ticket(self, http: HttpRequest, account: Account) -> Ticket | None:
+        request_id = http.headers.get(b"last-event-id", b"").strip().partition(b".")[0]
+        return (
+            self._notary.read_ticket(account.name, request_id.decode(errors="replace"))
+            if request_id
+            else None
+        )
+
+    def _check_model(self, options: Options) -> None:
+        if options.model not in (None, self._model, *self._adapters):
+            names = " or ".join((self._model, *self._adapters))
+            raise ApiError(
+                404, "model_not_found", f"`model` must be {names}. A fleet serves one base model.", "model"
+            )
+
+    def _tokenize(self, options: Options, chat: bool, cache_domain: str, now_s: float) -> bytes:
+        self._check_model(options)
+        if chat:
+            return self._conversation(options, cache_domain, now_s)
+        return self._prompt(options.prompt, cache_domain, options.add_special_tokens is not False)
+
+    def _conversation(self, options: Options, cache_domain: str, now_s: float) -> bytes:
+        try:
+            return _of_domain(self._templates, cache_domain).encode_chat(
+                _messages(options),
+                options.add_generation_prompt,
+                bool(options.add_special_tokens),
+                now_s,
+                template_inputs(options),
+            )
+        except TemplateError as error:
+            raise invalid("messages", f"does not suit the chat template: {str(error)[:500]}") from None
+
+    def _prompt(self, prompt: Any, cache_domain: str, add_special_tokens: bool) -> bytes:
+        prompt = _one_prompt(prompt)
+        if isinstance(prompt, str):
+            return _of_domain(self._encoders, cache_domain).encode(
+                prompt, add_special_tokens=add_special_tokens
+            )
+        return array("I", convert(prompt, self._token_ids, "prompt")).tobytes()
+
+
+def _messages(options: Options) -> list[ChatMessage]:
+    if options.messages is None:
+        raise invalid("messages", "is required", "missing_parameter")
+    for number, message in enumerate(options.messages):
+        if message.content is None and message.role != "assistant":
+            raise invalid(f"messages[{number}].content", "is required", "missing_parameter")
+    return options.messages
+
+
+def _one_prompt(prompt: Any) -> Any:
+    if prompt is None:
+        raise invalid("prompt", "is required", "missing_parameter")
+    if isinstance(prompt, list) and prompt and isinstance(prompt[0], str | list):
+        if len(prompt) > 1:
+            raise invalid("prompt", "must be one prompt, not a batch", "unsupported_parameter")
+        return prompt[0]
+    return prompt
+
+
+def _asks_for_ids(http: HttpRequest) -> bool:
+    value = http.headers.get(b"x-resumable", b"0").strip()
+    if value not in (b"0", b"1"):
+        raise invalid("X-Resumable", "must be 1 or 0")
+    return value == b"1"
+
+
+def _of_domain(parts: dict[str, T], cache_domain: str) -> T:
+    """A large body may wait for its thread for longer than its tenant lasts."""
+    if (part := parts.get(cache_domain)) is None:
+        raise replace(BAD_KEY)
+    return part
+
+
+def _allowed_ms(header: bytes | None) -> int:
+    try:
+        allowed_ms = float(DEFAULT_DEADLINE_MS if header is None else header)
+    except ValueError:
+        allowed_ms = 0
+    if not 1 <= allowed_ms < float("inf"):
+        raise invalid("X-Deadline-Ms", "must be a number of milliseconds, at least 1")
+    return int(min(allowed_ms, MAX_DEADLINE_MS))
+
+
+def _refuse_other_routes_fields(options: Options, chat: bool) -> None:
+    for field, is_stray, route in (
+        ("prompt", chat and options.prompt is not None, "/v1/completions"),
+        ("messages", not chat and options.messages is not None, "/v1/chat/completions"),
+        ("add_generation_prompt", not chat and not options.add_generation_prompt, "/v1/chat/completions"),
+        (options.chat_field or "", not chat and options.chat_field is not None, "/v1/chat/completions"),
+        ("return_token_strs", options.return_token_strs, "/tokenize"),
+    ):
+        if is_stray:
+            raise invalid(field, f"belongs to {route}, and would do nothing here", "unsupported_parameter")
+
+
+def _max_tokens(options: Options, prompt_tokens: int, prompt_field: str) -> int:
+    _check_prompt_length(prompt_tokens, prompt_field, MAX_CONTEXT_TOKENS)
+    room = MAX_CONTEXT_TOKENS - prompt_tokens
+    limit = options.max_completion_tokens or options.max_tokens or room
+    if limit > room:
+        problem = f"is too large for this `{prompt_field}`: {_window_rule(prompt_tokens, MAX_CONTEXT_TOKENS)}"
+        raise invalid(_limit_field(options), problem, "context_length_exceeded")
+    return limit
+
+
+def _check_prompt_length(prompt_tokens: int, field: str, window_tokens: int) -> None:
+    if not prompt_tokens:
+        raise invalid(field, "is empty")
+    if prompt_tokens >= window_tokens:
+        raise invalid(
+            field, f"is too long: {_window_rule(prompt_tokens, window_tokens)}", "context_length_exceeded"
+        )
+
+
+def _window_rule(prompt_tokens: int, window_tokens: int) -> str:
+    return f"prompt and reply together may have {window_tokens} tokens, and the prompt has {prompt_tokens}"
+
+
+def _limit_field(options: Options) -> str:
+    return "max_completion_tokens" if options.max_completion_tokens else "max_tokens"
+
+
+def _ignores_eos(options: Options, max_tokens: int) -> bool:
+    """Benchmarks fix a reply's length with `min_tokens`. That much of it can be honoured exactly."""
+    if options.min_tokens <= 1:
+        return options.ignore_eos
+    reachable = min(options.sim_output_tokens or max_tokens, max_tokens) >= options.min_tokens
+    if reachable and not options.stops and (options.ignore_eos or options.min_tokens == max_tokens):
+        return True
+    problem = "is supported only with `ignore_eos` or when equal to the token limit, and without `stop`"
+    raise invalid("min_tokens", problem, "unsupported_parameter")

@@ -1,0 +1,284 @@
+"""The ledger's pages in JetStream: one subject for each page, spread over one stream for each store node.
+
+Any replica may be read, since what it has is always a beginning of the page. The stream's leader is asked
+only how far that page goes. A fleet with several tenants has as many streams again for the reserve (`pages.py`).
+"""
+
+import asyncio
+import base64
+import logging
+import time
+import zlib
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+from datetime import datetime
+from math import inf
+from typing import Any, NamedTuple
+
+import msgspec
+from nats.errors import Error as NatsError
+
+from lanternfall.api.request_log.records import Record, find
+from lanternfall.config.fleet import Fleet
+from lanternfall.runtime.store import Connection, StoreAway
+
+log = logging.getLogger(__name__)
+
+RETENTION_S = 48 * 3600
+RETAINED_BYTES_PER_POD = 32 * 1024 * 1024
+RESERVED_BYTES_PER_POD = 8 * 1024 * 1024
+RESERVED_PAGES = range(2**16, 2**40)
+_MIN_PODS = 8
+MIN_RETAINED_BYTES = RETAINED_BYTES_PER_POD * _MIN_PODS
+_CACHED_PAGES, _CACHED_BYTES = 1024, 32 * 1024 * 1024
+CACHED_S = 60.0  # Since a page was last read. By size alone, a quiet fleet's memory would grow for hours.
+_READ_MESSAGES = 256
+_NO_MESSAGE, _STREAM_EXISTS, _NO_STREAM = 10037, 10058, 10059
+_CLOCK_SLACK_S = 60
+_UNWATCHED_S = 1.0  # A store that loses disks is away for longer, so a busier writer sees a call fail.
+
+
+def retained_bytes(fleet: Fleet) -> int:
+    """The most that the store keeps of the request log. With three nodes, each has all of it."""
+    return RETAINED_BYTES_PER_POD * _pods(fleet) + (reserved_bytes(fleet) if len(fleet.tenants) > 1 else 0)
+
+
+def reserved_bytes(fleet: Fleet) -> int:
+    return RESERVED_BYTES_PER_POD * _pods(fleet)
+
+
+def _pods(fleet: Fleet) -> int:
+    return max(sum(region.pods for region in fleet.regions), _MIN_PODS)
+
+
+@dataclass
+class Page:
+    through: int = 0  # The sequence number of the last message read.
+    read_s: float = 0.0
+    packed: bytearray = field(default_factory=bytearray)
+    reading: asyncio.Lock = field(default_factory=asyncio.Lock)
+
+
+class Confirmed(NamedTuple):
+    """A message that the store said it had. A stream loses only its end, so this stands for all before it."""
+
+    sequence: int
+    crc: int
+    at_s: float  # Wall time.
+
+
+class Archive:
+    def __init__(self, connection: Connection, fleet: Fleet) -> None:
+        self.connection, self._shards = connection, fleet.stores
+        self._shard_bytes = RETAINED_BYTES_PER_POD * _pods(fleet) // fleet.stores
+        self._reserved_shard_bytes = reserved_bytes(fleet) // fleet.stores
+        self.has_reserve = False  # Its streams exist.
+        self._last_refusal = ""
+        self._pages: dict[int, Page] = {}
+        self.on_lost_writes: Callable[[], None] = lambda: None
+        self._confirmed: dict[int, Confirmed] = {}  # Our last message in each shard.
+        self._seen_s: dict[int, float] = {}  # When each of those was last known to be there.
+        self._verified_on = 0  # Which connection, or 0 after any failure.
+        self._verifying = asyncio.Lock()
+
+    @property
+    def is_connected(self) -> bool:
+        return self.connection.is_up
+
+    @property
+    def last_confirmed(self) -> dict[int, Confirmed]:
+        """By shard."""
+        return dict(self._confirmed)
+
+    def shard_of(self, page: int) -> int:
+        """The reserve's shards follow the others."""
+        return page % self._shards + self._shards * (page in RESERVED_PAGES)
+
+    async def prepare(self) -> None:
+        for shard in range(self._shards):
+            await self._create(shard)
+
+    async def prepare_reserve(self) -> None:
+        for shard in range(self._shards, 2 * self._shards):
+            await self._create(shard)
+        self.has_reserve = True
+
+    async def append(self, page: int, packed: bytes) -> int:
+        """The message's sequence number, once a majority has it on disk."""
+        shard = self.shard_of(page)
+        await self.verify()
+        await self._verify_if_unwatched(shard)
+        with self._errors_as_away():
+            message = zlib.compress(packed, 1)
+            reply = await self.connection.ask(self._subject(page), message)
+            if error := reply.get("error"):
+                if error.get("err_code") == _NO_STREAM:
+                    await self._create(shard)
+                raise StoreAway
+        confirmed = Confirmed(int(reply["seq"]), zlib.crc32(message), time.time())
+        self._note(shard, confirmed)
+        self._seen_s[shard] = time.monotonic()
+        return confirmed.sequence
+
+    async def verify(self) -> None:
+        """After an outage, checks that the store still has what it confirmed, which several lost disks can undo."""
+        async with self._verifying:
+            if self._verified_on == (connection := self.connection.count):
+                return
+            for shard in list(self._confirmed):
+                await self._verify_shard(shard)
+            self._verified_on = connection
+
+    async def inherit(self, last_confirmed: dict[int, Confirmed]) -> None:
+        """Takes over answering for the messages of this scheduler's previous process."""
+        for shard, confirmed in last_confirmed.items():
+            if await self.has_lost(shard, confirmed):
+                self._report_loss(shard)
+            else:
+                self._note(shard, confirmed)
+
+    def known(self, page: int, request_id: str, max_records: float = inf) -> list[Record]:
+        """What has been read already."""
+        return find(self._pages[page].packed, request_id, max_records) if page in self._pages else []
+
+    async def read(
+        self, number: int, request_id: str, through: int | None = None, max_records: float = inf
+    ) -> list[Record]:
+        """One request's records, in the store's order, up to `through` or else to the end of the page."""
+        page = self._pages[number] = self._pages.pop(number, Page())
+        page.read_s = time.monotonic()
+        self._forget_pages(unread_since_s=page.read_s - CACHED_S)
+        with self._errors_as_away():
+            through = through or await self._last_sequence(number)
+            async with page.reading:
+                while page.through < through:
+                    before = page.through
+                    await self._read_on(number, page)
+                    if page.through == before:
+                        await asyncio.sleep(0.02)  # That replica is behind.
+        return find(page.packed, request_id, max_records)
+
+    async def may_have_discarded(self, page: int, since_s: float) -> bool:
+        """Whether records written after that wall time might have been dropped to make room."""
+        return await self._may_have_discarded(self.shard_of(page), since_s)
+
+    async def _may_have_discarded(self, shard: int, since_s: float) -> bool:
+        with self._errors_as_away():
+            reply = await self._api("INFO", shard, {})
+            if "error" in reply:
+                raise StoreAway
+        state = reply["state"]
+        if state["bytes"] < 0.9 * reply["config"]["max_bytes"]:
+            return False
+        return datetime.fromisoformat(state["first_ts"]).timestamp() > since_s - _CLOCK_SLACK_S
+
+    async def has_lost(self, shard: int, confirmed: Confirmed) -> bool:
+        reply = await self._api("MSG.GET", shard, {"seq": confirmed.sequence})
+        if message := reply.get("message"):
+            return zlib.crc32(base64.b64decode(message["data"])) != confirmed.crc
+        if reply["error"].get("err_code") == _NO_STREAM:
+            return True
+        if reply["error"].get("err_code") != _NO_MESSAGE:
+            raise StoreAway
+        has_expired = time.time() > confirmed.at_s + RETENTION_S - _CLOCK_SLACK_S
+        return not has_expired and not await self._may_have_discarded(shard, confirmed.at_s)
+
+    async def _verify_if_unwatched(self, shard: int) -> None:
+        """A new message is about to stand for our last, and would hide a loss in an outage that we never saw."""
+        async with self._verifying:
+            if shard in self._confirmed and time.monotonic() > self._seen_s.get(shard, -inf) + _UNWATCHED_S:
+                await self._verify_shard(shard)
+
+    async def _verify_shard(self, shard: int) -> None:
+        if await self.has_lost(shard, self._confirmed[shard]):
+            del self._confirmed[shard]
+            self._report_loss(shard)
+        self._seen_s[shard] = time.monotonic()
+
+    def _note(self, shard: int, confirmed: Confirmed) -> None:
+        self._confirmed[shard] = max(confirmed, self._confirmed.get(shard, confirmed))
+
+    def _report_loss(self, shard: int) -> None:
+        log.error("the store no longer has records that it confirmed", extra={"shard": shard})
+        self._pages.clear()  # Their sequence numbers may be used again.
+        self.on_lost_writes()
+
+    def _forget_pages(self, unread_since_s: float) -> None:
+        cached_bytes = sum(len(page.packed) for page in self._pages.values())
+        for number, page in list(self._pages.items()):  # The least recently read comes first.
+            has_room = len(self._pages) <= _CACHED_PAGES and cached_bytes <= _CACHED_BYTES
+            if has_room and page.read_s >= unread_since_s:
+                return
+            cached_bytes -= len(self._pages.pop(number).packed)
+
+    async def _last_sequence(self, page: int, may_create: bool = True) -> int:
+        reply = await self._api("MSG.GET", self.shard_of(page), {"last_by_subj": self._subject(page)})
+        if message := reply.get("message"):
+            return int(message["seq"])
+        if reply["error"].get("err_code") == _NO_MESSAGE:
+            return 0
+        if reply["error"].get("err_code") == _NO_STREAM and may_create:
+            await self._create(self.shard_of(page))
+            return await self._last_sequence(page, may_create=False)
+        raise StoreAway
+
+    async def _read_on(self, number: int, page: Page) -> None:
+        query = {"seq": page.through + 1, "next_by_subj": self._subject(number), "batch": _READ_MESSAGES}
+        subject = f"$JS.API.DIRECT.GET.{self._stream(self.shard_of(number))}"
+        async with self.connection.ask_for_batch(subject, query, within_s=1) as next_reply:
+            while True:
+                message = await next_reply()
+                headers = message.headers or {}
+                # A status ends the batch. So does a gap, where the client library dropped a message.
+                if "Status" in headers or int(headers.get("Nats-Last-Sequence", 0)) > page.through:
+                    return
+                page.through = int(headers["Nats-Sequence"])
+                page.packed += zlib.decompress(message.data)
+
+    async def _create(self, shard: int) -> None:
+        config = {
+            "name": self._stream(shard),
+            "subjects": [f"{self._stream(shard)}.*"],
+            "num_replicas": min(3, self._shards),
+            "storage": "file",
+            "max_age": RETENTION_S * 10**9,
+            "max_bytes": self._shard_bytes if shard < self._shards else self._reserved_shard_bytes,
+            "allow_direct": True,
+        }
+        # Numbering from the clock keeps sequence numbers rising even if every disk is lost.
+        reply = await self._api("INFO", shard, {})
+        if reply.get("error", {}).get("err_code") == _NO_STREAM:
+            reply = await self._api("CREATE", shard, config | {"first_seq": time.time_ns() // 1000})
+        # Another scheduler may have been quicker, with a first sequence number of its own.
+        if (error := reply.get("error")) and error.get("err_code") != _STREAM_EXISTS:
+            self._explain(error.get("description", "no answer"))
+            raise StoreAway
+
+    def _explain(self, refusal: str) -> None:
+        if refusal == self._last_refusal:
+            return
+        self._last_refusal = refusal
+        if "insufficient storage" in refusal:
+            needed_mib = (self._shard_bytes + self._reserved_shard_bytes) * min(3, self._shards) >> 20
+            log.error("a store node's disk is too small for this fleet: each needs up to %d MiB", needed_mib)
+        else:
+            log.info("the ledger's stream is not ready: %s", refusal)
+
+    async def _api(self, call: str, shard: int, body: dict[str, Any]) -> dict[str, Any]:
+        subject = f"$JS.API.STREAM.{call}.{self._stream(shard)}"
+        return await self.connection.ask(subject, msgspec.json.encode(body))
+
+    @contextmanager
+    def _errors_as_away(self) -> Iterator[None]:
+        try:
+            yield
+        except (StoreAway, NatsError, OSError):
+            self._verified_on = 0
+            raise StoreAway from None
+
+    def _stream(self, shard: int) -> str:
+        return f"outcomes-{shard}"
+
+    def _subject(self, page: int) -> str:
+        return f"{self._stream(self.shard_of(page))}.{page:x}"

@@ -1,0 +1,176 @@
+"""What is written down about a request, and what it adds up to.
+
+Records may be stored twice, late, or out of order, and a resumed request has them from several schedulers.
+Two endings are decisive by themselves: a completion, and any ending of a request that cannot be resumed. Any other
+outcome is a `verdict`, which a reader writes once it is sure that it has every record.
+"""
+
+import struct
+from collections.abc import Iterator
+from math import inf
+from typing import Any, Literal
+from zlib import crc32
+
+import msgspec
+from msgspec import Struct
+from msgspec.structs import replace
+
+from lanternfall.protocol.request import Placement
+
+# `measured` corrects the plan of the `moved` before it, once the pod has said what it had cached.
+Event = Literal[
+    "accepted", "resumed", "moved", "measured", "progress", "completed", "failed", "cancelled", "verdict"
+]
+Status = Literal["running", "completed", "failed", "cancelled"]
+ENDINGS = ("completed", "failed", "cancelled")
+
+
+class Outline(Struct, frozen=True, array_like=True, gc=False):
+    """As much of a plan as every outcome must show."""
+
+    prefill_pod: str
+    decode_pod: str
+    transport: str
+    reason: str
+
+
+class Record(Struct, frozen=True, array_like=True, gc=False):
+    id: str
+    page: int
+    event: Event  # `progress` describes an open stream to a reader, and is never stored.
+    at_ms: int
+    scheduler: str = ""
+    leg: int = 0
+    prompt_tokens: int = 0
+    cached_tokens: int | None = None
+    completion_tokens: int = 0  # From the start of the reply, so a resume counts nothing twice.
+    first_token_ms: int = 0
+    reason: str = ""
+    placement: Placement | None = None
+    verdict: Status | None = None  # Also on an ending that no resume can follow.
+    inherited: Outline | None = None  # Of a resume: the plan that its event id told of.
+    connection: int = 0  # Unique in its scheduler. Two resumes from one event have the same leg.
+
+    @property
+    def status(self) -> Status:
+        match self.event:
+            case "completed" | "failed" | "cancelled" as ending:
+                return ending
+        return self.verdict or "running"
+
+
+def decisive(records: list[Record]) -> Record | None:
+    return next((record for record in records if record.event == "completed" or record.verdict), None)
+
+
+def final_prefix(stored: list[Record]) -> list[Record]:
+    """The records that a final answer is made from, or none if there are not yet enough. Later ones never count.
+
+    A resume's completion may be stored before the acceptance, which has the plan. It then waits for that, or for
+    a reader that has looked for it.
+    """
+    is_decided = is_accepted = False
+    for count, record in enumerate(stored, 1):
+        is_decided |= decisive([record]) is not None
+        is_accepted |= record.event == "accepted"
+        if record.event == "verdict" or (is_decided and is_accepted):
+            return stored[:count]
+    return []
+
+
+def all_have_ended(records: list[Record]) -> bool:
+    """Whether the first connection, and every other that these records mention, has its ending among them."""
+    endings = [record for record in records if record.event in ENDINGS]
+    ended = {(record.scheduler, record.connection) for record in endings}
+    has_first = any(record.leg == 0 for record in endings)
+    return has_first and all((record.scheduler, record.connection) in ended for record in records)
+
+
+def summarize(records: list[Record]) -> Record | None:
+    """What the records add up to, if none is missing.
+
+    An open connection outranks an ending, and an error that was sent outranks a disconnect. The usage is that of
+    the connection that got furthest, which after a resume from an earlier event need not be the last.
+    """
+    if not records:
+        return None
+    if outcome := decisive(records):
+        return outcome
+    ended = {(r.scheduler, r.connection) for r in records if r.event in ENDINGS}
+
+    def rank(record: Record) -> tuple[bool, bool, bool, int, int]:
+        is_open = (record.scheduler, record.connection) not in ended
+        return is_open, record.event == "failed", record.event in ENDINGS, record.leg, record.at_ms
+
+    furthest = max(record.completion_tokens for record in records)
+    return replace(max(records, key=rank), completion_tokens=furthest)
+
+
+def verdict_on(outcome: Record) -> Record:
+    return replace(outcome, event="verdict", verdict=outcome.status, placement=None)
+
+
+# Records lie end to end, on disk and on the wire, each behind its length, checksum and page.
+_HEADER = struct.Struct("<IIQ")
+_encode, _decode = msgspec.msgpack.Encoder().encode, msgspec.msgpack.Decoder(Record).decode
+
+
+def pack(record: Record) -> bytes:
+    body = _encode(record)
+    return _HEADER.pack(len(body), crc32(body), record.page) + body
+
+
+def split(packed: bytes) -> Iterator[tuple[int, bytes]]:
+    """Each whole record, still packed, with its page. Stops where a crash tore the data."""
+    at = 0
+    while at + _HEADER.size < len(packed):
+        size, checksum, page = _HEADER.unpack_from(packed, at)
+        record = packed[at : at + _HEADER.size + size]
+        if not size or crc32(record[_HEADER.size :]) != checksum:
+            return
+        yield page, record
+        at += len(record)
+
+
+def unpack(packed: bytes) -> list[Record]:
+    return [_decode(record[_HEADER.size :]) for _, record in split(packed)]
+
+
+class LongHistory(Exception):
+    """The request has more records than the caller was prepared to read."""
+
+
+def find(packed: bytes | bytearray, request_id: str, max_records: float = inf) -> list[Record]:
+    """Decodes only this request's records: a page has thousands, and a look-up runs on the serving loop."""
+    name, end = _encode(request_id), 0
+    records: list[Record] = []
+    while (at := packed.find(name, end)) >= 0:
+        if len(records) >= max_records:
+            if final_prefix(records):
+                break  # Later ones never count.
+            raise LongHistory
+        start = at - 1  # The id is the first field, and msgpack opens up to 15 fields with one byte.
+        end = start + _HEADER.unpack_from(packed, start - _HEADER.size)[0]
+        records.append(_decode(packed[start:end]))
+    return records
+
+
+_SHOWN_OF_A_PLAN = ("source_pod", "prefill_pod", "decode_pod", "moved_tokens")
+
+
+def timeline(records: list[Record]) -> list[dict[str, Any]]:
+    def step(event: str, at_ms: int, record: Record) -> dict[str, Any]:
+        plan = record.placement
+        pod = {name: getattr(plan, name) for name in _SHOWN_OF_A_PLAN} if plan else {}
+        why = {"reason": record.reason} if record.reason and event != "first_token" else {}
+        return {"event": event, "at": at_ms / 1000, "scheduler": record.scheduler, **pod, **why}
+
+    in_order = sorted(dict.fromkeys(records), key=lambda record: (record.leg, record.at_ms))
+    shown = [r for r in in_order if r.event not in ("measured", "progress", "verdict")]
+    steps = [step(record.event, record.at_ms, record) for record in shown]
+    if first := next((record for record in in_order if record.first_token_ms), None):
+        before = sum(
+            (r.leg, r.at_ms) <= (first.leg, first.first_token_ms) and not r.first_token_ms for r in shown
+        )
+        steps.insert(before, step("first_token", first.first_token_ms, replace(first, placement=None)))
+    return steps

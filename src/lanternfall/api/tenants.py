@@ -1,0 +1,180 @@
+"""What each caller may use of one scheduler: connections, memory, look-ups and CPU time.
+
+Everything that a client can make a scheduler hold or do is charged to a `Quota`, which is chosen from the
+request's headers before any of its body is kept. Each tenant has one, and so has the operator. All who send no
+key share one small quota, of which health checks and scrapes have a part of their own.
+
+Tenants draw on common pools, so that one can use what the others leave idle. None can empty a pool: it may take
+more only while it holds less than a multiple of what is still free (the dynamic threshold of shared-memory
+switches). CPU time works alike. A tenant is slowed only once it has used more than its share, and only those who
+are being slowed have to divide that share between them.
+
+Reading requests and writing tokens have a share each. Together they are most of an honest scheduler's work, so one
+share for both would slow every tenant while the event loop still had a third of its time to spare.
+"""
+
+import asyncio
+import time
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
+from math import inf
+
+from lanternfall.config.fleet import Tenant
+
+MIB = 1024 * 1024
+MAX_CONNECTIONS, MAX_STRANGER_CONNECTIONS = 50_000, 4096
+MAX_BUFFERED_BYTES, MAX_STRANGER_BYTES = 128 * MIB, 16 * MIB
+MAX_PROMPT_BYTES = 2048 * MIB
+MAX_LOOKUPS = 2048
+# An engine renders on one thread, so this bounds how far one caller's backlog can delay another's prompts.
+MAX_RENDERS = 16
+# Shares of the event loop's time. What is left over is for the scheduler's own work, and for other tenants.
+TENANTS_CPU_SHARE, STRANGERS_CPU_SHARE, PROBES_CPU_SHARE, OPERATOR_CPU_SHARE = 0.5, 0.05, 0.05, 0.25
+_BURST_S = 0.05  # Of CPU time, which a caller that has been quiet may use at once.
+_MAX_DELIVERY_DEBT_S, _MAX_DELIVERY_CHARGE_S = 0.25, 0.005
+_MAX_CHARGE_S = 0.1  # Work that seems to take longer was interrupted: the process was paused or preempted.
+
+
+@dataclass(slots=True)
+class Pool:
+    capacity: int
+    max_held_per_free: float = inf  # At 3, one holder can reach three quarters of the pool.
+    used: int = 0
+
+
+@dataclass(slots=True)
+class Usage:
+    """One caller's part of a pool."""
+
+    pool: Pool
+    held: int = 0
+
+    def has_room(self, amount: int = 1) -> bool:
+        free = self.pool.capacity - self.pool.used
+        return amount <= free and self.held < self.pool.max_held_per_free * free
+
+    def add(self, amount: int) -> None:
+        self.held += amount
+        self.pool.used += amount
+
+
+class CpuBudget:
+    """A token bucket of CPU time. Work is charged when it is done, and the next waits until that is paid off."""
+
+    def __init__(self, share: float, weight: float = 1.0, peers: set["CpuBudget"] | None = None) -> None:
+        """Budgets with the same `peers` divide `share` by weight, among those that have work waiting."""
+        self.waiting: dict[Callable[[], None], None] = {}  # In order of arrival.
+        self._share, self._weight = share, weight
+        self._backlogged = set() if peers is None else peers
+        self._credit_s = self._delivery_credit_s = _BURST_S
+        self._updated_s = time.monotonic()
+
+    @property
+    def share(self) -> float:
+        if not self._backlogged:
+            return self._share
+        others = sum([budget._weight for budget in self._backlogged if budget is not self])
+        return self._share * self._weight / (self._weight + others)
+
+    def set_share(self, share: float, weight: float) -> None:
+        self._share, self._weight = share, weight
+
+    def is_free(self, now_s: float) -> bool:
+        """Whether new work may run at once."""
+        return not self.waiting and (self._least_credit_s > 0 or self._refill(now_s) > 0)
+
+    def charge(self, started_s: float, unmeasured_s: float = 0.0) -> None:
+        """For work from then until now, and for what it costs the kernel or a later turn of the loop."""
+        self._refill(started_s)
+        now_s = time.monotonic()
+        self._credit_s -= min(now_s - started_s, _MAX_CHARGE_S) + unmeasured_s
+
+    def charge_delivery(self, started_s: float) -> None:
+        """Running streams cannot wait, so their time holds back new work instead. That ends soon after they do."""
+        self._refill(started_s)
+        if self._delivery_credit_s > -_MAX_DELIVERY_DEBT_S:
+            self._delivery_credit_s -= min(time.monotonic() - started_s, _MAX_DELIVERY_CHARGE_S)
+
+    def wait(self, take_turn: Callable[[], None]) -> None:
+        """Calls it when its turn comes, unless it has been taken out of `waiting` by then."""
+        self.waiting[take_turn] = None
+        if self not in self._backlogged:
+            self._backlogged.add(self)
+            self._sleep()
+
+    @property
+    def _least_credit_s(self) -> float:
+        return min(self._credit_s, self._delivery_credit_s)
+
+    def _refill(self, now_s: float) -> float:
+        if (elapsed_s := now_s - self._updated_s) > 0:
+            self._credit_s = min(self._credit_s + elapsed_s * self.share, _BURST_S)
+            self._delivery_credit_s = min(self._delivery_credit_s + elapsed_s * self._share, _BURST_S)
+            self._updated_s = now_s
+        return self._least_credit_s
+
+    def _sleep(self) -> None:
+        # The share may grow meanwhile, so no sleep is long.
+        wait_s = min(max(-self._refill(time.monotonic()) / self.share, 0.001), 0.1)
+        asyncio.get_running_loop().call_later(wait_s, self._give_turns)
+
+    def _give_turns(self) -> None:
+        self._refill(time.monotonic())
+        try:
+            while self.waiting and self._least_credit_s > 0:
+                take_turn = next(iter(self.waiting))
+                del self.waiting[take_turn]
+                take_turn()
+        finally:
+            if self.waiting:
+                self._sleep()
+            else:
+                self._backlogged.discard(self)
+
+
+@dataclass(slots=True, eq=False)
+class Quota:
+    cpu: CpuBudget
+    buffered_bytes: Usage  # Bodies not yet dealt with, and whole responses not yet read.
+    connections: Usage | None  # None for strangers, whose oldest connection makes way for a new one.
+    prompt_bytes: Usage  # Of open streams.
+    lookups: Usage
+    renders: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(MAX_RENDERS), init=False)
+
+
+class Quotas:
+    def __init__(self, tenants: Sequence[Tenant], descriptors: int = 2 * MAX_CONNECTIONS) -> None:
+        """`descriptors` is how many connections the process can afford in all."""
+        self.max_stranger_connections = min(MAX_STRANGER_CONNECTIONS, descriptors // 8)
+        operator_connections = self.max_stranger_connections // 8
+        descriptors -= self.max_stranger_connections + operator_connections
+        self.connections = Pool(min(MAX_CONNECTIONS, descriptors))
+        self.buffered_bytes = Pool(MAX_BUFFERED_BYTES)
+        self.prompt_bytes, self._lookups = Pool(MAX_PROMPT_BYTES), Pool(MAX_LOOKUPS)
+        self._peers: set[CpuBudget] = set()
+        self.of_tenant: dict[str, Quota] = {}
+        self.set_tenants(tenants)
+        self.strangers = _alone(STRANGERS_CPU_SHARE, MAX_STRANGER_BYTES)
+        self.probes = _alone(PROBES_CPU_SHARE, 0)
+        self.operator = _alone(OPERATOR_CPU_SHARE, MAX_STRANGER_BYTES, operator_connections, MAX_LOOKUPS // 2)
+
+    def set_tenants(self, tenants: Sequence[Tenant]) -> None:
+        """A tenant keeps its quota, and so stays charged for what it holds."""
+        # An honest tenant may need most of the connections and prompts, but only ever a few of the rest.
+        most, half, cpu_share = (3.0, 1.0, TENANTS_CPU_SHARE) if len(tenants) > 1 else (inf, inf, 1.0)
+        self.connections.max_held_per_free = self.prompt_bytes.max_held_per_free = most
+        self.buffered_bytes.max_held_per_free = self._lookups.max_held_per_free = half
+        pools = self.buffered_bytes, self.connections, self.prompt_bytes, self._lookups
+        for tenant in tenants:
+            if quota := self.of_tenant.get(tenant.name):
+                quota.cpu.set_share(cpu_share, tenant.weight)
+            else:
+                cpu = CpuBudget(cpu_share, tenant.weight, self._peers)
+                self.of_tenant[tenant.name] = Quota(cpu, *map(Usage, pools))
+
+
+def _alone(cpu_share: float, buffered_bytes: int, connections: int | None = None, lookups: int = 0) -> Quota:
+    held = None if connections is None else Usage(Pool(connections))
+    return Quota(
+        CpuBudget(cpu_share), Usage(Pool(buffered_bytes)), held, Usage(Pool(0)), Usage(Pool(lookups))
+    )

@@ -1,1 +1,0 @@
-"""Load in virtual time, against the same cores. The twin of `bench.live`."""

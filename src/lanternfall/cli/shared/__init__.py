@@ -1,1 +1,0 @@
-"""Options and helpers that several commands use."""

@@ -1,0 +1,160 @@
+"""Writes a fleet file to the store, if the cluster that is running can take it, and sees who has taken it up.
+
+There are two writes. The invitation has the whole fleet, for nodes that start later. The live settings are small,
+and every running node follows them. Both carry one serial number, and a node keeps the highest that it has seen.
+So a publication that is cut short, or races another, leaves no node on older settings than it had.
+"""
+
+import asyncio
+import time
+from collections.abc import Sequence
+from contextlib import aclosing, suppress
+from dataclasses import dataclass, field
+
+import msgspec
+
+from lanternfall.api.tokenizer import load_tokenizer
+from lanternfall.cluster.admin import AdminClient, Unreachable
+from lanternfall.cluster.config_sync_settings import SETTINGS_KEY
+from lanternfall.cluster.layout import Layout
+from lanternfall.cluster.manifest import StoreAccess
+from lanternfall.cluster.manifest_invitation import INVITATION_KEY, Invitation, decode_invitation, insist
+from lanternfall.config.fleet import Fleet
+from lanternfall.config.fleet_errors import InputError
+from lanternfall.config.loader_settings import (
+    LIVE_KEYS,
+    Settings,
+    SettingsStatus,
+    changed_keys,
+    incompatibilities,
+    startup_digest,
+)
+from lanternfall.protocol.node import Member, starting_nodes
+from lanternfall.runtime.membership import MemberRecord, read_members
+from lanternfall.runtime.node import MEMBERS_TABLE
+from lanternfall.runtime.store import Table
+
+_AWAIT_ELECTION_S, _AWAIT_NODES_S = 60.0, 15.0
+
+
+@dataclass
+class Publication:
+    serial: int
+    changed_keys: list[str]  # Against what was published before.
+    members: list[Member]  # Those that were running.
+    needs_restart: list[str]
+    refusals: dict[str, str] = field(default_factory=dict)  # By node.
+    unconfirmed: list[str] = field(default_factory=list)
+    out_of_touch: list[str] = field(default_factory=list)  # Schedulers that may be serving without the store.
+
+
+def publish(fleet: Fleet, access: StoreAccess, *, force: bool = False, check: bool = False) -> Publication:
+    """Returns once a majority has it on disk, and the running nodes have said what they made of it.
+
+    With `check`, it only refuses what it would refuse. With `force`, it takes the listed nodes to be stopped.
+    """
+    alphabet = load_tokenizer(fleet.tokenizer).alphabet.tobytes()
+
+    async def write(table: Table) -> Publication | None:
+        invited, settled = await table.get(INVITATION_KEY), await table.get(SETTINGS_KEY)
+        records = await read_members(Table(table.connection, MEMBERS_TABLE)) or []
+        members = [record.member for record in records if record.state == "joined"]
+        before = _published(invited.value, force)
+        layout = before.layout if before and before.layout.nodes else Layout(fleet, (), (), (), {})
+        old_fleet, old_serial = (before.layout.fleet, before.serial) if before else (fleet, 0)
+        with suppress(msgspec.DecodeError):
+            old = msgspec.msgpack.decode(settled.value, type=Settings)
+            old_serial = max(old_serial, old.serial)
+            old_fleet = old.over(old_fleet) if old.basis == layout.settings_basis else old_fleet
+        if layout.nodes or not force:
+            _require_same_first_tenant(old_fleet, fleet)
+        if layout.nodes:
+            _require_only_live_changes(old_fleet, fleet)
+        elif not force:
+            _require_compatible(old_fleet, fleet, members)
+        # The clock keeps it rising even if the store has lost every disk.
+        serial = max(old_serial + 1, time.time_ns() // 1_000_000)
+        outdated = [member.name for member in members if member.fleet_digest != startup_digest(fleet)]
+        publication = Publication(serial, changed_keys(old_fleet, fleet), members, sorted(outdated))
+        publication.out_of_touch = _schedulers_out_of_touch(old_fleet, records)
+        if check:
+            return publication
+        invitation = msgspec.msgpack.encode(Invitation(layout, alphabet, serial))
+        if not layout.nodes and not await table.put(INVITATION_KEY, invitation, revision=invited.revision):
+            return None
+        settings = Settings(serial, layout.settings_basis, fleet.tenants, fleet.objectives)
+        is_written = await table.put(
+            SETTINGS_KEY, msgspec.msgpack.encode(settings), revision=settled.revision
+        )
+        return publication if is_written else None
+
+    async def run() -> Publication:
+        publication = await insist(access.connection(fleet.stores), write, _AWAIT_ELECTION_S)
+        if publication is None:
+            raise access.complaint(f"no store of {fleet.stores} nodes there takes writes with this secret")
+        if not check:
+            await _await_nodes(publication, access)
+        return publication
+
+    return asyncio.run(run())
+
+
+def _schedulers_out_of_touch(fleet: Fleet, records: Sequence[MemberRecord]) -> list[str]:
+    """A scheduler that is cut off still takes keys. One that the fleet file names may even start that way."""
+    if all(record.state == "left" for record in records):
+        return []  # The cluster has not started, or has stopped.
+    named = {name for name, role, _ in starting_nodes(fleet) if role == "scheduler"}
+    states = {record.member.name: record.state for record in records if record.member.role == "scheduler"}
+    expired = {name for name, state in states.items() if state == "expired"}
+    return sorted(name for name in named | expired if states.get(name) != "joined")
+
+
+def _published(content: bytes, force: bool) -> Invitation | None:
+    try:
+        return decode_invitation(content) if content else None
+    except InputError as error:
+        if force:
+            return None
+        raise InputError(f"{error}; --force replaces it") from None
+
+
+def _require_same_first_tenant(old: Fleet, new: Fleet) -> None:
+    """Or whoever holds the cluster's own API key would become another tenant, and could read its records."""
+    if (name := old.tenants[0].name) != new.tenants[0].name:
+        raise InputError(
+            f"`tenants` must begin with {name}, since the cluster's own API key is the first tenant's"
+        )
+
+
+def _require_only_live_changes(old: Fleet, new: Fleet) -> None:
+    if others := [f"`{key}`" for key in changed_keys(old, new) if key not in LIVE_KEYS]:
+        raise InputError(
+            f"under `lanternfall up` only tenants and objectives can change, and this changes {', '.join(others)}"
+        )
+
+
+def _require_compatible(old: Fleet, new: Fleet, members: Sequence[Member]) -> None:
+    if members and (what := next(incompatibilities(old, new), None)):
+        raise InputError(f"{what} cannot change while nodes run, such as {members[0].name}; stop them first")
+    for member in members:
+        if member.region not in new.region_named:
+            raise InputError(f"`regions` leaves out {member.region}, where {member.name} runs; stop it first")
+
+
+async def _await_nodes(publication: Publication, access: StoreAccess) -> None:
+    give_up_s = time.monotonic() + _AWAIT_NODES_S
+
+    async def confirm(member: Member) -> None:
+        while member.url and time.monotonic() < give_up_s:
+            with suppress(Unreachable, msgspec.DecodeError):
+                status = await client.call(member.url, "settings", None, SettingsStatus)
+                if status.serial >= publication.serial:
+                    return
+                if status.refused_serial >= publication.serial:
+                    publication.refusals[member.name] = status.refusal
+                    return
+            await asyncio.sleep(0.3)
+        publication.unconfirmed.append(member.name)
+
+    async with aclosing(AdminClient(access)) as client:
+        await asyncio.gather(*map(confirm, publication.members))

@@ -1,1 +1,0 @@
-"""What each kind of process does once it has been started. `roles` chooses among them."""

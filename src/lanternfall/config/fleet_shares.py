@@ -1,0 +1,71 @@
+"""How a link's reserved share is divided, by the fleet file alone.
+
+A fixed part goes to everything that could ever send from the link's region, each sender getting its own
+allowance. That needs no lease, so prompts and tokens flow with every gate and the store gone. The rest is
+the gate's to lease out for cache. The parts add up to the share, so whoever keeps to theirs keeps the link
+within it.
+"""
+
+from dataclasses import dataclass
+
+from lanternfall.config.fleet import Fleet, Link
+
+_USUAL_FIXED_FRACTION = 0.15
+# Beyond every sender's least. Without it, a large region's schedulers have too little to report on its pods.
+_MIN_SPARE_FRACTION = 0.05
+_MOST_FIXED_FRACTION = 0.75
+# The least allowance is this many of the sender's largest messages: two for bursts, one for the steady rate.
+_LEAST_MESSAGES = 3
+
+
+@dataclass(frozen=True)
+class _Kind:
+    largest_message_bytes: int
+    weight: float  # This kind's claim on what is left once every sender has its least.
+
+
+_KINDS = {
+    "scheduler": _Kind(600_000, 45),  # The longest prompt is 512 KB.
+    "pod": _Kind(128_000, 40),
+    "control": _Kind(32_000, 2),  # Gates, controllers and the cloud.
+    "guest": _Kind(600_000, 10),  # Started by hand, in any role. It sends only while it holds a seat.
+    "store": _Kind(300_000, 13),  # The store and its clients. Set aside, since we cannot pace it.
+}
+_KIND_OF_ROLE = {"scheduler": "scheduler", "prefill": "pod", "decode": "pod", "guest": "guest"}
+
+
+@dataclass(frozen=True)
+class Allowance:
+    bytes_per_s: float  # In any one second.
+    burst_bytes: float  # At one instant, and so the largest message.
+
+
+class Shares:
+    def __init__(self, fleet: Fleet, link: Link) -> None:
+        region = fleet.region_named[link.source]
+        self._senders = {
+            "scheduler": region.schedulers,
+            "pod": region.quota_pods,
+            "control": region.gates + fleet.controllers + 1,
+            "guest": region.guests,
+            "store": 1,
+        }
+        share = link.reserved_bytes_per_s
+        least = _LEAST_MESSAGES * sum(n * _KINDS[k].largest_message_bytes for k, n in self._senders.items())
+        self.least_reserved_bytes_per_s = least / _MOST_FIXED_FRACTION
+        wanted = max(least + share * _MIN_SPARE_FRACTION, share * _USUAL_FIXED_FRACTION)
+        self.fixed_bytes_per_s = min(wanted, share * _MOST_FIXED_FRACTION)
+        self.leased_bytes_per_s = share - self.fixed_bytes_per_s
+        self._squeeze = min(1.0, self.fixed_bytes_per_s / least)  # Below 1 only where loading would refuse.
+        weights = sum(_KINDS[kind].weight for kind, senders in self._senders.items() if senders)
+        self._spare_per_weight = max(0.0, self.fixed_bytes_per_s - least) / weights
+
+    def allowance(self, role: str) -> Allowance:
+        """What one node of that role may send without a lease. Nothing, if the fleet file has none there."""
+        name = _KIND_OF_ROLE.get(role, "control")
+        kind, senders = _KINDS[name], self._senders[name]
+        if not senders:
+            return Allowance(0.0, 0.0)
+        largest_bytes = kind.largest_message_bytes * self._squeeze
+        spare = self._spare_per_weight * kind.weight / senders
+        return Allowance(_LEAST_MESSAGES * largest_bytes + spare, largest_bytes + spare / 10)

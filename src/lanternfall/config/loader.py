@@ -1,0 +1,163 @@
+"""Reads fleet files, the built-in ones included, and refuses those that make no sense."""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator
+from itertools import permutations
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from lanternfall.config.fleet import BYTES_PER_S_PER_GBPS, DEFAULT_PROFILE, Fleet
+from lanternfall.config.fleet_engine_url import device_in, endpoints_in
+from lanternfall.config.fleet_errors import InputError
+from lanternfall.config.fleet_shares import Shares
+from lanternfall.config.loader_derived import BASE, DERIVED, derived_fleet
+
+BUILT_IN = {path.stem: path for path in sorted(Path(__file__).with_name("fleets").glob("*.toml"))}
+
+
+def load_fleet(name_or_path: str, scale: float = 1.0) -> Fleet:
+    """A built-in fleet, or a TOML or JSON file."""
+    if not 0 < scale <= 100:
+        raise InputError(f"--scale must be above 0 and at most 100, not {scale}")
+    if name_or_path in DERIVED:
+        return checked(derived_fleet(name_or_path, load_fleet(BASE), scale), f"fleet {name_or_path}")
+    path = BUILT_IN.get(name_or_path, Path(name_or_path))
+    try:
+        text = path.read_bytes()
+        if path.suffix == ".json":
+            fleet = msgspec.json.decode(text, type=Fleet)
+        else:
+            fleet = msgspec.toml.decode(text, type=Fleet)
+    except OSError as error:
+        names = ", ".join(sorted([*BUILT_IN, *DERIVED]))
+        raise InputError(f"fleet {name_or_path}: {error.strerror}; the built-in fleets are {names}") from None
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise InputError(f"fleet {name_or_path}: {error}") from None
+    if problem := next(problems(fleet), None):
+        raise InputError(f"fleet {name_or_path}: {problem}")
+    return checked(fleet.scaled(scale), f"fleet {name_or_path}")
+
+
+def checked(fleet: Fleet, source: str) -> Fleet:
+    """The same fleet, if it can run. Call it after any change of size. A complaint begins with `source`."""
+    if problem := next(problems(fleet), None) or next(_narrow_links(fleet), None):
+        raise InputError(f"{source}: {problem}")
+    return fleet
+
+
+def with_shed(fleet: Fleet, share: float | None) -> Fleet:
+    """Applies `--shed`, if it was given. It replaces the fleet's limit, and caps each tenant's own."""
+    if share is None:
+        return fleet
+    if not 0 <= share <= 1:
+        raise InputError(f"--shed must be a share from 0 to 1, not {share}")
+    tenants = tuple(
+        replace(tenant, objectives=replace(tenant.objectives, shed=share))
+        if (tenant.objectives.shed or 0) > share
+        else tenant
+        for tenant in fleet.tenants
+    )
+    return replace(fleet, objectives=replace(fleet.objectives, shed=share), tenants=tenants)
+
+
+def problems(fleet: Fleet) -> Iterator[str]:
+    """What is wrong between fields. The types have already checked each field alone."""
+    yield from _repeats("regions", (region.name for region in fleet.regions))
+    yield from _repeats("tenants", (tenant.name for tenant in fleet.tenants))
+    keys = (f"the key {digest[:8]}..." for tenant in fleet.tenants for digest in set(tenant.key_sha256))
+    yield from _repeats("tenants", keys)
+    yield from _repeats("links", (f"{link.source} to {link.target}" for link in fleet.links))
+    if DEFAULT_PROFILE not in fleet.profiles:
+        yield f"`profiles` needs one named `{DEFAULT_PROFILE}`"
+    if len({(profile.kv_bytes_per_token, profile.layers) for profile in fleet.profiles.values()}) > 1:
+        yield "`profiles` serve one model, so they must agree on `kv_bytes_per_token` and `layers`"
+    for name, profile in fleet.profiles.items():
+        if profile.engine == "server" and profile.lanes != 1:
+            yield f"`profiles.{name}.lanes` must be 1 for a server, not {profile.lanes}"
+    for index, region in enumerate(fleet.regions):
+        for key in ("prefill_profile", "decode_profile"):
+            if getattr(region, key) not in fleet.profiles:
+                yield f"`regions[{index}].{key}` names no profile: {getattr(region, key)}"
+        if region.quota_pods < max(region.pods, region.min_prefill_pods + region.min_decode_pods):
+            yield f"`regions[{index}].max_pods` is below the region's starting or minimum size"
+    pairs = list(permutations(fleet.region_named, 2))
+    for index, link in enumerate(fleet.links):
+        if (link.source, link.target) not in pairs:
+            yield f"`links[{index}]` must join two different regions, not {link.source} and {link.target}"
+    yield from (f"`links` has none from {a} to {b}" for a, b in pairs if (a, b) not in fleet.link_between)
+    for key in ("decode_pods", "schedulers"):
+        if not any(getattr(region, key) for region in fleet.regions):
+            yield f"`regions` has no `{key}` anywhere"
+    if fleet.has_real_engines:
+        yield from _engine_problems(fleet)
+    elif fleet.adapters or fleet.engines_parse_reasoning:
+        yield "`adapters` and `engines_parse_reasoning` need real engines"
+    yield from _unmeetable_objectives(fleet)
+    if not fleet.tenants:
+        yield "`tenants` is empty"
+    if fleet.stores % 2 == 0:
+        yield "`stores` must be odd, so that a majority exists"
+
+
+def _unmeetable_objectives(fleet: Fleet) -> Iterator[str]:
+    usual = fleet.objectives
+    for name, profile in fleet.profiles.items():
+        if usual.tpot_ms <= profile.decode_d_ms:
+            yield (
+                f"`objectives.tpot_ms` must be above {profile.decode_d_ms:g}, "
+                f"the shortest decode step of the profile {name}"
+            )
+    least_ms = usual.delivery_interval_ms + 2 * usual.tpot_ms
+    keys = {"objectives": usual} | {
+        f"tenants[{index}].objectives": fleet.objectives_of(tenant.name)
+        for index, tenant in enumerate(fleet.tenants)
+    }
+    for key, objectives in keys.items():
+        if objectives.ttft_base_ms <= least_ms:
+            yield (
+                f"`{key}.ttft_base_ms` must be above {least_ms:g}, to leave time for "
+                "one `delivery_interval_ms` and two steps of `tpot_ms`"
+            )
+
+
+def _engine_problems(fleet: Fleet) -> Iterator[str]:
+    """A simulated pod among real ones would answer with another model's tokens."""
+    for index, region in enumerate(fleet.regions):
+        if fleet.rents_engines and region.engines:
+            yield f"`regions[{index}].engines` must be left out with `rents_engines`, which starts them all"
+        if (
+            fleet.rents_engines
+            and (region.prefill_pods or region.min_prefill_pods)
+            and not region.engines_hand_off
+        ):
+            yield f"`regions[{index}]` can have no prefill pods without `engines_hand_off`"
+        if not fleet.rents_engines and len(region.engines) != region.pods:
+            yield f"`regions[{index}].engines` must list a server for each of its {region.pods} pods"
+        for url in region.engines:
+            try:
+                endpoints_in(url)
+                device_in(url)
+            except InputError as error:
+                yield f"`regions[{index}].engines`: {error}"
+    if {"", fleet.model} & set(fleet.adapters):
+        yield "each of `adapters` needs a name, which is not the `model`'s"
+    if fleet.rents_engines and not fleet.controllers:
+        yield "`controllers` must be 1 or more with `rents_engines`"
+    if fleet.controllers and not fleet.rents_engines:
+        yield "`controllers` must be 0 with a fixed list of `engines`; to have them sized, see `rents_engines`"
+
+
+def _narrow_links(fleet: Fleet) -> Iterator[str]:
+    for index, link in enumerate(fleet.links):
+        least_gbps = Shares(fleet, link).least_reserved_bytes_per_s / BYTES_PER_S_PER_GBPS
+        if link.reserved_gbps < least_gbps:
+            yield (
+                f"`links[{index}].reserved_gbps` must be at least {least_gbps + 0.005:.2f}, "
+                f"to carry the prompts and tokens of every node that {link.source} may have"
+            )
+
+
+def _repeats(key: str, names: Iterable[str]) -> Iterator[str]:
+    return (f"`{key}` lists {name} twice" for name, times in Counter(names).items() if times > 1)

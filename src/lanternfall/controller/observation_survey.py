@@ -1,0 +1,107 @@
+"""Builds the sizer's view from inputs that may be missing or absurd, and bounds what the sizer answers.
+
+What cannot be believed is replaced by the last value that could, and named as a doubt. While telemetry is in
+doubt anywhere, no region shrinks; and no plan ever takes a region below its minimum, above its quota, or to
+more than double its size in one step. So bad inputs can neither empty the fleet nor make it run away.
+"""
+
+from msgspec.structs import replace
+
+from lanternfall.config.fleet import Fleet, Region
+from lanternfall.controller.observation import Telemetry
+from lanternfall.controller.observation_inventory import Inventory, size_of
+from lanternfall.controller.policy import RegionView, Size, Traffic, View
+from lanternfall.protocol.control_messages_cloud import Listing, Quote
+
+_PRICE_RANGE = 50.0  # A quote further than this factor from the fleet file's price is taken for an error.
+_SOLD_OUT_SLOTS = 4  # Clouds do not publish their stock, so after a refusal we wait this long and try again.
+_LEAST_STEP_PODS = 2
+
+
+class Survey:
+    """Lives for one term."""
+
+    def __init__(
+        self, fleet: Fleet, telemetry: Telemetry, inventory: Inventory, last: dict[str, RegionView]
+    ) -> None:
+        self._fleet, self._telemetry, self._inventory = fleet, telemetry, inventory
+        self._last = last
+        self._sold_out_until_s: dict[str, float] = {}
+        self.doubts: list[str] = []
+        self.blind = False  # Some region's telemetry is in doubt.
+
+    def note_refusals(self, now_s: float, listing: Listing) -> None:
+        """Call before the inventory drops the orders that this listing refuses."""
+        for name, pod in self._inventory.pods.items():
+            if listing.endings.get(name) == "stock-out":
+                self._sold_out_until_s[pod.order.region] = now_s + _SOLD_OUT_SLOTS * self._fleet.sizing.slot_s
+
+    def view(self, now_s: float, elapsed_s: float, listing: Listing) -> View:
+        self.doubts, self.blind = [], False
+        regions = {}
+        for region in self._fleet.regions:
+            pods = self._inventory.staying(region.name)
+            quote = self._quote(region, listing.quotes.get(region.name))
+            regions[region.name] = RegionView(
+                traffic=self._traffic(now_s, region, [p.order.name for p in pods if p.phase == "serving"]),
+                rented=size_of(pods),
+                booting=size_of(pod for pod in pods if pod.phase == "booting"),
+                preempted_pods=self._inventory.preempted.pop(region.name, 0),
+                spot_usd_per_hour=quote.spot_usd_per_hour,
+                on_demand_usd_per_hour=quote.on_demand_usd_per_hour,
+                spot_in_stock=now_s >= self._sold_out_until_s.get(region.name, now_s),
+                noticed_pods=self._inventory.open_but_leaving(region.name),
+                room_pods=self._room(region, len(pods)),
+                unhealthy_pods=sum(pod.is_unhealthy for pod in pods),
+            )
+        self._last = regions
+        return View(elapsed_s, regions)
+
+    def bound(self, region: Region, wanted: Size) -> Size:
+        seen = self._last[region.name]
+        rented = seen.rented
+        spot, on_demand = max(wanted.spot, 0), max(wanted.on_demand, 0)
+        if self.blind:
+            spot, on_demand = max(spot, rented.spot), max(on_demand, rented.on_demand)
+        if not seen.spot_in_stock:
+            spot = min(spot, rented.spot)
+        short = max(region.min_pods - spot - on_demand, 0)
+        if seen.spot_in_stock:
+            spot += short
+        else:
+            on_demand += short
+        spot = min(spot, rented.spot + seen.room_pods)
+        room = seen.room_pods - max(spot - rented.spot, 0)
+        return Size(spot, min(on_demand, rented.on_demand + room))
+
+    def _room(self, region: Region, staying: int) -> int:
+        listed = sum(pod.order.region == region.name for pod in self._inventory.pods.values())
+        step = max(staying, _LEAST_STEP_PODS, region.pods - staying)
+        return max(min(step, region.quota_pods - listed), 0)
+
+    def _traffic(self, now_s: float, region: Region, serving: list[str]) -> Traffic:
+        doubt = self._telemetry.doubt(now_s, region.name, serving)
+        if doubt is None:
+            return self._telemetry.traffic(now_s, region.name, serving)
+        self.doubts.append(f"{region.name}: {doubt}")
+        self.blind = True
+        last = self._last.get(region.name)
+        # Old refusals are not counted again, or the queues would grow on no evidence.
+        return replace(last.traffic, refused_per_s=0, late_per_s=0, waiting_pod_s=0) if last else Traffic()
+
+    def _quote(self, region: Region, quote: Quote | None) -> Quote:
+        profile = self._fleet.profile_of(region.name, "decode")
+        usual = Quote(profile.spot_usd_per_hour * region.spot_price_factor, profile.on_demand_usd_per_hour)
+        if (
+            quote is not None
+            and _is_near(quote.spot_usd_per_hour, usual.spot_usd_per_hour)
+            and _is_near(quote.on_demand_usd_per_hour, usual.on_demand_usd_per_hour)
+        ):
+            return quote
+        self.doubts.append(f"{region.name}: {'absurd' if quote else 'no'} prices")
+        last = self._last.get(region.name)
+        return Quote(last.spot_usd_per_hour, last.on_demand_usd_per_hour) if last else usual
+
+
+def _is_near(quoted_usd: float, usual_usd: float) -> bool:
+    return 1 / _PRICE_RANGE <= quoted_usd / usual_usd <= _PRICE_RANGE

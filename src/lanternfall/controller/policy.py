@@ -1,0 +1,113 @@
+"""What a sizer is shown, and what it answers.
+
+A sizer only names pod counts. Checking its inputs, bounding its answer, choosing roles and carrying it all
+out safely are the controller's work, and the same for every sizer.
+
+Load is counted in *pods*: 1.0 keeps every lane of one pod busy.
+"""
+
+from typing import Protocol, TypeVar
+
+import msgspec
+from msgspec import Struct, field
+
+from lanternfall.config.fleet import Fleet
+from lanternfall.protocol.control_messages_control import Prices
+
+Memory = TypeVar("Memory", bound=Struct)
+
+NO_PRICES = Prices(0, {})
+
+
+class Traffic(Struct, frozen=True):
+    """One region over the last slot. Requests count where they arrived, load where it ran."""
+
+    offered_per_s: float = 0.0
+    refused_per_s: float = 0.0
+    late_per_s: float = 0.0
+    load_pods: float = 0.0
+    decode_load_pods: float = 0.0  # The part that only decode pods can carry.
+    waiting_pod_s: float = 0.0  # Prefill work in queues now, at pods or at admission.
+    forwarded_per_s: float = 0.0  # Placed in another region.
+    prompt_tokens_per_s: float = 0.0  # Of accepted requests, as are the cached tokens.
+    cached_tokens_per_s: float = 0.0
+
+    @property
+    def missed_per_s(self) -> float:
+        return self.refused_per_s + self.late_per_s
+
+
+class Size(Struct, frozen=True):
+    spot: int
+    on_demand: int = 0
+
+    @property
+    def pods(self) -> int:
+        return self.spot + self.on_demand
+
+
+class RegionView(Struct, frozen=True):
+    traffic: Traffic
+    rented: Size  # Ordered, booting or serving; not those on their way out.
+    booting: Size  # The part of `rented` that does not serve yet.
+    preempted_pods: int  # Since the last view.
+    spot_usd_per_hour: float
+    on_demand_usd_per_hour: float
+    spot_in_stock: bool
+    noticed_pods: int = 0  # Not in `rented`, since the cloud is taking them back, but still taking work.
+    # The most that may be ordered now. Pods on their way out still count against the quota.
+    room_pods: int = 0
+    unhealthy_pods: int = 0  # In `rented`, but ejected, silent or failed, and so not capacity.
+
+    @property
+    def lowest_usd_per_hour(self) -> float:
+        return min(self.spot_usd_per_hour, self.on_demand_usd_per_hour)
+
+    @property
+    def serving_pods(self) -> int:
+        return self.rented.pods - self.booting.pods - self.unhealthy_pods + self.noticed_pods
+
+
+class View(Struct, frozen=True):
+    elapsed_s: float  # Since the last view: a slot, or less if pods were lost meanwhile.
+    regions: dict[str, RegionView]
+
+    @property
+    def offered_per_s(self) -> float:
+        return sum(region.traffic.offered_per_s for region in self.regions.values())
+
+    @property
+    def decode_share(self) -> float:
+        """Of all load."""
+        load_pods = sum(region.traffic.load_pods for region in self.regions.values())
+        return sum(r.traffic.decode_load_pods for r in self.regions.values()) / max(load_pods, 1e-9)
+
+    @property
+    def miss_share(self) -> float:
+        missed_per_s = sum(region.traffic.missed_per_s for region in self.regions.values())
+        return missed_per_s / self.offered_per_s if self.offered_per_s else 0.0
+
+
+class Plan(Struct, frozen=True):
+    sizes: dict[str, Size]
+    prices: Prices = field(default_factory=lambda: NO_PRICES)  # The controller fills in the term.
+    gauges: dict[str, float] = field(default_factory=dict)  # The sizer's own figures, for the operator.
+
+
+class Sizer(Protocol):
+    def decide(self, view: View, memory: bytes) -> tuple[Plan, bytes]:
+        """A pure function. `memory` is what it last returned, under any leader, or empty."""
+
+
+def lane_factor(fleet: Fleet, region: str, usd_per_pod_hour: float) -> float:
+    """The factor that makes the planner see that price there, in place of the fleet file's."""
+    listed_usd_per_hour = fleet.profile_of(region, "decode").spot_usd_per_hour
+    return usd_per_pod_hour / (listed_usd_per_hour * fleet.region_named[region].spot_price_factor)
+
+
+def recall(memory: bytes, kind: type[Memory]) -> Memory:
+    """A blank one if there is none, or if another sizer or version left it."""
+    try:
+        return msgspec.json.decode(memory, type=kind)
+    except msgspec.DecodeError:
+        return kind()

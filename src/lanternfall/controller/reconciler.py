@@ -1,0 +1,113 @@
+"""From a region's wanted size to named steps: which pods to order, which to retire, and which to turn.
+
+Roles are chosen here, the same way for every sizer. A decode pod prefills on the lanes that decode leaves
+free, so too many decode pods cost nothing and too few cost a lot. The split therefore leans to decode,
+follows the load through the roles of pods that come and go anyway, and turns a serving pod only when decode
+is short.
+"""
+
+import math
+
+from msgspec.structs import replace
+
+from lanternfall.config.fleet import Region
+from lanternfall.controller.observation_inventory import Rented, size_of
+from lanternfall.controller.policy import Size, Traffic
+from lanternfall.controller.policy_state import Intents
+from lanternfall.protocol.control_messages_cloud import Order, PodRole
+
+# Decode pods, as multiples of those that decode would fill.
+_FEWEST_DECODE, _USUAL_DECODE = 1.5, 3.0
+_FULL = 0.9  # Roles are planned for a region at least this busy, since others may forward to it at any time.
+_BUSY = 0.5  # Below this the split matters only if decode is tight.
+_TELLING = 0.1  # Below this the measured mix means little.
+_TURNING_FRACTION = 0.05  # Of a region's pods at once, or half of those it can spare: they serve nothing.
+
+
+class Steps:
+    """Adds one slot's steps to the intents, and describes them."""
+
+    def __init__(self, intents: Intents, change_roles: bool) -> None:
+        self.intents = intents
+        self.actions: list[str] = []
+        self._change_roles = change_roles
+
+    def resize(self, region: Region, pods: list[Rented], wanted: Size, traffic: Traffic) -> None:
+        pods, rented = list(pods), size_of(pods)
+        usual = self._decode_pods(region, wanted.pods, traffic, _USUAL_DECODE)
+        changes = (True, wanted.spot - rented.spot), (False, wanted.on_demand - rented.on_demand)
+        for spot, change in changes:
+            for _ in range(-change):
+                self._retire(region, pods, spot, "decode" if _count(pods, "decode") > usual else "prefill")
+        for spot, change in changes:
+            for _ in range(change):
+                self._launch(region, pods, spot, "decode" if _count(pods, "decode") < usual else "prefill")
+        if region.prefill_profile == region.decode_profile:  # Otherwise the roles are different machines.
+            self._turn(region, pods, traffic)
+
+    def _decode_pods(self, region: Region, pods: int, traffic: Traffic, margin: float) -> int:
+        decode_pods = math.ceil(pods * region.decode_pods / max(region.pods, 1) - 1e-9)
+        if self._change_roles and traffic.load_pods > _TELLING * pods:
+            share = traffic.decode_load_pods / traffic.load_pods
+            decode_pods = math.ceil(margin * share * _FULL * pods)
+        least = max(region.min_decode_pods, min(region.decode_pods, 1))  # A region may be for prefill only.
+        return min(max(min(decode_pods, pods - region.min_prefill_pods), least), pods)
+
+    def _launch(self, region: Region, pods: list[Rented], spot: bool, role: PodRole) -> None:
+        serial = self.intents.next_serial
+        order = Order(f"{region.name}-pod-{serial}", region.name, role, spot)
+        pods.append(Rented(order, "booting", role))
+        self.intents = replace(self.intents, launch=(*self.intents.launch, order), next_serial=serial + 1)
+        self.actions.append(f"launch {order.name} ({role}, {'spot' if spot else 'on demand'})")
+
+    def _retire(self, region: Region, pods: list[Rented], spot: bool, role: PodRole) -> None:
+        """The pod whose leaving loses least: one that does not serve, or else the one with least cache."""
+        serving = [pod for pod in pods if pod.phase == "serving"]
+        floors = {"prefill": region.min_prefill_pods, "decode": max(region.min_decode_pods, len(pods) > 1)}
+        candidates = [
+            pod
+            for pod in pods
+            if pod.order.spot == spot
+            and pod.order not in self.intents.launch  # It may be in flight: wait until it is listed.
+            and (pod.phase == "booting" or _count(serving, pod.role) > floors[pod.role])
+        ]
+        if candidates:
+            pod = min(candidates, key=lambda p: (_takes_work(p), p.role != role, _memory_used(p)))
+            pods.remove(pod)
+            self.intents = replace(self.intents, retire=(*self.intents.retire, pod.order.name))
+            self.actions.append(f"retire {pod.order.name}")
+
+    def _turn(self, region: Region, pods: list[Rented], traffic: Traffic) -> None:
+        serving = [pod for pod in pods if pod.phase == "serving"]
+        decode_pods = _count(serving, "decode")
+        busy = self._change_roles and traffic.load_pods >= _BUSY * len(serving)
+        # When decode is what runs short, the region as a whole may look idle.
+        tight = self._change_roles and _FEWEST_DECODE * traffic.decode_load_pods > decode_pods
+        fewest = self._decode_pods(region, len(serving), traffic, _FEWEST_DECODE)
+        if (busy or tight) and decode_pods < fewest:
+            count = fewest - decode_pods
+        elif self._change_roles and region.decode_pods and not decode_pods:  # It could serve nothing alone.
+            count = 1
+        else:
+            return
+        turning = sum(pod.order.name in self.intents.turn for pod in pods)
+        at_once = max(math.ceil(_TURNING_FRACTION * len(pods)), int(len(serving) - traffic.load_pods) // 2)
+        count = min(count, at_once - turning)
+        others = [
+            p for p in serving if p.role == "prefill" and p.usage and p.order.name not in self.intents.turn
+        ]
+        for pod in sorted(others, key=_memory_used)[: max(count, 0)]:
+            self.intents = replace(self.intents, turn={**self.intents.turn, pod.order.name: "decode"})
+            self.actions.append(f"turn {pod.order.name} to decode")
+
+
+def _count(pods: list[Rented], role: PodRole) -> int:
+    return sum(pod.role == role for pod in pods)
+
+
+def _takes_work(pod: Rented) -> bool:
+    return pod.usage is not None and not pod.is_unhealthy
+
+
+def _memory_used(pod: Rented) -> float:
+    return pod.usage.held_fraction + pod.usage.cached_fraction if pod.usage else 0.0

@@ -1,0 +1,263 @@
+"""One moment of a cluster, drawn from whichever of its processes answered. No I/O happens here.
+
+What nobody answered for is `None` or absent, never an old value: an operator must be able to tell.
+"""
+
+import re
+from dataclasses import dataclass, field
+from typing import Literal
+
+from msgspec import Struct
+
+from lanternfall.api.stats import Glance, PodGlance, RegionGlance, RequestGlance
+from lanternfall.cluster.manifest_roster import NodeEntry
+from lanternfall.config.fleet import BYTES_PER_S_PER_GBPS, Fleet, Link, Region
+from lanternfall.config.loader_settings import SettingsStatus
+from lanternfall.controller.policy_state import Snapshot
+from lanternfall.dashboard.snapshot_rates import (
+    Figures,
+    Slope,
+    TenantFigures,
+    Window,
+    figures,
+    tenant_figures,
+)
+from lanternfall.protocol.control_messages_cloud import Instance, Listing, Reading
+from lanternfall.protocol.node import POD_ROLES
+
+_LISTED_REQUESTS = 12
+_SLOW = 1.5  # Times what its profile says, as for the alert `PodSlow`.
+
+PodState = Literal["serving", "slow", "booting", "leaving", "failing", "silent"]
+# A pod that may do both jobs decodes if it holds streams at this moment, whatever its role.
+Activity = Literal["decode", "prefill", "idle"]
+
+
+@dataclass
+class Answers:
+    at_s: float
+    nodes: list[NodeEntry]
+    glances: dict[str, Glance] = field(default_factory=dict)  # By scheduler.
+    listing: Listing | None = None
+    pods_usd: float | None = None  # Since the start.
+    readings: list[Reading] = field(default_factory=list)
+    controller: Snapshot | None = None
+    silent: set[str] = field(default_factory=set)  # Asked, and did not answer.
+    unwritable_stores: set[str] = field(default_factory=set)
+    settings: dict[str, SettingsStatus] = field(default_factory=dict)  # By scheduler.
+    is_emulated: bool = True
+
+
+class Pod(Struct, frozen=True):
+    name: str
+    role: str
+    state: PodState
+    on_demand: bool
+    busy_fraction: float = 0.0
+    memory_fraction: float = 0.0
+    streams: int = 0
+    fault: str = ""  # Why a pod that is failing cannot serve.
+    activity: Activity | None = None  # Not known unless it is heard.
+    waiting: int = 0  # Requests in its prefill queue.
+    host_fraction: float | None = None  # How full its host memory is, if it has any.
+    slowdown: float | None = None  # Its engine's measured time over its profile's.
+
+
+class RegionPicture(Struct, frozen=True):
+    name: str
+    cloud: str
+    figures: Figures  # Of the requests that arrived here.
+    pods: list[Pod]
+    schedulers: int  # Answering.
+    spot_usd_per_hour: float | None
+    on_demand_usd_per_hour: float | None
+
+
+class LinkPicture(Struct, frozen=True):
+    source: str
+    target: str
+    reserved_gbps: float
+    usual_gbps: float  # The emulated capacity at the start.
+    estimated_gbps: float | None  # By the gate, which is told nothing and has to measure.
+    used_gbps: float | None  # Prompts, tokens, probes and cache, as the emulator counts them.
+    cache_gbps: float | None
+    backlog_s: float | None
+    true_gbps: float | None  # 0 when cut.
+
+
+class Picture(Struct, frozen=True):
+    fleet: str
+    at_s: float
+    figures: Figures
+    tpot_objective_ms: float | None
+    spent_usd: float | None  # Pods and egress, since the start.
+    usd_per_hour: float | None
+    usd_per_million_good: float | None
+    regions: list[RegionPicture]
+    links: list[LinkPicture]
+    controller: Snapshot | None
+    down: list[str]
+    storage_troubles: list[str]  # Each is a phrase for an operator.
+    requests: list[RequestGlance]  # Newest first.
+    tenants: list[TenantFigures]
+    settings_troubles: list[str]  # Phrases, as for storage.
+    provider_troubles: list[str]
+    needs_restart: list[
+        str
+    ]  # Nodes that started before the fleet's last change, other than to its live settings.
+    is_emulated: bool  # Whether links and cloud are `up`'s, which can be broken from the page.
+    has_real_engines: bool
+    nodes: dict[str, str]  # Each one's URL.
+
+
+class Painter:
+    def __init__(self, fleet: Fleet) -> None:
+        self._fleet = fleet
+        self._windows: dict[str, Window] = {}
+        self._egress_usd: dict[tuple[str, str], float] = {}  # A silent wire has not refunded anything.
+        self._spending = Slope()
+        self._carrying = {(link.source, link.target): Slope() for link in fleet.links}
+
+    def paint(self, answers: Answers) -> Picture:
+        for name, glance in answers.glances.items():
+            self._windows.setdefault(name, Window()).add(glance)
+        seen = _views_by_region(answers)
+        readings = {(reading.source, reading.target): reading for reading in answers.readings}
+        self._egress_usd |= {link: reading.egress_usd for link, reading in readings.items()}
+        carried = {k: self._carrying[k].add(answers.at_s, each.carried_bytes) for k, each in readings.items()}
+        overall = figures(self._windows[name] for name in answers.glances)
+        spent_usd, usd_per_s = self._spend(answers)
+        good_per_s = overall.good_per_s
+        listed = [request for glance in answers.glances.values() for request in glance.requests]
+        # A resumed request is listed by several schedulers. The one that knows most comes last, and wins.
+        listed.sort(key=lambda request: (request.status == "completed", request.status == "running"))
+        requests = {request.id: request for request in listed}
+        return Picture(
+            fleet=self._fleet.name,
+            at_s=answers.at_s,
+            figures=overall,
+            tpot_objective_ms=next((glance.tpot_objective_ms for glance in answers.glances.values()), None),
+            spent_usd=spent_usd,
+            usd_per_hour=usd_per_s and 3600 * usd_per_s,
+            usd_per_million_good=1e6 * usd_per_s / good_per_s if usd_per_s and good_per_s else None,
+            regions=[self._region(region, seen.get(region.name), answers) for region in self._fleet.regions],
+            links=[
+                _link(link, seen.get(link.source), readings.get(ends), carried.get(ends))
+                for ends, link in self._fleet.link_between.items()
+            ],
+            controller=answers.controller,
+            down=sorted(answers.silent | {node.name for node in answers.nodes if not node.running}),
+            storage_troubles=_storage_troubles(answers),
+            requests=sorted(requests.values(), key=lambda request: -request.at_s)[:_LISTED_REQUESTS],
+            tenants=tenant_figures([self._windows[name] for name in answers.glances]),
+            settings_troubles=_settings_troubles(answers.settings),
+            provider_troubles=list(answers.listing.troubles) if answers.listing else [],
+            needs_restart=sorted(node.name for node in answers.nodes if node.needs_restart),
+            is_emulated=answers.is_emulated,
+            has_real_engines=self._fleet.has_real_engines,
+            nodes={node.name: node.url for node in answers.nodes if node.running},
+        )
+
+    def _spend(self, answers: Answers) -> tuple[float | None, float | None]:
+        if answers.pods_usd is None:
+            return None, None
+        usd = answers.pods_usd + sum(self._egress_usd.values())
+        return usd, self._spending.add(answers.at_s, usd)
+
+    def _region(self, region: Region, view: RegionGlance | None, answers: Answers) -> RegionPicture:
+        listing, here = answers.listing, [node for node in answers.nodes if node.region == region.name]
+        schedulers = [node.name for node in here if node.name in answers.glances]
+        heard = {pod.name: pod for pod in view.pods} if view else {}
+        instances = listing.instances if listing else []
+        rented = {each.order.name: each for each in instances if each.order.region == region.name}
+        # Schedulers remember a pod for a while after it has gone, and know of some that were started by hand.
+        names = {*rented, *(node.name for node in here if node.role in POD_ROLES)}
+        names |= {pod.name for pod in heard.values() if pod.answering}
+        pods = [_pod(name, rented.get(name), heard.get(name)) for name in sorted(names, key=_in_number_order)]
+        quote = listing.quotes.get(region.name) if listing else None
+        return RegionPicture(
+            region.name,
+            region.cloud,
+            figures(self._windows[name] for name in schedulers),
+            pods,
+            len(schedulers),
+            quote.spot_usd_per_hour if quote else None,
+            quote.on_demand_usd_per_hour if quote else None,
+        )
+
+
+def _storage_troubles(answers: Answers) -> list[str]:
+    glances, troubles = answers.glances, []
+    if refused := [name for name, glance in glances.items() if glance.store_writable is False]:
+        regions = sorted({node.region for node in answers.nodes if node.name in refused})
+        where = "" if len(refused) == len(glances) else f" from {', '.join(regions)}"
+        troubles.append(f"The store takes no writes{where}")
+    elif answers.unwritable_stores:  # The other nodes may still have a majority.
+        troubles.append(f"No writes through {', '.join(sorted(answers.unwritable_stores))}")
+    if full := sorted(name for name, glance in glances.items() if glance.unspooled_records):
+        troubles.append(f"Disk refuses writes at {', '.join(full)}")
+    return troubles
+
+
+def _settings_troubles(settings: dict[str, SettingsStatus]) -> list[str]:
+    newest = max((status.serial for status in settings.values()), default=0)
+    behind = sorted(
+        name for name, status in settings.items() if status.serial < newest and not status.refusal
+    )
+    troubles = [
+        f"{name} kept its old settings: {each.refusal}" for name, each in settings.items() if each.refusal
+    ]
+    return sorted(troubles) + [f"Older tenants and objectives at {', '.join(behind)}"] * bool(behind)
+
+
+def _views_by_region(answers: Answers) -> dict[str, RegionGlance]:
+    return {name: view for glance in answers.glances.values() for name, view in glance.regions.items()}
+
+
+def _pod(name: str, rented: Instance | None, heard: PodGlance | None) -> Pod:
+    on_demand = bool(rented and not rented.order.spot)
+    role = ("decode" if heard.decodes else "prefill") if heard else rented.order.role if rented else "decode"
+    is_booting = rented is not None and rented.state == "booting"
+    if not (heard and heard.answering) or (
+        is_booting and heard.fault
+    ):  # A pod may join before its engine is up.
+        return Pod(name, role, "booting" if is_booting else "silent", on_demand)
+    if heard.fault:
+        return Pod(name, role, "failing", on_demand, streams=heard.streams, fault=heard.fault)
+    state: PodState = "leaving" if not heard.open or (rented and rented.state == "noticed") else "serving"
+    if state == "serving" and heard.slowdown > _SLOW:
+        state = "slow"
+    loads = round(heard.busy_fraction, 3), round(heard.memory_fraction, 3)
+    return Pod(
+        name,
+        role,
+        state,
+        on_demand,
+        *loads,
+        heard.streams,
+        activity="decode" if heard.streams else "prefill" if heard.is_prefilling else "idle",
+        waiting=heard.waiting,
+        host_fraction=heard.host_fraction and round(heard.host_fraction, 3),
+        slowdown=round(heard.slowdown, 2),
+    )
+
+
+def _link(
+    link: Link, view: RegionGlance | None, reading: Reading | None, carried_bytes_per_s: float | None
+) -> LinkPicture:
+    state = next((state for state in view.links if state.to_region == link.target), None) if view else None
+    return LinkPicture(
+        link.source,
+        link.target,
+        link.reserved_gbps,
+        link.emulated_gbps or link.reserved_gbps,
+        state.capacity_bytes_per_s / BYTES_PER_S_PER_GBPS if state else None,
+        carried_bytes_per_s and carried_bytes_per_s / BYTES_PER_S_PER_GBPS,
+        state.used_bytes_per_s / BYTES_PER_S_PER_GBPS if state else None,
+        state.backlog_s if state else None,
+        (0.0 if reading.cut else reading.gbps) if reading else None,
+    )
+
+
+def _in_number_order(name: str) -> str:
+    return re.sub(r"\d+", lambda number: number[0].zfill(9), name)

@@ -1,0 +1,103 @@
+"""Cuts cache into pieces to send, and puts arriving pieces back together.
+
+A block is usable only when every layer of it has arrived and passed its check. The seal covers the blocks'
+hashes as well as the data, and the receiver uses its own hashes, so a piece of another prefix fails too.
+"""
+
+from zlib import crc32
+
+import numpy as np
+
+from lanternfall.engine.interface import ALL_LAYERS
+from lanternfall.engine.simulated.executor_channel import Transfer
+from lanternfall.engine.simulated.kv_chunks_shares import ROW_BYTES, ROW_WORDS, as_table
+from lanternfall.protocol.messages import Piece
+from lanternfall.protocol.request_blocks import HASH_BYTES, LAYER_GROUPS
+
+_LAYER_BYTES = 16  # A piece of one layer group holds, for each block, the state before it and one share.
+
+
+def cut(rows: bytes, hashes: bytes, first_block: int, layer_group: int = ALL_LAYERS) -> Piece:
+    """`rows` are those of the blocks from `first_block` on."""
+    data = rows if layer_group == ALL_LAYERS else as_table(rows)[:, [0, 1 + layer_group]].tobytes()
+    return Piece(first_block, layer_group, data, _seal(hashes, first_block, layer_group, data))
+
+
+def blocks_in(layer_group: int, data: bytes) -> int:
+    return len(data) // (ROW_BYTES if layer_group == ALL_LAYERS else _LAYER_BYTES)
+
+
+def share_of_blocks(piece: Piece) -> float:
+    """How many blocks' worth of memory it stands for."""
+    return blocks_in(piece.layer_group, piece.data) / (1 if piece.layer_group == ALL_LAYERS else LAYER_GROUPS)
+
+
+def is_sound(piece: Piece, hashes: bytes) -> bool:
+    return (
+        ALL_LAYERS <= piece.layer_group < LAYER_GROUPS
+        and len(piece.data) % (ROW_BYTES if piece.layer_group == ALL_LAYERS else _LAYER_BYTES) == 0
+        and piece.seal == _seal(hashes, piece.first_block, piece.layer_group, piece.data)
+    )
+
+
+def _seal(hashes: bytes, first_block: int, layer_group: int, data: bytes) -> int:
+    named = hashes[: (first_block + blocks_in(layer_group, data)) * HASH_BYTES]
+    return crc32(data, crc32(named, first_block * 8 + layer_group + 1))
+
+
+class Inbound:
+    """The blocks from `first_block` on, as they arrive: in any order, and perhaps twice."""
+
+    def __init__(self, hashes: bytes, first_block: int, most_blocks: int) -> None:
+        self.first_block = first_block
+        self._transfers: list[Transfer] = []
+        self._earliest_s = 0.0
+        self._hashes, self._most_blocks = hashes, most_blocks
+        self._pieces: dict[tuple[int, int], Piece] = {}
+        self.arrived_blocks = 0.0
+        self.is_by_layer = False
+
+    @property
+    def lands_s(self) -> float:
+        """When the last piece so far will be in memory, unless other transfers join."""
+        return max([self._earliest_s, *[transfer.ends_s for transfer in self._transfers]])
+
+    def take(self, piece: Piece, earliest_s: float, transfer: Transfer | None = None) -> bool:
+        """False if the piece fails its check."""
+        end_block = piece.first_block + blocks_in(piece.layer_group, piece.data)
+        if not (
+            self.first_block <= piece.first_block < end_block <= self._most_blocks and self.passes(piece)
+        ):
+            return False
+        if (piece.first_block, piece.layer_group) not in self._pieces:
+            self._pieces[piece.first_block, piece.layer_group] = piece
+            self.arrived_blocks += share_of_blocks(piece)
+            self._earliest_s = max(self._earliest_s, earliest_s)
+            self._transfers += [transfer] if transfer else []
+            self.is_by_layer |= piece.layer_group != ALL_LAYERS
+        return True
+
+    def passes(self, piece: Piece) -> bool:
+        return is_sound(piece, self._hashes)
+
+    def rows_if_complete(self, end_block: int) -> bytes | None:
+        if self.first_block + self.arrived_blocks < end_block:
+            return None
+        rows = self.whole_rows()
+        return rows if self.first_block + len(rows) // ROW_BYTES == end_block else None
+
+    def whole_rows(self) -> bytes:
+        """The leading blocks that have every layer."""
+        if len(self._pieces) == 1 and (piece := self._pieces.get((self.first_block, ALL_LAYERS))):
+            return piece.data
+        table = np.zeros((self._most_blocks + 1, ROW_WORDS), np.uint64)
+        landed = np.zeros(table.shape, np.bool_)
+        for piece in self._pieces.values():
+            blocks = slice(piece.first_block, piece.first_block + blocks_in(piece.layer_group, piece.data))
+            columns = (
+                list(range(ROW_WORDS)) if piece.layer_group == ALL_LAYERS else [0, 1 + piece.layer_group]
+            )
+            table[blocks, columns] = np.frombuffer(piece.data, np.uint64).reshape(-1, len(columns))
+            landed[blocks, columns] = True
+        whole_blocks = int(landed[self.first_block :].all(axis=1).argmin())
+        return table[self.first_block : self.first_block + whole_blocks].tobytes()

@@ -1,0 +1,126 @@
+"""Sends cache to another region, never faster than the link's gate allows.
+
+Not a byte leaves without a slice, and a slice is spent at once or not at all. A transfer asks for its next
+slice as soon as it has spent the last, so its rate does not depend on the link's round trip. It stays open
+until the gate has seen it arrive, so that it can still be revoked if its last slices are stranded.
+"""
+
+from lanternfall.pod.state_far_transfer import FarTransfer
+from lanternfall.protocol.control_messages_links import (
+    SLICE_VALID_S,
+    LinkAsk,
+    LinkDone,
+    LinkGrant,
+    LinkRefusal,
+    LinkReport,
+    Slice,
+    SliceAsk,
+)
+from lanternfall.protocol.messages import FarBlocks, Piece
+from lanternfall.protocol.node import Node
+
+_GATE_SILENT_S = 1.5
+_CONNECTING_POLL_S = 0.01
+
+
+class FarSender:
+    def __init__(self, pod: Node) -> None:
+        self._port = pod.port
+        self._transfers: dict[int, FarTransfer] = {}
+        self._gate, self._gate_heard_s = "", float("-inf")
+        pod.handlers |= {
+            LinkReport: self._on_report,
+            LinkGrant: self._on_grant,
+            LinkRefusal: self._on_refusal,
+            Slice: self._on_slice,
+            LinkDone: self._on_done,
+        }
+
+    def open(self, transfer: FarTransfer, to_region: str, ready_in_s: float, within_s: float) -> bool:
+        """False if no gate owns the links now."""
+        if self._port.now_s() - self._gate_heard_s > _GATE_SILENT_S:
+            return False
+        transfer.gate = self._gate
+        self._port.ready_for_bulk(transfer.receiver)  # Connects while the gate and the prefill do their work.
+        self._transfers[transfer.attempt] = transfer
+        self._port.send(
+            self._gate, LinkAsk(transfer.attempt, to_region, transfer.size_bytes, ready_in_s, within_s)
+        )
+        return True
+
+    def add(self, transfer: FarTransfer, piece: Piece, size_bytes: int) -> None:
+        if not transfer.pieces:
+            transfer.asked_s = None  # The last ask was for nothing.
+        transfer.ready_bytes += size_bytes
+        transfer.pieces.append((transfer.ready_bytes, piece))
+        self._ask(transfer)
+
+    def close(self, transfer: FarTransfer) -> None:
+        if self._transfers.pop(transfer.attempt, None):
+            self._port.send(transfer.gate, LinkDone(transfer.attempt))
+
+    def _ask(self, transfer: FarTransfer) -> None:
+        """Even with nothing ready, so that the gate can tell a long prefill from a dead sender."""
+        if transfer.granted and transfer.asked_s is None:
+            transfer.number += 1
+            transfer.asked_s = self._port.now_s()
+            if not self._port.ready_for_bulk(transfer.receiver):  # A slice would lapse before it could leave.
+                again_s = transfer.asked_s + _CONNECTING_POLL_S
+                self._port.call_at(again_s, self._ask_again, transfer, transfer.number)
+                return
+            waiting_bytes = transfer.ready_bytes - transfer.sent_bytes
+            ask = SliceAsk(transfer.attempt, transfer.number, waiting_bytes, transfer.sent_bytes)
+            self._port.send(transfer.gate, ask)
+            self._port.call_at(transfer.asked_s + SLICE_VALID_S, self._ask_again, transfer, transfer.number)
+
+    def _ask_again(self, transfer: FarTransfer, number: int) -> None:
+        if transfer.number != number or self._transfers.get(transfer.attempt) is not transfer:
+            return
+        if transfer.gate != self._gate or self._port.now_s() - self._gate_heard_s > _GATE_SILENT_S:
+            self.close(transfer)
+            transfer.on_refused()
+        else:
+            transfer.asked_s = None
+            self._ask(transfer)
+
+    def _on_report(self, gate: str, _: LinkReport) -> None:
+        self._gate, self._gate_heard_s = gate, self._port.now_s()
+
+    def _on_grant(self, gate: str, grant: LinkGrant) -> None:
+        transfer = self._transfers.get(grant.transfer)
+        if transfer and not transfer.granted and transfer.gate == gate:
+            transfer.granted = True
+            transfer.on_granted(grant.arrives_in_s)
+            self._ask(transfer)
+
+    def _on_refusal(self, gate: str, refusal: LinkRefusal) -> None:
+        transfer = self._transfers.get(refusal.transfer)
+        if transfer and transfer.gate == gate:
+            del self._transfers[refusal.transfer]
+            transfer.on_refused()
+
+    def _on_slice(self, gate: str, granted: Slice) -> None:
+        transfer = self._transfers.get(granted.transfer)
+        if (
+            not transfer
+            or transfer.asked_s is None
+            or (gate, granted.number) != (transfer.gate, transfer.number)
+        ):
+            return
+        if self._port.now_s() - transfer.asked_s < SLICE_VALID_S:
+            size_bytes = min(granted.size_bytes, transfer.ready_bytes - transfer.sent_bytes)
+            transfer.sent_bytes += size_bytes
+            pieces = []
+            while transfer.pieces and transfer.pieces[0][0] <= transfer.sent_bytes:
+                pieces.append(transfer.pieces.popleft()[1])
+            self._port.send(
+                transfer.receiver, FarBlocks(size_bytes, transfer.attempt, pieces, gate, granted.number)
+            )
+        transfer.asked_s = None
+        self._ask(transfer)
+
+    def _on_done(self, gate: str, done: LinkDone) -> None:
+        transfer = self._transfers.get(done.transfer)
+        if transfer and transfer.gate == gate:
+            del self._transfers[done.transfer]
+            transfer.on_arrived()

@@ -1,0 +1,1 @@
+"""What all nodes agree on: requests, block hashes, messages, and the interface between a core and its runtime."""

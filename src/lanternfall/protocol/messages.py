@@ -1,0 +1,237 @@
+"""Between a scheduler and the pods that serve its requests.
+
+An offer travels along its route, which starts at the decode pod. Each pod takes what it needs, tells the
+next how much it has already, and answers only after the next has. So one `Granted` means that every owner
+on the route has set its part aside, and cache flows back the way the offer came:
+
+    scheduler ─ Offer ─▶ decode ─ Offer ─▶ prefill ─ Offer ─▶ source
+    scheduler ◀ Granted ─ decode ◀ Granted ─ prefill ◀ Granted ─ source
+    scheduler ◀ TokenFrame ─ decode ◀═ Blocks ═ prefill ◀═ Blocks ═ source
+"""
+
+from enum import IntEnum
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
+from lanternfall.protocol.messages_base import Amount, Bulk, Id, Message, Quantity, Seconds
+from lanternfall.protocol.request_generation import EngineFailure, Sampling
+
+TokenCount = Annotated[int, Meta(ge=0, le=MAX_CONTEXT_TOKENS)]
+
+EXPIRY_GRACE_S = 2.0  # What a pod holds for an offer outlasts the scheduler's patience by this much.
+
+
+class Urgency(IntEnum):
+    RECOVERY = 0  # An accepted stream that has stopped. It goes first, and may use the headroom.
+    MOVE = 1  # An accepted stream that is still running elsewhere.
+    NEW = 2
+    # Taken only where it is in nobody's way: it is late already, or its tenant is over its share.
+    THRIFTY = 3
+
+
+class Shortage(IntEnum):
+    MEMORY = 0
+    DECODE = 1
+    PREFILL = 2
+    LINK = 3
+    STALE = 4  # The prefix that the plan counted on is gone.
+    CLOSED = 5  # Draining, or not in that role.
+    BROKEN = 6  # A transfer failed its check, a hold expired, or an engine failed.
+
+
+class Leg(Struct, frozen=True, array_like=True, gc=False):
+    pod: str
+    computes: bool  # Whether the prefill runs here.
+    expected_blocks: TokenCount = 0  # What the plan believes that it holds.
+    layered: bool = False  # It sends each layer as it is made, rather than all at the end.
+    transfer_s: Quantity = 0.0  # How long after its prefill the last of its cache should land.
+    gives_up: bool = False  # Another pod is to keep the conversation, so this one's copy is spare afterwards.
+    takes_over: Id = 0  # An attempt that is decoding there, and that this one replaces.
+
+
+class Reply(Struct, frozen=True, array_like=True, gc=False):
+    """What the decode pod is to make. Counts include `so_far`."""
+
+    request_id: str
+    so_far: bytes  # What earlier attempts delivered. It ends the context, unless `sampling` cannot continue.
+    max_tokens: TokenCount
+    ignore_eos: bool
+    sim_output_tokens: Amount
+    deadline_in_s: Seconds
+    keeper: str  # The pod that should hold the conversation for its next turn, if any.
+    sampling: Sampling | None = None
+    backup: str = ""  # The pod that should hold a replica of its KV cache while it runs.
+    # The reply's first token meets the SLO if it leaves the decode pod within this long. Flex work has none.
+    slo_in_s: Seconds | None = None
+
+
+class Offer(Message):
+    attempt: Id  # Names every hold and transfer made for this offer. Never used again.
+    scheduler: str
+    route: Annotated[tuple[Leg, ...], Meta(min_length=1, max_length=3)]  # The first leg is the recipient's.
+    root: bytes
+    hashes: bytes
+    context_tokens: TokenCount
+    first_block: TokenCount  # The plan counts on this many blocks being cached,
+    tokens: bytes  # so only the tokens after them are sent.
+    urgency: Urgency
+    due_in_s: Seconds  # When the recipient's part should be done.
+    patience_s: Seconds  # How far past that, or past its own quote, the scheduler will wait.
+    reply: Reply | None = None  # For the decode pod only.
+    have_blocks: TokenCount = 0  # What the sender has, and need not be sent.
+    alternates: tuple[
+        str, ...
+    ] = ()  # Other prefill pods, for the decode pod to try in turn if the route's is full.
+    adapter: str = ""  # The LoRA adapter that computes its KV cache, if any.
+
+
+class Granted(Message):
+    attempt: Id
+    ready_in_s: Seconds
+    supplies_blocks: TokenCount  # The sender's cache will reach this far.
+    cached_tokens: TokenCount  # What nobody has to compute.
+    reused_tokens: TokenCount = 0  # What the sender itself held.
+    fetched: bool = False  # Whether the plan's source pod was needed.
+    ahead: bytes = b""  # In a takeover: tokens made beyond the offer's context, and their cache.
+    ahead_cache: bytes = b""
+    host_tokens: TokenCount = 0  # The part of `cached_tokens` that is loaded from host memory.
+    estimated: bool = False  # The counts of cached tokens are the pod's guess at what its engine has.
+    prefill_pod: str = ""  # Set if the decode pod chose another than the plan's: an alternate, or itself.
+    awaits_prefix: bool = False  # Another job is computing some of `cached_tokens`. A `CacheHit` will follow.
+
+
+class Declined(Message):
+    """Instead of `Granted`, or after it if the attempt cannot go on. The sender holds nothing for it now."""
+
+    attempt: Id
+    pod: str  # Who was short.
+    shortage: Shortage
+    hit_blocks: TokenCount = 0
+    failure: EngineFailure | None = None  # If a real engine rejected or failed the request.
+
+
+class Cancel(Message):
+    attempt: Id
+
+
+class Piece(Struct, frozen=True, array_like=True, gc=False):
+    """Some layers of a run of blocks."""
+
+    first_block: TokenCount
+    layer_group: int  # Or -1 for all of them.
+    data: bytes
+    seal: int  # A checksum over the data and the blocks' hashes.
+
+
+class Blocks(Message):
+    """Cache moving inside a region, where the fabric's time is modelled."""
+
+    attempt: Id
+    piece: Piece
+    lands_in_s: Seconds
+
+
+class FarBlocks(Bulk):
+    """One slice of cache crossing a link, with the pieces that it completes."""
+
+    attempt: Id
+    pieces: list[Piece]
+    gate: str
+    number: Id
+
+
+class Keep(Message):
+    """A finished reply's blocks, for the pod that holds its prompt."""
+
+    hashes: bytes  # From the start of the conversation.
+    piece: Piece
+
+
+class KeepWanted(Message):
+    """The keeper evicted some of the prompt while the reply ran, and has it only up to this block."""
+
+    hashes: bytes
+    first_block: TokenCount
+
+
+class AskCacheTargets(Message):
+    """From a pod that is about to be taken away, to a scheduler of its region."""
+
+
+class CacheTargets(Message):
+    """The pods that it should hand its KV cache to."""
+
+    pods: list[str]
+
+
+class Replicate(Message):
+    """Names a running context to its backup, with its newest blocks, if any."""
+
+    replica: Id
+    blocks: Keep
+    lands_in_s: Seconds
+
+
+class ReplicaWanted(Message):
+    """The backup has that context only up to this block."""
+
+    replica: Id
+    first_block: TokenCount
+
+
+class ChangeBackup(Message):
+    """From a stream's scheduler to its decode pod, when its backup has been lost."""
+
+    attempt: Id
+    backup: str
+
+
+class DropReplica(Message):
+    replica: Id
+
+
+class TokenFrame(Message):
+    """All of one pod's new tokens for one scheduler, as `token_rows`."""
+
+    rows: bytes
+    wants_answer: bool = False  # A pod stops the streams of a scheduler that stays silent.
+
+
+class Listening(Message):
+    """The answer that a frame wanted."""
+
+
+class Attach(Message):
+    """Asks for a request's tokens again, after a lost frame or for a client that resumed."""
+
+    attempt: Id
+    request_id: str
+    position: TokenCount
+    claim: bool  # If it is running, it becomes this attempt of this scheduler.
+
+
+class Replay(Message):
+    attempt: Id
+    position: TokenCount
+    tokens: bytes
+    end: Annotated[int, Meta(ge=0, le=2)]  # As in `token_rows`.
+    running: bool  # Whether more will follow.
+    backup: str = ""
+
+
+class Claimed(Message):
+    """A resume on another connection has taken this attempt's stream over, so it will get no more tokens."""
+
+    attempt: Id
+
+
+class Evacuate(Message):
+    """The sender has ejected this pod, and wants its own streams moved as fast as they can go."""
+
+
+class Move(Message):
+    """These streams would be better off elsewhere. They keep running until they are taken over."""
+
+    attempts: list[Id]

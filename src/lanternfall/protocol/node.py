@@ -1,0 +1,149 @@
+"""How a core meets the world.
+
+A core (scheduler, pod, gate or controller) has no sockets, clock or global randomness. It is handed a
+`Port`, and a runtime calls it with one event at a time. The socket runtime makes each core a process; the
+simulator runs the same code in virtual time.
+
+The network promises little. A message may be lost, late, repeated or passed by a later one, and may reach a
+later incarnation of the node that it was sent to. Clocks agree on the length of a second and nothing else,
+so messages carry durations, never times.
+"""
+
+from collections.abc import Callable, Iterable, Mapping
+from dataclasses import dataclass, replace
+from random import Random
+from typing import Any, Literal, Protocol
+
+from msgspec import Struct
+
+from lanternfall.config.fleet import Fleet
+from lanternfall.protocol.messages_base import Message
+from lanternfall.protocol.reference import Tokens
+
+Role = Literal["scheduler", "prefill", "decode", "link", "controller", "store", "world"]
+POD_ROLES = ("prefill", "decode")
+
+
+class Member(Struct, frozen=True):
+    name: str  # Kept across restarts.
+    role: Role  # A pod's may change while it runs; its own `Status` has the last word.
+    region: str
+    incarnation: int  # New at each start. Nothing known about one incarnation holds for the next.
+    address: str = ""  # host:port for messages. Only the socket runtime reads it.
+    url: str = ""  # Of its HTTP port, for operators, as is the next.
+    fleet_digest: str = ""  # Of what it read from the fleet file as it started.
+
+
+@dataclass(frozen=True)
+class Charter:
+    """What every node of one cluster is told at its start."""
+
+    fleet: Fleet
+    secret: bytes
+    alphabet: Tokens
+
+
+class Entry(Struct, frozen=True):
+    value: bytes
+    revision: int  # Rises with every write to the key. 0 means that the key does not exist.
+
+
+class Store(Protocol):
+    """A replicated map. Each call answers exactly once, later, with `None` if the store did not reply."""
+
+    def read(self, key: str, then: Callable[[Entry | None], None]) -> None:
+        """The answer may be stale, so it proves nothing about ownership."""
+
+    def swap(self, key: str, value: bytes, revision: int, then: Callable[[int | None], None]) -> None:
+        """Writes if the key is still at `revision`. Answers the new revision, or 0 if it was not.
+
+        After `None` the write may or may not have happened.
+        """
+
+
+class Port(Protocol):
+    me: Member
+    rng: Random
+
+    @property
+    def store(self) -> Store: ...
+
+    def now_s(self) -> float:
+        """Monotonic, and it keeps running while the node is paused."""
+
+    def send(self, to: str, message: Message) -> None:
+        """Never blocks, raises or calls back. The message must not be changed afterwards."""
+
+    def broadcast(self, to: Iterable[str], message: Message) -> None: ...
+
+    def ready_for_bulk(self, to: str) -> bool:
+        """Whether `Bulk` for that far node would enter the link at once. If not, it connects."""
+
+    def call_at(self, at_s: float, callback: Callable[..., None], *args: Any) -> None:
+        """Timers cannot be cancelled; a callback checks whether it still matters."""
+
+
+class Node:
+    """A core. It receives the kinds of message that it lists in `handlers`, and ignores the rest."""
+
+    def __init__(self, port: Port, charter: Charter) -> None:
+        self.port = port
+        self.charter = charter
+        self.members: Mapping[str, Member] = {}
+        self.handlers: dict[type, Callable[[str, Any], None]] = {}
+
+    def start(self) -> None:
+        """Called once, after the first `on_members`."""
+
+    def on_message(self, sender: str, message: Message) -> None:
+        if handler := self.handlers.get(type(message)):
+            handler(sender, message)
+
+    def on_members(self, members: Mapping[str, Member]) -> None:
+        """The whole last known membership. It may list the dead, and stands still while the store is away."""
+        self.members = members
+
+    def reconfigure(self, fleet: Fleet) -> None:
+        """The same fleet, with other tenants or objectives. A core that keeps anything from them extends this."""
+        self.charter = replace(self.charter, fleet=fleet)
+
+    def on_peer_down(self, name: str) -> None:
+        """A connection to that node broke or was refused. A frozen or cut-off node gives no such sign."""
+
+    def every(self, interval_s: float, callback: Callable[[], None]) -> None:
+        """Repeats for ever, from a random phase so that nodes do not act in step."""
+
+        def run() -> None:
+            self.port.call_at(self.port.now_s() + interval_s, run)
+            callback()
+
+        self.port.call_at(self.port.now_s() + self.port.rng.random() * interval_s, run)
+
+    def names_of(self, role: Role, region: str | None = None) -> list[str]:
+        members = self.members.values()
+        return sorted(m.name for m in members if m.role == role and region in (None, m.region))
+
+
+def starting_nodes(fleet: Fleet) -> list[tuple[str, Role, str]]:
+    """The name, role and region of each core that a fleet starts with."""
+    nodes: list[tuple[str, Role, str]] = []
+    for region in fleet.regions:
+        place = region.name
+        nodes += [(f"{place}-scheduler-{n}", "scheduler", place) for n in range(region.schedulers)]
+        if len(fleet.regions) > 1:
+            nodes += [(f"{place}-gate-{n}", "link", place) for n in range(region.gates)]
+        for n in range(region.pods):
+            nodes.append((f"{place}-pod-{n}", "prefill" if n < region.prefill_pods else "decode", place))
+    for n in range(fleet.controllers):
+        nodes.append((f"controller-{n}", "controller", fleet.regions[n % len(fleet.regions)].name))
+    return nodes
+
+
+def engine_urls(fleet: Fleet) -> dict[str, str]:
+    """By the name of the pod that wraps each."""
+    return {f"{place.name}-pod-{n}": url for place in fleet.regions for n, url in enumerate(place.engines)}
+
+
+def store_regions(fleet: Fleet) -> list[str]:
+    """Where each store node stands."""
+    return [fleet.regions[n % len(fleet.regions)].name for n in range(fleet.stores)]

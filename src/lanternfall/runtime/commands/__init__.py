@@ -1,1 +1,0 @@
-"""Rents real engines by running an operator's own start and stop commands."""

@@ -1,1 +1,0 @@
-"""Rents pods from Kubernetes: one cluster, or one namespace, for each region."""

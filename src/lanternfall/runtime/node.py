@@ -1,0 +1,141 @@
+"""Puts one core on the air: its sockets, its store and its place in the membership.
+
+A station waits for none of them to answer. It starts its core on the members that it knew when it last ran,
+so a node that restarts while the store is away still serves.
+"""
+
+import asyncio
+import logging
+import time
+from collections.abc import AsyncIterator, Mapping, Sequence
+from contextlib import asynccontextmanager
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import msgspec
+
+from lanternfall.config.loader_settings import startup_digest
+from lanternfall.protocol.node import POD_ROLES, Charter, Member, Node, Role
+from lanternfall.runtime.membership import Membership
+from lanternfall.runtime.process_files import read_if_present, write_atomically
+from lanternfall.runtime.rpc import SocketPort
+from lanternfall.runtime.store import Connection, NatsStore, Table
+from lanternfall.runtime.tls import Tls
+
+log = logging.getLogger(__name__)
+
+CONTROL_TABLE, MEMBERS_TABLE = "control", "members"
+_SAVE_MEMBERS_S = 2.0
+_GOODBYE_S = _INTRODUCE_S = 1.0
+
+
+@dataclass(frozen=True)
+class Site:
+    """Where one node stands, and what it can reach from there."""
+
+    name: str
+    role: Role
+    region: str
+    address: str  # As peers dial it.
+    bind_host: str
+    http_port: int
+    disk: Path
+    stores: Sequence[str]  # Nearest first.
+    via: Mapping[str, str] = field(default_factory=dict)  # By region: the relay to go through, if any.
+    tls: Tls | None = None
+    is_guest: bool = False  # The fleet file has no part of the links' shares for this node by name.
+    url: str = ""  # Of its HTTP port, as operators dial it.
+
+
+class Station:
+    def __init__(self, site: Site, charter: Charter) -> None:
+        self.site, self.charter = site, charter
+        self._members_file = site.disk / "members.json"
+        known = self._last_known()
+        # The clock, for a node with an empty disk; the disk, for one whose clock went back.
+        incarnation = max(
+            [time.time_ns() // 1000, *(m.incarnation + 1 for m in known if m.name == site.name)]
+        )
+        me = Member(
+            site.name,
+            site.role,
+            site.region,
+            incarnation,
+            site.address,
+            site.url,
+            startup_digest(charter.fleet),
+        )
+        self.connection = Connection(site.stores, charter.secret, charter.fleet.stores, site.tls)
+        self.control = Table(self.connection, CONTROL_TABLE)
+        self.port = SocketPort(me, charter, NatsStore(self.control), known, site.via, site.tls, site.is_guest)
+        members = Table(self.connection, MEMBERS_TABLE)
+        self.membership = Membership(me, members, self.port.roll, self.port.spread_news)
+
+    async def take_seat(self) -> None:
+        """A guest waits here for its seat. Joining without one would draw work that it could not answer."""
+        if (seat := self.port.seat) is None:
+            return
+        log.info("waiting for a guest's seat")
+        seat.start()
+        async with self.connection.kept():
+            while not seat.is_held():
+                await asyncio.sleep(0.05)
+
+    @asynccontextmanager
+    async def running(self, node: Node) -> AsyncIterator[None]:
+        """A failure of any background duty ends the node: it is better restarted than half alive."""
+        await self.port.open(node, self.site.bind_host)
+        duties = [self.connection.keep(), self.membership.follow(), self.membership.beat(), self._remember()]
+        if self.site.role == "scheduler":
+            duties.append(self._introduce_without_store())
+        if self._is_warden():
+            duties.append(self.membership.keep_watch(self.control))
+        try:
+            async with asyncio.TaskGroup() as group:
+                tasks = [group.create_task(duty) for duty in duties]
+                yield
+                tasks[1].cancel()  # Or it would see its own departure, and rejoin.
+                await asyncio.wait([group.create_task(self.membership.leave())], timeout=_GOODBYE_S)
+                for task in tasks:
+                    task.cancel()
+        finally:
+            self.port.close()
+
+    async def _introduce_without_store(self) -> None:
+        """Pods and gates report only to schedulers that they know, and forget one that is down for long."""
+        while True:
+            await asyncio.sleep(_INTRODUCE_S)
+            if self.membership.in_touch:
+                continue
+            members = list(self.port.roll.members.values())
+            # Another region's nodes report here only if they have no scheduler of their own.
+            summarised = {m.region for m in members if m.role == "scheduler"} - {self.site.region}
+            for member in members:
+                if member.role in (*POD_ROLES, "link") and member.region not in summarised:
+                    self.port.dial(member.name)
+
+    def _is_warden(self) -> bool:
+        """Hearing every heartbeat is a job for nodes that carry no requests, if the fleet has any."""
+        fleet = self.charter.fleet
+        has_idle_nodes = fleet.controllers > 0 or len(fleet.regions) > 1
+        return self.site.role in (("controller", "link") if has_idle_nodes else ("scheduler",))
+
+    def _last_known(self) -> list[Member]:
+        try:
+            known = msgspec.json.decode(read_if_present(self._members_file) or b"[]", type=list[Member])
+        except msgspec.DecodeError:
+            log.warning("the saved membership is damaged, and ignored")
+            return []
+        return [member for member in known if member.region in self.charter.fleet.region_named]
+
+    async def _remember(self) -> None:
+        roll, saved = self.port.roll, -1
+        while True:
+            if saved != (changes := roll.changes):
+                content = msgspec.json.encode(list(roll.members.values()))
+                try:
+                    await asyncio.to_thread(write_atomically, self._members_file, content, durably=True)
+                    saved = changes
+                except OSError as error:
+                    log.warning("could not save the membership: %s", error)
+            await asyncio.sleep(_SAVE_MEMBERS_S)

@@ -1,0 +1,145 @@
+"""What is waiting to go to one peer, and the connection that it goes on.
+
+The connection is made when there is something to send, and never otherwise. When it fails, what was waiting
+is lost, as the network allows: the core hears that the peer is down and decides what is still worth saying.
+"""
+
+import asyncio
+import logging
+import socket
+import ssl
+from collections.abc import Callable
+from dataclasses import dataclass
+from random import random
+from time import monotonic
+
+from lanternfall.protocol.node import Member
+from lanternfall.runtime.connection import HANDSHAKE_S, Channel, is_own_shortage
+from lanternfall.runtime.connection_frames import ProtocolError
+from lanternfall.runtime.connection_handshake import Handshake
+
+log = logging.getLogger(__name__)
+
+MAX_QUEUED_BYTES = 32 * 2**20  # For one peer. Beyond it, new messages are dropped.
+_FIRST_WAIT_S, _LONGEST_WAIT_S = 0.02, 0.5
+
+
+@dataclass(frozen=True)
+class Way:
+    """How to reach a peer: straight, or through a relay that is first told where to go."""
+
+    address: str
+    preamble: bytes = b""
+
+
+@dataclass(frozen=True)
+class Caller:
+    """What all of a node's outboxes share."""
+
+    me: Member
+    key: bytes
+    tls: ssl.SSLContext | None
+    on_open: Callable[["Outbox", list[bytes]], None]  # Takes back what was posted while it was dialling.
+    on_down: Callable[[str], None]
+
+
+def split_address(address: str) -> tuple[str, int]:
+    host, _, port = address.rpartition(":")
+    return host, int(port)
+
+
+class Outbox:
+    def __init__(self, caller: Caller, peer: Member, way: Way) -> None:
+        self._caller, self._way = caller, way
+        self.peer = peer
+        self.frames: list[bytes] = []
+        self.queued_bytes = 0  # Here, and in the transport when last looked at.
+        self._channel: Channel | None = None
+        self._transport: asyncio.Transport | None = None  # Set once the peer is proven.
+        self._dialling: asyncio.Task[None] | None = None
+        self._wait_s = 0.0
+        self._dial_at_s = 0.0
+        self._closed = False
+        self.dialled_at_s = 0.0
+
+    @property
+    def is_open(self) -> bool:
+        return self._transport is not None
+
+    def has_room(self, size_bytes: int) -> bool:
+        if self._transport and not self.frames:
+            self.queued_bytes = self._transport.get_write_buffer_size()
+        return self.queued_bytes + size_bytes <= MAX_QUEUED_BYTES
+
+    def flush(self) -> None:
+        transport = self._transport
+        if transport is not None and not transport.is_closing():
+            transport.write(b"".join(self.frames))
+            self.frames.clear()
+            self.queued_bytes = transport.get_write_buffer_size()
+        elif self.frames:
+            self.dial()
+
+    def dial(self) -> None:
+        """Harmless if the connection is open, or on its way."""
+        if self._dialling is None and not self._closed:
+            self.dialled_at_s = monotonic()
+            self._dialling = asyncio.create_task(self._dial())
+
+    def close(self) -> None:
+        channel, self._channel, self._closed = self._channel, None, True
+        if self._dialling:
+            self._dialling.cancel()
+        if channel:
+            channel.drop(ConnectionAbortedError())
+        self.frames.clear()
+
+    async def _dial(self) -> None:
+        if (wait_s := self._dial_at_s - monotonic()) > 0:
+            await asyncio.sleep(wait_s)
+        caller, loop = self._caller, asyncio.get_running_loop()
+        handshake = Handshake(caller.key, caller.me, self.peer.name)
+        channel = self._channel = Channel(handshake, self._on_proven, _refuse_frame, self._on_lost)
+        sock = None
+        try:
+            async with asyncio.timeout(HANDSHAKE_S):
+                sock = socket.socket()
+                sock.setblocking(False)
+                await loop.sock_connect(sock, split_address(self._way.address))
+                sock.send(self._way.preamble)  # Outside TLS, for the relay to read.
+                host = split_address(self.peer.address)[0] if caller.tls else None
+                await loop.create_connection(lambda: channel, sock=sock, ssl=caller.tls, server_hostname=host)
+                sock = None
+        except (OSError, ValueError) as error:
+            self._on_lost(channel, error)
+        finally:
+            if sock:
+                sock.close()
+
+    def _on_proven(self, channel: Channel, peer: Member) -> None:
+        self.peer, self._transport, self._wait_s = peer, channel.transport, 0.0
+        held, self.frames, self.queued_bytes = self.frames, [], 0
+        self._caller.on_open(self, held)
+
+    def _on_lost(self, channel: Channel, why: Exception | None) -> None:
+        if channel is not self._channel:
+            return
+        is_short = is_own_shortage(why)
+        if self._transport or not self._wait_s:  # Once for each outage.
+            facts = {"peer": self.peer.name, "why": repr(why)}
+            if is_short:
+                log.error("out of open files or local ports, so a peer cannot be dialled", extra=facts)
+            else:
+                log.info("no connection to a peer", extra=facts)
+        self._channel = self._transport = self._dialling = None
+        self.frames.clear()
+        self.queued_bytes = 0
+        self._wait_s = min(max(2 * self._wait_s, _FIRST_WAIT_S), _LONGEST_WAIT_S)
+        self._dial_at_s = monotonic() + self._wait_s * (0.5 + random() / 2)
+        # Neither is evidence against the peer: after a silence, this node may be the one that froze.
+        if not (is_short or isinstance(why, TimeoutError)):
+            self._caller.on_down(self.peer.name)
+
+
+def _refuse_frame(sender: str, body: memoryview) -> None:
+    raise ProtocolError("a listener spoke after the handshake")

@@ -1,0 +1,132 @@
+"""What each kind of core shows to Prometheus.
+
+The cores know nothing of this. They keep the plain numbers that their own work needs, and these functions read
+them at a scrape, between two events. So a request pays nothing for them, and the simulator carries none of it.
+Labels take only values that the fleet file bounds: never a tenant's text or a request's id.
+"""
+
+from collections.abc import Iterator, Mapping
+
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.registry import Collector
+
+from lanternfall.controller.controller import Controller
+from lanternfall.link.gate import Gate
+from lanternfall.pod.agent import Pod
+from lanternfall.protocol.messages import Shortage
+from lanternfall.protocol.node import Node
+from lanternfall.scheduler.scheduler import Scheduler
+
+
+class CoreMetrics(Collector):
+    def __init__(self, core: Node) -> None:
+        self._core = core
+
+    def collect(self) -> Iterator[Metric]:
+        match self._core:
+            case Scheduler() as scheduler:
+                yield from _of_scheduler(scheduler)
+            case Pod() as pod:
+                yield from _of_pod(pod)
+            case Gate() as gate:
+                yield from _of_gate(gate)
+            case Controller() as controller:
+                yield from _of_controller(controller)
+
+
+def _of_scheduler(scheduler: Scheduler) -> Iterator[Metric]:
+    tally = scheduler.tally
+    yield _count("scheduler_offered", "New requests that reached the planner.", tally.offered)
+    yield _count("scheduler_refused", "Those refused for want of capacity or pods.", tally.refused)
+    yield _count("scheduler_shed", "Those refused to make room for cheaper ones.", tally.shed)
+    yield _count("scheduler_late", "Accepted, but the first token missed its limit.", scheduler.outlet.late)
+    yield _count("scheduler_forwarded", "Placed in another region.", tally.forwarded)
+    yield _count("scheduler_offers", "Plans put to pods.", tally.offers)
+    yield _count("scheduler_failovers", "Accepted streams that lost their pod.", tally.failovers)
+    yield _count(
+        "scheduler_false_alarms", "Failovers after which the pod kept its stream.", tally.false_alarms
+    )
+    yield _count("scheduler_suspicions", "Times that a pod of its region went silent.", tally.suspicions)
+    yield _count("scheduler_ejections", "Times that it ejected a pod as an outlier.", tally.ejections)
+    declines = CounterMetricFamily(
+        "lanternfall_scheduler_declines", "Offers that a pod or gate declined.", labels=["shortage"]
+    )
+    for shortage in Shortage:
+        declines.add_metric([shortage.name.lower()], tally.declines[shortage])
+    yield declines
+    view, now_s = scheduler.view, scheduler.port.now_s()
+    pauses_s = {name: far.road.pause_s(now_s) for name, far in view.regions.items() if far is not view.home}
+    meaning = "Left before each long prompt sent to that region; 0 unless the way is jammed."
+    yield _by("to", "lanternfall_scheduler_jam_pause_seconds", meaning, pauses_s)
+
+
+def _of_pod(pod: Pod) -> Iterator[Metric]:
+    load, usage, model = pod.reporter.load(), pod.usage(), pod.charter.fleet.model
+    occupancy = pod.engine.occupancy()
+    held = round(occupancy.held - occupancy.planned, 9)
+    yield _by("model_name", "vllm:kv_cache_usage_perc", "Held memory; 1 is full.", {model: held})
+    yield _level("pod_cached_ratio", "Memory that holds evictable cache.", usage.cached_fraction)
+    yield _level("pod_memory_limit_bytes", "The declared cache memory.", pod.profile.memory_bytes)
+    yield _level("pod_host_memory_limit_bytes", "The declared host memory.", pod.profile.host_memory_bytes)
+    yield _level("pod_host_cache_ratio", "Host memory that holds KV cache; 1 is full.", load.host_fill)
+    yield _level("pod_decodes", "1 while its role is decode.", load.decodes)
+    yield _level("pod_draining", "1 while it takes no new work.", usage.draining)
+    yield _level("pod_lanes", "Lanes that it has.", pod.profile.lanes)
+    yield _level("pod_streams", "Replies being decoded.", load.streams)
+    yield _level("pod_waiting_prefills", "Prompts in the prefill queue.", load.waiting)
+    yield _level("pod_queued_lane_seconds", "The work in that queue.", load.queued_s)
+    yield _level("pod_pace_ratio", "Measured time over modelled time.", load.pace)
+    busy = CounterMetricFamily("lanternfall_pod_busy_lane_seconds", "Lane time used.", labels=["phase"])
+    busy.add_metric(["prefill"], usage.prefill_lane_s)
+    busy.add_metric(["decode"], usage.decode_lane_s)
+    yield busy
+
+
+def _of_gate(gate: Gate) -> Iterator[Metric]:
+    yield _level("link_owner", "1 while this gate owns its region's outbound links.", gate.lease.held)
+    states, links = gate.states(), gate.charter.fleet.link_between
+    reserved = {far: links[gate.port.me.region, far].reserved_bytes_per_s for far in gate.links}
+    yield _by("to", "lanternfall_link_reserved_bytes_per_second", "Our share, by the fleet file.", reserved)
+    for name, field, meaning in (
+        ("capacity_bytes_per_second", "capacity_bytes_per_s", "As measured; 0 if cut off."),
+        ("used_bytes_per_second", "used_bytes_per_s", "By cache."),
+        ("backlog_seconds", "backlog_s", "How long a new transfer would wait."),
+    ):
+        yield _by("to", f"lanternfall_link_{name}", meaning, {s.to_region: getattr(s, field) for s in states})
+
+
+def _of_controller(controller: Controller) -> Iterator[Metric]:
+    snapshot = controller.snapshot()
+    yield _level("controller_leader", "1 while this replica leads.", snapshot is not None)
+    if snapshot is None:
+        return
+    doubts = snapshot.decisions[-1].doubts if snapshot.decisions else []
+    yield _level("controller_doubts", "Inputs that it does not believe now.", len(doubts))
+    yield _level("controller_latency_debt", "The debt queue, 0 to 10.", snapshot.gauges.get("debt", 0))
+    regions, views = controller.charter.fleet.region_named, snapshot.regions.items()
+    for name, meaning, values in (
+        ("spot_pods", "Rented, booting ones included.", {r: v.rented.spot for r, v in views}),
+        ("on_demand_pods", "Rented, booting ones included.", {r: v.rented.on_demand for r, v in views}),
+        ("booting_pods", "Rented, and not yet serving.", {r: v.booting.pods for r, v in views}),
+        ("quota_pods", "The most that it may rent.", {r: regions[r].quota_pods for r, _ in views if r in regions}),
+        ("load_pods", "Work, in fully busy pods.", {r: v.traffic.load_pods for r, v in views}),
+        ("queue_pod_seconds", "The work queue.", {r: snapshot.gauges.get(f"queue_pod_s/{r}", 0) for r, _ in views}),
+        ("spot_usd_per_pod_hour", "The price of a spot pod.", {r: v.spot_usd_per_hour for r, v in views}),
+        ("on_demand_usd_per_pod_hour", "And of one on demand.", {r: v.on_demand_usd_per_hour for r, v in views}),
+    ):  # fmt: skip
+        yield _by("pool", f"lanternfall_controller_{name}", meaning, values)
+
+
+def _count(name: str, meaning: str, value: float) -> Metric:
+    return CounterMetricFamily(f"lanternfall_{name}", meaning, value)
+
+
+def _level(name: str, meaning: str, value: float) -> Metric:
+    return GaugeMetricFamily(f"lanternfall_{name}", meaning, value)
+
+
+def _by(label: str, name: str, meaning: str, values: Mapping[str, float]) -> Metric:
+    gauge = GaugeMetricFamily(name, meaning, labels=[label])
+    for key, value in values.items():
+        gauge.add_metric([key], value)
+    return gauge

@@ -1,0 +1,108 @@
+"""The way to one far region, and how much of a prompt may be sent along it now.
+
+A link's share says what we may send, and not what it can carry. When it carries less, prompts queue there, and
+the tokens behind them stall. That feeds itself: stalled streams fail over and send their prompts again, and the
+far pods, which get no work, report that they are idle and so draw more.
+
+So each scheduler times the answers to its own offers. When they are late it leaves a pause before each prompt,
+in proportion to the lateness and to the prompt's size. The longer the queue, the less everyone adds to it, so it
+settles short however many schedulers share the link. Small offers fit soonest, and those are mostly the ones
+whose prefix is cached over there. What does not fit is served elsewhere, waits, or is refused.
+
+A sudden flood makes the pause far too long. But while a scheduler's offers stand in the queue, they are answered at
+the pace of its share of the link. So once that queue has gone, the pause need be no longer than keeps to that pace.
+"""
+
+from dataclasses import dataclass
+from itertools import islice
+from math import inf
+
+from lanternfall.protocol.messages import Urgency
+
+_USUAL_LATENESS_S = 0.1  # Busy processes cause this much.
+_GAIN = 4.0  # Seconds of pause for each second of lateness beyond that,
+_PAUSE_TOKENS = 8000  # before an offer of this size.
+_OVERHEAD_TOKENS = 500  # Stands for an offer's hashes, and for the frames that it brings back.
+_RECOVERY_SHARE = 0.25  # Of the pause.
+_HALF_LIFE_S = 1.5
+_MOST_ONCE_CLEAR_S = 0.5  # After an answer on time, or the link would stand idle for seconds after a bad jam.
+_LEAST_PAUSE_S = 0.01
+_MOST_PAUSE_S = 4.0  # Then anything may go, since only an answer can show that the way is clear again.
+_MOST_UNANSWERED = 1000
+_MIN_DRAIN_S = 0.5  # Over less, a burst of offers is answered at the pace of the whole link.
+
+
+@dataclass(slots=True)
+class _Pending:
+    due_s: float  # For its answer.
+    tokens: int
+
+
+class Road:
+    def __init__(self) -> None:
+        self._pending: dict[int, _Pending] = {}  # In the order of the offers.
+        self._last_late_s = 0.0
+        self._pause_s, self._answered_s = 0.0, -inf
+        self._offered_s = self._recovered_s = -inf
+        self._drain_s, self._drain_tokens = 0.0, 0  # Of the queued offers since the last answer on time.
+
+    def pause_s(self, now_s: float) -> float:
+        """0 unless two offers in a row were late. One alone may have lost a packet, or met a frozen pod."""
+        second = next(islice(self._pending.values(), 1, None), None)
+        return _bounded(max(self._remembered_s(now_s), _pause_for(now_s - second.due_s) if second else 0.0))
+
+    def room_tokens(self, urgency: Urgency, now_s: float) -> float:
+        """The most that an offer may carry now. New work waits behind recoveries, and never the reverse."""
+        pause_s, quiet_s = self.pause_s(now_s), now_s - self._offered_s
+        if urgency <= Urgency.MOVE:
+            pause_s, quiet_s = pause_s * _RECOVERY_SHARE, now_s - self._recovered_s
+        if not pause_s or quiet_s >= _MOST_PAUSE_S:
+            return inf
+        return quiet_s / pause_s * _PAUSE_TOKENS - _OVERHEAD_TOKENS
+
+    def note_offer(
+        self, attempt: int, urgency: Urgency, answer_in_s: float, now_s: float, tokens: int = 0
+    ) -> None:
+        if len(self._pending) >= _MOST_UNANSWERED:
+            del self._pending[next(iter(self._pending))]
+        due_s = now_s + answer_in_s
+        # Earlier offers may have been given longer, to connect. That must not hide a queue that holds this one.
+        for earlier in reversed(self._pending.values()):
+            if earlier.due_s <= due_s:
+                break
+            earlier.due_s = due_s
+        self._pending[attempt] = _Pending(due_s, tokens)
+        self._offered_s = now_s
+        if urgency <= Urgency.MOVE:
+            self._recovered_s = now_s
+
+    def note_answer(self, attempt: int, now_s: float) -> None:
+        """Even one too late to be of use. Earlier offers that it has passed are not held up by the link."""
+        if attempt not in self._pending:
+            return
+        while (first := next(iter(self._pending))) != attempt:
+            del self._pending[first]
+        offer = self._pending.pop(attempt)
+        late_s = now_s - offer.due_s
+        if offer.due_s < self._answered_s and min(late_s, self._last_late_s) > _USUAL_LATENESS_S:
+            self._drain_s += now_s - self._answered_s
+            self._drain_tokens += offer.tokens + _OVERHEAD_TOKENS
+        pause_s = max(self._remembered_s(now_s), _pause_for(min(late_s, self._last_late_s)))
+        if late_s < _USUAL_LATENESS_S:
+            pause_s = min(pause_s, _MOST_ONCE_CLEAR_S)
+            if self._drain_s > _MIN_DRAIN_S:
+                pause_s = min(pause_s, self._drain_s * _PAUSE_TOKENS / self._drain_tokens)
+            self._drain_s, self._drain_tokens = 0.0, 0
+        self._pause_s = _bounded(pause_s)
+        self._last_late_s, self._answered_s = late_s, now_s
+
+    def _remembered_s(self, now_s: float) -> float:
+        return self._pause_s and self._pause_s * 0.5 ** ((now_s - self._answered_s) / _HALF_LIFE_S)
+
+
+def _pause_for(late_s: float) -> float:
+    return _GAIN * (late_s - _USUAL_LATENESS_S)
+
+
+def _bounded(pause_s: float) -> float:
+    return min(pause_s, _MOST_PAUSE_S) if pause_s > _LEAST_PAUSE_S else 0.0

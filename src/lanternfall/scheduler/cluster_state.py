@@ -1,0 +1,336 @@
+"""What one scheduler believes about the fleet, with a price on every lane.
+
+A lane's price is its dollars, times the controller's factor, times a congestion term. Most of that term comes
+from the region's smoothed occupancy, which is what a lane second is worth there; the rest from the pod's own
+queue, which spreads work inside the region.
+"""
+
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from itertools import pairwise
+from operator import attrgetter
+
+from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS, Profile
+from lanternfall.config.fleet import Fleet, Region
+from lanternfall.config.fleet_objectives import Objectives, pays_to_split
+from lanternfall.native.buckets import POD_BITS
+from lanternfall.protocol.control_messages import Load
+from lanternfall.protocol.control_messages_control import Prices
+from lanternfall.protocol.control_messages_links import LinkState
+from lanternfall.protocol.messages import Shortage, Urgency
+from lanternfall.protocol.request_blocks import BLOCK_TOKENS
+from lanternfall.scheduler.backpressure import Road
+from lanternfall.scheduler.cluster_state_directory import Directory
+from lanternfall.scheduler.cluster_state_split import FULL_MEMORY, Duty, duties
+
+_FREE_OCCUPANCY = 0.55  # Below this nobody waits, so there is nothing to price.
+_FREE_REGION_OCCUPANCY = 0.7  # Higher, or noise alone would send requests abroad.
+_REGION_SLOPE = 2.0
+_POD_SLOPE = 0.7  # Steeper, a pod's passing queue outbids the cache that it holds.
+_QUEUE_SCALE_S = 0.5  # A queue this long on every lane weighs as much as every lane being busy.
+# A pod's queue stops growing once it declines, so the queue alone cannot tell full from overrun.
+_TURNED_AWAY_WEIGHT = 10.0
+_MOST_OCCUPANCY = 3.0  # One pod counts for no more than this in its region's mean.
+_SMOOTHING = 0.12
+_DIALLING_ROUND_TRIPS = 6  # One connection for the offer, and then another for its answer.
+# A server's one lane is busy whenever anything waits, and a single long prompt makes a queue of seconds.
+_SERVER_QUEUE_SCALE_S, _SERVER_MAX_OCCUPANCY = 1.0, 5.0
+_MAX_FABRIC_FILL = 0.8
+# Of a context. The rest is likely to be a prefix that the pod holds for other streams.
+_OWN_MEMORY_SHARE = 0.75
+_SERVER_REGION_SLOPE = 0.8  # Their queues swing more, and a steeper price sends requests abroad for nothing.
+_LEAST_PREFILL_SERVERS = 4  # With fewer, long prompts need the standby and the decode pool too.
+_KEYS_PER_BLOCK = 0.6  # Of one region, with what it hears of the others.
+
+
+@dataclass(slots=True, eq=False)
+class RegionView:
+    spec: Region
+    rtt_s: float  # From this scheduler.
+    pods: list["PodView"] = field(default_factory=list)  # Those that are answering and open.
+    decoders: list["PodView"] = field(default_factory=list)
+    light_pods: list["PodView"] = field(default_factory=list)  # The least occupied third.
+    light_decoders: list["PodView"] = field(default_factory=list)
+    decode_pool: list["PodView"] = field(default_factory=list)
+    next_decoders: list["PodView"] = field(default_factory=list)  # Racks, and then the servers on standby.
+    has_prefill_pool: bool = False  # Whether enough servers only prefill for long prompts to be left to them.
+    occupancy: float = 0.0
+    idle: float = 1.0  # The share of its lanes with nothing to do.
+    prefill_idle: float = 1.0  # The share of its servers with no stream that have nothing to do.
+    congestion: float = 1.0
+    price_factor: float = 1.0  # From the controller.
+    usd_per_lane_s: float = 0.0  # A typical pod's here, all factors included.
+    links: dict[str, LinkState] = field(default_factory=dict)  # Outbound.
+    links_heard_s: float = float("-inf")
+    road: Road = field(default_factory=Road)
+
+
+@dataclass(slots=True, eq=False)
+class PodView:
+    name: str
+    number: int  # In the directory, and even: its host memory is the next. A new incarnation gets a new one.
+    region: RegionView
+    load: Load
+    heard_s: float
+    objectives: Objectives
+    status_number: int = 0
+    resynced_s: float = float("-inf")
+    up: bool = True
+    has_answered: bool = False  # Any offer of ours. If so, there are connections both ways.
+    partner: "PodView | None" = None  # Where its requests decode by preference, so that they share prefixes.
+    profile: Profile = field(init=False)
+    base_usd_per_lane_s: float = 0.0
+    is_server: bool = False  # It has one lane and can hand KV cache on, so it should do one job at a time.
+    duty: Duty = Duty.BOTH
+
+    # These start from the last report, and rise with what this scheduler has sent there since.
+    occupancy: float = 0.0
+    wait_s: float = 0.0
+    slack_s: float = 0.0
+    decode_fill: float = 0.0
+
+    @property
+    def usable(self) -> bool:
+        return self.up and self.load.open
+
+    def has_room(self, context_tokens: int) -> bool:
+        """For a stream of that length. A long one needs more than most servers in a pool have left."""
+        load = self.load
+        memory_fill = (
+            load.memory_fill
+            + context_tokens * self.profile.kv_bytes_per_token / self.profile.memory_bytes * _OWN_MEMORY_SHARE
+        )
+        decode_fill = self.decode_fill + self._share_for(context_tokens)
+        return decode_fill <= 1 and memory_fill < FULL_MEMORY and load.fabric_fill < _MAX_FABRIC_FILL
+
+    @property
+    def pressure(self) -> float:
+        """What it adds to its region's mean occupancy."""
+        if self.is_server:  # One refusal is a large share of one lane, so it counts only in the mean.
+            return min(self.occupancy, _SERVER_MAX_OCCUPANCY) + _TURNED_AWAY_WEIGHT * self.load.turned_away
+        return min(self.occupancy, _MOST_OCCUPANCY)
+
+    @property
+    def prefill_usd_per_s(self) -> float:
+        own = _POD_SLOPE * max(self.occupancy - _FREE_OCCUPANCY, -0.1 * (_FREE_OCCUPANCY - self.occupancy))
+        return self.base_usd_per_lane_s * (self.region.congestion + own)
+
+    @property
+    def decode_usd_per_s(self) -> float:
+        fill = max(self.decode_fill, self.load.memory_fill)
+        crowding = 0.0 if self.is_server else 20 * max(fill - 0.85, 0.0)  # A decode pool is meant to be full.
+        return self.base_usd_per_lane_s * (self.region.congestion + fill + crowding)
+
+    @property
+    def urgent_wait_s(self) -> float:
+        """The wait of a prefill that is due within `URGENT_S`. It passes all that can wait longer."""
+        return self.wait_s - self.load.deferrable_s * self.load.pace / max(self.load.prefill_lanes, 1)
+
+    @property
+    def prefill_stretch(self) -> float:
+        """How many times longer than on an idle lane a prefill takes there."""
+        if self.load.prefill_lanes:
+            return self.load.pace
+        room_s = self.objectives.decode_room_s(self.profile)
+        spare_s = max((1 - self.decode_fill) * room_s, 0.002)
+        return self.objectives.step_target_s / (spare_s + self.load.lent_s)
+
+    def add_prefill(self, work_s: float) -> None:
+        lanes = max(self.load.prefill_lanes, 1)
+        if self.is_server:
+            run_s = work_s * self.prefill_stretch
+            self.wait_s, self.slack_s = self.wait_s + run_s, self.slack_s - run_s
+            self.occupancy = max(self.occupancy, 1.0) + run_s / _SERVER_QUEUE_SCALE_S
+        elif self.occupancy >= 1:
+            self.wait_s += work_s / lanes
+            self.occupancy += work_s / lanes / _QUEUE_SCALE_S
+        else:
+            self.occupancy += min(work_s / _QUEUE_SCALE_S, 1.0) * 2 / self.profile.lanes
+
+    def note_shortage(self, shortage: Shortage) -> None:
+        """It declined, so until its next report it is fuller than it said."""
+        if shortage is Shortage.PREFILL:
+            self.slack_s = 0.0
+            self.occupancy, self.wait_s = max(self.occupancy, 1.0) + 0.1, self.wait_s + 0.05
+        elif shortage in (Shortage.DECODE, Shortage.MEMORY):
+            self.decode_fill = max(self.decode_fill, 1.0 if self.is_server else 0.96)
+
+    def add_stream(self, context_tokens: int) -> None:
+        self.decode_fill += self._share_for(context_tokens)
+
+    def _share_for(self, context_tokens: int) -> float:
+        return (
+            self.profile.decode_load_s(1, context_tokens)
+            / self.objectives.decode_room_s(self.profile)
+            / self.profile.lanes
+        )
+
+
+class FleetView:
+    def __init__(self, fleet: Fleet, home: str) -> None:
+        self.fleet = fleet
+        self.regions = {spec.name: RegionView(spec, fleet.rtt_s(home, spec.name)) for spec in fleet.regions}
+        self.home = self.regions[home]
+        self.pods: dict[str, PodView] = {}
+        self.by_number: dict[int, PodView] = {}
+        self.duties: Callable[[list[Load], float], dict[str, Duty]] = duties
+        self.delay_factor = self.unit_factor = 1.0
+        self.occupancy, self.idle = 0.0, 1.0  # Of the whole fleet, as far as it can be reached.
+        profile = fleet.default_profile
+        pod_blocks = (
+            (profile.memory_bytes + profile.host_memory_bytes) / profile.kv_bytes_per_token / BLOCK_TOKENS
+        )
+        pods = max(region.pods for region in fleet.regions)
+        self.directory = Directory(int(pods * min(pod_blocks, 400_000) * _KEYS_PER_BLOCK))
+        self._last_number = 0
+        self._pods_by_window: Counter[int] = Counter()  # So that no request has to look at every pod.
+
+    def report(self, region: RegionView, load: Load, now_s: float) -> PodView:
+        pod = self.pods.get(load.pod)
+        if pod is None or pod.load.incarnation != load.incarnation:
+            pod = self._add(region, load, now_s)
+        elif pod.load.decodes != load.decodes or pod.load.transfers != load.transfers:
+            self._set_profile(pod, load)
+        if pod.load.window_tokens != load.window_tokens:
+            self._pods_by_window[load.window_tokens] += 1
+            self._pods_by_window[pod.load.window_tokens] -= 1
+        pod.load, pod.heard_s, pod.up = load, now_s, True
+        queue_s = load.queued_s * load.pace / max(load.prefill_lanes, 1)
+        pod.decode_fill, pod.slack_s = load.decode_fill, load.slack_s
+        if pod.is_server:
+            pod.wait_s = load.next_lane_s + load.queued_s * pod.prefill_stretch
+            pod.occupancy = (
+                1.0 if pod.wait_s else min(load.decode_fill, 1.0)
+            ) + pod.wait_s / _SERVER_QUEUE_SCALE_S
+            return pod
+        pod.occupancy = (
+            min(load.decode_fill, 1.5) + load.busy_lanes / pod.profile.lanes + queue_s / _QUEUE_SCALE_S
+        )
+        pod.occupancy += _TURNED_AWAY_WEIGHT * load.turned_away
+        pod.wait_s = load.next_lane_s + queue_s
+        return pod
+
+    def reconfigure(self, fleet: Fleet) -> None:
+        self.fleet = fleet
+        for pod in self.pods.values():
+            pod.objectives = fleet.objectives
+            self._set_profile(pod, pod.load)
+
+    def window_tokens(self) -> int:
+        """The smallest context window that a pod has reported, so that any stream can fail over to any pod."""
+        windows = list(
+            self._pods_by_window.items()
+        )  # A copy, because long prompts are checked on another thread.
+        return min([MAX_CONTEXT_TOKENS, *[tokens for tokens, pods in windows if tokens and pods]])
+
+    def room_tokens(self, urgency: Urgency, now_s: float) -> dict[RegionView, float]:
+        """The most that an offer may carry to each region whose road is jammed."""
+        rooms = {region: region.road.room_tokens(urgency, now_s) for region in self.regions.values()}
+        return {region: tokens for region, tokens in rooms.items() if tokens < MAX_CONTEXT_TOKENS}
+
+    def answer_s(self, route: list[PodView]) -> float:
+        """How long an offer's answer should take, if no link is jammed."""
+        regions = [self.home.spec.name, *[pod.region.spec.name for pod in route]]
+        dialling_s = 0.0 if route[0].has_answered else _DIALLING_ROUND_TRIPS * route[0].region.rtt_s
+        return dialling_s + sum([self.fleet.rtt_s(*hop) for hop in pairwise(regions)])
+
+    def drop(self, pod: PodView) -> None:
+        """Its directory entries die with its number."""
+        pod.up = False
+        self._pods_by_window[pod.load.window_tokens] -= 1
+        del self.pods[pod.name], self.by_number[pod.number], self.by_number[pod.number + 1]
+
+    def rank(self, region: RegionView, pods: list[PodView]) -> None:
+        """Redraws a region's short lists and prices from all of its pods."""
+        region.pods = usable = [pod for pod in pods if pod.up and pod.load.open]
+        region.decoders = decoders = [pod for pod in usable if pod.load.decodes]
+        prefillers = self._split(region)
+        region.light_pods = _lightest(prefillers, "occupancy")
+        if not usable:
+            self._weigh_regions()
+            return
+        occupancy = sum([pod.pressure for pod in prefillers]) / len(prefillers)
+        if decoders:  # A region whose decode lanes are full is full, however idle its prefill pods.
+            occupancy = max(
+                occupancy, 3 * sum([min(pod.decode_fill, 1.0) for pod in decoders]) / len(decoders) - 1.8
+            )
+        region.occupancy += _SMOOTHING * (occupancy - region.occupancy)
+        idle = sum([1 - pod.occupancy for pod in usable if pod.occupancy < 1]) / len(usable)
+        region.idle += _SMOOTHING * (idle - region.idle)
+        region.congestion = 1 + (_SERVER_REGION_SLOPE if usable[0].is_server else _REGION_SLOPE) * max(
+            region.occupancy - _FREE_REGION_OCCUPANCY, 0.0
+        )
+        region.usd_per_lane_s = usable[0].base_usd_per_lane_s * region.congestion
+        for index, pod in enumerate([pod for pod in usable if not pod.load.decodes]):
+            pod.partner = decoders[index % len(decoders)] if decoders else None
+        self._weigh_regions()
+
+    def _split(self, region: RegionView) -> list[PodView]:
+        """Gives each server its duty, and lists the region's decoders. Returns the pods that should prefill."""
+        duty_of = self.duties([pod.load for pod in region.decoders if pod.is_server], region.prefill_idle)
+        servers = [self.pods[name] for name in duty_of]
+        for pod, duty in zip(servers, duty_of.values(), strict=True):
+            pod.duty = duty
+        region.decoders = [pod for pod in region.decoders if not pod.is_server] + servers
+        both = [pod for pod in region.decoders if pod.duty is Duty.BOTH]
+        # The whole pool, since a server that has just joined would have its fabric swamped by all new streams.
+        region.decode_pool = pool = [pod for pod in servers if pod.duty is Duty.DECODE]
+        region.light_decoders = _lightest(both, "decode_usd_per_s") + pool
+        region.next_decoders = both + [pod for pod in servers if pod.duty is Duty.STANDBY]
+        prefillers = [pod for pod in region.pods if pod.duty is not Duty.DECODE]
+        is_idle = [not pod.wait_s for pod in prefillers if pod.is_server and not pod.load.streams]
+        region.prefill_idle += _SMOOTHING * (sum(is_idle) / max(len(is_idle), 1) - region.prefill_idle)
+        region.has_prefill_pool = len(prefillers) > _LEAST_PREFILL_SERVERS
+        return prefillers or region.pods
+
+    def _weigh_regions(self) -> None:
+        regions = self.regions.values()
+        pods = max(sum([len(region.pods) for region in regions]), 1)
+        self.occupancy = sum([region.occupancy * len(region.pods) for region in regions]) / pods
+        self.idle = sum([region.idle * len(region.pods) for region in regions]) / pods
+
+    def set_prices(self, prices: Prices) -> None:
+        """They are bounded, so that a controller's mistake cannot stop a region from being used."""
+        self.delay_factor = min(max(prices.delay_factor, 0.1), 100.0)
+        self.unit_factor = _bounded(prices.unit_factor)
+        for name, region in self.regions.items():
+            region.price_factor = _bounded(prices.factors.get(name, 1.0))
+        for pod in self.pods.values():
+            self._set_price(pod)
+
+    def _add(self, region: RegionView, load: Load, now_s: float) -> PodView:
+        if old := self.pods.get(load.pod):
+            self.drop(old)
+        while (number := self._last_number % (2**POD_BITS - 2) + 2) in self.by_number:
+            self._last_number = number
+        self._last_number = number
+        pod = PodView(load.pod, number, region, load, now_s, self.fleet.objectives)
+        self.pods[load.pod] = self.by_number[number] = self.by_number[number + 1] = pod
+        self._pods_by_window[load.window_tokens] += 1
+        self._set_profile(pod, load)
+        return pod
+
+    def _set_profile(self, pod: PodView, load: Load) -> None:
+        spec = pod.region.spec
+        pod.profile = profile = self.fleet.profile_of(spec.name, "decode" if load.decodes else "prefill")
+        pod.is_server = (
+            profile.lanes == 1
+            and load.transfers
+            and pays_to_split(profile, pod.objectives, spec.planned_pods)
+        )
+        pod.duty = Duty.PREFILL if pod.is_server else Duty.BOTH
+        self._set_price(pod)
+
+    def _set_price(self, pod: PodView) -> None:
+        profile, spec = pod.profile, pod.region.spec
+        usd_per_s = profile.spot_usd_per_hour * spec.spot_price_factor * pod.region.price_factor / 3600
+        pod.base_usd_per_lane_s = usd_per_s / profile.lanes
+
+
+def _bounded(factor: float) -> float:
+    return min(max(factor, 0.05), 20.0)
+
+
+def _lightest(pods: list[PodView], measure: str) -> list[PodView]:
+    return sorted(pods, key=attrgetter(measure))[: max(len(pods) // 3, 2)]

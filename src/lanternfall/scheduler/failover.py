@@ -1,0 +1,223 @@
+"""Judges the pods of this scheduler's region by what they deliver, whatever they say of themselves.
+
+A pod promises a status at a fixed interval, and tokens at the TPOT objective. It fails in three ways:
+
+- It is *silent* when a status is overdue. Its streams are then hedged, which is cheap if the alarm is false.
+- It *stutters* when its statuses keep coming late, as they do from a process that is stopped or starved of CPU.
+- It is *slow* when the fastest of a few of its streams gets tokens far less often than it should.
+
+A pod that stutters or is slow is ejected: it gets no work, and is asked to hand its streams over. Every verdict is
+relative, because when all pods look bad the cause is load or this scheduler, and moving streams only adds work. So
+time in which this scheduler stood still is left out, the silence that is allowed grows with the lateness that is
+usual, and only a few pods can be suspected early or ejected at once. An ejected pod returns after a while if it is
+keeping time, and stays out twice as long the next time.
+"""
+
+from collections import OrderedDict
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from lanternfall.config.fleet_objectives import Objectives
+from lanternfall.protocol.control_messages import MAX_STATUS_GAP_S, Load
+from lanternfall.protocol.node import Port
+from lanternfall.protocol.request_token_rows import ROW_BYTES, attempt_of
+from lanternfall.scheduler.cluster_state import FleetView, PodView
+from lanternfall.scheduler.sequencer import Outlet
+from lanternfall.scheduler.stream_tally import Tally
+
+_TICK_S = 0.1
+_JITTER_S = 0.03  # A timer or a status that is later than this has been held up.
+_MIN_GRACE_S = 0.1  # How far overdue a status may be on a quiet machine.
+_USUAL_LATENESS_LASTS_S = 20.0
+_MAX_SUSPECT_SHARE, _MAX_EJECTED_SHARE = 1 / 3, 1 / 5  # Of the region's pods, but always at least one.
+
+_STUTTER_WINDOW_S, _MAX_LATE_IN_WINDOW_S = 1.5, 0.45
+_MAX_COUNTED_LATE_S = 0.4  # So that one stall alone is never a stutter.
+
+_SLOW_OVER_OBJECTIVE = 1.4  # A pod that is merely overfull stays well under this.
+_MAX_BEHIND_S = 0.3  # Beyond the usual wait for a frame.
+_SPEED_KNOWN_FOR_S = 30.0
+_WITNESSES = 3  # More than one, since a single stream may be waiting for memory.
+
+# An ejection moves all of a pod's streams. Many at once would overload the rest, which would be ejected in turn.
+_MAX_NEW_EJECTIONS, _NEW_EJECTIONS_WINDOW_S = 2, 10.0
+_MIN_EJECTION_S, _MAX_EJECTION_S, _FORGIVEN_AFTER_S = 5.0, 80.0, 120.0
+
+
+@dataclass(slots=True, eq=False)
+class Record:
+    """What one pod has been seen to do."""
+
+    heard_s: float
+    stood_still_s: float  # This scheduler's total when it last heard from the pod.
+    late: list[tuple[float, float]] = field(default_factory=list)  # When each late status came, and how late.
+    # The attempts that are being timed, each with its position at the last status, once there has been one.
+    witnesses: dict[int, int | None] = field(default_factory=dict)
+    witnessed_s: float = float("-inf")
+    behind_s: float = 0.0
+    fault: str = ""  # Why it is ejected, while it is.
+    ejected_until_s: float = float("-inf")
+    ejection_s: float = 0.0
+
+    def late_s(self, now_s: float) -> float:
+        recent = [late_s for at_s, late_s in self.late if now_s - at_s < _STUTTER_WINDOW_S]
+        return sum([min(late_s, _MAX_COUNTED_LATE_S) for late_s in recent])
+
+
+class PodHealth:
+    def __init__(
+        self, port: Port, view: FleetView, outlet: Outlet, tally: Tally, on_silent: Callable[[PodView], None]
+    ) -> None:
+        self._port, self._view, self._outlet, self._tally = port, view, outlet, tally
+        self._on_silent = on_silent
+        self._records: dict[str, Record] = {}
+        self._awaited: OrderedDict[str, Record] = OrderedDict()  # The longest unheard first.
+        self._worst_late: dict[str, tuple[float, float]] = {}  # By node: how late it has been, and when.
+        self._suspected_s: list[float] = []
+        self._ejected_s: list[float] = []
+        self._tick_due_s, self._stood_still_s = port.now_s(), 0.0
+        self.set_objectives(view.fleet.objectives)
+
+    def set_objectives(self, objectives: Objectives) -> None:
+        self._slow_tpot_s = _SLOW_OVER_OBJECTIVE * objectives.tpot_s
+        self._max_behind_s = _MAX_BEHIND_S + objectives.delivery_interval_s + objectives.tpot_s
+
+    def start(self) -> None:
+        self._tick_due_s = self._port.now_s()
+        self._tick()
+
+    def on_status(self, load: Load) -> Load:
+        """Returns the load as this scheduler, and those that it informs, should take it."""
+        name, now_s = load.pod, self._port.now_s()
+        stood_still_s = self._stood_still_s + max(now_s - self._tick_due_s, 0.0)
+        if (record := self._records.get(name)) is None:
+            record = self._records[name] = Record(now_s, stood_still_s)
+        late_s = now_s - record.heard_s - MAX_STATUS_GAP_S - (stood_still_s - record.stood_still_s)
+        record.heard_s, record.stood_still_s = now_s, stood_still_s
+        self._awaited[name] = record
+        self._awaited.move_to_end(name)
+        if late_s > _JITTER_S:
+            self._note_late(name, record, late_s, now_s)
+        if record.witnesses:
+            self._judge_speed(name, record, late_s + MAX_STATUS_GAP_S, now_s)
+        if record.fault and now_s > record.ejected_until_s and not self._is_late(record, now_s):
+            record.fault = ""
+        return replace(load, open=False, ejected=True, fault=record.fault) if record.fault else load
+
+    def on_frame(self, sender: str, rows: bytes) -> None:
+        """Picks a few of the pod's streams to time, in place of any that have ended."""
+        record, count = self._records.get(sender), len(rows) // ROW_BYTES
+        if record and len(record.witnesses) < min(count, _WITNESSES):
+            for row in (0, count // 2, count - 1):
+                record.witnesses.setdefault(attempt_of(rows, row), None)
+
+    def forget(self, name: str) -> None:
+        """Its next incarnation starts with a clean record."""
+        self._records.pop(name, None)
+        self._awaited.pop(name, None)
+
+    # Silence.
+
+    def _tick(self) -> None:
+        now_s = self._port.now_s()
+        late_s = max(now_s - self._tick_due_s, 0.0)
+        self._stood_still_s += late_s
+        if late_s > _JITTER_S:  # Statuses are probably waiting to be read.
+            self._note_worst(self._port.me.name, late_s, now_s)
+            wait_s = _JITTER_S
+        else:
+            wait_s = self._suspect_the_silent(now_s)
+        self._tick_due_s = now_s + min(max(wait_s, 0.005), _TICK_S)
+        self._port.call_at(self._tick_due_s, self._tick)
+
+    def _suspect_the_silent(self, now_s: float) -> float:
+        """Returns how soon the next pod could be overdue. Those over the limit are left to `Gossip`."""
+        while self._awaited:
+            name, record = next(iter(self._awaited.items()))
+            overdue_s = now_s - record.heard_s - MAX_STATUS_GAP_S
+            if overdue_s < _MIN_GRACE_S:
+                return _MIN_GRACE_S - overdue_s
+            if overdue_s < (grace_s := self._grace_s(now_s)):
+                return grace_s - overdue_s
+            del self._awaited[name]
+            self._suspected_s = [at_s for at_s in self._suspected_s if now_s - at_s < 1.0]
+            pod = self._view.pods.get(name)
+            if pod and pod.up and len(self._suspected_s) < self._at_most(_MAX_SUSPECT_SHARE):
+                self._suspected_s.append(now_s)
+                self._tally.suspicions += 1
+                self._on_silent(pod)
+        return _TICK_S
+
+    def _grace_s(self, now_s: float) -> float:
+        """Half as much again as the second worst node's lateness, so that one bad pod cannot raise it."""
+        self._worst_late = {
+            name: worst
+            for name, worst in self._worst_late.items()
+            if now_s - worst[1] < _USUAL_LATENESS_LASTS_S
+        }
+        lates_s = sorted([late_s for late_s, _ in self._worst_late.values()])
+        return 1.5 * lates_s[-2] if len(lates_s) > 1 else 0.0
+
+    def _note_worst(self, name: str, late_s: float, now_s: float) -> None:
+        worst_s, at_s = self._worst_late.get(name, (0.0, now_s))
+        is_noise = late_s < _MAX_COUNTED_LATE_S  # A longer stall is a failure, and nothing to get used to.
+        if is_noise and (late_s > worst_s or now_s - at_s > _USUAL_LATENESS_LASTS_S / 2):
+            self._worst_late[name] = late_s, now_s
+
+    # Ejection.
+
+    def _note_late(self, name: str, record: Record, late_s: float, now_s: float) -> None:
+        self._note_worst(name, late_s, now_s)
+        record.late = [each for each in record.late if now_s - each[0] < _STUTTER_WINDOW_S]
+        record.late.append((now_s, late_s))
+        if record.late_s(now_s) > _MAX_LATE_IN_WINDOW_S and not record.fault:
+            late_pods = sum([self._is_late(each, now_s) for each in self._awaited.values()])
+            if 2 * late_pods <= len(self._awaited):
+                self._eject(name, record, "its reports keep coming late", now_s)
+
+    @staticmethod
+    def _is_late(record: Record, now_s: float) -> bool:
+        return record.late_s(now_s) > _MAX_LATE_IN_WINDOW_S / 3
+
+    def _judge_speed(self, name: str, record: Record, elapsed_s: float, now_s: float) -> None:
+        """Keeps a running sum of how far the witnesses have fallen behind a generous pace."""
+        made: list[int] = []
+        witnesses, record.witnesses = record.witnesses, {}
+        for attempt, before in witnesses.items():
+            if (stream := self._outlet.find(attempt)) and stream.live == attempt and not stream.trial:
+                position = record.witnesses[attempt] = self._outlet.position(stream)
+                if before is not None:
+                    made.append(position - before)
+        if not made:
+            return
+        if now_s - record.witnessed_s > 1.0:
+            record.behind_s = 0.0
+        behind_s = record.behind_s + min(elapsed_s, MAX_STATUS_GAP_S) - max(made) * self._slow_tpot_s
+        record.behind_s, record.witnessed_s = min(max(behind_s, 0.0), 2 * self._max_behind_s), now_s
+        if record.behind_s > self._max_behind_s and not record.fault:
+            peers_keep_up = [
+                peer.behind_s < self._max_behind_s / 2
+                for peer in self._awaited.values()
+                if peer is not record and now_s - peer.witnessed_s < _SPEED_KNOWN_FOR_S
+            ]
+            if peers_keep_up and 2 * sum(peers_keep_up) >= len(peers_keep_up):
+                self._eject(name, record, "its streams are far slower than its neighbours'", now_s)
+
+    def _eject(self, name: str, record: Record, why: str, now_s: float) -> None:
+        ejected = sum([bool(each.fault) and now_s - each.heard_s < 2.0 for each in self._records.values()])
+        has_other = any(pod.usable and pod.name != name for pod in self._view.home.decoders)
+        self._ejected_s = [at_s for at_s in self._ejected_s if now_s - at_s < _NEW_EJECTIONS_WINDOW_S]
+        is_over_budget = len(self._ejected_s) >= _MAX_NEW_EJECTIONS
+        if not has_other or is_over_budget or ejected >= self._at_most(_MAX_EJECTED_SHARE):
+            return
+        self._ejected_s.append(now_s)
+        is_repeat = now_s - record.ejected_until_s < _FORGIVEN_AFTER_S
+        record.ejection_s = min(2 * record.ejection_s, _MAX_EJECTION_S) if is_repeat else _MIN_EJECTION_S
+        record.fault, record.ejected_until_s = f"ejected, since {why}", now_s + record.ejection_s
+        record.behind_s = 0.0
+        self._tally.ejections += 1
+
+    def _at_most(self, share: float) -> int:
+        return max(int(share * len(self._view.home.pods)), 1)

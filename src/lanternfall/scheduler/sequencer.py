@@ -1,0 +1,186 @@
+"""The one place where tokens are released to clients.
+
+Once its client has a token, a stream's next position only ever rises, and a token is released only if it
+stands exactly there. So a token that comes twice, late, or from an attempt that was given up can never repeat,
+skip or change what a client has.
+Rows that simply continue their stream, which is nearly all of them, are checked together by `sift`; the rest
+take `take`, one at a time.
+"""
+
+from collections import deque
+from collections.abc import Callable
+
+import numpy as np
+
+from lanternfall.native.sieve import sift
+from lanternfall.protocol.request import Door, Ending, Request
+from lanternfall.protocol.request_arrays import grown
+from lanternfall.protocol.request_blocks import TOKEN_BYTES
+from lanternfall.protocol.request_token_rows import GOES_ON, ROW_TOKENS, STOPPED, Rows, pack_row, unpack_rows
+from lanternfall.scheduler.stream import Stream
+
+
+class Outlet:
+    door: Door
+
+    def __init__(self, on_ended: Callable[[Stream, Ending], None]) -> None:
+        self.streams: list[Stream | None] = []  # By slot.
+        self._replies: list[bytearray] = []  # So far, and so its length is the position.
+        self.by_request: dict[Request, Stream] = {}
+        self.late = 0  # These three are totals.
+        self.first_token_s = 0.0
+        self.output_tokens = 0
+        self._on_ended = on_ended
+        self._free: deque[int] = deque()
+        self._serial = np.zeros(0, np.uint32)  # The attempt whose rows may take the quick way; 0 for none.
+        self._last_row = np.zeros(0, np.int64)
+        self._patience_s = np.zeros(0)
+        self._expect_by_s = np.zeros(0)
+        self._give_up_s = np.zeros(0)
+        self._grow()
+
+    def add(self, stream: Stream, give_up_s: float) -> None:
+        if not self._free:
+            self._grow()
+        slot = stream.slot = self._free.popleft()
+        self.streams[slot] = stream
+        self._give_up_s[slot] = give_up_s
+        self.by_request[stream.request] = stream
+
+    def remove(self, stream: Stream) -> None:
+        slot = stream.slot
+        self.output_tokens += self.position(stream)
+        self.streams[slot] = None
+        self._serial[slot], self._expect_by_s[slot], self._give_up_s[slot] = 0, np.inf, np.inf
+        self._replies[slot].clear()
+        self._free.append(slot)
+        del self.by_request[stream.request]
+
+    def holds(self, stream: Stream) -> bool:
+        return self.streams[stream.slot] is stream
+
+    def find(self, attempt: int) -> Stream | None:
+        """The stream in that attempt's slot, which may be a later one. No attempt has the serial 0."""
+        slot = attempt & 0xFFFFFFFF
+        return self.streams[slot] if attempt >> 32 and slot < len(self.streams) else None
+
+    def position(self, stream: Stream) -> int:
+        return len(self._replies[stream.slot]) // TOKEN_BYTES
+
+    def reply(self, stream: Stream) -> bytes:
+        return bytes(self._replies[stream.slot])
+
+    def restore(self, stream: Stream) -> None:
+        """Takes the tokens that a resuming client sent back, so that they are prefilled and not decoded again.
+
+        The last is left out. It is made again and checked, and if it ends the reply then the engine says so.
+        """
+        resume, reply = stream.request.resume, self._replies[stream.slot]
+        if resume and stream.silent_until and len(resume.tokens) - TOKEN_BYTES > len(reply):
+            reply[:] = resume.tokens[:-TOKEN_BYTES]
+
+    def start_afresh(self, stream: Stream) -> None:
+        """Forgets a reply of which its client has been sent nothing."""
+        self._replies[stream.slot].clear()
+        self.door.start_afresh(stream.request)
+
+    def listen_to(self, stream: Stream, attempt: int, patience_s: float) -> None:
+        """From now on each row of that attempt renews the stream's watch for that long."""
+        self._serial[stream.slot] = 0 if stream.silent_until else attempt >> 32
+        self._patience_s[stream.slot] = patience_s
+
+    def expect_by(self, stream: Stream, at_s: float) -> None:
+        self._expect_by_s[stream.slot] = at_s
+
+    def renew(self, stream: Stream, now_s: float) -> None:
+        """Its attempt has shown that it is working, so it gets as long again as after a token."""
+        slot = stream.slot
+        if not stream.has_first_token and not stream.request.resume:
+            self._note_first_token(stream, now_s)
+            self.door.started(stream.request)
+        self._expect_by_s[slot] = max(self._expect_by_s[slot], now_s + self._patience_s[slot])
+
+    def extend_all(self, by_s: float) -> None:
+        self._expect_by_s += by_s
+
+    def overdue(self, now_s: float) -> list[Stream]:
+        return self._streams_where(self._expect_by_s < now_s)
+
+    def out_of_time(self, now_s: float) -> list[Stream]:
+        return self._streams_where(self._give_up_s < now_s)
+
+    def release(self, rows: Rows, now_s: float) -> list[int]:
+        """Releases the rows that simply continue their streams, and returns the indexes of the others."""
+        others, edges = sift(
+            rows, self._serial, self._replies, self._last_row, self._patience_s, self._expect_by_s, now_s
+        )
+        if len(others) == len(rows):
+            return others
+        if others:
+            rows = np.delete(rows, others, axis=0)
+        ended = []
+        for slot, position, end in edges:
+            if position == 0:
+                self._note_first_token(self.streams[slot], now_s)
+            if end:
+                ended.append((self.streams[slot], end))
+        self.door.deliver(rows)
+        for stream, end in ended:
+            if stream and self.holds(stream):
+                self._on_ended(stream, _ending(end))
+        return others
+
+    def take(self, stream: Stream, position: int, tokens: bytes, end: int, now_s: float) -> bool:
+        """Any run of a stream's tokens. False if some before it are missing."""
+        slot, known = stream.slot, self.position(stream)
+        if position > known:
+            return False
+        if position + len(tokens) // TOKEN_BYTES < known:
+            return True
+        if tokens := tokens[(known - position) * TOKEN_BYTES :]:
+            self._replies[slot] += tokens
+            self._expect_by_s[slot] = max(
+                self._expect_by_s[slot] if stream.waiting else 0, now_s + self._patience_s[slot]
+            )
+        if stream.silent_until:
+            if self.position(stream) < stream.silent_until and end == GOES_ON:
+                return True
+            known, resume, reply = stream.silent_until, stream.request.resume, self.reply(stream)
+            if resume is None or not resume.matches(reply[: known * TOKEN_BYTES]):
+                self._on_ended(stream, Ending.MISMATCH)
+                return True
+            stream.silent_until, tokens = 0, reply[known * TOKEN_BYTES :]
+            self._serial[slot] = stream.live >> 32
+        elif known == 0 and tokens:
+            self._note_first_token(stream, now_s)
+        for start in range(0, len(tokens), ROW_TOKENS * TOKEN_BYTES):
+            run = tokens[start : start + ROW_TOKENS * TOKEN_BYTES]
+            row_end = end if start + len(run) == len(tokens) else GOES_ON
+            if self.holds(stream):
+                self.door.deliver(unpack_rows(pack_row(slot, known + start // TOKEN_BYTES, run, row_end)))
+        if end != GOES_ON and self.holds(stream):
+            self._on_ended(stream, _ending(end))
+        return True
+
+    def _note_first_token(self, stream: Stream | None, now_s: float) -> None:
+        if stream and not (stream.request.resume or stream.has_first_token):
+            stream.has_first_token = True
+            self.first_token_s += now_s - stream.request.arrived_s
+            self.late += now_s > stream.limit_s and not stream.request.flex
+
+    def _streams_where(self, mask: np.ndarray) -> list[Stream]:
+        return [stream for slot in mask.nonzero()[0].tolist() if (stream := self.streams[slot])]
+
+    def _grow(self) -> None:
+        old = len(self.streams)
+        new = max(old + old // 2, 64)
+        self.streams += [None] * (new - old)
+        self._free += range(old, new)
+        self._replies += [bytearray() for _ in range(old, new)]
+        for name in ("_serial", "_last_row", "_patience_s", "_expect_by_s", "_give_up_s"):
+            setattr(self, name, grown(getattr(self, name), new))
+        self._expect_by_s[old:] = self._give_up_s[old:] = np.inf
+
+
+def _ending(end: int) -> Ending:
+    return Ending.STOP if end == STOPPED else Ending.LENGTH

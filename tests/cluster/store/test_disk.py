@@ -1,0 +1,143 @@
+"""What a store node makes of its own disk. The files are those that the installed NATS server writes."""
+
+import asyncio
+import json
+import os
+import shutil
+import signal
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from lanternfall.cluster.store.disk import (
+    Position,
+    Replica,
+    is_sealed,
+    is_vouched_for,
+    seal,
+    vouch_if_all_new,
+)
+from lanternfall.cluster.store.rejoin import Standing, examine
+from lanternfall.cluster.store.server import StoreSite
+from lanternfall.runtime.store import Table
+from lanternfall_lab.emulation.live_cluster import Cluster
+from tests.cluster.live import eventually, small_fleet
+from tests.cluster.store.test_rejoin import stored_at
+from tests.cluster.store.test_store import patiently, table_at
+
+KEYS = 6  # Two to a file.
+RETENTION_S = 4
+
+
+@pytest.fixture(scope="module")
+def stopped_disks() -> Iterator[dict[str, Path]]:
+    """One node's disk after a clean stop, and a snapshot of it from before the last write."""
+
+    async def write() -> None:
+        async with table_at(cluster, 0) as control:
+            for n in range(KEYS):
+                if n == KEYS - 1:
+                    os.kill(store.pid, signal.SIGSTOP)
+                    await asyncio.sleep(0.1)
+                    shutil.copytree(disk, cluster.state / "snapshot")
+                    os.kill(store.pid, signal.SIGCONT)
+                value = f"<value {n}>".encode() + bytes(1_500_000)
+                await patiently(Table(control.connection, "vault").put, f"key-{n}", value)
+                eventually(lambda value=value: value in stored_at(disk, "vault"))
+            records = {"name": "records", "num_replicas": 3, "max_age": RETENTION_S * 10**9}
+            await patiently(
+                control.connection.ask, "$JS.API.STREAM.CREATE.records", json.dumps(records).encode()
+            )
+            await patiently(control.connection.ask, "records", b"<record>")
+            eventually(lambda: b"<record>" in stored_at(disk, "records"))
+
+    with Cluster.start(small_fleet(regions=1)) as cluster:
+        store = cluster.nodes("store")[0]
+        disk = cluster.state / "disks" / store.name
+        asyncio.run(write())
+        cluster.process.terminate()
+        cluster.process.wait()
+        yield {"latest": disk, "snapshot": cluster.state / "snapshot"}
+
+
+def copy_of(disk: Path, tmp_path: Path) -> Path:
+    return shutil.copytree(disk, tmp_path / str(len(list(tmp_path.iterdir()))))
+
+
+async def examined(disk: Path, stream: str = "vault") -> tuple[Standing, Position | None, Replica | None]:
+    nowhere = [f"127.0.0.1:{port}" for port in (1, 2, 3)]
+    me, replicas = await examine(
+        StoreSite("store-0", 0, nowhere, nowhere, "127.0.0.1", 1, 1, disk, b"secret")
+    )
+    groups = [path.parent.name for path in disk.glob("*/$SYS/*/*/meta.inf") if stream in path.read_text()]
+    return me.standing, me.positions.get(groups[0]) if groups else None, replicas.get(stream)
+
+
+@pytest.mark.live
+async def test_a_disk_ranks_by_its_logs_and_not_by_its_dates(stopped_disks, tmp_path):
+    latest, snapshot = (copy_of(stopped_disks[name], tmp_path) for name in ("latest", "snapshot"))
+    for disk, time_s in ((latest, 1000), (snapshot, 2**32)):
+        (disk / "sealed").write_text(str(time_s))
+        for path in disk.rglob("*"):
+            os.utime(path, (time_s, time_s))
+    (standing, later, replica), (_, earlier, _) = await examined(latest), await examined(snapshot)
+    assert standing == Standing.OLD
+    assert later > earlier > Position(True, 0, 0)
+    assert (replica.count, len(replica.gaps)) == (KEYS, 1)  # A table's numbers begin far above 1.
+
+
+@pytest.mark.live
+async def test_records_that_expire_while_a_node_is_stopped_do_not_lower_its_rank(stopped_disks, tmp_path):
+    """A restored node and a lagging one would then go first, and elect each other."""
+    await asyncio.sleep(RETENTION_S)
+    _, position, replica = await examined(copy_of(stopped_disks["latest"], tmp_path), "records")
+    assert (replica.count, replica.last_seq, position.looks_whole) == (0, 1, True)
+
+
+def flip_a_bit(path: Path) -> None:
+    content = bytearray(path.read_bytes())
+    content[1000] ^= 1
+    path.write_bytes(content)
+
+
+DAMAGE = {
+    "cut short": lambda path: os.truncate(path, 2_000_000),
+    "emptied": lambda path: os.truncate(path, 0),
+    "removed": Path.unlink,
+    "a bit flipped": flip_a_bit,
+}
+
+
+@pytest.mark.live
+@pytest.mark.parametrize("damage", DAMAGE.values(), ids=DAMAGE)
+@pytest.mark.parametrize("value", [0, 2, KEYS - 1], ids=["first file", "middle file", "last file"])
+async def test_a_replica_that_has_lost_messages_ranks_below_any_whole_one(
+    stopped_disks, tmp_path, damage, value
+):
+    disk = copy_of(stopped_disks["latest"], tmp_path)
+    files = disk.glob("*/$G/streams/vault/msgs/*.blk")
+    damage(next(path for path in files if f"<value {value}>".encode() in path.read_bytes()))
+    _, position, replica = await examined(disk)
+    assert position.last_index and not position.looks_whole
+    assert replica.count < KEYS
+
+
+@pytest.mark.live
+@pytest.mark.parametrize("missing", ["sealed", "jetstream", "jetstream/$SYS"])
+async def test_a_disk_with_no_seal_or_no_logs_is_blank(stopped_disks, tmp_path, missing):
+    disk = copy_of(stopped_disks["latest"], tmp_path)
+    (disk / missing).rename(tmp_path / "lost")
+    assert (await examined(disk))[0] == Standing.BLANK
+
+
+def test_only_disks_that_are_all_new_are_vouched_for_and_only_once(tmp_path):
+    first, second = tmp_path / "first", tmp_path / "second"
+    first.mkdir()
+    second.mkdir()
+    vouch_if_all_new([first])
+    assert is_vouched_for(first)
+    seal(first)
+    assert is_sealed(first)
+    vouch_if_all_new([first, second])
+    assert not (is_vouched_for(first) or is_vouched_for(second) or is_sealed(second))

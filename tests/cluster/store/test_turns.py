@@ -1,0 +1,157 @@
+"""Who goes first when several store nodes are waiting. The peers here only say what they are."""
+
+import asyncio
+import time
+from collections.abc import AsyncIterator, Callable
+from contextlib import AsyncExitStack, asynccontextmanager
+from itertools import permutations, product
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from lanternfall.cluster.layout_ports import FreePorts
+from lanternfall.cluster.layout_setup import LOOPBACK
+from lanternfall.cluster.store import rejoin
+from lanternfall.cluster.store.disk import META_GROUP, Position, is_sealed, note_learning
+from lanternfall.cluster.store.rejoin import Standing, Word, admit, groups_to_join, may_learn_first
+from lanternfall.cluster.store.server import StoreSite
+
+RUNNING, BLANK, DAMAGED = Word(Standing.RUNNING), Word(Standing.BLANK), Word(Standing.DAMAGED)
+LEARNING = Word(Standing.BLANK, is_learning=True)
+
+
+def old(index: int, *, term: int = 1, looks_whole: bool = True, rank: int = 0) -> Word:
+    return Word(Standing.OLD, rank, {META_GROUP: Position(looks_whole, term, index)}, has_compared=True)
+
+
+MONDAY, TUESDAY, FRIDAY = old(1), old(2), old(5)
+
+TURNS = {
+    "the stalest of three waits": ([MONDAY, TUESDAY, FRIDAY], [False, True, True]),
+    "the stalest waits beside one that runs": ([MONDAY, TUESDAY, RUNNING], [False, True]),
+    "an old disk waits for two that run": ([FRIDAY, RUNNING, RUNNING], [False]),
+    "a blank disk waits for two that run": ([BLANK, RUNNING, RUNNING], [False]),
+    "old goes before blank": ([MONDAY, BLANK, RUNNING], [True, False]),
+    "the only old disk goes before two blank": ([MONDAY, BLANK, BLANK], [True, False, False]),
+    "old waits for a learner to stop": ([MONDAY, LEARNING, RUNNING], [False]),
+    "two blank disks learn together": ([BLANK, LEARNING, RUNNING], [True, True]),
+    "three blank disks found a store": ([BLANK, BLANK, BLANK], [True, True, True]),
+    "a later term beats a longer log": ([FRIDAY, old(2, term=2), RUNNING], [False, True]),
+    "of two equal logs only one goes": ([old(1, rank=0), old(1, rank=1), RUNNING], [False, True]),
+    "a long log with messages missing waits": (
+        [old(9, looks_whole=False), MONDAY, TUESDAY],
+        [False, True, True],
+    ),
+    "nobody goes before all have compared their tables": ([FRIDAY, Word(Standing.OLD), RUNNING], [False]),
+    "a peer that has gone first is no longer out": (
+        [FRIDAY, replace(TUESDAY, joined={META_GROUP}), RUNNING],
+        [False],
+    ),
+    "old goes before damaged": ([MONDAY, DAMAGED, RUNNING], [True]),
+    "blank disks do not start afresh beside a damaged one": ([BLANK, BLANK, DAMAGED], [False, False]),
+    "of five, only a bare majority goes": ([old(n) for n in range(1, 6)], [False, False, True, True, True]),
+}
+
+
+def goes_first(me: Word, peers: list[Word]) -> bool:
+    return may_learn_first(peers) if me.standing == Standing.BLANK else bool(groups_to_join(me, peers))
+
+
+@pytest.mark.parametrize(("nodes", "expected"), TURNS.values(), ids=TURNS)
+def test_turns(nodes, expected):
+    assert [goes_first(nodes[n], nodes[:n] + nodes[n + 1 :]) for n in range(len(expected))] == expected
+
+
+@pytest.mark.parametrize("running", [0, 1])
+def test_whatever_the_logs_and_whoever_decides_first_each_group_leaves_out_one_node_that_is_not_ahead(
+    running,
+):
+    groups, waiting = (META_GROUP, "stream"), range(3 - running)
+    logs = [
+        dict(zip(groups, (Position(True, 1, n) for n in ns), strict=True))
+        for ns in product([1, 2, 3], repeat=2)
+    ]
+    for positions, order in product(product(logs, repeat=len(waiting)), permutations(waiting)):
+        nodes = [Word(Standing.OLD, n, positions[n], has_compared=True) for n in waiting] + [
+            RUNNING
+        ] * running
+        for n in order * 2:
+            nodes[n].joined |= groups_to_join(nodes[n], nodes[:n] + nodes[n + 1 :])
+        for group in groups:
+            (left_out,) = (n for n in waiting if group not in nodes[n].joined)
+            assert positions[left_out][group] == min(each[group] for each in positions)
+
+
+@asynccontextmanager
+async def waiting(disk: Path, me: Word, peers: list[Word]) -> AsyncIterator[Callable]:
+    """Gives a function that waits until the node has heard its peers several times more, or is admitted."""
+    ports, asked = FreePorts(LOOPBACK), [0]
+    taken = [ports.take() for _ in range(6)]
+    places = [f"{LOOPBACK}:{port}" for port in taken]
+
+    def greet(_: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        peer = peers[taken.index(writer.get_extra_info("sockname")[1]) - 1]
+        writer.write(bytes(peer))
+        writer.close()
+        asked[0] += 1
+
+    async def has_listened() -> None:
+        enough = asked[0] + 16
+        await until(lambda: asked[0] > enough or admitting.done())
+
+    async with AsyncExitStack() as stack:
+        for port in taken[1:3]:
+            await stack.enter_async_context(await asyncio.start_server(greet, LOOPBACK, port))
+        site = StoreSite("store", 0, places[:3], places[3:], LOOPBACK, taken[0], taken[3], disk, b"secret")
+        admitting = asyncio.create_task(admit(site, me, {}))
+        try:
+            yield has_listened
+        finally:
+            admitting.cancel()
+            await asyncio.wait([admitting])
+
+
+async def until(condition: Callable[[], bool]) -> None:
+    give_up_at_s = time.monotonic() + 45
+    while not condition():
+        assert time.monotonic() < give_up_at_s, "it never happened"
+        await asyncio.sleep(0.02)
+
+
+async def test_a_restored_node_is_not_let_in_together_with_one_that_was_down_for_long(tmp_path):
+    peers = [RUNNING, FRIDAY]
+    async with waiting(tmp_path, old(2), peers) as has_listened:
+        await has_listened()
+        assert not is_sealed(tmp_path)
+        peers[1] = MONDAY
+        await until(lambda: (tmp_path / "sealed").exists())
+
+
+@pytest.mark.live
+async def test_a_blank_node_stops_learning_while_a_peer_is_old(tmp_path):
+    me, peers = Word(Standing.BLANK), [RUNNING, BLANK]
+    async with waiting(tmp_path, me, peers) as has_listened:
+        await until((tmp_path / "jetstream").exists)
+        assert Word.parse(bytes(me)) == LEARNING
+        peers[1] = MONDAY
+        await until(lambda: not me.is_learning)
+        await has_listened()
+        assert not me.is_learning
+
+
+@pytest.mark.live
+@pytest.mark.parametrize("began_empty", [True, False])
+async def test_a_founder_that_gets_nowhere_sets_aside_only_what_it_was_learning(
+    tmp_path, monkeypatch, began_empty
+):
+    monkeypatch.setattr(rejoin, "_FOUNDING_S", 0.3)
+    if began_empty:
+        note_learning(tmp_path)
+    (tmp_path / "jetstream").mkdir()
+    (tmp_path / "jetstream/data").touch()
+    note_learning(tmp_path)
+    async with waiting(tmp_path, Word(Standing.BLANK), [BLANK, BLANK]) as has_listened:
+        await has_listened()
+        await until(lambda: (tmp_path / "jetstream/data").exists() != began_empty)
+    assert len(list(tmp_path.glob("half-learned-*/data"))) == began_empty

@@ -1,0 +1,65 @@
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from msgspec.structs import replace
+
+from lanternfall.engine.simulated import kv_chunks_shares as shares
+from lanternfall.engine.simulated.kv_chunks import Inbound, cut
+from lanternfall.engine.simulated.kv_chunks_shares import ROW_BYTES
+from lanternfall.protocol.reference import state_of
+from lanternfall.protocol.request_blocks import LAYER_GROUPS
+from tests.engine.simulated.test_kv_cache_manager import context
+from tests.scheduler.rig import text
+
+HASHES, ROWS = context("abcd")
+LAYERS = [
+    cut(ROWS[first * ROW_BYTES : (first + 2) * ROW_BYTES], HASHES, first, group)
+    for first in (0, 2)
+    for group in range(LAYER_GROUPS)
+]
+
+
+@settings(deadline=None)
+@given(st.integers(1, 400), st.integers(1, 400))
+def test_cache_made_in_two_goes_gives_the_reference_state(first, second):
+    tokens = text(first + second)
+    rows = shares.compute(tokens[:first].tobytes(), 0, b"")
+    rows = shares.continued(rows, first, shares.compute(tokens[first:].tobytes(), first, rows))
+    assert shares.state_from(rows) == state_of(tokens)
+
+
+@pytest.mark.parametrize("group", range(LAYER_GROUPS))
+def test_a_missing_layer_spoils_the_state(group):
+    table = shares.as_table(ROWS).copy()
+    table[-1, 1 + group] = 0
+    assert shares.state_from(table.tobytes()) != shares.state_from(ROWS)
+
+
+def test_blocks_out_of_place_spoil_the_state_though_their_sum_is_right():
+    swapped = shares.as_table(ROWS)[np.array([0, 2, 1, 3])]
+    assert shares.state_from(swapped.tobytes()) != shares.state_from(ROWS)
+
+
+@given(st.permutations(LAYERS))
+def test_layers_may_come_in_any_order_and_twice_but_must_all_come(layers):
+    inbound = Inbound(HASHES, 0, 4)
+    assert all(inbound.take(piece, 0.0) for piece in layers[1:] * 2)
+    assert inbound.rows_if_complete(4) is None
+    assert inbound.whole_rows() == ROWS[: layers[0].first_block * ROW_BYTES]
+    assert inbound.take(layers[0], 0.0)
+    assert inbound.rows_if_complete(4) == ROWS
+
+
+SPOILT = {
+    "a flipped bit": replace(LAYERS[0], data=b"\1" + LAYERS[0].data[1:]),
+    "called another layer": replace(LAYERS[0], layer_group=1),
+    "put at another block": replace(LAYERS[0], first_block=2),
+    "of another prefix": cut(context("xb")[1], context("xb")[0], 0),
+    "beyond the context": cut(context("abcde")[1], HASHES, 0),
+}
+
+
+@pytest.mark.parametrize("piece", SPOILT.values(), ids=SPOILT)
+def test_a_piece_is_refused(piece):
+    assert not Inbound(HASHES, 0, 4).take(piece, 0.0)

@@ -1,0 +1,157 @@
+"""A pod's picture of its engine's cache, from a publisher that drops, forgets and restarts as vLLM's can."""
+
+import asyncio
+from array import array
+from collections.abc import AsyncIterator
+from tempfile import TemporaryDirectory
+from typing import Any
+
+import msgspec
+import pytest
+import zmq
+import zmq.asyncio
+
+from lanternfall.config.cost_model import Profile
+from lanternfall.config.fleet_engine_url import endpoints_in
+from lanternfall.engine.kv_events import Announcer
+from lanternfall.engine.vllm import kv_cache
+from lanternfall.engine.vllm.kv_cache_block_index import BlockIndex
+from lanternfall.engine.vllm.kv_cache_mirror import Mirror
+from lanternfall.protocol.request_blocks import BLOCK_BYTES, PrefixHasher
+from tests.api.rig import eventually
+from tests.engine.vllm.rig import wrapping
+
+HASHER = PrefixHasher(b"secret")
+ROOT, OTHER_ROOT = HASHER.root("ours"), HASHER.root("theirs")
+SIZE = 16  # The engine's blocks, as on a GPU. Eight make one of ours.
+
+
+def packed(prompt: int) -> bytes:
+    return array("I", range(1000 * prompt, 1000 * prompt + 512)).tobytes()
+
+
+def stored(prompt: int, first: int = 0, end: int = 32, root: bytes = ROOT) -> dict[str, Any]:
+    return {
+        "type": "BlockStored",
+        "block_hashes": [100 * prompt + block for block in range(first, end)],
+        "parent_block_hash": 100 * prompt + first - 1 if first else None,
+        "token_ids": array("I", packed(prompt)).tolist()[first * SIZE : end * SIZE],
+        "block_size": SIZE,
+        "medium": "GPU",
+        "extra_keys": [None if block else [root.hex()] for block in range(first, end)],
+    }
+
+
+def removed(prompt: int, first: int, medium: str = "GPU") -> list[Any]:
+    """In the older form."""
+    return ["BlockRemoved", [100 * prompt + block for block in range(31, first - 1, -1)], medium]
+
+
+class Rig:
+    def __init__(self, folder: str) -> None:
+        self.endpoints = endpoints_in(f"http://engine?kv_events=ipc://{folder}/e&kv_replay=ipc://{folder}/r")
+        self.announcer = Announcer("pod", "us-east", wrapping(["http://engine"], Profile()))
+        self.mirror = Mirror(self.announcer, capacity_blocks=1000)
+        self.index = BlockIndex(self.mirror, HASHER, self.announcer.home_bit)
+        self.kept, self.number, self.tasks = dict[int, bytes](), 0, [asyncio.create_task(self._replay())]
+        self.socket = zmq.asyncio.Context.instance().socket(zmq.XPUB)
+        self.socket.bind(self.endpoints.events)
+
+    async def subscribe(self) -> None:
+        subscriber = kv_cache.EventSubscriber(self.endpoints, self.index.apply)
+        self.tasks.append(asyncio.create_task(subscriber.keep_receiving()))
+        await self.socket.recv()
+
+    async def publish(self, *events: Any, is_dropped: bool = False) -> None:
+        payload = self.kept[self.number] = msgspec.msgpack.encode([0.0, events, 0])
+        if not is_dropped:
+            await self.socket.send_multipart([b"", self.number.to_bytes(8, "big"), payload])
+        self.number += 1
+
+    async def shows(self, *blocks_of_each_prompt: int) -> None:
+        def seen() -> tuple[int, ...]:
+            hashes = [HASHER.chain(ROOT, packed(prompt)) for prompt in range(len(blocks_of_each_prompt))]
+            return tuple(len(self.mirror.prefix(each)) // BLOCK_BYTES for each in hashes)
+
+        await eventually(lambda: seen() == blocks_of_each_prompt)
+
+    async def _replay(self) -> None:
+        with zmq.asyncio.Context.instance().socket(zmq.ROUTER) as socket:
+            socket.bind(self.endpoints.replay)
+            while True:
+                client, _, first = await socket.recv_multipart()
+                later = [each for each in self.kept.items() if each[0] >= int.from_bytes(first, "big")]
+                for number, payload in [*later, (-1, b"")]:
+                    await socket.send_multipart(
+                        [client, b"", b"", number.to_bytes(8, "big", signed=True), payload]
+                    )
+
+
+@pytest.fixture
+async def rig(monkeypatch) -> AsyncIterator[Rig]:
+    monkeypatch.setattr(kv_cache, "SILENCE_S", 600)
+    with TemporaryDirectory() as folder:  # A socket's path must be short.
+        rig = Rig(folder)
+        yield rig
+        for task in rig.tasks:
+            task.cancel()
+        await asyncio.gather(*rig.tasks, return_exceptions=True)
+        rig.socket.close(0)
+
+
+async def test_blocks_come_and_go_as_the_engine_says_and_tenants_stay_apart(rig):
+    await rig.subscribe()
+    await rig.publish(stored(0, 0, 13), stored(1, root=OTHER_ROOT), stored(0, 13))
+    await rig.shows(4, 0)
+    assert rig.mirror.prefix(HASHER.chain(OTHER_ROOT, packed(1))) == packed(1)
+    await rig.publish(removed(0, 0, medium="CPU"), stored(0, 16, 24), removed(0, 15))
+    await rig.shows(1, 0)
+    await rig.publish(stored(0, 15, 16))  # The third block was stored twice, and removed once.
+    await rig.shows(3, 0)
+    await rig.publish({"type": "SomethingNewer"}, {"type": "AllBlocksCleared"})
+    await rig.shows(0, 0)
+
+
+async def test_what_came_before_the_pod_and_what_was_dropped_are_replayed(rig):
+    await rig.publish(stored(0))
+    await rig.subscribe()
+    await rig.shows(4)
+    await rig.publish(removed(0, 8), is_dropped=True)
+    await rig.publish(stored(1), is_dropped=True)
+    await rig.publish(stored(2))
+    await rig.shows(1, 4, 4)
+
+
+async def test_a_last_batch_that_was_dropped_is_found_after_a_silence(rig, monkeypatch):
+    monkeypatch.setattr(kv_cache, "SILENCE_S", 0.05)
+    await rig.subscribe()
+    await rig.publish(stored(0))
+    await rig.shows(4)
+    await rig.publish(removed(0, 0), is_dropped=True)
+    await rig.shows(0)
+
+
+@pytest.mark.parametrize("skipped", [1, -1], ids=["too old to replay", "a restart"])
+async def test_after_a_loss_for_good_nothing_older_is_believed(rig, skipped):
+    await rig.subscribe()
+    await rig.publish(stored(0))
+    await rig.shows(4)
+    rig.number += skipped
+    await rig.publish(stored(1))
+    await rig.shows(0, 4)
+
+
+async def test_blocks_after_a_prefix_from_before_the_events_are_still_followed(rig):
+    await rig.subscribe()
+    rig.index.note_prompt(ROOT, packed(0))
+    rig.mirror.add(HASHER.chain(ROOT, packed(0)), packed(0), rig.announcer.home_bit)
+    await rig.publish(stored(0, 11), removed(0, 20))
+    await rig.shows(2)
+
+
+async def test_a_key_that_goes_and_comes_back_between_reports_is_not_withdrawn(rig):
+    await rig.subscribe()
+    await rig.publish(stored(0), removed(0, 0), stored(0, 0, 24))
+    await rig.shows(3)
+    (change,), hashes = rig.announcer.take_changes(), HASHER.chain(ROOT, packed(0))
+    assert (len(change.added), change.removed) == (24, hashes[24:])

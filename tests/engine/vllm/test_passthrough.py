@@ -1,0 +1,290 @@
+"""Replies whose text is the engine's own, through failures. `tests/real` compares them with vLLM's."""
+
+import asyncio
+from random import Random
+from typing import Any
+
+import pytest
+from msgspec.structs import replace
+
+from lanternfall.api.passthrough_transcript import Transcript
+from lanternfall.engine.vllm import client
+from lanternfall.engine.vllm import client_relay as relay
+from lanternfall.protocol.messages import TokenFrame
+from lanternfall.protocol.messages_engines import Relayed
+from tests.api.rig import Heard, completion, eventually
+from tests.engine.vllm.agents import HISTORY, TOOLS, added_up
+from tests.engine.vllm.fake_vllm import choice_for, reply_to, whole_choice_for
+from tests.engine.vllm.test_real_engine_paths import RACK, LoopPort
+from tests.engine.vllm.test_real_engine_paths import rig as rig
+
+AGENT = {"messages": HISTORY, "tools": TOOLS, "max_tokens": 60, "stream": True, "return_token_ids": True}
+
+
+def own_answer(call: dict[str, Any]) -> dict[str, Any]:
+    """What the engine says to that call, undisturbed."""
+    tokens = reply_to(call)
+    role = {"role": "assistant"} if "messages" in call else {}
+    return added_up([{"choices": [choice_for(call, tokens, 0, len(tokens))]}])[0] | role
+
+
+def up_to_last_id(heard: Heard) -> tuple[list[Any], str]:
+    return heard.events[: len(heard.marks)], heard.marks[-1][0]
+
+
+async def test_fields_reach_the_engine_as_they_came_and_its_deltas_come_back(rig):
+    site = await rig.start()
+    more = {
+        "tool_choice": "required",
+        "logit_bias": {"7": 2},
+        "newer_option": [1],
+        "stop": "never",
+        "seed": 4,
+    }
+    heard, whole = await site.run(AGENT | more), await site.open(AGENT | more | {"stream": False})
+    call = next(call for call in rig.calls if "messages" in call)
+    assert {name: call[name] for name in (*more, "tools")} == more | {"tools": TOOLS}
+    assert added_up(heard.events) == added_up([whole.response.json()]) == {0: own_answer(call)}
+    for request_id in (heard.id, whole.id):
+        story = (await site.look_up(request_id)).json()
+        assert (story["finish_reason"], story["usage"]["completion_tokens"]) == ("tool_calls", 60)
+
+
+@pytest.mark.parametrize("caches_prefixes", [True, False])
+async def test_a_reply_that_is_not_streamed_is_the_engines_own_whole_answer(
+    rig, monkeypatch, caches_prefixes
+):
+    monkeypatch.setattr(relay, "_PIECE_BYTES", 3)  # So that it takes several messages.
+    rig.set_all(whole_tool="find_user", caches_prefixes=caches_prefixes)
+    site = await rig.start()
+    body = AGENT | {"stream": False, "n": 2, "seed": 3, "return_token_ids": False}
+    answer = (await site.open(body)).response.json()
+    asked = [call for call in rig.calls if "messages" in call]
+    wanted = [whole_choice_for(call, reply_to(call), "find_user") | {"token_ids": None} for call in asked]
+    assert added_up([answer]) == {index: added_up([{"choices": [wanted[index]]}])[0] for index in range(2)}
+    assert ([call["seed"] for call in asked], answer["usage"]["completion_tokens"]) == ([3, 4], 120)
+
+
+async def test_a_whole_reply_may_take_longer_than_a_scheduler_waits_for_a_token(rig):
+    site = await rig.start()
+    rig.set_all(token_s=0.04)
+    opening = asyncio.create_task(site.open(AGENT | {"stream": False}))
+    await eventually(lambda: site.core.outlet.first_token_s)
+    assert not opening.done()  # Its TTFT is not taken from the end of the reply.
+    assert ((await opening).response.status_code, site.core.tally.failovers) == (200, 0)
+
+
+@pytest.mark.parametrize("ending", ["abort", "error"])
+async def test_a_whole_reply_that_the_engine_cuts_short_is_made_afresh(rig, ending):
+    site = await rig.start()
+    rig.set_all(breaks_after=30, breaks_with=ending)
+    answer = (await site.open(AGENT | {"stream": False})).response.json()
+    assert added_up([answer]) == {0: own_answer(next(call for call in rig.calls if "messages" in call))}
+
+
+@pytest.mark.parametrize(
+    ("engine_blocks", "device", "reserved_blocks"), [(30, "gpu", 2), (4096, "gpu", 18), (30, "cpu", 18)]
+)
+async def test_a_whole_reply_reserves_its_limit_unless_the_engine_can_keep_the_declared_memory(
+    rig, engine_blocks, device, reserved_blocks
+):
+    del rig.engines[1]
+    rig.url_query = f"?device={device}"
+    rig.set_all(capacity_blocks=engine_blocks, token_s=1)
+    site = await rig.start(profile=replace(RACK, memory_bytes=30 * 128 * RACK.kv_bytes_per_token))
+    opening = asyncio.create_task(site.open(completion(2048, stream=False, logprobs=1)))
+    await eventually(lambda: len(rig.calls) == 2)
+    assert round(30 * rig.pods[0].engine.occupancy().held) == reserved_blocks
+    opening.cancel()
+    await eventually(lambda: not rig.pods[0].engine.occupancy().held)
+
+
+async def test_a_plain_chat_is_relayed_only_if_the_engines_parse_reasoning(rig):
+    site = await rig.start(engines_parse_reasoning=True)
+    assert added_up((await site.run(AGENT | {"tools": None})).events)[0]["reasoning"]
+
+
+@pytest.mark.parametrize("temperature", [0, 1])
+async def test_a_tool_call_goes_on_from_an_engine_that_parts_its_deltas_differently(rig, temperature):
+    site = await rig.start()
+    rig.set_all(token_s=0.01, breaks_after=30)
+    heard = await (await site.open(AGENT | {"temperature": temperature})).until(lambda heard: heard.tokens)
+    rig.set_all(event_tokens=7)
+    await heard.until()
+    assert (added_up(heard.events), len(rig.calls)) == ({0: own_answer(rig.calls[0])}, 2)
+
+
+@pytest.mark.parametrize("change", [{"quirk": 1}, {"spelling": "u"}], ids=["other tokens", "other text"])
+async def test_a_tool_call_that_comes_out_differently_ends_with_an_error_and_adds_nothing(rig, change):
+    site = await rig.start()
+    rig.set_all(token_s=0.01, breaks_after=30)
+    heard = await (await site.open(AGENT)).until(lambda heard: heard.tokens)
+    next(engine for engine in rig.engines if not engine.calls).__dict__.update(change, breaks_after=None)
+    await heard.until()
+    assert (heard.ending, heard.tokens) == ("resume_mismatch", reply_to(rig.calls[0])[:30])
+
+
+@pytest.mark.parametrize("pod", ["running", "finished", "lost"])
+async def test_a_tool_call_is_resumed_at_another_scheduler(rig, pod):
+    first = await rig.start()
+    rig.set_all(token_s=0.01)
+    heard = await (await first.open(AGENT)).until(lambda heard: len(heard.tokens) > 8)
+    (call,), (events, event_id) = rig.calls, up_to_last_id(heard)
+    serving = rig.pods[bool(rig.engines[1].calls)]
+    del rig.nodes[first.core.port.me.name]
+    if pod == "finished":
+        await eventually(lambda: not serving.streams.by_attempt)
+    if pod == "lost":
+        del rig.nodes[serving.port.me.name]
+        rig.set_all(event_tokens=7)
+    resumed = await rig.sites[1].run(AGENT, last_event_id=event_id)
+    assert (added_up(events + resumed.events), len(rig.calls)) == ({0: own_answer(call)}, 1 + (pod == "lost"))
+    after_the_end = await rig.sites[1].run(AGENT, last_event_id=resumed.marks[-1][0])
+    assert (added_up(after_the_end.events), after_the_end.events[-1]) == ({0: {}}, "[DONE]")
+    changed = await rig.sites[1].open(AGENT | {"tool_choice": "required"}, last_event_id=event_id)
+    assert changed.response.json()["error"]["code"] == "invalid_event_id"
+
+
+@pytest.mark.parametrize("which", ["first", "middle", "last"])
+async def test_deltas_that_are_lost_on_the_way_leave_no_hole(rig, monkeypatch, which):
+    site, send, lost = await rig.start(), LoopPort.send, []
+
+    def lose_one(port: LoopPort, to: str, message: Any) -> None:
+        if (
+            isinstance(message, Relayed)
+            and not lost
+            and {"first": True, "middle": message.first, "last": message.end}[which]
+        ):
+            lost.append(message)
+        else:
+            send(port, to, message)
+
+    monkeypatch.setattr(LoopPort, "send", lose_one)
+    rig.set_all(token_s=0.005)
+    heard = await site.run(AGENT)
+    assert lost and added_up(heard.events) == {0: own_answer(rig.calls[0])}
+
+
+async def test_choices_have_successive_seeds_and_survive_a_failover(rig):
+    site, body = await rig.start(), completion(20, n=3, seed=5, logprobs=1)
+    rig.set_all(token_s=0.005)
+    heard = await (await site.open(body)).until(lambda heard: len(heard.tokens) > 20)
+    next(engine for engine in rig.engines if engine.calls).breaks_after = 10
+    await heard.until()
+    assert added_up(heard.events) == {index: own_answer(body | {"seed": 5 + index}) for index in range(3)}
+    assert len(rig.calls) > 3
+
+
+async def test_an_adapter_is_asked_for_by_name_in_every_call_and_has_its_own_cache(rig):
+    site = await rig.start(adapters=("adapter",))
+    bodies = [
+        completion(3, prompt=list(range(3000)), seed=1, model=name) for name in ("adapter", "lanternfall")
+    ]
+    for body in bodies:
+        heard = await site.run(body)
+        assert (heard.tokens, heard.events[0]["model"]) == (reply_to(body), body["model"])
+    salts = {(call["model"], call["cache_salt"]) for call in rig.calls}
+    assert len(salts) == len(dict(salts)) == len(set(dict(salts).values())) == 2
+    models = await site.http.get(f"{site.url}/v1/models", headers={"Authorization": "Bearer ada"})
+    assert [card["id"] for card in models.json()["data"]] == ["lanternfall", "adapter"]
+    assert (await site.open(completion(model="other"))).response.status_code == 404
+
+
+async def test_a_cpu_engine_with_no_spare_slot_is_not_asked_for_an_adapter(rig):
+    """It would apply it to the base model's requests too."""
+    rig.set_all(adapter_slots=1)
+    site = await rig.start(adapters=("adapter",))
+    response = (await site.open(completion(model="adapter"))).response
+    assert (response.status_code, "--max-loras" in response.text, rig.calls) == (502, True, [])
+    assert (await site.run(completion())).ending == "length"
+
+
+async def test_what_cannot_be_relayed_is_an_error(rig, monkeypatch):
+    site = await rig.start()
+    for fields, param in (
+        ({"kv_transfer_params": {"remote_host": "a"}}, "kv_transfer_params"),
+        ({"chat_template_kwargs": {"chat_template": "a"}}, "chat_template_kwargs.chat_template"),
+        ({"tools": [{"type": "function"}]}, "tools[0].function"),
+        ({"newer_option": "a" * 2**20}, "newer_option"),
+        ({"n": 2, "temperature": 0}, "n"),
+    ):
+        assert (await site.open(AGENT | fields)).response.json()["error"]["param"] == param
+    monkeypatch.setattr(client, "MAX_REPLY_BYTES", 1000)
+    assert (await site.run(AGENT)).ending == "reply_too_large"
+    rig.set_all(takes_chat_tokens=False)
+    monkeypatch.setattr("lanternfall.scheduler.dispatcher._ENGINE_BACKOFF_S", 0.001)
+    heard = await asyncio.wait_for(site.run(AGENT), 20)
+    assert (heard.ending, heard.tokens) == ("engine_error", [])
+
+
+def test_however_attempts_are_parted_and_cut_off_the_client_gets_the_reply_once():
+    rng, tokens = Random(0), list(range(70))
+    for _ in range(200):
+        mark, events, end = "", [], 0
+        while end < len(tokens):
+            transcript, end, cut = Transcript(mark), 0, rng.randrange(100)
+            while end < min(cut, len(tokens)):
+                start, end = end, min(end + rng.randint(1, 30), len(tokens))
+                events.append(
+                    {"choices": [{"index": 0} | transcript.unsent(choice_for(AGENT, tokens, start, end))]}
+                )
+            mark = transcript.mark
+        whole = choice_for(AGENT, tokens, 0, len(tokens)) | {"token_ids": None}
+        assert added_up(events) == added_up([{"choices": [whole]}])
+
+
+async def test_many_tool_calls_stay_whole_while_pods_pause_engines_break_and_messages_are_lost(
+    rig, monkeypatch
+):
+    site, send, rng = await rig.start(), LoopPort.send, Random(0)
+    held: dict[str, list[Any]] = {}
+
+    def send_badly(port: LoopPort, to: str, message: Any) -> None:
+        if port.me.name in held:
+            held[port.me.name].append((port, to, message))
+        elif not isinstance(message, Relayed | TokenFrame) or rng.random() > 0.03:
+            send(port, to, message)
+
+    monkeypatch.setattr(LoopPort, "send", send_badly)
+    rig.set_all(token_s=0.02)
+    rig.engines[1].event_tokens, rig.engines[1].token_s = 3, 0.06
+    bodies = [AGENT | {"seed": seed, "max_tokens": 120} for seed in range(16)]
+    streams = [await site.open(body) for body in bodies]
+    for pod, engine, pause_s in zip(rig.pods, rig.engines, (0.45, 0.8), strict=True):
+        await asyncio.sleep(0.3)
+        held[pod.port.me.name], engine.breaks_after = [], 90
+        await asyncio.sleep(pause_s)
+        for each in held.pop(pod.port.me.name):
+            send(*each)
+    calls = {call["seed"]: call for call in rig.calls}
+    for body, heard in zip(bodies, streams, strict=True):
+        assert added_up((await heard.until()).events) == {0: own_answer(calls[body["seed"]])}
+    assert len(rig.calls) > len(bodies)
+
+
+@pytest.mark.parametrize("body", [AGENT | {"seed": 1}, completion(60, seed=1)], ids=["relayed", "plain"])
+async def test_a_stream_without_ids_survives_its_engine_and_has_a_true_record(rig, body):
+    site = await rig.start()
+    rig.set_all(token_s=0.01, breaks_after=30)
+    heard = await (await site.open(body, x_resumable="0")).until(lambda heard: heard.tokens)
+    for engine in rig.engines:
+        engine.breaks_after = 30 if engine.calls else None
+    await heard.until()
+    assert (heard.marks, len(rig.calls)) == ([], 2)
+    assert heard.tokens == (await site.run(body)).tokens
+    story = (await site.look_up(heard.id)).json()
+    assert (story["status"], story["usage"]["completion_tokens"]) == ("completed", 60)
+
+
+@pytest.mark.parametrize("has_room", [True, False])
+async def test_deltas_that_are_not_being_read_are_charged_to_their_tenant(rig, has_room):
+    site = await rig.start()
+    rig.set_all(token_s=0.03)
+    heard = await (await site.open(AGENT)).until(lambda heard: heard.tokens)
+    (stream,), pool = site.door.streams.open.values(), site.door.quotas.buffered_bytes
+    pool.capacity = pool.capacity if has_room else 2000
+    stream.connection.pause_writing()
+    await eventually(lambda: stream.closed or stream.end)
+    assert pool.used > 2000 if has_room else stream.closed
+    stream.connection.resume_writing()
+    assert (await heard.until()).ending == ("tool_calls" if has_room else "reply_not_read") and not pool.used

@@ -1,0 +1,119 @@
+"""A prompt that comes as text is made by an engine. `tests/real` compares the results with vLLM's own."""
+
+import time
+
+import pytest
+
+from tests.api.rig import completion, eventually
+from tests.engine.vllm.agents import HISTORY, QUESTION, added_up
+from tests.engine.vllm.fake_vllm import prompt_for, reply_to
+from tests.engine.vllm.test_real_engine_paths import rig as rig
+
+CHAT = {"messages": QUESTION, "temperature": 0, "stream": True, "return_token_ids": True}
+on_both_routes = pytest.mark.parametrize("has_render_route", [True, False])
+
+
+@on_both_routes
+async def test_the_prompt_and_the_default_limit_are_the_engines_own(rig, has_render_route):
+    rig.set_all(has_render_route=has_render_route, default_max_tokens=40)
+    site = await rig.start()
+    for body, tokens in ((CHAT, 40), (CHAT | {"max_tokens": 50}, 50), (completion(prompt="Once upon a"), 20)):
+        rig.set_all(calls=[])
+        assert len((await site.run(body)).tokens) == tokens
+        assert {tuple(call["prompt"]) for call in rig.calls} == {tuple(prompt_for(body))}
+        assert (await site.http.post(f"{site.url}/tokenize", json=body)).json()["tokens"] == prompt_for(body)
+
+
+@on_both_routes
+async def test_a_reasoning_parser_is_noticed_without_being_named(rig, has_render_route):
+    rig.set_all(has_render_route=has_render_route, parses_reasoning=True)
+    site = await rig.start()
+    assert added_up((await site.run(CHAT | {"max_tokens": 10})).events)[0]["reasoning"]
+
+
+async def test_a_chat_that_tokenize_would_get_wrong_is_refused(rig):
+    rig.set_all(has_render_route=False)
+    site = await rig.start()
+    for _ in range(6):  # Agreement on a plain chat, at both pods, must not vouch for this one.
+        await site.run(CHAT | {"max_tokens": 1})
+    response = (await site.open(CHAT | {"response_format": {"type": "json_object"}})).response
+    assert (response.status_code, "--enable-scale-out" in response.json()["error"]["message"]) == (400, True)
+
+
+async def test_what_the_engines_template_rejects_is_refused_in_its_words(rig):
+    site = await rig.start()
+    response = (await site.open(CHAT | {"messages": HISTORY[-1:]})).response
+    assert (response.status_code, "question first" in response.json()["error"]["message"]) == (400, True)
+    assert sum(engine.renders for engine in rig.engines) == 1
+
+
+async def test_another_pod_is_asked_if_one_does_not_answer(rig):
+    site = await rig.start()
+    del rig.nodes[rig.pods[0].port.me.name]
+    first = site.core.view.pods[rig.pods[0].port.me.name]
+    site.door._rendering._choose_pod = lambda asked, choose=site.door._rendering._choose_pod: (
+        choose(asked) if asked else first.name
+    )
+    assert (await site.run(CHAT | {"max_tokens": 5})).ending == "length"
+
+
+async def test_a_chat_resumes_at_another_scheduler_with_the_same_limit(rig):
+    rig.set_all(default_max_tokens=40, token_s=0.02)
+    site = await rig.start()
+    first = await (await site.open(CHAT)).until(lambda heard: heard.tokens)
+    await first.response.aclose()
+    rest = await rig.sites[1].run(CHAT, last_event_id=first.marks[-1][0])
+    assert first.tokens + rest.tokens == (await site.run(CHAT)).tokens
+
+
+async def test_with_no_engine_a_chat_gets_503_and_its_resume_an_ending(rig):
+    site = await rig.start()
+    rig.set_all(token_s=0.05)
+    first = await (await site.open(CHAT, x_deadline_ms="2000")).until(lambda heard: heard.tokens)
+    rig.set_all(is_dead=True)
+    await eventually(lambda: all(pod.load.fault for pod in site.core.view.pods.values()))
+    assert (await site.open(CHAT)).response.status_code == 503
+    resumed = await site.run(CHAT, last_event_id=first.marks[-1][0])
+    assert (resumed.id, resumed.ending) == (first.id, "resume_timed_out")
+
+
+async def test_a_resume_that_waits_for_an_engine_to_render_it_hears_its_ending_before_the_deadline(rig):
+    site = await rig.start()
+    rig.set_all(token_s=0.05)
+    deadline_s = time.monotonic() + 4
+    first = await (await site.open(CHAT, x_deadline_ms="4000")).until(lambda heard: heard.tokens)
+    rig.set_all(is_dead=True)
+    await eventually(lambda: all(pod.load.fault for pod in site.core.view.pods.values()))
+    resumed = await site.run(CHAT, last_event_id=first.marks[-1][0])
+    assert resumed.response.status_code == 200 and time.monotonic() < deadline_s
+
+
+PICTURE = {"image_url": {"url": "http://127.0.0.1/secret.png"}, "type": "image_url"}
+
+
+async def test_what_is_not_served_is_refused_in_plain_words_and_never_reaches_an_engine(rig):
+    site = await rig.start()
+    for path, fields, status, words in (
+        ("completions", {"echo": True}, 400, "`echo` is not supported"),
+        ("chat/completions", {"echo": True}, 400, "`echo` is not supported"),
+        ("chat/completions", {"prompt_logprobs": 0}, 400, "`prompt_logprobs` is not supported"),
+        ("completions", {"use_beam_search": True, "n": 2}, 400, "`use_beam_search` is not supported"),
+        ("chat/completions", {"model": "another"}, 404, "must be lanternfall. A fleet serves one base model"),
+        ("chat/completions", {"messages": [{"role": "user", "content": [PICTURE]}]}, 400, "images, audio"),
+        ("responses", {"input": "Hello"}, 404, "The Responses and Messages APIs are not served"),
+        ("messages", {}, 404, "The Responses and Messages APIs are not served"),
+    ):
+        body = ({"prompt": "Hello"} if path == "completions" else CHAT) | fields
+        response = await site.http.post(
+            f"{site.url}/v1/{path}", json=body, headers={"Authorization": "Bearer ada"}
+        )
+        assert (response.status_code, words in response.json()["error"]["message"]) == (status, True), fields
+    assert (rig.calls, [engine.renders for engine in rig.engines]) == ([], [0, 0])
+
+
+async def test_an_engines_cap_on_max_tokens_counts_from_the_start_of_a_reply_that_fails_over(rig):
+    site = await rig.start()
+    rig.set_all(max_tokens_cap=20, breaks_after=12, token_s=0.01)
+    heard = await site.run(completion(100, temperature=0))
+    assert (heard.tokens, heard.ending) == (reply_to(completion(20, temperature=0)), "length")
+    assert max(len(call["prompt"]) for call in rig.calls) > 3

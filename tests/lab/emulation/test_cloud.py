@@ -1,0 +1,100 @@
+from random import Random
+
+import pytest
+
+from lanternfall.config.loader import load_fleet
+from lanternfall.protocol.control_messages_cloud import Order
+from lanternfall_lab.emulation.cloud import Cloud
+from lanternfall_lab.emulation.events import Reclaim, SetPrice
+from lanternfall_lab.emulation.market import market_events
+
+NEW = Order("new", "us-east", "decode", True)
+
+
+class Rig:
+    """The laptop fleet: three spot pods in us-east, at ten cents a second each."""
+
+    def __init__(self):
+        self.now_s, self.saved, self.acts = 0.0, None, []
+        self.restart()
+
+    def restart(self):
+        fleet = load_fleet("laptop")
+        self.cloud = Cloud(fleet, self, lambda: self.now_s, Random(0), self.saved, self.save)
+
+    def save(self, saved):
+        self.saved = saved
+
+    def start(self, name, role, region):
+        self.acts.append(("start", name))
+
+    def warn(self, name, within_s):
+        self.acts.append(("warn", name))
+
+    def end(self, name):
+        self.acts.append(("end", name))
+
+    def wait(self, seconds):
+        self.now_s += seconds
+        self.cloud.tick()
+
+
+def test_a_pod_is_billed_from_its_order_at_each_moments_price_and_starts_once_booted():
+    rig = Rig()
+    rig.cloud.launch(NEW)
+    rig.wait(100)
+    assert not rig.acts
+    rig.cloud.apply(SetPrice(region="us-east", factor=2))
+    rig.cloud.launch(Order("dear", "us-east", "decode", False))
+    rig.wait(36)
+    assert rig.acts == [("start", "new")]
+    assert rig.cloud.bill_usd()["us-east"] == pytest.approx(4 * 10 + 4 * 7.2 + 10.25)
+
+
+def test_a_name_is_launched_once_even_after_it_has_ended():
+    rig = Rig()
+    rig.cloud.launch(NEW)
+    rig.cloud.launch(NEW)
+    rig.wait(120)
+    rig.cloud.terminate("new")
+    rig.cloud.launch(NEW)
+    rig.wait(120)
+    assert rig.acts == [("start", "new"), ("end", "new")]
+
+
+def test_a_reclaim_warns_then_ends_only_spot_pods_and_sells_no_more():
+    rig = Rig()
+    rig.cloud.launch(Order("safe", "us-east", "decode", False))
+    rig.cloud.apply(Reclaim(region="us-east", fraction=1, notice_s=30, for_s=60))
+    rig.cloud.launch(NEW)
+    assert rig.cloud.listing().endings == {"new": "stock-out"}
+    assert [act for act, _ in rig.acts] == ["warn"] * 3
+    rig.wait(30)
+    assert [i.order.name for i in rig.cloud.listing().instances if i.order.region == "us-east"] == ["safe"]
+
+
+def test_the_quota_holds():
+    rig = Rig()
+    for n in range(4):
+        rig.cloud.launch(Order(f"new-{n}", "us-east", "decode", True))
+    assert rig.cloud.listing().endings == {"new-3": "quota"}
+
+
+def test_a_restarted_cloud_keeps_its_pods_bill_notices_and_fence():
+    rig = Rig()
+    rig.cloud.admit(7)
+    rig.cloud.launch(NEW)
+    rig.cloud.preempt(["eu-west-pod-0"], notice_s=30)
+    rig.now_s = 200
+    rig.restart()
+    rig.cloud.tick()
+    assert {("start", "new"), ("end", "eu-west-pod-0")} <= set(rig.acts)
+    assert rig.cloud.bill_usd()["us-east"] == pytest.approx(4 * 20)
+    assert not rig.cloud.admit(6)
+
+
+@pytest.mark.parametrize("rate", [0, 0.44])
+def test_the_market_preempts_at_the_stated_rate(rate):
+    events = market_events(load_fleet("laptop"), 1000 * 3600, 0, rate)
+    lost = sum(event.fraction for event in events if isinstance(event, Reclaim))
+    assert lost / 3 / 1000 == pytest.approx(rate, rel=0.07)

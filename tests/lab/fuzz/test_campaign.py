@@ -1,0 +1,96 @@
+from collections import Counter
+
+import pytest
+from typer.testing import CliRunner
+
+from lanternfall.cli.main import app
+from lanternfall.pod import decode
+from lanternfall.pod import decode_lingering as lingering
+from lanternfall_lab.fuzz import run
+from lanternfall_lab.fuzz.run import run_seed
+
+RARE_PATHS = (
+    "resumes",
+    "failovers",
+    "Move",
+    "FarBlocks",
+    "Keep",
+    "stream",
+    "busy",
+    "deadline_exceeded",
+    "stop",
+)
+
+
+def failures(reports):
+    return {report.seed: report.breaches for report in reports if report.breaches}
+
+
+def test_a_short_campaign_keeps_every_promise_and_reaches_the_rare_paths():
+    reports = [run_seed(seed) for seed in range(60)]
+    assert failures(reports) == {}
+    seen = sum((report.seen for report in reports), Counter())
+    assert [path for path in RARE_PATHS if not seen[path]] == []
+
+
+def test_forged_messages_crash_no_core():
+    reports = [run_seed(seed, hostile=True) for seed in range(12)]
+    assert failures(reports) == {}
+    assert sum(report.seen["forgeries"] for report in reports) > 20_000
+
+
+def test_a_seed_repeats_exactly():
+    assert run_seed(3) == run_seed(3) != run_seed(4)
+
+
+PLANTED = {
+    "no-positions": "wrong",
+    "dropped-layer-unverified": "wrong",
+    "no-deadlines": "lost",
+    "no-failover": "failed",
+    "no-expiry": "leaked",
+    "overbooked-memory": "over",
+}
+
+
+@pytest.mark.parametrize(("policy", "check"), PLANTED.items())
+def test_a_planted_bug_is_caught(policy, check):
+    assert any(breach.startswith(check) for seed in range(100) for breach in run_seed(seed, policy).breaches)
+
+
+@pytest.mark.parametrize("for_s", [90, float("inf")])
+def test_replies_that_are_kept_too_long_are_caught(monkeypatch, for_s):
+    monkeypatch.setattr(lingering, "LINGER_S", for_s)
+    assert "keeps replies" in run_seed(0).breaches[0]
+
+
+def test_a_reply_whose_expiry_is_renewed_once_is_caught(monkeypatch):
+    def expire_at_the_second_time(self, now_s):
+        for request, (until_s, tokens, end) in list(self.replies.items()):
+            if until_s < now_s and (self, request) not in renewed:
+                renewed.add((self, request))
+                self.keep(request, tokens, end, now_s)
+        rightly(self, now_s)
+
+    renewed, rightly = set(), lingering.Lingering.expire
+    monkeypatch.setattr(lingering.Lingering, "expire", expire_at_the_second_time)
+    assert "keeps replies" in run_seed(0).breaches[0]
+
+
+def test_a_hang_is_caught(monkeypatch):
+    def spin(self):
+        while True:
+            pass
+
+    monkeypatch.setattr(decode.Streams, "expire", spin)
+    monkeypatch.setattr(run, "_HUNG_CPU_S", 0.3)
+    assert "hung" in run_seed(0).breaches[0]
+
+
+@pytest.mark.live
+def test_a_failure_prints_the_command_that_replays_it():
+    first = CliRunner().invoke(app, ["campaign", "--seeds=8", "--policy=no-failover", "--processes=2"])
+    line = next(line for line in first.output.splitlines() if line.startswith("FAILED"))
+    again = CliRunner().invoke(app, line.split()[2:])
+    assert first.exit_code == again.exit_code == 1
+    assert again.output.split(line)[1].splitlines()[1] == first.output.split(line)[1].splitlines()[1]

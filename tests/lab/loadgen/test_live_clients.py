@@ -1,0 +1,141 @@
+"""The live client against a scripted scheduler, so that each verdict is shown to be reachable."""
+
+import asyncio
+import gc
+import json
+from random import Random
+from time import monotonic
+from types import SimpleNamespace
+
+import pytest
+from aiohttp import web
+
+from lanternfall.api.chat_template_template import ChatTemplate
+from lanternfall.api.tokenizer import load_tokenizer
+from lanternfall.config.loader import load_fleet
+from lanternfall_lab.loadgen import run
+from lanternfall_lab.loadgen.clients import Client, Clients
+from lanternfall_lab.loadgen.connection import Connection, Transcript
+from lanternfall_lab.loadgen.generator import Report
+from lanternfall_lab.loadgen.history import Attempt
+from lanternfall_lab.loadgen.judge import Judge
+from lanternfall_lab.loadgen.speech import Speech, template_frames
+from lanternfall_lab.workloads.scenario import Arrival, Thread
+
+FLEET = load_fleet("laptop")
+
+
+@pytest.fixture(scope="module")
+def speech():
+    return Speech(FLEET, template_frames(FLEET), exact=False)
+
+
+def call_for(speech, **changes):
+    arrival = Arrival(0, "us-east", "tenant", ((1, 50),), ((2**30, 20),), 4, **changes)
+    return next(filter(None, speech.composer.calls([arrival])))
+
+
+def test_the_text_that_is_sent_tokenises_to_the_ids_that_are_expected(speech):
+    call = call_for(speech, thread=Thread(((((7, 9),), (123, 0, 30)),)))
+    messages = json.loads(speech.body(call))["messages"]
+    roles, contents = tuple(m["role"] for m in messages), [m["content"] for m in messages]
+    assert ChatTemplate(load_tokenizer(None).encoder).encode(roles, contents) == speech.composer.prompt(call)
+
+
+CASES = {
+    "a sound stream": (["0 1 2 3 done"], "good"),
+    "a reset, then a resume": (["0 1 reset", "2 3 done"], "good"),
+    "a drain, then a resume": (["0 scheduler_draining", "1 2 3 done"], "good"),
+    "silence, then a resume": (["0 freeze", "1 2 3 done"], "fell_behind"),
+    "a long pause, silent at its end": (["0 wait keep-alive freeze", "1 2 3 done"], "stalled"),
+    "a slow start": (["wait 0 1 2 3 done"], "late_first_token"),
+    "a slow middle": (["0 wait 1 2 3 done"], "fell_behind"),
+    "a refusal": (["429"], "refused"),
+    "an explicit error": (["0 deadline_exceeded"], "error"),
+    "a repeated token": (["0 1 reset", "1 2 3 done"], "wrong"),
+    "a short reply": (["0 1 2 done"], "wrong"),
+    "text that is not its token": (["0 1 2 3 babble done"], "wrong"),
+    "a clean close with no ending": (["0 1"], "lost"),
+    "a refused resume": (["0 reset", "429"], "lost"),
+}
+
+
+@pytest.mark.parametrize(("scripts", "verdict"), CASES.values(), ids=CASES)
+async def test_verdict(speech, scripts, verdict):
+    call, scripts, last_ids = call_for(speech), list(scripts), []
+
+    async def answer(request):
+        steps = scripts.pop(0).split()
+        assert request.headers.get("Last-Event-ID") == (last_ids[-1] if last_ids else None)
+        if steps == ["429"]:
+            return web.json_response({"error": {"code": "busy"}}, status=429)
+        response = web.StreamResponse()
+        await response.prepare(request)
+        for step in steps:
+            if step == "reset":
+                request.transport.close()
+            elif step in ("wait", "freeze"):
+                await asyncio.sleep(0.8 if step == "wait" else 60)
+            else:
+                last_ids.extend([f"after-{step}"] * step.isdigit())
+                await response.write(event(step, speech, call).encode())
+        return response
+
+    app = web.Application()
+    app.router.add_post("/v1/chat/completions", answer)
+    runner = web.AppRunner(app, shutdown_timeout=0.01, handler_cancellation=True)
+    await runner.setup()
+    await web.TCPSite(runner, "127.0.0.1", 0).start()
+    schedulers = [(f"http://127.0.0.1:{runner.addresses[0][1]}", "us-east")]
+    judge, ended = Judge(speech, FLEET.default_profile, 0, None), asyncio.Queue()
+    clients = Clients(FLEET, schedulers, [], {"tenant": "key"}, None, Random(0), ended.put_nowait)
+    gc.disable()  # As the load generator does. A pause here would be blamed on the scheduler.
+    clients.send(call, speech.body(call), monotonic())
+    judge.judge(await ended.get())
+    await runner.cleanup()
+    assert (judge.tally.verdicts, scripts) == ({verdict: 1}, [])
+
+
+async def test_a_cache_hit_that_the_server_does_not_know_is_not_taken_for_a_garbled_stream():
+    connection, transcript = Connection(), Transcript([Attempt("", 0.0)])
+    connection._transcript = transcript
+    connection._on_data(b'{"choices":[],"usage":{"prompt_tokens_details":{"cached_tokens":null}}}')
+    assert transcript.cached_tokens is None
+
+
+@pytest.mark.parametrize("lag_s", [5.0, None], ids=["always late", "stuck"])
+async def test_a_generator_that_cannot_keep_up_makes_the_run_void(monkeypatch, lag_s):
+    monkeypatch.setattr(run, "_VOID_AFTER_S", 0.2)
+
+    async def read():
+        await asyncio.sleep(0.01 if lag_s else 60)
+        return Report(lag_s=lag_s)
+
+    generator = run._Generator(None, SimpleNamespace(write=len))
+    generator.read = read
+    with pytest.raises(run.VoidRun):
+        await generator.run(0.0)
+
+
+def test_a_request_that_never_found_a_scheduler_to_try_is_an_error(speech):
+    judge = Judge(speech, FLEET.default_profile, 0, None)
+    judge.judge(Client(call_for(speech), b"", 0.0, 2.0))
+    assert judge.tally.verdicts == {"error": 1}
+
+
+def event(step, speech, call):
+    def data(**choice):
+        return f"data: {json.dumps({'choices': [{'delta': {}} | choice]})}\n\n"
+
+    if step.isdigit():
+        tokens = [int(call.reply[int(step)])]
+        return f": \nid: after-{step}\n" + data(
+            delta={"content": speech.text_of(tokens).decode()}, token_ids=tokens
+        )
+    if step == "keep-alive":
+        return ": keep-alive\n"
+    if step == "done":
+        return data(finish_reason="stop") + "data: [DONE]\n\n"
+    if step == "babble":
+        return data(delta={"content": "!"})
+    return f"data: {json.dumps({'error': {'code': step}})}\n\n"

@@ -1,0 +1,98 @@
+import pytest
+
+from lanternfall.protocol.control_messages_control import Drain
+from lanternfall.protocol.node import Node
+from lanternfall_lab.emulation.events import Kill, Partition, Pause, Preempt, SetPrice
+from lanternfall_lab.options import Options
+from lanternfall_lab.sim.run import Simulation
+
+
+def started(**options):
+    sim = Simulation(Options(workload="light", seconds=1), **options)
+    sim.cluster.clock.run_until(2)
+    return sim
+
+
+@pytest.fixture
+def sim():
+    return started()
+
+
+def wait(sim, seconds):
+    sim.cluster.clock.run_until(sim.cluster.clock.now_s + seconds)
+
+
+def test_a_killed_node_comes_back_as_a_new_incarnation(sim):
+    (name,) = sim.faults.apply(Kill(role="scheduler", region="eu-west", for_s=3))
+    dead = sim.cluster.hosts[name]
+    wait(sim, 2.9)
+    assert not sim.cluster.hosts[name].alive and dead.me.region == "eu-west"
+    wait(sim, 2)
+    assert sim.cluster.hosts[name].running and sim.cluster.hosts[name].me.incarnation > dead.me.incarnation
+
+
+def test_a_killed_pod_comes_back_in_the_role_that_it_had_changed_to():
+    sim = started(controller=Node)  # A real one might change it back.
+    for host, pod in sim.world.pods():
+        if (host.me.region, pod.role) == ("us-east", "prefill"):
+            host.run(pod.on_message, ("controller", Drain(term=1, within_s=0, then_role="decode")))
+    wait(sim, sim.cluster.charter.fleet.role_change_s + 2)
+    names = sim.faults.apply(Kill(role="decode", region="us-east", fraction=1, for_s=1))
+    assert "prefill" in {sim.cluster.hosts[name].me.role for name in names}
+    wait(sim, 3)
+    assert {pod.role for host, pod in sim.world.pods() if host.me.name in names} == {"decode"}
+
+
+def test_a_server_counts_as_decode_only_while_it_holds_streams():
+    sim = Simulation(Options(fleet="servers", scale=0.0125, workload="peak", load=0.3, seconds=3))
+    sim.cluster.clock.call_at(5, sim.clients.start)
+    sim.cluster.clock.run_until(7)
+    with_streams = {host.me.name for host, pod in sim.world.pods() if pod.streams.by_attempt}
+    others = {host.me.name for host, _ in sim.world.pods()} - with_streams
+    assert with_streams and others
+    assert set(sim.faults.apply(Pause(role="decode", fraction=1, for_s=1))) == with_streams
+    assert set(sim.faults.apply(Pause(role="prefill", fraction=1, for_s=1))) == others
+
+
+def test_a_fraction_is_rounded_up(sim):
+    assert len(sim.faults.apply(Kill(role="decode", fraction=0.34))) == 3
+
+
+def test_a_preempted_pod_goes_when_its_notice_ends_and_stays_gone():
+    sim = started(controller=Node)  # A real one would rightly end the drained pod sooner.
+    (name,) = sim.faults.apply(Preempt(role="prefill", region="us-east", notice_s=3))
+    wait(sim, 2.5)
+    assert sim.cluster.hosts[name].alive
+    wait(sim, 5)
+    assert name not in sim.cluster.hosts
+
+
+def test_under_a_controller_a_preempted_pod_goes_no_later_and_is_replaced_once(sim):
+    def rented():
+        return {instance.order.name for instance in sim.world.cloud.listing().instances}
+
+    before = rented()
+    (name,) = sim.faults.apply(Preempt(role="prefill", region="us-east", notice_s=3))
+    wait(sim, 3.5)
+    assert name not in sim.cluster.hosts
+    wait(sim, 30)
+    assert name not in sim.cluster.hosts
+    assert before - rented() == {name} and len(rented() - before) == 1
+
+
+def test_the_end_of_one_fault_does_not_end_another(sim):
+    for for_s in (1, 3):
+        sim.faults.apply(Partition(regions=("eu-west",), for_s=for_s, one_way=True))
+        names = sim.faults.apply(Pause(role="link", fraction=1, for_s=for_s))
+    wait(sim, 2)
+    assert sim.cluster.network.cut == {("eu-west", "us-east"), ("eu-west", "us-west")}
+    assert not any(sim.cluster.hosts[name].running for name in names)
+    wait(sim, 2)
+    assert not sim.cluster.network.cut and all(sim.cluster.hosts[name].running for name in names)
+
+
+def test_a_price_reaches_the_bill(sim):
+    sim.faults.apply(SetPrice(region="us-east", factor=2))
+    before_usd = sum(sim.world.cloud.bill_usd().values())
+    wait(sim, 1)
+    assert sum(sim.world.cloud.bill_usd().values()) - before_usd == pytest.approx((6 + 2 * 3) * 360 / 3600)

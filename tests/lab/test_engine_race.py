@@ -1,0 +1,56 @@
+"""What the race on real engines found, held in the simulator with the profile of its CPU engines."""
+
+from msgspec.structs import replace
+
+from lanternfall.config.cost_model import Profile
+from lanternfall.config.fleet_objectives import Objectives, pays_to_split
+from lanternfall.pod.prefill_scheduler import PrefillScheduler
+from lanternfall_lab.score import Result
+from lanternfall_lab.studies.engine_race.traffic import Stairs, arrivals, predict
+from lanternfall_lab.studies.peers.stands import one_region
+
+PROFILE = Profile(
+    engine="server",
+    lanes=1,
+    kv_bytes_per_token=2048,
+    memory_bytes=2**30,
+    fabric_bytes_per_s=3.9e8,
+    prefill_a_ms=21.1,
+    prefill_b_ms=0.0055,
+    prefill_c_ms=8.8e-6,
+    decode_d_ms=9.0,
+    decode_e_ms=0.39,
+    decode_f_ms=0.00017,
+    request_ms=15.0,
+)
+FLEET = replace(one_region(0, 4, PROFILE), objectives=Objectives(delivery_interval_ms=50))
+STAIRS = Stairs("agents", [6.0, 10.5, 10.5], 50.0, 1)
+
+
+def missed(steps: list[Result]) -> int:
+    return sum(step.offered - step.good for step in steps)
+
+
+def test_the_cost_of_requests_lowers_the_prediction():
+    free = replace(FLEET, profiles={"default": replace(PROFILE, request_ms=0.0)})
+    stairs = STAIRS._replace(rates_per_s=[7.0, 12.0, 12.0])
+    assert missed(predict(stairs, FLEET)) > 2 * missed(predict(stairs, free)) + 10
+
+
+def test_streams_that_are_ahead_lend_their_time_to_prefill_and_stay_on_time(monkeypatch):
+    lending = predict(STAIRS, FLEET)
+    monkeypatch.setattr(PrefillScheduler, "_mixes_every_prefill", lambda _: False)
+    assert missed(predict(STAIRS, FLEET)) > 2 * missed(lending) + 10
+    assert missed(lending) <= 0.01 * sum(step.offered for step in lending)
+
+
+def test_four_engines_that_are_listed_by_name_are_not_parted_as_if_they_could_become_eight():
+    region = FLEET.regions[0]
+    listed = replace(region, engines=tuple(f"http://engine-{number}" for number in range(4)))
+    assert pays_to_split(PROFILE, FLEET.objectives, region.planned_pods)
+    assert not pays_to_split(PROFILE, FLEET.objectives, listed.planned_pods)
+
+
+def test_no_turn_has_the_reply_that_a_simulated_engine_gave_to_the_last():
+    turns = [each for each in arrivals(STAIRS, FLEET) if each.thread]
+    assert len({id(each.thread) for each in turns}) == len(turns) > 100

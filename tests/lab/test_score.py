@@ -1,0 +1,79 @@
+import pytest
+
+from lanternfall_lab.score import Books, Tally, judge_timing, score
+from lanternfall_lab.workloads.scenario import Arrival, Conversation
+
+WARMUP_S = 10
+
+
+def tally_of(*groups):
+    """A thousand good requests, and each group of (count, verdict, changes)."""
+    tally = Tally(WARMUP_S)
+    for count, verdict, changes in [(1000, "good", {}), *groups]:
+        for _ in range(count):
+            tally.count(verdict, **{"at_s": 11, "region": "a", "prompt_tokens": 100, "ttft_s": 0.1} | changes)
+    return tally
+
+
+def scored(tally, **books):
+    return score(tally, Books(**books), "simulated", 120, 0)
+
+
+CASES = {
+    "one in a hundred may be refused": ([(10, "refused", {})], True),
+    "but no more": ([(11, "refused", {})], False),
+    "one in twenty may be late in a region": (
+        [(19, "good", {"region": "b"}), (1, "stalled", {"region": "b"})],
+        True,
+    ),
+    "a bad region": ([(1, "error", {"region": "b"})], False),
+    "a bad minute": ([(1, "error", {"at_s": 70})], False),
+    "minutes count from the end of the warm-up": ([(1, "error", {"at_s": 69})], True),
+    "a bad band": ([(1, "fell_behind", {"prompt_tokens": 40_000})], False),
+    "refusals in the warm-up do not count": ([(500, "refused", {"at_s": 9})], True),
+    "a wrong token in the warm-up does": ([(1, "wrong", {"at_s": 9})], False),
+    "and so does a lost request": ([(1, "lost", {"at_s": 9})], False),
+}
+
+
+@pytest.mark.parametrize(("groups", "held"), CASES.values(), ids=CASES)
+def test_held(groups, held):
+    assert scored(tally_of(*groups)).held == held
+
+
+@pytest.mark.parametrize(("gaps", "held"), [({250: 99, 900: 1}, True), ({250: 98, 251: 2}, False)])
+def test_the_p99_gap_may_reach_250_ms(gaps, held):
+    tally = tally_of()
+    tally.gap_ms = gaps
+    assert scored(tally).held == held
+
+
+def test_a_limit_violation_voids_the_run():
+    result = scored(tally_of(), limit_violations=1)
+    assert not result.held and not result.kept_promises
+
+
+def test_tallies_add_up():
+    whole = tally_of((5, "late_first_token", {"ttft_s": 3}))
+    whole.add(tally_of((20, "late_first_token", {"ttft_s": 2}), (1, "lost", {"at_s": 0})))
+    result = scored(whole, usd=4)
+    assert (result.offered, result.good, result.completed, result.lost) == (2025, 2000, 2025, 1)
+    assert (result.ttft_p50_ms, result.ttft_p99_ms, result.usd_per_million_good) == (100, 2000, 2000)
+
+
+def test_flex_is_good_however_slow():
+    slow = {"first_late_s": 60, "worst_late_s": 60, "longest_gap_s": 9}
+    assert (judge_timing(flex=True, **slow), judge_timing(flex=False, **slow)) == ("good", "late_first_token")
+
+
+def test_a_conversation_is_served_only_if_every_turn_after_the_warm_up_completed():
+    tally = Tally(WARMUP_S)
+    for turns in [
+        [(9, "refused"), (11, "good"), (12, "late_first_token")],
+        [(11, "good"), (12, "refused"), (13, "error"), (14, "good")],
+        [(9, "refused")],
+    ]:
+        conversation = Conversation()
+        for at_s, verdict in turns:
+            tally.count_turn(verdict, Arrival(at_s, "a", "any", (), (), 1, conversation=conversation))
+    assert scored(tally).conversations_served_share == 0.5

@@ -1,0 +1,193 @@
+"""The provider that runs an operator's commands, through failed commands, lost writes and changes of leader."""
+
+import asyncio
+from functools import partial
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from lanternfall.config.loader import load_fleet, problems
+from lanternfall.protocol.control_messages_cloud import Order
+from lanternfall.protocol.node import Entry, Member
+from lanternfall.providers import commands
+from lanternfall.providers.commands import CommandProvider, Commands
+
+FLEET = load_fleet("laptop")
+FLEET = replace(FLEET, regions=tuple(replace(region, max_pods=2) for region in FLEET.regions))
+POD, OTHER, THIRD = (Order(f"us-east-pod-{number}", "us-east", "decode", spot=True) for number in range(3))
+
+
+class World:
+    """A store, a clock, a membership, and the commands that have been run."""
+
+    def __init__(self, folder):
+        self.folder, self.now, self.entry = folder, 1000.0, Entry(b"", 0)
+        self.members = {"neighbour": Member("neighbour", "scheduler", "us-east", 1)}
+        self.healthy, self.loses_answers, self.providers = set(), False, []
+        (folder / "ran").touch()
+
+    def read(self, key, then):
+        then(self.entry)
+
+    def swap(self, key, value, revision, then):
+        if is_current := revision == self.entry.revision:
+            self.entry = Entry(value, revision + 1)
+        then(None if self.loses_answers else is_current and self.entry.revision)
+
+    def controller(self, start="true", stop="true", **settings):
+        noted = {
+            name: f"echo {name} $LANTERNFALL_POD >> ran; {then}"
+            for name, then in (("start", start), ("stop", stop))
+        }
+        port = SimpleNamespace(
+            store=self, me=Member("controller", "controller", "us-east", len(self.providers) + 1)
+        )
+        node = SimpleNamespace(port=port, members=self.members, charter=SimpleNamespace(fleet=FLEET))
+        made = CommandProvider(Commands(**noted, **settings), self.folder, {}, None, node)
+        made._healthy = lambda members: asyncio.sleep(0, {each.name for each in members} & self.healthy)
+        self.providers.append(made)
+        return made
+
+    async def rounds(self, made, term=1, launch=(), terminate=(), after_s=0.0, count=3):
+        """Gives the last listing, if any came."""
+        listings = []
+        self.now += after_s
+        for _ in range(count):
+            made.ask_listing(term, listings.append)
+            await made._round
+            await asyncio.gather(*made._running.values())
+            for act in (
+                *(partial(made.launch, term, o) for o in launch),
+                *(partial(made.terminate, term, o.name) for o in terminate),
+            ):
+                act()
+        return listings[-1] if listings else None
+
+    def boot(self, order):
+        self.members[order.name] = Member(order.name, order.role, order.region, 1)
+        self.healthy.add(order.name)
+
+    def ran(self):
+        return [line.replace("us-east-pod-", "") for line in (self.folder / "ran").read_text().splitlines()]
+
+
+@pytest.fixture
+def world(tmp_path, monkeypatch):
+    made = World(tmp_path)
+    monkeypatch.setattr(commands, "time", SimpleNamespace(time=lambda: made.now))
+    monkeypatch.setattr(commands, "RETRY_STOP_S", 0)
+    return made
+
+
+def states(listing):
+    return [instance.state for instance in listing.instances]
+
+
+async def test_a_repeated_order_starts_one_engine_which_runs_only_once_its_pod_is_healthy(world):
+    leader = world.controller()
+    await world.rounds(leader, launch=[POD])
+    world.members[POD.name] = Member(POD.name, "decode", "us-east", 1)
+    assert states(await world.rounds(leader, launch=[POD])) == ["booting"]
+    world.boot(POD)
+    assert states(await world.rounds(leader)) == ["running"]
+    listing = await world.rounds(leader, launch=[POD], terminate=[POD], count=5)
+    assert (states(listing), listing.endings, world.ran()) == ([], {POD.name: "ended"}, ["start 0", "stop 0"])
+
+
+async def test_no_command_runs_on_a_write_that_was_not_confirmed_and_none_is_forgotten(world):
+    leader = world.controller()
+    await world.rounds(leader, launch=[POD], count=1)
+    world.loses_answers = True
+    assert not await world.rounds(leader, count=1) and not world.ran()
+    world.loses_answers = False
+    await world.rounds(leader)
+    assert world.ran() == ["start 0"]
+
+
+async def test_a_deposed_leader_starts_and_stops_nothing(world):
+    old, new = world.controller(), world.controller()
+    await world.rounds(old, launch=[POD])
+    await world.rounds(new, term=2)
+    listing = await world.rounds(old, launch=[OTHER], terminate=[POD])
+    assert (listing.term, world.ran()) == (2, ["start 0"])
+
+
+async def test_a_start_that_its_leader_did_not_see_end_is_not_repeated_and_is_stopped_if_no_pod_comes(world):
+    old, new = world.controller(), world.controller(timeout_s=300, boot_timeout_s=900)
+    await world.rounds(old, launch=[POD], count=2)
+    assert states(await world.rounds(new, term=2, launch=[POD], after_s=1100)) == ["booting"]
+    listing = await world.rounds(new, term=2, after_s=101)
+    assert (listing.endings, world.ran()) == ({POD.name: "boot-failure"}, ["start 0", "stop 0"])
+
+
+async def test_a_pod_that_turns_up_after_it_was_stopped_is_stopped_again(world):
+    leader = world.controller()
+    await world.rounds(leader, launch=[POD])
+    await world.rounds(leader, terminate=[POD], count=4)
+    world.boot(POD)
+    assert states(await world.rounds(leader, after_s=61)) == []
+    assert world.ran() == ["start 0", "stop 0", "stop 0"]
+
+
+@pytest.mark.parametrize(
+    ("start", "ending", "trouble"),
+    [
+        ("exit 1", "boot-failure", "exited with 1"),
+        ("exit 75", "stock-out", "exited with 75"),
+        ("sleep 60", "boot-failure", "did not finish"),
+    ],
+)
+async def test_a_start_that_fails_is_cleaned_up_after_and_shown(world, start, ending, trouble):
+    leader = world.controller(start, timeout_s=0.5 if "sleep" in start else 60)
+    listing = await world.rounds(leader, launch=[POD], count=4)
+    assert (listing.endings, world.ran()) == ({POD.name: ending}, ["start 0", "stop 0"])
+    assert f"The start command for {POD.name} {trouble}" in listing.troubles
+
+
+async def test_starts_that_keep_failing_are_tried_ever_more_seldom(world):
+    leader = world.controller("exit 1")
+    await world.rounds(leader, launch=[POD], count=4)
+    await world.rounds(leader, launch=[OTHER], after_s=4)
+    assert "start 1" not in world.ran()
+    await world.rounds(leader, after_s=2)
+    await world.rounds(leader, launch=[THIRD], after_s=6)
+    assert "start 1" in world.ran() and "start 2" not in world.ran()
+
+
+async def test_a_stop_is_repeated_until_it_works_and_until_then_its_engine_counts_against_the_quota(world):
+    leader = world.controller(stop="test -e mended")
+    await world.rounds(leader, launch=[POD, OTHER])
+    await world.rounds(leader, launch=[THIRD], terminate=[POD], count=4)
+    assert world.ran().count("stop 0") > 1 and "start 2" not in world.ran()
+    (world.folder / "mended").touch()
+    assert not (await world.rounds(leader)).troubles and world.ran()[-1] == "start 2"
+
+
+async def test_a_pod_that_has_gone_is_given_up_but_not_one_whose_whole_region_is_cut_off(world):
+    leader = world.controller()
+    await world.rounds(leader, launch=[POD])
+    world.boot(POD)
+    await world.rounds(leader)
+    neighbour = world.members["neighbour"]
+    world.members.clear()
+    await world.rounds(leader)
+    assert states(await world.rounds(leader, after_s=600)) == ["running"]
+    world.members["neighbour"] = neighbour
+    assert states(await world.rounds(leader)) == ["running"]
+    assert (await world.rounds(leader, after_s=11)).endings == {POD.name: "preempted"}
+    assert world.ran() == ["start 0", "stop 0"]
+
+
+async def test_pods_are_found_again_if_the_store_loses_the_book_but_those_started_by_hand_are_left_alone(
+    world,
+):
+    world.boot(POD)
+    world.boot(replace(POD, name="by-hand"))
+    listing = await world.rounds(world.controller())
+    assert ([each.order.name for each in listing.instances], world.ran()) == ([POD.name], [])
+
+
+def test_a_fleet_that_rents_engines_needs_a_controller_and_no_prefill_pod_that_could_not_hand_off():
+    said = list(problems(replace(load_fleet("laptop"), rents_engines=True, controllers=0)))
+    assert "no prefill pods without" in said[0] and "`controllers` must be 1" in said[-1]

@@ -1,0 +1,154 @@
+"""The Kubernetes provider, against an API test server for each of two regions."""
+
+import asyncio
+import time
+from types import SimpleNamespace
+
+import pytest
+
+from lanternfall.protocol.control_messages_cloud import Listing, Order
+from lanternfall.providers import kubernetes
+from lanternfall.providers.kubernetes_provider import AWAIT_FENCE_S, KubernetesProvider
+from tests.api.rig import eventually
+from tests.cluster.live import small_fleet
+from tests.deploy.api_server import api_server
+
+FLEET = small_fleet(2)  # Each region's quota is two pods.
+
+
+def order(number: int, region: str = "us-east", spot: bool = True) -> Order:
+    return Order(f"{region}-pod-{number}", region, "decode", spot)
+
+
+class Leader:
+    def __init__(self, places: dict, term: int) -> None:
+        self.term, self.now_s, self.listing = term, 0.0, None
+        node = SimpleNamespace(
+            charter=SimpleNamespace(fleet=FLEET), port=SimpleNamespace(now_s=lambda: self.now_s)
+        )
+        self.provider = KubernetesProvider(places, node)
+
+    def ask(self, *launches: Order, end: str | None = None) -> None:
+        for each in launches:
+            self.provider.launch(self.term, each)
+        if end:
+            self.provider.terminate(self.term, end)
+        self.provider.ask_listing(self.term, lambda listing: setattr(self, "listing", listing))
+
+    async def settle(self, *launches: Order, end: str | None = None) -> Listing:
+        """Gives the orders once, and then as many rounds as it takes for all that follows from them."""
+        for first in (True, False, False, False):
+            self.ask(*launches, end=end) if first else self.ask()
+            await eventually(lambda: not self.provider._rounds)
+        return self.listing
+
+    @property
+    def states(self) -> dict[str, str]:
+        return {instance.order.name: instance.state for instance in self.listing.instances}
+
+
+@pytest.fixture
+async def rig(tmp_path):
+    async with (
+        api_server("us-east", tmp_path) as (east, here),
+        api_server("eu-west", tmp_path) as (west, there),
+    ):
+
+        async def lead(term: int) -> Leader:
+            leader = Leader({"us-east": here, "eu-west": there}, term)
+            await leader.settle()
+            return leader
+
+        yield SimpleNamespace(east=east, west=west, lead=lead)
+
+
+async def test_an_order_becomes_one_pod_in_its_region_and_its_name_is_never_used_again(rig):
+    leader = await rig.lead(1)
+    await leader.settle(order(0), order(1, "eu-west", spot=False))
+    await leader.settle(order(0))
+    assert rig.east.pods()["us-east-pod-0"]["spec"]["nodeSelector"] == {"market": "spot"}
+    assert rig.west.pods()["eu-west-pod-1"]["metadata"]["labels"]["lanternfall/rented"] == "on-demand"
+    rig.east.set_ready("us-east-pod-0")
+    await leader.settle()
+    assert leader.states == {"us-east-pod-0": "running", "eu-west-pod-1": "booting"}
+
+    await leader.settle(end="us-east-pod-0")
+    assert "deletionTimestamp" in rig.east.pods()["us-east-pod-0"]["metadata"]
+    rig.east.remove("us-east-pod-0")
+    assert (await leader.settle(order(0))).endings == {"us-east-pod-0": "ended"}
+    assert not rig.east.pods()
+
+
+async def test_an_eviction_is_a_notice_and_then_a_preemption(rig):
+    leader = await rig.lead(1)
+    await leader.settle(order(0))
+    rig.east.evict("us-east-pod-0")
+    await leader.settle()
+    assert leader.states == {"us-east-pod-0": "noticed"}
+    rig.east.remove("us-east-pod-0")
+    assert (await leader.settle()).endings == {"us-east-pod-0": "preempted"}
+    assert not rig.east.pods()
+
+
+async def test_each_way_of_not_getting_a_pod_is_named(rig, monkeypatch):
+    leader, rig.west.quota_pods = await rig.lead(1), 0
+    await leader.settle(order(0), order(1), order(2), order(3, "eu-west"))
+    rig.east.set_status("us-east-pod-0", phase="Failed")
+    rig.east.set_status(
+        "us-east-pod-1", phase="Pending", conditions=[{"type": "PodScheduled", "status": "False"}]
+    )
+    await leader.settle()
+    assert leader.states == {"us-east-pod-1": "booting"}
+    monkeypatch.setattr(kubernetes, "time", SimpleNamespace(time=lambda: time.time() + 150))
+    assert (await leader.settle()).endings == {
+        "us-east-pod-0": "boot-failure",
+        "us-east-pod-1": "stock-out",
+        "us-east-pod-2": "quota",  # The fleet file's,
+        "eu-west-pod-3": "quota",  # and the namespace's.
+    }
+
+
+async def test_a_deposed_leaders_orders_have_no_effect_and_it_learns_why(rig):
+    old = await rig.lead(1)
+    await old.settle(order(0))
+    new = await rig.lead(2)
+    assert (await old.settle(order(1), end="us-east-pod-0")).term == 2
+    await new.settle()
+    assert (new.states, list(rig.east.pods())) == ({"us-east-pod-0": "booting"}, ["us-east-pod-0"])
+
+
+async def test_a_write_that_was_on_its_way_when_the_leader_changed_is_refused(rig):
+    old = await rig.lead(1)
+    release = rig.east.held["patch", "configmaps"] = asyncio.Event()
+    old.ask(order(0))
+    await eventually(lambda: not rig.east.held)
+    new = await rig.lead(2)
+    release.set()
+    await eventually(lambda: not old.provider._rounds)
+    assert ((await new.settle()).instances, rig.east.pods()) == ([], {})
+
+
+async def test_a_pod_that_a_deposed_leader_makes_late_is_deleted(rig):
+    old = await rig.lead(1)
+    release = rig.east.held["create", "pods"] = asyncio.Event()
+    old.ask(order(0))
+    await eventually(lambda: not rig.east.held)
+    new = await rig.lead(2)
+    await new.settle(end="us-east-pod-0")
+    rig.east.remove("us-east-pod-0")
+    release.set()
+    await eventually(rig.east.pods)
+    await new.settle()
+    assert "deletionTimestamp" in rig.east.pods()["us-east-pod-0"]["metadata"]
+
+
+async def test_a_region_that_stays_away_delays_a_new_leader_but_does_not_stop_the_others_growing(rig):
+    await (await rig.lead(1)).settle(order(0, "eu-west"))
+    rig.west.down = True
+    new = await rig.lead(2)
+    assert new.listing is None
+    new.now_s += AWAIT_FENCE_S + 1
+    assert list((await new.settle(order(1))).quotes) == ["us-east"]
+    rig.west.down = False
+    await new.settle(order(2, "eu-west"))  # Ordered in ignorance of the pod that is there.
+    assert new.states == {"us-east-pod-1": "booting", "eu-west-pod-0": "booting"}

@@ -1,0 +1,233 @@
+"""Ports on real loopback sockets, in one process."""
+
+import asyncio
+import functools
+import time
+from collections.abc import Callable
+from random import Random
+
+import msgspec
+import uvloop
+from msgspec.structs import replace
+
+from lanternfall.cluster.launch_certificates import tls_from
+from lanternfall.cluster.layout_ports import FreePorts
+from lanternfall.config.loader import load_fleet
+from lanternfall.protocol.control_messages_control import Drain, Prices
+from lanternfall.protocol.control_messages_links import Probe
+from lanternfall.protocol.control_messages_messages import all_kinds
+from lanternfall.protocol.node import Charter, Member, Node
+from lanternfall.protocol.reference import STAND_IN_ALPHABET
+from lanternfall.runtime.connection_frames import frame
+from lanternfall.runtime.rpc import SocketPort
+from lanternfall.runtime.rpc_outbox import MAX_QUEUED_BYTES
+from lanternfall_lab.emulation.link_emulator import Emulator
+
+FLEET = load_fleet("laptop")
+PORTS = FreePorts("127.0.0.1")
+
+
+class Listener(Node):
+    def start(self):
+        self.heard, self.down = [], []
+
+    def on_message(self, sender, message):
+        if message == Drain(term=13, within_s=0):
+            raise ZeroDivisionError
+        self.heard.append((sender, message))
+
+    def on_peer_down(self, name):
+        self.down.append(name)
+
+
+def member(name: str, region: str = "us-east") -> Member:
+    return Member(name, "scheduler", region, 1, f"127.0.0.1:{PORTS.take()}")
+
+
+async def start(me: Member, *known: Member, secret: bytes = b"secret", **options) -> Listener:
+    charter = Charter(FLEET, secret, STAND_IN_ALPHABET)
+    node = Listener(SocketPort(me, charter, None, known, **options), charter)
+    await node.port.open(node, "127.0.0.1")
+    return node
+
+
+async def until(condition: Callable[[], object]) -> None:
+    async with asyncio.timeout(20):
+        while not condition():
+            await asyncio.sleep(0.002)
+
+
+def on_uvloop(test):
+    return functools.wraps(test)(lambda **fixtures: uvloop.run(test(**fixtures)))
+
+
+def drains(count: int) -> list[Drain]:
+    return [Drain(term=100 + n, within_s=1) for n in range(count)]
+
+
+@on_uvloop
+async def test_messages_arrive_in_order_and_a_stranger_is_known_from_its_handshake():
+    bob = await start(member("bob"))
+    ann = await start(member("ann"), bob.port.me)
+    for message in drains(5000):
+        ann.port.send("bob", message)
+    await until(lambda: len(bob.heard) == 5000)
+    assert bob.heard == [("ann", message) for message in drains(5000)]
+    assert bob.members["ann"] == ann.port.me
+
+
+@on_uvloop
+async def test_a_death_is_reported_and_the_next_incarnation_is_reached():
+    bob = await start(member("bob"))
+    ann = await start(member("ann"), bob.port.me)
+    ann.port.send("bob", Drain(1, 1))
+    await until(lambda: bob.heard)
+    bob.port.close()
+    await until(lambda: ann.down == ["bob"])
+    ann.port.send("bob", Drain(2, 1))
+    await until(lambda: ann.down == ["bob", "bob"])  # Refused.
+    bob = await start(replace(bob.port.me, incarnation=2))
+    ann.port.send("bob", Drain(3, 1))
+    await until(lambda: bob.heard)
+    assert bob.heard == [("ann", Drain(3, 1))]
+    assert ann.members["bob"].incarnation == 2
+
+
+@on_uvloop
+async def test_a_node_that_was_given_up_for_dead_is_known_again_when_it_speaks():
+    bob = await start(member("bob"))
+    ann = await start(member("ann"), bob.port.me)
+    ann.port.send("bob", Drain(1, 1))
+    await until(lambda: bob.heard)
+    bob.port.roll.expired("ann", 0)
+    bob.port.roll.settle(bob.port.now_s() + 60)
+    bob.port.spread_news()
+    assert "ann" not in bob.members
+    await until(lambda: ann.port.send("bob", Drain(2, 1)) or "ann" in bob.members)
+
+
+@on_uvloop
+async def test_a_node_with_another_secret_is_neither_heard_nor_listed():
+    bob = await start(member("bob"))
+    eve = await start(member("eve"), bob.port.me, secret=b"a guess")
+    eve.port.send("bob", Drain(1, 1))
+    await until(lambda: eve.down)
+    assert (bob.heard, list(bob.members)) == ([], ["bob"])
+
+
+@on_uvloop
+async def test_tls_admits_only_the_clusters_own_certificates(tmp_path):
+    ours, theirs = tls_from(tmp_path / "ours", []), tls_from(tmp_path / "theirs", [])
+    bob = await start(member("bob"), tls=ours)
+    for tls in (theirs, None):
+        eve = await start(member("eve"), bob.port.me, tls=tls)
+        eve.port.send("bob", Drain(1, 1))
+        await until(lambda eve=eve: eve.down)
+    ann = await start(member("ann"), bob.port.me, tls=ours)
+    ann.port.send("bob", Drain(2, 1))
+    await until(lambda: bob.heard)
+    assert bob.heard == [("ann", Drain(2, 1))]
+
+
+@on_uvloop
+async def test_a_handler_that_raises_costs_one_message():
+    bob = await start(member("bob"))
+    ann = await start(member("ann"), bob.port.me)
+    ann.port.send("bob", Drain(term=13, within_s=0))
+    ann.port.send("bob", Drain(14, 0))
+    await until(lambda: bob.heard)
+    assert (bob.port.troubles, ann.down) == ({"core_error": 1}, [])
+
+
+@on_uvloop
+async def test_a_malformed_frame_drops_that_connection_only():
+    bob = await start(member("bob"))
+    ann = await start(member("ann"), bob.port.me)
+    ann.port.send("bob", Drain(term=-1, within_s=0))
+    await until(lambda: ann.down)
+    ann.port.send("bob", Drain(1, 0))
+    await until(lambda: bob.heard)
+    assert (bob.heard, bob.port.troubles) == ([("ann", Drain(1, 0))], {"protocol_error": 1})
+
+
+@on_uvloop
+async def test_a_kind_of_message_from_a_later_release_is_skipped():
+    bob = await start(member("bob"))
+    ann = await start(member("ann"), bob.port.me)
+    ann.port.send("bob", ("KindOfTheFuture", 1, 2))
+    ann.port.send("bob", ("Drain", 1, 0, None, "a field of the future"))
+    await until(lambda: bob.heard)
+    assert (bob.heard, bob.port.troubles, ann.down) == ([("ann", Drain(1, 0))], {"unknown_kind": 1}, [])
+
+
+@on_uvloop
+async def test_noise_before_or_after_the_handshake_never_reaches_the_event_loop():
+    escaped, rng = [], Random(1)
+    asyncio.get_running_loop().set_exception_handler(lambda loop, context: escaped.append(context))
+    bob = await start(member("bob"))
+    tags = [kind.__name__ for kind in all_kinds()]
+    values = [0, -1, 2**64 - 1, 1.5, float("nan"), "", "x", b"\xff", None, [], [[]], {}, {1: 2}, True]
+    for _ in range(300):
+        plausible = msgspec.msgpack.encode([rng.choice(tags), *rng.choices(values, k=rng.randrange(9))])
+        noise = rng.choice(
+            [rng.randbytes(9), frame(rng.randbytes(9)), frame(plausible), frame(b"\x91" * 999)]
+        )
+        _, stranger = await asyncio.open_connection(*bob.port.me.address.split(":"))
+        stranger.write(noise)
+        stranger.close()
+        ann = await start(member("ann"), bob.port.me)
+        ann.port._post(ann.port._new_outbox("bob", ann.port._outboxes, 1), noise)
+        await until(lambda ann=ann: ann.down or ann.port._outboxes["bob"].is_open)
+        await asyncio.sleep(0)
+        ann.port.close()
+        PORTS.give_back(int(ann.port.me.address.split(":")[1]))
+    assert bob.port.troubles["protocol_error"] > 300
+    assert escaped == []
+
+
+@on_uvloop
+async def test_what_waits_for_a_frozen_peer_is_bounded():
+    frozen = member("bob")
+    server = await asyncio.start_server(lambda reader, writer: asyncio.sleep(5), *frozen.address.split(":"))
+    ann = await start(member("ann"), frozen)
+    for _ in range(50):
+        ann.port.send("bob", Prices(1, {"x" * 2**20: 1.0}))
+    assert ann.port.troubles["full_queue"] == 50 - (MAX_QUEUED_BYTES // 2**20 - 1)
+    server.close()
+
+
+@on_uvloop
+async def test_between_regions_messages_take_the_links_time_and_cache_is_charged_in_full():
+    wire = Emulator(FLEET, "us-east", "eu-west", secret=b"secret")
+    via = {"eu-west": f"127.0.0.1:{await wire.listen('127.0.0.1', 0)}"}
+    bob = await start(member("bob", "eu-west"))
+    ann = await start(member("ann"), bob.port.me, via=via)
+    began_s = time.monotonic()
+    ann.port.send("bob", Drain(1, 1))
+    await until(lambda: bob.heard)
+    assert time.monotonic() - began_s > FLEET.rtt_s("us-east", "eu-west")
+    assert not ann.port.ready_for_bulk("bob")
+    await until(lambda: ann.port.ready_for_bulk("bob"))
+    ann.port.send("bob", Probe(charged_bytes=50_000_000, number=1))
+    await until(lambda: len(bob.heard) == 2)
+    carried = next(reading.carried_bytes for reading in wire.readings() if reading.source == "us-east")
+    assert 50_000_000 <= carried < 50_500_000
+
+    eve = await start(member("eve"), bob.port.me, secret=b"a guess", via=via)
+    eve.port.send("bob", Drain(1, 1))
+    await until(lambda: eve.down)
+    assert carried == next(
+        reading.carried_bytes for reading in wire.readings() if reading.source == "us-east"
+    )
+    wire.close()
+
+
+@on_uvloop
+async def test_timers_fire_in_order_and_never_early():
+    port, rng, fired = (await start(member("ann"))).port, Random(1), []
+    due = [port.now_s() + rng.random() * 0.05 for _ in range(200)]
+    for at_s in due:
+        port.call_at(at_s, lambda at_s: fired.append((at_s, port.now_s())), at_s)
+    await until(lambda: len(fired) == 200)
+    assert [at_s for at_s, _ in fired] == sorted(due)
+    assert all(now_s >= at_s for at_s, now_s in fired)
