@@ -11,10 +11,10 @@ from pathlib import Path
 import psutil
 import pytest
 
-_MOST_WORKERS = 8  # With more, the run would still last as long as its longest test.
+_MAX_WORKERS = 8  # With more, the run would still last as long as its longest test.
 _WORKER_BYTES = 1.5e9  # With a cluster.
 # Fixtures that are clusters, whose users go to one worker so that it starts once.
-_SHARED = ("cluster", "doors")
+_SHARED = ("cluster", "frontends")
 _LONGEST = ("test_rollout.py", "test_audit.py", "test_store.py", "test_live.py", "test_browser.py")
 
 NEXT_TEST = pytest.StashKey[pytest.Item | None]()
@@ -35,7 +35,7 @@ def usable_cores() -> int:
 @pytest.hookimpl(tryfirst=True)
 def pytest_xdist_auto_num_workers() -> int:
     fit = int(psutil.virtual_memory().available / _WORKER_BYTES)
-    return max(min(usable_cores() + 1, fit, _MOST_WORKERS), 1)
+    return max(min(usable_cores() + 1, fit, _MAX_WORKERS), 1)
 
 
 @pytest.hookimpl(tryfirst=True)  # Before xdist reads the groups.

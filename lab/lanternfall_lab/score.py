@@ -43,7 +43,7 @@ def judge_timing(*, flex: bool, first_late_s: float, worst_late_s: float, longes
     return "fell_behind" if worst_late_s > 0 else "good"
 
 
-class Tally(Struct):
+class ScoreCounters(Struct):
     measure_from_s: float
     cells: dict[str, int] = {}  # By "verdict/region/minute/band". This and the rest leave the warm-up out,
     transports: dict[str, int] = {}
@@ -111,7 +111,7 @@ class Tally(Struct):
     def count_shed(self, at_s: float) -> None:
         self.shed += at_s >= self.measure_from_s
 
-    def add(self, other: "Tally") -> None:
+    def add(self, other: "ScoreCounters") -> None:
         for name in ("cells", "transports", "ttft_ms", "gap_ms", "stall_ms", "pause_ms", "verdicts"):
             add_counts(getattr(self, name), getattr(other, name).items())
         self.prompt_tokens += other.prompt_tokens
@@ -214,18 +214,22 @@ class Result(Struct, kw_only=True):
 
 
 def score(
-    tally: Tally, books: Books, runtime: Literal["live", "simulated"], seconds: float, truncated: int
+    counters: ScoreCounters,
+    books: Books,
+    runtime: Literal["live", "simulated"],
+    seconds: float,
+    truncated: int,
 ) -> Result:
-    cells = [(cell.split("/"), count) for cell, count in tally.cells.items()]
+    cells = [(cell.split("/"), count) for cell, count in counters.cells.items()]
     verdicts = dict.fromkeys(get_args(Verdict), 0)
     add_counts(verdicts, ((parts[0], count) for parts, count in cells))
     offered, good = sum(verdicts.values()), verdicts["good"]
     by_region = dict(sorted(_good_shares(cells, 1).items()))
     by_minute = dict(sorted(_good_shares(cells, 2).items(), key=lambda item: int(item[0])))
     by_band = dict(sorted(_good_shares(cells, 3).items(), key=lambda item: BANDS.index(item[0])))
-    wrong, lost = tally.verdicts.get("wrong", 0), tally.verdicts.get("lost", 0)
-    plans = tally.disaggregated + tally.colocated
-    gap_p99_ms = percentile(tally.gap_ms, 0.99)
+    wrong, lost = counters.verdicts.get("wrong", 0), counters.verdicts.get("lost", 0)
+    plans = counters.disaggregated + counters.colocated
+    gap_p99_ms = percentile(counters.gap_ms, 0.99)
 
     failings = ["a promise was broken"] if wrong or lost or books.limit_violations else []
     if (share := good / max(offered, 1)) < HELD_OVERALL:
@@ -240,30 +244,30 @@ def score(
         good=good,
         completed=sum(verdicts[verdict] for verdict in COMPLETED),
         refused=verdicts["refused"],
-        shed=tally.shed,
+        shed=counters.shed,
         errors=verdicts["error"],
         wrong=wrong,
         lost=lost,
         limit_violations=books.limit_violations,
         held=not failings,
         not_held_because=failings,
-        ttft_p50_ms=percentile(tally.ttft_ms, 0.5),
-        ttft_p99_ms=percentile(tally.ttft_ms, 0.99),
+        ttft_p50_ms=percentile(counters.ttft_ms, 0.5),
+        ttft_p99_ms=percentile(counters.ttft_ms, 0.99),
         gap_p99_ms=gap_p99_ms,
-        prefix_hit_ratio=tally.cached_tokens / max(tally.prompt_tokens, 1),
+        prefix_hit_ratio=counters.cached_tokens / max(counters.prompt_tokens, 1),
         usd=books.usd,
         usd_per_million_good=books.usd / good * 1e6 if good else None,
-        transports=dict.fromkeys(get_args(Transport), 0) | tally.transports,
-        disaggregated_share=tally.disaggregated / plans if plans else None,
+        transports=dict.fromkeys(get_args(Transport), 0) | counters.transports,
+        disaggregated_share=counters.disaggregated / plans if plans else None,
         seconds=seconds,
         offered_per_s=offered / seconds if seconds else 0.0,
         good_per_s=good / seconds if seconds else 0.0,
-        conversations_served_share=1 - tally.broken_conversations / tally.conversations
-        if tally.conversations
+        conversations_served_share=1 - counters.broken_conversations / counters.conversations
+        if counters.conversations
         else None,
         **asdict(books.reactions),
-        resumes=tally.resumes,
-        resume_pause_p99_ms=percentile(tally.pause_ms, 0.99),
+        resumes=counters.resumes,
+        resume_pause_p99_ms=percentile(counters.pause_ms, 0.99),
         events_without_effect=books.events_without_effect,
         truncated=truncated,
         not_good={verdict: count for verdict, count in verdicts.items() if count and verdict != "good"},
@@ -271,14 +275,14 @@ def score(
         good_by_minute=by_minute,
         good_by_band=by_band,
         lane_time=books.lane_time,
-        watched=_watched(tally) if tally.watched else None,
-        gone_hits=tally.gone_hits if runtime == "simulated" else None,
+        watched=_watched(counters) if counters.watched else None,
+        gone_hits=counters.gone_hits if runtime == "simulated" else None,
     )
 
 
-def _watched(tally: Tally) -> Watched:
-    stalls_ms = (percentile(tally.stall_ms, fraction) for fraction in (0.5, 0.99, 1.0))
-    return Watched(tally.watched, sum(tally.stall_ms.values()), *stalls_ms)
+def _watched(counters: ScoreCounters) -> Watched:
+    stalls_ms = (percentile(counters.stall_ms, fraction) for fraction in (0.5, 0.99, 1.0))
+    return Watched(counters.watched, sum(counters.stall_ms.values()), *stalls_ms)
 
 
 def lane_shares(before_s: dict[str, float], after_s: dict[str, float]) -> dict[str, float]:

@@ -38,10 +38,10 @@ from lanternfall.client_failover import (
     MAX_RESUMES_IN_FLIGHT,
     PAUSE_TICK_S,
     PROBE_TIMEOUT_S,
+    ClientTimeouts,
     Endpoint,
     Endpoints,
     Hint,
-    Patience,
     PauseDetector,
     ProbeT,
     Search,
@@ -57,7 +57,7 @@ from lanternfall.client_failover import (
 __all__ = [
     "AsyncPools",
     "AsyncResumingTransport",
-    "Patience",
+    "ClientTimeouts",
     "ResumingTransport",
     "connect",
     "connect_async",
@@ -87,19 +87,19 @@ _call_began_s: ContextVar[float] = ContextVar("call_began_s")
 class Journey:
     """One request, across however many connections it takes."""
 
-    def __init__(self, request: httpx2.Request, endpoints: Endpoints, patience: Patience) -> None:
+    def __init__(self, request: httpx2.Request, endpoints: Endpoints, timeouts: ClientTimeouts) -> None:
         self.over = self.begun = self.fell_silent = False
         self.streamed = _asks_for_stream(request)
         self.endpoint = endpoints.choose()  # If there is none, the transport must probe for one.
         self._waits_for_reply = request.url.path.endswith("/completions") and not self.streamed
         if self._waits_for_reply and self.endpoint and self.endpoint.sends_early_heartbeats is None:
             self.endpoint = None  # Only a probe can say whether silence there would mean anything.
-        self.silence_s = patience.between_bytes_s(None)
-        self._request, self._endpoints, self._patience = request, endpoints, patience
+        self.silence_s = timeouts.between_bytes_s(None)
+        self._request, self._endpoints, self._timeouts = request, endpoints, timeouts
         self._allowed_s = _allowed_s(request)
         self._deadline_s = _first_sent_s(request) + self._allowed_s
         self.hint: Hint | None = None  # One that has come, and that the transport has yet to act on.
-        self._failures = self._timeouts = self._redirects = 0
+        self._failures = self._timeouts_seen = self._redirects = 0
         self._failing_since_s = 0.0
         self._moves: threading.Semaphore | None = None
         self._event_id = self._partial = self._unconfirmed = b""
@@ -116,7 +116,7 @@ class Journey:
 
     @property
     def _can_move(self) -> bool:
-        return self._patience.follows_hints and len(self._endpoints.all) > 1
+        return self._timeouts.follows_hints and len(self._endpoints.all) > 1
 
     def may_follow_hint(self, moves: threading.Semaphore) -> bool:
         """A stream that still flows leaves in its turn, which it keeps until `end_move`. Meanwhile it reads on."""
@@ -135,7 +135,7 @@ class Journey:
             moves.release()
 
     def search(self, probe: Callable[[Endpoint], ProbeT]) -> Search[ProbeT]:
-        return Search(self._endpoints, self._patience, probe, self.last_try_s, self.hint)
+        return Search(self._endpoints, self._timeouts, probe, self.last_try_s, self.hint)
 
     def follow_hint(self, found: Endpoint | None) -> bool:
         """Takes the outcome of the search that a hint began. If it found nobody, the request stays where it is."""
@@ -152,7 +152,7 @@ class Journey:
         self._partial = self._unconfirmed = b""
         headers = first.headers.copy()
         del headers["host"]
-        wait_s = self._patience.first_byte_s(self._timeouts, left_s)
+        wait_s = self._timeouts.first_byte_s(self._timeouts_seen, left_s)
         limits = {**first.extensions.get("timeout", {}), "connect": max(wait_s, self.silence_s)}
         if self.streamed:
             limits |= {"connect": wait_s, "read": wait_s, "write": wait_s}
@@ -199,7 +199,7 @@ class Journey:
                 response.headers["X-Should-Retry"] = "false"
         if self.streamed and status == 200:
             self.begun = True
-            self.silence_s = self._patience.between_bytes_s(_seconds(response.headers.get("x-heartbeat-ms")))
+            self.silence_s = self._timeouts.between_bytes_s(_seconds(response.headers.get("x-heartbeat-ms")))
             self._timeout["read"] = self.silence_s  # Looked up again when the body is first read.
         return True
 
@@ -214,7 +214,7 @@ class Journey:
             self._failing_since_s = now_s
         # A search that found nobody has tried them all.
         self._failures += 1 if self.endpoint else count - self._failures % count
-        self._timeouts += isinstance(error, httpx2.TimeoutException)
+        self._timeouts_seen += isinstance(error, httpx2.TimeoutException)
         is_timeout, self.fell_silent = self.fell_silent or isinstance(error, httpx2.TimeoutException), False
         if self.endpoint and self.left_s > 0:
             if not is_timeout:
@@ -224,7 +224,7 @@ class Journey:
         max_silent_s = self._max_silent_s()
         self.endpoint = self.hint = None
         if self.begun:
-            gives_up = now_s - self._failing_since_s > self._patience.outage_s
+            gives_up = now_s - self._failing_since_s > self._timeouts.outage_s
         elif self.streamed and isinstance(error, httpx2.TimeoutException):
             gives_up = now_s - self._failing_since_s > max_silent_s
         else:  # It gets one round, since the SDK has its own retries, unless those could outlast the deadline.
@@ -243,7 +243,7 @@ class Journey:
         A proxy passes on no `102`, so behind one a request that waits its turn at admission is just as silent as
         one at a frozen scheduler. It then has as long as it would have with the stock SDK.
         """
-        frozen_s = self._patience.outage_s / 4
+        frozen_s = self._timeouts.outage_s / 4
         if self.endpoint and self.endpoint.sends_early_heartbeats:
             return frozen_s
         return max(frozen_s, self._request.extensions.get("timeout", {}).get("read") or math.inf)
@@ -278,9 +278,9 @@ class ResumingTransport(httpx2.BaseTransport):
     """For `OpenAI(http_client=httpx2.Client(transport=...))`. `inner` is where TLS settings go."""
 
     def __init__(
-        self, urls: Urls, patience: Patience | None = None, inner: httpx2.BaseTransport | None = None
+        self, urls: Urls, timeouts: ClientTimeouts | None = None, inner: httpx2.BaseTransport | None = None
     ) -> None:
-        self._endpoints, self._patience = Endpoints.of(urls, random.Random()), patience or Patience()
+        self._endpoints, self._timeouts = Endpoints.of(urls, random.Random()), timeouts or ClientTimeouts()
         self._inner = inner or httpx2.HTTPTransport(limits=_LIMITS)
         self._threads = futures.ThreadPoolExecutor(len(self._endpoints.all), "lanternfall-probe")
         self._probes: dict[Endpoint, futures.Future[bool]] = {}  # Requests that fail together share them.
@@ -291,7 +291,7 @@ class ResumingTransport(httpx2.BaseTransport):
         request.read()
         for endpoint in self._endpoints.due_for_probe(monotonic()):
             self._probe(endpoint)
-        journey = Journey(request, self._endpoints, self._patience)
+        journey = Journey(request, self._endpoints, self._timeouts)
         response = self.reach(journey)
         if not journey.streamed or response.status_code != 200:
             return response
@@ -359,9 +359,12 @@ class AsyncResumingTransport(httpx2.AsyncBaseTransport):
     """For `AsyncOpenAI(http_client=httpx2.AsyncClient(transport=...))`. For TLS settings, give `AsyncPools`."""
 
     def __init__(
-        self, urls: Urls, patience: Patience | None = None, inner: httpx2.AsyncBaseTransport | None = None
+        self,
+        urls: Urls,
+        timeouts: ClientTimeouts | None = None,
+        inner: httpx2.AsyncBaseTransport | None = None,
     ) -> None:
-        self._endpoints, self._patience = Endpoints.of(urls, random.Random()), patience or Patience()
+        self._endpoints, self._timeouts = Endpoints.of(urls, random.Random()), timeouts or ClientTimeouts()
         self.pauses, self.moves = PauseDetector(), threading.Semaphore(MAX_MOVES_IN_FLIGHT)
         self._inner = inner or AsyncPools()
         self._probes: dict[Endpoint, asyncio.Task[bool]] = {}
@@ -372,7 +375,7 @@ class AsyncResumingTransport(httpx2.AsyncBaseTransport):
         await request.aread()
         for endpoint in self._endpoints.due_for_probe(monotonic()):
             self._probe(endpoint)
-        journey = Journey(request, self._endpoints, self._patience)
+        journey = Journey(request, self._endpoints, self._timeouts)
         response = await self.reach(journey)
         if not journey.streamed or response.status_code != 200:
             return response
@@ -502,14 +505,16 @@ class _PooledBody(httpx2.AsyncByteStream):
         await self.body.aclose()
 
 
-def connect(urls: Urls, api_key: str, patience: Patience | None = None, **options: Any) -> OpenAI:
+def connect(urls: Urls, api_key: str, timeouts: ClientTimeouts | None = None, **options: Any) -> OpenAI:
     """An ordinary SDK client that resumes by itself. `options` go to `OpenAI`."""
-    http = httpx2.Client(transport=ResumingTransport(urls, patience))
+    http = httpx2.Client(transport=ResumingTransport(urls, timeouts))
     return OpenAI(base_url=_base_url(urls), api_key=api_key, http_client=http, **options)
 
 
-def connect_async(urls: Urls, api_key: str, patience: Patience | None = None, **options: Any) -> AsyncOpenAI:
-    http = httpx2.AsyncClient(transport=AsyncResumingTransport(urls, patience))
+def connect_async(
+    urls: Urls, api_key: str, timeouts: ClientTimeouts | None = None, **options: Any
+) -> AsyncOpenAI:
+    http = httpx2.AsyncClient(transport=AsyncResumingTransport(urls, timeouts))
     return AsyncOpenAI(base_url=_base_url(urls), api_key=api_key, http_client=http, **options)
 
 

@@ -75,7 +75,7 @@ def last_try_s(deadline_s: float, allowed_s: float, *, accepted: bool) -> float:
 
 
 @dataclass(frozen=True)
-class Patience:
+class ClientTimeouts:
     """How long a client waits, in seconds. The defaults keep promise 3 for any deadline of 2 s or more."""
 
     silence_s: float | None = None  # Between bytes of a stream. By default it follows `X-Heartbeat-Ms`.
@@ -269,7 +269,7 @@ class Hint:
             self.giver.eject(now_s, is_only_slow=not self.is_refusal)
 
 
-class Probe(Protocol):
+class HealthProbe(Protocol):
     """A future of any kind, for whether a scheduler answered."""
 
     def done(self) -> bool: ...
@@ -277,7 +277,7 @@ class Probe(Protocol):
     def result(self) -> bool: ...
 
 
-ProbeT = TypeVar("ProbeT", bound=Probe)
+ProbeT = TypeVar("ProbeT", bound=HealthProbe)
 
 
 class Search(Generic[ProbeT]):
@@ -286,7 +286,7 @@ class Search(Generic[ProbeT]):
     def __init__(
         self,
         endpoints: Endpoints,
-        patience: Patience,
+        timeouts: ClientTimeouts,
         probe: Callable[[Endpoint], ProbeT],
         deadline_s: float,
         hint: Hint | None = None,
@@ -301,7 +301,7 @@ class Search(Generic[ProbeT]):
         ):  # There is no stream to lose, and a probe would make the first token late.
             known = (each for each in chain(*self._waves) if hint.move_to in (ANY_OTHER, each.region))
             self.found = next(known, None)
-        self._patience, self._probe, self._deadline_s = patience, probe, deadline_s
+        self._timeouts, self._probe, self._deadline_s = timeouts, probe, deadline_s
         self._until_s = min(deadline_s, hint.given_s + _HINT_SEARCH_S) if hint else deadline_s
         self._next_wave_s = float("-inf")
 
@@ -315,7 +315,7 @@ class Search(Generic[ProbeT]):
                 wave = self._waves.pop(0)
                 self.found = next((e for e in wave if self._wanted(e) and not e.needs_probe(now_s)), None)
                 self.pending |= {self._probe(endpoint): endpoint for endpoint in wave if not self.found}
-                self._next_wave_s = now_s + self._patience.wave_gap_s(self._deadline_s - now_s)
+                self._next_wave_s = now_s + self._timeouts.wave_gap_s(self._deadline_s - now_s)
             elif self.pending:
                 return min(left_s, self._next_wave_s - now_s) if self._waves else min(left_s, PROBE_TIMEOUT_S)
             else:

@@ -20,7 +20,7 @@ from typing import Any
 
 import uvloop
 
-from lanternfall.api.openai import _UNSUPPORTED, Options
+from lanternfall.api.openai import _UNSUPPORTED, RequestOptions
 from tests.api.rig import Rig, Site, completion, eventually
 
 CHAT = {
@@ -42,7 +42,7 @@ TARGETS = [
     ("POST", "/tokenize", {"prompt": "Hello"}),
     ("GET", "/v1/models", {}),
 ]
-FIELDS = [*Options.__struct_fields__ * 3, *_UNSUPPORTED, "role", "content", "type", "text"]
+FIELDS = [*RequestOptions.__struct_fields__ * 3, *_UNSUPPORTED, "role", "content", "type", "text"]
 ODD: list[Any] = [
     *(
         None,
@@ -212,9 +212,9 @@ async def fuzz(site: Site, requests: int, seed: int, clients: int = 8) -> Counte
     finally:
         logging.root.removeHandler(handler)
         assert not complaints, handler.format(complaints[0])
-    door = site.door
-    await eventually(lambda: len(door.listener.connections) <= 1 and not door.streams.open)
-    assert not site.core.jobs and not door.quotas.buffered_bytes.used
+    api_server = site.api_server
+    await eventually(lambda: len(api_server.listener.connections) <= 1 and not api_server.streams.open)
+    assert not site.core.jobs and not api_server.quotas.buffered_bytes.used
     assert (await site.run(completion(9))).tokens == first.tokens
     return statuses
 

@@ -13,15 +13,15 @@ import httpx2
 import numpy as np
 from msgspec.structs import replace
 
-from lanternfall.api.server import FrontDoor
+from lanternfall.api.server import ApiServer
 from lanternfall.api.tokenizer import load_tokenizer
 from lanternfall.config.fleet import Tenant
 from lanternfall.config.loader import load_fleet
 from lanternfall.protocol import reference
-from lanternfall.protocol.node import Charter, Member, Node
+from lanternfall.protocol.node import ClusterConfig, Member, Node
 from lanternfall.protocol.request import Alternative, Ending, Placement, Refusal, Request
 from lanternfall.protocol.request_token_rows import AT_LENGTH, COUNT, END, ROW_WORDS, SLOT, STOPPED, TOKENS
-from lanternfall.runtime.store import Connection
+from lanternfall.runtime.store import StoreConnection
 
 TOKENIZER = load_tokenizer(None)  # As a door asks for it, or the cache would hold two.
 PLACEMENT = Placement(
@@ -65,8 +65,8 @@ class Job:
 class ScriptedCore(Node):
     """Replies with reference tokens: all at once, or as `emit` is called if `stepping`."""
 
-    def __init__(self, name: str, charter: Charter, peers: dict[str, "ScriptedCore"]) -> None:
-        super().__init__(self, charter)  # It is its own port, as far as a door needs one.
+    def __init__(self, name: str, config: ClusterConfig, peers: dict[str, "ScriptedCore"]) -> None:
+        super().__init__(self, config)  # It is its own port, as far as a door needs one.
         self.me, self._peers = Member(name, "scheduler", "us-east", 1), peers
         self.jobs: dict[Request, Job] = {}
         self.last: Request | None = None
@@ -79,11 +79,11 @@ class ScriptedCore(Node):
     def submit(self, request: Request) -> None:
         self.last = request
         if self.refusal and not request.resume:
-            self.door.refused(request, self.refusal)
+            self.api_server.refused(request, self.refusal)
             return
         prompt = np.frombuffer(bytes(request.tokens), np.uint32)
         stops = {"ignore_eos": request.ignore_eos, "sim_output_tokens": request.sim_output_tokens or None}
-        reply, reason = reference.reply(prompt, self.charter.alphabet, request.max_tokens, **stops)
+        reply, reason = reference.reply(prompt, self.config.alphabet, request.max_tokens, **stops)
         position, taken = (
             request.resume.position if request.resume else 0,
             {j.slot for j in self.jobs.values()},
@@ -92,8 +92,8 @@ class ScriptedCore(Node):
             next(n for n in count() if n not in taken), reply[position:], Ending(reason)
         )
         if not request.resume:
-            self.door.placed(request, PLACEMENT)
-        self.door.accepted(request, job.slot)
+            self.api_server.placed(request, PLACEMENT)
+        self.api_server.accepted(request, job.slot)
         if request.resume and not request.resume.matches(np.array(reply[:position], np.uint32).tobytes()):
             self.end(request, Ending.MISMATCH)
         while request in self.jobs and not self.stepping:
@@ -109,14 +109,14 @@ class ScriptedCore(Node):
             del job.left[:tokens]
             row[SLOT], row[COUNT], row[TOKENS : TOKENS + len(batch)] = job.slot, len(batch), batch
             row[END] = 0 if job.left else STOPPED if job.ending is Ending.STOP else AT_LENGTH
-        self.door.deliver(rows)
+        self.api_server.deliver(rows)
         for request, job in list(self.jobs.items()):
             if not job.left:
                 self.end(request, job.ending)
 
     def end(self, request: Request, ending: Ending) -> None:
         del self.jobs[request]
-        self.door.ended(request, ending)
+        self.api_server.ended(request, ending)
 
     def send(self, to: str, message: Any) -> None:
         if to in self._peers:
@@ -172,7 +172,7 @@ class Heard:
 @dataclass
 class Site:
     core: ScriptedCore
-    door: FrontDoor
+    api_server: ApiServer
     url: str
     http: httpx2.AsyncClient
 
@@ -194,29 +194,29 @@ class Site:
 
 class Rig:
     def __init__(self, folder: Path) -> None:
-        self.store = Connection([], b"", 1)  # Away, unless a test replaces it.
+        self.store = StoreConnection([], b"", 1)  # Away, unless a test replaces it.
         self.http = httpx2.AsyncClient(timeout=30, trust_env=False)
         self._folder, self._sites, self._cores = folder, {}, {}
 
     async def start(self, name: str = "a", stepping: bool = False) -> Site:
         core = self._cores[name] = ScriptedCore(
-            name, Charter(FLEET, b"secret", TOKENIZER.alphabet), self._cores
+            name, ClusterConfig(FLEET, b"secret", TOKENIZER.alphabet), self._cores
         )
         core.stepping = stepping
         for each in self._cores.values():
             each.on_members({peer.me.name: peer.me for peer in self._cores.values()})
-        door = FrontDoor(core, self.store, self._folder / name)
-        site = self._sites[name] = Site(core, door, await door.start("127.0.0.1", 0), self.http)
+        api_server = ApiServer(core, self.store, self._folder / name)
+        site = self._sites[name] = Site(core, api_server, await api_server.start("127.0.0.1", 0), self.http)
         return site
 
     def kill(self, site: Site) -> None:
         """Nothing more is said, shipped or written. Its disk stays."""
         del self._cores[site.core.me.name], self._sites[site.core.me.name]
-        site.door._server.close()
-        site.door.streams.ledger.spool.close()
-        for duty in site.door._duties:
+        site.api_server._server.close()
+        site.api_server.streams.request_log.wal.close()
+        for duty in site.api_server._duties:
             duty.cancel()
-        for connection in list(site.door.listener.connections):
+        for connection in list(site.api_server.listener.connections):
             connection.transport.abort()
 
     async def close(self) -> None:

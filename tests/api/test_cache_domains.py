@@ -5,7 +5,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from lanternfall.api.tenants_keys import STRANGERS
+from lanternfall.api.tenants_keys import UNAUTHENTICATED
 from lanternfall.api.tokenizer_encoders import Fastokens, HuggingFace
 from tests.api.rig import FLEET, TOKENIZER
 
@@ -45,9 +45,11 @@ async def test_each_domain_has_one_engine_on_every_route_and_no_other_domain_has
     engines = {}
     for key in ("ada", "bob", "twin-1", "twin-2"):
         (engines[key],) = {(await send(call, key))[0] for call in CALLS}
-    (strangers,) = {(await send(call, key))[0] for call in CALLS if "tokenize" in call for key in ("", "bad")}
+    (unauthenticated,) = {
+        (await send(call, key))[0] for call in CALLS if "tokenize" in call for key in ("", "bad")
+    }
     assert engines["twin-1"] == engines["twin-2"]
-    assert len({engines["ada"], engines["bob"], engines["twin-1"], strangers}) == 4
+    assert len({engines["ada"], engines["bob"], engines["twin-1"], unauthenticated}) == 4
 
 
 async def test_a_layout_that_one_domain_has_used_is_still_new_to_the_next(send):
@@ -75,9 +77,9 @@ PIECES = [" ", "\r\n", "the", "'s", "1234", "東京", "<think>", "<｜User｜>"]
 
 @given(st.lists(st.text(max_size=5) | st.sampled_from(PIECES)).map("".join))
 def test_tokenize_without_a_key_gives_the_ids_that_a_tenant_gets(encoders, text):
-    tenants, strangers = encoders["domain ada"], encoders[STRANGERS]
-    assert tenants.encode(text) == strangers.encode(text)
-    assert tenants.encode_untrusted([text, ""]) == strangers.encode_untrusted([text, ""])
+    tenants, unauthenticated = encoders["domain ada"], encoders[UNAUTHENTICATED]
+    assert tenants.encode(text) == unauthenticated.encode(text)
+    assert tenants.encode_untrusted([text, ""]) == unauthenticated.encode_untrusted([text, ""])
 
 
 @pytest.mark.parametrize("key", ["twin-1", "bob"])

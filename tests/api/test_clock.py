@@ -17,7 +17,7 @@ async def test_a_resume_at_a_scheduler_with_a_wrong_clock_keeps_its_deadline(rig
     await asyncio.sleep(0.5)  # Which the event id cannot know about.
     monkeypatch.setattr(clock, "_own_epoch_s", lambda: time.time() + skew_s - time.monotonic())
     skewed = await rig.start("c")
-    await eventually(lambda: skewed.door._clock.has_heard_most)
+    await eventually(lambda: skewed.api_server._clock.has_heard_most)
     assert (await skewed.run(completion(), last_event_id=event_id)).ending == "length"
     assert skewed.core.last.deadline_s == pytest.approx(first.core.last.deadline_s, abs=0.3)
 
@@ -25,4 +25,4 @@ async def test_a_resume_at_a_scheduler_with_a_wrong_clock_keeps_its_deadline(rig
 async def test_answers_that_lay_unread_do_not_move_the_clock(site):
     for name in "bc":
         site.core.on_message(name, TellTime(time.monotonic() - 25, time.time() - 25))
-    assert site.door._clock.now_s() == pytest.approx(time.time(), abs=1)
+    assert site.api_server._clock.now_s() == pytest.approx(time.time(), abs=1)

@@ -6,7 +6,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from lanternfall.api.tokenizer_characters import Characters
+from lanternfall.api.tokenizer_characters import IncrementalDetokenizer
 from lanternfall.protocol.request import Ending
 from tests.api.rig import TOKENIZER, completion, eventually
 from tests.engine.vllm.agents import added_up
@@ -15,7 +15,7 @@ TEXT = "a 𓀀𓀁 b ꙮ 龘, end"
 END_OF_SENTENCE, HALF_A_CHARACTER = 1, 3574
 WONDERFUL = TOKENIZER.texts.index(" wonderful")
 SPELLED = [b"a", b"", b"\xe4", b"\xb8", b"\xad", b"\xb8\xad\xe4", b"x\xf0\x9f", b"\x98\x80", b"\xff"]
-CHARACTERS = Characters(["a", ""], dict(enumerate(SPELLED[2:], start=2)))
+DETOKENIZER = IncrementalDetokenizer(["a", ""], dict(enumerate(SPELLED[2:], start=2)))
 
 
 @given(st.lists(st.lists(st.integers(0, len(SPELLED) - 1), max_size=4)))
@@ -23,10 +23,10 @@ def test_text_is_the_same_however_tokens_are_batched(batches):
     held, shown = [], ""
     for batch in batches:
         held += batch
-        count = CHARACTERS.whole(held)
-        shown, held = shown + CHARACTERS.text(held[:count]), held[count:]
+        count = DETOKENIZER.whole(held)
+        shown, held = shown + DETOKENIZER.text(held[:count]), held[count:]
     whole = b"".join(SPELLED[token] for batch in batches for token in batch).decode(errors="replace")
-    assert shown + CHARACTERS.text(held) == whole
+    assert shown + DETOKENIZER.text(held) == whole
 
 
 async def test_endless_first_bytes_do_not_hold_a_stream_up(rig):
@@ -68,10 +68,10 @@ async def test_stop_reason_names_what_ended_the_reply(rig, monkeypatch, stop, te
 
 
 @pytest.mark.parametrize(("stop", "shown"), [([], TEXT), (["ꙮ"], "a 𓀀𓀁 b "), (["𓀁x"], TEXT)])
-async def test_a_door_never_parts_a_character(rig, stop, shown):
+async def test_an_api_server_never_parts_a_character(rig, stop, shown):
     site = await rig.start(stepping=True)
     tokens = memoryview(TOKENIZER.encoder.encode(TEXT)).cast("I").tolist()
-    assert not TOKENIZER.characters.are_plain(tokens)
+    assert not TOKENIZER.detokenizer.are_plain(tokens)
     heard = await site.open(completion(100, stop=stop))
     site.core.jobs[site.core.last].left = [*tokens, END_OF_SENTENCE]
     while site.core.jobs:
@@ -79,4 +79,4 @@ async def test_a_door_never_parts_a_character(rig, stop, shown):
     await heard.until()
     assert heard.text == shown
     assert heard.tokens == [*tokens, END_OF_SENTENCE][: len(heard.tokens)]
-    assert all(TEXT.startswith(TOKENIZER.characters.text(heard.tokens[:count])) for _, count in heard.marks)
+    assert all(TEXT.startswith(TOKENIZER.detokenizer.text(heard.tokens[:count])) for _, count in heard.marks)

@@ -102,7 +102,7 @@ async def test_users_outlast_a_frozen_scheduler_and_then_a_dead_region(start_clu
 
 async def test_a_degraded_scheduler_gets_no_new_requests(rig, tmp_path):
     degraded, well, far = [await rig.start(name) for name in "abc"]
-    degraded.door.streams.set_degraded(True)
+    degraded.api_server.streams.set_degraded(True)
     with front(tmp_path, [degraded.url, well.url], [far.url]) as url:
         await until_served_in("us-east", url, rig.http)
         for _ in range(20):

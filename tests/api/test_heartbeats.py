@@ -11,7 +11,7 @@ import httpx2
 import openai
 import pytest
 
-from lanternfall.client import Patience, connect, connect_async
+from lanternfall.client import ClientTimeouts, connect, connect_async
 from lanternfall.client_failover import Endpoints
 from lanternfall.protocol.request import Refusal
 from tests.api.rig import completion, eventually
@@ -41,14 +41,14 @@ def ask(deadline_ms):
     }
 
 
-async def read_async(urls, deadline_ms, patience=None):
-    async with connect_async(urls, "ada", patience) as client:
+async def read_async(urls, deadline_ms, timeouts=None):
+    async with connect_async(urls, "ada", timeouts) as client:
         return [chunk async for chunk in await client.completions.create(**ask(deadline_ms))]
 
 
-async def read_sync(urls, deadline_ms, patience=None):
+async def read_sync(urls, deadline_ms, timeouts=None):
     def read():
-        with connect(urls, "ada", patience) as client:
+        with connect(urls, "ada", timeouts) as client:
             return list(client.completions.create(**ask(deadline_ms)))
 
     return await asyncio.to_thread(read)
@@ -64,10 +64,10 @@ def raw_request(headers=b""):
 async def test_the_heartbeat_that_is_promised_is_kept(rig, deadline_ms, heartbeat_ms):
     site = await rig.start(stepping=True)
     heard = await site.open(completion(), x_deadline_ms=deadline_ms)
-    pen = site.core.last.client.pen
-    due_s = pen.written_s + int(heartbeat_ms) / 1000 - 0.09  # A sweep may be that much later.
-    site.door.streams.sweep(due_s)
-    assert (heard.response.headers["x-heartbeat-ms"], pen.written_s) == (heartbeat_ms, due_s)
+    sse_encoder = site.core.last.client.sse_encoder
+    due_s = sse_encoder.written_s + int(heartbeat_ms) / 1000 - 0.09  # A sweep may be that much later.
+    site.api_server.streams.sweep(due_s)
+    assert (heard.response.headers["x-heartbeat-ms"], sse_encoder.written_s) == (heartbeat_ms, due_s)
 
 
 async def test_only_a_client_that_asks_gets_heartbeats_before_the_status_line(site):
@@ -78,7 +78,7 @@ async def test_only_a_client_that_asks_gets_heartbeats_before_the_status_line(si
     second.write(raw_request(b"Connection: keep-alive, heartbeat\r\n"))
     for _ in range(2):
         assert await asking.readuntil(b"\r\n\r\n") == b"HTTP/1.1 102 Processing\r\n\r\n"
-    site.door.streams.send_away()
+    site.api_server.streams.send_away()
     assert (await plain.readline()).startswith(b"HTTP/1.1 503")
     first.close()
     second.close()
@@ -89,26 +89,26 @@ async def test_a_scheduler_that_wakes_does_not_serve_clients_that_left_meanwhile
         gone.sendall(raw_request())
     time.sleep(0.3)  # This freezes the scheduler, which shares the event loop.
     await site.run(completion(7))
-    await eventually(lambda: len(site.door.listener.connections) == 1)
-    assert site.door._metrics.prompt_tokens == 3
+    await eventually(lambda: len(site.api_server.listener.connections) == 1)
+    assert site.api_server._metrics.prompt_tokens == 3
 
 
 @pytest.mark.parametrize("read", [read_sync, read_async])
 async def test_one_wait_takes_the_client_past_any_number_of_frozen_schedulers(site, frozen, read):
     """Tried in turn, they would use up its deadline. The one that serves it is told only what is left."""
     assert await read([*[frozen() for _ in range(12)], site.url], 6000)
-    assert site.core.last.allowed_s <= 6 - Patience().admission_s
+    assert site.core.last.allowed_s <= 6 - ClientTimeouts().admission_s
 
 
 @pytest.mark.parametrize("read", [read_sync, read_async])
 @pytest.mark.parametrize("stage", ["before the 200", "in the stream"])
 async def test_the_client_raises_by_itself_at_its_deadline(rig, frozen, read, stage):
     site = await rig.start(stepping=True)
-    site.door.streams.sweep = lambda now_s: None
+    site.api_server.streams.sweep = lambda now_s: None
     urls = [site.url] if stage == "in the stream" else [frozen(), frozen()]
     with pytest.raises(openai.APIError) as raised:
         async with asyncio.timeout(20):
-            await read(urls, 400, Patience(silence_s=30, admission_s=30))
+            await read(urls, 400, ClientTimeouts(silence_s=30, admission_s=30))
     assert raised.value.code == "deadline_exceeded"
 
 
@@ -117,7 +117,7 @@ async def test_behind_a_proxy_the_client_outwaits_a_queue_at_admission(site, rea
     monkeypatch.setattr("lanternfall.client._ASK_FOR_HEARTBEATS", "keep-alive")  # As a proxy passes it on.
     submit, loop = site.core.submit, asyncio.get_running_loop()
     site.core.submit = lambda request: loop.call_later(0.7, lambda: request.client and submit(request))
-    chunks = await read([site.url], 60_000, Patience(admission_s=0.05, outage_s=0.2, silence_s=30))
+    chunks = await read([site.url], 60_000, ClientTimeouts(admission_s=0.05, outage_s=0.2, silence_s=30))
     assert chunks[-1].choices[0].finish_reason
 
 
@@ -144,11 +144,11 @@ def test_an_ejected_scheduler_is_let_back_in_only_by_a_probe_and_later_each_time
 async def test_a_reply_that_is_not_streamed_outwaits_a_slow_pod_but_not_a_frozen_scheduler(rig):
     first, second = await rig.start("a", stepping=True), await rig.start("b")
     async with connect_async(
-        [first.url, second.url], "ada", Patience(stagger_s=100), max_retries=0
+        [first.url, second.url], "ada", ClientTimeouts(stagger_s=100), max_retries=0
     ) as client:
         asking = asyncio.create_task(client.completions.create(**ask(60_000) | {"stream": False}))
         await eventually(lambda: first.core.jobs)
         await asyncio.sleep(2)
         assert not second.core.last
-        first.door._heartbeats.sweep = lambda now_s: None
+        first.api_server._heartbeats.sweep = lambda now_s: None
         assert (await asking).choices[0].text and second.core.last

@@ -6,7 +6,7 @@ from time import monotonic
 
 import pytest
 
-from lanternfall.client import Patience, connect, connect_async
+from lanternfall.client import ClientTimeouts, connect, connect_async
 from lanternfall.protocol.request import Refusal
 from lanternfall.protocol.request_blocks import TOKEN_BYTES
 from lanternfall_lab.loadgen.clients import Clients
@@ -17,7 +17,7 @@ from tests.api.rig import FLEET, TOKENIZER, completion, eventually, expected
 pytestmark = pytest.mark.filterwarnings("ignore:deprecated")  # The SDK's `completions`.
 
 ASK = {"model": "lanternfall", "prompt": [1, 2, 3], "max_tokens": 20, "extra_body": {"ignore_eos": True}}
-PATIENT = Patience(silence_s=100, admission_s=100)  # So that only a hint can move a request.
+PATIENT = ClientTimeouts(silence_s=100, admission_s=100)  # So that only a hint can move a request.
 
 
 async def read_async(regions):
@@ -54,7 +54,7 @@ async def hint_until(site, move_to, is_done):
     async with asyncio.timeout(30):
         while not is_done():
             for request in site.core.jobs:
-                site.door.streams.hint(request, move_to)
+                site.api_server.streams.hint(request, move_to)
             await asyncio.sleep(0.05)
 
 
@@ -79,7 +79,7 @@ async def test_a_stream_stays_if_nobody_answers_where_it_is_told_to_go(rig, read
     home = await rig.start(stepping=True)
     reading = asyncio.create_task(read({"us-east": [home.url], "eu-west": ["http://127.0.0.1:1"]}))
     await eventually(lambda: home.core.jobs)
-    home.door.streams.hint(home.core.last, "eu-west")
+    home.api_server.streams.hint(home.core.last, "eu-west")
     await asyncio.sleep(0.1)
     while home.core.jobs:
         home.core.emit(7)
@@ -93,8 +93,8 @@ async def test_a_refused_request_goes_where_it_is_told_and_asks_to_stay_there(ri
 
     def refuse(request):
         assert request.follows_hints
-        home.door.streams.hint(request, "eu-west")
-        home.door.streams.refused(request, Refusal.BUSY)
+        home.api_server.streams.hint(request, "eu-west")
+        home.api_server.streams.refused(request, Refusal.BUSY)
 
     home.core.submit = refuse
     await read({"us-east": [home.url], "us-west": [nearer.url], "eu-west": [named.url]})
@@ -103,11 +103,11 @@ async def test_a_refused_request_goes_where_it_is_told_and_asks_to_stay_there(ri
 
 async def test_a_degraded_scheduler_says_so_and_still_serves_a_client_that_knows_no_hints(rig):
     site = await rig.start(stepping=True)
-    site.door.streams.set_degraded(True)
+    site.api_server.streams.set_degraded(True)
     health, heard = await site.http.get(f"{site.url}/health"), await site.open(completion(5))
     assert health.status_code == 200 and health.headers["x-envoy-degraded"]
     assert health.headers["x-move-to"] == heard.response.headers["x-move-to"] == "*"
-    site.door.streams.hint(site.core.last, "*")
+    site.api_server.streams.hint(site.core.last, "*")
     site.core.emit(7)
     assert (await heard.until()).tokens == expected([1, 2, 3], 5)
 

@@ -12,17 +12,17 @@ from lanternfall.api.chat_template import ModelTemplate
 from lanternfall.api.chat_template_template import DEFAULT_TEMPLATE, ChatTemplate, template_for
 from lanternfall.api.errors import ApiError
 from lanternfall.api.http import HttpRequest
-from lanternfall.api.ids import Notary, event_stem
+from lanternfall.api.ids import IdSigner, event_stem
 from lanternfall.api.openai import ChatMessage
-from lanternfall.api.preprocessor import Intake
+from lanternfall.api.preprocessor import Preprocessor
 from lanternfall.api.request_log.records import Outline
-from lanternfall.api.stream_shapes import Shape
+from lanternfall.api.stream_shapes import ResponseFormatter
 from lanternfall.api.tenants import Quotas
 from lanternfall.api.tenants_keys import Keyring
 from lanternfall.api.tokenizer import load_tokenizer
 from lanternfall.config.fleet_errors import InputError
-from lanternfall.native.events import Pen
-from lanternfall.protocol.node import Charter
+from lanternfall.native.events import SseEncoder
+from lanternfall.protocol.node import ClusterConfig
 from tests.api.rig import FLEET, TENANTS, TOKENIZER
 
 EACH = "{%% for m in messages %%}%s{%% endfor %%}"
@@ -101,34 +101,40 @@ def fleet(tmp_path):
 
 
 def test_a_models_folder_decides_its_prompts_and_a_resume_keeps_the_first_date(fleet):
-    notary, now_s = Notary(b"secret"), time.mktime((2026, 12, 31, 23, 59, 50, 0, 0, -1))
-    intake = Intake(
-        Charter(fleet, b"secret", TOKENIZER.alphabet), load_tokenizer(fleet.tokenizer), notary, lambda: now_s
+    id_signer, now_s = IdSigner(b"secret"), time.mktime((2026, 12, 31, 23, 59, 50, 0, 0, -1))
+    preprocessor = Preprocessor(
+        ClusterConfig(fleet, b"secret", TOKENIZER.alphabet),
+        load_tokenizer(fleet.tokenizer),
+        id_signer,
+        lambda: now_s,
     )
     account, hi = (
         Keyring(fleet, Quotas(fleet.tenants)).account_for(b"Bearer ada"),
         {"role": "user", "content": "hi"},
     )
 
-    def order(headers={}, **body):  # noqa: B006
+    def parse(headers={}, **body):  # noqa: B006
         http = HttpRequest(time.monotonic(), headers=headers, body=bytearray(json.dumps(body).encode()))
-        return intake.order(http, account, "messages" in body)
+        return preprocessor.parse(http, account, "messages" in body)
 
     def prompt(**body) -> list[int]:
-        return memoryview(order(**body).request.tokens).cast("I").tolist()
+        return memoryview(parse(**body).request.tokens).cast("I").tolist()
 
     assert (prompt(prompt="hi"), prompt(prompt="hi", add_special_tokens=False)) == ([4, 1], [1])
     assert prompt(messages=[hi]) == [4, 2, 1]
     for messages, words in (([hi, hi], "One at a time"), ([hi | {"name": "ada"}], "TypeError")):
         with pytest.raises(ApiError) as refusal:
-            order(messages=messages)
+            parse(messages=messages)
         assert (refusal.value.status, words in refusal.value.message) == (400, True)
 
-    first = order(messages=[hi], stream=True)
-    stem = event_stem(first.ticket.id, 0, None, Outline("", "", "", ""))
-    pen = Pen(0, 0, 0, time.monotonic() + 600)
-    pen.key, pen.pattern = notary.event_key(first.fingerprint, stem), Shape(first, "m").event_pattern(stem)
-    event_id = pen.event(array("I"), b"", 0, time.monotonic()).split()[1]
+    first = parse(messages=[hi], stream=True)
+    stem = event_stem(first.parsed_id.id, 0, None, Outline("", "", "", ""))
+    sse_encoder = SseEncoder(0, 0, 0, time.monotonic() + 600)
+    sse_encoder.key, sse_encoder.pattern = (
+        id_signer.event_key(first.fingerprint, stem),
+        ResponseFormatter(first, "m").event_pattern(stem),
+    )
+    event_id = sse_encoder.event(array("I"), b"", 0, time.monotonic()).split()[1]
     now_s += 20
     assert prompt(messages=[hi]) == [4, 3, 1]
     assert prompt(headers={b"last-event-id": event_id}, messages=[hi], stream=True) == [4, 2, 1]

@@ -71,11 +71,11 @@ async def begun(site, key, **headers):
     [("/nowhere", ""), ("/v1/completions", ""), ("/tokenize", ""), ("/v1/completions", "bob")],
 )
 async def test_unfinished_uploads_leave_room_for_other_tenants(site, send, path, key):
-    pool = site.door.quotas.buffered_bytes
+    pool = site.api_server.quotas.buffered_bytes
     pool.capacity = 100_000
     for _ in range(30):
         await send(site, head(path, key, 10_001) + b" " * 10_000)
-    await eventually(lambda: sum(c._body_bytes for c in site.door.listener.connections) == 300_000)
+    await eventually(lambda: sum(c._body_bytes for c in site.api_server.listener.connections) == 300_000)
     assert pool.used == (50_000 if key else 0)
     assert await is_served(site)
 
@@ -119,15 +119,15 @@ async def test_a_body_of_countless_tiny_chunks_is_refused(site, send):
 
 
 @pytest.mark.parametrize("said", [b"", b"POST /v1/compl", head("/health")], ids=["nothing", "part", "health"])
-async def test_strangers_connections_make_way_and_take_no_stream_with_them(rig, send, said):
+async def test_unauthenticated_callers_connections_make_way_and_take_no_stream_with_them(rig, send, said):
     site = await rig.start(stepping=True)
-    site.door.quotas.max_stranger_connections = 5
+    site.api_server.quotas.max_unauthenticated_connections = 5
     running = await site.open(completion())
     for _ in range(30):
         await send(site, said)
     site.core.stepping = False
     assert await is_served(site, "bob")
-    assert len(site.door.listener.connections) <= 5 + 2
+    assert len(site.api_server.listener.connections) <= 5 + 2
     finish(site)
     assert (await running.until()).ending == "length"
 
@@ -135,7 +135,7 @@ async def test_strangers_connections_make_way_and_take_no_stream_with_them(rig, 
 @pytest.mark.parametrize(("pool", "capacity"), [("connections", 8), ("prompt_bytes", 8 * 12)])
 async def test_one_tenant_cannot_take_every_connection_or_all_memory_for_prompts(rig, send, pool, capacity):
     site = await rig.start(stepping=True)
-    getattr(site.door.quotas, pool).capacity = capacity
+    getattr(site.api_server.quotas, pool).capacity = capacity
 
     async def ask(key):
         return await status(await send(site, head(key=key, length=len(BODY)) + BODY))
@@ -146,32 +146,32 @@ async def test_one_tenant_cannot_take_every_connection_or_all_memory_for_prompts
 
 async def test_one_tenants_look_ups_leave_room_for_anothers(site, send, monkeypatch):
     ids = {key: (await site.run(completion(), key)).id for key in ("ada", "bob")}
-    describe = site.door._reader.describe
+    describe = site.api_server._reader.describe
 
-    async def never_for_bob(ticket):
-        return await (asyncio.Future() if ticket.id == ids["bob"] else describe(ticket))
+    async def never_for_bob(parsed_id):
+        return await (asyncio.Future() if parsed_id.id == ids["bob"] else describe(parsed_id))
 
-    monkeypatch.setattr(site.door._reader, "describe", never_for_bob)
-    site.door.quotas.of_tenant["bob"].lookups.pool.capacity = 4
+    monkeypatch.setattr(site.api_server._reader, "describe", never_for_bob)
+    site.api_server.quotas.of_tenant["bob"].lookups.pool.capacity = 4
     for _ in range(2):
         await send(site, head(f"/v1/requests/{ids['bob']}", "bob"))
-    await eventually(lambda: len(site.door._errands.tasks) == 2)
+    await eventually(lambda: len(site.api_server._task_pool.tasks) == 2)
     assert (await site.look_up(ids["bob"], "bob")).status_code == 503
     assert (await site.look_up(ids["ada"])).status_code == 200
-    for task in site.door._errands.tasks:
+    for task in site.api_server._task_pool.tasks:
         task.cancel()
 
 
 @pytest.mark.parametrize("key", ["", "bob"])
 async def test_a_caller_that_is_out_of_cpu_time_waits_alone_and_is_then_refused(site, send, key):
-    quota = site.door.quotas.of_tenant[key] if key else site.door.quotas.strangers
+    quota = site.api_server.quotas.of_tenant[key] if key else site.api_server.quotas.unauthenticated
     exhaust(quota)
     waiting = await send(site, head("/tokenize", key, len(BODY)) + BODY)
     await eventually(lambda: quota.cpu.waiting)
     assert await is_served(site)
     for path in ("/health", "/metrics"):
         assert await status(await send(site, head(path))) == 200
-    site.door.listener.sweep(asyncio.get_running_loop().time() + http.MAX_WAIT_FOR_CPU_S + 1)
+    site.api_server.listener.sweep(asyncio.get_running_loop().time() + http.MAX_WAIT_FOR_CPU_S + 1)
     assert await status(waiting) == 429
 
 
@@ -179,7 +179,7 @@ async def test_a_caller_that_is_out_of_cpu_time_waits_alone_and_is_then_refused(
 async def test_writing_a_tenants_tokens_uses_its_cpu_time_and_leaves_little_debt(rig, monkeypatch, fields):
     site, ticks = await rig.start(stepping=True), count(time.monotonic() + 1, 0.001)
     heard = await site.open(completion(4000, **fields), "bob")
-    bob, ada = (site.door.quotas.of_tenant[name].cpu for name in ("bob", "ada"))
+    bob, ada = (site.api_server.quotas.of_tenant[name].cpu for name in ("bob", "ada"))
     bob.set_share(0.1, 1)
     with monkeypatch.context() as slow_machine:
         for module in (tenants, streams):
@@ -192,7 +192,7 @@ async def test_writing_a_tenants_tokens_uses_its_cpu_time_and_leaves_little_debt
 
 
 async def test_an_upload_is_not_read_until_its_caller_has_cpu_time_again(site, send):
-    quota = site.door.quotas.of_tenant["bob"]
+    quota = site.api_server.quotas.of_tenant["bob"]
     exhaust(quota)
     connection = await send(site, head(key="bob", length=len(BODY)) + BODY[:5])
     await eventually(lambda: quota.cpu.waiting)
@@ -204,14 +204,14 @@ async def test_an_upload_is_not_read_until_its_caller_has_cpu_time_again(site, s
 
 
 async def test_a_flood_of_probes_does_not_fail_a_health_check_on_a_new_connection(site, send):
-    exhaust(site.door.quotas.probes)
+    exhaust(site.api_server.quotas.probes)
     assert await status(await send(site, head("/health"))) == 200
 
 
 async def test_nor_one_on_a_connection_that_a_proxy_keeps_open(site, send):
     connection = await send(site, head("/health"))
     assert await status(connection) == 200
-    exhaust(site.door.quotas.probes)
+    exhaust(site.api_server.quotas.probes)
     connection[1].write(head("/health") * 2)
     answers = await connection[0].read()  # It is closed, so a flood still pays a connection for each.
     assert answers.count(b"HTTP/1.1 200") == 1 and b"Connection: close" in answers
@@ -222,7 +222,7 @@ async def test_one_request_cannot_be_resumed_into_endless_records(site, monkeypa
     heard = await site.run(completion())
     replays = [await site.run(completion(), last_event_id=heard.marks[-1][0]) for _ in range(30)]
     assert (replays[0].response.status_code, replays[-1].response.status_code) == (200, 503)
-    assert len(site.door.streams.ledger.recall(heard.id)) < 5000
+    assert len(site.api_server.streams.request_log.recall(heard.id)) < 5000
 
 
 async def test_backlogged_tenants_divide_the_cpu_by_weight(monkeypatch):
@@ -249,16 +249,16 @@ async def test_backlogged_tenants_divide_the_cpu_by_weight(monkeypatch):
 
 async def test_large_bodies_wait_only_for_their_own_tenant_and_keep_to_its_stream_limit(rig, monkeypatch):
     site, may_finish = await rig.start(stepping=True), threading.Event()
-    order = site.door._intake.order
+    parse = site.api_server._preprocessor.parse
 
     def slowly(http, account, chat):
         if account.name == "narrow":
             may_finish.wait(30)
-        return order(http, account, chat)
+        return parse(http, account, chat)
 
-    monkeypatch.setattr(site.door._intake, "order", slowly)
+    monkeypatch.setattr(site.api_server._preprocessor, "parse", slowly)
     stuck = [asyncio.create_task(site.open(LARGE, "narrow")) for _ in range(3)]
-    await eventually(lambda: len(site.door._errands.tasks) == 3)
+    await eventually(lambda: len(site.api_server._task_pool.tasks) == 3)
     assert (await site.open(LARGE)).response.status_code == 200
     assert not any(task.done() for task in stuck)
     may_finish.set()
@@ -266,9 +266,9 @@ async def test_large_bodies_wait_only_for_their_own_tenant_and_keep_to_its_strea
 
 
 async def hung_up(site, **headers):
-    heard, streams = await begun(site, "narrow", **headers), len(site.door.streams.open)
+    heard, streams = await begun(site, "narrow", **headers), len(site.api_server.streams.open)
     await heard.response.aclose()
-    await eventually(lambda: len(site.door.streams.open) < streams)
+    await eventually(lambda: len(site.api_server.streams.open) < streams)
     return heard.marks[0][0]
 
 
@@ -278,12 +278,12 @@ async def test_resumes_beyond_the_stream_limit_wait_their_turn_with_keep_alives(
     first, leaving, *later = [await begun(site, "narrow", last_event_id=each) for each in event_ids]
     await later[-1].until(lambda heard: b": keep-alive" in heard.raw)
     await leaving.response.aclose()
-    await eventually(lambda: len(site.door.streams.open) == 3)
+    await eventually(lambda: len(site.api_server.streams.open) == 3)
     for heard in (first, *later):
         assert [request.id for request in site.core.jobs] == [heard.id]
         finish(site)
         assert (await heard.until()).tokens == expected([1, 2, 3], 20)
-    assert site.door.quotas.prompt_bytes.used == 0
+    assert site.api_server.quotas.prompt_bytes.used == 0
 
 
 async def test_a_waiting_resume_ends_with_an_error_when_its_time_is_up(rig):

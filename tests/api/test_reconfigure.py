@@ -21,22 +21,22 @@ def with_tenants(*changed, without=()):
 async def test_a_removed_tenants_stream_ends_well_but_it_can_start_no_other(rig):
     site = await rig.start(stepping=True)
     running = await site.open(completion(5), "bob")
-    await site.door.reconfigure(with_tenants(without=["bob"]))
+    await site.api_server.reconfigure(with_tenants(without=["bob"]))
     assert (await site.open(completion(5), "bob")).response.status_code == 401
     site.core.emit(7)
     assert (await running.until()).tokens == expected([1, 2, 3], 5)
-    assert not site.door.quotas.prompt_bytes.used
+    assert not site.api_server.quotas.prompt_bytes.used
 
 
 async def test_a_new_tenant_gets_a_cache_domain_and_a_tokenizer_of_its_own(rig):
     site = await rig.start()
-    await site.door.reconfigure(with_tenants(tenant("new")))
+    await site.api_server.reconfigure(with_tenants(tenant("new")))
     roots = set()
     for key in ("ada", "new"):
         heard = await site.run({"messages": [{"role": "user", "content": "Hello"}], "stream": True}, key)
         assert heard.ending in ("stop", "length")
         roots.add(site.core.last.root)
-    encoders = site.door._intake._encoders
+    encoders = site.api_server._preprocessor._encoders
     assert len(roots) == 2 and len({id(each.engine) for each in encoders.values()}) == len(encoders)
 
 
@@ -48,11 +48,11 @@ async def test_limits_count_the_streams_that_were_open_and_a_lifted_one_lets_wai
     await first.response.aclose()
     await eventually(lambda: not site.core.jobs)
     other = await site.open(completion(), "bob")
-    await site.door.reconfigure(with_tenants(tenant("bob", max_streams=1)))
+    await site.api_server.reconfigure(with_tenants(tenant("bob", max_streams=1)))
     assert (await site.open(completion(), "bob")).response.status_code == 429
     resumed = await site.open(completion(), "bob", Last_Event_ID=event_id)
     assert resumed.response.status_code == other.response.status_code == 200 and len(site.core.jobs) == 1
-    await site.door.reconfigure(with_tenants(tenant("bob")))
+    await site.api_server.reconfigure(with_tenants(tenant("bob")))
     assert len(site.core.jobs) == 2
 
 
@@ -65,11 +65,13 @@ async def test_a_request_that_was_waiting_when_its_key_was_revoked_is_refused(ri
         body
     )
     if waits_for == "its thread":
-        order = site.door._intake.order
-        monkeypatch.setattr(site.door._intake, "order", lambda *facts: revoked.wait(30) and order(*facts))
+        parse = site.api_server._preprocessor.parse
+        monkeypatch.setattr(
+            site.api_server._preprocessor, "parse", lambda *facts: revoked.wait(30) and parse(*facts)
+        )
     writer.write({"its body": head + body[:1], "its thread": head + body}.get(waits_for, 2 * (head + body)))
-    await eventually(lambda: site.door.quotas.buffered_bytes.used)
-    await site.door.reconfigure(with_tenants(replace(tenant("new key"), name="bob")))
+    await eventually(lambda: site.api_server.quotas.buffered_bytes.used)
+    await site.api_server.reconfigure(with_tenants(replace(tenant("new key"), name="bob")))
     revoked.set()
     if waits_for == "its body":
         writer.write(body[1:])
@@ -85,16 +87,16 @@ async def test_a_request_that_waits_at_admission_is_refused_if_its_own_key_is_re
     site.core.submit = waiting.append
     revoked, kept = (asyncio.create_task(site.open(completion(5), key)) for key in ("bob", "ada"))
     await eventually(lambda: len(waiting) == 2)
-    await site.door.reconfigure(with_tenants(replace(tenant("new key"), name="bob")))
+    await site.api_server.reconfigure(with_tenants(replace(tenant("new key"), name="bob")))
     for request in [request for request in waiting if request.client]:
         submit(request)
     assert ((await revoked).response.status_code, (await kept).response.status_code) == (401, 200)
 
 
 async def test_a_removed_tenants_tokenizer_is_freed_without_the_collector(site):
-    await site.door.reconfigure(with_tenants(tenant("new")))
+    await site.api_server.reconfigure(with_tenants(tenant("new")))
     await site.run({"messages": [{"role": "user", "content": "Hello"}], "stream": True}, "new")
-    encoder = weakref.ref(site.door._intake._encoders["tenant new"])
+    encoder = weakref.ref(site.api_server._preprocessor._encoders["tenant new"])
     gc.disable()
-    await site.door.reconfigure(with_tenants())
+    await site.api_server.reconfigure(with_tenants())
     assert encoder() is None

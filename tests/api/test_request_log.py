@@ -24,7 +24,7 @@ from lanternfall.api.request_log import writer_spool as spool
 from lanternfall.api.request_log.records import Record, pack, unpack
 from lanternfall.cluster.layout_ports import FreePorts
 from lanternfall.protocol.request import Ending
-from lanternfall.runtime.store import Connection, StoreAway
+from lanternfall.runtime.store import StoreAway, StoreConnection
 from lanternfall.runtime.tls_keys import key_for
 from tests.api.rig import FLEET, PLACEMENT, completion, eventually, tenant
 
@@ -37,7 +37,7 @@ class Store:
         port = str(self._ports.take())
         program = Path(sysconfig.get_path("scripts"), "nats-server")
         self._command = [program, "-a", "127.0.0.1", "-p", port, "-js", "-sd", folder]
-        self.connection = Connection([f"127.0.0.1:{port}"], b"", 1)
+        self.connection = StoreConnection([f"127.0.0.1:{port}"], b"", 1)
 
     async def start(self) -> None:
         self._process = subprocess.Popen(self._command, stderr=subprocess.DEVNULL)
@@ -70,7 +70,7 @@ async def store(rig, tmp_path, monkeypatch, request):
 
 
 async def shipped(site):
-    await eventually(lambda: not site.door.streams.ledger.spool.size_bytes)
+    await eventually(lambda: not site.api_server.streams.request_log.wal.size_bytes)
 
 
 async def outcome(site, heard):
@@ -94,7 +94,7 @@ async def let_deadlines_pass(monkeypatch, *reporting):
 
 async def vouched(through_s, *sites):
     def has_vouched(site):
-        reported = site.door.streams.ledger.coverage._reported
+        reported = site.api_server.streams.request_log.watermark._reported
         return reported and reported.through_ms > 1000 * through_s
 
     await eventually(lambda: all(map(has_vouched, sites)))
@@ -109,14 +109,14 @@ async def registered(rig, *names):
 
 async def hang_up(site, heard):
     await heard.response.aclose()
-    await eventually(lambda: not site.door.streams.progress(heard.id))
+    await eventually(lambda: not site.api_server.streams.progress(heard.id))
 
 
 def cut_off(rig, site):
     """From the store, and from the others, who drop it. Returns what heals that."""
-    ledger, name = site.door.streams.ledger, site.core.me.name
-    away = Connection([], b"", 1)
-    ledger._archive.connection = ledger.coverage._table.connection = away
+    request_log, name = site.api_server.streams.request_log, site.core.me.name
+    away = StoreConnection([], b"", 1)
+    request_log._archive.connection = request_log.watermark._table.connection = away
     del rig._cores[name]
 
     def list_members():
@@ -124,7 +124,7 @@ def cut_off(rig, site):
             core.on_members({peer.me.name: peer.me for peer in rig._cores.values()})
 
     def heal():
-        ledger._archive.connection = ledger.coverage._table.connection = rig.store
+        request_log._archive.connection = request_log.watermark._table.connection = rig.store
         rig._cores[name] = site.core
         list_members()
 
@@ -140,8 +140,8 @@ async def test_any_scheduler_knows_at_once_and_only_the_tenant_may_ask(rig):
     heard = await begun(owner, 5)
     await shipped(owner)
     assert await outcome(other, heard) == ("running", False, 5)
-    owner.door._duties[1].cancel()  # From here on, only asking the owner can tell.
-    owner.door.streams.placed(owner.core.last, replace(PLACEMENT, decode_pod="pod-2", cached_tokens=0))
+    owner.api_server._duties[1].cancel()  # From here on, only asking the owner can tell.
+    owner.api_server.streams.placed(owner.core.last, replace(PLACEMENT, decode_pod="pod-2", cached_tokens=0))
     owner.core.emit(11)
     owner.core.emit(11)
     assert "/pod-2/" in (await heard.until()).marks[-1][0]
@@ -154,8 +154,10 @@ async def test_any_scheduler_knows_at_once_and_only_the_tenant_may_ask(rig):
     assert steps == ["arrived", "accepted", "first_token", "moved", "completed"]
     rig.kill(owner)
     assert (await (await rig.start("c")).look_up(heard.id)).json() == answer
-    strangers = [await other.look_up(heard.id, "bob"), await other.look_up("req-" + "A" * 48)]
-    assert {(response.status_code, response.text) for response in strangers} == {(404, strangers[0].text)}
+    unauthenticated = [await other.look_up(heard.id, "bob"), await other.look_up("req-" + "A" * 48)]
+    assert {(response.status_code, response.text) for response in unauthenticated} == {
+        (404, unauthenticated[0].text)
+    }
 
 
 async def test_a_resume_supersedes_cancelled_and_is_counted_once(rig, monkeypatch):
@@ -177,9 +179,9 @@ async def test_a_resume_supersedes_cancelled_and_is_counted_once(rig, monkeypatc
 async def test_without_the_store_a_final_outcome_still_gets_its_plan_from_the_first_scheduler(rig, store):
     first, second = await rig.start("a", stepping=True), await rig.start("b")
     await shipped(first)
-    first.door._duties[1].cancel()  # Its records stay on its disk.
+    first.api_server._duties[1].cancel()  # Its records stay on its disk.
     heard = await begun(first, 5)
-    second.door.streams.placed = lambda *_: None  # A resume that finds its pod makes no plan.
+    second.api_server.streams.placed = lambda *_: None  # A resume that finds its pod makes no plan.
     await second.run(completion(), last_event_id=heard.marks[-1][0])
     await shipped(second)
     assert await outcome(second, heard) == ("completed", True, 20)
@@ -190,10 +192,10 @@ async def test_without_the_store_a_final_outcome_still_gets_its_plan_from_the_fi
 async def test_an_outcome_has_its_plan_though_every_earlier_scheduler_is_lost_with_its_records(rig):
     first, second, third = [await rig.start(name, stepping=name != "c") for name in "abc"]
     for lost in (first, second):
-        lost.door._duties[1].cancel()
+        lost.api_server._duties[1].cancel()
     plan = replace(PLACEMENT, reason="cheapest of 3 plans: it stays in the client's region, 100%/1.0")
     heard = await begun(first)
-    first.door.streams.placed(first.core.last, plan)
+    first.api_server.streams.placed(first.core.last, plan)
     first.core.emit(5)
     await heard.until(lambda heard: heard.tokens)
     resumed = await second.open(completion(), last_event_id=heard.marks[-1][0])
@@ -215,9 +217,11 @@ async def test_what_the_store_has_is_soon_forgotten_but_nothing_else(rig, store,
     monkeypatch.setattr(archive, "CACHED_S", 0)
     site = await rig.start()
     streams = [await site.run(completion()) for _ in range(5)]
-    await eventually(lambda: not any(site.door.streams.ledger.recall(heard.id) for heard in streams))
+    await eventually(
+        lambda: not any(site.api_server.streams.request_log.recall(heard.id) for heard in streams)
+    )
     assert [await outcome(site, heard) for heard in streams] == [("completed", True, 20)] * 5
-    assert len(site.door._reader._archive._pages) == 1
+    assert len(site.api_server._reader._archive._pages) == 1
     await store.kill()
     unshipped = await site.run(completion())
     await asyncio.sleep(10 * writer.SHIP_S)
@@ -261,7 +265,7 @@ async def test_a_frozen_schedulers_late_failure_does_not_undo_a_completion(rig, 
 async def test_a_failure_does_not_undo_a_completion_in_a_region_that_is_cut_off(rig, fails):
     near, far = await rig.start("a", stepping=True), await rig.start("b")
     await vouched(time.time(), near, far)
-    far.door._duties[1].cancel()
+    far.api_server._duties[1].cancel()
     if fails == "a replay":
         heard = await far.run(completion())
         await near.open(completion(), last_event_id=heard.marks[1][0])
@@ -280,7 +284,7 @@ async def test_a_failure_does_not_undo_a_completion_in_a_region_that_is_cut_off(
 async def test_a_lost_schedulers_requests_are_unknown_until_it_returns_with_the_truth(rig, monkeypatch):
     lost, other = await rig.start("a"), await rig.start("b")
     await vouched(time.time(), lost, other)
-    lost.door._duties[1].cancel()
+    lost.api_server._duties[1].cancel()
     heard = await lost.run(completion())
     rig.kill(lost)
     assert await outcome(other, heard) == UNKNOWN
@@ -321,10 +325,10 @@ async def test_a_completion_that_is_lost_with_a_disk_leaves_the_outcome_unknown(
     far.core.stepping = False
     with monkeypatch.context() as full_disk:
         if loss == "overflowed":
-            full_disk.setattr(spool.Spool, "append", lambda self, record: False)
-            full_disk.setattr(writer, "_MAX_UNSPOOLED", 0)
+            full_disk.setattr(spool.WriteAheadLog, "append", lambda self, record: False)
+            full_disk.setattr(writer, "_MAX_UNLOGGED", 0)
         await far.run(completion(), last_event_id=heard.marks[-1][0])
-    far.door.streams.ledger._recent.clear()
+    far.api_server.streams.request_log._recent.clear()
     if loss != "overflowed":
         shutil.rmtree(disk)
     heal()
@@ -348,7 +352,7 @@ async def test_a_store_that_lost_its_disks_does_not_pass_for_complete(rig, store
     second.core.stepping = False
     await second.run(completion(), last_event_id=heard.marks[-1][0])
     await shipped(second)
-    second.door.streams.ledger._recent.clear()
+    second.api_server.streams.request_log._recent.clear()
     await store.kill()
     shutil.rmtree(tmp_path / "store")
     await hang_up(first, heard)
@@ -367,7 +371,9 @@ def shard(request, monkeypatch):
 
 async def writing_to(shard, rig):
     sites = await registered(rig, "a", "b")
-    await eventually(lambda: all(site.door.streams.ledger._archive.has_reserve == shard for site in sites))
+    await eventually(
+        lambda: all(site.api_server.streams.request_log._archive.has_reserve == shard for site in sites)
+    )
     return sites
 
 
@@ -385,7 +391,7 @@ async def test_records_that_the_store_confirmed_and_then_lost_are_missed(
     second.core.stepping = False
     await second.run(completion(), last_event_id=heard.marks[-1][0])
     await shipped(second)
-    second.door.streams.ledger._recent.clear()
+    second.api_server.streams.request_log._recent.clear()
     await store.kill()
     shutil.rmtree(stream)
     shutil.copytree(tmp_path / "backup", stream)  # The coverage, in another stream, is as it was.
@@ -396,20 +402,22 @@ async def test_records_that_the_store_confirmed_and_then_lost_are_missed(
 
 
 @pytest.mark.parametrize("then", ["nothing", "it writes again", "it restarts"])
-async def test_coverage_that_outlives_its_records_is_not_believed(rig, monkeypatch, then, shard):
+async def test_watermark_that_outlives_its_records_is_not_believed(rig, monkeypatch, then, shard):
     monkeypatch.setattr(archive, "_UNWATCHED_S", 0)
     first, second = await writing_to(shard, rig)
     heard = await begun(first, 5)
     await hang_up(first, heard)
     await shipped(first)
-    pages = first.door.streams.ledger._archive
+    pages = first.api_server.streams.request_log._archive
     kept = pages.last_confirmed[shard].sequence
     second.core.stepping = False
     await second.run(completion(), last_event_id=heard.marks[-1][0])
     await let_deadlines_pass(monkeypatch, first, second)
-    second.door.streams.ledger._recent.clear()
+    second.api_server.streams.request_log._recent.clear()
     # No connection breaks, as for a scheduler that is talking to the one node that survives.
-    for sequence in range(kept, second.door.streams.ledger._archive.last_confirmed[shard].sequence):
+    for sequence in range(
+        kept, second.api_server.streams.request_log._archive.last_confirmed[shard].sequence
+    ):
         assert (await pages._api("MSG.DELETE", shard, {"seq": sequence + 1}))["success"]
     if then == "it restarts":
         rig.kill(second)
@@ -424,11 +432,11 @@ async def test_coverage_that_outlives_its_records_is_not_believed(rig, monkeypat
 @pytest.mark.parametrize("stream", ["coverage", "outcomes-0"])
 async def test_the_store_is_not_called_writable_once_a_write_has_failed(rig, monkeypatch, stream):
     site, ask, refusals = await rig.start(), rig.store.ask, []
-    await eventually(lambda: site.door.streams.ledger.store_is_writable)
+    await eventually(lambda: site.api_server.streams.request_log.store_is_writable)
 
     async def refusing(subject, *rest):
         if subject.startswith(stream):
-            refusals.append(site.door.streams.ledger.store_is_writable)
+            refusals.append(site.api_server.streams.request_log.store_is_writable)
             raise StoreAway
         return await ask(subject, *rest)
 
@@ -437,7 +445,7 @@ async def test_the_store_is_not_called_writable_once_a_write_has_failed(rig, mon
         await site.run(completion())
         await eventually(lambda: len(refusals) > 1)
     assert refusals[1] is False
-    await eventually(lambda: site.door.streams.ledger.store_is_writable)
+    await eventually(lambda: site.api_server.streams.request_log.store_is_writable)
 
 
 async def test_usage_is_that_of_the_furthest_connection_and_waits_for_any_still_open(rig, monkeypatch):
@@ -472,12 +480,12 @@ async def test_a_scheduler_that_was_added_and_has_stopped_in_good_order_is_not_w
     staying, leaving = await registered(rig, "a", "b")
     heard = await begun(staying, 5)
     await hang_up(staying, heard)
-    await leaving.door.drain(0)
+    await leaving.api_server.drain(0)
     rig.kill(leaving)
     staying.core.on_members({"a": staying.core.me})
     await let_deadlines_pass(monkeypatch, staying)
     assert await outcome(staying, heard) == ("cancelled", True, 5)
-    monkeypatch.setattr(staying.door._reader._census, "_in_fleet", {"never started"})
+    monkeypatch.setattr(staying.api_server._reader._census, "_in_fleet", {"never started"})
     later = await begun(staying, 5)
     await hang_up(staying, later)
     assert await outcome(staying, later) == UNKNOWN
@@ -495,8 +503,8 @@ async def test_a_reply_that_cannot_be_resumed_is_final_as_soon_as_it_fails(rig):
 async def test_a_scheduler_that_wakes_after_the_deadline_does_not_complete_the_reply(rig):
     (frozen,) = await registered(rig, "a")
     heard = await begun(frozen, 11)
-    (pen,) = frozen.door.streams.open
-    frozen.door.streams.open[pen].order.request.deadline_s = 0.0
+    (sse_encoder,) = frozen.api_server.streams.open
+    frozen.api_server.streams.open[sse_encoder].parsed.request.deadline_s = 0.0
     frozen.core.emit(9)
     assert (await heard.until()).ending == "deadline_exceeded"
     assert await outcome(frozen, heard) == ("failed", False, 11)
@@ -545,7 +553,7 @@ async def test_long_histories_are_looked_up_one_at_a_time_and_hold_up_no_other(r
     for _ in range(reader.USUAL_RECORDS // 2):
         await hang_up(site, await site.open(completion(), last_event_id=long.marks[-1][0]))
     await shipped(site)
-    async with site.door._errands._turns[site.door.quotas.of_tenant["ada"]]:
+    async with site.api_server._task_pool._turns[site.api_server.quotas.of_tenant["ada"]]:
         asking = asyncio.create_task(outcome(site, long))
         for _ in range(3):
             assert await outcome(site, short) == ("cancelled", False, 5)
@@ -568,12 +576,12 @@ async def test_records_that_a_full_disk_refused_reach_it_once_it_has_room(rig, s
         metrics = (await rig.http.get(f"{owner.url}/metrics")).text
     assert 'lanternfall_ledger_unspooled_records{model_name="lanternfall"} 2.0' in metrics
     assert 'lanternfall_store_writable{model_name="lanternfall"} 0.0' in metrics
-    await eventually(lambda: not owner.door.streams.ledger._unspooled)
+    await eventually(lambda: not owner.api_server.streams.request_log._unlogged)
     rig.kill(owner)
     await store.start()
     owner = await rig.start("a")
     assert await outcome(owner, heard) == ("completed", True, 20)
-    await eventually(lambda: owner.door.streams.ledger.store_is_writable)
+    await eventually(lambda: owner.api_server.streams.request_log.store_is_writable)
 
 
 async def test_records_wait_on_disk_through_an_outage_and_a_crash(rig, store, tmp_path):
@@ -581,7 +589,7 @@ async def test_records_wait_on_disk_through_an_outage_and_a_crash(rig, store, tm
     owner, other = await rig.start("a"), await rig.start("b")
     streams = [await owner.run(completion(n)) for n in range(1, 30)]
     assert await outcome(other, streams[-1]) == ("completed", False, 29)
-    segment = owner.door.streams.ledger.spool.current
+    segment = owner.api_server.streams.request_log.wal.current
     assert segment.synced_bytes == segment.size_bytes > 0
     rig.kill(owner)
     with segment.path.open("ab") as file:
@@ -601,13 +609,13 @@ async def test_records_wait_on_disk_through_an_outage_and_a_crash(rig, store, tm
 async def test_with_the_store_away_a_look_up_waits_for_a_slow_disk(rig, store, monkeypatch):
     await store.kill()
     owner, other = await rig.start("a"), await rig.start("b")
-    sync = spool.Spool.sync
+    sync = spool.WriteAheadLog.sync
 
     async def slowly(self) -> None:
         await asyncio.sleep(2 * reader.ASK_S)
         await sync(self)
 
-    monkeypatch.setattr(spool.Spool, "sync", slowly)
+    monkeypatch.setattr(spool.WriteAheadLog, "sync", slowly)
     assert await outcome(other, await owner.run(completion())) == ("completed", False, 20)
 
 
@@ -616,8 +624,8 @@ async def test_a_full_disk_loses_nothing_while_the_store_is_there(rig, monkeypat
     with monkeypatch.context() as full_disk:
         full_disk.setattr(spool.os, "write", lambda descriptor, data: 0)
         heard = await owner.run(completion())
-    assert owner.door.streams.ledger._unspooled
-    await eventually(lambda: not owner.door.streams.ledger._unspooled)
+    assert owner.api_server.streams.request_log._unlogged
+    await eventually(lambda: not owner.api_server.streams.request_log._unlogged)
     rig.kill(owner)
     assert await outcome(other, heard) == ("completed", True, 20)
 
@@ -639,7 +647,7 @@ async def test_a_final_answer_is_forgotten_whole_when_the_store_drops_its_first_
     (owner,) = await registered(rig, "a")
     heard, pages = await begun(owner, 5), archive.Archive(rig.store, FLEET)
     await shipped(owner)
-    accepted = owner.door.streams.ledger._archive.last_confirmed[0]
+    accepted = owner.api_server.streams.request_log._archive.last_confirmed[0]
     for _ in range(10):
         await pages.append(0, os.urandom(1000))
     owner.core.emit(11)
@@ -661,7 +669,7 @@ async def test_a_look_up_need_not_wait_for_a_writer_to_make_the_stream(rig, monk
 
 async def test_the_operator_finds_a_removed_tenants_record_at_a_scheduler_that_never_knew_it(rig):
     first, later = await rig.start("a"), await rig.start("b")
-    await first.door.reconfigure(replace(FLEET, tenants=(*FLEET.tenants, tenant("leaver"))))
+    await first.api_server.reconfigure(replace(FLEET, tenants=(*FLEET.tenants, tenant("leaver"))))
     heard, operator = await first.run(completion(), "leaver"), key_for("operator", b"secret")
     answer = (await later.look_up(heard.id, operator)).json()
     assert (answer["status"], answer["usage"]["completion_tokens"]) == ("completed", 20)
@@ -687,7 +695,7 @@ async def test_a_hit_on_a_prefix_that_is_still_being_computed_counts_only_once_i
     site = await rig.start(stepping=True)
     heard = await site.open(completion(5, stream_options={"include_usage": True}))
     if hit_tokens is not None:
-        site.core.door.measured(site.core.last, hit_tokens)
+        site.core.api_server.measured(site.core.last, hit_tokens)
     site.core.emit(7)
     told, kept = (await heard.until()).events[-2], (await site.look_up(heard.id)).json()
     assert told["usage"] == kept["usage"] and kept["transport"] == transport
@@ -701,9 +709,9 @@ async def test_a_failover_that_waits_for_anothers_prefill_is_recorded_as_it_turn
     site = await rig.start(stepping=True)
     heard, request = await begun(site, 9), site.core.last
     split = {"reused_tokens": 2, "moved_tokens": 0, "recomputed_tokens": 1}
-    site.core.door.placed(request, replace(PLACEMENT, prefill_pod="pod-1", awaits_prefix=True, **split))
+    site.core.api_server.placed(request, replace(PLACEMENT, prefill_pod="pod-1", awaits_prefix=True, **split))
     if hit_tokens is not None:
-        site.core.door.measured(request, hit_tokens)
+        site.core.api_server.measured(request, hit_tokens)
     site.core.emit(11)
     kept = (await site.look_up((await heard.until()).id)).json()
     assert (kept["final"], kept["transport"], len(kept["earlier_plans"])) == (True, transport, 1)
@@ -720,7 +728,7 @@ def reserve(monkeypatch):
 
 async def test_a_busy_tenant_erases_its_own_records_and_not_a_quiet_ones(rig, reserve):
     owner = await rig.start("a")
-    await eventually(lambda: owner.door.streams.ledger._archive.has_reserve)
+    await eventually(lambda: owner.api_server.streams.request_log._archive.has_reserve)
     before = await owner.run(completion(), "ada")
     flood = [await owner.run(completion(), "bob") for _ in range(20)]
     during = await owner.run(completion(), "ada")
@@ -735,7 +743,7 @@ async def test_a_busy_tenant_erases_its_own_records_and_not_a_quiet_ones(rig, re
 
 async def test_resuming_without_end_cannot_fill_the_reserve(rig, reserve):
     site = await rig.start()
-    await eventually(lambda: site.door.streams.ledger._archive.has_reserve)
+    await eventually(lambda: site.api_server.streams.request_log._archive.has_reserve)
 
     async def resumes(heard, key):
         return (await site.run(completion(), key, last_event_id=heard.marks[1][0])).response.is_success

@@ -11,7 +11,7 @@ import openai
 import pytest
 
 from lanternfall.api.request_log.records import unpack
-from lanternfall.client import Patience, connect, connect_async
+from lanternfall.client import ClientTimeouts, connect, connect_async
 from lanternfall.client_failover import delivered_text_header
 from lanternfall.protocol.request import Ending, Refusal, Resume
 from lanternfall_lab.sim.clients import MAX_SENT_BACK_TOKENS
@@ -46,7 +46,7 @@ async def test_a_stream_resumes_from_every_event_at_a_full_scheduler(rig, fields
 async def test_a_resume_never_gets_429_even_from_a_scheduler_with_no_room_to_read_it(rig, pool):
     first, full = await rig.start("a"), await rig.start("b")
     event_id = (await first.run(completion())).marks[1][0]
-    getattr(full.door.quotas, pool).capacity = 0
+    getattr(full.api_server.quotas, pool).capacity = 0
     assert (await full.open(completion())).response.status_code == 429
     assert (await full.open(completion(), last_event_id=event_id)).response.status_code == 503
 
@@ -92,7 +92,7 @@ async def test_a_resume_adds_nothing_where_the_clock_is_a_little_behind_the_one_
 ):
     event_id = (await site.run(completion(), x_deadline_ms="9000")).marks[1][0]
     given_up_s = time.time() - time.monotonic() + site.core.last.give_up_s
-    monkeypatch.setattr(site.door._intake, "_wall_s", lambda: given_up_s - 0.15)
+    monkeypatch.setattr(site.api_server._preprocessor, "_wall_s", lambda: given_up_s - 0.15)
     late = await site.run(completion(), last_event_id=event_id)
     assert (late.tokens, late.ending) == ([], "resume_timed_out")
 
@@ -129,15 +129,15 @@ async def test_one_id_cannot_be_multiplied_into_unlimited_work(rig):
 ASK = {"model": "lanternfall", "prompt": [1, 2, 3], "max_tokens": 20, "extra_body": {"ignore_eos": True}}
 
 
-async def read_async(urls, said, patience):
-    async with connect_async(urls, "ada", patience, max_retries=0) as client:
+async def read_async(urls, said, timeouts):
+    async with connect_async(urls, "ada", timeouts, max_retries=0) as client:
         async for chunk in await client.completions.create(stream=True, **ASK):
             said.append(chunk.choices[0].text)
 
 
-async def read_sync(urls, said, patience):
+async def read_sync(urls, said, timeouts):
     def read():
-        with connect(urls, "ada", patience, max_retries=0) as client:
+        with connect(urls, "ada", timeouts, max_retries=0) as client:
             said.extend(chunk.choices[0].text for chunk in client.completions.create(stream=True, **ASK))
 
     await asyncio.to_thread(read)
@@ -148,7 +148,7 @@ async def test_the_client_outlasts_a_kill_a_freeze_and_a_drain(rig, read):
     killed, frozen, drained = [await rig.start(name, stepping=True) for name in "abc"]
     urls = ["http://127.0.0.1:1", killed.url, frozen.url, drained.url, (await rig.start("d")).url]
     said = []
-    reading = asyncio.create_task(read(urls, said, Patience(admission_s=100, stagger_s=100)))
+    reading = asyncio.create_task(read(urls, said, ClientTimeouts(admission_s=100, stagger_s=100)))
     for number, site in enumerate((killed, frozen, drained), start=1):
         await eventually(lambda site=site: site.core.jobs)
         site.core.emit(3)
@@ -158,9 +158,9 @@ async def test_the_client_outlasts_a_kill_a_freeze_and_a_drain(rig, read):
             await asyncio.sleep(0.05)
             rig.kill(site)
         elif site is frozen:
-            site.door.streams.sweep = lambda now_s: None
+            site.api_server.streams.sweep = lambda now_s: None
         else:
-            await site.door.drain(within_s=0)
+            await site.api_server.drain(within_s=0)
     await reading
     assert "".join(said) == TOKENIZER.decode(expected([1, 2, 3], 20))
 
@@ -169,7 +169,7 @@ async def test_the_client_outlasts_a_kill_a_freeze_and_a_drain(rig, read):
 @pytest.mark.parametrize("mishap", ["nobody left", "mismatch"])
 async def test_the_client_raises_rather_than_end_short(rig, read, mishap):
     site, said = await rig.start(stepping=True), []
-    reading = asyncio.create_task(read([site.url], said, Patience(outage_s=0.2)))
+    reading = asyncio.create_task(read([site.url], said, ClientTimeouts(outage_s=0.2)))
     await eventually(lambda: said)
     if mishap == "mismatch":
         site.core.end(site.core.last, Ending.MISMATCH)
@@ -214,7 +214,7 @@ async def test_the_client_resumes_whatever_a_dying_connection_raises(rig, read, 
     if step == "read":
         spoil(httpx2.Response, "iter_raw", instead_of_the_reset)
         spoil(httpx2.Response, "aiter_raw", instead_of_the_reset_async)
-    reading = asyncio.create_task(read([dying.url, other.url], said, Patience(silence_s=100)))
+    reading = asyncio.create_task(read([dying.url, other.url], said, ClientTimeouts(silence_s=100)))
     await eventually(lambda: said)
     if step == "connect":
         spoil(httpx2.HTTPTransport, "handle_request", at_once)
@@ -281,7 +281,7 @@ async def test_a_stream_that_did_not_ask_has_no_ids_and_no_event_before_its_firs
     heard = await site.open(completion(**said), x_resumable="0")
     await heard.until(lambda heard: heard.raw)
     assert heard.raw == b": keep-alive\n"
-    site.door.streams.hint(site.core.last, "eu-west")
+    site.api_server.streams.hint(site.core.last, "eu-west")
     while site.core.jobs:
         site.core.emit(3)
     await heard.until()
@@ -297,6 +297,6 @@ async def test_only_a_stream_that_could_be_resumed_leaves_its_outcome_open(rig):
         heard = await site.open(completion(), x_resumable=asks)
         await heard.response.aclose()
         await eventually(lambda: not site.core.jobs)
-        assert unpack(site.door.streams.ledger.recall(heard.id))[-1].verdict == verdict
+        assert unpack(site.api_server.streams.request_log.recall(heard.id))[-1].verdict == verdict
     refusal = (await site.open(completion(), x_resumable="yes")).response
     assert (refusal.status_code, refusal.json()["error"]["param"]) == (400, "X-Resumable")

@@ -143,7 +143,7 @@ async def test_simulated_pods_take_tools_and_their_history_as_part_of_the_prompt
         assert (
             await site.run({"messages": messages, "max_tokens": 2, "stream": True} | more)
         ).ending == "length"
-        return TOKENIZER.characters.text(memoryview(bytes(site.core.last.tokens)).cast("I"))
+        return TOKENIZER.detokenizer.text(memoryview(bytes(site.core.last.tokens)).cast("I"))
 
     first, later = await prompt_of(HISTORY[:1], tools=TOOLS), await prompt_of(HISTORY, tools=TOOLS)
     assert later.startswith(first) and "Is it <wet>?" in first and "<wet>" not in await prompt_of(HISTORY)
@@ -177,7 +177,7 @@ async def test_refusals_come_before_the_200_and_spread_the_retries(site):
         responses = [(await site.open(completion())).response for _ in range(20)]
         assert {response.status_code for response in responses} == {status}
         assert len({int(response.headers["retry-after"]) for response in responses}) > 1
-    assert not site.door.streams.open
+    assert not site.api_server.streams.open
 
 
 async def test_keys_limits_and_cache_domains(rig):
@@ -216,11 +216,11 @@ async def test_a_stop_string_across_tokens_is_never_shown_and_frees_the_pod(rig)
 
 
 async def test_a_long_prompt_is_tokenised_aside_while_other_requests_go_on(site, monkeypatch):
-    encoder = site.door._intake._encoders["tenant ada"]
+    encoder = site.api_server._preprocessor._encoders["tenant ada"]
     prompt, encode, may_finish = expected([7], 60_000), encoder.encode, threading.Event()
     monkeypatch.setattr(encoder, "encode", lambda text, **_: may_finish.wait(30) and encode(text))
     long = asyncio.create_task(site.run(completion(prompt=TOKENIZER.decode(prompt))))
-    await eventually(lambda: site.door._errands.tasks)
+    await eventually(lambda: site.api_server._task_pool.tasks)
     assert (await site.run(completion())).ending == "length" and not long.done()
     may_finish.set()
     assert (await long).tokens == expected(prompt, 20)
@@ -231,7 +231,7 @@ async def test_a_disconnect_cancels(rig):
     heard = await site.open(completion())
     assert site.core.jobs
     await heard.response.aclose()
-    await eventually(lambda: not site.core.jobs and not site.door.streams.open)
+    await eventually(lambda: not site.core.jobs and not site.api_server.streams.open)
 
 
 async def test_keep_alives_do_not_upset_the_sdk_and_a_deadline_is_an_error(rig):
@@ -280,10 +280,10 @@ async def test_a_token_that_cannot_be_spelled_ends_its_own_stream_and_leaves_no_
 async def test_a_write_that_raises_leaves_no_hole_in_any_stream(rig):
     site = await rig.start(stepping=True)
     first = await site.open(completion())
-    pen = site.core.last.client.pen
+    sse_encoder = site.core.last.client.sse_encoder
     second = await site.open(completion())
     site.core.emit(5)
-    pen.write = lambda chunk: 1 / 0
+    sse_encoder.write = lambda chunk: 1 / 0
     while site.core.jobs:
         with suppress(Exception):
             site.core.emit(10)
@@ -294,7 +294,7 @@ async def test_a_write_that_raises_leaves_no_hole_in_any_stream(rig):
 async def test_a_drain_lets_short_streams_finish_and_sends_long_ones_elsewhere(rig):
     site, other = await rig.start(stepping=True), await rig.start("b")
     short, long = await site.open(completion(5)), await site.open(completion(20))
-    draining = asyncio.create_task(site.door.drain(within_s=0.3))
+    draining = asyncio.create_task(site.api_server.drain(within_s=0.3))
     await asyncio.sleep(0)
     site.core.emit(5)
     assert [(await heard.until()).ending for heard in (short, long)] == ["length", "scheduler_draining"]
@@ -321,13 +321,13 @@ async def test_abuse_gets_an_answer_and_is_shown_out(site, sent, status):
     reader, writer = await dial(site)
     writer.write(sent)
     if status == 408:
-        await eventually(lambda: site.door.quotas.buffered_bytes.used)
-        site.door.listener.sweep(float("inf"))
+        await eventually(lambda: site.api_server.quotas.buffered_bytes.used)
+        site.api_server.listener.sweep(float("inf"))
     answer = await reader.read()
     assert answer.startswith(b"HTTP/1.1 %d" % status) and b"X-Request-Id: " in answer
     writer.close()
-    await eventually(lambda: not site.door.listener.connections)
-    assert site.door.quotas.buffered_bytes.used == 0
+    await eventually(lambda: not site.api_server.listener.connections)
+    assert site.api_server.quotas.buffered_bytes.used == 0
 
 
 async def test_pipelined_requests_and_old_proxies_are_served_and_idlers_are_not_kept(site):
@@ -336,10 +336,10 @@ async def test_pipelined_requests_and_old_proxies_are_served_and_idlers_are_not_
     answer = await reader.read()
     assert answer.count(b"[DONE]\n\n\r\n0\r\n\r\n") == 2 and answer.endswith(b"}\n\ndata: [DONE]\n\n")
     writer.close()
-    await eventually(lambda: not site.door.listener.connections)
+    await eventually(lambda: not site.api_server.listener.connections)
     reader, writer = await dial(site)
-    await eventually(lambda: site.door.listener.connections)
-    site.door.listener.sweep(float("inf"))
+    await eventually(lambda: site.api_server.listener.connections)
+    site.api_server.listener.sweep(float("inf"))
     assert await reader.read() == b""
     writer.close()
 

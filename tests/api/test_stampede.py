@@ -12,13 +12,13 @@ import uvloop
 
 from lanternfall.api import tenants
 from lanternfall.api.tenants import TENANTS_CPU_SHARE, CpuBudget
-from lanternfall.client import AsyncPools, AsyncResumingTransport, Patience
+from lanternfall.client import AsyncPools, AsyncResumingTransport, ClientTimeouts
 from lanternfall.client_failover import MAX_RESUMES_IN_FLIGHT, Endpoints
 from lanternfall.runtime.tls_listening import listen
 from tests.api.rig import completion, eventually
 from tests.api.test_heartbeats import raw_request
 
-PATIENT = Patience(silence_s=60, admission_s=60)
+PATIENT = ClientTimeouts(silence_s=60, admission_s=60)
 
 
 async def read_all(http, url):
@@ -44,7 +44,7 @@ def test_a_tenant_is_not_slowed_while_the_event_loop_has_time_to_spare(monkeypat
 
 
 async def test_a_request_that_waits_for_cpu_time_halfway_through_its_body_gets_heartbeats(site):
-    site.door.quotas.of_tenant["ada"].cpu._credit_s = -1e9
+    site.api_server.quotas.of_tenant["ada"].cpu._credit_s = -1e9
     reader, writer = await asyncio.open_connection("127.0.0.1", httpx2.URL(site.url).port)
     writer.write(raw_request(b"Connection: keep-alive, heartbeat\r\n")[:-5])
     async with asyncio.timeout(20):
@@ -105,7 +105,7 @@ async def test_streams_that_lose_their_scheduler_together_resume_a_few_at_a_time
 @pytest.mark.parametrize("stage", ["before the 200", "in the stream"])
 async def test_a_client_that_was_itself_paused_blames_no_scheduler(rig, stage):
     site, other = await rig.start("a", stepping=True), await rig.start("b")
-    transport = AsyncResumingTransport([site.url, other.url], Patience(silence_s=2, admission_s=2))
+    transport = AsyncResumingTransport([site.url, other.url], ClientTimeouts(silence_s=2, admission_s=2))
     submit, held = site.core.submit, []
     if stage == "before the 200":
         site.core.submit = held.append
@@ -127,7 +127,7 @@ async def test_a_client_that_was_itself_paused_blames_no_scheduler(rig, stage):
     site.core.emit(10)
     site.core.emit(10)
     assert (await reading).endswith(b"data: [DONE]\n\n")
-    assert not (site.door._metrics.resumes or other.door._metrics.resumes)
+    assert not (site.api_server._metrics.resumes or other.api_server._metrics.resumes)
     assert transport._endpoints.all[0].failed_s == float("-inf")
 
 

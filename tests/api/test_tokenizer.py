@@ -11,7 +11,7 @@ from hypothesis import strategies as st
 from lanternfall.api.chat_template_template import ChatTemplate
 from lanternfall.api.stream_stops import StopMatcher
 from lanternfall.api.tokenizer import Tokenizer
-from lanternfall.api.tokenizer_characters import Characters
+from lanternfall.api.tokenizer_characters import IncrementalDetokenizer
 from lanternfall.config.fleet_errors import InputError
 from tests.api.rig import TOKENIZER, expected
 
@@ -102,11 +102,11 @@ def test_stops_match_as_if_token_by_token_whatever_the_batches_and_resumes(batch
         if found := [text.find(stop) for stop in stops if stop in text]:
             text = text[: min(found)]
             break
-    matcher, released, fed = StopMatcher(stops, Characters(PIECES, {})), [], []
+    matcher, released, fed = StopMatcher(stops, IncrementalDetokenizer(PIECES, {})), [], []
     for number, batch in enumerate(batches):
         fed += batch
         if forgetful:  # A new matcher, which is given only what the client does not have.
-            matcher, batch = StopMatcher(stops, Characters(PIECES, {})), fed[len(released) :]
+            matcher, batch = StopMatcher(stops, IncrementalDetokenizer(PIECES, {})), fed[len(released) :]
         released += matcher.release(batch, last=number == len(batches) - 1)
         if matcher.cut_characters:
             break

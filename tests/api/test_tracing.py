@@ -13,7 +13,7 @@ from opentelemetry.proto.collector.trace.v1.trace_service_pb2 import ExportTrace
 
 from lanternfall.api import tracing_collector as posting
 from lanternfall.api.metrics import Durations
-from lanternfall.api.tracing import MOST_LINES, MOST_TRACES
+from lanternfall.api.tracing import MAX_LINES, MAX_TRACES
 from lanternfall.api.tracing_context import is_sampled
 from lanternfall.config.fleet_errors import InputError
 from lanternfall.protocol.request import Ending, Refusal
@@ -56,7 +56,7 @@ async def test_a_callers_trace_gets_the_request_and_each_pod_that_it_ran_on(span
     site.core.refusal = None
     heard = await site.open(completion(10), traceparent=SAMPLED)
     site.core.emit(5)
-    site.core.door.placed(site.core.last, replace(PLACEMENT, decode_pod="pod-2"))
+    site.core.api_server.placed(site.core.last, replace(PLACEMENT, decode_pod="pod-2"))
     site.core.emit(5)
     await eventually(lambda: spans)
     root, *phases = spans
@@ -80,7 +80,7 @@ async def test_a_stream_resumed_elsewhere_stays_in_one_trace(spans, rig):
     heard = await first.open(completion())
     first.core.emit(5)
     await heard.until(lambda heard: heard.tokens)
-    await first.door.drain(0)
+    await first.api_server.drain(0)
     await second.run(completion(), last_event_id=heard.marks[-1][0])
     await eventually(lambda: sum(not span.parent_span_id for span in spans) == 2)
     assert len({span.trace_id for span in spans}) == 1
@@ -137,12 +137,12 @@ async def test_a_broken_collector_costs_only_traces(fault, rig, monkeypatch):
     await site.run(completion(), traceparent=SAMPLED)
     while not (callers if fault == "hangs" else await counted(site, "traces_lost")):
         await asyncio.sleep(0.05)
-    for _ in range(4 * MOST_TRACES):
+    for _ in range(4 * MAX_TRACES):
         assert (await site.run(completion(), traceparent=SAMPLED)).tokens == expected([1, 2, 3], 20)
     assert await counted(site, "traces_exported") == 0
     if fault == "hangs":
-        assert (len(callers), await counted(site, "traces_skipped")) == (1, 3 * MOST_TRACES)
-    await asyncio.wait_for(site.door.drain(0), 30)
+        assert (len(callers), await counted(site, "traces_skipped")) == (1, 3 * MAX_TRACES)
+    await asyncio.wait_for(site.api_server.drain(0), 30)
     server.close()
 
 
@@ -180,10 +180,10 @@ async def test_trouble_is_logged_with_its_request_id_and_a_flood_of_it_is_counte
         (failing.id, "WARNING", "deadline_exceeded")
     ]
 
-    streams = [await site.open(completion()) for _ in range(MOST_LINES + 10)]
-    site.door.streams.send_away()
+    streams = [await site.open(completion()) for _ in range(MAX_LINES + 10)]
+    site.api_server.streams.send_away()
     await eventually(lambda: len(caplog.records) > 1)
-    assert Counter(r.request_id in {s.id for s in streams} for r in caplog.records)[True] == MOST_LINES
+    assert Counter(r.request_id in {s.id for s in streams} for r in caplog.records)[True] == MAX_LINES
     assert await counted(site, "request_lines_dropped") == 10
 
 

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from lanternfall.calibration.fit import as_toml, fit_phases
-from lanternfall.calibration.fit_points import Decode, Points, Prefill, read_points
+from lanternfall.calibration.fit_points import DecodePoint, Points, PrefillPoint, read_points
 from lanternfall.cli.main import app
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet_errors import InputError
@@ -26,10 +26,10 @@ def timings(noise: float = 0.0) -> Points:
         ms = (TRUTH.prefill_a_ms + 1000 * batch * TRUTH.work_s(new, cached)) * rng.uniform(
             1 - noise, 1 + noise
         )
-        points.prefill.append(Prefill(batch=batch, new_tokens=new, cached_tokens=cached, latency_ms=ms))
+        points.prefill.append(PrefillPoint(batch=batch, new_tokens=new, cached_tokens=cached, latency_ms=ms))
     for batch, context in product((1, 16, 128), (500, 4000, 16_000)):
         ms = 1000 * TRUTH.step_s(batch, batch * context) * rng.uniform(1 - noise, 1 + noise)
-        points.decode.append(Decode(batch=batch, context_tokens=batch * context, step_ms=ms))
+        points.decode.append(DecodePoint(batch=batch, context_tokens=batch * context, step_ms=ms))
     return points
 
 

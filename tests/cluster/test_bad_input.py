@@ -11,7 +11,7 @@ import psutil
 import pytest
 
 from lanternfall.api.http import MAX_BODY_BYTES
-from lanternfall.cluster.manifest_roster import ROSTER_FILE, read_users_roster
+from lanternfall.cluster.manifest_roster import MANIFEST_FILE, read_users_manifest
 from lanternfall.runtime.process_memory import MIN_ALLOWANCE_BYTES, GrowthWatch
 from tests.cluster.live import eventually, serves_exactly, small_fleet
 
@@ -63,7 +63,7 @@ def test_after_a_soak_of_bad_input_on_every_port_each_nodes_memory_is_flat(start
     processes = [supervisor, *supervisor.children(recursive=True)]
     sockets = [each for process in processes for each in process.net_connections("tcp")]
     addresses = [tuple(each.laddr) for each in sockets if each.status == psutil.CONN_LISTEN]
-    inputs = bad_inputs(cluster.api_key, read_users_roster(cluster.state / ROSTER_FILE).operator_key)
+    inputs = bad_inputs(cluster.api_key, read_users_manifest(cluster.state / MANIFEST_FILE).operator_key)
 
     def soak(rounds: int) -> list[int]:
         with ThreadPoolExecutor(len(addresses)) as threads:

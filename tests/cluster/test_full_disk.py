@@ -14,7 +14,7 @@ from lanternfall.cluster.store import disk_space as space
 from lanternfall.cluster.store.watchdog import is_write_failure
 from lanternfall.config.fleet_errors import InputError
 from lanternfall.runtime import process
-from lanternfall_lab.emulation.accounts import Tally
+from lanternfall_lab.emulation.accounts import NodeCounters
 from tests.cluster.live import eventually, fetch, health, named, serves_exactly, small_fleet
 from tests.cluster.store.test_store import patiently, table_at
 
@@ -68,7 +68,7 @@ def test_a_node_starts_logs_and_counts_on_a_disk_that_takes_nothing(tmp_path, ca
     folder = tmp_path / "unwritable"
     handler = process._LogFile(folder / "node.log", maxBytes=1000, backupCount=1, delay=True)
     handler.handle(logging.makeLogRecord({"msg": "dropped"}))
-    Tally().write(folder / "tally")
+    NodeCounters().write(folder / "tally")
     folder.mkdir()
     handler.handle(logging.makeLogRecord({"msg": "kept"}))
     handler.close()

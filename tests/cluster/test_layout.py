@@ -4,7 +4,7 @@ from itertools import count
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.cluster.launch import _is_guest
+from lanternfall.cluster.launch import _is_dynamic
 from lanternfall.cluster.layout import Layout, lay_out
 from lanternfall.config.fleet_errors import InputError
 from lanternfall.config.loader import load_fleet
@@ -51,18 +51,18 @@ def test_a_store_in_another_region_is_reached_only_through_a_wire():
         assert all(direct[way] == region for way in ways if way in direct)
 
 
-def test_only_a_node_that_the_shares_do_not_already_allow_for_needs_a_seat():
+def test_only_a_node_that_the_shares_do_not_already_allow_for_needs_a_quota_lease():
     fleet = load_fleet("laptop")
     published = Layout(fleet, (), (), (), {})
-    assert not _is_guest(published, "us-east-scheduler-1", "scheduler", "us-east", rented=False)
-    assert not _is_guest(published, "controller-1", "controller", "us-west", rented=False)
-    assert not _is_guest(published, "us-east-pod-90", "decode", "us-east", rented=True)
-    assert _is_guest(published, "us-east-pod-90", "decode", "us-east", rented=False)
-    assert _is_guest(published, "us-east-scheduler-2", "scheduler", "us-east", rented=False)
-    assert _is_guest(published, "us-east-scheduler-1", "scheduler", "eu-west", rented=False)
-    seatless = replace(fleet, regions=tuple(replace(region, guests=0) for region in fleet.regions))
+    assert not _is_dynamic(published, "us-east-scheduler-1", "scheduler", "us-east", rented=False)
+    assert not _is_dynamic(published, "controller-1", "controller", "us-west", rented=False)
+    assert not _is_dynamic(published, "us-east-pod-90", "decode", "us-east", rented=True)
+    assert _is_dynamic(published, "us-east-pod-90", "decode", "us-east", rented=False)
+    assert _is_dynamic(published, "us-east-scheduler-2", "scheduler", "us-east", rented=False)
+    assert _is_dynamic(published, "us-east-scheduler-1", "scheduler", "eu-west", rented=False)
+    without_lease = replace(fleet, regions=tuple(replace(region, guests=0) for region in fleet.regions))
     with pytest.raises(InputError, match="guests"):
-        _is_guest(replace(published, fleet=seatless), "extra", "scheduler", "us-east", rented=False)
+        _is_dynamic(replace(published, fleet=without_lease), "extra", "scheduler", "us-east", rented=False)
 
 
 def test_stores_take_the_machines_that_the_wires_leave():

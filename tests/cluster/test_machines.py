@@ -10,7 +10,7 @@ from urllib.error import URLError
 import pytest
 
 from lanternfall.cluster.launch_certificates import tls_from
-from lanternfall.cluster.manifest_roster import read_roster
+from lanternfall.cluster.manifest_roster import read_manifest
 from lanternfall_lab.emulation.events import Kill
 from tests.cluster.live import eventually, fetch, named, serves_exactly, small_fleet
 
@@ -55,7 +55,7 @@ def test_two_machines_make_one_cluster_that_outlives_a_crash_and_a_node_can_join
     eventually(lambda: not named(first, "eu-west-pod-0").running)
     eventually(lambda: serves_exactly(first, far.url))  # From the other machine's pod.
 
-    known, store = first.state / "disks/us-east-pod-0/members.json", read_roster(first.path).stores[0]
+    known, store = first.state / "disks/us-east-pod-0/members.json", read_manifest(first.path).stores[0]
     command = [sys.executable, "-m", "lanternfall", "node", "scheduler", "--region=us-east", "--name=extra"]
     command += [*shared, f"--store={store}", f"--state={tmp_path / 'extra'}"]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as extra:

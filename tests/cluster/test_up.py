@@ -28,12 +28,12 @@ def is_running(pid: int) -> bool:
 
 
 def test_every_node_is_its_own_process_on_loopback_and_answers_at_its_url(cluster):
-    roster = json.loads(cluster.path.read_text())
+    manifest = json.loads(cluster.path.read_text())
     roles = {"scheduler", "prefill", "decode", "link", "controller", "store", "world"}
-    assert {node["role"] for node in roster["nodes"]} == roles
-    assert len({node["pid"] for node in roster["nodes"]}) == len(roster["nodes"])
-    assert b"<title>Lanternfall" in fetch(cluster, roster["dashboard"])
-    for node in roster["nodes"]:
+    assert {node["role"] for node in manifest["nodes"]} == roles
+    assert len({node["pid"] for node in manifest["nodes"]}) == len(manifest["nodes"])
+    assert b"<title>Lanternfall" in fetch(cluster, manifest["dashboard"])
+    for node in manifest["nodes"]:
         fetch(cluster, f"{node['url']}/health")
         assert b"# TYPE" in fetch(cluster, f"{node['url']}/metrics")
         listening = [c for c in psutil.Process(node["pid"]).net_connections() if c.status == "LISTEN"]
@@ -42,9 +42,9 @@ def test_every_node_is_its_own_process_on_loopback_and_answers_at_its_url(cluste
 
 
 def test_faults_need_the_operators_key_and_no_key_is_logged(cluster):
-    roster = json.loads(cluster.path.read_text())
-    doors = [f"{roster['world']}/admin/event", f"{roster['supervisors'][0]}/admin/fault"]
-    for url in (*doors, f"{cluster.nodes('decode')[0].url}/admin/evict"):
+    manifest = json.loads(cluster.path.read_text())
+    admin_urls = [f"{manifest['world']}/admin/event", f"{manifest['supervisors'][0]}/admin/fault"]
+    for url in (*admin_urls, f"{cluster.nodes('decode')[0].url}/admin/evict"):
         with pytest.raises(HTTPError, match="401"):
             fetch(cluster, url, {"event": "evict", "fraction": 1}, key=cluster.api_key)
     with pytest.raises(InputError, match="no region mars"):
@@ -81,7 +81,7 @@ def test_every_process_killed_at_once_comes_back_and_then_sigint_stops_them_all(
     assert not cluster.path.exists()
 
 
-def test_the_roster_catches_up_after_a_time_when_it_could_not_be_written(start_cluster):
+def test_the_cluster_manifest_catches_up_after_a_time_when_it_could_not_be_written(start_cluster):
     cluster = start_cluster(replace(small_fleet(regions=1), stores=1))
     in_the_way = cluster.state / ".cluster.json.draft"
     eventually(lambda: in_the_way.mkdir() is None)  # A real draft may be there for a moment.

@@ -92,9 +92,9 @@ async def test_it_serves_from_a_running_engine_and_then_from_one_that_replaces_i
 
     async def serves_from(engine: FakeVllm) -> bool:
         body = {"model": "base", "prompt": [5, 6, 7], "max_tokens": 12, "temperature": 0}
-        url = next(node["url"] for node in roster["nodes"] if node["role"] == "scheduler")
+        url = next(node["url"] for node in manifest["nodes"] if node["role"] == "scheduler")
         async with (
-            aiohttp.ClientSession(headers={"Authorization": f"Bearer {roster['api_key']}"}) as session,
+            aiohttp.ClientSession(headers={"Authorization": f"Bearer {manifest['api_key']}"}) as session,
             session.post(f"{url}/v1/completions", json=body | {"return_token_ids": True}) as response,
         ):
             return (await response.json())["choices"][0]["token_ids"] == reply_to(body) and bool(engine.calls)
@@ -106,12 +106,12 @@ async def test_it_serves_from_a_running_engine_and_then_from_one_that_replaces_i
         stack.push_async_callback(second.runner.cleanup)
         (tmp_path / "fleet.toml").write_text(FLEET.format(engine=urls[0]))
         await start("up", "--fleet=fleet.toml")
-        roster = json.loads((tmp_path / ".lanternfall/cluster.json").read_text())
+        manifest = json.loads((tmp_path / ".lanternfall/cluster.json").read_text())
         assert await serves_from(first)
         assert (await operate("status"))["down"] == []
 
         await start(
-            "node", "decode", "--region=here", f"--store={roster['stores'][0]}", f"--engine={urls[1]}"
+            "node", "decode", "--region=here", f"--store={manifest['stores'][0]}", f"--engine={urls[1]}"
         )
         assert (await operate("drain", "here-pod-0", "--force"))["outcome"] == "stopped"
         assert await serves_from(second)

@@ -19,5 +19,5 @@ def test_a_decode_step_follows_the_formula():
     assert POD.step_s(100, 600_000) == approx((23.36 + 0.06814 * 100 + 1.668e-5 * 600_000) / 1000)
 
 
-def test_the_first_token_limit_is_half_a_second_and_twice_the_cold_prefill():
+def test_the_ttft_slo_is_half_a_second_and_twice_the_cold_prefill():
     assert ttft_limit_s(POD, 6000) == Objectives().ttft_s(POD, 6000) == approx(1.5257, abs=1e-4)

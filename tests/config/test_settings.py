@@ -12,7 +12,7 @@ from lanternfall.config.fleet import Fleet, Tenant
 from lanternfall.config.fleet_objectives import Objectives, TenantObjectives
 from lanternfall.config.loader import load_fleet, problems
 from lanternfall.config.loader_settings import incompatibilities, startup_digest
-from lanternfall.protocol.node import Charter, Member
+from lanternfall.protocol.node import ClusterConfig, Member
 from lanternfall.runtime.cores import Cores
 from tests.scheduler.rig import Rig, text
 
@@ -41,8 +41,10 @@ def test_a_reconfigured_core_is_as_one_that_started_so(fleet_name, role):
 
     def build(fleet):
         me = Member("node", role, "us-east", 1)
-        port = SimpleNamespace(me=me, rng=Random(0), now_s=lambda: 0.0, call_at=lambda *_: None)
-        return Cores().for_role(role)(port, Charter(fleet, b"secret", np.arange(1000, 5096, dtype=np.uint32)))
+        io = SimpleNamespace(me=me, rng=Random(0), now_s=lambda: 0.0, call_at=lambda *_: None)
+        return Cores().for_role(role)(
+            io, ClusterConfig(fleet, b"secret", np.arange(1000, 5096, dtype=np.uint32))
+        )
 
     old = load_fleet(fleet_name, 0.5)
     new = replace(old, objectives=OBJECTIVES, tenants=TENANTS)
@@ -51,15 +53,15 @@ def test_a_reconfigured_core_is_as_one_that_started_so(fleet_name, role):
     assert dict(facts_in(changed, role, set())) == dict(facts_in(build(new), role, set()))
 
 
-def test_a_tighter_tpot_objective_makes_running_streams_need_more_of_their_pod():
+def test_a_tighter_tpot_slo_makes_running_streams_need_more_of_their_pod():
     rig = Rig(decode=1)
     for seed in range(20):
         rig.ask(text(500, seed), 600)
     rig.run_for(3)
-    (seen,) = rig.cluster.hosts["r0-scheduler-0"].node.view.pods.values()
+    (seen,) = rig.cluster.hosts["r0-scheduler-0"].node.cluster_state.pods.values()
     before = seen.load.decode_fill
     for host in rig.cluster.hosts.values():
-        host.node.reconfigure(replace(host.node.charter.fleet, objectives=OBJECTIVES))
+        host.node.reconfigure(replace(host.node.config.fleet, objectives=OBJECTIVES))
     rig.run_for(1)
     assert seen.load.decode_fill > 2 * before > 0 and seen.objectives == OBJECTIVES
     rig.finish()

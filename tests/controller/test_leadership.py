@@ -2,7 +2,7 @@ from random import Random
 
 import pytest
 
-from lanternfall.protocol.control_messages_cloud import Launch, Order, Terminate
+from lanternfall.protocol.control_messages_cloud import Launch, LaunchOrder, Terminate
 from lanternfall_lab.sim.network import Mischief
 from tests.controller.rig import Rig
 
@@ -31,7 +31,7 @@ def test_a_leader_that_wakes_deposed_orders_nothing_and_its_late_orders_are_igno
     rig.cloud.preempt(["us-east-pod-0"], notice_s=0)
     rig.run(30)
     host.wake()
-    host.send("world", Launch(old_term, Order("stray", "us-east", "decode", True)))
+    host.send("world", Launch(old_term, LaunchOrder("stray", "us-east", "decode", True)))
     host.send("world", Terminate(old_term, "us-east-pod-1"))
     rig.run(150)
     assert rig.leaders() not in ([], [old])
@@ -42,7 +42,7 @@ def test_a_leader_that_wakes_deposed_orders_nothing_and_its_late_orders_are_igno
 def test_a_pod_that_no_intent_explains_is_not_leaked():
     rig = Rig("fixed")
     rig.run(20)
-    rig.cloud.launch(Order("us-east-pod-900", "us-east", "decode", False))
+    rig.cloud.launch(LaunchOrder("us-east-pod-900", "us-east", "decode", False))
     rig.run(30)
     assert list(rig.rented().values()) == EIGHT_EACH
 

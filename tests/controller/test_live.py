@@ -17,7 +17,7 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.api.tokenizer import load_tokenizer
-from lanternfall.cluster.manifest_roster import read_roster
+from lanternfall.cluster.manifest_roster import read_manifest
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import Fleet, Link, Region, Sizing
 from lanternfall.protocol.reference import reply
@@ -122,10 +122,10 @@ async def clients(start_cluster, request):
 
 # With room for a second surge, one region's quota could not hold the whole load. And a region keeps its pods if its
 # requests miss, as a few do here whenever the machine is busy.
-THRIFTY = replace(FLEET, sizing=replace(FLEET.sizing, surge_share=0, miss_share_in_a_minute=0.5))
+BEST_EFFORT = replace(FLEET, sizing=replace(FLEET.sizing, surge_share=0, miss_share_in_a_minute=0.5))
 
 
-@pytest.mark.parametrize("clients", [(THRIFTY, "dpp")], indirect=True, ids=["dpp"])
+@pytest.mark.parametrize("clients", [(BEST_EFFORT, "dpp")], indirect=True, ids=["dpp"])
 async def test_pods_follow_a_surge_then_a_price_spike_then_a_lull_and_no_stream_breaks(clients):
     clients.per_s = SURGE_PER_S
     await clients.until(lambda: min(len(clients.pods(r)) for r in FLEET.region_named) >= 2, "a surge")
@@ -170,9 +170,9 @@ async def test_no_pod_leaks_or_is_launched_twice_whenever_the_cloud_is_killed(cl
     def rented():
         """Each pod's state by name, or nothing while the cloud is down. It notes the processes too."""
         processes.update((pod.name, pod.pid) for pod in clients.pods())
-        roster = read_roster(cluster.path)
+        manifest = read_manifest(cluster.path)
         try:
-            listing = json.loads(fetch(cluster, f"{roster.world}/admin/listing", {}, roster.operator_key))
+            listing = json.loads(fetch(cluster, f"{manifest.world}/admin/listing", {}, manifest.operator_key))
         except (OSError, HTTPException):
             return {}
         return {name: state for (name, *_), state, _ in listing[3]}

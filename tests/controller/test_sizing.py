@@ -80,9 +80,7 @@ def test_half_of_that_room_is_given_up_after_a_long_calm_and_kept_again_after_a_
 
 
 def test_a_region_whose_requests_cannot_afford_the_journey_keeps_its_pods_however_dear():
-    rig = Rig(
-        serving=Serving(POD_S, cache_elasticity=0, cold_work=0, least_forwarded=0, forwarding_misses=0.5)
-    )
+    rig = Rig(serving=Serving(POD_S, cache_elasticity=0, cold_work=0, min_forwarded=0, forwarding_misses=0.5))
     rig.cloud.apply(SetPrice(region="asia-east", factor=2))
     rig.run(3000)
     assert rig.rented()["asia-east"] >= 4
@@ -90,7 +88,7 @@ def test_a_region_whose_requests_cannot_afford_the_journey_keeps_its_pods_howeve
 
 
 def test_a_region_that_has_never_forwarded_is_allowed_to_try():
-    rig = Rig(serving=Serving(POD_S, cache_elasticity=0, cold_work=0, least_forwarded=0))
+    rig = Rig(serving=Serving(POD_S, cache_elasticity=0, cold_work=0, min_forwarded=0))
     rig.cloud.apply(SetPrice(region="asia-east", factor=2))
     rig.run(1200)
     assert rig.rented()["asia-east"] == 1

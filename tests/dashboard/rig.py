@@ -2,17 +2,17 @@
 
 from msgspec.structs import replace
 
-from lanternfall.api.stats import Glance, PodGlance, RegionGlance
+from lanternfall.api.stats import PodStats, RegionStats, StatsSnapshot
 from lanternfall.cluster.manifest_roster import NodeEntry
 from lanternfall.config.fleet import Fleet
 from lanternfall.dashboard.snapshot import Answers
-from lanternfall.protocol.control_messages_cloud import Instance, Listing, Order, Quote
+from lanternfall.protocol.control_messages_cloud import Instance, LaunchOrder, Listing, Quote
 from lanternfall.protocol.control_messages_links import LinkState
 from lanternfall.protocol.node import POD_ROLES, starting_nodes
 
 
-def glance(uptime_s: float, incarnation: int = 1, regions=None, **counts: float) -> Glance:
-    return Glance(incarnation, uptime_s, 0, counts, {}, {}, regions or {}, [])
+def stats(uptime_s: float, incarnation: int = 1, regions=None, **counts: float) -> StatsSnapshot:
+    return StatsSnapshot(incarnation, uptime_s, 0, counts, {}, {}, regions or {}, [])
 
 
 def answers_of(fleet: Fleet, at_s: float = 0.0) -> Answers:
@@ -20,27 +20,27 @@ def answers_of(fleet: Fleet, at_s: float = 0.0) -> Answers:
     nodes = [NodeEntry(name, role, region, 1, "") for name, role, region in starting_nodes(fleet)]
     pods = [node for node in nodes if node.role in POD_ROLES]
 
-    def seen_from(region: str) -> dict[str, RegionGlance]:
+    def seen_from(region: str) -> dict[str, RegionStats]:
         here = [
-            PodGlance(p.name, p.role == "decode", True, True, 0.5, 0.3, 900)
+            PodStats(p.name, p.role == "decode", True, True, 0.5, 0.3, 900)
             for p in pods
             if p.region == region
         ]
         links = [LinkState(link.target, 5e8, 5e8, 0, 1e8) for link in fleet.links if link.source == region]
-        return {region: RegionGlance(here, links)}
+        return {region: RegionStats(here, links)}
 
-    glances = {
-        node.name: glance(at_s, 1, seen_from(node.region), offered=10 * at_s, completed=10 * at_s)
+    snapshots = {
+        node.name: stats(at_s, 1, seen_from(node.region), offered=10 * at_s, completed=10 * at_s)
         for node in nodes
         if node.role == "scheduler"
     }
-    rented = [Instance(Order(pod.name, pod.region, pod.role, True), "running", at_s) for pod in pods]
+    rented = [Instance(LaunchOrder(pod.name, pod.region, pod.role, True), "running", at_s) for pod in pods]
     listing = Listing(0, 0, rented, {}, dict.fromkeys(fleet.region_named, Quote(360, 1025)))
-    return Answers(at_s, nodes, glances, listing, pods_usd=0.1 * len(pods) * at_s)
+    return Answers(at_s, nodes, snapshots, listing, pods_usd=0.1 * len(pods) * at_s)
 
 
 def with_a_failing_pod(answers: Answers) -> Answers:
-    for each in answers.glances.values():
+    for each in answers.snapshots.values():
         if view := each.regions.get("us-east"):
             view.pods[0] = replace(view.pods[0], open=False, fault="its engine is away")
     return answers

@@ -8,16 +8,16 @@ import pytest
 from msgspec.structs import asdict, replace
 from playwright.sync_api import expect, sync_playwright
 
-from lanternfall.cluster.manifest_roster import read_roster
+from lanternfall.cluster.manifest_roster import read_manifest
 from lanternfall.config.loader import load_fleet
 from lanternfall.controller.policy_state import Decision, Snapshot
 from lanternfall.dashboard.server import history_point
-from lanternfall.dashboard.snapshot import Painter
+from lanternfall.dashboard.snapshot import SnapshotBuilder
 from tests.cluster.live import eventually, fetch
 from tests.dashboard.rig import answers_of, with_a_failing_pod
 
 CHROMIUM = next(filter(None, map(shutil.which, ("chromium", "chromium-browser", "google-chrome"))), None)
-PATIENCE_MS = 60_000
+TIMEOUT_MS = 60_000
 
 pytestmark = [pytest.mark.live, pytest.mark.skipif(not CHROMIUM, reason="no chromium is on the PATH")]
 
@@ -26,12 +26,12 @@ pytestmark = [pytest.mark.live, pytest.mark.skipif(not CHROMIUM, reason="no chro
 def page():
     """Fails the test if a script throws, or if the page reaches for anything beyond this machine."""
     troubles = []
-    expect.set_options(timeout=PATIENCE_MS)
+    expect.set_options(timeout=TIMEOUT_MS)
     with sync_playwright() as playwright:
         page = playwright.chromium.launch(executable_path=CHROMIUM).new_page(
             viewport={"width": 1366, "height": 768}
         )
-        page.set_default_timeout(PATIENCE_MS)
+        page.set_default_timeout(TIMEOUT_MS)
         page.on("pageerror", lambda error: troubles.append(error))
         page.on("request", lambda sent: sent.url.startswith("http://127.0.0.1:") or troubles.append(sent.url))
         yield page
@@ -39,7 +39,7 @@ def page():
 
 
 def link_to(cluster) -> str:
-    link = read_roster(cluster.path).dashboard
+    link = read_manifest(cluster.path).dashboard
     eventually(lambda: fetch(cluster, link))
     return link
 
@@ -77,7 +77,7 @@ def test_without_the_key_it_is_read_only_until_the_operators_is_pasted(cluster, 
     expect(page.get_by_role("button", name="Cut", exact=True)).to_be_disabled()
     expect(page.locator("#engine-tally")).to_contain_text("9 simulated engines")
     expect(page.locator("#tenants")).to_contain_text("only with the key")
-    page.locator("#key").fill(read_roster(cluster.path).operator_key)
+    page.locator("#key").fill(read_manifest(cluster.path).operator_key)
     page.get_by_role("button", name="Unlock").click()
     expect(page.get_by_role("button", name="Cut", exact=True)).to_be_enabled()
     expect(page.locator("#tenants tbody tr")).to_contain_text("default")
@@ -90,11 +90,11 @@ def test_480_pods_fit_one_screen_and_no_name_is_taken_for_markup(cluster, page):
     fleet = load_fleet("lanternfall")
     launches = [f"launch us-east-pod-{serial} (decode, spot)" for serial in range(80, 120)]
     decisions = Decision(1, launches, []), Decision(2, [], ["<img src=x>"])
-    picture = replace(
-        Painter(fleet).paint(with_a_failing_pod(answers_of(fleet))),
+    snapshot = replace(
+        SnapshotBuilder(fleet).paint(with_a_failing_pod(answers_of(fleet))),
         controller=Snapshot("c", {}, {}, decisions),
     )
-    body = msgspec.json.encode(asdict(picture) | {"history": [history_point(picture)], "unlocked": True})
+    body = msgspec.json.encode(asdict(snapshot) | {"history": [history_point(snapshot)], "unlocked": True})
     page.route("**/api/picture", lambda route: route.fulfill(body=body))
     page.goto(link_to(cluster))
     expect(page.locator("#pools .pod")).to_have_count(480)

@@ -36,9 +36,9 @@ def test_a_conversation_can_be_explained_and_shows_in_the_status(cluster):
     assert story["usage"]["prompt_tokens"] > first["tokens"] == 20
     assert story["decode_pod"] in run(cluster.state, "explain", second["id"]).partition("won")[2]
 
-    picture = json.loads(run(cluster.state, "status", "--json", "--seconds=0.2"))
-    assert [len(region["pods"]) for region in picture["regions"]] == [3, 3, 3]
-    assert second["id"] in [request["id"] for request in picture["requests"]]
+    snapshot = json.loads(run(cluster.state, "status", "--json", "--seconds=0.2"))
+    assert [len(region["pods"]) for region in snapshot["regions"]] == [3, 3, 3]
+    assert second["id"] in [request["id"] for request in snapshot["requests"]]
     assert "laptop: 9 pods in 3 regions" in run(cluster.state, "status", "--seconds=0.2")
 
 

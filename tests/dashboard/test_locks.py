@@ -11,7 +11,7 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.cluster.admin import MAX_IDLE_CONNECTIONS
-from lanternfall.cluster.manifest_roster import read_roster
+from lanternfall.cluster.manifest_roster import read_manifest
 from lanternfall.config.fleet import Tenant
 from lanternfall.dashboard.server import PAGE
 from lanternfall.runtime.process_open_files import allow_many_files
@@ -23,7 +23,7 @@ LOCKED = [("GET", "requests/req-x"), *(("POST", path) for path in ("event", "pre
 
 
 def dashboard_of(cluster) -> tuple[str, str]:
-    url, _, key = read_roster(cluster.path).dashboard.partition("#key=")
+    url, _, key = read_manifest(cluster.path).dashboard.partition("#key=")
     eventually(lambda: fetch(cluster, f"{url}api/picture"))
     return url, key
 

@@ -1,41 +1,41 @@
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.api.stats import RequestGlance
+from lanternfall.api.stats import RequestStats
 from lanternfall.config.loader import load_fleet
-from lanternfall.dashboard.snapshot import Answers, Painter
-from lanternfall.dashboard.snapshot_rates import Window, figures, quantile_ms
+from lanternfall.dashboard.snapshot import Answers, SnapshotBuilder
+from lanternfall.dashboard.snapshot_rates import RateWindow, figures, quantile_ms
 from lanternfall.dashboard.text import print_status
-from lanternfall.protocol.control_messages_cloud import Instance, Order, Reading
-from tests.dashboard.rig import answers_of, glance, with_a_failing_pod
+from lanternfall.protocol.control_messages_cloud import Instance, LaunchOrder, Reading
+from tests.dashboard.rig import answers_of, stats, with_a_failing_pod
 
 LAPTOP = load_fleet("laptop")
 
 OFFERED = {
-    "steady": ([glance(0, offered=0), glance(2, offered=20)], 10),
-    "a missed poll is no spike": ([glance(0, offered=0), glance(1, offered=10), glance(30, offered=300)], 10),
+    "steady": ([stats(0, offered=0), stats(2, offered=20)], 10),
+    "a missed poll is no spike": ([stats(0, offered=0), stats(1, offered=10), stats(30, offered=300)], 10),
     "a restart is no negative rate": (
-        [glance(90, offered=900), glance(1, 2, offered=5), glance(2, 2, offered=9)],
+        [stats(90, offered=900), stats(1, 2, offered=5), stats(2, 2, offered=9)],
         4,
     ),
-    "an old burst is forgotten": ([glance(0, offered=0), *(glance(s, offered=500) for s in range(1, 13))], 0),
+    "an old burst is forgotten": ([stats(0, offered=0), *(stats(s, offered=500) for s in range(1, 13))], 0),
 }
 
 
-def figures_of(glances):
-    window = Window()
-    for each in glances:
+def figures_of(snapshots):
+    window = RateWindow()
+    for each in snapshots:
         window.add(each)
     return figures([window])
 
 
-@pytest.mark.parametrize(("glances", "per_s"), OFFERED.values(), ids=OFFERED)
-def test_rates(glances, per_s):
-    assert figures_of(glances).offered_per_s == pytest.approx(per_s)
+@pytest.mark.parametrize(("snapshots", "per_s"), OFFERED.values(), ids=OFFERED)
+def test_rates(snapshots, per_s):
+    assert figures_of(snapshots).offered_per_s == pytest.approx(per_s)
 
 
 def test_late_refused_and_unfinished_requests_are_not_good():
-    seen = figures_of([glance(0), glance(1, completed=80, late=10, refused=15, unfinished=5)])
+    seen = figures_of([stats(0), stats(1, completed=80, late=10, refused=15, unfinished=5)])
     assert (seen.good_per_s, seen.good_fraction) == (70, 0.7)
 
 
@@ -47,99 +47,102 @@ def test_quantiles_come_from_within_their_bucket():
 
 
 def test_dollars_are_a_rate_and_a_price_for_good_requests():
-    painter = Painter(LAPTOP)
-    painter.paint(answers_of(LAPTOP, 100))
-    picture = painter.paint(answers_of(LAPTOP, 102))
-    assert picture.usd_per_hour == pytest.approx(9 * 360)
-    assert picture.usd_per_million_good == pytest.approx(1e6 * 0.9 / 60)
+    snapshot_builder = SnapshotBuilder(LAPTOP)
+    snapshot_builder.paint(answers_of(LAPTOP, 100))
+    snapshot = snapshot_builder.paint(answers_of(LAPTOP, 102))
+    assert snapshot.usd_per_hour == pytest.approx(9 * 360)
+    assert snapshot.usd_per_million_good == pytest.approx(1e6 * 0.9 / 60)
 
 
 def test_a_link_shows_the_gates_belief_beside_the_truth():
-    painter = Painter(LAPTOP)
+    snapshot_builder = SnapshotBuilder(LAPTOP)
     for at_s in (0, 2):
         answers = answers_of(LAPTOP, at_s)
         answers.readings = [Reading("us-east", "eu-west", 3.0, False, 125_000_000 * at_s, 0, 0, 0, 0, 0)]
-        link = painter.paint(answers).links[0]
+        link = snapshot_builder.paint(answers).links[0]
     assert (link.estimated_gbps, link.true_gbps, link.used_gbps, link.cache_gbps) == (4, 3, 1, 0.8)
 
 
 def test_a_pod_is_what_the_cloud_and_its_schedulers_say_together():
     answers = answers_of(LAPTOP)
-    rented, heard = answers.listing.instances, answers.glances["us-east-scheduler-1"].regions["us-east"].pods
+    rented, heard = (
+        answers.listing.instances,
+        answers.snapshots["us-east-scheduler-1"].regions["us-east"].pods,
+    )
     rented[0] = replace(rented[0], state="noticed")
-    rented.append(Instance(Order("us-east-pod-10", "us-east", "decode", False), "booting", 1))
+    rented.append(Instance(LaunchOrder("us-east-pod-10", "us-east", "decode", False), "booting", 1))
     heard[1] = replace(heard[1], answering=False)
     heard.append(replace(heard[1], name="long-gone"))
-    pods = Painter(LAPTOP).paint(answers).regions[0].pods
+    pods = SnapshotBuilder(LAPTOP).paint(answers).regions[0].pods
     assert [pod.state for pod in pods] == ["leaving", "silent", "serving", "booting"]
 
 
 def test_a_store_that_takes_no_writes_and_a_full_disk_are_named(capsys):
     def troubles():
-        return Painter(LAPTOP).paint(answers).storage_troubles
+        return SnapshotBuilder(LAPTOP).paint(answers).storage_troubles
 
     answers = answers_of(LAPTOP)
     assert not troubles()
     answers.unwritable_stores.add("store-1")
     assert troubles() == ["No writes through store-1"]
     name = "eu-west-scheduler-0"
-    answers.glances[name] = replace(answers.glances[name], store_writable=False, unspooled_records=3)
+    answers.snapshots[name] = replace(answers.snapshots[name], store_writable=False, unspooled_records=3)
     assert troubles() == ["The store takes no writes from eu-west", f"Disk refuses writes at {name}"]
-    answers.glances = {name: replace(each, store_writable=False) for name, each in answers.glances.items()}
-    print_status(Painter(LAPTOP).paint(answers))
+    answers.snapshots = {
+        name: replace(each, store_writable=False) for name, each in answers.snapshots.items()
+    }
+    print_status(SnapshotBuilder(LAPTOP).paint(answers))
     assert "The store takes no writes\n" in capsys.readouterr().out
 
 
 def test_a_request_that_completed_after_a_resume_is_not_listed_as_cancelled():
     answers = answers_of(LAPTOP)
     for (name, each), status in zip(
-        answers.glances.items(), ("cancelled", "completed", "unknown"), strict=False
+        answers.snapshots.items(), ("cancelled", "completed", "unknown"), strict=False
     ):
-        each.requests.append(RequestGlance("one", 0, name, status, 3, 0, "reuse", False))
-    assert [request.status for request in Painter(LAPTOP).paint(answers).requests] == ["completed"]
+        each.requests.append(RequestStats("one", 0, name, status, 3, 0, "reuse", False))
+    assert [request.status for request in SnapshotBuilder(LAPTOP).paint(answers).requests] == ["completed"]
 
 
 def test_when_nothing_answers_nothing_old_is_shown(capsys):
-    painter, earlier = Painter(LAPTOP), answers_of(LAPTOP, 1)
-    painter.paint(answers_of(LAPTOP))
-    painter.paint(earlier)
-    picture = painter.paint(Answers(2, earlier.nodes, silent=set(earlier.glances)))
-    assert (picture.figures.good_per_s, picture.usd_per_hour, picture.links[0].estimated_gbps) == (
+    snapshot_builder, earlier = SnapshotBuilder(LAPTOP), answers_of(LAPTOP, 1)
+    snapshot_builder.paint(answers_of(LAPTOP))
+    snapshot_builder.paint(earlier)
+    snapshot = snapshot_builder.paint(Answers(2, earlier.nodes, silent=set(earlier.snapshots)))
+    assert (snapshot.figures.good_per_s, snapshot.usd_per_hour, snapshot.links[0].estimated_gbps) == (
         0,
         None,
         None,
     )
-    print_status(picture)
+    print_status(snapshot)
     assert "Not answering: eu-west-pod-0" in capsys.readouterr().out
 
 
 def test_a_pod_whose_engine_cannot_serve_is_failing_and_says_why(capsys):
-    picture = Painter(LAPTOP).paint(with_a_failing_pod(answers_of(LAPTOP)))
-    assert [pod.state for pod in picture.regions[0].pods].count("failing") == 1
-    print_status(picture)
+    snapshot = SnapshotBuilder(LAPTOP).paint(with_a_failing_pod(answers_of(LAPTOP)))
+    assert [pod.state for pod in snapshot.regions[0].pods].count("failing") == 1
+    print_status(snapshot)
     assert "us-east-pod-0 cannot serve: its engine is away" in capsys.readouterr().out
 
 
 def test_host_memory_and_inter_token_latency_are_measured_or_else_not_known():
-    unmeasured = figures_of([glance(0), glance(1, prompt_tokens=100, cached_tokens=80)])
+    unmeasured = figures_of([stats(0), stats(1, prompt_tokens=100, cached_tokens=80)])
     assert (unmeasured.host_hit_ratio, unmeasured.itl_p50_ms) == (None, None)
-    later = replace(
-        glance(1, host_queries=100, host_tokens=30), token_times={"0.04": 0, "0.05": 4, "+Inf": 4}
-    )
-    measured = figures_of([glance(0), later])
+    later = replace(stats(1, host_queries=100, host_tokens=30), token_times={"0.04": 0, "0.05": 4, "+Inf": 4})
+    measured = figures_of([stats(0), later])
     assert (measured.host_hit_ratio, measured.itl_p50_ms) == (0.3, pytest.approx(45))
 
 
 def test_status_names_the_servers_that_decode_now_in_one_line_a_region(capsys):
     fleet = load_fleet("servers-tiered", 0.025)
     answers = answers_of(fleet)
-    for each in answers.glances.values():
+    for each in answers.snapshots.values():
         for view in each.regions.values():
             view.pods[:] = [
                 replace(pod, streams=40 * (n < 12 or n == 20), is_prefilling=n < 30, host_fraction=0.25)
                 for n, pod in enumerate(view.pods)
             ]
-    print_status(Painter(fleet).paint(answers))
+    print_status(SnapshotBuilder(fleet).paint(answers))
     said = capsys.readouterr().out
     assert "  us-east-pod-[0-11,20]\n" in said and len(said.splitlines()) < 45
     assert "us-east 2 13 17 6 50% 25%" in " ".join(said.split())
@@ -148,9 +151,9 @@ def test_status_names_the_servers_that_decode_now_in_one_line_a_region(capsys):
 def test_a_pod_whose_engine_is_still_loading_is_booting_and_one_behind_its_profile_is_slow(capsys):
     answers = with_a_failing_pod(answers_of(LAPTOP))
     answers.listing.instances[0] = replace(answers.listing.instances[0], state="booting")
-    heard = answers.glances["us-east-scheduler-1"].regions["us-east"].pods
+    heard = answers.snapshots["us-east-scheduler-1"].regions["us-east"].pods
     heard[1] = replace(heard[1], slowdown=2.5)
-    picture = Painter(LAPTOP).paint(answers)
-    assert [pod.state for pod in picture.regions[0].pods] == ["booting", "slow", "serving"]
-    print_status(picture)
+    snapshot = SnapshotBuilder(LAPTOP).paint(answers)
+    assert [pod.state for pod in snapshot.regions[0].pods] == ["booting", "slow", "serving"]
+    print_status(snapshot)
     assert "by up to 2.5 times: us-east-pod-1" in capsys.readouterr().out

@@ -1,22 +1,24 @@
 import pytest
 
-from lanternfall_lab.score import Books, Tally, judge_timing, score
+from lanternfall_lab.score import Books, ScoreCounters, judge_timing, score
 from lanternfall_lab.workloads.scenario import Arrival, Conversation
 
 WARMUP_S = 10
 
 
-def tally_of(*groups):
+def counters_of(*groups):
     """A thousand good requests, and each group of (count, verdict, changes)."""
-    tally = Tally(WARMUP_S)
+    counters = ScoreCounters(WARMUP_S)
     for count, verdict, changes in [(1000, "good", {}), *groups]:
         for _ in range(count):
-            tally.count(verdict, **{"at_s": 11, "region": "a", "prompt_tokens": 100, "ttft_s": 0.1} | changes)
-    return tally
+            counters.count(
+                verdict, **{"at_s": 11, "region": "a", "prompt_tokens": 100, "ttft_s": 0.1} | changes
+            )
+    return counters
 
 
-def scored(tally, **books):
-    return score(tally, Books(**books), "simulated", 120, 0)
+def scored(counters, **books):
+    return score(counters, Books(**books), "simulated", 120, 0)
 
 
 CASES = {
@@ -38,24 +40,24 @@ CASES = {
 
 @pytest.mark.parametrize(("groups", "held"), CASES.values(), ids=CASES)
 def test_held(groups, held):
-    assert scored(tally_of(*groups)).held == held
+    assert scored(counters_of(*groups)).held == held
 
 
 @pytest.mark.parametrize(("gaps", "held"), [({250: 99, 900: 1}, True), ({250: 98, 251: 2}, False)])
 def test_the_p99_gap_may_reach_250_ms(gaps, held):
-    tally = tally_of()
-    tally.gap_ms = gaps
-    assert scored(tally).held == held
+    counters = counters_of()
+    counters.gap_ms = gaps
+    assert scored(counters).held == held
 
 
 def test_a_limit_violation_voids_the_run():
-    result = scored(tally_of(), limit_violations=1)
+    result = scored(counters_of(), limit_violations=1)
     assert not result.held and not result.kept_promises
 
 
 def test_tallies_add_up():
-    whole = tally_of((5, "late_first_token", {"ttft_s": 3}))
-    whole.add(tally_of((20, "late_first_token", {"ttft_s": 2}), (1, "lost", {"at_s": 0})))
+    whole = counters_of((5, "late_first_token", {"ttft_s": 3}))
+    whole.add(counters_of((20, "late_first_token", {"ttft_s": 2}), (1, "lost", {"at_s": 0})))
     result = scored(whole, usd=4)
     assert (result.offered, result.good, result.completed, result.lost) == (2025, 2000, 2025, 1)
     assert (result.ttft_p50_ms, result.ttft_p99_ms, result.usd_per_million_good) == (100, 2000, 2000)
@@ -67,7 +69,7 @@ def test_flex_is_good_however_slow():
 
 
 def test_a_conversation_is_served_only_if_every_turn_after_the_warm_up_completed():
-    tally = Tally(WARMUP_S)
+    counters = ScoreCounters(WARMUP_S)
     for turns in [
         [(9, "refused"), (11, "good"), (12, "late_first_token")],
         [(11, "good"), (12, "refused"), (13, "error"), (14, "good")],
@@ -75,5 +77,5 @@ def test_a_conversation_is_served_only_if_every_turn_after_the_warm_up_completed
     ]:
         conversation = Conversation()
         for at_s, verdict in turns:
-            tally.count_turn(verdict, Arrival(at_s, "a", "any", (), (), 1, conversation=conversation))
-    assert scored(tally).conversations_served_share == 0.5
+            counters.count_turn(verdict, Arrival(at_s, "a", "any", (), (), 1, conversation=conversation))
+    assert scored(counters).conversations_served_share == 0.5

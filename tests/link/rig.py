@@ -7,7 +7,7 @@ import numpy as np
 from lanternfall.config.fleet import BYTES_PER_S_PER_GBPS, Fleet, Link, Region
 from lanternfall.link.gate import Gate
 from lanternfall.protocol import control_messages_links as links
-from lanternfall.protocol.node import Charter, Node, Port
+from lanternfall.protocol.node import ClusterConfig, Node, NodeIO
 from lanternfall_lab.sim.cluster import VirtualCluster
 
 GB = 10**9
@@ -25,20 +25,20 @@ class Load:
     arrived_at_s: float | None = None
     sent_bytes: int = 0
     number: int = 0
-    slice_asked_at_s: float = 0.0
+    credit_asked_at_s: float = 0.0
     gate: str = ""
-    slices: dict[int, int] = field(default_factory=dict)
+    credits: dict[int, int] = field(default_factory=dict)
 
 
 class Sender(Node):
-    def __init__(self, port: Port, charter: Charter, rig: "Rig") -> None:
-        super().__init__(port, charter)
+    def __init__(self, io: NodeIO, config: ClusterConfig, rig: "Rig") -> None:
+        super().__init__(io, config)
         self.rig, self.gate = rig, ""
         self.handlers |= {
             links.LinkReport: self.on_report,
             links.LinkGrant: self.on_grant,
             links.LinkRefusal: self.on_refusal,
-            links.Slice: self.on_slice,
+            links.SendCredit: self.on_credit,
             links.Probe: self.on_cache,
         }
 
@@ -62,30 +62,30 @@ class Sender(Node):
             return
         load.number += 1
         if load.sent_bytes == load.size_bytes:
-            self.port.send(load.gate, links.LinkDone(transfer))
+            self.io.send(load.gate, links.LinkDone(transfer))
             return
         made_bytes = int(min(load.size_bytes, (self.rig.now_s - load.asked_at_s) * load.ready_bytes_per_s))
         ready_bytes = made_bytes - load.sent_bytes
-        load.slice_asked_at_s = self.port.now_s()
-        self.port.send(load.gate, links.SliceAsk(transfer, load.number, ready_bytes, load.sent_bytes))
-        self.port.call_at(self.port.now_s() + links.SLICE_VALID_S, self.ask, transfer, load.number)
+        load.credit_asked_at_s = self.io.now_s()
+        self.io.send(load.gate, links.CreditAsk(transfer, load.number, ready_bytes, load.sent_bytes))
+        self.io.call_at(self.io.now_s() + links.CREDIT_VALID_S, self.ask, transfer, load.number)
 
-    def on_slice(self, gate, granted):
+    def on_credit(self, gate, granted):
         load = self.rig.loads[granted.transfer]
-        if granted.number == load.number and self.port.now_s() <= load.slice_asked_at_s + links.SLICE_VALID_S:
+        if granted.number == load.number and self.io.now_s() <= load.credit_asked_at_s + links.CREDIT_VALID_S:
             load.sent_bytes += granted.size_bytes
             cache = links.Probe(granted.size_bytes, granted.transfer << 32 | granted.number)
-            self.port.send(self.rig.receiver, cache)
+            self.io.send(self.rig.receiver, cache)
             self.ask(granted.transfer, load.number)
 
     def on_cache(self, sender, cache):
         transfer, number = divmod(cache.number, 1 << 32)
         load = self.rig.loads[transfer]
-        load.slices[number] = cache.charged_bytes
-        if sum(load.slices.values()) == load.size_bytes:
+        load.credits[number] = cache.charged_bytes
+        if sum(load.credits.values()) == load.size_bytes:
             load.arrived_at_s = self.rig.now_s
-        receipt = links.Receipt(sender, transfer, number, cache.charged_bytes, self.port.now_s())
-        self.port.send(load.gate, receipt)
+        ack = links.Ack(sender, transfer, number, cache.charged_bytes, self.io.now_s())
+        self.io.send(load.gate, ack)
 
 
 def two_regions(gbps: float, reserved_gbps: float = 20, rtt_ms: float = 80, schedulers: int = 2) -> Fleet:
@@ -106,7 +106,9 @@ class Rig:
     """Cache goes from the pods of region `a` to one in `b`. It starts warm, with the link measured."""
 
     def __init__(self, fleet: Fleet, seed: int = 0) -> None:
-        self.cluster = VirtualCluster(Charter(fleet, b"secret", np.arange(1000, 5096, dtype=np.uint32)), seed)
+        self.cluster = VirtualCluster(
+            ClusterConfig(fleet, b"secret", np.arange(1000, 5096, dtype=np.uint32)), seed
+        )
         self.network = self.cluster.network
         self.link = self.network.links["a", "b"]
         self.loads: list[Load] = []

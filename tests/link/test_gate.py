@@ -3,7 +3,7 @@ from random import Random
 import pytest
 
 from lanternfall.link.gate import TERM_S
-from lanternfall.protocol.control_messages_links import MOST_BACKLOG_S
+from lanternfall.protocol.control_messages_links import MAX_BACKLOG_S
 from tests.link.rig import GB, Rig, two_regions
 
 
@@ -75,13 +75,13 @@ def test_a_deep_fall_is_measured_without_much_being_sent_into_it(gbps, phase_s):
     assert rig.gbps() == pytest.approx(gbps, rel=0.1)
 
 
-def test_a_far_gate_that_is_kept_waiting_for_its_cpu_is_not_taken_for_a_collapse():
+def test_a_remote_gate_that_is_kept_waiting_for_its_cpu_is_not_taken_for_a_collapse():
     rig, rng = Rig(two_regions(10)), Random(0)
-    far_gate = rig.cluster.hosts["b-gate-0"]
+    remote_gate = rig.cluster.hosts["b-gate-0"]
     for _ in range(200):
-        far_gate.pause()
+        remote_gate.pause()
         rig.run(rng.uniform(0.0, 0.06))
-        far_gate.wake()
+        remote_gate.wake()
         rig.run(rng.uniform(0.0, 0.3))
         assert rig.gbps() > 2  # A full probe that is held up still reads low.
 
@@ -127,7 +127,7 @@ def test_a_newcomer_may_not_make_an_earlier_grant_late():
 def test_the_backlog_is_bounded_in_seconds_however_distant_the_deadlines():
     rig = Rig(two_regions(10))
     loads = [rig.send(3 * GB, pod=n % 8) for n in range(30)]
-    rig.run(MOST_BACKLOG_S)
+    rig.run(MAX_BACKLOG_S)
     assert [bool(load.arrived_at_s) for load in loads] == [True] * 5 + [False] * 25
     assert all(load.refused_at_s < load.asked_at_s + 0.01 for load in loads[5:])
 

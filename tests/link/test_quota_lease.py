@@ -1,7 +1,7 @@
 from msgspec.structs import replace
 
 from lanternfall.link.pacer import Pacer
-from lanternfall.link.pacer_seat import TERM_S, Seat
+from lanternfall.link.pacer_seat import TERM_S, QuotaLease
 from lanternfall.protocol.node import Node
 from tests.link.rig import Rig, two_regions
 
@@ -12,9 +12,9 @@ def test_however_many_guests_come_only_as_many_send_as_there_are_seats_and_a_los
     rig, pacers, sent = Rig(fleet), {}, []
     for name in ("w", "x", "y", "z"):
         host = rig.cluster.add(name, "scheduler", "a", Node)
-        seat = Seat(host, fleet)
-        seat.start()
-        pacers[name] = Pacer(host, fleet, "b", sent.append, seat)
+        quota_lease = QuotaLease(host, fleet)
+        quota_lease.start()
+        pacers[name] = Pacer(host, fleet, "b", sent.append, quota_lease)
 
     def senders_over(seconds: float) -> set[str]:
         for _ in range(int(seconds)):

@@ -5,11 +5,11 @@ from random import Random
 import pytest
 
 from lanternfall.config.fleet_errors import InputError
-from lanternfall.config.fleet_shares import Shares
+from lanternfall.config.fleet_shares import LinkQuotas
 from lanternfall.config.loader import BUILT_IN, load_fleet
 from lanternfall.link.gate import Gate
 from lanternfall.link.pacer import Pacer
-from lanternfall.link.pacer_slice_pace import SlicePace
+from lanternfall.link.pacer_slice_pace import CreditPacer
 from lanternfall.protocol.control_messages_links import LinkAsk
 from lanternfall.protocol.node import Node
 from lanternfall_lab.sim.network import Mischief
@@ -26,7 +26,7 @@ def storm(seed, reserved_gbps, seconds=90, cache_only=False):
     """Floods a link faster than its share, while nodes freeze and die and the store comes and goes."""
     rig, rng = Rig(two_regions(4 * reserved_gbps, reserved_gbps), seed), Random(seed)
     cluster = rig.cluster
-    rig.network.mischief = Mischief(rng, lost=0.002, late=0.01, repeated=0.02, most_late_s=0.3)
+    rig.network.mischief = Mischief(rng, lost=0.002, late=0.01, repeated=0.02, max_late_s=0.3)
     for n in range(2):
         cluster.add(f"a-scheduler-{n}", "scheduler", "a", Node)
     prompt, tokens = filler(LONGEST_PROMPT_BYTES), filler(100_000)
@@ -62,16 +62,16 @@ def storm(seed, reserved_gbps, seconds=90, cache_only=False):
 
 def salvo(rig, reserved_gbps):
     """Senders that flood never save up a burst. So they all rest, and then spend theirs at once, beside cache."""
-    fleet = rig.cluster.charter.fleet
+    fleet = rig.cluster.config.fleet
     rig.run(6)
     for pod in range(8):
         rig.send(reserved_gbps * GB / 32, pod=pod)
     rig.run(0.5)
     for host in rig.cluster.hosts.values():
         if host.me.region == "a" and host.me.role != "link":
-            allowance = Shares(fleet, fleet.links[0]).allowance(host.me.role)
-            message = filler(int(allowance.burst_bytes / 20))
-            for _ in range(int(20 * allowance.bytes_per_s / allowance.burst_bytes)):
+            sender_quota = LinkQuotas(fleet, fleet.links[0]).sender_quota(host.me.role)
+            message = filler(int(sender_quota.burst_bytes / 20))
+            for _ in range(int(20 * sender_quota.bytes_per_s / sender_quota.burst_bytes)):
                 host.send("b-pod-1", message)
     rig.run(2)
 
@@ -87,14 +87,14 @@ def test_the_share_holds_through_pauses_failover_and_store_loss(seed, reserved_g
     # The storm must really have pressed on the limit, and on the leased part of it.
     fleet = two_regions(1, reserved_gbps)
     assert reading.peak_bytes_per_s > least_peak * fleet.links[0].reserved_bytes_per_s
-    assert reading.peak_bytes_per_s > 0.75 * Shares(fleet, fleet.links[0]).leased_bytes_per_s
+    assert reading.peak_bytes_per_s > 0.75 * LinkQuotas(fleet, fleet.links[0]).leased_bytes_per_s
 
 
 def cache_peak_of_leased(seed, reserved_gbps):
     """With the other senders silent, a gate that overspends cannot hide in the room that they leave."""
     fleet = two_regions(1, reserved_gbps)
     peak_bytes_per_s = storm(seed, reserved_gbps, cache_only=True).peak_bytes_per_s
-    return peak_bytes_per_s / Shares(fleet, fleet.links[0]).leased_bytes_per_s
+    return peak_bytes_per_s / LinkQuotas(fleet, fleet.links[0]).leased_bytes_per_s
 
 
 @pytest.mark.parametrize(("seed", "reserved_gbps"), [row[:2] for row in STORMS])
@@ -103,17 +103,17 @@ def test_cache_keeps_to_the_leased_part_through_the_same_storms(seed, reserved_g
 
 
 def test_the_meter_catches_a_gate_that_does_not_pace(monkeypatch):
-    monkeypatch.setattr(SlicePace, "take", lambda *_: None)
+    monkeypatch.setattr(CreditPacer, "take", lambda *_: None)
     assert storm(1, 0.4, seconds=10).violations
 
 
 def test_the_meter_catches_a_gate_that_paces_to_the_whole_share(monkeypatch):
     def to_the_whole_share(self, fleet, link, now_s):
         rightly(self, fleet, link, now_s)
-        self._most_bytes_per_s, self._framing_bytes = link.reserved_bytes_per_s, 0
+        self._max_bytes_per_s, self._framing_bytes = link.reserved_bytes_per_s, 0
 
-    rightly = SlicePace.__init__
-    monkeypatch.setattr(SlicePace, "__init__", to_the_whole_share)
+    rightly = CreditPacer.__init__
+    monkeypatch.setattr(CreditPacer, "__init__", to_the_whole_share)
     assert all(cache_peak_of_leased(seed, reserved_gbps) > 1 for seed, reserved_gbps, _ in STORMS)
     # It still fills only 90% of the share, so on the wider links the other senders only just take it over.
     assert sum(storm(seed, reserved_gbps).violations > 0 for seed, reserved_gbps, _ in STORMS) >= 2
@@ -124,11 +124,11 @@ def test_the_meter_catches_senders_that_skip_their_pacers(monkeypatch):
     assert storm(0, 0.15, seconds=10).violations
 
 
-def test_a_pacer_keeps_to_its_own_allowance():
+def test_a_pacer_keeps_to_its_own_sender_quota():
     """The storm cannot tell: idle senders leave room in the share for four times as much."""
     rig = Rig(two_regions(1, reserved_gbps=0.15))
-    fleet, host = rig.cluster.charter.fleet, rig.cluster.add("a-scheduler-0", "scheduler", "a", Node)
-    allowance, sent_s = Shares(fleet, fleet.links[0]).allowance("scheduler"), []
+    fleet, host = rig.cluster.config.fleet, rig.cluster.add("a-scheduler-0", "scheduler", "a", Node)
+    sender_quota, sent_s = LinkQuotas(fleet, fleet.links[0]).sender_quota("scheduler"), []
     pacer = Pacer(host, fleet, "b", lambda: sent_s.append(rig.now_s))
     rig.run(3)
     for _ in range(300):
@@ -137,14 +137,14 @@ def test_a_pacer_keeps_to_its_own_allowance():
         rig.run(0.01)
     peak_bytes = 10_000 * max(sum(from_s <= at_s <= from_s + 1 for at_s in sent_s) for from_s in sent_s)
     # One burst is held back, for a sender that is frozen with it in hand.
-    assert 0.9 < peak_bytes / (allowance.bytes_per_s - allowance.burst_bytes) <= 1
+    assert 0.9 < peak_bytes / (sender_quota.bytes_per_s - sender_quota.burst_bytes) <= 1
 
 
 def test_the_longest_prompts_pass_in_order_on_the_narrowest_link_and_the_queue_is_bounded():
     rig = Rig(two_regions(1, reserved_gbps=0.1))
     host = rig.cluster.add("a-scheduler-0", "scheduler", "a", Node)
     sent = []
-    pacer = Pacer(host, rig.cluster.charter.fleet, "b", sent.append)
+    pacer = Pacer(host, rig.cluster.config.fleet, "b", sent.append)
     for number in range(100):
         pacer.send(LONGEST_PROMPT_BYTES, number)
     rig.run(4)
@@ -154,15 +154,15 @@ def test_the_longest_prompts_pass_in_order_on_the_narrowest_link_and_the_queue_i
 
 @pytest.mark.parametrize("name", BUILT_IN)
 @pytest.mark.parametrize("scale", [0.05, 1, 4])
-def test_the_allowances_and_the_leased_part_never_add_up_to_more_than_the_share(name, scale):
+def test_the_sender_quotas_and_the_leased_part_never_add_up_to_more_than_the_share(name, scale):
     fleet = load_fleet(name, scale)
     for link in fleet.links:
-        shares, region = Shares(fleet, link), fleet.region_named[link.source]
+        shares, region = LinkQuotas(fleet, link), fleet.region_named[link.source]
         senders = {"scheduler": region.schedulers, "decode": region.quota_pods, "link": region.gates}
         senders |= {"controller": fleet.controllers, "world": 1, "guest": region.guests}
-        fixed = sum(count * shares.allowance(role).bytes_per_s for role, count in senders.items())
+        fixed = sum(count * shares.sender_quota(role).bytes_per_s for role, count in senders.items())
         assert fixed + shares.leased_bytes_per_s < link.reserved_bytes_per_s
-        assert shares.allowance("scheduler").burst_bytes > LONGEST_PROMPT_BYTES
+        assert shares.sender_quota("scheduler").burst_bytes > LONGEST_PROMPT_BYTES
 
 
 def test_a_link_too_narrow_for_its_senders_is_refused_by_name(tmp_path):

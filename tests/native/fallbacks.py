@@ -1,10 +1,10 @@
 import pytest
 
-from lanternfall.native import TWIN_OF
+from lanternfall.native import FALLBACK_OF
 
 
-def twin_of(compiled):
+def fallback_of(compiled):
     """The Python that `compiled` stands in for. Call it at the top of a test module, which it may skip."""
-    if compiled not in TWIN_OF:
+    if compiled not in FALLBACK_OF:
         pytest.skip("the native modules are not built, or are switched off", allow_module_level=True)
-    return TWIN_OF[compiled]
+    return FALLBACK_OF[compiled]

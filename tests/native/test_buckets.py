@@ -5,9 +5,9 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from lanternfall.native.buckets import WAYS, holders, put, remove
-from tests.native.fallbacks import twin_of
+from tests.native.fallbacks import fallback_of
 
-SLOW = {each: twin_of(each) for each in (holders, put, remove)}
+SLOW = {each: fallback_of(each) for each in (holders, put, remove)}
 KEYS = [Random(n).randbytes(8) for n in range(40)]
 
 keys = st.lists(st.sampled_from(KEYS), max_size=20).map(b"".join)

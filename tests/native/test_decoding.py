@@ -5,9 +5,9 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from lanternfall.native.decoding import COLUMNS, OWNER, short_of_room, step_to
-from tests.native.fallbacks import twin_of
+from tests.native.fallbacks import fallback_of
 
-slow_short_of_room, slow_step_to = twin_of(short_of_room), twin_of(step_to)
+slow_short_of_room, slow_step_to = fallback_of(short_of_room), fallback_of(step_to)
 ALPHABET = np.arange(7, 1008, dtype=np.uint32)
 
 

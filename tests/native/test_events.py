@@ -5,37 +5,42 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from lanternfall.native.events import HOLE, KEY_BYTES, Pen, digest_of, write_rows
+from lanternfall.native.events import HOLE, KEY_BYTES, SseEncoder, digest_of, write_rows
 from lanternfall.protocol.request_token_rows import ROW_TOKENS, ROW_WORDS, pack_row, unpack_rows
-from tests.native.fallbacks import twin_of
+from tests.native.fallbacks import fallback_of
 
 WORD = st.integers(0, 2**32 - 1)
 LONG = st.integers(0, 2**64 - 1)
 TIME_S = st.floats(0, 1e9)
 PATTERN = st.lists(st.binary(max_size=300), max_size=5).map(HOLE.join)
 KEY = st.binary(min_size=KEY_BYTES, max_size=KEY_BYTES) | st.just(b"")
-PEN = st.tuples(st.integers(0, 2**31), LONG, LONG, TIME_S, KEY, PATTERN)
+SSE_ENCODER = st.tuples(st.integers(0, 2**31), LONG, LONG, TIME_S, KEY, PATTERN)
 
 
 def make(kind, position, digest, digest_key, deadline_s, key, pattern):
-    pen = kind(position, digest, digest_key, deadline_s)
-    pen.key, pen.pattern = key, pattern
-    return pen
+    sse_encoder = kind(position, digest, digest_key, deadline_s)
+    sse_encoder.key, sse_encoder.pattern = key, pattern
+    return sse_encoder
 
 
-@given(PEN, st.lists(WORD, max_size=600), st.binary(max_size=5000), st.integers(0, 255), TIME_S)
-def test_an_event_is_its_twins(facts, tokens, text, end, now_s):
+@given(SSE_ENCODER, st.lists(WORD, max_size=600), st.binary(max_size=5000), st.integers(0, 255), TIME_S)
+def test_an_event_is_its_fallbacks(facts, tokens, text, end, now_s):
     def outcome(kind):
-        pen = make(kind, *facts)
-        return pen.event(array("I", tokens), text, end, now_s), pen.position, pen.digest, pen.written_s
+        sse_encoder = make(kind, *facts)
+        return (
+            sse_encoder.event(array("I", tokens), text, end, now_s),
+            sse_encoder.position,
+            sse_encoder.digest,
+            sse_encoder.written_s,
+        )
 
-    assert outcome(Pen) == outcome(twin_of(Pen))
+    assert outcome(SseEncoder) == outcome(fallback_of(SseEncoder))
 
 
 @given(st.lists(WORD, max_size=600), st.integers(0, 600), LONG)
-def test_a_digest_is_its_twins_however_the_tokens_are_grouped(tokens, cut, key):
+def test_a_digest_is_its_fallbacks_however_the_tokens_are_grouped(tokens, cut, key):
     head, tail = array("I", tokens[:cut]).tobytes(), array("I", tokens[cut:]).tobytes()
-    assert digest_of(tail, key, digest_of(head, key)) == twin_of(digest_of)(head + tail, key)
+    assert digest_of(tail, key, digest_of(head, key)) == fallback_of(digest_of)(head + tail, key)
 
 
 ROW = st.tuples(
@@ -47,33 +52,40 @@ ROW = st.tuples(
 
 
 @given(
-    st.lists(st.tuples(PEN, st.booleans()), max_size=4),
+    st.lists(st.tuples(SSE_ENCODER, st.booleans()), max_size=4),
     st.lists(ROW, max_size=8),
     st.lists(st.binary(max_size=900), min_size=3, max_size=4),
     st.sampled_from([[], [None]]),
     TIME_S,
 )
-def test_rows_are_written_as_by_the_twin(pens, rows, texts, fragment, now_s):
+def test_rows_are_written_as_by_the_fallback(sse_encoders, rows, texts, fragment, now_s):
     def outcome(kind, write):
-        own, written = {slot: make(kind, *facts) for slot, (facts, _) in enumerate(pens)}, []
-        for slot, (_, may_write) in enumerate(pens):
+        own, written = {slot: make(kind, *facts) for slot, (facts, _) in enumerate(sse_encoders)}, []
+        for slot, (_, may_write) in enumerate(sse_encoders):
             own[slot].write = written.append if may_write else None
         result = write(own, np.array(rows, np.uint32).reshape(-1, ROW_WORDS), texts + fragment, now_s)
-        return result, written, [(pen.position, pen.digest, pen.written_s) for pen in own.values()]
+        return (
+            result,
+            written,
+            [
+                (sse_encoder.position, sse_encoder.digest, sse_encoder.written_s)
+                for sse_encoder in own.values()
+            ],
+        )
 
-    assert outcome(Pen, write_rows) == outcome(twin_of(Pen), twin_of(write_rows))
+    assert outcome(SseEncoder, write_rows) == outcome(fallback_of(SseEncoder), fallback_of(write_rows))
 
 
 def test_a_write_may_close_every_stream():
-    pens = {slot: make(Pen, 0, 0, 0, 9.0, bytes(KEY_BYTES), HOLE) for slot in range(3)}
-    for slot in pens:
-        pens[slot].write = lambda chunk: pens.clear()
+    sse_encoders = {slot: make(SseEncoder, 0, 0, 0, 9.0, bytes(KEY_BYTES), HOLE) for slot in range(3)}
+    for slot in sse_encoders:
+        sse_encoders[slot].write = lambda chunk: sse_encoders.clear()
     rows = unpack_rows(b"".join(pack_row(slot, 0, bytes(4), 0) for slot in range(3)))
-    assert write_rows(pens, rows, [b"a"], 0.0) == (3, [1, 2])
+    assert write_rows(sse_encoders, rows, [b"a"], 0.0) == (3, [1, 2])
 
 
 def test_a_writes_exception_is_the_callers():
-    pen = make(Pen, 0, 0, 0, 9.0, bytes(KEY_BYTES), HOLE)
-    pen.write = lambda chunk: 1 / 0
+    sse_encoder = make(SseEncoder, 0, 0, 0, 9.0, bytes(KEY_BYTES), HOLE)
+    sse_encoder.write = lambda chunk: 1 / 0
     with pytest.raises(ZeroDivisionError):
-        write_rows({0: pen}, unpack_rows(pack_row(0, 0, bytes(4), 0)), [b"a"], 0.0)
+        write_rows({0: sse_encoder}, unpack_rows(pack_row(0, 0, bytes(4), 0)), [b"a"], 0.0)

@@ -5,9 +5,9 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from lanternfall.native.mixing import compute, state_from, sum_of_terms, write_steps
-from tests.native.fallbacks import twin_of
+from tests.native.fallbacks import fallback_of
 
-slow_compute, slow_state_from, slow_sum = map(twin_of, (compute, state_from, sum_of_terms))
+slow_compute, slow_state_from, slow_sum = map(fallback_of, (compute, state_from, sum_of_terms))
 
 tokens = st.integers(1, 600).map(lambda count: Random(count).randbytes(4 * count))
 positions = st.integers(0, 128_000) | st.integers(0, 1000).map(lambda blocks: 128 * blocks)
@@ -33,7 +33,7 @@ def test_states_agree_whether_or_not_a_bit_is_spoiled(tokens, at, flip):
 @given(st.lists(st.integers(0, 5), max_size=20), st.integers(0, 100))
 def test_replies_are_written_alike(counts, seed):
     written = []
-    for write in (write_steps, twin_of(write_steps)):
+    for write in (write_steps, fallback_of(write_steps)):
         states, words = np.random.default_rng(seed).integers(2**64, size=(2, 5), dtype=np.uint64)
         cursors, out = np.arange(0, 100, 20, np.uint64), np.zeros(100, np.uint32)
         write(states, words, cursors, np.arange(3, 1000, dtype=np.uint32), out, counts)

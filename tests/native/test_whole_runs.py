@@ -4,7 +4,7 @@ import sys
 
 import pytest
 
-from lanternfall.native import TWIN_OF
+from lanternfall.native import FALLBACK_OF
 from lanternfall.native.mixing import compute
 
 RUN = """
@@ -17,7 +17,9 @@ print(result)
 """
 
 
-@pytest.mark.skipif(compute not in TWIN_OF, reason="the native modules are not built, or are switched off")
+@pytest.mark.skipif(
+    compute not in FALLBACK_OF, reason="the native modules are not built, or are switched off"
+)
 def test_a_simulation_gives_the_same_result_without_them():
     native, pure = (
         subprocess.check_output([sys.executable, "-c", RUN], env=os.environ | {"LANTERNFALL_PURE": pure})

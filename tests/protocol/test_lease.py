@@ -3,7 +3,7 @@ from random import Random
 import pytest
 
 from lanternfall.config.loader import load_fleet
-from lanternfall.protocol.node import Charter, Node
+from lanternfall.protocol.node import ClusterConfig, Node
 from lanternfall.protocol.node_lease import Lease
 from lanternfall.protocol.reference import STAND_IN_ALPHABET
 from lanternfall_lab.sim.cluster import VirtualCluster
@@ -12,9 +12,9 @@ TERM_S = 3.0
 
 
 class Rival(Node):
-    def __init__(self, port, charter):
-        super().__init__(port, charter)
-        self.lease = Lease(port, "key", TERM_S)
+    def __init__(self, io, config):
+        super().__init__(io, config)
+        self.lease = Lease(io, "key", TERM_S)
 
     def start(self):
         self.lease.start()
@@ -22,7 +22,7 @@ class Rival(Node):
 
 def contest(seed=0):
     fleet = load_fleet("laptop")
-    cluster = VirtualCluster(Charter(fleet, b"", STAND_IN_ALPHABET), seed)
+    cluster = VirtualCluster(ClusterConfig(fleet, b"", STAND_IN_ALPHABET), seed)
     hosts = [cluster.add(region, "controller", region, Rival) for region in fleet.region_named]
     cluster.clock.run_until(1)
     return cluster, hosts

@@ -8,21 +8,23 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.config.loader import load_fleet, problems
-from lanternfall.protocol.control_messages_cloud import Order
-from lanternfall.protocol.node import Entry, Member
+from lanternfall.protocol.control_messages_cloud import LaunchOrder
+from lanternfall.protocol.node import Member, StoreEntry
 from lanternfall.providers import commands
 from lanternfall.providers.commands import CommandProvider, Commands
 
 FLEET = load_fleet("laptop")
 FLEET = replace(FLEET, regions=tuple(replace(region, max_pods=2) for region in FLEET.regions))
-POD, OTHER, THIRD = (Order(f"us-east-pod-{number}", "us-east", "decode", spot=True) for number in range(3))
+POD, OTHER, THIRD = (
+    LaunchOrder(f"us-east-pod-{number}", "us-east", "decode", spot=True) for number in range(3)
+)
 
 
 class World:
     """A store, a clock, a membership, and the commands that have been run."""
 
     def __init__(self, folder):
-        self.folder, self.now, self.entry = folder, 1000.0, Entry(b"", 0)
+        self.folder, self.now, self.entry = folder, 1000.0, StoreEntry(b"", 0)
         self.members = {"neighbour": Member("neighbour", "scheduler", "us-east", 1)}
         self.healthy, self.loses_answers, self.providers = set(), False, []
         (folder / "ran").touch()
@@ -32,7 +34,7 @@ class World:
 
     def swap(self, key, value, revision, then):
         if is_current := revision == self.entry.revision:
-            self.entry = Entry(value, revision + 1)
+            self.entry = StoreEntry(value, revision + 1)
         then(None if self.loses_answers else is_current and self.entry.revision)
 
     def controller(self, start="true", stop="true", **settings):
@@ -40,10 +42,10 @@ class World:
             name: f"echo {name} $LANTERNFALL_POD >> ran; {then}"
             for name, then in (("start", start), ("stop", stop))
         }
-        port = SimpleNamespace(
+        io = SimpleNamespace(
             store=self, me=Member("controller", "controller", "us-east", len(self.providers) + 1)
         )
-        node = SimpleNamespace(port=port, members=self.members, charter=SimpleNamespace(fleet=FLEET))
+        node = SimpleNamespace(io=io, members=self.members, config=SimpleNamespace(fleet=FLEET))
         made = CommandProvider(Commands(**noted, **settings), self.folder, {}, None, node)
         made._healthy = lambda members: asyncio.sleep(0, {each.name for each in members} & self.healthy)
         self.providers.append(made)

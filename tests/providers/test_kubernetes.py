@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from lanternfall.protocol.control_messages_cloud import Listing, Order
+from lanternfall.protocol.control_messages_cloud import LaunchOrder, Listing
 from lanternfall.providers import kubernetes
 from lanternfall.providers.kubernetes_provider import AWAIT_FENCE_S, KubernetesProvider
 from tests.api.rig import eventually
@@ -16,26 +16,26 @@ from tests.deploy.api_server import api_server
 FLEET = small_fleet(2)  # Each region's quota is two pods.
 
 
-def order(number: int, region: str = "us-east", spot: bool = True) -> Order:
-    return Order(f"{region}-pod-{number}", region, "decode", spot)
+def order(number: int, region: str = "us-east", spot: bool = True) -> LaunchOrder:
+    return LaunchOrder(f"{region}-pod-{number}", region, "decode", spot)
 
 
 class Leader:
     def __init__(self, places: dict, term: int) -> None:
         self.term, self.now_s, self.listing = term, 0.0, None
         node = SimpleNamespace(
-            charter=SimpleNamespace(fleet=FLEET), port=SimpleNamespace(now_s=lambda: self.now_s)
+            config=SimpleNamespace(fleet=FLEET), io=SimpleNamespace(now_s=lambda: self.now_s)
         )
         self.provider = KubernetesProvider(places, node)
 
-    def ask(self, *launches: Order, end: str | None = None) -> None:
+    def ask(self, *launches: LaunchOrder, end: str | None = None) -> None:
         for each in launches:
             self.provider.launch(self.term, each)
         if end:
             self.provider.terminate(self.term, end)
         self.provider.ask_listing(self.term, lambda listing: setattr(self, "listing", listing))
 
-    async def settle(self, *launches: Order, end: str | None = None) -> Listing:
+    async def settle(self, *launches: LaunchOrder, end: str | None = None) -> Listing:
         """Gives the orders once, and then as many rounds as it takes for all that follows from them."""
         for first in (True, False, False, False):
             self.ask(*launches, end=end) if first else self.ask()

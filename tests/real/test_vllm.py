@@ -144,7 +144,7 @@ def test_streams_continue_when_their_engine_is_killed(engines, start_cluster):
     moved = sum(
         plan_of(cluster, reply)["decode_pod"] != pod for reply, pod in zip(replies, pods, strict=True)
     )
-    parted = sum(not load_tokenizer().characters.are_plain(reply.tokens) for reply in replies)
+    parted = sum(not load_tokenizer().detokenizer.are_plain(reply.tokens) for reply in replies)
     print(
         f"\n{moved} streams moved, the longest gap was {worst_gap_s:.2f} s, {parted} had parts of characters"
     )

@@ -1,22 +1,22 @@
 from msgspec.structs import replace
 
 from lanternfall.protocol.node import Member
-from lanternfall.runtime.membership_roll import DOUBT_S, Roll
+from lanternfall.runtime.membership_roll import DOUBT_S, MemberList
 
 ME, POD = Member("me", "scheduler", "east", 1), Member("pod", "decode", "east", 5)
 
 
-def roll(heard_at_s: float = 0.0) -> Roll:
-    return Roll(ME, [POD], lambda member: heard_at_s)
+def member_list(heard_at_s: float = 0.0) -> MemberList:
+    return MemberList(ME, [POD], lambda member: heard_at_s)
 
 
-def members_after(view: Roll, now_s: float) -> list[Member]:
+def members_after(view: MemberList, now_s: float) -> list[Member]:
     view.settle(now_s)
     return [member for member in view.members.values() if member != ME]
 
 
 def test_a_goodbye_counts_at_once_but_not_from_an_earlier_incarnation():
-    view = roll()
+    view = member_list()
     view.left(replace(POD, incarnation=4))
     assert members_after(view, 0) == [POD]
     view.left(POD)
@@ -24,7 +24,7 @@ def test_a_goodbye_counts_at_once_but_not_from_an_earlier_incarnation():
 
 
 def test_an_expiry_waits_in_case_the_member_rejoins():
-    gone, back = roll(), roll()
+    gone, back = member_list(), member_list()
     for view in (gone, back):
         view.expired("pod", 100)
         assert members_after(view, 101) == [POD]
@@ -34,14 +34,14 @@ def test_an_expiry_waits_in_case_the_member_rejoins():
 
 
 def test_an_expiry_is_not_believed_while_the_member_still_talks_to_us():
-    view = roll(heard_at_s=199)
+    view = member_list(heard_at_s=199)
     view.expired("pod", 100)
     assert members_after(view, 200) == [POD]
     assert members_after(view, 200 + DOUBT_S) == []
 
 
 def test_time_in_which_nobody_could_rejoin_does_not_count_against_them():
-    view = roll()
+    view = member_list()
     view.expired("pod", 100)
     view.back_in_touch(108)  # An election took this long.
     assert members_after(view, 108) == [POD]
@@ -49,20 +49,20 @@ def test_time_in_which_nobody_could_rejoin_does_not_count_against_them():
 
 
 def test_a_handshake_outranks_a_store_that_is_behind():
-    view, restarted = roll(heard_at_s=109), replace(POD, incarnation=6)
+    view, restarted = member_list(heard_at_s=109), replace(POD, incarnation=6)
     view.met(restarted)
     view.joined(POD, 100)
     assert members_after(view, 110) == [restarted]
 
 
 def test_a_node_that_restarts_with_its_clock_set_back_replaces_its_silent_self():
-    view, restarted = roll(), replace(POD, incarnation=1, address="elsewhere:1")
+    view, restarted = member_list(), replace(POD, incarnation=1, address="elsewhere:1")
     view.joined(restarted, 100)
     assert members_after(view, 101 + DOUBT_S) == [restarted]
 
 
 def test_an_empty_store_drops_nobody_who_rejoins_in_time_and_never_me():
-    view = roll()
+    view = member_list()
     view.listed([], 100)
     assert members_after(view, 100 + 2 * DOUBT_S) == [POD]
     assert members_after(view, 101 + 3 * DOUBT_S) == []
@@ -70,7 +70,7 @@ def test_an_empty_store_drops_nobody_who_rejoins_in_time_and_never_me():
 
 
 def test_a_node_that_was_itself_expired_gives_its_neighbours_longer_to_come_back():
-    view = roll()
+    view = member_list()
     view.expired(POD.name, 100)
     view.expired(ME.name, 100)
     view.back_in_touch(100)

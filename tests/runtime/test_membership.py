@@ -5,7 +5,7 @@ from unittest.mock import AsyncMock
 
 from lanternfall.protocol.node import Member
 from lanternfall.runtime import membership
-from lanternfall.runtime.membership_roll import DOUBT_S, Roll
+from lanternfall.runtime.membership_roll import DOUBT_S, MemberList
 from lanternfall.runtime.store import StoreAway
 
 ME, POD = Member("me", "scheduler", "east", 1), Member("pod", "decode", "east", 5)
@@ -17,7 +17,7 @@ async def test_an_election_does_not_count_against_an_expired_member_though_polls
     async def rest(for_s):
         nonlocal now_s
         now_s += for_s
-        if POD.name not in roll.members or now_s > 100:
+        if POD.name not in member_list.members or now_s > 100:
             raise asyncio.CancelledError
 
     async def ask_the_leader(key):
@@ -28,8 +28,8 @@ async def test_an_election_does_not_count_against_an_expired_member_though_polls
     monkeypatch.setattr(membership, "rest", rest)
     monkeypatch.setattr(membership.Membership, "_catch_up", AsyncMock())  # A replica answers: no news.
     table = SimpleNamespace(connection=None, get=ask_the_leader, put=AsyncMock(return_value=1))
-    roll = Roll(ME, [POD], lambda member: 0.0)
-    roll.expired(POD.name, now_s)
+    member_list = MemberList(ME, [POD], lambda member: 0.0)
+    member_list.expired(POD.name, now_s)
     with suppress(asyncio.CancelledError):
-        await membership.Membership(ME, table, roll, lambda: None).follow()
+        await membership.Membership(ME, table, member_list, lambda: None).follow()
     assert DOUBT_S - 1.5 < now_s - elected_at_s <= DOUBT_S + 3  # Polls are up to 1.5 s apart.

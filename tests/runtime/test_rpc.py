@@ -16,10 +16,10 @@ from lanternfall.config.loader import load_fleet
 from lanternfall.protocol.control_messages_control import Drain, Prices
 from lanternfall.protocol.control_messages_links import Probe
 from lanternfall.protocol.control_messages_messages import all_kinds
-from lanternfall.protocol.node import Charter, Member, Node
+from lanternfall.protocol.node import ClusterConfig, Member, Node
 from lanternfall.protocol.reference import STAND_IN_ALPHABET
 from lanternfall.runtime.connection_frames import frame
-from lanternfall.runtime.rpc import SocketPort
+from lanternfall.runtime.rpc import SocketIO
 from lanternfall.runtime.rpc_outbox import MAX_QUEUED_BYTES
 from lanternfall_lab.emulation.link_emulator import Emulator
 
@@ -45,9 +45,9 @@ def member(name: str, region: str = "us-east") -> Member:
 
 
 async def start(me: Member, *known: Member, secret: bytes = b"secret", **options) -> Listener:
-    charter = Charter(FLEET, secret, STAND_IN_ALPHABET)
-    node = Listener(SocketPort(me, charter, None, known, **options), charter)
-    await node.port.open(node, "127.0.0.1")
+    config = ClusterConfig(FLEET, secret, STAND_IN_ALPHABET)
+    node = Listener(SocketIO(me, config, None, known, **options), config)
+    await node.io.open(node, "127.0.0.1")
     return node
 
 
@@ -68,26 +68,26 @@ def drains(count: int) -> list[Drain]:
 @on_uvloop
 async def test_messages_arrive_in_order_and_a_stranger_is_known_from_its_handshake():
     bob = await start(member("bob"))
-    ann = await start(member("ann"), bob.port.me)
+    ann = await start(member("ann"), bob.io.me)
     for message in drains(5000):
-        ann.port.send("bob", message)
+        ann.io.send("bob", message)
     await until(lambda: len(bob.heard) == 5000)
     assert bob.heard == [("ann", message) for message in drains(5000)]
-    assert bob.members["ann"] == ann.port.me
+    assert bob.members["ann"] == ann.io.me
 
 
 @on_uvloop
 async def test_a_death_is_reported_and_the_next_incarnation_is_reached():
     bob = await start(member("bob"))
-    ann = await start(member("ann"), bob.port.me)
-    ann.port.send("bob", Drain(1, 1))
+    ann = await start(member("ann"), bob.io.me)
+    ann.io.send("bob", Drain(1, 1))
     await until(lambda: bob.heard)
-    bob.port.close()
+    bob.io.close()
     await until(lambda: ann.down == ["bob"])
-    ann.port.send("bob", Drain(2, 1))
+    ann.io.send("bob", Drain(2, 1))
     await until(lambda: ann.down == ["bob", "bob"])  # Refused.
-    bob = await start(replace(bob.port.me, incarnation=2))
-    ann.port.send("bob", Drain(3, 1))
+    bob = await start(replace(bob.io.me, incarnation=2))
+    ann.io.send("bob", Drain(3, 1))
     await until(lambda: bob.heard)
     assert bob.heard == [("ann", Drain(3, 1))]
     assert ann.members["bob"].incarnation == 2
@@ -96,21 +96,21 @@ async def test_a_death_is_reported_and_the_next_incarnation_is_reached():
 @on_uvloop
 async def test_a_node_that_was_given_up_for_dead_is_known_again_when_it_speaks():
     bob = await start(member("bob"))
-    ann = await start(member("ann"), bob.port.me)
-    ann.port.send("bob", Drain(1, 1))
+    ann = await start(member("ann"), bob.io.me)
+    ann.io.send("bob", Drain(1, 1))
     await until(lambda: bob.heard)
-    bob.port.roll.expired("ann", 0)
-    bob.port.roll.settle(bob.port.now_s() + 60)
-    bob.port.spread_news()
+    bob.io.member_list.expired("ann", 0)
+    bob.io.member_list.settle(bob.io.now_s() + 60)
+    bob.io.spread_news()
     assert "ann" not in bob.members
-    await until(lambda: ann.port.send("bob", Drain(2, 1)) or "ann" in bob.members)
+    await until(lambda: ann.io.send("bob", Drain(2, 1)) or "ann" in bob.members)
 
 
 @on_uvloop
 async def test_a_node_with_another_secret_is_neither_heard_nor_listed():
     bob = await start(member("bob"))
-    eve = await start(member("eve"), bob.port.me, secret=b"a guess")
-    eve.port.send("bob", Drain(1, 1))
+    eve = await start(member("eve"), bob.io.me, secret=b"a guess")
+    eve.io.send("bob", Drain(1, 1))
     await until(lambda: eve.down)
     assert (bob.heard, list(bob.members)) == ([], ["bob"])
 
@@ -120,11 +120,11 @@ async def test_tls_admits_only_the_clusters_own_certificates(tmp_path):
     ours, theirs = tls_from(tmp_path / "ours", []), tls_from(tmp_path / "theirs", [])
     bob = await start(member("bob"), tls=ours)
     for tls in (theirs, None):
-        eve = await start(member("eve"), bob.port.me, tls=tls)
-        eve.port.send("bob", Drain(1, 1))
+        eve = await start(member("eve"), bob.io.me, tls=tls)
+        eve.io.send("bob", Drain(1, 1))
         await until(lambda eve=eve: eve.down)
-    ann = await start(member("ann"), bob.port.me, tls=ours)
-    ann.port.send("bob", Drain(2, 1))
+    ann = await start(member("ann"), bob.io.me, tls=ours)
+    ann.io.send("bob", Drain(2, 1))
     await until(lambda: bob.heard)
     assert bob.heard == [("ann", Drain(2, 1))]
 
@@ -132,32 +132,32 @@ async def test_tls_admits_only_the_clusters_own_certificates(tmp_path):
 @on_uvloop
 async def test_a_handler_that_raises_costs_one_message():
     bob = await start(member("bob"))
-    ann = await start(member("ann"), bob.port.me)
-    ann.port.send("bob", Drain(term=13, within_s=0))
-    ann.port.send("bob", Drain(14, 0))
+    ann = await start(member("ann"), bob.io.me)
+    ann.io.send("bob", Drain(term=13, within_s=0))
+    ann.io.send("bob", Drain(14, 0))
     await until(lambda: bob.heard)
-    assert (bob.port.troubles, ann.down) == ({"core_error": 1}, [])
+    assert (bob.io.troubles, ann.down) == ({"core_error": 1}, [])
 
 
 @on_uvloop
 async def test_a_malformed_frame_drops_that_connection_only():
     bob = await start(member("bob"))
-    ann = await start(member("ann"), bob.port.me)
-    ann.port.send("bob", Drain(term=-1, within_s=0))
+    ann = await start(member("ann"), bob.io.me)
+    ann.io.send("bob", Drain(term=-1, within_s=0))
     await until(lambda: ann.down)
-    ann.port.send("bob", Drain(1, 0))
+    ann.io.send("bob", Drain(1, 0))
     await until(lambda: bob.heard)
-    assert (bob.heard, bob.port.troubles) == ([("ann", Drain(1, 0))], {"protocol_error": 1})
+    assert (bob.heard, bob.io.troubles) == ([("ann", Drain(1, 0))], {"protocol_error": 1})
 
 
 @on_uvloop
 async def test_a_kind_of_message_from_a_later_release_is_skipped():
     bob = await start(member("bob"))
-    ann = await start(member("ann"), bob.port.me)
-    ann.port.send("bob", ("KindOfTheFuture", 1, 2))
-    ann.port.send("bob", ("Drain", 1, 0, None, "a field of the future"))
+    ann = await start(member("ann"), bob.io.me)
+    ann.io.send("bob", ("KindOfTheFuture", 1, 2))
+    ann.io.send("bob", ("Drain", 1, 0, None, "a field of the future"))
     await until(lambda: bob.heard)
-    assert (bob.heard, bob.port.troubles, ann.down) == ([("ann", Drain(1, 0))], {"unknown_kind": 1}, [])
+    assert (bob.heard, bob.io.troubles, ann.down) == ([("ann", Drain(1, 0))], {"unknown_kind": 1}, [])
 
 
 @on_uvloop
@@ -172,16 +172,16 @@ async def test_noise_before_or_after_the_handshake_never_reaches_the_event_loop(
         noise = rng.choice(
             [rng.randbytes(9), frame(rng.randbytes(9)), frame(plausible), frame(b"\x91" * 999)]
         )
-        _, stranger = await asyncio.open_connection(*bob.port.me.address.split(":"))
+        _, stranger = await asyncio.open_connection(*bob.io.me.address.split(":"))
         stranger.write(noise)
         stranger.close()
-        ann = await start(member("ann"), bob.port.me)
-        ann.port._post(ann.port._new_outbox("bob", ann.port._outboxes, 1), noise)
-        await until(lambda ann=ann: ann.down or ann.port._outboxes["bob"].is_open)
+        ann = await start(member("ann"), bob.io.me)
+        ann.io._post(ann.io._new_outbox("bob", ann.io._outboxes, 1), noise)
+        await until(lambda ann=ann: ann.down or ann.io._outboxes["bob"].is_open)
         await asyncio.sleep(0)
-        ann.port.close()
-        PORTS.give_back(int(ann.port.me.address.split(":")[1]))
-    assert bob.port.troubles["protocol_error"] > 300
+        ann.io.close()
+        PORTS.give_back(int(ann.io.me.address.split(":")[1]))
+    assert bob.io.troubles["protocol_error"] > 300
     assert escaped == []
 
 
@@ -191,8 +191,8 @@ async def test_what_waits_for_a_frozen_peer_is_bounded():
     server = await asyncio.start_server(lambda reader, writer: asyncio.sleep(5), *frozen.address.split(":"))
     ann = await start(member("ann"), frozen)
     for _ in range(50):
-        ann.port.send("bob", Prices(1, {"x" * 2**20: 1.0}))
-    assert ann.port.troubles["full_queue"] == 50 - (MAX_QUEUED_BYTES // 2**20 - 1)
+        ann.io.send("bob", Prices(1, {"x" * 2**20: 1.0}))
+    assert ann.io.troubles["full_queue"] == 50 - (MAX_QUEUED_BYTES // 2**20 - 1)
     server.close()
 
 
@@ -201,20 +201,20 @@ async def test_between_regions_messages_take_the_links_time_and_cache_is_charged
     wire = Emulator(FLEET, "us-east", "eu-west", secret=b"secret")
     via = {"eu-west": f"127.0.0.1:{await wire.listen('127.0.0.1', 0)}"}
     bob = await start(member("bob", "eu-west"))
-    ann = await start(member("ann"), bob.port.me, via=via)
+    ann = await start(member("ann"), bob.io.me, via=via)
     began_s = time.monotonic()
-    ann.port.send("bob", Drain(1, 1))
+    ann.io.send("bob", Drain(1, 1))
     await until(lambda: bob.heard)
     assert time.monotonic() - began_s > FLEET.rtt_s("us-east", "eu-west")
-    assert not ann.port.ready_for_bulk("bob")
-    await until(lambda: ann.port.ready_for_bulk("bob"))
-    ann.port.send("bob", Probe(charged_bytes=50_000_000, number=1))
+    assert not ann.io.ready_for_bulk("bob")
+    await until(lambda: ann.io.ready_for_bulk("bob"))
+    ann.io.send("bob", Probe(charged_bytes=50_000_000, number=1))
     await until(lambda: len(bob.heard) == 2)
     carried = next(reading.carried_bytes for reading in wire.readings() if reading.source == "us-east")
     assert 50_000_000 <= carried < 50_500_000
 
-    eve = await start(member("eve"), bob.port.me, secret=b"a guess", via=via)
-    eve.port.send("bob", Drain(1, 1))
+    eve = await start(member("eve"), bob.io.me, secret=b"a guess", via=via)
+    eve.io.send("bob", Drain(1, 1))
     await until(lambda: eve.down)
     assert carried == next(
         reading.carried_bytes for reading in wire.readings() if reading.source == "us-east"
@@ -224,10 +224,10 @@ async def test_between_regions_messages_take_the_links_time_and_cache_is_charged
 
 @on_uvloop
 async def test_timers_fire_in_order_and_never_early():
-    port, rng, fired = (await start(member("ann"))).port, Random(1), []
-    due = [port.now_s() + rng.random() * 0.05 for _ in range(200)]
+    io, rng, fired = (await start(member("ann"))).io, Random(1), []
+    due = [io.now_s() + rng.random() * 0.05 for _ in range(200)]
     for at_s in due:
-        port.call_at(at_s, lambda at_s: fired.append((at_s, port.now_s())), at_s)
+        io.call_at(at_s, lambda at_s: fired.append((at_s, io.now_s())), at_s)
     await until(lambda: len(fired) == 200)
     assert [at_s for at_s, _ in fired] == sorted(due)
     assert all(now_s >= at_s for at_s, now_s in fired)

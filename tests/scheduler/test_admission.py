@@ -125,7 +125,7 @@ def test_a_small_tenant_is_served_while_a_large_one_floods_the_fleet():
 @pytest.mark.parametrize("leader_stays", [True, False])
 def test_a_request_that_waits_for_anothers_prefill_is_told_what_it_really_found(leader_stays):
     rig, prompt, hits = Rig(decode=1), text(60_000), []
-    rig.schedulers()[0].door.measured = lambda request, cached_tokens: hits.append(cached_tokens)
+    rig.schedulers()[0].api_server.measured = lambda request, cached_tokens: hits.append(cached_tokens)
     rig.ask(prompt, cancels_after_s=None if leader_stays else 0.1)
     rig.run_for(0.05)
     follower = rig.ask(prompt)
@@ -139,7 +139,7 @@ def test_a_burst_waits_oldest_first_for_as_long_as_the_operator_allows(wait_s, s
     rig = Rig(decode=1, engine="server", lanes=1)
     (scheduler,) = rig.schedulers()
     objectives = Objectives(admission_wait_ms=1000 * wait_s, shed=0)
-    scheduler.reconfigure(replace(scheduler.charter.fleet, objectives=objectives))
+    scheduler.reconfigure(replace(scheduler.config.fleet, objectives=objectives))
     clients = []
     for _ in range(100):
         clients.append(rig.ask(2000, 2))
@@ -150,7 +150,7 @@ def test_a_burst_waits_oldest_first_for_as_long_as_the_operator_allows(wait_s, s
     assert all(wait_s <= c.ended_s - c.sent_s < wait_s + 1 for c in clients if not c.accepted)
     if wait_s:
         assert sum(number < len(accepted) + 8 for number in accepted) >= len(accepted) - 2
-    assert scheduler.tally.offers < 8 * 100 + 300 * rig.clock.now_s
+    assert scheduler.counters.offers < 8 * 100 + 300 * rig.clock.now_s
 
 
 @pytest.mark.parametrize("resumes_after_s", [1.5, 10], ids=["while it runs", "after it has ended"])
@@ -162,7 +162,7 @@ def test_a_resume_is_told_a_hit_that_was_not_known_when_its_request_was_accepted
     request_id, scheduler = follower.id, rig.schedulers()[0]
     rig.run_for(resumes_after_s)
     rig.tamper = lambda sender, to, message: hits.append(message) if type(message) is CacheHit else message
-    scheduler.port.send(pod_of(follower), Attach(1 << 32, request_id, 0, claim=False))
+    scheduler.io.send(pod_of(follower), Attach(1 << 32, request_id, 0, claim=False))
     rig.run_for(0.1)
     assert follower.placements[0].awaits_prefix and hits == [CacheHit(1 << 32, 7936)]
 
@@ -170,10 +170,10 @@ def test_a_resume_is_told_a_hit_that_was_not_known_when_its_request_was_accepted
 def test_the_sizer_is_told_of_work_that_waits_at_admission():
     rig = Rig(decode=1, engine="server", lanes=1)
     (scheduler,) = rig.schedulers()
-    fleet = replace(scheduler.charter.fleet, objectives=Objectives(admission_wait_ms=60_000))
+    fleet = replace(scheduler.config.fleet, objectives=Objectives(admission_wait_ms=60_000))
     scheduler.reconfigure(fleet)
-    telemetry, me = Telemetry(fleet), scheduler.port.me
-    scheduler.port.broadcast = lambda to, message, broadcast=scheduler.port.broadcast: (
+    telemetry, me = Telemetry(fleet), scheduler.io.me
+    scheduler.io.broadcast = lambda to, message, broadcast=scheduler.io.broadcast: (
         telemetry.on_demand(rig.clock.now_s, me, message)
         if isinstance(message, Demand)
         else broadcast(to, message)
@@ -190,12 +190,12 @@ def test_the_sizer_is_told_of_work_that_waits_at_admission():
 def test_clients_that_keep_a_pod_busy_for_ever_do_not_starve_one_another():
     rig = Rig(decode=1, engine="server", lanes=1)
     (scheduler,) = rig.schedulers()
-    scheduler.reconfigure(replace(scheduler.charter.fleet, objectives=Objectives(admission_wait_ms=60_000)))
+    scheduler.reconfigure(replace(scheduler.config.fleet, objectives=Objectives(admission_wait_ms=60_000)))
     while rig.clock.now_s < 90:
         for _ in range(128 - len(rig.clients.open)):
             rig.ask(2000, 2)
         rig.run_for(0.01)
-    assert (scheduler.tally.refused, rig.clients.seen["length"] > 300) == (0, True)
+    assert (scheduler.counters.refused, rig.clients.seen["length"] > 300) == (0, True)
 
 
 def test_flex_work_that_was_accepted_and_loses_its_pod_goes_before_new_requests():

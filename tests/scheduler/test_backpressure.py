@@ -7,7 +7,7 @@ from math import inf
 import pytest
 
 from lanternfall.protocol.messages import Urgency
-from lanternfall.scheduler.backpressure import Road
+from lanternfall.scheduler.backpressure import RegionBackpressure
 from lanternfall_lab.emulation.events import Kill, Partition, Preempt, SetLink
 from lanternfall_lab.options import Options, prepare
 from lanternfall_lab.sim.run import Simulation
@@ -29,16 +29,16 @@ def after_a_dip(policy, shed=0):
 
 
 @pytest.mark.parametrize("shed", [0, None], ids=["with no shedding", "by default"])
-def test_the_load_is_held_again_within_ten_seconds_of_a_jam(shed):
+def test_the_load_is_held_again_within_ten_seconds_of_congestion(shed):
     assert after_a_dip("lanternfall", shed).held
 
 
-def test_without_backing_off_the_jam_outlasts_its_cause():
+def test_without_backing_off_the_congestion_outlasts_its_cause():
     result = after_a_dip("no-back-off")
     assert result.good < 0.9 * result.offered
 
 
-def served_abroad(gbps, gates=True):
+def served_remotely(gbps, gates=True):
     rig = Rig(regions=2, decode=3)
     rig.faults.apply(Preempt(region="r0", fraction=1.0))
     if not gates:
@@ -64,7 +64,7 @@ def ask_steadily(rig, seconds):
 
 def flood_and_lose_a_pod(gates):
     """One accepted stream, and the share of a 2 Mb/s link that the prompts around it put to use."""
-    rig = served_abroad(0.002, gates)
+    rig = served_remotely(0.002, gates)
     accepted = rig.ask(text(4000), 400)
     flood = ask_steadily(rig, 4)
     rig.cluster.kill(pod_of(accepted))
@@ -81,7 +81,7 @@ def test_a_link_is_well_used_and_what_it_cannot_carry_is_refused(gates):
 
 
 def test_probes_soon_stop_crowding_a_link_that_has_collapsed():
-    rig = served_abroad(0.002)
+    rig = served_remotely(0.002)
     rig.run_for(10)
     flood = ask_steadily(rig, 8)
     rig.finish()
@@ -89,7 +89,7 @@ def test_probes_soon_stop_crowding_a_link_that_has_collapsed():
 
 
 @pytest.mark.parametrize("gates", [False, True])
-def test_a_recovery_goes_first_on_a_jammed_link(gates):
+def test_a_recovery_goes_first_on_a_congested_link(gates):
     accepted, _ = flood_and_lose_a_pod(gates)
     assert (accepted.outcome, len(accepted.placements)) == ("length", 2)
     assert stall_s(accepted) < 2
@@ -97,7 +97,7 @@ def test_a_recovery_goes_first_on_a_jammed_link(gates):
 
 @pytest.mark.parametrize("trouble", ["narrow", "cut"])
 def test_a_road_is_used_in_full_within_ten_seconds_of_clearing(trouble):
-    rig = served_abroad(0.0005 if trouble == "narrow" else 1)
+    rig = served_remotely(0.0005 if trouble == "narrow" else 1)
     if trouble == "cut":
         rig.faults.apply(Partition(regions=("r0",), for_s=5))
     ask_steadily(rig, 5)
@@ -108,14 +108,14 @@ def test_a_road_is_used_in_full_within_ten_seconds_of_clearing(trouble):
     assert {client.outcome for client in later} == {"length"}
 
 
-def road_after(*answers_late_s):
+def backpressure_after(*answers_late_s):
     """An offer a second, each answered that late, or never. With it, a time just before the next."""
-    road = Road()
+    backpressure = RegionBackpressure()
     for number, late_s in enumerate(answers_late_s):
-        road.note_offer(number, Urgency.NEW, 0.0, number)
+        backpressure.note_offer(number, Urgency.NEW, 0.0, number)
         if late_s is not None:
-            road.note_answer(number, number + late_s)
-    return road, len(answers_late_s) - 0.1
+            backpressure.note_answer(number, number + late_s)
+    return backpressure, len(answers_late_s) - 0.1
 
 
 NO_JAM = {
@@ -128,40 +128,40 @@ NO_JAM = {
 
 @pytest.mark.parametrize("answers_late_s", NO_JAM.values(), ids=NO_JAM)
 def test_this_is_no_jam(answers_late_s):
-    road, now_s = road_after(*answers_late_s)
-    assert road.room_tokens(Urgency.NEW, now_s) == inf
+    backpressure, now_s = backpressure_after(*answers_late_s)
+    assert backpressure.room_tokens(Urgency.NEW, now_s) == inf
 
 
 def test_silence_narrows_a_road_but_never_closes_it_for_good():
-    road, now_s = road_after(None, None, None)
-    assert road.room_tokens(Urgency.NEW, now_s) < 2000
-    assert road.room_tokens(Urgency.NEW, now_s + 4) == inf
+    backpressure, now_s = backpressure_after(None, None, None)
+    assert backpressure.room_tokens(Urgency.NEW, now_s) < 2000
+    assert backpressure.room_tokens(Urgency.NEW, now_s + 4) == inf
 
 
 def test_once_a_flood_has_drained_a_road_is_used_at_the_pace_at_which_it_drained():
-    road = Road()
+    backpressure = RegionBackpressure()
     for number in range(20):
-        road.note_offer(number, Urgency.NEW, 0.0, 0.0, tokens=4000)
+        backpressure.note_offer(number, Urgency.NEW, 0.0, 0.0, tokens=4000)
     for number in range(20):
-        road.note_answer(number, 0.2 + number * 0.05)
-    road.note_offer(20, Urgency.NEW, 0.0, 2.0, tokens=4000)
-    road.note_answer(20, 2.01)
-    assert road.room_tokens(Urgency.NEW, 2.04) < 4000 < road.room_tokens(Urgency.NEW, 2.06)
+        backpressure.note_answer(number, 0.2 + number * 0.05)
+    backpressure.note_offer(20, Urgency.NEW, 0.0, 2.0, tokens=4000)
+    backpressure.note_answer(20, 2.01)
+    assert backpressure.room_tokens(Urgency.NEW, 2.04) < 4000 < backpressure.room_tokens(Urgency.NEW, 2.06)
 
 
 def test_a_short_burst_says_nothing_of_the_pace_that_a_road_can_keep():
-    road = Road()
+    backpressure = RegionBackpressure()
     for number in range(3):
-        road.note_offer(number, Urgency.NEW, 0.0, 0.0, tokens=4000)
+        backpressure.note_offer(number, Urgency.NEW, 0.0, 0.0, tokens=4000)
     for number in range(3):
-        road.note_answer(number, 1.0 + number * 0.01)
-    road.note_offer(3, Urgency.NEW, 0.0, 2.0, tokens=4000)
-    road.note_answer(3, 2.01)
-    assert road.room_tokens(Urgency.NEW, 2.2) < 4000
+        backpressure.note_answer(number, 1.0 + number * 0.01)
+    backpressure.note_offer(3, Urgency.NEW, 0.0, 2.0, tokens=4000)
+    backpressure.note_answer(3, 2.01)
+    assert backpressure.room_tokens(Urgency.NEW, 2.2) < 4000
 
 
-def test_the_time_allowed_for_connecting_does_not_hide_a_jam():
-    road = Road()
+def test_the_time_allowed_for_connecting_does_not_hide_congestion():
+    backpressure = RegionBackpressure()
     for number, answer_in_s in enumerate((1.0, 1.0, 0.04)):
-        road.note_offer(number, Urgency.NEW, answer_in_s, 0.0)
-    assert road.pause_s(0.3) > 0
+        backpressure.note_offer(number, Urgency.NEW, answer_in_s, 0.0)
+    assert backpressure.pause_s(0.3) > 0

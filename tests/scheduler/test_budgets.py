@@ -13,16 +13,16 @@ def busy_rig(streams, **fleet):
     rig = Rig(**fleet)
     clients = [rig.ask(300, 800) for _ in range(streams)]
     rig.run_for(3)
-    return rig, clients, rig.schedulers()[0].tally
+    return rig, clients, rig.schedulers()[0].counters
 
 
 def test_after_a_false_alarm_short_silences_are_waited_out_and_a_real_loss_is_still_noticed():
-    rig, clients, tally = busy_rig(200, decode=4)
+    rig, clients, counters = busy_rig(200, decode=4)
     stutter(rig, [pod_of(clients[0])], 3, stopped_s=0.7, period_s=3)
-    assert (first := tally.failovers) > 10
+    assert (first := counters.failovers) > 10
     for pod in sorted({pod_of(client) for client in clients}) * 2:
         stutter(rig, [pod], 3, stopped_s=0.7, period_s=3)
-    assert tally.failovers == first
+    assert counters.failovers == first
     rig.cluster.kill(pod_of(clients[0]), silently=True)
     rig.finish()
     assert max(map(stall_s, clients)) < 1.5
@@ -38,19 +38,19 @@ def test_pods_that_are_really_lost_do_not_use_up_the_budget():
 
 
 def test_when_the_frames_of_healthy_pods_are_lost_only_some_streams_fail_over():
-    rig, _, tally = busy_rig(600, decode=4)
+    rig, _, counters = busy_rig(600, decode=4)
     rig.tamper = lambda sender, to, message: None if isinstance(message, TokenFrame) else message
     rig.run_for(1.5)
     rig.tamper = lambda sender, to, message: message
     rig.finish()
-    assert 0 < tally.failovers < 100
+    assert 0 < counters.failovers < 100
 
 
 def test_a_stream_that_resumes_after_its_scheduler_stalled_needs_no_failover():
     rig, clients, _ = busy_rig(20, schedulers=2)
     stutter(rig, ["r0-scheduler-0"], 0.8, stopped_s=0.25)
     scheduler, other = rig.schedulers()
-    moved = list(scheduler.outlet.by_request)
+    moved = list(scheduler.sequencer.by_request)
     for request in moved:
         scheduler.cancel(request)
     rig.run_for(1)

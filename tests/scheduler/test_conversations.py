@@ -2,7 +2,7 @@
 
 import pytest
 
-from lanternfall.protocol.messages import Declined, Offer, Shortage
+from lanternfall.protocol.messages import Declined, DeclineReason, Offer
 from lanternfall_lab.policies import cores_for
 from tests.scheduler.rig import Rig, memory_of, pod_of, text
 from tests.scheduler.test_servers import HOST_LINK, SERVER, longer
@@ -14,13 +14,13 @@ def evict(rig, name):
     rig.pod(name).hardware.evict(1.0)
 
 
-def declining(rig, shortage, applies, for_s):
+def declining(rig, decline_reason, applies, for_s):
     """For that long, the pods that the offers name answer that they have no room."""
     until_s = rig.clock.now_s + for_s
 
     def tamper(sender, to, message):
         if isinstance(message, Offer) and rig.clock.now_s < until_s and applies(to, message):
-            rig.pod(to).port.send(sender, Declined(message.attempt, to, shortage))
+            rig.pod(to).io.send(sender, Declined(message.attempt, to, decline_reason))
             return None
         return message
 
@@ -28,7 +28,7 @@ def declining(rig, shortage, applies, for_s):
 
 
 @pytest.mark.parametrize(("policy", "hits"), [("lanternfall", True), ("no-write-back", False)])
-def test_a_keeper_that_evicts_the_prompt_during_a_reply_is_sent_it_again(policy, hits):
+def test_a_kv_owner_that_evicts_the_prompt_during_a_reply_is_sent_it_again(policy, hits):
     rig = Rig(decode=8, cores=cores_for(policy), **SERVER)
     first = rig.ask(PROMPT, 200, ignore_eos=True)
     rig.run_for(4)
@@ -64,7 +64,7 @@ def test_a_server_with_no_room_for_the_prefill_still_supplies_its_prefix(policy,
     holder = first.placements[0].prefill_pod
     evict(rig, pod_of(first))
     rig.run_for(1)
-    declining(rig, Shortage.MEMORY, lambda to, offer: to == holder and offer.route[0].computes, for_s=10)
+    declining(rig, DeclineReason.MEMORY, lambda to, offer: to == holder and offer.route[0].computes, for_s=10)
     second = rig.ask(longer(PROMPT, 500), 2)
     rig.finish()
     assert second.placements[0].prefill_pod != holder
@@ -82,12 +82,12 @@ def test_a_long_context_waits_a_while_for_its_region_before_it_is_computed_in_an
     first = rig.ask(PROMPT, 2)
     rig.finish()
     rig.run_for(1)
-    region = rig.pod(pod_of(first)).port.me.region
-    declining(rig, Shortage.DECODE, lambda to, _: rig.pod(to).port.me.region == region, full_for_s)
+    region = rig.pod(pod_of(first)).io.me.region
+    declining(rig, DeclineReason.DECODE, lambda to, _: rig.pod(to).io.me.region == region, full_for_s)
     asked_s, second = rig.clock.now_s, rig.ask(longer(PROMPT, 500), 2)
     rig.finish()
     assert (second.placements[0].cached_tokens > 19_000) == hits
-    assert second.deliveries_s[0] - asked_s < rig.cluster.charter.fleet.ttft_s("large", 20_500)
+    assert second.deliveries_s[0] - asked_s < rig.cluster.config.fleet.ttft_s("large", 20_500)
 
 
 def tiered_rig(policy):

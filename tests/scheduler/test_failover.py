@@ -97,7 +97,7 @@ def test_with_notice_streams_move_with_their_cache_before_the_pod_goes():
     rig.run_for(2)
     assert rig.pod(doomed).jobs_now == 0
     rig.finish()
-    assert rig.schedulers()[0].tally.failovers == 0
+    assert rig.schedulers()[0].counters.failovers == 0
     assert max(stall_s(client) for client in clients) <= 0.25
 
 
@@ -121,7 +121,7 @@ def test_a_stream_that_is_out_of_memory_moves_though_its_scheduler_is_far():
     clients = [rig.ask(10, 700, flex=True) for _ in range(4)]
     rig.finish()
     assert len({pod_of(client) for client in clients}) == 2
-    assert rig.schedulers()[0].tally.failovers == 0
+    assert rig.schedulers()[0].counters.failovers == 0
 
 
 @pytest.mark.parametrize("kind", [Offer, Granted, Blocks, TokenFrame])
@@ -146,7 +146,7 @@ def test_the_controller_is_not_told_that_flex_work_was_late(flex, late):
     rig.run_for(2)
     host.wake()
     rig.finish()
-    assert rig.schedulers()[0].outlet.late == late
+    assert rig.schedulers()[0].sequencer.late == late
 
 
 def test_an_offer_that_nobody_answers_expires_soon_however_late_it_is_due():

@@ -3,7 +3,7 @@
 import pytest
 
 from lanternfall.protocol.messages import Offer, Urgency
-from lanternfall.scheduler.admission import Standing
+from lanternfall.scheduler.admission import QuotaStatus
 from lanternfall_lab.emulation.events import Kill
 from tests.scheduler.rig import Rig
 
@@ -66,11 +66,11 @@ def test_a_dominant_tenants_short_prefills_are_ordinary_work_until_they_alone_ex
             for _ in range(each_tick):
                 rig.ask(tokens, 2)
             rig.run_for(0.1)
-            far = rig.cluster.hosts["r1-scheduler-0"].node.placer.dominance
-            seen.add((far.standing("large", prefill_s=0.1), far.standing("large", prefill_s=2)))
+            remote = rig.cluster.hosts["r1-scheduler-0"].node.dispatcher.fair_share
+            seen.add((remote.quota_status("large", prefill_s=0.1), remote.quota_status("large", prefill_s=2)))
         return seen
 
-    within, dominant = Standing.WITHIN_SHARE, Standing.DOMINANT
+    within, dominant = QuotaStatus.WITHIN_SHARE, QuotaStatus.DOMINANT
     assert (within, dominant) in standings(20_000, 3) and (dominant, dominant) not in standings(20_000, 3)
     assert (dominant, dominant) in standings(4000, 10)
 
@@ -85,4 +85,4 @@ def test_a_scheduler_that_wakes_to_a_backlog_of_reports_finds_no_tenant_dominant
         rig.run_for(0.5)
     frozen.wake()
     rig.run_for(1.1)
-    assert frozen.node.placer.dominance.standing("large") is Standing.WITHIN_SHARE
+    assert frozen.node.dispatcher.fair_share.quota_status("large") is QuotaStatus.WITHIN_SHARE

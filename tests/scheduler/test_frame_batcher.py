@@ -1,5 +1,5 @@
 from lanternfall.protocol.request_token_rows import GOES_ON, pack_row
-from lanternfall.scheduler.sequencer_inflow import Inflow
+from lanternfall.scheduler.sequencer_inflow import FrameBatcher
 
 
 class Stage:
@@ -7,8 +7,8 @@ class Stage:
 
     def __init__(self):
         self.time_s, self.timers, self.tables = 0.0, [], []
-        self.inflow = Inflow(self, self.tables.append)
-        self.inflow.table_rows = 32
+        self.frame_batcher = FrameBatcher(self, self.tables.append)
+        self.frame_batcher.table_rows = 32
 
     def now_s(self):
         return self.time_s
@@ -35,15 +35,15 @@ def frame(rows, position=1):
 def test_a_lone_frame_does_not_wait_and_those_close_behind_it_are_gathered_by_pod():
     stage = Stage()
     for sender, position in ("c", 1), ("a", 1), ("b", 1), ("a", 2):
-        stage.inflow.add(sender, frame(3, position))
+        stage.frame_batcher.add(sender, frame(3, position))
     assert stage.tables == [{"c": frame(3)}]
     assert stage.settle()[1:] == [{"a": frame(3), "b": frame(3)}, {"a": frame(3, 2)}]
 
 
 def test_a_first_token_overtakes_the_rest_of_a_large_frame():
     stage = Stage()
-    stage.inflow.add("a", frame(1000))
-    stage.inflow.add("b", frame(1, position=0))
+    stage.frame_batcher.add("a", frame(1000))
+    stage.frame_batcher.add("b", frame(1, position=0))
     first, overtaking, *rest = stage.settle()
     assert overtaking == {"b": frame(1, position=0)}
     assert b"".join(table["a"] for table in (first, *rest)) == frame(1000)
@@ -51,7 +51,7 @@ def test_a_first_token_overtakes_the_rest_of_a_large_frame():
 
 def test_slow_turns_do_not_hold_a_large_frame_back_for_one_turn_a_slice():
     stage = Stage()
-    stage.inflow.add("a", frame(1000))
+    stage.frame_batcher.add("a", frame(1000))
     stage.time_s += 0.155
     stage.turn()
     assert b"".join(table["a"] for table in stage.tables) == frame(1000)

@@ -11,10 +11,10 @@ from lanternfall.protocol.control_messages import Load, Summary
 from lanternfall.protocol.messages import Urgency
 from lanternfall.protocol.node import Member
 from lanternfall.protocol.request import Request
-from lanternfall.scheduler.cluster_state import FleetView, PodView
-from lanternfall.scheduler.cluster_state_split import Duty
+from lanternfall.scheduler.cluster_state import ClusterState, PodState
+from lanternfall.scheduler.cluster_state_split import CurrentRole
 from lanternfall.scheduler.planner import JointPlanner
-from lanternfall.scheduler.stream_plan import Need
+from lanternfall.scheduler.stream_plan import RoutingRequest
 from lanternfall_lab.native.clock import Clock
 from lanternfall_lab.sim.host import Host
 
@@ -29,40 +29,40 @@ def load_of(number, decode_fill=0.0, memory_fill=0.0):
 
 
 def planner_with_a_pool(decode_fill, memory_fill):
-    view = FleetView(FLEET, "us-east")
+    cluster_state = ClusterState(FLEET, "us-east")
     loads = [load_of(n, decode_fill, memory_fill) if n < 360 else load_of(n) for n in range(1440)]
-    pods = [view.report(view.home, load, 0.0) for load in loads]
+    pods = [cluster_state.report(cluster_state.local, load, 0.0) for load in loads]
     for _ in range(40):  # The share of idle servers is smoothed.
-        view.rank(view.home, pods)
-    return JointPlanner(view, Random(0))
+        cluster_state.rank(cluster_state.local, pods)
+    return JointPlanner(cluster_state, Random(0))
 
 
-def need_for(tokens):
+def routing_for(tokens):
     request = Request("id", "default", bytes(4 * tokens), b"", b"", 300, 0.0, 600.0)
-    return Need(request, tokens, b"", FLEET.ttft_s("default", tokens), Urgency.NEW, set(), 300)
+    return RoutingRequest(request, tokens, b"", FLEET.ttft_s("default", tokens), Urgency.NEW, set(), 300)
 
 
 def test_a_long_prompt_does_not_spend_its_offers_on_servers_that_only_just_seem_to_have_room():
-    planner, need = planner_with_a_pool(0.9, 0.89), need_for(64_000)
-    for pod in planner.view.home.decode_pool:  # As in a burst, before the pool has grown.
+    planner, routing = planner_with_a_pool(0.9, 0.89), routing_for(64_000)
+    for pod in planner.cluster_state.local.decode_pool:  # As in a burst, before the pool has grown.
         pod.load = replace(pod.load, memory_fill=0.89)
-    first = planner.view.pods[planner.plan(need).route[0].pod]
-    assert first.duty is Duty.DECODE
-    need.avoid.add(first.name)
-    assert planner.view.pods[planner.plan(need).route[0].pod].duty is Duty.STANDBY
+    first = planner.cluster_state.pods[planner.plan(routing).route[0].pod]
+    assert first.current_role is CurrentRole.DECODE
+    routing.avoid.add(first.name)
+    assert planner.cluster_state.pods[planner.plan(routing).route[0].pod].current_role is CurrentRole.STANDBY
 
 
 def test_a_full_pool_is_not_searched_whole_and_overflows_to_several_servers(monkeypatch):
-    planner, looks, has_room = planner_with_a_pool(0.9, 0.89), [], PodView.has_room
-    for pod in planner.view.home.light_decoders:
+    planner, looks, has_room = planner_with_a_pool(0.9, 0.89), [], PodState.has_room
+    for pod in planner.cluster_state.local.light_decoders:
         pod.decode_fill = 1.0
-    monkeypatch.setattr(PodView, "has_room", lambda pod, tokens: looks.append(pod) or has_room(pod, tokens))
-    decoders = {planner.plan(need_for(8000)).route[0].pod for _ in range(30)}
+    monkeypatch.setattr(PodState, "has_room", lambda pod, tokens: looks.append(pod) or has_room(pod, tokens))
+    decoders = {planner.plan(routing_for(8000)).route[0].pod for _ in range(30)}
     assert len(looks) < 30 * 100
     assert len(decoders) > 3
 
 
-def test_a_scheduler_can_inform_all_of_a_far_regions_schedulers():
+def test_a_scheduler_can_inform_all_of_a_remote_regions_schedulers():
     size_bytes = len(msgspec.msgpack.encode(Summary(1, [load_of(n) for n in range(1440)], [], [])))
     host = Host(Member("me", "scheduler", "us-east", 1), Clock(), None, Random(0))
     followers, summaries_per_s = FLEET.regions[1].schedulers, 2.5
@@ -70,13 +70,15 @@ def test_a_scheduler_can_inform_all_of_a_far_regions_schedulers():
 
 
 def test_the_smallest_context_window_follows_the_pods_that_come_and_go():
-    view = FleetView(FLEET, "us-east")
-    view.report(view.home, replace(load_of(0), window_tokens=32_000), 0.0)
-    view.report(view.home, load_of(1), 0.0)
-    assert view.window_tokens() == 32_000
-    view.report(view.home, replace(load_of(1), window_tokens=8000), 0.0)
-    assert view.window_tokens() == 8000
-    restarted = view.report(view.home, replace(load_of(1), incarnation=2, window_tokens=16_000), 0.0)
-    assert view.window_tokens() == 16_000
-    view.drop(restarted)
-    assert view.window_tokens() == 32_000
+    cluster_state = ClusterState(FLEET, "us-east")
+    cluster_state.report(cluster_state.local, replace(load_of(0), window_tokens=32_000), 0.0)
+    cluster_state.report(cluster_state.local, load_of(1), 0.0)
+    assert cluster_state.window_tokens() == 32_000
+    cluster_state.report(cluster_state.local, replace(load_of(1), window_tokens=8000), 0.0)
+    assert cluster_state.window_tokens() == 8000
+    restarted = cluster_state.report(
+        cluster_state.local, replace(load_of(1), incarnation=2, window_tokens=16_000), 0.0
+    )
+    assert cluster_state.window_tokens() == 16_000
+    cluster_state.drop(restarted)
+    assert cluster_state.window_tokens() == 32_000

@@ -18,7 +18,7 @@ def stutter(rig, names, seconds, stopped_s=0.7, period_s=0.8):
 
 
 def ejected(rig):
-    return {name for name, pod in rig.schedulers()[0].view.pods.items() if pod.load.ejected}
+    return {name for name, pod in rig.schedulers()[0].cluster_state.pods.items() if pod.load.ejected}
 
 
 def test_a_vanished_pod_costs_a_short_stream_well_under_a_second():
@@ -30,7 +30,7 @@ def test_a_vanished_pod_costs_a_short_stream_well_under_a_second():
     assert stall_s(client) < 0.6
 
 
-def test_a_scheduler_abroad_hears_of_a_vanished_pod_at_once():
+def test_a_scheduler_in_another_region_hears_of_a_vanished_pod_at_once():
     rig = Rig(regions=2)
     for name in ("r0-pod-0", "r0-pod-1"):
         rig.cluster.kill(name)
@@ -48,14 +48,14 @@ def test_after_a_false_alarm_a_long_context_stays_where_it_was():
     stutter(rig, [pod_of(client)], 0.8, stopped_s=0.6)
     rig.finish()
     rig.run_for(2)
-    assert (rig.schedulers()[0].tally.false_alarms, len(client.placements), rig.held()) == (1, 1, {})
+    assert (rig.schedulers()[0].counters.false_alarms, len(client.placements), rig.held()) == (1, 1, {})
     assert stall_s(client) < 0.7
 
 
 def test_controllers_are_told_which_pods_are_ejected():
     rig = Rig(decode=3)
     scheduler, reports = rig.schedulers()[0], []
-    scheduler.port.broadcast = lambda to, message, send=scheduler.port.broadcast: (
+    scheduler.io.broadcast = lambda to, message, send=scheduler.io.broadcast: (
         reports.append(message) if isinstance(message, Demand) else send(to, message)
     )
     stutter(rig, ["r0-pod-1"], 3.2)
@@ -86,7 +86,7 @@ def test_a_slow_pod_that_claims_to_be_well_is_left_within_two_seconds(monkeypatc
     bad = pod_of(clients[0])
     rig.pod(bad).hardware.set_slowdown(6)
     rig.run_for(2)
-    assert (ejected(rig), rig.pod(bad).jobs_now, rig.pod(bad).prefills.pace) == ({bad}, 0, 1)
+    assert (ejected(rig), rig.pod(bad).jobs_now, rig.pod(bad).prefills.slowdown) == ({bad}, 0, 1)
     rig.finish()
 
 
@@ -103,18 +103,18 @@ def test_few_pods_are_ejected_at_once_and_none_when_all_are_late():
 def test_a_scheduler_that_stands_still_blames_no_pod():
     rig = Rig(decode=4)
     stutter(rig, ["r0-scheduler-0"], 4)
-    tally = rig.schedulers()[0].tally
-    assert (tally.suspicions, tally.ejections) == (0, 0)
+    counters = rig.schedulers()[0].counters
+    assert (counters.suspicions, counters.ejections) == (0, 0)
 
 
 def test_where_every_pod_is_often_late_a_longer_silence_is_allowed():
     rig = Rig(decode=4)
     names = [f"r0-pod-{n}" for n in range(4)]
     stutter(rig, names, 3, stopped_s=0.35, period_s=1.0)
-    before = rig.schedulers()[0].tally.suspicions
+    before = rig.schedulers()[0].counters.suspicions
     for name in names * 2:
         stutter(rig, [name], 1.1, stopped_s=0.3, period_s=1.1)
-    assert rig.schedulers()[0].tally.suspicions == before
+    assert rig.schedulers()[0].counters.suspicions == before
 
 
 def test_a_pod_whose_replies_are_all_very_short_is_not_taken_for_slow():
@@ -123,7 +123,7 @@ def test_a_pod_whose_replies_are_all_very_short_is_not_taken_for_slow():
     for _ in range(150):
         rig.ask(500, 2)
         rig.run_for(0.1)
-    assert rig.schedulers()[0].tally.ejections == 0
+    assert rig.schedulers()[0].counters.ejections == 0
 
 
 def test_a_pod_is_not_blamed_for_a_stream_that_its_client_also_resumed_elsewhere():
@@ -133,11 +133,11 @@ def test_a_pod_is_not_blamed_for_a_stream_that_its_client_also_resumed_elsewhere
     rig.finish()
     client = rig.ask(500, 200)
     rig.run_for(1)
-    door, request = client.connection
-    first = door.host.node
+    api_server, request = client.connection
+    first = api_server.host.node
     (second,) = (each for each in rig.schedulers() if each is not first)
     claim = Attach(1 << 32, request.id, 0, claim=True)
-    rig.tamper = lambda sender, to, message: None if to == second.port.me.name else message
-    second.port.send(pod_of(client), claim)
+    rig.tamper = lambda sender, to, message: None if to == second.io.me.name else message
+    second.io.send(pod_of(client), claim)
     rig.finish()
-    assert client.outcome == "length" and (first.tally.failovers, first.tally.ejections) == (1, 0)
+    assert client.outcome == "length" and (first.counters.failovers, first.counters.ejections) == (1, 0)

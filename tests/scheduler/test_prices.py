@@ -7,11 +7,11 @@ import pytest
 from lanternfall.protocol.control_messages_control import Prices
 from tests.scheduler.rig import Rig
 
-CHEAPER_ABROAD = {"r0": 1.5, "r1": 1.0}
+CHEAPER_REMOTE = {"r0": 1.5, "r1": 1.0}
 
 PLACED = {
     "with no prices a request stays at home": (Prices(1, {}), "r0"),
-    "a work queue sends it abroad": (Prices(1, CHEAPER_ABROAD), "r1"),
+    "a work queue sends it abroad": (Prices(1, CHEAPER_REMOTE), "r1"),
 }
 
 

@@ -44,7 +44,7 @@ def test_a_noticed_pod_does_not_report_itself_empty_until_its_cache_is_handed_ov
         rig.ask(8000, 20)
         rig.finish()
     noticed = next(pod for _, pod in rig.world.pods() if not pod.kept.is_empty)
-    rig.world.cloud.preempt([noticed.port.me.name], 30)
+    rig.world.cloud.preempt([noticed.io.me.name], 30)
     rig.run_for(0.1)
     while noticed.usage().jobs:  # The controller ends it as soon as there are none.
         rig.run_for(0.1)

@@ -37,7 +37,7 @@ def test_a_scheduler_that_resumed_the_stream_knows_of_its_replica():
     rig = tiered(schedulers=2)
     client = rig.ask(8000, 600)
     rig.run_for(3)
-    rig.cluster.kill(next(each.port.me.name for each in rig.schedulers() if each.open_streams))
+    rig.cluster.kill(next(each.io.me.name for each in rig.schedulers() if each.open_streams))
     rig.run_for(1)
     assert (rig.clients.seen["resumes"] > 0, rig.sent["Offer"]) == (True, 1)
     assert lose_pod_of(rig, client) < 256
@@ -53,9 +53,9 @@ def test_a_lost_message_is_made_up_for_at_the_next_block():
 
 def test_a_replica_that_fails_its_check_is_not_used():
     def spoil(sender, to, message):
-        if isinstance(message, Replicate) and (data := message.blocks.piece.data):
-            piece = replace(message.blocks.piece, data=data[:-1] + bytes([data[-1] ^ 1]))
-            return replace(message, blocks=replace(message.blocks, piece=piece))
+        if isinstance(message, Replicate) and (data := message.blocks.kv_chunk.data):
+            kv_chunk = replace(message.blocks.kv_chunk, data=data[:-1] + bytes([data[-1] ^ 1]))
+            return replace(message, blocks=replace(message.blocks, kv_chunk=kv_chunk))
         return message
 
     rig = tiered()
@@ -86,17 +86,17 @@ def test_replicas_never_overfill_host_memory():
     rig.finish()
 
 
-def test_a_stream_whose_backup_is_lost_is_given_another():
+def test_a_stream_whose_replica_holder_is_lost_is_given_another():
     rig = tiered()
     client = rig.ask(8000, 600)
     rig.run_for(2)
-    (stream,) = rig.schedulers()[0].outlet.by_request.values()
-    rig.cluster.kill(stream.backup, silently=True)
+    (stream,) = rig.schedulers()[0].sequencer.by_request.values()
+    rig.cluster.kill(stream.replica_holder, silently=True)
     rig.run_for(3)
     assert lose_pod_of(rig, client) < 256
 
 
-def test_stalled_streams_do_not_wait_for_the_long_prefills_that_fill_their_backup():
+def test_stalled_streams_do_not_wait_for_the_long_prefills_that_fill_their_replica_holder():
     rig = Rig(decode=2, host_memory_bytes=memory_of(200_000))
     clients = [rig.ask(text(6000), 400) for _ in range(1200)]
     rig.run_for(3)
@@ -108,13 +108,13 @@ def test_stalled_streams_do_not_wait_for_the_long_prefills_that_fill_their_backu
     assert max(stall_s(client) for client in clients if client.accepted) < 1.0
 
 
-def test_a_backup_whose_new_role_has_no_host_memory_lets_its_replicas_go():
+def test_a_replica_holder_whose_new_role_has_no_host_memory_lets_its_replicas_go():
     """Campaign seeds 443 and 533."""
     rig = tiered()
     rig.ask(8000, 200)
     rig.run_for(2)
-    (stream,) = rig.schedulers()[0].outlet.by_request.values()
-    engine = rig.pod(stream.backup).hardware
+    (stream,) = rig.schedulers()[0].sequencer.by_request.values()
+    engine = rig.pod(stream.replica_holder).hardware
     engine.refit(replace(engine.profile, host_memory_bytes=0))
     rig.finish()
     assert not is_over_its_memory(engine)

@@ -4,7 +4,7 @@ import pytest
 from lanternfall.native.events import digest_of
 from lanternfall.protocol.request import Ending, Request, Resume
 from lanternfall.protocol.request_token_rows import COUNT, GOES_ON, STOPPED, TOKENS, pack_row, unpack_rows
-from lanternfall.scheduler.sequencer import Outlet
+from lanternfall.scheduler.sequencer import TokenSequencer
 from lanternfall.scheduler.stream import Stream
 
 ATTEMPT = 7 << 32
@@ -17,12 +17,12 @@ def packed(tokens):
 class Listener:
     def __init__(self, resume=None):
         self.heard = []
-        self.outlet = Outlet(lambda stream, ending: self.heard.append(ending))
-        self.outlet.door = self
+        self.sequencer = TokenSequencer(lambda stream, ending: self.heard.append(ending))
+        self.sequencer.api_server = self
         request = Request("id", "tenant", packed([1]), b"", b"", 100, 0.0, 60.0, resume=resume)
         self.stream = Stream(request, 1.0, silent_until=resume.position if resume else 0, live=ATTEMPT)
-        self.outlet.add(self.stream, 60.0)
-        self.outlet.listen_to(self.stream, ATTEMPT, 1.0)
+        self.sequencer.add(self.stream, 60.0)
+        self.sequencer.listen_to(self.stream, ATTEMPT, 1.0)
 
     def deliver(self, rows):
         for row in rows:
@@ -40,20 +40,25 @@ RUNS = {
 
 @pytest.mark.parametrize(("runs", "expected"), RUNS.values(), ids=RUNS)
 def test_tokens_are_released_by_position(runs, expected):
-    door = Listener()
+    api_server = Listener()
     for position, tokens in runs:
-        door.outlet.take(door.stream, position, packed(tokens), GOES_ON, 0.0)
-    assert door.heard == expected
+        api_server.sequencer.take(api_server.stream, position, packed(tokens), GOES_ON, 0.0)
+    assert api_server.heard == expected
 
 
 def test_only_a_row_that_continues_the_live_attempt_takes_the_quick_way():
-    door = Listener()
+    api_server = Listener()
     twice = pack_row(ATTEMPT, 0, packed([1, 2]), GOES_ON)
     early = pack_row(ATTEMPT, 5, packed([6]), GOES_ON)
     stale = pack_row(6 << 32, 0, packed([9]), GOES_ON)
     stranger = pack_row(ATTEMPT | 5000, 0, packed([9]), GOES_ON)
-    assert door.outlet.release(unpack_rows(twice + twice + early + stale + stranger), 0.0) == [0, 2, 3, 4]
-    assert door.heard == [1, 2]
+    assert api_server.sequencer.release(unpack_rows(twice + twice + early + stale + stranger), 0.0) == [
+        0,
+        2,
+        3,
+        4,
+    ]
+    assert api_server.heard == [1, 2]
 
 
 RESUMES = {
@@ -66,11 +71,11 @@ RESUMES = {
 
 @pytest.mark.parametrize(("has", "reply", "expected"), RESUMES.values(), ids=RESUMES)
 def test_a_resume(has, reply, expected):
-    door = Listener(Resume(len(has), digest_of(packed(has), 12345), 12345, ""))
-    door.outlet.take(door.stream, 0, packed(reply), STOPPED, 0.0)
-    assert door.heard == expected
+    api_server = Listener(Resume(len(has), digest_of(packed(has), 12345), 12345, ""))
+    api_server.sequencer.take(api_server.stream, 0, packed(reply), STOPPED, 0.0)
+    assert api_server.heard == expected
 
 
 def test_an_attempt_with_no_serial_names_no_stream():
     """It would equal the `live` of every stream that has no attempt."""
-    assert Listener().outlet.find(0) is None
+    assert Listener().sequencer.find(0) is None

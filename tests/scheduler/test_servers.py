@@ -5,7 +5,7 @@ import pytest
 from pytest import approx
 
 from lanternfall.config.cost_model import Profile
-from lanternfall.engine.simulated.executor_channel import SharedChannel
+from lanternfall.engine.simulated.executor_channel import SharedCopyChannel
 from lanternfall.protocol.control_messages_control import Drain
 from lanternfall_lab.policies import cores_for
 from tests.scheduler.rig import Rig, memory_of, pod_of, stall_s, text
@@ -158,6 +158,6 @@ def test_the_audit_catches_a_pod_that_overfills_its_host_memory():
 
 
 def test_transfers_that_arrive_together_share_the_fabric_equally():
-    fabric = SharedChannel(bytes_per_s=100)
+    fabric = SharedCopyChannel(bytes_per_s=100)
     large, small, smaller = fabric.carry(1000, 0.0), fabric.carry(200, 1.0), fabric.carry(50, 2.0)
     assert (smaller.ends_s, small.ends_s, large.ends_s) == approx((3.5, 5.5, 12.5))

@@ -12,8 +12,8 @@ from lanternfall.protocol.request import Request
 from lanternfall.protocol.request_blocks import TOKEN_BYTES
 from lanternfall.scheduler import admission_shedding as shedding
 from lanternfall.scheduler.admission_shedding import LoadShedder
-from lanternfall.scheduler.cluster_state import FleetView
-from lanternfall.scheduler.stream_tally import Tally
+from lanternfall.scheduler.cluster_state import ClusterState
+from lanternfall.scheduler.stream_tally import SchedulerCounters
 
 PROFILE = Profile()
 PROMPTS = {tokens: bytes(tokens * TOKEN_BYTES) for tokens in (500, 1000, 3000, 8000, 30_000)}
@@ -31,12 +31,12 @@ class Lanes:
 
     def __init__(self, occupancy=2.0, **objectives):
         regions = (Region(name="r", cloud="any", prefill_pods=0, decode_pods=1, schedulers=1),)
-        view = FleetView(
+        cluster_state = ClusterState(
             Fleet(name="any", regions=regions, tenants=TENANTS, objectives=Objectives(**objectives)), "r"
         )
-        view.occupancy = occupancy
-        self._rng, self._queued_s, self._limit = Random(0), 0.0, view.fleet.max_shed
-        self._shedder = LoadShedder(view, Tally(), self._rng)
+        cluster_state.occupancy = occupancy
+        self._rng, self._queued_s, self._limit = Random(0), 0.0, cluster_state.fleet.max_shed
+        self._shedder = LoadShedder(cluster_state, SchedulerCounters(), self._rng)
 
     def run(self, load, seconds, tenant_of=lambda n: "usual"):
         """Counts requests by outcome, and by outcome and length or tenant."""

@@ -10,7 +10,7 @@ from tools.audit.record import Exchange, Reading, Record
 from tools.audit.streams import EXCUSED
 
 SETTLED_S = 300  # Of a process's life. Until then its caches are filling.
-MOST_GROWTH_MB_PER_MINUTE = 1
+MAX_GROWTH_MB_PER_MINUTE = 1
 
 
 def within_limits(record: Record) -> Iterator[str]:
@@ -30,7 +30,7 @@ def serves_without_a_store(record: Record) -> Iterator[str]:
 def memory_is_flat(record: Record) -> Iterator[str]:
     """No process that has lived ten minutes still grows by a megabyte a minute."""
     for life in lives(record):
-        if life[-1].at_s - life[0].at_s > 2 * SETTLED_S and growth(life) > MOST_GROWTH_MB_PER_MINUTE:
+        if life[-1].at_s - life[0].at_s > 2 * SETTLED_S and growth(life) > MAX_GROWTH_MB_PER_MINUTE:
             yield f"{life[0].name} grows by {growth(life):.1f} MB a minute, to {life[-1].resident_mb:.0f} MB"
 
 

@@ -5,7 +5,7 @@ from math import ceil, inf
 
 from tools.audit.record import Exchange, Record
 from tools.audit.streams import awake
-from tools.audit.traffic import LEDGER_DUE_S
+from tools.audit.traffic import REQUEST_LOG_DUE_S
 
 CLOSED_S = 5  # After the deadline, when no resume can add to a reply.
 REPORTED_S = 6  # For a scheduler's records, and its word that there are no more, to reach a healthy store.
@@ -25,7 +25,7 @@ def may_stay_unknown(record: Record, exchange: Exchange) -> bool:
     """Whether a scheduler stopped at such a time that nobody can vouch for what it did with this request."""
     from_s, closed_s = exchange.attempts[0].sent_s, exchange.deadline_s + CLOSED_S
     if not record.faults_known:
-        until_s = closed_s + LEDGER_DUE_S
+        until_s = closed_s + REQUEST_LOG_DUE_S
         return not all(awake(record, scheduler, from_s, until_s) for scheduler in record.pulses)
     stops = [f for f in record.faults if "scheduler" in f.what and "SIGSTOP" not in f.what]
     if not exchange.asks_for_ids:  # No other scheduler can have served it.
@@ -56,8 +56,10 @@ def is_known(record: Record, exchange: Exchange) -> Iterator[str]:
     completed, may_stay = any(m.completed for m in exchange.attempts), may_stay_unknown(record, exchange)
     for lookup in exchange.lookups:
         asked = f"{lookup.scheduler}, asked {lookup.at_s - exchange.deadline_s:+.0f} s from the deadline,"
-        overdue = lookup.at_s >= exchange.deadline_s + LEDGER_DUE_S and lookup.status and not lookup.final
-        lately = lookup.at_s - LEDGER_DUE_S, lookup.at_s + 5
+        overdue = (
+            lookup.at_s >= exchange.deadline_s + REQUEST_LOG_DUE_S and lookup.status and not lookup.final
+        )
+        lately = lookup.at_s - REQUEST_LOG_DUE_S, lookup.at_s + 5
         # Any outcome but a completion waits for every scheduler.
         waits = store_troubled(record, *lately) or (not completed and troubled(record, *lately))
         if lookup.status not in (None, 200, 503):

@@ -20,8 +20,8 @@ MANNERS = {
     "quitting": 1,  # Hangs up early in a long reply, for good.
     "unstreamed": 1,
 }
-LEDGER_DUE_S = 30  # After the deadline.
-LEDGER_PATIENCE_S = 180  # Beyond that, for a store that is away.
+REQUEST_LOG_DUE_S = 30  # After the deadline.
+REQUEST_LOG_TIMEOUT_S = 180  # Beyond that, for a store that is away.
 
 
 class Traffic:
@@ -41,7 +41,7 @@ class Traffic:
         if exchange := await self.draw():
             await self.follow(exchange)
             if exchange.accepted:
-                await self.ask_ledger(exchange)
+                await self.ask_request_log(exchange)
 
     async def burst(self, requests: int, prompt_tokens: int) -> None:
         """More cold prefill at once than the fleet can take on."""
@@ -145,15 +145,15 @@ class Traffic:
         schedulers = self.site.nodes("scheduler")
         return self.rng.choice([node for node in schedulers if node["name"] not in shunned] or schedulers)
 
-    async def ask_ledger(self, exchange: Exchange) -> None:
+    async def ask_request_log(self, exchange: Exchange) -> None:
         """Asks at once, then when the verdict is due, and twice in all after it is final."""
         await self.look_up(exchange)
         if not exchange.lookups[-1].final:
             await asyncio.sleep(2)
             await self.look_up(exchange)
-        due_s = exchange.deadline_s + LEDGER_DUE_S
+        due_s = exchange.deadline_s + REQUEST_LOG_DUE_S
         await asyncio.sleep(due_s - monotonic())
-        while monotonic() < due_s + LEDGER_PATIENCE_S:
+        while monotonic() < due_s + REQUEST_LOG_TIMEOUT_S:
             await self.look_up(exchange)
             if sum(lookup.final for lookup in exchange.lookups) >= 2:
                 return

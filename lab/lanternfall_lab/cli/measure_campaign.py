@@ -11,7 +11,7 @@ import typer
 from lanternfall_lab.cli import options as o
 
 _SHOWN_FAILURES = 20
-_SHOWN_BREACHES = 3
+_SHOWN_BREACHES_OF_A_SEED = 3
 
 
 def campaign(
@@ -42,7 +42,7 @@ def campaign(
                 print(*report.faults, sep="\n")
             if report.breaches and failures <= _SHOWN_FAILURES:
                 print(f"FAILED: lanternfall campaign --seeds 1 --seed {report.seed}{options}")
-                print(*report.breaches[:_SHOWN_BREACHES], sep="\n", flush=True)
+                print(*report.breaches[:_SHOWN_BREACHES_OF_A_SEED], sep="\n", flush=True)
     print(", ".join(f"{what} {count:,}" for what, count in sorted(seen.items(), reverse=True)))
     if hostile:
         print("Forgeries can spoil replies, so only a crash or a hang fails a seed.")

@@ -5,7 +5,7 @@ from typing import Annotated
 
 import typer
 
-_SHOWN_BREACHES = 5
+_SHOWN_BREACHES_OF_A_PROMISE = 5
 
 
 def check(file: Annotated[Path, typer.Argument(help="A history from `bench --history`.")]) -> None:
@@ -18,6 +18,6 @@ def check(file: Annotated[Path, typer.Argument(help="A history from `bench --his
         unknown = promise == 5 and not findings.limits_recorded
         verdict = f"BROKEN {len(breaches):,} times" if breaches else "not recorded" if unknown else "kept"
         print(f"{promise}. {checker.PROMISES[promise]}: {verdict}")
-        for breach in breaches[:_SHOWN_BREACHES]:
+        for breach in breaches[:_SHOWN_BREACHES_OF_A_PROMISE]:
             print(f"     {breach}")
     raise typer.Exit(1 if any(findings.breaches.values()) else 0)

@@ -20,8 +20,8 @@ def sim(options: "Options", json: o.Json = None) -> None:
     simulation = Simulation(options)
     with progress(simulation.scenario.duration_s, options.measure_from_s) as show:
         started_s = time.process_time()
-        result = simulation.run(lambda at_s, tally: show(at_s, tally.verdicts))
-    speed = sum(simulation.tally.verdicts.values()) / (time.process_time() - started_s)
+        result = simulation.run(lambda at_s, counters: show(at_s, counters.verdicts))
+    speed = sum(simulation.counters.verdicts.values()) / (time.process_time() - started_s)
     show_result(result, {"requests a CPU-second": speed})
     if json:
         write_result(json, result, {"options": options})

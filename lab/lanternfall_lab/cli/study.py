@@ -9,7 +9,7 @@ import typer
 from lanternfall_lab.cli import options as o
 
 if TYPE_CHECKING:
-    from lanternfall_lab.studies.compare.probe import Probe
+    from lanternfall_lab.studies.compare.probe import LoadProbe
 
 
 def _many(name: str, text: str) -> Any:
@@ -109,7 +109,7 @@ def _jobs_that_fit(scale: float, *, is_tiered: bool) -> int:
     return max(min(os.cpu_count() or 1, int(psutil.virtual_memory().available / run_bytes)), 1)
 
 
-def _show(run: "Probe") -> None:
+def _show(run: "LoadProbe") -> None:
     options = run.options
     traffic = options.workload or Path(options.trace or "").name
     verdict = "held" if run.held else "not held" if run.result else "stopped early"

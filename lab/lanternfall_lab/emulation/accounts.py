@@ -8,7 +8,7 @@ from msgspec import Struct
 from lanternfall.runtime.process_files import read_if_present, write_if_room
 
 
-class Tally(Struct):
+class NodeCounters(Struct):
     """What one node has counted, over all its incarnations."""
 
     violations: int = 0
@@ -18,8 +18,8 @@ class Tally(Struct):
         write_if_room(path, msgspec.json.encode(self))
 
 
-def read_tally(path: Path) -> Tally:
-    return msgspec.json.decode(read_if_present(path) or b"{}", type=Tally)
+def read_counters(path: Path) -> NodeCounters:
+    return msgspec.json.decode(read_if_present(path) or b"{}", type=NodeCounters)
 
 
 class MachineUsage(Struct):
@@ -27,4 +27,4 @@ class MachineUsage(Struct):
 
     cpu_s: dict[str, float]
     rss_bytes: dict[str, int]
-    tallies: dict[str, Tally]
+    tallies: dict[str, NodeCounters]

@@ -16,7 +16,7 @@ import msgspec
 from msgspec import Struct, field
 
 from lanternfall.config.fleet import Fleet
-from lanternfall.protocol.control_messages_cloud import Ending, Instance, Listing, Order, PodRole, Quote
+from lanternfall.protocol.control_messages_cloud import Ending, Instance, LaunchOrder, Listing, PodRole, Quote
 from lanternfall.protocol.node import starting_nodes
 from lanternfall_lab.emulation.events import MarketEvent, Reclaim, SetBootFailures, SetPrice
 
@@ -38,7 +38,7 @@ class Machines(Protocol):
 
 
 class _Rental(Struct):
-    order: Order
+    order: LaunchOrder
     ordered_at_s: float
     boots_at_s: float | None  # None once it runs.
     reclaimed_at_s: float | None = None
@@ -82,7 +82,7 @@ class Cloud:
             self._books = _Books(now_s(), dict.fromkeys(fleet.region_named, 0.0), account=int(now_s() * 1e6))
             for name, role, region in starting_nodes(fleet):
                 if role == "prefill" or role == "decode":
-                    self._books.rentals[name] = _Rental(Order(name, region, role, True), now_s(), None)
+                    self._books.rentals[name] = _Rental(LaunchOrder(name, region, role, True), now_s(), None)
             self._commit()
             return
         self._books = msgspec.json.decode(saved, type=_Books)
@@ -137,7 +137,7 @@ class Cloud:
             self._commit()
         return term == self._books.term
 
-    def launch(self, order: Order) -> None:
+    def launch(self, order: LaunchOrder) -> None:
         books, now_s = self._books, self._now_s()
         if order.name in books.rentals or order.name in books.endings:
             return

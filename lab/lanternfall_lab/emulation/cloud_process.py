@@ -9,26 +9,26 @@ import time
 from contextlib import aclosing, suppress
 from random import Random
 
-from lanternfall.cluster.admin import AdminClient, AdminDoor, Unreachable
+from lanternfall.cluster.admin import AdminClient, AdminServer, Unreachable
 from lanternfall.cluster.layout import PodOrder
 from lanternfall.cluster.layout_setup import Setup
 from lanternfall.protocol.control_messages_cloud import PodRole
 from lanternfall.protocol.control_messages_control import Drain
-from lanternfall.runtime.node import Station
+from lanternfall.runtime.node import NodeRuntime
 from lanternfall.runtime.process_files import read_if_present, write_if_room
 from lanternfall_lab.emulation.cloud import Cloud
-from lanternfall_lab.emulation.cloud_cloud_desk import CloudDesk
+from lanternfall_lab.emulation.cloud_cloud_desk import CloudApi
 from lanternfall_lab.emulation.events import Event
-from lanternfall_lab.emulation.faults import Faults, Notice
+from lanternfall_lab.emulation.faults import LiveFaults, Notice
 
 _TICK_S = 0.25
 _REMIND_S = 1.0
 
 
-class World:
+class CloudProcess:
     """It is also the cloud's `Machines`."""
 
-    def __init__(self, setup: Setup, station: Station, door: AdminDoor) -> None:
+    def __init__(self, setup: Setup, runtime: NodeRuntime, admin: AdminServer) -> None:
         self._setup = setup
         self._client = AdminClient(setup)
         self._pods: dict[str, PodOrder] = {}
@@ -46,13 +46,13 @@ class World:
         if saved is None:
             for instance in self._cloud.listing().instances:
                 self.start(instance.order.name, instance.order.role, instance.order.region)
-        self._faults = Faults(setup, self._cloud, self._client)
-        self.desk = CloudDesk(station.port, setup.charter, self._cloud)
-        door.offer("event", self._faults.apply, Event)
-        door.offer("seed", self._faults.rng.seed, int)
-        door.offer("bill", self._cloud.bill_usd)
-        door.offer("listing", self._cloud.listing)
-        door.offer("preempt", self._faults.preempt, Notice)
+        self._faults = LiveFaults(setup, self._cloud, self._client)
+        self.cloud_api = CloudApi(runtime.io, setup.config, self._cloud)
+        admin.offer("event", self._faults.apply, Event)
+        admin.offer("seed", self._faults.rng.seed, int)
+        admin.offer("bill", self._cloud.bill_usd)
+        admin.offer("listing", self._cloud.listing)
+        admin.offer("preempt", self._faults.preempt, Notice)
 
     async def run(self) -> None:
         async with aclosing(self._client), asyncio.TaskGroup() as group:

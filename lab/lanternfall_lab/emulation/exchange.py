@@ -42,13 +42,13 @@ def listener(host: str, port: int, *, shared: bool = False) -> socket.socket:
     return socket.create_server((host, port), backlog=_BACKLOG, reuse_port=shared)
 
 
-class Exchange:
+class CallExchange:
     def __init__(self, directions: Mapping[str, Direction], cache_shrink: int, secret: bytes | None) -> None:
         """`directions` are the two between a pair of regions, by source."""
         one, other = directions
         self._from, self._back_to = directions, {one: directions[other], other: directions[one]}
         self._weights, self._secret = (1, cache_shrink), secret
-        self._most_sockets = resource.getrlimit(resource.RLIMIT_NOFILE)[0] * _USABLE_FILES
+        self._max_sockets = resource.getrlimit(resource.RLIMIT_NOFILE)[0] * _USABLE_FILES
         self._refused_calls = 0
         self._sockets = Sockets()
         self._servers: list[asyncio.Server] = []
@@ -85,7 +85,7 @@ class Exchange:
 
     async def _serve(self, sock: socket.socket, accept: Callable[[], End]) -> None:
         def answer() -> asyncio.Protocol:
-            if len(self._sockets.open) + len(self._dials) < self._most_sockets:
+            if len(self._sockets.open) + len(self._dials) < self._max_sockets:
                 return accept()
             self._refused_calls += 1
             return _HangUp()

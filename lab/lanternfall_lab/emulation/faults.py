@@ -15,7 +15,7 @@ from msgspec import Struct
 
 from lanternfall.cluster.admin import AdminClient, Unreachable
 from lanternfall.cluster.layout_setup import Setup
-from lanternfall.cluster.manifest_roster import ROSTER_FILE, NodeEntry, read_roster
+from lanternfall.cluster.manifest_roster import MANIFEST_FILE, NodeEntry, read_manifest
 from lanternfall.cluster.supervisor import Fault
 from lanternfall.config.cost_model import NotNegative
 from lanternfall.config.fleet_errors import InputError
@@ -38,7 +38,7 @@ from lanternfall_lab.emulation.events_targets import candidates, does_both_jobs,
 
 log = logging.getLogger(__name__)
 
-_PATIENCE_S = 1.0  # The caller waits this long for an event to be done, and is then answered anyway.
+_TIMEOUT_S = 1.0  # The caller waits this long for an event to be done, and is then answered anyway.
 _RETRY_S, _GIVE_UP_S = 0.2, 30.0
 _MAX_DELIVERIES = 10_000
 
@@ -50,7 +50,7 @@ class Notice(Struct, frozen=True):
     notice_s: NotNegative = 0.0
 
 
-class Faults:
+class LiveFaults:
     def __init__(self, setup: Setup, cloud: Cloud, client: AdminClient) -> None:
         self._setup, self._cloud, self._client = setup, cloud, client
         self._deliveries: set[asyncio.Task[None]] = set()
@@ -59,7 +59,7 @@ class Faults:
 
     def nodes(self) -> list[NodeEntry]:
         try:
-            return read_roster(self._setup.state / ROSTER_FILE).nodes
+            return read_manifest(self._setup.state / MANIFEST_FILE).nodes
         except FileNotFoundError:
             return []
 
@@ -91,7 +91,7 @@ class Faults:
             case _:
                 self._cloud.apply(event)
         if started := self._deliveries - earlier:
-            await asyncio.wait(started, timeout=_PATIENCE_S)
+            await asyncio.wait(started, timeout=_TIMEOUT_S)
         return [node.name for node in victims]
 
     def preempt(self, notice: Notice) -> None:

@@ -13,7 +13,7 @@ import msgspec
 
 from lanternfall.config.fleet import Fleet
 from lanternfall.protocol.control_messages_cloud import Reading
-from lanternfall_lab.emulation.exchange import Count, Exchange, listener
+from lanternfall_lab.emulation.exchange import CallExchange, Count, listener
 from lanternfall_lab.emulation.link import EmulatedLink
 from lanternfall_lab.emulation.relay import Direction, call_at, hand_back
 from lanternfall_lab.emulation.relay_shard import Orders
@@ -43,8 +43,8 @@ class Emulator:
         }
         self._cache_shrink, self._save, self._secret = fleet.cache_shrink, save, secret
         directions = {source: Direction(link, link.meter.add) for source, link in self._from.items()}
-        self._exchange = Exchange(directions, fleet.cache_shrink, secret)
-        self.strands: list[Strand] = []
+        self._exchange = CallExchange(directions, fleet.cache_shrink, secret)
+        self.shards: list[Strand] = []
         self._timer: asyncio.TimerHandle | None = None
         self._saved_at_s = monotonic()
         for reading in msgspec.json.decode(saved or b"[]", type=list[Reading]):
@@ -52,15 +52,15 @@ class Emulator:
         self._saved_violations = self._violations()
         self._refusals_told = 0
 
-    async def listen(self, host: str, port: int, strands: int = 0) -> int:
+    async def listen(self, host: str, port: int, shards: int = 0) -> int:
         """Relays connections that say where they lead. Returns the port, which may have been given as 0."""
-        sock = listener(host, port, shared=strands > 0)
+        sock = listener(host, port, shared=shards > 0)
         port = int(sock.getsockname()[1])
-        if strands:
-            orders = Orders(list(self._from), self._cache_shrink, self._secret, strands)
-            socks = [sock, *(listener(host, port, shared=True) for _ in range(strands - 1))]
-            self.strands = [Strand(self._from, orders, each) for each in socks]
-            await asyncio.gather(*(strand.until_ready() for strand in self.strands))
+        if shards:
+            orders = Orders(list(self._from), self._cache_shrink, self._secret, shards)
+            socks = [sock, *(listener(host, port, shared=True) for _ in range(shards - 1))]
+            self.shards = [Strand(self._from, orders, each) for each in socks]
+            await asyncio.gather(*(shard.until_ready() for shard in self.shards))
         else:
             await self._exchange.listen(sock)
         self._watch()
@@ -85,12 +85,12 @@ class Emulator:
 
     def counts(self) -> list[Count]:
         """One for each process."""
-        return [self._exchange.count(), *(strand.count for strand in self.strands)]
+        return [self._exchange.count(), *(shard.count for shard in self.shards)]
 
     def close(self) -> None:
         self._exchange.close()
-        for strand in self.strands:
-            strand.close()
+        for shard in self.shards:
+            shard.close()
         if self._timer:
             self._timer.cancel()
         self._save_now()

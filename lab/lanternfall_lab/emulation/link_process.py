@@ -13,35 +13,35 @@ from prometheus_client import REGISTRY
 from prometheus_client.core import GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from lanternfall.cluster.admin import AdminDoor
+from lanternfall.cluster.admin import AdminServer
 from lanternfall.cluster.layout import Spec
 from lanternfall.cluster.layout_setup import Setup
 from lanternfall.protocol.control_messages_cloud import Reading
 from lanternfall.runtime.process_files import read_if_present, write_if_room
 from lanternfall.runtime.rpc_outbox import split_address
-from lanternfall_lab.emulation.accounts import Tally
+from lanternfall_lab.emulation.accounts import NodeCounters
 from lanternfall_lab.emulation.events import Partition, SetLink
 from lanternfall_lab.emulation.events_targets import links_cut_by
 from lanternfall_lab.emulation.link_emulator import Emulator
-from lanternfall_lab.emulation.relay_shards import strands_for
+from lanternfall_lab.emulation.relay_shards import shards_for
 
 
-class Wire(Collector):
-    def __init__(self, setup: Setup, spec: Spec, door: AdminDoor) -> None:
+class LinkProcess(Collector):
+    def __init__(self, setup: Setup, spec: Spec, admin: AdminServer) -> None:
         assert spec.far_region
         self._setup, self._spec = setup, spec
         self._far = {spec.region: spec.far_region, spec.far_region: spec.region}
         self._meters_file = setup.directory("world") / f"{spec.name}.meters"
         self._cuts_file = setup.directory("world") / f"{spec.name}.cuts"
-        self._tally_file = setup.directory("tallies") / spec.name
+        self._counters_file = setup.directory("tallies") / spec.name
         saved_cuts = read_if_present(self._cuts_file) or b"{}"
         self._cut_until = msgspec.json.decode(saved_cuts, type=dict[str, float])  # Unix times, by source.
         saved = read_if_present(self._meters_file)
         self._emulator = Emulator(
             setup.layout.fleet, spec.region, spec.far_region, saved, self._save, setup.secret
         )
-        door.offer("event", self._apply, SetLink | Partition)
-        door.offer("readings", self._emulator.readings)
+        admin.offer("event", self._apply, SetLink | Partition)
+        admin.offer("readings", self._emulator.readings)
         REGISTRY.register(self)
 
     @asynccontextmanager
@@ -49,7 +49,7 @@ class Wire(Collector):
         emulator, host = self._emulator, self._setup.bind_host
         self._set_cuts()
         spec = self._spec
-        await emulator.listen(host, spec.port, strands_for(self._setup.layout.fleet, *self._far))
+        await emulator.listen(host, spec.port, shards_for(self._setup.layout.fleet, *self._far))
         for forward in self._setup.layout.forwards[spec.name]:
             await emulator.forward(host, forward.port, forward.source, *split_address(forward.target))
         try:
@@ -89,6 +89,6 @@ class Wire(Collector):
     def _save(self, saved: bytes) -> None:
         write_if_room(self._meters_file, saved)
         readings = msgspec.json.decode(saved, type=list[Reading])
-        Tally(sum(r.violations for r in readings), sum(r.egress_usd for r in readings)).write(
-            self._tally_file
+        NodeCounters(sum(r.violations for r in readings), sum(r.egress_usd for r in readings)).write(
+            self._counters_file
         )

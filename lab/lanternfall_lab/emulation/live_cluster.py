@@ -21,7 +21,7 @@ from msgspec import Struct
 from prometheus_client.parser import text_string_to_metric_families
 
 from lanternfall.cluster.layout_setup import lock_for_up, make_state_directory
-from lanternfall.cluster.manifest_roster import ROSTER_FILE, NodeEntry, read_roster, read_users_roster
+from lanternfall.cluster.manifest_roster import MANIFEST_FILE, NodeEntry, read_manifest, read_users_manifest
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.fleet_errors import InputError
 from lanternfall.protocol import control_messages_control as control
@@ -47,10 +47,10 @@ class Bill(Struct, frozen=True):
 
 class Cluster:
     def __init__(self, path: Path) -> None:
-        self._roster = read_users_roster(path)
+        self._manifest = read_users_manifest(path)
         self.path, self.state = path, path.parent
-        self.api_key, self.ca_file = self._roster.api_key, self._roster.ca_file
-        self.fleet = self._roster.fleet
+        self.api_key, self.ca_file = self._manifest.api_key, self._manifest.ca_file
+        self.fleet = self._manifest.fleet
         self.process: subprocess.Popen[bytes] | None = None  # `lanternfall up`, if this started it.
         self._erase_state = False
         self._last_usage: dict[str, MachineUsage] = {}
@@ -74,7 +74,7 @@ class Cluster:
         """Runs `lanternfall up`, and returns once it serves. The cluster cannot outlive this process."""
         directory = state or Path(tempfile.mkdtemp(prefix="lanternfall-"))
         os.close(lock_for_up(make_state_directory(directory)))  # Or we would spoil a running cluster's files.
-        (directory / ROSTER_FILE).unlink(missing_ok=True)
+        (directory / MANIFEST_FILE).unlink(missing_ok=True)
         fleet_file, complaints = directory / "up.fleet.json", directory / "up.stderr"
         fleet_file.write_bytes(msgspec.json.encode(fleet))
         command = [sys.executable, "-m", "lanternfall", "up", "--until-stdin-closes", *options]
@@ -86,8 +86,8 @@ class Cluster:
                 command, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, stderr=stderr, process_group=0
             )
         try:
-            _await_roster(process, directory, complaints)
-            cluster = cls(directory / ROSTER_FILE)
+            _await_manifest(process, directory, complaints)
+            cluster = cls(directory / MANIFEST_FILE)
         except BaseException:
             _end(process)
             raise
@@ -107,12 +107,12 @@ class Cluster:
             shutil.rmtree(self.state, ignore_errors=True)
 
     def nodes(self, role: str | None = None, region: str | None = None) -> list[NodeEntry]:
-        nodes = read_roster(self.path).nodes
+        nodes = read_manifest(self.path).nodes
         return [node for node in nodes if role in (None, node.role) and region in (None, node.region)]
 
     def apply(self, event: Event) -> list[str]:
         """Acts now, whatever `at_s` says, or once the world is back. Returns the nodes that it picked."""
-        names: list[str] = self._call(self._roster.world, "event", event, list[str])
+        names: list[str] = self._call(self._manifest.world, "event", event, list[str])
         return names
 
     def drain(self, name: str, within_s: float = 30.0) -> NodeEntry:
@@ -121,14 +121,14 @@ class Cluster:
         if node is None:
             raise InputError(f"no node is named {name}")
         if node.role in POD_ROLES:
-            self._call(self._roster.world, "preempt", {"pod": name, "notice_s": within_s})
+            self._call(self._manifest.world, "preempt", {"pod": name, "notice_s": within_s})
         else:
             fault = {"act": "drain", "names": [name], "for_s": 0}
-            self._call(self._roster.supervisors[node.machine], "fault", fault)
+            self._call(self._manifest.supervisors[node.machine], "fault", fault)
         return node
 
     def seed_faults(self, seed: int) -> None:
-        self._call(self._roster.world, "seed", seed)
+        self._call(self._manifest.world, "seed", seed)
 
     def cpu_s(self) -> dict[str, float]:
         """By node, over all its incarnations."""
@@ -139,11 +139,13 @@ class Cluster:
 
     def violations(self) -> int:
         """Of pods' memory and links' shares, since the start."""
-        return sum(tally.violations for usage in self._usage() for tally in usage.tallies.values())
+        return sum(counters.violations for usage in self._usage() for counters in usage.tallies.values())
 
     def bill(self) -> Bill:
-        egress_usd = sum(tally.egress_usd for usage in self._usage() for tally in usage.tallies.values())
-        return Bill(sum(self._call(self._roster.world, "bill").values()), egress_usd)
+        egress_usd = sum(
+            counters.egress_usd for usage in self._usage() for counters in usage.tallies.values()
+        )
+        return Bill(sum(self._call(self._manifest.world, "bill").values()), egress_usd)
 
     def links(self) -> list[Reading]:
         wires = [node for node in self.nodes() if node.is_wire]
@@ -156,7 +158,7 @@ class Cluster:
 
         def ask(pod: NodeEntry) -> Any:
             with suppress(ClusterError):
-                return self._call(pod.url, "usage", None, control.Usage, patience_s=0.5)
+                return self._call(pod.url, "usage", None, control.Usage, timeout_s=0.5)
 
         pods = [node for node in self.nodes() if node.role in POD_ROLES and node.running]
         with ThreadPoolExecutor(16) as threads:
@@ -186,24 +188,24 @@ class Cluster:
 
     def _usage(self) -> list[MachineUsage]:
         """A machine that has been lost counts for what it last said."""
-        for url in self._roster.supervisors:
+        for url in self._manifest.supervisors:
             try:
-                self._last_usage[url] = self._call(url, "usage", None, MachineUsage, patience_s=5.0)
+                self._last_usage[url] = self._call(url, "usage", None, MachineUsage, timeout_s=5.0)
             except ClusterError:
-                if url not in self._last_usage or len(self._roster.supervisors) == 1:
+                if url not in self._last_usage or len(self._manifest.supervisors) == 1:
                     raise
         return list(self._last_usage.values())
 
     def _call(
-        self, url: str, name: str, body: Any = None, reply_type: Any = Any, patience_s: float = _CALL_S
+        self, url: str, name: str, body: Any = None, reply_type: Any = Any, timeout_s: float = _CALL_S
     ) -> Any:
-        give_up_at_s, address = time.monotonic() + patience_s, urlsplit(url).netloc
-        headers = {"Authorization": f"Bearer {self._roster.operator_key}"}
+        give_up_at_s, address = time.monotonic() + timeout_s, urlsplit(url).netloc
+        headers = {"Authorization": f"Bearer {self._manifest.operator_key}"}
         while True:
-            connection = http.client.HTTPConnection(address, timeout=patience_s)
+            connection = http.client.HTTPConnection(address, timeout=timeout_s)
             if self.ca_file:
                 context = ssl.create_default_context(cafile=self.ca_file)
-                connection = http.client.HTTPSConnection(address, timeout=patience_s, context=context)
+                connection = http.client.HTTPSConnection(address, timeout=timeout_s, context=context)
             try:
                 connection.request("POST", f"/admin/{name}", msgspec.json.encode(body), headers)
                 response = connection.getresponse()
@@ -222,9 +224,9 @@ class Cluster:
         return msgspec.json.decode(reply, type=reply_type)
 
 
-def _await_roster(up: subprocess.Popen[bytes], directory: Path, complaints: Path) -> None:
+def _await_manifest(up: subprocess.Popen[bytes], directory: Path, complaints: Path) -> None:
     give_up_at_s = time.monotonic() + _START_S
-    while not (directory / ROSTER_FILE).exists():
+    while not (directory / MANIFEST_FILE).exists():
         if up.poll() == _BAD_INPUT_STATUS:
             raise InputError(complaints.read_text().strip().removeprefix("lanternfall: "))
         if up.poll() is not None or time.monotonic() > give_up_at_s:

@@ -2,15 +2,15 @@
 
 from lanternfall.engine.simulated.engine import SimulatedEngine
 from lanternfall.engine.simulated.kv_chunks_shares import ROW_BYTES
-from lanternfall.engine.simulated.prefix_cache_extent import Extent
+from lanternfall.engine.simulated.prefix_cache_extent import RadixNode
 from lanternfall_lab.native.weighing import total_length
 
 
 def is_over_its_memory(engine: SimulatedEngine) -> bool:
     """Counts the data that is really in each memory, without the ledgers that are meant to bound it."""
-    extents, block_bytes = engine.memory.cache.extents, engine.memory.block_bytes
-    blocks = total_length(extents, Extent, "rows") / ROW_BYTES + engine.count_uncached_blocks()
-    host_blocks = total_length(extents, Extent, "host_rows") / ROW_BYTES
+    nodes, block_bytes = engine.memory.cache.nodes, engine.memory.block_bytes
+    blocks = total_length(nodes, RadixNode, "rows") / ROW_BYTES + engine.count_uncached_blocks()
+    host_blocks = total_length(nodes, RadixNode, "host_rows") / ROW_BYTES
     return (
         blocks * block_bytes > engine.profile.memory_bytes
         or host_blocks * block_bytes > engine.profile.host_memory_bytes

@@ -4,7 +4,7 @@ from contextlib import AbstractAsyncContextManager, suppress
 
 import psutil
 
-from lanternfall.cluster.admin import AdminDoor
+from lanternfall.cluster.admin import AdminServer
 from lanternfall.cluster.config_sync_settings import Reconfigure
 from lanternfall.cluster.layout import Spec
 from lanternfall.cluster.layout_setup import Setup
@@ -12,35 +12,35 @@ from lanternfall.cluster.roles_emulation import Duty, Emulation
 from lanternfall.cluster.supervisor import Supervisor
 from lanternfall.cluster.supervisor_children import Line
 from lanternfall.pod.agent import Pod
-from lanternfall.protocol.node import Node, Port
-from lanternfall.runtime.node import Station
-from lanternfall_lab.emulation.accounts import MachineUsage, read_tally
-from lanternfall_lab.emulation.cloud_process import World
-from lanternfall_lab.emulation.link_process import Wire
-from lanternfall_lab.emulation.pod_auditor import PodKeeper
-from lanternfall_lab.emulation.vllm_frontend import PodDoor
-from lanternfall_lab.emulation.vllm_frontend_local_desk import LocalDesk
+from lanternfall.protocol.node import Node, NodeIO
+from lanternfall.runtime.node import NodeRuntime
+from lanternfall_lab.emulation.accounts import MachineUsage, read_counters
+from lanternfall_lab.emulation.cloud_process import CloudProcess
+from lanternfall_lab.emulation.link_process import LinkProcess
+from lanternfall_lab.emulation.pod_auditor import PodAuditor
+from lanternfall_lab.emulation.vllm_frontend import VllmFrontend
+from lanternfall_lab.emulation.vllm_frontend_local_desk import LocalScheduler
 
 
 class LabEmulation(Emulation):
-    def run_links(self, setup: Setup, spec: Spec, door: AdminDoor) -> AbstractAsyncContextManager[None]:
-        return Wire(setup, spec, door).running()
+    def run_links(self, setup: Setup, spec: Spec, admin: AdminServer) -> AbstractAsyncContextManager[None]:
+        return LinkProcess(setup, spec, admin).running()
 
-    def build_cloud(self, setup: Setup, station: Station, door: AdminDoor) -> tuple[Node, Duty]:
-        world = World(setup, station, door)
-        return world.desk, world.run()
+    def build_cloud(self, setup: Setup, runtime: NodeRuntime, admin: AdminServer) -> tuple[Node, Duty]:
+        world = CloudProcess(setup, runtime, admin)
+        return world.cloud_api, world.run()
 
-    def build_pod(self, setup: Setup, port: Port, door: AdminDoor) -> tuple[Node, Reconfigure | None]:
-        desk = LocalDesk(port, setup.charter, setup.cores.pod)
-        pod_door = PodDoor(desk)
-        door.app.add_routes(pod_door.routes())
-        return desk.pod, pod_door.reconfigure
+    def build_pod(self, setup: Setup, port: NodeIO, admin: AdminServer) -> tuple[Node, Reconfigure | None]:
+        scheduler = LocalScheduler(port, setup.config, setup.cores.pod)
+        vllm_frontend = VllmFrontend(scheduler)
+        admin.app.add_routes(vllm_frontend.routes())
+        return scheduler.pod, vllm_frontend.reconfigure
 
-    def audit_pod(self, setup: Setup, pod: Pod, door: AdminDoor, line: Line) -> Duty:
-        return PodKeeper(setup, pod, door, line).run()
+    def audit_pod(self, setup: Setup, pod: Pod, admin: AdminServer, line: Line) -> Duty:
+        return PodAuditor(setup, pod, admin, line).run()
 
-    def meter_machine(self, setup: Setup, supervisor: Supervisor, door: AdminDoor) -> None:
-        door.offer("usage", lambda: _measure_machine(setup, supervisor))
+    def meter_machine(self, setup: Setup, supervisor: Supervisor, admin: AdminServer) -> None:
+        admin.offer("usage", lambda: _measure_machine(setup, supervisor))
 
 
 def _measure_machine(setup: Setup, supervisor: Supervisor) -> MachineUsage:
@@ -52,5 +52,5 @@ def _measure_machine(setup: Setup, supervisor: Supervisor) -> MachineUsage:
                 family = [process, *(process.children() if child.spec.far_region else ())]  # Its strands.
                 usage.cpu_s[name] = supervisor.spent_cpu_s[name] + sum(sum(p.cpu_times()[:4]) for p in family)
                 usage.rss_bytes[name] = sum(p.memory_info().rss for p in family)
-    usage.tallies = {path.name: read_tally(path) for path in setup.directory("tallies").glob("[!.]*")}
+    usage.tallies = {path.name: read_counters(path) for path in setup.directory("tallies").glob("[!.]*")}
     return usage

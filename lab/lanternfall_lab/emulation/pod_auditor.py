@@ -4,11 +4,11 @@ import asyncio
 import logging
 from time import monotonic
 
-from lanternfall.cluster.admin import AdminDoor
+from lanternfall.cluster.admin import AdminServer
 from lanternfall.cluster.layout_setup import Setup
 from lanternfall.cluster.supervisor_children import Line
 from lanternfall.pod.agent import Pod
-from lanternfall_lab.emulation.accounts import read_tally
+from lanternfall_lab.emulation.accounts import read_counters
 from lanternfall_lab.emulation.events import Evict, Slow
 from lanternfall_lab.emulation.memory_audit import is_over_its_memory
 
@@ -17,23 +17,23 @@ log = logging.getLogger(__name__)
 _AUDIT_S = 0.25
 
 
-class PodKeeper:
-    def __init__(self, setup: Setup, pod: Pod, door: AdminDoor, line: Line) -> None:
+class PodAuditor:
+    def __init__(self, setup: Setup, pod: Pod, admin: AdminServer, line: Line) -> None:
         self._pod, self._line = pod, line
-        self._tally_file = setup.directory("tallies") / pod.port.me.name
+        self._counters_file = setup.directory("tallies") / pod.io.me.name
         self._slowdowns: list[float] = []
-        door.offer("slow", self._slow, Slow)
-        door.offer("evict", lambda event: pod.hardware.evict(event.fraction), Evict)
-        door.offer("usage", pod.usage)
+        admin.offer("slow", self._slow, Slow)
+        admin.offer("evict", lambda event: pod.hardware.evict(event.fraction), Evict)
+        admin.offer("usage", pod.usage)
 
     async def run(self) -> None:
-        pod, role, tally = self._pod, self._pod.port.me.role, read_tally(self._tally_file)
+        pod, role, counters = self._pod, self._pod.io.me.role, read_counters(self._counters_file)
         while True:
             await asyncio.sleep(_AUDIT_S)
             if is_over_its_memory(pod.hardware):
                 log.error("over the memory limit")
-                tally.violations += 1
-                tally.write(self._tally_file)
+                counters.violations += 1
+                counters.write(self._counters_file)
             if pod.role != role:
                 role = pod.role
                 self._line.report("role", role)
@@ -47,4 +47,4 @@ class PodKeeper:
 
         self._slowdowns.append(event.factor)
         self._pod.hardware.set_slowdown(max(self._slowdowns))
-        self._pod.port.call_at(monotonic() + event.for_s, recover)
+        self._pod.io.call_at(monotonic() + event.for_s, recover)

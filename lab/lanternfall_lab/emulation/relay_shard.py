@@ -19,7 +19,7 @@ from msgspec import Struct
 
 from lanternfall.runtime.connection_frames import FrameReader, frame
 from lanternfall.runtime.process_memory import quieten_collector
-from lanternfall_lab.emulation.exchange import Count, Exchange
+from lanternfall_lab.emulation.exchange import CallExchange, Count
 from lanternfall_lab.emulation.link import QUEUE_REAL_BYTES
 from lanternfall_lab.emulation.relay import Direction, hand_back
 
@@ -33,7 +33,7 @@ class Orders(Struct, frozen=True):
     sources: list[str]
     cache_shrink: int
     secret: bytes | None
-    strands: int
+    shards: int
 
 
 class Parcel(Struct, array_like=True):
@@ -44,15 +44,15 @@ class Parcel(Struct, array_like=True):
     entered_at_s: float
 
 
-class Traffic(Struct, array_like=True):
+class ShardTraffic(Struct, array_like=True):
     """What has entered one direction since the last report."""
 
     bytes_since_s: dict[float, int]  # For the meter.
     parcels: list[Parcel]
 
 
-class Report(Struct, array_like=True):
-    traffic: dict[str, Traffic]  # By source.
+class ShardReport(Struct, array_like=True):
+    traffic: dict[str, ShardTraffic]  # By source.
     count: Count
 
 
@@ -87,10 +87,10 @@ class _FarLink:
 
     def __init__(self, orders: Orders, on_news: Callable[[], None]) -> None:
         self._on_news = on_news
-        room_bytes = QUEUE_REAL_BYTES // orders.strands
+        room_bytes = QUEUE_REAL_BYTES // orders.shards
         self._room_bytes = {False: room_bytes, True: room_bytes * orders.cache_shrink}  # By `bulk`.
         self._waiting: dict[bool, deque[tuple[Parcel, list[Any]]]] = {False: deque(), True: deque()}
-        self._traffic = Traffic(defaultdict(int), [])
+        self._traffic = ShardTraffic(defaultdict(int), [])
         self._open_until_s = 0.0  # The newest parcel of small messages takes more until then.
 
     def meter(self, size_bytes: int, since_s: float, now_s: float) -> None:
@@ -113,8 +113,8 @@ class _FarLink:
         parcel.entered_at_s = now_s  # The last one's, so that none arrives early.
         items.append(item)
 
-    def take_traffic(self) -> Traffic:
-        traffic, self._traffic, self._open_until_s = self._traffic, Traffic(defaultdict(int), []), 0.0
+    def take_traffic(self) -> ShardTraffic:
+        traffic, self._traffic, self._open_until_s = self._traffic, ShardTraffic(defaultdict(int), []), 0.0
         return traffic
 
     def arrives(self, bulk: bool, at_s: float) -> None:
@@ -128,7 +128,7 @@ class _Relay:
     def __init__(self, orders: Orders) -> None:
         self._links = {source: _FarLink(orders, self._report_soon) for source in orders.sources}
         directions = {source: Direction(link, link.meter) for source, link in self._links.items()}
-        self._exchange = Exchange(directions, orders.cache_shrink, orders.secret)
+        self._exchange = CallExchange(directions, orders.cache_shrink, orders.secret)
         self._pipe = Pipe(list[Arrival], self._on_arrivals)
         self._report_due = False
 
@@ -151,7 +151,7 @@ class _Relay:
     def _report(self) -> None:
         self._report_due = False
         traffic = {source: link.take_traffic() for source, link in self._links.items()}
-        self._pipe.send(Report(traffic, self._exchange.count()))
+        self._pipe.send(ShardReport(traffic, self._exchange.count()))
 
     def _on_arrivals(self, arrivals: list[Arrival]) -> None:
         for source, bulk, at_s in arrivals:

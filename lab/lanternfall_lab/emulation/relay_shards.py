@@ -18,7 +18,7 @@ import msgspec
 from lanternfall.config.fleet import Fleet
 from lanternfall_lab.emulation.exchange import Count
 from lanternfall_lab.emulation.link import EmulatedLink
-from lanternfall_lab.emulation.relay_shard import Arrival, Orders, Pipe, Report
+from lanternfall_lab.emulation.relay_shard import Arrival, Orders, Pipe, ShardReport
 
 log = logging.getLogger(__name__)
 
@@ -26,7 +26,7 @@ SOCKETS_PER_PROCESS = 5000  # A quarter of a limit of 20,000. Pods that ship cac
 _START_S, _RESTART_S = 30.0, 0.2
 
 
-def strands_for(fleet: Fleet, one: str, other: str) -> int:
+def shards_for(fleet: Fleet, one: str, other: str) -> int:
     """None, if the emulator's own process will do."""
     a, b = fleet.region_named[one], fleet.region_named[other]
     pairs = a.schedulers * b.pods + b.schedulers * a.pods + a.schedulers * b.schedulers
@@ -63,7 +63,7 @@ class Strand:
 
     async def _live(self) -> None:
         ours, theirs = socket.socketpair()
-        pipe = self._pipe = Pipe(Report, self._on_report)
+        pipe = self._pipe = Pipe(ShardReport, self._on_report)
         self._arrivals = []
         await asyncio.get_running_loop().create_connection(lambda: pipe, sock=ours)
         with theirs:
@@ -84,7 +84,7 @@ class Strand:
         self.pid = process.pid
         return process
 
-    def _on_report(self, report: Report) -> None:
+    def _on_report(self, report: ShardReport) -> None:
         self._ready.set()
         self.count, now_s = report.count, monotonic()
         for source, traffic in report.traffic.items():
@@ -95,7 +95,7 @@ class Strand:
                 item = self._answer, self._pipe, source, parcel.bulk
                 link.enter(parcel.entered_at_s, parcel.size_bytes, parcel.bulk, item)
 
-    def _answer(self, at_s: float, pipe: Pipe[Report], source: str, bulk: bool) -> None:
+    def _answer(self, at_s: float, pipe: Pipe[ShardReport], source: str, bulk: bool) -> None:
         if pipe is self._pipe:  # Or the parcel died with an earlier process.
             if not self._arrivals:
                 asyncio.get_running_loop().call_soon(self._flush)

@@ -22,21 +22,21 @@ from msgspec import Struct
 from lanternfall.api import errors
 from lanternfall.api.errors import ApiError, invalid
 from lanternfall.api.http import MAX_HEAD_BYTES, REQUEST_S, TOO_SLOW, HttpRequest, reset_on_close
-from lanternfall.api.ids import Notary
-from lanternfall.api.preprocessor import Intake, Order
+from lanternfall.api.ids import IdSigner
+from lanternfall.api.preprocessor import ParsedRequest, Preprocessor
 from lanternfall.api.stream_shapes import DONE, to_json, usage
 from lanternfall.api.tenants import Quota, Quotas
-from lanternfall.api.tenants_keys import STRANGERS, Keyring
+from lanternfall.api.tenants_keys import UNAUTHENTICATED, Keyring
 from lanternfall.api.tokenizer import load_tokenizer
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
 from lanternfall.config.fleet import Fleet
 from lanternfall.protocol.request_blocks import TOKEN_BYTES
 from lanternfall.protocol.request_token_rows import FINISH_REASON_OF
-from lanternfall_lab.emulation.vllm_frontend_local_desk import LocalDesk, Progress, Unserved
+from lanternfall_lab.emulation.vllm_frontend_local_desk import LocalProgress, LocalScheduler, Unserved
 
 T = TypeVar("T")
 
-_MOST_REQUESTS = 10_000
+_MAX_REQUESTS = 10_000
 _ROUTERS_FIELDS = ("kv_transfer_params", "request_id")  # With these a router pairs a prefill with its decode.
 _GAVE_UP = ApiError(503, "pod_unavailable", "This pod is full, is closed, or had to stop the request.")
 
@@ -56,20 +56,20 @@ class _WithHandoff(Struct):
     kv_transfer_params: Handoff | None = None
 
 
-class PodDoor:
-    def __init__(self, desk: LocalDesk) -> None:
+class VllmFrontend:
+    def __init__(self, scheduler: LocalScheduler) -> None:
         """Takes a second or two, to load the tokenizer."""
-        charter = desk.pod.charter
-        self._desk, self._model = desk, charter.fleet.model
-        self._tokenizer, self._quotas = load_tokenizer(charter.fleet.tokenizer), Quotas(charter.fleet.tenants)
-        self._keyring = Keyring(charter.fleet, self._quotas)
-        self._intake = Intake(charter, self._tokenizer, Notary(charter.secret))
+        config = scheduler.pod.config
+        self._scheduler, self._model = scheduler, config.fleet.model
+        self._tokenizer, self._quotas = load_tokenizer(config.fleet.tokenizer), Quotas(config.fleet.tenants)
+        self._keyring = Keyring(config.fleet, self._quotas)
+        self._preprocessor = Preprocessor(config, self._tokenizer, IdSigner(config.secret))
         self._open = 0
 
     async def reconfigure(self, fleet: Fleet) -> None:
-        await self._intake.add_cache_domains(fleet)
+        await self._preprocessor.add_cache_domains(fleet)
         self._keyring.set_tenants(fleet.tenants)
-        await self._intake.drop_other_cache_domains(fleet)
+        await self._preprocessor.drop_other_cache_domains(fleet)
 
     def routes(self) -> list[web.RouteDef]:
         return [
@@ -91,48 +91,50 @@ class PodDoor:
 
     async def _tokenize(self, http: web.Request) -> web.Response:
         account = self._keyring.find(_authorization(http))
-        quota = account.quota if account else self._quotas.strangers
-        preview = partial(self._intake.preview, cache_domain=account.cache_domain if account else STRANGERS)
+        quota = account.quota if account else self._quotas.unauthenticated
+        preview = partial(
+            self._preprocessor.preview, cache_domain=account.cache_domain if account else UNAUTHENTICATED
+        )
         return _json(await _work_on_body(http, quota, preview))
 
     async def _complete(self, http: web.Request, chat: bool) -> web.StreamResponse:
         account = self._keyring.account_for(_authorization(http))
 
-        def read(asked: HttpRequest) -> tuple[Order, Handoff]:
-            return self._intake.order(asked, account, chat, _ROUTERS_FIELDS), _read_handoff(asked.body)
+        def read(asked: HttpRequest) -> tuple[ParsedRequest, Handoff]:
+            return self._preprocessor.parse(asked, account, chat, _ROUTERS_FIELDS), _read_handoff(asked.body)
 
-        order, handoff = await _work_on_body(http, account.quota, read)
+        parsed, handoff = await _work_on_body(http, account.quota, read)
         self._keyring.account_for(_authorization(http))  # It may have been revoked while the body came.
-        if order.stops:
+        if parsed.stops:
             raise invalid("stop", "is not supported at a pod's own door", "unsupported_parameter")
-        if self._open >= _MOST_REQUESTS:
+        if self._open >= _MAX_REQUESTS:
             return _refusal(errors.BUSY)
         source = handoff.remote_engine_id if handoff.do_remote_prefill else None
-        answer = self._stream if order.streamed else self._answer_whole
+        answer = self._stream if parsed.streamed else self._answer_whole
         self._open += 1
         try:
-            async with aclosing(self._desk.serve(order.request, source)) as reply:
-                return await answer(http, order, handoff, reply)
+            async with aclosing(self._scheduler.serve(parsed.request, source)) as reply:
+                return await answer(http, parsed, handoff, reply)
         except Unserved:
             return _refusal(_GAVE_UP)
         finally:
             self._open -= 1
 
     async def _answer_whole(
-        self, _: web.Request, order: Order, handoff: Handoff, reply: AsyncIterator[Progress]
+        self, _: web.Request, parsed: ParsedRequest, handoff: Handoff, reply: AsyncIterator[LocalProgress]
     ) -> web.Response:
         steps = [progress async for progress in reply]
         whole = steps[-1]._replace(tokens=[token for step in steps for token in step.tokens])
-        used = _usage(order, handoff, whole, len(whole.tokens))
-        offered = Handoff(True, False, self._desk.pod.port.me.name, whole.cached_tokens)
-        prefills_only = order.request.max_tokens == 1
+        used = _usage(parsed, handoff, whole, len(whole.tokens))
+        offered = Handoff(True, False, self._scheduler.pod.io.me.name, whole.cached_tokens)
+        prefills_only = parsed.request.max_tokens == 1
         more: dict[str, Any] = {"usage": used, "kv_transfer_params": offered if prefills_only else None}
-        if order.chat and order.with_token_ids:
-            more["prompt_token_ids"] = memoryview(bytes(order.request.tokens)).cast("I").tolist()
-        return _json(to_json(self._body(order, [self._choice(order, whole)]) | more))
+        if parsed.chat and parsed.with_token_ids:
+            more["prompt_token_ids"] = memoryview(bytes(parsed.request.tokens)).cast("I").tolist()
+        return _json(to_json(self._body(parsed, [self._choice(parsed, whole)]) | more))
 
     async def _stream(
-        self, http: web.Request, order: Order, handoff: Handoff, reply: AsyncIterator[Progress]
+        self, http: web.Request, parsed: ParsedRequest, handoff: Handoff, reply: AsyncIterator[LocalProgress]
     ) -> web.StreamResponse:
         progress, made = await anext(reply), 0
         response = web.StreamResponse(headers={"Content-Type": "text/event-stream"})
@@ -144,11 +146,11 @@ class PodDoor:
             try:
                 async for progress in reply:
                     if progress.tokens:
-                        choice = self._choice(order, progress, is_first=not made)
+                        choice = self._choice(parsed, progress, is_first=not made)
                         made += len(progress.tokens)
-                        await response.write(_event(self._body(order, [choice])))
-                used = {"usage": _usage(order, handoff, progress, made)}
-                last = _event(self._body(order, []) | used) if order.with_usage else b""
+                        await response.write(_event(self._body(parsed, [choice])))
+                used = {"usage": _usage(parsed, handoff, progress, made)}
+                last = _event(self._body(parsed, []) | used) if parsed.with_usage else b""
             except Unserved:
                 last = b"data: %b\n\n" % _GAVE_UP.body
             await response.write_eof(last + DONE)
@@ -156,25 +158,27 @@ class PodDoor:
                 reset_on_close(unframed, False)
         return response
 
-    def _body(self, order: Order, choices: list[dict[str, Any]]) -> dict[str, Any]:
-        chat_kind = "chat.completion.chunk" if order.streamed else "chat.completion"
+    def _body(self, parsed: ParsedRequest, choices: list[dict[str, Any]]) -> dict[str, Any]:
+        chat_kind = "chat.completion.chunk" if parsed.streamed else "chat.completion"
         return {
-            "id": order.ticket.id,
-            "object": chat_kind if order.chat else "text_completion",
-            "created": order.ticket.arrived_ms // 1000,
+            "id": parsed.parsed_id.id,
+            "object": chat_kind if parsed.chat else "text_completion",
+            "created": parsed.parsed_id.arrived_ms // 1000,
             "model": self._model,
             "choices": choices,
         }
 
-    def _choice(self, order: Order, progress: Progress, is_first: bool = True) -> dict[str, Any]:
+    def _choice(
+        self, parsed: ParsedRequest, progress: LocalProgress, is_first: bool = True
+    ) -> dict[str, Any]:
         text = self._tokenizer.decode(progress.tokens)
         choice: dict[str, Any] = {"index": 0, "finish_reason": FINISH_REASON_OF.get(progress.end)}
-        if order.chat:
+        if parsed.chat:
             role = {"role": "assistant"} if is_first else {}
-            choice["delta" if order.streamed else "message"] = role | {"content": text}
+            choice["delta" if parsed.streamed else "message"] = role | {"content": text}
         else:
             choice["text"] = text
-        if order.with_token_ids:
+        if parsed.with_token_ids:
             choice["token_ids"] = progress.tokens
         return choice
 
@@ -208,9 +212,9 @@ def _read_handoff(body: bytearray) -> Handoff:
         raise invalid("kv_transfer_params", f"is not valid: {error}") from None
 
 
-def _usage(order: Order, handoff: Handoff, last: Progress, made: int) -> dict[str, Any]:
+def _usage(parsed: ParsedRequest, handoff: Handoff, last: LocalProgress, made: int) -> dict[str, Any]:
     hit_tokens = last.cached_tokens if handoff.remote_cached_tokens is None else handoff.remote_cached_tokens
-    return usage(len(order.request.tokens) // TOKEN_BYTES, min(hit_tokens, last.cached_tokens), made)
+    return usage(len(parsed.request.tokens) // TOKEN_BYTES, min(hit_tokens, last.cached_tokens), made)
 
 
 def _with_errors(handle: Handler) -> Handler:

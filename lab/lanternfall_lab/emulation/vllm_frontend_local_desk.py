@@ -15,25 +15,25 @@ from lanternfall.protocol.messages import (
     Blocks,
     Cancel,
     Declined,
+    DeclineReason,
     Granted,
-    Leg,
+    Hop,
     Listening,
     Offer,
     Reply,
-    Shortage,
     TokenFrame,
     Urgency,
 )
 from lanternfall.protocol.messages_base import Message
-from lanternfall.protocol.node import Charter, Node, Port, Store
+from lanternfall.protocol.node import ClusterConfig, Node, NodeIO, Store
 from lanternfall.protocol.request import Request
 from lanternfall.protocol.request_blocks import TOKEN_BYTES, blocks_for, reusable_blocks
 from lanternfall.protocol.request_token_rows import AT_LENGTH, GOES_ON, TOKENS, unpack_rows
 
 _SLOT = 2**31 - 1  # No real scheduler has so many streams, so attempts cannot clash with theirs.
-_MOST_QUEUED_S = 20.0
+_MAX_QUEUED_S = 20.0
 _OFFER_AGAIN_S = 0.05
-_PATIENCE_S = 5.0
+_TIMEOUT_S = 5.0
 _SILENT_S = 60.0
 
 
@@ -41,27 +41,29 @@ class Unserved(Exception):
     """The pod had no room for too long, is closed, or gave the request up."""
 
 
-class Progress(NamedTuple):
+class LocalProgress(NamedTuple):
     cached_tokens: int
     tokens: list[int]
     end: int = GOES_ON
 
 
-class LocalDesk:
-    def __init__(self, port: Port, charter: Charter, build_pod: Callable[[Port, Charter], Node]) -> None:
-        self.pod = build_pod(_TappedPort(port, self._on_message), charter)
-        self._port, self._name = port, port.me.name
+class LocalScheduler:
+    def __init__(
+        self, io: NodeIO, config: ClusterConfig, build_pod: Callable[[NodeIO, ClusterConfig], Node]
+    ) -> None:
+        self.pod = build_pod(_TappedIO(io, self._on_message), config)
+        self._io, self._name = io, io.me.name
         # An inbox holds at most one reply, which `max_tokens` bounds.
         self._inboxes: dict[int, asyncio.Queue[Message | list[int]]] = {}
-        self._serial = port.rng.randrange(1, 2**31)
+        self._serial = io.rng.randrange(1, 2**31)
 
-    async def serve(self, request: Request, source: str | None) -> AsyncGenerator[Progress, None]:
+    async def serve(self, request: Request, source: str | None) -> AsyncGenerator[LocalProgress, None]:
         """Yields no tokens on each grant, then the reply. `source` is a pod to fetch the prompt's cache from.
 
         A reply of one token needs no decoding, so a prefill pod can give that too.
         """
-        give_up_s, is_first = self._port.now_s() + _MOST_QUEUED_S, True
-        while self._port.now_s() < give_up_s:
+        give_up_s, is_first = self._io.now_s() + _MAX_QUEUED_S, True
+        while self._io.now_s() < give_up_s:
             try:
                 async with aclosing(self._attempt(self._offer(request, source, is_first))) as attempt:
                     async for progress in attempt:
@@ -69,10 +71,10 @@ class LocalDesk:
                         yield progress
                 return
             except _Refused as refused:
-                pod, shortage = refused.declined.pod, refused.declined.shortage
-                if pod == self._name and shortage is Shortage.CLOSED:
+                pod, decline_reason = refused.declined.pod, refused.declined.decline_reason
+                if pod == self._name and decline_reason is DeclineReason.CLOSED:
                     break
-                if pod == source and shortage in (Shortage.CLOSED, Shortage.BROKEN):
+                if pod == source and decline_reason in (DeclineReason.CLOSED, DeclineReason.BROKEN):
                     source = None  # As vLLM can, it recomputes what it could not fetch.
             await asyncio.sleep(0 if is_first else _OFFER_AGAIN_S)
             is_first = False
@@ -80,13 +82,13 @@ class LocalDesk:
 
     def _offer(self, request: Request, source: str | None, is_first: bool) -> Offer:
         """The first offer asks to be on time, and later ones only for a place in the queue."""
-        length, now_s = len(request.tokens) // TOKEN_BYTES, self._port.now_s()
-        limit_s = request.arrived_s + self.pod.charter.fleet.ttft_s(request.tenant, length)
-        due_s = limit_s - self.pod.charter.fleet.objectives.delivery_interval_s
-        route = [Leg(self._name, True)]
+        length, now_s = len(request.tokens) // TOKEN_BYTES, self._io.now_s()
+        limit_s = request.arrived_s + self.pod.config.fleet.ttft_s(request.tenant, length)
+        due_s = limit_s - self.pod.config.fleet.objectives.delivery_interval_s
+        route = [Hop(self._name, True)]
         if source and request.max_tokens > 1 and source != self._name and source in self.pod.members:
             # Pods keep only whole blocks, so the source makes the last again. Lanes here are the scarcer.
-            route = [Leg(self._name, False), Leg(source, True, reusable_blocks(length))]
+            route = [Hop(self._name, False), Hop(source, True, reusable_blocks(length))]
         ending = request.max_tokens, request.ignore_eos, request.sim_output_tokens
         reply = Reply(request.id, b"", *ending, request.deadline_s - now_s, self._name)
         self._serial = self._serial % (2**31 - 1) + 1
@@ -100,13 +102,13 @@ class LocalDesk:
             first_block=0,
             tokens=bytes(request.tokens),
             urgency=Urgency.NEW,
-            due_in_s=due_s - now_s + (0 if is_first else _MOST_QUEUED_S),
-            patience_s=_PATIENCE_S,
+            due_in_s=due_s - now_s + (0 if is_first else _MAX_QUEUED_S),
+            timeout_s=_TIMEOUT_S,
             reply=reply if request.max_tokens > 1 else None,
             have_blocks=blocks_for(length) - 1,  # The last block says that a prefill is done, and its token.
         )
 
-    async def _attempt(self, offer: Offer) -> AsyncGenerator[Progress, None]:
+    async def _attempt(self, offer: Offer) -> AsyncGenerator[LocalProgress, None]:
         inbox = self._inboxes[offer.attempt] = asyncio.Queue()
         cached_tokens, end = 0, GOES_ON
         try:
@@ -122,25 +124,23 @@ class LocalDesk:
                 elif isinstance(news, Granted):
                     cached_tokens, tokens = news.cached_tokens, []
                 elif isinstance(news, Blocks):
-                    tokens, end = [self._token_after(news.piece.data, offer.context_tokens)], AT_LENGTH
+                    tokens, end = [self._token_after(news.kv_chunk.data, offer.context_tokens)], AT_LENGTH
                 else:
                     assert isinstance(news, Declined)
                     raise _Refused(news)
-                yield Progress(cached_tokens, tokens, end)
+                yield LocalProgress(cached_tokens, tokens, end)
         finally:
             del self._inboxes[offer.attempt]
             if end == GOES_ON:
                 self.pod.on_message(self._name, Cancel(offer.attempt))
 
     def _token_after(self, last_row: bytes, length: int) -> int:
-        return next(reference.continuation(shares.state_after(last_row), length, self.pod.charter.alphabet))[
-            0
-        ]
+        return next(reference.continuation(shares.state_after(last_row), length, self.pod.config.alphabet))[0]
 
     def _on_message(self, message: Message) -> None:
         if isinstance(message, TokenFrame):
             if message.wants_answer:
-                self._port.call_at(0, self.pod.on_message, self._name, Listening())
+                self._io.call_at(0, self.pod.on_message, self._name, Listening())
             for row in unpack_rows(message.rows).tolist():
                 slot, serial, _, count, end = row[:TOKENS]
                 self._post(serial << 32 | slot, [*row[TOKENS : TOKENS + count], end])
@@ -157,30 +157,30 @@ class _Refused(Exception):
         self.declined = declined
 
 
-class _TappedPort:
+class _TappedIO:
     """Hands what a node sends to its own name to `take`, and leaves the rest alone."""
 
-    def __init__(self, port: Port, take: Callable[[Message], None]) -> None:
-        self.me, self.rng, self._port, self._take = port.me, port.rng, port, take
+    def __init__(self, io: NodeIO, take: Callable[[Message], None]) -> None:
+        self.me, self.rng, self._io, self._take = io.me, io.rng, io, take
 
     @property
     def store(self) -> Store:
-        return self._port.store
+        return self._io.store
 
     def now_s(self) -> float:
-        return self._port.now_s()
+        return self._io.now_s()
 
     def send(self, to: str, message: Message) -> None:
         if to == self.me.name:
             self._take(message)
         else:
-            self._port.send(to, message)
+            self._io.send(to, message)
 
     def broadcast(self, to: Iterable[str], message: Message) -> None:
-        self._port.broadcast(to, message)
+        self._io.broadcast(to, message)
 
     def ready_for_bulk(self, to: str) -> bool:
-        return self._port.ready_for_bulk(to)
+        return self._io.ready_for_bulk(to)
 
     def call_at(self, at_s: float, callback: Callable[..., None], *args: Any) -> None:
-        self._port.call_at(at_s, callback, *args)
+        self._io.call_at(at_s, callback, *args)

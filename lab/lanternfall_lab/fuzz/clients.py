@@ -12,10 +12,10 @@ from typing import cast
 
 import numpy as np
 
-from lanternfall.client_failover import MIN_DEADLINE_S, Patience, last_try_s
+from lanternfall.client_failover import MIN_DEADLINE_S, ClientTimeouts, last_try_s
 from lanternfall.native.events import digest_of
 from lanternfall.protocol import request as request_model
-from lanternfall.protocol.node import Charter, Node, Port
+from lanternfall.protocol.node import ClusterConfig, Node, NodeIO
 from lanternfall.protocol.request import Ending, Placement, Refusal, Request, Resume
 from lanternfall.protocol.request_blocks import PrefixHasher
 from lanternfall.protocol.request_token_rows import GOES_ON, TOKENS, Rows
@@ -26,12 +26,12 @@ from lanternfall_lab.sim.host import Host
 
 _DIGEST_KEY = 0x0123456789ABCDEF  # These clients forge nothing, so it need not be secret.
 _WATCH_S = 0.05
-_PATIENCE = Patience()
+_TIMEOUTS = ClientTimeouts()
 _JUST_FROZEN_S = 2.5
 
 
 @dataclass(eq=False)
-class Client:
+class StrictClient:
     id: str
     ask: Ask
     sent_s: float
@@ -41,7 +41,7 @@ class Client:
     placements: list[Placement] = field(default_factory=list)
     outcome: str = ""  # An `Ending`'s or a `Refusal`'s value, `cancelled`, or `unheard`.
     ended_s: float = 0.0
-    connection: "tuple[Door, Request] | None" = None
+    connection: "tuple[StrictApiServer, Request] | None" = None
     connected_s: float = 0.0
 
     @property
@@ -49,29 +49,29 @@ class Client:
         return self.sent_s + self.ask.deadline_s
 
 
-class Clients:
+class StrictClients:
     def __init__(self, cluster: VirtualCluster, rng: Random) -> None:
-        self.open: dict[Client, None] = {}  # A set that keeps its order, so that runs repeat.
+        self.open: dict[StrictClient, None] = {}  # A set that keeps its order, so that runs repeat.
         self.breaches: list[str] = []  # Each starts with the name of the check that it failed.
         self.seen: Counter[str] = Counter()
         self.clock = cluster.clock
-        self._rng, self._hasher = rng, PrefixHasher(cluster.charter.secret)
-        self._doors: list[Door] = []
+        self._rng, self._hasher = rng, PrefixHasher(cluster.config.secret)
+        self._api_servers: list[StrictApiServer] = []
         self._none_ran_s = float("-inf")  # When there was last no scheduler running anywhere.
         self._watch()
 
-    def at_the_door_of(self, build: Build) -> Build:
-        def build_with_door(port: Port, charter: Charter) -> Node:
-            scheduler = cast(Scheduler, build(port, charter))
-            scheduler.door = door = Door(self, cast(Host, port), scheduler)
-            self._doors.append(door)
+    def at_the_api_server_of(self, build: Build) -> Build:
+        def build_with_api_server(io: NodeIO, config: ClusterConfig) -> Node:
+            scheduler = cast(Scheduler, build(io, config))
+            scheduler.api_server = api_server = StrictApiServer(self, cast(Host, io), scheduler)
+            self._api_servers.append(api_server)
             return scheduler
 
-        return build_with_door
+        return build_with_api_server
 
-    def send(self, ask: Ask) -> Client:
+    def send(self, ask: Ask) -> StrictClient:
         self.seen["requests"] += 1
-        client = Client(f"request-{self.seen['requests']}", ask, self.clock.now_s)
+        client = StrictClient(f"request-{self.seen['requests']}", ask, self.clock.now_s)
         self.open[client] = None
         self.clock.call_at(client.deadline_s, self._on_deadline, client)
         if ask.cancels_after_s is not None:
@@ -81,32 +81,38 @@ class Clients:
         self._connect(client)
         return client
 
-    def reconnect(self, client: Client) -> None:
+    def reconnect(self, client: StrictClient) -> None:
         if not client.outcome:
             self._hang_up(client)
             del client.tokens[max(len(client.tokens) - self._rng.choice((0, 0, 3, 30)), 0) :]
             self._connect(client)
 
-    def finish(self, client: Client, outcome: str) -> None:
+    def finish(self, client: StrictClient, outcome: str) -> None:
         if not client.outcome:
             client.outcome, client.ended_s = outcome, self.clock.now_s
             self.seen[outcome] += 1
             del self.open[client]
             self._hang_up(client)
 
-    def breach(self, check: str, client: Client, what: str) -> None:
+    def breach(self, check: str, client: StrictClient, what: str) -> None:
         self.breaches.append(f"{check}: at {self.clock.now_s:.3f} s, {client.id} {what}")
 
-    def _connect(self, client: Client) -> None:
+    def _connect(self, client: StrictClient) -> None:
         """A new request may land on a frozen scheduler. A client that has had to move probes first."""
         is_new = self.clock.now_s == client.sent_s
-        doors = [door for door in self._doors if door.answers or (is_new and door.has_just_frozen)]
-        doors = [door for door in doors if door.host.me.region == client.ask.region] or doors
-        if not doors or self.clock.now_s > last_try_s(
+        api_servers = [
+            api_server
+            for api_server in self._api_servers
+            if api_server.answers or (is_new and api_server.has_just_frozen)
+        ]
+        api_servers = [
+            api_server for api_server in api_servers if api_server.host.me.region == client.ask.region
+        ] or api_servers
+        if not api_servers or self.clock.now_s > last_try_s(
             client.deadline_s, client.ask.deadline_s, accepted=client.accepted
         ):
             return
-        door, ask = self._rng.choice(doors), client.ask
+        api_server, ask = self._rng.choice(api_servers), client.ask
         root, prompt, resume = self._hasher.root("campaign"), ask.prompt.tobytes(), None
         if client.accepted:
             self.seen["resumes"] += 1
@@ -123,23 +129,23 @@ class Clients:
             root=root,
             hashes=self._hasher.chain(root, prompt),
             max_tokens=ask.max_tokens,
-            arrived_s=door.host.now_s(),
-            deadline_s=client.deadline_s + door.host.skew_s,
+            arrived_s=api_server.host.now_s(),
+            deadline_s=client.deadline_s + api_server.host.skew_s,
             ignore_eos=ask.ignore_eos,
             sim_output_tokens=ask.sim_output_tokens,
             flex=ask.flex,
             resume=resume,
             client=client,
         )
-        client.connection, client.connected_s = (door, request), self.clock.now_s
-        door.host.run(door.submit, (request,))
+        client.connection, client.connected_s = (api_server, request), self.clock.now_s
+        api_server.host.run(api_server.submit, (request,))
 
-    def _hang_up(self, client: Client) -> None:
+    def _hang_up(self, client: StrictClient) -> None:
         if client.connection:
-            (door, request), client.connection = client.connection, None
-            door.host.run(door.cancel, (request,))
+            (api_server, request), client.connection = client.connection, None
+            api_server.host.run(api_server.cancel, (request,))
 
-    def _on_deadline(self, client: Client) -> None:
+    def _on_deadline(self, client: StrictClient) -> None:
         if client.outcome:
             return
         could_move = (
@@ -151,32 +157,32 @@ class Clients:
 
     def _watch(self) -> None:
         self.clock.call_at(self.clock.now_s + _WATCH_S, self._watch)
-        self._doors = [door for door in self._doors if door.host.alive]
-        for door in self._doors:
-            if door.host.running:
-                door.heard_s = self.clock.now_s
-        if not any(door.answers for door in self._doors):
+        self._api_servers = [api_server for api_server in self._api_servers if api_server.host.alive]
+        for api_server in self._api_servers:
+            if api_server.host.running:
+                api_server.heard_s = self.clock.now_s
+        if not any(api_server.answers for api_server in self._api_servers):
             self._none_ran_s = self.clock.now_s
         for client in [client for client in self.open if self._must_move(client)]:
             self.reconnect(client)
 
-    def _must_move(self, client: Client) -> bool:
+    def _must_move(self, client: StrictClient) -> bool:
         if not client.connection:
             return True
-        door, request = client.connection
-        if door.host.running or not door.host.alive:
-            return not door.host.alive
+        api_server, request = client.connection
+        if api_server.host.running or not api_server.host.alive:
+            return not api_server.host.alive
         if client.accepted:
-            wait_s = _PATIENCE.between_bytes_s(request.heartbeat_s)
+            wait_s = _TIMEOUTS.between_bytes_s(request.heartbeat_s)
         else:
-            wait_s = _PATIENCE.first_byte_s(0, client.deadline_s - client.connected_s)
-        return self.clock.now_s - max(door.heard_s, client.connected_s) >= wait_s
+            wait_s = _TIMEOUTS.first_byte_s(0, client.deadline_s - client.connected_s)
+        return self.clock.now_s - max(api_server.heard_s, client.connected_s) >= wait_s
 
 
-class Door(request_model.Door):
+class StrictApiServer(request_model.ApiServerInterface):
     """The connections to one incarnation of one scheduler."""
 
-    def __init__(self, clients: Clients, host: Host, scheduler: Scheduler) -> None:
+    def __init__(self, clients: StrictClients, host: Host, scheduler: Scheduler) -> None:
         self.host, self.heard_s = host, clients.clock.now_s
         self._clients, self._scheduler = clients, scheduler
         self._slots: dict[Request, int | None] = {}  # Every request that the scheduler holds.
@@ -247,10 +253,10 @@ class Door(request_model.Door):
             breach("wrong", client, f"ended with {ending.value} after {len(client.tokens)} tokens")
         self._clients.finish(client, ending.value)
 
-    def _listener(self, request: Request) -> Client | None:
+    def _listener(self, request: Request) -> StrictClient | None:
         """Nobody, if the client has left and the scheduler, being paused, has not yet been told."""
         assert request in self._slots, "the door heard of a request that had ended"
-        client: Client = request.client
+        client: StrictClient = request.client
         return client if client.connection == (self, request) else None
 
     def _forget(self, request: Request) -> None:

@@ -24,7 +24,7 @@ from lanternfall_lab.emulation.events import (
 from lanternfall_lab.fuzz.stage import Stage
 from lanternfall_lab.sim.network import Mischief
 
-MOST_LATE_S = 3.0
+MAX_LATE_S = 3.0
 
 _ROLES: tuple[Role, ...] = (
     *("decode", "decode", "decode", "prefill", "prefill", "scheduler", "scheduler"),
@@ -32,10 +32,10 @@ _ROLES: tuple[Role, ...] = (
 )
 
 
-class Storm:
+class FaultSchedule:
     def __init__(self, stage: Stage, rng: Random, seconds: float) -> None:
         self.log: list[str] = []
-        self._stage, self._rng, self._fleet = stage, rng, stage.cluster.charter.fleet
+        self._stage, self._rng, self._fleet = stage, rng, stage.cluster.config.fleet
         self._ends_s = stage.clock.now_s + seconds
         self._spare_pods = 0
         kinds: list[Callable[[float], object]] = [self._strike, self._strike, self._preempt, self._slow]
@@ -128,6 +128,6 @@ class Storm:
         """Until the next of its kind, or the end of the storm."""
         rng = self._rng
         lost, late, repeated = (rng.choice((0, 0.02, 0.2)) for _ in range(3))
-        most_late_s = rng.choice((0.01, 0.3, MOST_LATE_S))
-        self._stage.network.mischief = Mischief(Random(rng.random()), lost, late, repeated, most_late_s)
-        return f"messages {lost=} {late=} {repeated=} {most_late_s=}"
+        max_late_s = rng.choice((0.01, 0.3, MAX_LATE_S))
+        self._stage.network.mischief = Mischief(Random(rng.random()), lost, late, repeated, max_late_s)
+        return f"messages {lost=} {late=} {repeated=} {max_late_s=}"

@@ -40,7 +40,7 @@ def draw_fleet(rng: Random) -> Fleet:
     )
 
 
-def fewest_tokens_of_memory(fleet: Fleet) -> int:
+def min_tokens_of_memory(fleet: Fleet) -> int:
     return min(profile.memory_bytes // profile.kv_bytes_per_token for profile in fleet.profiles.values())
 
 

@@ -10,18 +10,18 @@ from collections.abc import Iterator
 from functools import partial
 from types import MethodType
 
-from lanternfall.engine.simulated.engine import Context
-from lanternfall.engine.simulated.kv_cache_manager import Hold
+from lanternfall.engine.simulated.engine import SimulatedSequence
+from lanternfall.engine.simulated.kv_cache_manager import Allocation
 from lanternfall.link.backlog import Transfer
 from lanternfall.pod.agent import Pod
 from lanternfall.pod.prefill_queue import Prefill
 from lanternfall.pod.state import Job
-from lanternfall.pod.state_far_transfer import FarTransfer
-from lanternfall.pod.state_stream import Stream as PodStream
+from lanternfall.pod.state_far_transfer import RemoteTransfer
+from lanternfall.pod.state_stream import DecodeStream as PodStream
 from lanternfall.protocol.node import Node
 from lanternfall.scheduler.stream import Stream
 
-_PER_REQUEST = (Stream, PodStream, Job, Context, Hold, Prefill, FarTransfer, Transfer)
+_PER_REQUEST = (Stream, PodStream, Job, SimulatedSequence, Allocation, Prefill, RemoteTransfer, Transfer)
 _CONTAINERS = (dict, list, tuple, set, deque, MethodType, partial)
 _CORES = (
     *(f"lanternfall.{package}." for package in ("scheduler", "pod", "engine", "link")),
@@ -33,13 +33,13 @@ def leftovers(node: Node) -> dict[str, float]:
     found: dict[str, float] = dict(Counter(type(each).__name__ for each in _per_request_objects(node)))
     if isinstance(node, Pod):
         memory, lanes = node.hardware.memory, node.hardware.lanes
-        extents = memory.cache.extents.values()
+        nodes = memory.cache.nodes.values()
         found |= {
             "reserved blocks": memory.reserved_blocks,
             "pinned blocks": memory.cache.pinned_blocks,
-            "pins": sum(abs(extent.pins) for extent in extents),
-            "replicas": sum(abs(extent.replicas) for extent in extents),
-            "uncounted blocks": sum(extent.end - extent.start for extent in extents)
+            "pins": sum(abs(radix_node.pins) for radix_node in nodes),
+            "replicas": sum(abs(radix_node.replicas) for radix_node in nodes),
+            "uncounted blocks": sum(radix_node.end - radix_node.start for radix_node in nodes)
             - memory.cache.blocks
             - memory.cache.host_blocks,
             "streams on lanes": lanes.streams,

@@ -11,7 +11,7 @@ from random import Random
 
 from lanternfall.pod.agent_reporter import USAGE_INTERVAL_S
 from lanternfall.protocol.messages import Offer
-from lanternfall_lab.fuzz.fault_schedule import MOST_LATE_S, Storm
+from lanternfall_lab.fuzz.fault_schedule import MAX_LATE_S, FaultSchedule
 from lanternfall_lab.fuzz.fleets import draw_fleet
 from lanternfall_lab.fuzz.hostile import HostileStage
 from lanternfall_lab.fuzz.leftovers import leftovers
@@ -20,58 +20,58 @@ from lanternfall_lab.fuzz.traffic import draw_traffic
 from lanternfall_lab.policies import cores_for
 
 _READY_S = 1.5
-_STORM_S = 6.0
+_FAULTS_S = 6.0
 _STALLS_EVERY = 3  # Seeds.
 _DRAINS_WITHIN_S = 60.0  # Longer than any hold's expiry.
 _HUNG_CPU_S = 60.0
 
 
 @dataclass
-class Report:
+class SeedReport:
     seed: int
     breaches: list[str] = field(default_factory=list)  # Each starts with the name of its check.
     faults: list[str] = field(default_factory=list)
     seen: Counter[str] = field(default_factory=Counter)  # Shows what the seed exercised.
 
 
-def run_seed(seed: int, policy: str = "lanternfall", *, hostile: bool = False) -> Report:
+def run_seed(seed: int, policy: str = "lanternfall", *, hostile: bool = False) -> SeedReport:
     """With `hostile`, nodes also get forged messages. A liar can spoil a reply, so only crashes count."""
     fleet = draw_fleet(Random(f"fleet {seed}"))
     stage = (HostileStage if hostile else Stage)(fleet, cores_for(policy), seed)
-    report = Report(seed)
+    report = SeedReport(seed)
     try:
         with _cpu_limit(_HUNG_CPU_S):
             stage.run_for(_READY_S)
-            for ask in draw_traffic(Random(f"traffic {seed}"), fleet, _STORM_S):
+            for ask in draw_traffic(Random(f"traffic {seed}"), fleet, _FAULTS_S):
                 stage.clock.call_at(_READY_S + ask.at_s, stage.clients.send, ask)
-            storm = Storm(stage, Random(f"storm {seed}"), _STORM_S)
+            fault_schedule = FaultSchedule(stage, Random(f"storm {seed}"), _FAULTS_S)
             if seed % _STALLS_EVERY == 0:
-                storm.add_stalls(Random(f"stalls {seed}"))
-            report.faults = storm.log
-            stage.run_for(_STORM_S)
+                fault_schedule.add_stalls(Random(f"stalls {seed}"))
+            report.faults = fault_schedule.log
+            stage.run_for(_FAULTS_S)
             if hostile:
-                stage.run_for(_STORM_S / 2)
+                stage.run_for(_FAULTS_S / 2)
             else:
-                report.breaches += _settle(stage, storm)
+                report.breaches += _settle(stage, fault_schedule)
     except Exception:
         report.breaches.append(f"crashed: at {stage.clock.now_s:.3f} s\n{traceback.format_exc(-4)}")
     report.seen = stage.clients.seen + stage.sent + Counter(faults=len(report.faults))
     for scheduler in stage.schedulers():
-        report.seen["failovers"] += scheduler.tally.failovers
+        report.seen["failovers"] += scheduler.counters.failovers
     return report
 
 
-def _settle(stage: Stage, storm: Storm) -> list[str]:
-    storm.heal()
-    quiet_s = stage.clock.now_s + MOST_LATE_S  # Until then, an offer that was held up may still take a hold.
+def _settle(stage: Stage, fault_schedule: FaultSchedule) -> list[str]:
+    fault_schedule.heal()
+    quiet_s = stage.clock.now_s + MAX_LATE_S  # Until then, an offer that was held up may still take a hold.
     while stage.clients.open:
         stage.run_for(0.25)
-        storm.heal()
+        fault_schedule.heal()
     ends_s, wait_s = stage.clock.now_s + _DRAINS_WITHIN_S, 0.25
     stage.run_for(max(wait_s, quiet_s - stage.clock.now_s))
     while (held := _held(stage)) and stage.clock.now_s < ends_s:
         stage.run_for(wait_s := 1.5 * wait_s)
-    held += _lingering(stage)
+    held += _replay_buffer(stage)
     over = stage.world.limit_violations
     return stage.clients.breaches + held + [f"over: a memory or link limit, {over} times"] * bool(over)
 
@@ -81,7 +81,7 @@ def _held(stage: Stage) -> list[str]:
     return [f"leaked: {host.me.name} holds {held}" for host in hosts if (held := leftovers(host.node))]
 
 
-def _lingering(stage: Stage) -> list[str]:
+def _replay_buffer(stage: Stage) -> list[str]:
     """Pods keep replies for a while, for resumes. Their clocks are put forward rather than waited for.
 
     An offer that lay on a dead link can reach a pod after that jump. Only a reply that such an offer is seen to
@@ -116,7 +116,7 @@ def _kept(stage: Stage) -> dict[tuple[str, str], float]:
     return {
         (host.me.name, request): until_s
         for host, pod in stage.world.pods()
-        for request, (until_s, _, _) in pod.streams.lingering.replies.items()
+        for request, (until_s, _, _) in pod.streams.replay_buffer.replies.items()
     }
 
 

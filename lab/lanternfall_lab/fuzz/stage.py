@@ -12,14 +12,14 @@ from lanternfall.config.fleet import Fleet
 from lanternfall.pod.agent import Pod
 from lanternfall.protocol.control_messages_messages import all_kinds
 from lanternfall.protocol.messages_base import Message
-from lanternfall.protocol.node import Charter, Role
+from lanternfall.protocol.node import ClusterConfig, Role
 from lanternfall.protocol.reference import STAND_IN_ALPHABET
 from lanternfall.runtime.cores import Cores
 from lanternfall.scheduler.scheduler import Scheduler
-from lanternfall_lab.fuzz.clients import Clients
+from lanternfall_lab.fuzz.clients import StrictClients
 from lanternfall_lab.sim.cluster import Build, VirtualCluster
-from lanternfall_lab.sim.emulation import VirtualWorld
-from lanternfall_lab.sim.faults import Faults
+from lanternfall_lab.sim.emulation import VirtualEmulation
+from lanternfall_lab.sim.faults import VirtualFaults
 from lanternfall_lab.sim.host import Host
 
 _AUDIT_S = 0.25
@@ -34,19 +34,19 @@ def off_the_wire(message: Message) -> Message:
 
 class Stage:
     def __init__(self, fleet: Fleet, cores: Cores, seed: int = 0) -> None:
-        self.cluster = VirtualCluster(Charter(fleet, b"campaign", STAND_IN_ALPHABET), seed)
+        self.cluster = VirtualCluster(ClusterConfig(fleet, b"campaign", STAND_IN_ALPHABET), seed)
         self.clock, self.network = self.cluster.clock, self.cluster.network
-        self.clients = Clients(self.cluster, Random(f"clients {seed}"))
+        self.clients = StrictClients(self.cluster, Random(f"clients {seed}"))
         self.sent: Counter[str] = Counter()  # Messages, by kind.
         self._carry = self.network.send
         self.network.send = self.send  # type: ignore[method-assign]
 
         def builder_for(role: Role) -> Build:
             build = cores.for_role(role)
-            return self.clients.at_the_door_of(build) if role == "scheduler" else build
+            return self.clients.at_the_api_server_of(build) if role == "scheduler" else build
 
-        self.world = VirtualWorld(self.cluster, builder_for, _AUDIT_S)
-        self.faults = Faults(self.world, Random(f"faults {seed}"))
+        self.world = VirtualEmulation(self.cluster, builder_for, _AUDIT_S)
+        self.faults = VirtualFaults(self.world, Random(f"faults {seed}"))
 
     def send(self, sender: Host, to: str, message: Message) -> None:
         self.sent[type(message).__name__] += 1

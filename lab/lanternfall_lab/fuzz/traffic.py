@@ -9,7 +9,7 @@ from lanternfall.config.fleet import Fleet
 from lanternfall.protocol import reference
 from lanternfall.protocol.reference import STAND_IN_ALPHABET, Tokens
 from lanternfall.protocol.request_blocks import BLOCK_TOKENS
-from lanternfall_lab.fuzz.fleets import fewest_tokens_of_memory
+from lanternfall_lab.fuzz.fleets import min_tokens_of_memory
 
 GENEROUS_DEADLINE_S = 300.0  # Far beyond the storm, and all the work that a seed can draw.
 
@@ -49,25 +49,25 @@ def words(rng: Random, count: int) -> Tokens:
 
 def draw_traffic(rng: Random, fleet: Fleet, seconds: float) -> list[Ask]:
     """Every context fits the smallest pod, so that an accepted request can always be finished."""
-    most_tokens = min(int(0.7 * fewest_tokens_of_memory(fleet)), 12_000)
+    max_context_tokens = min(int(0.7 * min_tokens_of_memory(fleet)), 12_000)
     replies = [1, 2, 11, 12, 40, 127, 130, 200] + [_LONG_REPLY_TOKENS] * (rng.random() < 0.15)
-    documents = [words(rng, _length(rng, most_tokens)) for _ in range(3)]
+    documents = [words(rng, _length(rng, max_context_tokens)) for _ in range(3)]
     asks: list[Ask] = []
     for at_s in sorted(rng.uniform(0, seconds) for _ in range(rng.choice((8, 20, 40, 120)))):
-        opening = rng.choice([_NO_TOKENS, words(rng, _length(rng, most_tokens)), *documents])
+        opening = rng.choice([_NO_TOKENS, words(rng, _length(rng, max_context_tokens)), *documents])
         if asks and rng.random() < 0.3:
             turn = rng.choice(asks)
             opening = np.concatenate([turn.prompt, np.array(turn.reply, np.uint32)])
         for _ in range(rng.choice((1, 1, 1, 1, 1, 2, 6))):  # Those of one burst share a prefix.
             max_tokens = rng.choice(replies)
             prompt = np.concatenate([opening, words(rng, rng.choice((0, 1, 5, BLOCK_TOKENS, 700)))])
-            prompt = prompt[: most_tokens - max_tokens] if len(prompt) else words(rng, 1)
+            prompt = prompt[: max_context_tokens - max_tokens] if len(prompt) else words(rng, 1)
             asks.append(_ask(rng, fleet, at_s, prompt, max_tokens))
     return asks
 
 
-def _length(rng: Random, most_tokens: int) -> int:
-    blocks = rng.randint(1, rng.choice((3, most_tokens // BLOCK_TOKENS)))
+def _length(rng: Random, max_context_tokens: int) -> int:
+    blocks = rng.randint(1, rng.choice((3, max_context_tokens // BLOCK_TOKENS)))
     return blocks * BLOCK_TOKENS + rng.choice((-1, 0, 1, 60))
 
 

@@ -20,10 +20,10 @@ from lanternfall.client_failover import (
     MAX_RESUMES_IN_FLIGHT,
     PAUSE_TICK_S,
     PROBE_TIMEOUT_S,
+    ClientTimeouts,
     Endpoint,
     Endpoints,
     Hint,
-    Patience,
     PauseDetector,
     Search,
     delivered_text_header,
@@ -34,7 +34,7 @@ from lanternfall.client_failover import (
     take_turn,
 )
 from lanternfall.config.fleet import Fleet
-from lanternfall_lab.loadgen.connection import Connection, Transcript
+from lanternfall_lab.loadgen.connection import ReplyTranscript, SseConnection
 from lanternfall_lab.loadgen.history import Attempt
 from lanternfall_lab.schedulers import tiers_from
 from lanternfall_lab.workloads.compose import Call
@@ -42,7 +42,7 @@ from lanternfall_lab.workloads.compose import Call
 _DRAINING = "scheduler_draining"  # The one error that asks for a resume.
 _SCAN_S = 0.2  # No client waits for less than this.
 _FREE_ATTEMPTS = 3  # After these, a client pauses between tries.
-_MOST_IDLE = 1024  # Connections to each scheduler. Any more are closed.
+_MAX_IDLE = 1024  # Connections to each scheduler. Any more are closed.
 _PROBE = b"GET /health HTTP/1.1\r\nHost: lanternfall\r\n\r\n"
 
 
@@ -52,7 +52,7 @@ class Client:
     body: bytes
     due_s: float  # When it was meant to be sent, which is what latency is counted from.
     deadline_s: float
-    transcript: Transcript = field(default_factory=Transcript)
+    transcript: ReplyTranscript = field(default_factory=ReplyTranscript)
     timeouts: int = 0  # How often it has waited in vain for a status line.
     redirects: int = 0
     is_weighing_hint: bool = False
@@ -91,14 +91,14 @@ class Clients:
         tls: ssl.SSLContext | None,
         rng: Random,
         on_end: Callable[[Client], None],
-        patience: Patience | None = None,
+        timeouts: ClientTimeouts | None = None,
     ) -> None:
         """`schedulers` are URLs with their regions, `nearby` are those to prefer, and `keys` are by tenant."""
         self.open = 0
-        self._tls, self._rng, self._on_end, self._patience = tls, rng, on_end, patience or Patience()
+        self._tls, self._rng, self._on_end, self._timeouts = tls, rng, on_end, timeouts or ClientTimeouts()
         self._loop = asyncio.get_running_loop()
         known = [Endpoint(url, region) for url, region in schedulers]
-        self._can_move = self._patience.follows_hints and len(known) > 1
+        self._can_move = self._timeouts.follows_hints and len(known) > 1
         preferred = [endpoint for endpoint in known if endpoint.url in nearby]
         self._endpoints_of = {
             home: Endpoints([preferred, *tiers_from(home, known, fleet)], rng) for home in fleet.region_named
@@ -109,14 +109,14 @@ class Clients:
             b"Content-Type: application/json\r\nAuthorization: Bearer %s\r\n" % key.encode()
             for tenant, key in keys.items()
         }
-        self._idle: dict[Endpoint, list[Connection]] = {endpoint: [] for endpoint in known}
-        self._asking: dict[Connection, tuple[Client, Endpoint]] = {}
+        self._idle: dict[Endpoint, list[SseConnection]] = {endpoint: [] for endpoint in known}
+        self._asking: dict[SseConnection, tuple[Client, Endpoint]] = {}
         self._probes: dict[Endpoint, asyncio.Task[bool]] = {}
         self._tasks: set[asyncio.Task[None]] = set()
         self._turns = {endpoint: asyncio.Semaphore(MAX_RESUMES_IN_FLIGHT) for endpoint in known}
         self._moves = asyncio.Semaphore(MAX_MOVES_IN_FLIGHT)
         self._pauses = PauseDetector()
-        self._scan_at_s, self._nearly_silent = 0.0, list[Connection]()
+        self._scan_at_s, self._nearly_silent = 0.0, list[SseConnection]()
         self._watch()
 
     def send(self, call: Call, body: bytes, due_s: float) -> None:
@@ -155,11 +155,11 @@ class Clients:
                 return
         self._start(self._dial_and_ask(client, endpoint))
 
-    async def _dial(self, endpoint: Endpoint) -> Connection:
+    async def _dial(self, endpoint: Endpoint) -> SseConnection:
         address = urlsplit(endpoint.url)
         tls = (self._tls or True) if address.scheme == "https" else None
         _, connection = await self._loop.create_connection(
-            Connection, address.hostname or "", address.port or (443 if tls else 80), ssl=tls
+            SseConnection, address.hostname or "", address.port or (443 if tls else 80), ssl=tls
         )
         if not connection.open:
             raise ConnectionResetError
@@ -168,7 +168,7 @@ class Clients:
     async def _dial_and_ask(self, client: Client, endpoint: Endpoint) -> None:
         left_s = client.deadline_s - monotonic()
         try:
-            async with asyncio.timeout(self._patience.first_byte_s(client.timeouts, left_s)):
+            async with asyncio.timeout(self._timeouts.first_byte_s(client.timeouts, left_s)):
                 connection = await self._dial(endpoint)
         except OSError as error:
             client.fell_silent = isinstance(error, TimeoutError)
@@ -178,7 +178,7 @@ class Clients:
         else:
             self._ask(client, endpoint, connection)
 
-    def _ask(self, client: Client, endpoint: Endpoint, connection: Connection) -> None:
+    def _ask(self, client: Client, endpoint: Endpoint, connection: SseConnection) -> None:
         left_s = max(client.deadline_s - monotonic(), 0.001)
         head = self._heads[client.call.arrival.tenant]
         if self._can_move and not client.redirects:
@@ -190,13 +190,13 @@ class Clients:
                 head += b"X-Delivered-Text: %s\r\n" % delivered.encode()
         head += b"X-Deadline-Ms: %d\r\nContent-Length: %d\r\n\r\n" % (left_s * 1000, len(client.body))
         self._asking[connection] = client, endpoint
-        connection.wait_s = self._patience.first_byte_s(client.timeouts, left_s)
+        connection.wait_s = self._timeouts.first_byte_s(client.timeouts, left_s)
         connection.on_status = client.on_status
         connection.on_hint = self._on_hint if self._can_move else None
-        connection.patience, connection.deadline_s = self._patience, client.deadline_s
+        connection.timeouts, connection.deadline_s = self._timeouts, client.deadline_s
         connection.ask(head, client.body, client.transcript, lambda: self._on_answer(connection))
 
-    def _on_answer(self, connection: Connection) -> None:
+    def _on_answer(self, connection: SseConnection) -> None:
         client, endpoint = self._asking.pop(connection)
         attempt = client.transcript.attempts[-1]
         self._put_back(endpoint, connection)
@@ -222,7 +222,7 @@ class Clients:
         else:
             self._end(client)
 
-    def _on_hint(self, connection: Connection, move_to: str) -> None:
+    def _on_hint(self, connection: SseConnection, move_to: str) -> None:
         client, endpoint = self._asking[connection]
         client.hinted_s = monotonic()
         if not client.is_weighing_hint:
@@ -230,7 +230,7 @@ class Clients:
             self._start(self._weigh_hint(client, connection, endpoint, move_to))
 
     async def _weigh_hint(
-        self, client: Client, connection: Connection, giver: Endpoint, move_to: str
+        self, client: Client, connection: SseConnection, giver: Endpoint, move_to: str
     ) -> None:
         endpoints = self._endpoints_of[client.call.arrival.region]
         async with self._moves if move_to == ANY_OTHER else nullcontext():
@@ -240,7 +240,7 @@ class Clients:
                 await self._move(client, connection, Hint(move_to, giver, now_s))
         client.is_weighing_hint = False
 
-    async def _move(self, client: Client, connection: Connection, hint: Hint) -> None:
+    async def _move(self, client: Client, connection: SseConnection, hint: Hint) -> None:
         """Returns once the stream has its next status line, or has ended or stayed."""
         found = self._asking.get(connection) == (client, hint.giver) and await self._find(client, hint)
         if found and self._asking.get(connection) == (client, hint.giver):
@@ -251,10 +251,10 @@ class Clients:
 
     async def _find(self, client: Client, hint: Hint | None = None) -> Endpoint | None:
         endpoints = self._endpoints_of[client.call.arrival.region]
-        return await finish_search(Search(endpoints, self._patience, self._probe, client.last_try_s, hint))
+        return await finish_search(Search(endpoints, self._timeouts, self._probe, client.last_try_s, hint))
 
-    def _put_back(self, endpoint: Endpoint, connection: Connection) -> None:
-        if connection.open and len(self._idle[endpoint]) < _MOST_IDLE:
+    def _put_back(self, endpoint: Endpoint, connection: SseConnection) -> None:
+        if connection.open and len(self._idle[endpoint]) < _MAX_IDLE:
             self._idle[endpoint].append(connection)
         elif connection.open:
             connection.abort()
@@ -292,7 +292,7 @@ class Clients:
         with suppress(OSError):
             async with asyncio.timeout(PROBE_TIMEOUT_S):
                 connection = await self._dial(endpoint)
-                connection.ask(_PROBE, b"", Transcript([attempt]), answered.set)
+                connection.ask(_PROBE, b"", ReplyTranscript([attempt]), answered.set)
                 try:
                     await answered.wait()
                 finally:

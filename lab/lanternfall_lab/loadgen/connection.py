@@ -18,7 +18,7 @@ import msgspec
 from httptools import HttpParserError, HttpResponseParser
 from msgspec import Struct
 
-from lanternfall.client_failover import Patience
+from lanternfall.client_failover import ClientTimeouts
 from lanternfall_lab.loadgen.history import Attempt
 from lanternfall_lab.native.skimming import BETWEEN_TEXT_AND_IDS, skim
 
@@ -27,7 +27,7 @@ class _Delta(Struct, gc=False):
     content: str | None = None
 
 
-class _Choice(Struct, gc=False):
+class _ChunkChoice(Struct, gc=False):
     delta: _Delta
     token_ids: list[int] | None = None
     finish_reason: str | None = None
@@ -37,7 +37,7 @@ class _Details(Struct):
     cached_tokens: int | None = None  # None if the server does not know.
 
 
-class _Usage(Struct):
+class _ChunkUsage(Struct):
     prompt_tokens_details: _Details = msgspec.field(default_factory=_Details)
 
 
@@ -46,12 +46,12 @@ class _Error(Struct):
 
 
 class _Chunk(Struct, gc=False):
-    choices: tuple[_Choice, ...] = ()
-    usage: _Usage | None = None
+    choices: tuple[_ChunkChoice, ...] = ()
+    usage: _ChunkUsage | None = None
     error: _Error | None = None
 
 
-_DEFAULT_PATIENCE = Patience()
+_DEFAULT_TIMEOUTS = ClientTimeouts()
 _HINT_MARK = b"\n: move-to "
 _HINT = re.compile(_HINT_MARK + rb"([!-~]+)\n")
 _LAST_CHUNK = b"0\r\n\r\n"
@@ -60,7 +60,7 @@ _EVENT_ENDS_CHUNK = b"\n\n\r\n"
 _USUAL = re.compile(
     rb'\n(data:.*"delta":\{"content":")[a-z ]+%b[\d,]+(.*\n\n)' % re.escape(BETWEEN_TEXT_AND_IDS)
 )
-_PROBE = b"x%b0" % BETWEEN_TEXT_AND_IDS, _Chunk((_Choice(_Delta("x"), [0]),))
+_PROBE = b"x%b0" % BETWEEN_TEXT_AND_IDS, _Chunk((_ChunkChoice(_Delta("x"), [0]),))
 
 
 def _shape_in(data: bytes) -> tuple[bytes, bytes] | None:
@@ -73,7 +73,7 @@ def _shape_in(data: bytes) -> tuple[bytes, bytes] | None:
 
 
 @dataclass(slots=True, eq=False)
-class Transcript:
+class ReplyTranscript:
     """What has come for one request, over all its attempts."""
 
     attempts: list[Attempt] = field(default_factory=list)
@@ -85,18 +85,18 @@ class Transcript:
     garbled: bool = False  # Whether anything came that was not HTTP, or not a chunk.
 
 
-class Connection(asyncio.Protocol):
+class SseConnection(asyncio.Protocol):
     def __init__(self) -> None:
         self.open = False
         self.heard_s = 0.0  # Or when it was last asked, if that is later.
         # Its client leaves after `wait_s` of silence, which `patience` sets anew at the 200, or at the deadline.
         self.wait_s = self.deadline_s = 0.0
-        self.patience = _DEFAULT_PATIENCE
-        self.on_hint: Callable[[Connection, str], None] | None = None
+        self.timeouts = _DEFAULT_TIMEOUTS
+        self.on_hint: Callable[[SseConnection, str], None] | None = None
         self.on_status: Callable[[], None] | None = None  # Called once, also if no status line comes.
         self._heartbeat_s: float | None = None
         self._parser = HttpResponseParser(self)
-        self._transcript = Transcript()
+        self._transcript = ReplyTranscript()
         self._attempt = Attempt("", 0.0)
         self._then: Callable[[], None] | None = None
         self._reads: list[tuple[float, bytes]] = []
@@ -105,7 +105,7 @@ class Connection(asyncio.Protocol):
         self._streaming = False
         self._shape: tuple[bytes, bytes] | None = None
 
-    def ask(self, head: bytes, body: bytes, transcript: Transcript, then: Callable[[], None]) -> None:
+    def ask(self, head: bytes, body: bytes, transcript: ReplyTranscript, then: Callable[[], None]) -> None:
         """Fills in the transcript's last attempt, and calls `then` once, however that ends."""
         self._transcript, self._attempt, self._then = transcript, transcript.attempts[-1], then
         self._unread, self._streaming, self.heard_s = b"", False, monotonic()
@@ -188,7 +188,7 @@ class Connection(asyncio.Protocol):
     def on_headers_complete(self) -> None:
         if (status := self._parser.get_status_code()) >= 200:  # Anything less is a heartbeat.
             self._attempt.status, self._streaming = status, status == 200
-            self.wait_s = self.patience.between_bytes_s(self._heartbeat_s)
+            self.wait_s = self.timeouts.between_bytes_s(self._heartbeat_s)
             self._report_status()
 
     def _report_status(self) -> None:
@@ -246,6 +246,7 @@ class Connection(asyncio.Protocol):
     def _finish(self) -> None:
         self._report_status()
         then, self._then = self._then, None
-        self._transcript, self._attempt = Transcript(), Attempt("", 0.0)  # Late bytes must change nothing.
+        # Late bytes must change nothing.
+        self._transcript, self._attempt = ReplyTranscript(), Attempt("", 0.0)
         if then:
             then()

@@ -30,7 +30,7 @@ from lanternfall_lab.loadgen.judge import Effort, Judge
 from lanternfall_lab.loadgen.speech import Speech
 from lanternfall_lab.options import Options, prepare
 from lanternfall_lab.schedulers import may_all_be_down
-from lanternfall_lab.score import Tally, record
+from lanternfall_lab.score import ScoreCounters, record
 from lanternfall_lab.workloads.compose import Call
 from lanternfall_lab.workloads.scenario import Shard
 
@@ -55,7 +55,7 @@ class Brief(Struct, kw_only=True):
 
 class Report(Struct):
     verdicts: dict[str, int] = {}
-    final: tuple[Tally, Effort] | None = None
+    final: tuple[ScoreCounters, Effort] | None = None
     lag_s: float = 0.0  # The mean of the requests that it sent since its last report.
 
 
@@ -76,7 +76,7 @@ class Generator:
         while self._compose_towards(_AHEAD_S):
             pass
 
-    async def run(self, start_unix_s: float, tell: Callable[[Report], None]) -> tuple[Tally, Effort]:
+    async def run(self, start_unix_s: float, tell: Callable[[Report], None]) -> tuple[ScoreCounters, Effort]:
         brief, judge = self._brief, self._judge
         tls = ssl.create_default_context(cafile=brief.ca_file) if brief.ca_file else None
         rng = Random(repr((brief.options.seed, brief.shard)))
@@ -95,7 +95,7 @@ class Generator:
                 record(judge.effort.lag_ms, lags_s[-1])
             if monotonic() >= tell_at_s:
                 tell_at_s = monotonic() + 1
-                tell(Report(judge.tally.verdicts, lag_s=sum(lags_s) / max(len(lags_s), 1)))
+                tell(Report(judge.counters.verdicts, lag_s=sum(lags_s) / max(len(lags_s), 1)))
                 lags_s.clear()
             stop_s = monotonic() + _JUDGING_S
             while ended and monotonic() < stop_s:
@@ -104,7 +104,7 @@ class Generator:
             next_s = min(start_s + self._ready[0].arrival.at_s, tell_at_s) if self._ready else tell_at_s
             await asyncio.sleep(2 * _COMPOSING_S if busy else max(next_s - monotonic(), 0.001))
         judge.effort.cpu_s = time.process_time() - cpu_before_s
-        return judge.tally, judge.effort
+        return judge.counters, judge.effort
 
     def _compose_towards(self, at_s: float) -> bool:
         """Works for a moment. Returns whether more is needed to cover the run up to `at_s`."""
@@ -125,7 +125,7 @@ def _tell(report: Report) -> None:
     sys.stdout.buffer.flush()
 
 
-async def _run_while_wanted(generator: Generator, start_unix_s: float) -> tuple[Tally, Effort]:
+async def _run_while_wanted(generator: Generator, start_unix_s: float) -> tuple[ScoreCounters, Effort]:
     asyncio.get_running_loop().add_reader(sys.stdin, os._exit, 1)
     return await generator.run(start_unix_s, _tell)
 
@@ -139,8 +139,8 @@ def _main() -> None:
         _tell(Report())
         if not (start := sys.stdin.buffer.readline()):
             return
-        tally, effort = uvloop.run(_run_while_wanted(generator, float(start)))
-    _tell(Report(tally.verdicts, (tally, effort)))
+        counters, effort = uvloop.run(_run_while_wanted(generator, float(start)))
+    _tell(Report(counters.verdicts, (counters, effort)))
 
 
 if __name__ == "__main__":

@@ -14,7 +14,7 @@ from lanternfall_lab.loadgen.clients import Client
 from lanternfall_lab.loadgen.history import Exchange, line_of
 from lanternfall_lab.loadgen.speech import Speech
 from lanternfall_lab.schedulers import REACH_S
-from lanternfall_lab.score import Histogram, Tally, Verdict, add_counts, judge_timing, record
+from lanternfall_lab.score import Histogram, ScoreCounters, Verdict, add_counts, judge_timing, record
 
 
 class Effort(Struct):
@@ -43,7 +43,7 @@ class Judge:
     ) -> None:
         """`may_all_be_down` says whether the run's events could have stopped every scheduler at a given time."""
         self._may_all_be_down = may_all_be_down
-        self.tally, self.effort = Tally(measure_from_s), Effort()
+        self.counters, self.effort = ScoreCounters(measure_from_s), Effort()
         self._speech, self._profile, self._history = speech, profile, history
 
     def judge(self, client: Client) -> None:
@@ -69,15 +69,15 @@ class Judge:
             verdict = "error"
 
         ttft_s = deliveries[0][0] - client.due_s if deliveries else None
-        self.tally.count(verdict, arrival.at_s, arrival.region, call.prompt_tokens, ttft_s)
-        self.tally.count_turn(verdict, arrival)
+        self.counters.count(verdict, arrival.at_s, arrival.region, call.prompt_tokens, ttft_s)
+        self.counters.count_turn(verdict, arrival)
         if arrival.watched:
-            self.tally.count_watched(verdict, _longest_gap_s(deliveries))
+            self.counters.count_watched(verdict, _longest_gap_s(deliveries))
         if any(attempt.resumed_after is not None for attempt in transcript.attempts):
-            self.tally.count_moved(verdict, _longest_gap_s(deliveries))
+            self.counters.count_moved(verdict, _longest_gap_s(deliveries))
         if client.accepted:
             known_tokens = 0 if transcript.cached_tokens is None else call.prompt_tokens
-            self.tally.count_plan(
+            self.counters.count_plan(
                 arrival.at_s,
                 transcript.transport,
                 transcript.is_disaggregated,
@@ -85,8 +85,8 @@ class Judge:
                 transcript.cached_tokens or 0,
             )
         elif transcript.attempts and transcript.attempts[-1].error == "shed":
-            self.tally.count_shed(arrival.at_s)
-        self.tally.resumes += sum(
+            self.counters.count_shed(arrival.at_s)
+        self.counters.resumes += sum(
             a.resumed_after is not None and a.status == 200 for a in transcript.attempts
         )
         self.effort.tokens += len(tokens)
@@ -112,7 +112,7 @@ class Judge:
         last_s = deliveries[0][0]
         first_late_s = worst_late_s = last_s - due_s
         longest_gap_s = 0.0
-        gap_ms = self.tally.gap_ms if client.call.arrival.at_s >= self.tally.measure_from_s else {}
+        gap_ms = self.counters.gap_ms if client.call.arrival.at_s >= self.counters.measure_from_s else {}
         for at_s, count in deliveries:
             if at_s - due_s > worst_late_s:
                 worst_late_s = at_s - due_s

@@ -9,7 +9,7 @@ from msgspec import Struct
 from lanternfall.config.fleet_errors import InputError
 from lanternfall_lab.loadgen.judge import Effort
 from lanternfall_lab.options import Options
-from lanternfall_lab.score import Books, Result, Tally, percentile, score
+from lanternfall_lab.score import Books, Result, ScoreCounters, percentile, score
 from lanternfall_lab.workloads.scenario import Shard
 
 
@@ -21,13 +21,13 @@ class Footprint(Struct):
     scheduler_rss_bytes: int = 0  # The largest.
 
 
-class Part(Struct, kw_only=True):
+class Part(Struct, kw_only=True, rename={"counters": "tally"}):
     options: Options
     shard: Shard
     start_unix_s: float
     seconds: float
     truncated: int
-    tally: Tally
+    counters: ScoreCounters
     effort: Effort
     books: Books  # Only the first shard keeps these and the footprint.
     footprint: Footprint
@@ -40,11 +40,11 @@ class _ResultFile(Struct):
 def summarise(parts: Sequence[Part]) -> tuple[Result, dict[str, float]]:
     """The score, and the figures that only a live run has."""
     first = min(parts, key=lambda part: part.shard)
-    tally, effort, footprint = Tally(first.tally.measure_from_s), Effort(), first.footprint
+    counters, effort, footprint = ScoreCounters(first.counters.measure_from_s), Effort(), first.footprint
     for part in parts:
-        tally.add(part.tally)
+        counters.add(part.counters)
         effort.add(part.effort)
-    result = score(tally, first.books, "live", first.seconds, first.truncated)
+    result = score(counters, first.books, "live", first.seconds, first.truncated)
     figures = {
         "scheduler_cpu_ms_per_request": 1000 * footprint.cpu_s.get("scheduler", 0) / max(result.offered, 1),
         "scheduler_rss_mb": footprint.scheduler_rss_bytes / 1e6,

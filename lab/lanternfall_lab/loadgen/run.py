@@ -27,7 +27,7 @@ from lanternfall_lab.loadgen.speech import template_frames
 from lanternfall_lab.loadgen.target import Target
 from lanternfall_lab.options import Options
 from lanternfall_lab.report import ShowProgress, write_file
-from lanternfall_lab.score import Tally
+from lanternfall_lab.score import ScoreCounters
 from lanternfall_lab.workloads.scenario import Shard
 
 _REQUESTS_PER_S_A_PROCESS = 220  # About a third of a core, so that the generator's own queueing stays small.
@@ -73,9 +73,9 @@ class LiveRun:
                     show(max(time.time() - start_unix_s, 0), verdicts)
             if self.history:
                 self._join_histories(self.history, scratch, keeper.books.limit_violations)
-        tally, effort = Tally(measure_from_s), Effort()
+        counters, effort = ScoreCounters(measure_from_s), Effort()
         for load in loads:
-            tally.add(load.result()[0])
+            counters.add(load.result()[0])
             effort.add(load.result()[1])
         return Part(
             options=self.options,
@@ -83,7 +83,7 @@ class LiveRun:
             start_unix_s=start_unix_s,
             seconds=scenario.duration_s - measure_from_s,
             truncated=scenario.truncated,
-            tally=tally,
+            counters=counters,
             effort=effort,
             books=keeper.books,
             footprint=keeper.footprint,
@@ -190,7 +190,7 @@ class _Generator:
             raise RuntimeError("a load generator died, so the run cannot be scored")
         return msgspec.json.decode(line, type=Report)
 
-    async def run(self, start_unix_s: float) -> tuple[Tally, Effort]:
+    async def run(self, start_unix_s: float) -> tuple[ScoreCounters, Effort]:
         self._orders.write(b"%f\n" % start_unix_s)
         loop = asyncio.get_running_loop()
         try:

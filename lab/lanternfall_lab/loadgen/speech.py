@@ -19,7 +19,7 @@ from lanternfall.config.fleet_errors import InputError
 from lanternfall_lab.workloads.compose import Call, Composer, Dialect, cut
 
 _WORD_BYTES = 4
-_FEWEST_WORDS = 64
+_MIN_WORDS = 64
 
 
 def template_frames(fleet: Fleet) -> list[bytes]:
@@ -37,8 +37,8 @@ def template_frames(fleet: Fleet) -> list[bytes]:
         raise InputError(
             "bench needs a chat template that changes no message, and only adds to a conversation with each turn"
         )
-    if sum(len(tokenizer.texts[token]) == _WORD_BYTES for token in tokenizer.alphabet) < _FEWEST_WORDS:
-        raise InputError(f"bench needs a tokenizer with at least {_FEWEST_WORDS} three-letter words")
+    if sum(len(tokenizer.texts[token]) == _WORD_BYTES for token in tokenizer.alphabet) < _MIN_WORDS:
+        raise InputError(f"bench needs a tokenizer with at least {_MIN_WORDS} three-letter words")
     return [long[0], long[1], short[0], long[2], long[3]]
 
 

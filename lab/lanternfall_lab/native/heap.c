@@ -4,7 +4,7 @@
 #include <sys/mman.h>
 
 enum { ARENA_BYTES = 1 << 20, HUGE_PAGE_BYTES = 2 << 20, REGION_BYTES = 64 << 20 };
-enum { MOST_MMAP_THRESHOLD_BYTES = 32 << 20 };
+enum { MAX_MMAP_THRESHOLD_BYTES = 32 << 20 };
 
 static char *region, *region_end, *advised_to;
 static void **spare; /* A list of arenas, linked through their first words. */
@@ -46,7 +46,7 @@ static PyObject *use_huge_pages(PyObject *module, PyObject *unused) {
     PyObject_GetArenaAllocator(&usual);
     mallopt(M_TOP_PAD, REGION_BYTES); /* It must grow well ahead of its use, to be followed in time. */
     mallopt(M_TRIM_THRESHOLD, 4 * REGION_BYTES);
-    mallopt(M_MMAP_THRESHOLD, MOST_MMAP_THRESHOLD_BYTES);
+    mallopt(M_MMAP_THRESHOLD, MAX_MMAP_THRESHOLD_BYTES);
     advised_to = (char *)((uintptr_t)sbrk(0) & -(uintptr_t)getpagesize());
     PyObject_SetArenaAllocator(&(PyObjectArenaAllocator){NULL, take_arena, keep_arena});
     Py_RETURN_NONE;

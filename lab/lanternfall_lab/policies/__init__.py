@@ -14,17 +14,17 @@ from functools import partial
 from lanternfall.config.fleet_errors import InputError
 from lanternfall.runtime.cores import Cores
 from lanternfall.scheduler.scheduler import Scheduler
-from lanternfall_lab.policies.ablations.features import OMISSIONS
+from lanternfall_lab.policies.ablations.features import ABLATIONS
 from lanternfall_lab.policies.ablations.placement_first import PlacementFirst
 from lanternfall_lab.policies.ablations.servers import SERVER_ABLATIONS
 from lanternfall_lab.policies.ablations.transfers import TRANSFER_POLICIES
 from lanternfall_lab.policies.baselines import RULES, cores_of
 from lanternfall_lab.policies.crowding import with_crowding
-from lanternfall_lab.policies.mutants.defences import BREAKAGES
+from lanternfall_lab.policies.mutants.defences import MUTANTS
 from lanternfall_lab.policies.mutants.spoiled_cache import SPOILED_CACHE_POLICIES
 from lanternfall_lab.policies.noise import NOISE, with_noise
 from lanternfall_lab.policies.rejected.late_binding import LATE_BINDING_POLICIES
-from lanternfall_lab.policies.rejected.prefix_indexes import DIRECTORY_POLICIES
+from lanternfall_lab.policies.rejected.prefix_indexes import PREFIX_INDEX_POLICIES
 from lanternfall_lab.policies.rejected.recovery import RECOVERY_POLICIES
 from lanternfall_lab.policies.staleness import with_lag
 from lanternfall_lab.workloads.preemption import CROWD
@@ -34,14 +34,14 @@ POLICIES: dict[str, Cores] = {
     "lanternfall": Cores(),
     **{name: cores_of(name) for name in RULES},
     "placement-first": Cores(scheduler=partial(Scheduler, planner=PlacementFirst)),
-    **OMISSIONS,
+    **ABLATIONS,
     **SERVER_ABLATIONS,
     **LATE_BINDING_POLICIES,
     **RECOVERY_POLICIES,
-    **DIRECTORY_POLICIES,
+    **PREFIX_INDEX_POLICIES,
     **TRANSFER_POLICIES,
     **SPOILED_CACHE_POLICIES,
-    **BREAKAGES,
+    **MUTANTS,
 }
 
 

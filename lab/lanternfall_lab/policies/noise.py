@@ -9,7 +9,7 @@ from collections.abc import Callable
 
 from lanternfall.engine.simulated.executor import Lanes
 from lanternfall.pod.agent import Pod
-from lanternfall.protocol.node import Charter, Node, Port
+from lanternfall.protocol.node import ClusterConfig, Node, NodeIO
 from lanternfall.runtime.cores import Cores
 
 NOISE = "noise"
@@ -26,14 +26,14 @@ class _NoisyLanes(Lanes):
         self.step_s *= self._draw()
 
     def _draw(self) -> float:
-        return max(self.port.rng.gauss(1.0, _DEVIATION), 0.5)
+        return max(self.io.rng.gauss(1.0, _DEVIATION), 0.5)
 
 
 def with_noise(cores: Cores) -> Cores:
-    def build(port: Port, charter: Charter) -> Node:
-        pod = cores.pod(port, charter)
+    def build(io: NodeIO, config: ClusterConfig) -> Node:
+        pod = cores.pod(io, config)
         assert isinstance(pod, Pod)
-        pod.hardware.lanes = _NoisyLanes(port, pod.profile)
+        pod.hardware.lanes = _NoisyLanes(io, pod.profile)
         return pod
 
     return dataclasses.replace(cores, pod=build)

@@ -4,57 +4,57 @@ import dataclasses
 from random import Random
 from weakref import WeakValueDictionary
 
-from lanternfall.engine.kv_events import Announcer
+from lanternfall.engine.kv_events import KvEventPublisher
 from lanternfall.pod.admission import Admission
 from lanternfall.pod.agent import Pod
 from lanternfall.pod.state import Job
 from lanternfall.protocol.control_messages import KeyChanges
-from lanternfall.protocol.node import Charter, Port
+from lanternfall.protocol.node import ClusterConfig, NodeIO
 from lanternfall.protocol.request_blocks import BLOCK_TOKENS
 from lanternfall.runtime.cores import Cores
-from lanternfall.scheduler.cluster_state import FleetView
-from lanternfall.scheduler.cluster_state_directory import Directory
+from lanternfall.scheduler.cluster_state import ClusterState
+from lanternfall.scheduler.cluster_state_directory import PrefixIndex
 from lanternfall.scheduler.planner import JointPlanner
 from lanternfall.scheduler.scheduler import Scheduler
-from lanternfall.scheduler.stream_plan import Need, Plan
+from lanternfall.scheduler.stream_plan import Plan, RoutingRequest
 from lanternfall_lab.policies.baselines.exact_index import ExactIndex
 from lanternfall_lab.workloads.stale_directory import LAG_S
 
 
-class _Late(Directory):
-    def __init__(self, directory: Directory, port: Port) -> None:
+class _Late(PrefixIndex):
+    def __init__(self, prefix_index: PrefixIndex, io: NodeIO) -> None:
         super().__init__(0)
-        self._directory, self._port = directory, port
+        self._prefix_index, self._io = prefix_index, io
 
     def note(self, pod: int, added: bytes, removed: bytes) -> None:
-        self._port.call_at(self._port.now_s() + LAG_S, self._directory.note, pod, added, removed)
+        self._io.call_at(self._io.now_s() + LAG_S, self._prefix_index.note, pod, added, removed)
 
     def apply(self) -> None:
-        self._directory.apply()
+        self._prefix_index.apply()
 
     def forget(self, pod: int, keys: bytes) -> None:
-        self._directory.forget(pod, keys)
+        self._prefix_index.forget(pod, keys)
 
     def holders(self, hashes: bytes) -> dict[int, int]:
-        return self._directory.holders(hashes)
+        return self._prefix_index.holders(hashes)
 
 
 def with_lag(cores: Cores) -> Cores:
     """Holds back the updates of any policy's directory, except the yardstick's."""
 
-    def build(port: Port, charter: Charter) -> Scheduler:
-        scheduler = cores.scheduler(port, charter)
-        if not isinstance(scheduler.view.directory, _Fresh):
-            scheduler.view.directory = _Late(scheduler.view.directory, port)
+    def build(io: NodeIO, config: ClusterConfig) -> Scheduler:
+        scheduler = cores.scheduler(io, config)
+        if not isinstance(scheduler.cluster_state.prefix_index, _Fresh):
+            scheduler.cluster_state.prefix_index = _Late(scheduler.cluster_state.prefix_index, io)
         return scheduler
 
     return dataclasses.replace(cores, scheduler=build)
 
 
 class TrustingPlanner(JointPlanner):
-    def plan(self, need: Need) -> Plan | None:
+    def plan(self, routing: RoutingRequest) -> Plan | None:
         """Sends the whole prompt, and asks for no hit to be confirmed."""
-        plan = super().plan(need)
+        plan = super().plan(routing)
         return plan and dataclasses.replace(plan, first_block=0)
 
 
@@ -74,8 +74,8 @@ class TrustingPod(Pod):
 class _Oracle:
     """Shared by the nodes of a cluster that are in one process, which in the simulator is all of them."""
 
-    def __init__(self, charter: Charter) -> None:
-        self.charter = charter
+    def __init__(self, config: ClusterConfig) -> None:
+        self.config = config
         self.announcers: list[_Overheard] = []
         self.numbers: dict[str, int] = {}  # Of each pod's newest incarnation.
         self.indexes: dict[str, ExactIndex] = {}  # For each region that has a scheduler here.
@@ -84,11 +84,11 @@ class _Oracle:
 _ORACLES: WeakValueDictionary[int, _Oracle] = WeakValueDictionary()
 
 
-def _oracle_of(charter: Charter) -> _Oracle:
-    return _ORACLES.setdefault(id(charter), _Oracle(charter))
+def _oracle_of(config: ClusterConfig) -> _Oracle:
+    return _ORACLES.setdefault(id(config), _Oracle(config))
 
 
-class _Overheard(Announcer):
+class _Overheard(KvEventPublisher):
     oracle: _Oracle
     number: int
 
@@ -99,7 +99,7 @@ class _Overheard(Announcer):
     def tell_oracle(self) -> None:
         if self._added or self._removed:
             for changes in super().take_changes():
-                if index := self.oracle.indexes.get(changes.audience):
+                if index := self.oracle.indexes.get(changes.subscribers):
                     index.note(self.number, changes.added, changes.removed)
 
     def take_changes(self) -> list[KeyChanges]:
@@ -109,40 +109,40 @@ class _Overheard(Announcer):
 
 
 class OverheardPod(Pod):
-    announcer_kind = _Overheard
+    kv_publisher_kind = _Overheard
 
-    def __init__(self, port: Port, charter: Charter) -> None:
-        super().__init__(port, charter)
-        assert isinstance(self.announcer, _Overheard)
-        oracle = self.announcer.oracle = _oracle_of(charter)
-        oracle.numbers[port.me.name] = self.announcer.number = len(oracle.announcers)
-        oracle.announcers.append(self.announcer)
+    def __init__(self, io: NodeIO, config: ClusterConfig) -> None:
+        super().__init__(io, config)
+        assert isinstance(self.kv_publisher, _Overheard)
+        oracle = self.kv_publisher.oracle = _oracle_of(config)
+        oracle.numbers[io.me.name] = self.kv_publisher.number = len(oracle.announcers)
+        oracle.announcers.append(self.kv_publisher)
 
 
 class _Fresh(ExactIndex):
     """Simulated, it knows each change as it happens. Live, it is an exact index whose updates are on time."""
 
-    def __init__(self, view: FleetView, oracle: _Oracle) -> None:
-        super().__init__(view.by_number)
-        self._view, self._oracle = view, oracle
-        self._shared = oracle.indexes.setdefault(view.home.spec.name, ExactIndex(()))
+    def __init__(self, cluster_state: ClusterState, oracle: _Oracle) -> None:
+        super().__init__(cluster_state.by_number)
+        self._cluster_state, self._oracle = cluster_state, oracle
+        self._shared = oracle.indexes.setdefault(cluster_state.local.spec.name, ExactIndex(()))
 
     def holders(self, hashes: bytes) -> dict[int, int]:
         announcers, found = self._oracle.announcers, {}
         if not announcers:
             return super().holders(hashes)
-        for announcer in announcers:
-            announcer.tell_oracle()
+        for kv_publisher in announcers:
+            kv_publisher.tell_oracle()
         for number, blocks in self._shared.holders(hashes).items():
             name = announcers[number].name
-            if self._oracle.numbers[name] == number and (pod := self._view.pods.get(name)):
+            if self._oracle.numbers[name] == number and (pod := self._cluster_state.pods.get(name)):
                 found[pod.number] = blocks
         return found
 
 
-def fresh_scheduler(port: Port, charter: Charter) -> Scheduler:
-    def planner(view: FleetView, rng: Random) -> JointPlanner:
-        view.directory = _Fresh(view, _oracle_of(charter))
-        return JointPlanner(view, rng)
+def fresh_scheduler(io: NodeIO, config: ClusterConfig) -> Scheduler:
+    def planner(cluster_state: ClusterState, rng: Random) -> JointPlanner:
+        cluster_state.prefix_index = _Fresh(cluster_state, _oracle_of(config))
+        return JointPlanner(cluster_state, rng)
 
-    return Scheduler(port, charter, planner)
+    return Scheduler(io, config, planner)

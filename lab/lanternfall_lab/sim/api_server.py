@@ -7,24 +7,31 @@ from typing import cast
 import numpy as np
 
 from lanternfall.client_failover import Endpoint, last_try_s
-from lanternfall.protocol.request import Desk, Door, Ending, Placement, Refusal, Request
+from lanternfall.protocol.request import (
+    ApiServerInterface,
+    Ending,
+    Placement,
+    Refusal,
+    Request,
+    SchedulerInterface,
+)
 from lanternfall.protocol.request_token_rows import SLOT, Rows
 from lanternfall_lab.native.clock import Clock
-from lanternfall_lab.score import Tally, Verdict, judge_timing
+from lanternfall_lab.score import ScoreCounters, Verdict, judge_timing
 from lanternfall_lab.sim.host import Host
-from lanternfall_lab.sim.stream_table import NO_STREAM, Progress, StreamTable
+from lanternfall_lab.sim.stream_table import NO_STREAM, StreamProgress, StreamTable
 from lanternfall_lab.workloads.compose import Call, Recipe
 
 
 @dataclass(slots=True, eq=False)
-class Client:
+class VirtualClient:
     id: str
     call: Call
     recipe: Recipe
     hashes: bytes
     sent_s: float
     first_due_s: float
-    progress: Progress
+    progress: StreamProgress
     accepted: bool = False
     decode_pod: str = ""
     plans: tuple[tuple[float, Placement], ...] = ()  # Each with its time.
@@ -69,43 +76,43 @@ class Client:
         )
 
 
-class VirtualDoor(Door):
+class VirtualApiServer(ApiServerInterface):
     def __init__(
         self,
         host: Host,
-        desk: Desk,
+        scheduler: SchedulerInterface,
         clock: Clock,
         streams: StreamTable,
-        tally: Tally,
-        on_end: Callable[[Client], None],
-        on_hint: Callable[["VirtualDoor", Request, str], None],
+        counters: ScoreCounters,
+        on_end: Callable[[VirtualClient], None],
+        on_hint: Callable[["VirtualApiServer", Request, str], None],
     ) -> None:
         self.host = host
         self.heard_s = clock.now_s  # When the scheduler was last able to send keep-alives.
         self.requests: dict[Request, None] = {}  # A set that keeps its order, so that runs repeat.
-        self._desk, self._clock, self._streams = desk, clock, streams
-        self._tally, self._on_end = tally, on_end
+        self._scheduler, self._clock, self._streams = scheduler, clock, streams
+        self._counters, self._on_end = counters, on_end
         self.is_degraded, self._on_hint = False, on_hint
         self._stream_in_slot = np.full(64, NO_STREAM, np.intp)
 
     def submit(self, request: Request) -> None:
         if request in self.requests:
-            self._desk.submit(request)
+            self._scheduler.submit(request)
 
-    def abandon(self, request: Request) -> Client:
+    def abandon(self, request: Request) -> VirtualClient:
         # Even a paused scheduler hears of it first, so it never writes to a slot whose client has gone.
         # It tells the pods only when it wakes, as a real one would, so they go on decoding for the resume.
         if self.host.alive:
-            self.host.run_now_and_send_later(self._desk.cancel, request)
+            self.host.run_now_and_send_later(self._scheduler.cancel, request)
         return self._hang_up(request)
 
     def refused(self, request: Request, why: Refusal) -> None:
         if why is Refusal.SHED:
-            self._tally.count_shed(request.client.call.arrival.at_s)
+            self._counters.count_shed(request.client.call.arrival.at_s)
         self.ended(request, why)
 
     def hint(self, request: Request, move_to: str) -> None:
-        client: Client = request.client
+        client: VirtualClient = request.client
         if client.accepted:
             self._clock.call_at(self._clock.now_s + client.delay_s, self._on_hint, self, request, move_to)
         else:
@@ -115,8 +122,8 @@ class VirtualDoor(Door):
         self.is_degraded = is_degraded
 
     def accepted(self, request: Request, slot: int) -> None:
-        client: Client = request.client
-        measured = client.call.arrival.at_s >= self._tally.measure_from_s
+        client: VirtualClient = request.client
+        measured = client.call.arrival.at_s >= self._counters.measure_from_s
         client.accepted, client.slot, client.move_to = True, slot, ""
         request.tokens = client.recipe  # Only a failover will read it again.
         client.stream = self._streams.open(client.call.reply, client.progress, client.delay_s, measured)
@@ -125,20 +132,20 @@ class VirtualDoor(Door):
         self._stream_in_slot[slot] = client.stream
 
     def placed(self, request: Request, placement: Placement) -> None:
-        client: Client = request.client
+        client: VirtualClient = request.client
         client.decode_pod = placement.decode_pod
         client.plans += ((self._clock.now_s, placement),)
         if not client.accepted:
             call = client.call
-            self._tally.count_plan(
+            self._counters.count_plan(
                 call.arrival.at_s,
                 placement.transport,
                 placement.is_disaggregated,
                 call.prompt_tokens,
                 placement.cached_tokens,
             )
-            if call.arrival.at_s >= self._tally.measure_from_s:
-                self._tally.gone_hits += placement.cached_tokens < placement.expected_tokens
+            if call.arrival.at_s >= self._counters.measure_from_s:
+                self._counters.gone_hits += placement.cached_tokens < placement.expected_tokens
 
     def deliver(self, rows: Rows) -> None:
         self._streams.deliver(self._stream_in_slot.take(rows[:, SLOT]), rows, self._clock.now_s)
@@ -148,9 +155,9 @@ class VirtualDoor(Door):
         client.ending, client.ended_s = ending, self._clock.now_s + client.delay_s
         self._on_end(client)
 
-    def _hang_up(self, request: Request) -> Client:
+    def _hang_up(self, request: Request) -> VirtualClient:
         del self.requests[request]
-        client = cast(Client, request.client)
+        client = cast(VirtualClient, request.client)
         if client.stream != NO_STREAM:
             self._stream_in_slot[client.slot] = NO_STREAM
         return client

@@ -14,25 +14,32 @@ from typing import cast
 from lanternfall.client_failover import (
     ANY_OTHER,
     MAX_REDIRECTS,
+    ClientTimeouts,
     Endpoint,
     Endpoints,
     Hint,
-    Patience,
     is_worth_moving,
 )
 from lanternfall.native.events import digest_of
-from lanternfall.protocol.node import Charter, Node, Port
-from lanternfall.protocol.request import FAST_HEARTBEAT_S, FAST_QUIET_S, QUIET_S, Desk, Request, Resume
+from lanternfall.protocol.node import ClusterConfig, Node, NodeIO
+from lanternfall.protocol.request import (
+    FAST_HEARTBEAT_S,
+    FAST_QUIET_S,
+    QUIET_S,
+    Request,
+    Resume,
+    SchedulerInterface,
+)
 from lanternfall.protocol.request_blocks import PrefixHasher
 from lanternfall_lab.limits import ttft_limit_s
 from lanternfall_lab.options import CACHE_DOMAIN
 from lanternfall_lab.schedulers import REACH_S, tiers_from
-from lanternfall_lab.score import Tally, add_counts
-from lanternfall_lab.sim.api_server import Client, VirtualDoor
+from lanternfall_lab.score import ScoreCounters, add_counts
+from lanternfall_lab.sim.api_server import VirtualApiServer, VirtualClient
 from lanternfall_lab.sim.cluster import Build, VirtualCluster
 from lanternfall_lab.sim.host import Host
-from lanternfall_lab.sim.prober import Prober
-from lanternfall_lab.sim.stream_table import NO_STREAM, Progress, StreamTable
+from lanternfall_lab.sim.prober import HealthProber
+from lanternfall_lab.sim.stream_table import NO_STREAM, StreamProgress, StreamTable
 from lanternfall_lab.workloads.compose import CONTEXTS_KEPT, STAND_IN, Call, Composer, Recipe
 from lanternfall_lab.workloads.scenario import Scenario, Shard, Text
 
@@ -44,56 +51,74 @@ _SECONDS_BETWEEN_SWEEPS = 10  # For missed deadlines. A late ending is lost too,
 
 
 class VirtualClients:
-    def __init__(self, cluster: VirtualCluster, scenario: Scenario, tally: Tally, rng: Random) -> None:
-        self.tally, self.clock = tally, cluster.clock
+    def __init__(
+        self, cluster: VirtualCluster, scenario: Scenario, counters: ScoreCounters, rng: Random
+    ) -> None:
+        self.counters, self.clock = counters, cluster.clock
         self.open = 0  # Requests sent and not yet judged.
         self.sent_all = False
-        self.on_judged: Callable[[Client], None] | None = None  # For a scenario that follows single requests.
-        self._fleet, self._rng = cluster.charter.fleet, rng
+        # For a scenario that follows single requests.
+        self.on_judged: Callable[[VirtualClient], None] | None = None
+        self._fleet, self._rng = cluster.config.fleet, rng
         self._composer = Composer(STAND_IN, exact=scenario.exact)
         self._calls: Iterator[Call] = filter(None, self._composer.calls(scenario.arrivals(Shard())))
-        self._hasher = PrefixHasher(cluster.charter.secret)
+        self._hasher = PrefixHasher(cluster.config.secret)
         self._root = self._hasher.root(CACHE_DOMAIN)
         self._opening_hashes = lru_cache(CONTEXTS_KEPT)(self._hash_opening)
-        self.patience = Patience()  # It may be replaced before the run starts.
-        self._doors: list[VirtualDoor] = []
-        self._door_of: dict[str, VirtualDoor] = {}  # Each scheduler's latest.
-        self._probers: dict[str, Prober] = {}  # By the clients' region.
+        self.timeouts = ClientTimeouts()  # It may be replaced before the run starts.
+        self._api_servers: list[VirtualApiServer] = []
+        self._api_server_of: dict[str, VirtualApiServer] = {}  # Each scheduler's latest.
+        self._probers: dict[str, HealthProber] = {}  # By the clients' region.
         self._none_ran_s: list[float] = []  # The moments at which no scheduler was running anywhere.
-        self._ended: list[Client] = []
-        self._streams = StreamTable(tally.gap_ms)
+        self._ended: list[VirtualClient] = []
+        self._streams = StreamTable(counters.gap_ms)
         self._sent = 0
         self._start_s = 0.0
 
-    def at_the_door_of(self, build: Build) -> Build:
-        def build_with_door(port: Port, charter: Charter) -> Node:
-            scheduler = build(port, charter)
-            host, desk = cast(Host, port), cast(Desk, scheduler)
-            self._doors.append(
-                VirtualDoor(host, desk, self.clock, self._streams, self.tally, self._on_end, self._on_hint)
+    def at_the_api_server_of(self, build: Build) -> Build:
+        def build_with_api_server(io: NodeIO, config: ClusterConfig) -> Node:
+            scheduler = build(io, config)
+            host, scheduler_interface = cast(Host, io), cast(SchedulerInterface, scheduler)
+            self._api_servers.append(
+                VirtualApiServer(
+                    host,
+                    scheduler_interface,
+                    self.clock,
+                    self._streams,
+                    self.counters,
+                    self._on_end,
+                    self._on_hint,
+                )
             )
-            self._door_of[host.me.name] = scheduler.door = self._doors[-1]  # type: ignore[attr-defined]
+            self._api_server_of[host.me.name] = scheduler.api_server = self._api_servers[-1]  # type: ignore[attr-defined]
             return scheduler
 
-        return build_with_door
+        return build_with_api_server
 
     def start(self) -> None:
         self._start_s = self.clock.now_s
         for home in self._fleet.region_named:
-            known = [Endpoint(name, door.host.me.region) for name, door in self._door_of.items()]
+            known = [
+                Endpoint(name, api_server.host.me.region) for name, api_server in self._api_server_of.items()
+            ]
             endpoints, rtt_s = (
                 Endpoints(tiers_from(home, known, self._fleet), self._rng),
                 partial(self._fleet.rtt_s, home),
             )
-            self._probers[home] = Prober(endpoints, self.patience, self.clock, self._door_of, rtt_s)
+            self._probers[home] = HealthProber(
+                endpoints, self.timeouts, self.clock, self._api_server_of, rtt_s
+            )
         self._watch()
         self._await_next()
 
     def settle(self) -> None:
         """Call each second. Checks the tokens that have come, and judges the requests that are over."""
-        for door in self._doors if round(self.clock.now_s) % _SECONDS_BETWEEN_SWEEPS == 0 else ():
-            now_s = door.host.now_s() if door.host.running else float("-inf")  # The watch has the others.
-            self._ended += [door.abandon(r) for r in [r for r in door.requests if r.deadline_s < now_s]]
+        for api_server in self._api_servers if round(self.clock.now_s) % _SECONDS_BETWEEN_SWEEPS == 0 else ():
+            # The watch has the others.
+            now_s = api_server.host.now_s() if api_server.host.running else float("-inf")
+            self._ended += [
+                api_server.abandon(r) for r in [r for r in api_server.requests if r.deadline_s < now_s]
+            ]
         self._streams.check()
         for client in self._ended:
             self._catch_up(client)
@@ -101,22 +126,22 @@ class VirtualClients:
             if moments := bisect(self._none_ran_s, client.deadline_s):
                 client.no_scheduler_ran = self._none_ran_s[moments - 1] > client.deadline_s - REACH_S
             ttft_s = seen.first_s - client.sent_s if seen.tokens else None
-            self.tally.count(
+            self.counters.count(
                 client.verdict(), call.arrival.at_s, call.arrival.region, call.prompt_tokens, ttft_s
             )
-            self.tally.count_turn(client.verdict(), call.arrival)
+            self.counters.count_turn(client.verdict(), call.arrival)
             if call.arrival.watched:
-                self.tally.count_watched(client.verdict(), seen.longest_gap_s)
+                self.counters.count_watched(client.verdict(), seen.longest_gap_s)
             if client.was_resumed:
-                self.tally.count_moved(client.verdict(), seen.longest_gap_s)
+                self.counters.count_moved(client.verdict(), seen.longest_gap_s)
             if self.on_judged:
                 self.on_judged(client)
         self.open -= len(self._ended)
         self._ended.clear()
-        add_counts(self.tally.verdicts, [("wrong", self._streams.strays)])
+        add_counts(self.counters.verdicts, [("wrong", self._streams.strays)])
         self._streams.strays = 0
 
-    def _catch_up(self, client: Client) -> None:
+    def _catch_up(self, client: VirtualClient) -> None:
         if client.stream != NO_STREAM:
             self._streams.close(client.stream, client.progress)
             client.stream = NO_STREAM
@@ -139,7 +164,7 @@ class VirtualClients:
         self._sent += 1
         self.open += 1
         recipe = Recipe(self._composer, call)
-        client = Client(f"sim-{self._sent}", call, recipe, hashes, now_s, due_s, Progress(due_s))
+        client = VirtualClient(f"sim-{self._sent}", call, recipe, hashes, now_s, due_s, StreamProgress(due_s))
         if endpoint := self._probers[call.arrival.region].endpoints.choose():
             self._connect(client, endpoint, tokens)
         else:
@@ -151,15 +176,15 @@ class VirtualClients:
 
     @property
     def _can_move(self) -> bool:
-        return self.patience.follows_hints and len(self._door_of) > 1
+        return self.timeouts.follows_hints and len(self._api_server_of) > 1
 
-    def _on_end(self, client: Client) -> None:
+    def _on_end(self, client: VirtualClient) -> None:
         if client.move_to and self._can_move and not client.accepted and client.redirects < MAX_REDIRECTS:
             self.clock.call_at(client.ended_s, self._redirect, client)
         else:
             self._ended.append(client)
 
-    def _redirect(self, client: Client) -> None:
+    def _redirect(self, client: VirtualClient) -> None:
         """If no scheduler suits the hint, the same one is asked again, and told that the client will stay."""
         assert client.endpoint
         hint = Hint(client.move_to, client.endpoint, self.clock.now_s, is_refusal=True)
@@ -174,9 +199,9 @@ class VirtualClients:
 
         self._probers[client.call.arrival.region].search(client.last_try_s, on_found, hint)
 
-    def _on_hint(self, door: VirtualDoor, request: Request, move_to: str) -> None:
-        client: Client = request.client
-        is_free = self._can_move and request in door.requests and not client.move_to
+    def _on_hint(self, api_server: VirtualApiServer, request: Request, move_to: str) -> None:
+        client: VirtualClient = request.client
+        is_free = self._can_move and request in api_server.requests and not client.move_to
         if not (is_free and client.endpoint and is_worth_moving(client.deadline_s - self.clock.now_s)):
             return
         endpoints = self._probers[client.call.arrival.region].endpoints
@@ -186,13 +211,13 @@ class VirtualClients:
 
         def on_found(endpoint: Endpoint | None) -> None:
             client.move_to = ""
-            if endpoint and request in door.requests:
+            if endpoint and request in api_server.requests:
                 hint.note_followed(self.clock.now_s)
-                self._leave(door.abandon(request), endpoint)
+                self._leave(api_server.abandon(request), endpoint)
 
         self._probers[client.call.arrival.region].search(client.last_try_s, on_found, hint)
 
-    def _search(self, client: Client) -> None:
+    def _search(self, client: VirtualClient) -> None:
         until_s = client.last_try_s
 
         def on_found(endpoint: Endpoint | None) -> None:
@@ -205,24 +230,28 @@ class VirtualClients:
 
         self._probers[client.call.arrival.region].search(until_s, on_found)
 
-    def _connect(self, client: Client, endpoint: Endpoint, tokens: bytes = b"") -> None:
-        home, door, now_s = client.call.arrival.region, self._door_of[endpoint.url], self.clock.now_s
-        if not (door.host.alive and door.host.node.members):
+    def _connect(self, client: VirtualClient, endpoint: Endpoint, tokens: bytes = b"") -> None:
+        home, api_server, now_s = (
+            client.call.arrival.region,
+            self._api_server_of[endpoint.url],
+            self.clock.now_s,
+        )
+        if not (api_server.host.alive and api_server.host.node.members):
             endpoint.eject(now_s)
             self.clock.call_at(now_s + self._fleet.rtt_s(home, endpoint.region) + 0.001, self._search, client)
             return
         client.endpoint, client.asked_s = endpoint, now_s
-        there = door.host.me.region
+        there = api_server.host.me.region
         client.delay_s = self._fleet.delay_s(there, home)
-        request = self._request(client, tokens or bytes(client.recipe), door.host.skew_s)
-        door.requests[request] = None
+        request = self._request(client, tokens or bytes(client.recipe), api_server.host.skew_s)
+        api_server.requests[request] = None
         if there == home:
-            door.host.run(door.submit, (request,))
+            api_server.host.run(api_server.submit, (request,))
         else:
             at_s = self.clock.now_s + self._fleet.delay_s(home, there)
-            self.clock.call_at(at_s, door.host.run, door.submit, (request,))
+            self.clock.call_at(at_s, api_server.host.run, api_server.submit, (request,))
 
-    def _request(self, client: Client, tokens: bytes, skew_s: float) -> Request:
+    def _request(self, client: VirtualClient, tokens: bytes, skew_s: float) -> Request:
         arrived_s = self.clock.now_s
         call, arrival, have = client.call, client.call.arrival, client.progress.tokens
         resume = None
@@ -251,37 +280,39 @@ class VirtualClients:
         """Clients leave schedulers that have died or fallen silent."""
         now_s = self.clock.now_s
         self.clock.call_at(now_s + _WATCH_S, self._watch)
-        stopped = [door for door in self._doors if not door.host.running]
-        for door in self._doors:
-            if door.host.running:
-                door.heard_s = now_s
-        if not any(door.host.running and door.host.node.members for door in self._doors):
+        stopped = [api_server for api_server in self._api_servers if not api_server.host.running]
+        for api_server in self._api_servers:
+            if api_server.host.running:
+                api_server.heard_s = now_s
+        if not any(
+            api_server.host.running and api_server.host.node.members for api_server in self._api_servers
+        ):
             self._none_ran_s.append(now_s)
         if stopped:
             self._streams.check()
-            self._doors = [door for door in self._doors if door.host.alive]
-        for door in stopped:
-            for request in list(door.requests):
-                if not door.host.alive or self._leaves_s(door, request) <= now_s:
-                    self._leave(door.abandon(request))
+            self._api_servers = [api_server for api_server in self._api_servers if api_server.host.alive]
+        for api_server in stopped:
+            for request in list(api_server.requests):
+                if not api_server.host.alive or self._leaves_s(api_server, request) <= now_s:
+                    self._leave(api_server.abandon(request))
         for prober in self._probers.values():
             prober.probe_the_ejected()
 
-    def _leaves_s(self, door: VirtualDoor, request: Request) -> float:
+    def _leaves_s(self, api_server: VirtualApiServer, request: Request) -> float:
         """When the client of a frozen scheduler will have waited long enough since it last heard anything."""
-        client: Client = request.client
+        client: VirtualClient = request.client
         if client.stream == NO_STREAM:
             quiet_s, written_s = QUIET_S, client.asked_s - client.delay_s
-            wait_s = self.patience.first_byte_s(client.timeouts, client.deadline_s - client.asked_s)
+            wait_s = self.timeouts.first_byte_s(client.timeouts, client.deadline_s - client.asked_s)
         else:
             quiet_s = FAST_QUIET_S if request.heartbeat_s == FAST_HEARTBEAT_S else QUIET_S
             written_s = max(self._streams.last_delivery_s(client.stream) - client.delay_s, client.asked_s)
-            wait_s = self.patience.between_bytes_s(request.heartbeat_s)
-        keep_alives = max(door.heard_s - written_s, 0.0) // quiet_s
+            wait_s = self.timeouts.between_bytes_s(request.heartbeat_s)
+        keep_alives = max(api_server.heard_s - written_s, 0.0) // quiet_s
         return min(written_s + keep_alives * quiet_s + client.delay_s + wait_s, client.deadline_s)
 
-    def _leave(self, client: Client, hinted: Endpoint | None = None) -> None:
-        self.tally.resumes += client.accepted
+    def _leave(self, client: VirtualClient, hinted: Endpoint | None = None) -> None:
+        self.counters.resumes += client.accepted
         client.was_resumed |= client.accepted
         client.timeouts += client.stream == NO_STREAM
         self._catch_up(client)

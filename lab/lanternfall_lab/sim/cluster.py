@@ -3,24 +3,24 @@
 from collections.abc import Callable
 from random import Random
 
-from lanternfall.protocol.node import Charter, Member, Node, Port, Role
+from lanternfall.protocol.node import ClusterConfig, Member, Node, NodeIO, Role
 from lanternfall_lab.native.clock import Clock
 from lanternfall_lab.sim.host import Host
 from lanternfall_lab.sim.network import Network
 from lanternfall_lab.sim.store import StoreClient, VirtualStore
 
-Build = Callable[[Port, Charter], Node]
+Build = Callable[[NodeIO, ClusterConfig], Node]
 
 _MEMBERSHIP_INTERVAL_S = 0.25
 
 
 class VirtualCluster:
-    def __init__(self, charter: Charter, seed: int) -> None:
-        self.charter = charter
+    def __init__(self, config: ClusterConfig, seed: int) -> None:
+        self.config = config
         self.rng = Random(seed)
         self.clock = Clock()
-        self.network = Network(charter.fleet, self.clock)
-        self.store = VirtualStore(charter.fleet, self.clock, self.network)
+        self.network = Network(config.fleet, self.clock)
+        self.store = VirtualStore(config.fleet, self.clock, self.network)
         self.hosts = self.network.hosts
         self._members: dict[str, Member] = {}  # As the store has it. Replaced on change, never edited.
         self._incarnations = 0
@@ -33,7 +33,7 @@ class VirtualCluster:
         me = Member(name, role, region, self._incarnations)
         host = self.hosts[name] = Host(me, self.clock, self.network.send, Random(self.rng.getrandbits(64)))
         host.store = StoreClient(self.store, host)
-        host.node = build(host, self.charter)
+        host.node = build(host, self.config)
         return host
 
     def kill(self, name: str, *, silently: bool = False) -> None:
@@ -49,7 +49,7 @@ class VirtualCluster:
 
     def _spread_membership(self) -> None:
         self.clock.call_at(self.clock.now_s + _MEMBERSHIP_INTERVAL_S, self._spread_membership)
-        regions = self.charter.fleet.region_named
+        regions = self.config.fleet.region_named
         in_touch = {region for region in regions if self.store.round_trip_s(region) is not None}
         members = {name: m for name, m in self._members.items() if m.region not in in_touch}
         members |= {name: h.me for name, h in self.hosts.items() if h.alive and h.me.region in in_touch}

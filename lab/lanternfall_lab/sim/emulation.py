@@ -9,7 +9,7 @@ from lanternfall.protocol.control_messages_cloud import CLOUD_NODE, PodRole
 from lanternfall.protocol.control_messages_control import Drain
 from lanternfall.protocol.node import POD_ROLES, Role, starting_nodes
 from lanternfall_lab.emulation.cloud import Cloud
-from lanternfall_lab.emulation.cloud_cloud_desk import CloudDesk
+from lanternfall_lab.emulation.cloud_cloud_desk import CloudApi
 from lanternfall_lab.emulation.memory_audit import is_over_its_memory
 from lanternfall_lab.sim.cluster import Build, VirtualCluster
 from lanternfall_lab.sim.host import Host
@@ -17,12 +17,12 @@ from lanternfall_lab.sim.host import Host
 _TICK_S = 0.25
 
 
-class VirtualWorld:
+class VirtualEmulation:
     """It is also the cloud's `Machines`."""
 
     def __init__(self, cluster: VirtualCluster, builder_for: Callable[[Role], Build], audit_s: float) -> None:
         """Starts the fleet's nodes. Each pod's memory is recounted every `audit_s`, in about 1 ms."""
-        fleet = cluster.charter.fleet
+        fleet = cluster.config.fleet
         self.cluster = cluster
         self.cloud = Cloud(fleet, self, lambda: cluster.clock.now_s, Random(cluster.rng.getrandbits(64)))
         self._builder_for = builder_for
@@ -55,7 +55,7 @@ class VirtualWorld:
 
     def boot(self, name: str, role: Role, region: str) -> None:
         if role == "world":
-            self.cluster.add(name, role, region, lambda port, charter: CloudDesk(port, charter, self.cloud))
+            self.cluster.add(name, role, region, lambda io, config: CloudApi(io, config, self.cloud))
         else:
             self.cluster.add(name, role, region, self._builder_for(role))
 

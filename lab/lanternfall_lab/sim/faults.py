@@ -23,14 +23,14 @@ from lanternfall_lab.emulation.events import (
     Wipe,
 )
 from lanternfall_lab.emulation.events_targets import candidates, does_both_jobs, first_few, links_cut_by
-from lanternfall_lab.sim.emulation import VirtualWorld
+from lanternfall_lab.sim.emulation import VirtualEmulation
 from lanternfall_lab.sim.host import Host
 
 _RESTART_S = 1.0  # From a restart to the new process joining.
 
 
-class Faults:
-    def __init__(self, world: VirtualWorld, rng: Random) -> None:
+class VirtualFaults:
+    def __init__(self, world: VirtualEmulation, rng: Random) -> None:
         self._world, self._cluster, self._rng = world, world.cluster, rng
         self._partitions: list[Partition] = []
         self._pauses: list[Host] = []
@@ -83,7 +83,7 @@ class Faults:
 
     def _job_of(self, host: Host) -> Role:
         role = _role_of(host)
-        if does_both_jobs(role, host.me.region, self._cluster.charter.fleet):
+        if does_both_jobs(role, host.me.region, self._cluster.config.fleet):
             return "decode" if cast(Pod, host.node).streams.by_attempt else "prefill"
         return role
 
@@ -127,7 +127,7 @@ class Faults:
         cut = self._cluster.network.cut
         cut.clear()
         for partition in self._partitions:
-            cut |= links_cut_by(partition, self._cluster.charter.fleet)
+            cut |= links_cut_by(partition, self._cluster.config.fleet)
 
     def _weaken_store(self) -> None:
         store = self._cluster.store

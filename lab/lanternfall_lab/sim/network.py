@@ -24,16 +24,16 @@ class Mischief:
     lost: float = 0.0
     late: float = 0.0
     repeated: float = 0.0
-    most_late_s: float = 2.0
+    max_late_s: float = 2.0
 
     def extra_delays_s(self) -> list[float]:
         """One for each copy that arrives."""
         draw = self.rng.random
         if draw() < self.lost:
             return []
-        delays_s = [draw() * self.most_late_s if draw() < self.late else 0.0]
+        delays_s = [draw() * self.max_late_s if draw() < self.late else 0.0]
         if draw() < self.repeated:
-            delays_s.append(draw() * self.most_late_s)
+            delays_s.append(draw() * self.max_late_s)
         return delays_s
 
 

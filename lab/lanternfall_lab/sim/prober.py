@@ -7,15 +7,15 @@ from typing import cast
 from lanternfall.client_failover import (
     ANY_OTHER,
     PROBE_TIMEOUT_S,
+    ClientTimeouts,
     Endpoint,
     Endpoints,
     Hint,
-    Patience,
     Search,
 )
 from lanternfall.scheduler.scheduler import Scheduler
 from lanternfall_lab.native.clock import Clock
-from lanternfall_lab.sim.api_server import VirtualDoor
+from lanternfall_lab.sim.api_server import VirtualApiServer
 
 
 @dataclass(slots=True, eq=False)
@@ -30,20 +30,20 @@ class VirtualProbe:
         return bool(self.answered)
 
 
-class Prober:
+class HealthProber:
     """The schedulers as the clients of one region know them. An endpoint's URL is its scheduler's name."""
 
     def __init__(
         self,
         endpoints: Endpoints,
-        patience: Patience,
+        timeouts: ClientTimeouts,
         clock: Clock,
-        doors: dict[str, VirtualDoor],
+        api_servers: dict[str, VirtualApiServer],
         rtt_s: Callable[[str], float],
     ) -> None:
         """`rtt_s` gives the clients' round trip to a region."""
         self.endpoints = endpoints
-        self._patience, self._clock, self._doors, self._rtt_s = patience, clock, doors, rtt_s
+        self._timeouts, self._clock, self._api_servers, self._rtt_s = timeouts, clock, api_servers, rtt_s
         self._probes: dict[Endpoint, VirtualProbe] = {}
 
     def probe_the_ejected(self) -> None:
@@ -54,7 +54,7 @@ class Prober:
         self, deadline_s: float, then: Callable[[Endpoint | None], None], hint: Hint | None = None
     ) -> None:
         """Calls `then` once, perhaps before this returns."""
-        search = Search(self.endpoints, self._patience, self._probe, deadline_s, hint)
+        search = Search(self.endpoints, self._timeouts, self._probe, deadline_s, hint)
         awaited: set[VirtualProbe] = set()
         is_over = False
 
@@ -80,15 +80,15 @@ class Prober:
         probe = self._probes[endpoint] = VirtualProbe()
 
         def arrive() -> None:
-            door = self._doors[endpoint.url]
-            if door.host.alive and door.host.node.members:
-                door.host.run(answer, (door,))
+            api_server = self._api_servers[endpoint.url]
+            if api_server.host.alive and api_server.host.node.members:
+                api_server.host.run(answer, (api_server,))
             else:
                 clock.call_at(clock.now_s + one_way_s, settle, False)
 
-        def answer(door: VirtualDoor) -> None:
-            can_serve = cast(Scheduler, door.host.node).has_pods()
-            hint = ANY_OTHER if door.is_degraded or not can_serve else None
+        def answer(api_server: VirtualApiServer) -> None:
+            can_serve = cast(Scheduler, api_server.host.node).has_pods()
+            hint = ANY_OTHER if api_server.is_degraded or not can_serve else None
             clock.call_at(clock.now_s + one_way_s, settle, True, hint, can_serve)
 
         def settle(answered: bool, hint: str | None = None, can_serve: bool = True) -> None:

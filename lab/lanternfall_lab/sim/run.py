@@ -4,25 +4,34 @@ import gc
 from collections.abc import Callable
 from random import Random
 
-from lanternfall.protocol.node import Charter, Role
+from lanternfall.protocol.node import ClusterConfig, Role
 from lanternfall.runtime.cores import Cores, controller_for
 from lanternfall.scheduler.scheduler import Scheduler
 from lanternfall_lab.event_log import EventLog
 from lanternfall_lab.native.heap import use_huge_pages
 from lanternfall_lab.options import Options, prepare
 from lanternfall_lab.policies import cores_for
-from lanternfall_lab.score import REACTIONS, Books, Counters, Reactions, Result, Tally, lane_shares, score
+from lanternfall_lab.score import (
+    REACTIONS,
+    Books,
+    Counters,
+    Reactions,
+    Result,
+    ScoreCounters,
+    lane_shares,
+    score,
+)
 from lanternfall_lab.sim.clients import VirtualClients
 from lanternfall_lab.sim.cluster import Build, VirtualCluster
-from lanternfall_lab.sim.emulation import VirtualWorld
-from lanternfall_lab.sim.faults import Faults
+from lanternfall_lab.sim.emulation import VirtualEmulation
+from lanternfall_lab.sim.faults import VirtualFaults
 from lanternfall_lab.workloads.compose import STAND_IN
 from lanternfall_lab.workloads.scenario import Scenario
 
 READY_S = 10.0  # Time for nodes to meet, and for gates to be elected and to measure their links.
 _SECONDS_BETWEEN_COLLECTIONS = 120
 
-Watcher = Callable[[float, Tally], None]  # Told, each second, how far into the scenario the run is.
+Watcher = Callable[[float, ScoreCounters], None]  # Told, each second, how far into the scenario the run is.
 
 
 class Simulation:
@@ -33,35 +42,35 @@ class Simulation:
         scenario: Scenario | None = None,
         cores: Cores | None = None,
         controller: Build | None = None,
-        tally: Tally | None = None,
+        counters: ScoreCounters | None = None,
         audit_s: float = 5.0,
     ) -> None:
         """`scenario`, `cores` and `controller` stand in for those that the options name."""
         use_huge_pages()
         self.scenario = scenario or prepare(options)
-        self.tally = tally or Tally(options.measure_from_s)
+        self.counters = counters or ScoreCounters(options.measure_from_s)
         chosen = cores or cores_for(self.scenario.staged(options.policy))
         sizing = controller or controller_for(options.sizer, change_roles=not chosen.split)
         self.cluster = VirtualCluster(
-            Charter(chosen.arranged(self.scenario.fleet), b"simulated", STAND_IN.alphabet), options.seed
+            ClusterConfig(chosen.arranged(self.scenario.fleet), b"simulated", STAND_IN.alphabet), options.seed
         )
         self.clients = VirtualClients(
-            self.cluster, self.scenario, self.tally, Random(f"clients {options.seed}")
+            self.cluster, self.scenario, self.counters, Random(f"clients {options.seed}")
         )
 
         def builder_for(role: Role) -> Build:
             if role == "scheduler":
-                return self.clients.at_the_door_of(chosen.scheduler)
+                return self.clients.at_the_api_server_of(chosen.scheduler)
             return sizing if role == "controller" else chosen.for_role(role)
 
-        self.world = VirtualWorld(self.cluster, builder_for, audit_s)
-        self.faults = Faults(self.world, Random(f"faults {options.seed}"))
+        self.world = VirtualEmulation(self.cluster, builder_for, audit_s)
+        self.faults = VirtualFaults(self.world, Random(f"faults {options.seed}"))
 
     def run(self, watcher: Watcher | None = None) -> Result:
         """Until every request is judged. The cluster can be run on afterwards, to see it settle."""
         clock, scenario, clients = self.cluster.clock, self.scenario, self.clients
         readings: list[tuple[float, dict[str, float], Counters]] = []
-        for at_s in (self.tally.measure_from_s, scenario.duration_s):
+        for at_s in (self.counters.measure_from_s, scenario.duration_s):
             clock.call_at(READY_S + at_s, lambda: readings.append(self._reading()))
         events = EventLog(scenario)
         for event in scenario.events:
@@ -79,7 +88,7 @@ class Simulation:
                 if second % _SECONDS_BETWEEN_COLLECTIONS == 0:
                     gc.collect()
                 if watcher:
-                    watcher(second, self.tally)
+                    watcher(second, self.counters)
         finally:
             if collecting:
                 gc.enable()
@@ -92,12 +101,14 @@ class Simulation:
             events_without_effect=events.without_effect(),
             reactions=Reactions.between(counted_before, counted_after),
         )
-        seconds = scenario.duration_s - self.tally.measure_from_s
-        return score(self.tally, books, "simulated", seconds, scenario.truncated)
+        seconds = scenario.duration_s - self.counters.measure_from_s
+        return score(self.counters, books, "simulated", seconds, scenario.truncated)
 
     def _reading(self) -> tuple[float, dict[str, float], Counters]:
         counters = {
-            (host.me.name, host.me.incarnation): {name: getattr(host.node.tally, name) for name in REACTIONS}
+            (host.me.name, host.me.incarnation): {
+                name: getattr(host.node.counters, name) for name in REACTIONS
+            }
             for host in self.cluster.hosts.values()
             if isinstance(host.node, Scheduler)
         }

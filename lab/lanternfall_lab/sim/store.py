@@ -4,20 +4,20 @@ from collections.abc import Callable
 from typing import Any
 
 from lanternfall.config.fleet import Fleet
-from lanternfall.protocol.node import Entry, store_regions
+from lanternfall.protocol.node import StoreEntry, store_regions
 from lanternfall_lab.native.clock import Clock
 from lanternfall_lab.sim.host import Host
 from lanternfall_lab.sim.network import Network
 
 _TIMEOUT_S = 2.0
-_ABSENT = Entry(b"", 0)
+_ABSENT = StoreEntry(b"", 0)
 
 
 class VirtualStore:
     def __init__(self, fleet: Fleet, clock: Clock, network: Network) -> None:
         self.regions = {f"store-{n}": region for n, region in enumerate(store_regions(fleet))}
         self.down: set[str] = set()
-        self.entries: dict[str, Entry] = {}
+        self.entries: dict[str, StoreEntry] = {}
         self._fleet, self._clock, self._network = fleet, clock, network
         self._revision = 0
 
@@ -49,7 +49,7 @@ class VirtualStore:
         if self.entries.get(key, _ABSENT).revision != revision:
             return 0
         self._revision += 1
-        self.entries[key] = Entry(value, self._revision)
+        self.entries[key] = StoreEntry(value, self._revision)
         return self._revision
 
 
@@ -59,7 +59,7 @@ class StoreClient:
     def __init__(self, store: VirtualStore, host: Host) -> None:
         self._store, self._host = store, host
 
-    def read(self, key: str, then: Callable[[Entry | None], None]) -> None:
+    def read(self, key: str, then: Callable[[StoreEntry | None], None]) -> None:
         self._store.call(self._host, lambda: self._store.entries.get(key, _ABSENT), then)
 
     def swap(self, key: str, value: bytes, revision: int, then: Callable[[int | None], None]) -> None:

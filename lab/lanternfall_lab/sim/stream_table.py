@@ -25,7 +25,7 @@ _PAGE_TOKENS = 64
 
 
 @dataclass(slots=True)
-class Progress:
+class StreamProgress:
     """What a client has seen of a stream. It goes with the client from one scheduler to the next."""
 
     due_s: float  # When the next token must have come.
@@ -50,7 +50,7 @@ class StreamTable:
         self._used = _PAGE_TOKENS  # The first page stays empty, for `NO_STREAM` to point at.
         self._expected = np.full(1024, _NO_TOKEN, np.uint32)
 
-    def open(self, reply: Tokens, progress: Progress, delay_s: float, measured: bool) -> int:
+    def open(self, reply: Tokens, progress: StreamProgress, delay_s: float, measured: bool) -> int:
         """Returns the stream's number. `delay_s` is the way from the scheduler to the client."""
         stream = self._free_numbers.pop() if self._free_numbers else len(self._places) + 1
         if stream == len(self._table):
@@ -73,7 +73,7 @@ class StreamTable:
         last_s = float(self._table[stream, RECORD.index("last_s")])
         return last_s if last_s < np.inf else 0.0
 
-    def close(self, stream: int, progress: Progress) -> None:
+    def close(self, stream: int, progress: StreamProgress) -> None:
         """Brings `progress` up to date. Close many in a row: only the first has rows to check."""
         if self._unchecked:
             self.check()

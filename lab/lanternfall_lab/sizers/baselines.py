@@ -14,8 +14,15 @@ from msgspec import Struct, field
 
 from lanternfall.config.fleet import Fleet
 from lanternfall.controller.forecast_capacity import pod_speed
-from lanternfall.controller.forecast_outlook import Outlook
-from lanternfall.controller.policy import Plan, RegionView, Size, View, lane_factor, recall
+from lanternfall.controller.forecast_outlook import DemandForecast
+from lanternfall.controller.policy import (
+    Observation,
+    RegionObservation,
+    Size,
+    SizingPlan,
+    lane_factor,
+    recall,
+)
 from lanternfall.protocol.control_messages_control import Prices
 
 
@@ -33,11 +40,11 @@ class Threshold:
     tolerance: float = 0.0
     steering: float = 0.42
 
-    def decide(self, view: View, memory: bytes) -> tuple[Plan, bytes]:
+    def decide(self, observation: Observation, memory: bytes) -> tuple[SizingPlan, bytes]:
         kept, pods = recall(memory, _Recommendations), {}
-        for name, region in view.regions.items():
+        for name, region in observation.regions.items():
             old = kept.recent.get(name, [(0.0, region.rented.pods)])
-            recent = [(age_s + view.elapsed_s, n) for age_s, n in old if age_s < self.cool_down_s]
+            recent = [(age_s + observation.elapsed_s, n) for age_s, n in old if age_s < self.cool_down_s]
             needed = region.traffic.load_pods / self.target + region.unhealthy_pods
             rented = region.rented.pods
             wanted = rented if abs(needed - rented) <= self.tolerance * rented else math.ceil(needed)
@@ -45,11 +52,11 @@ class Threshold:
             # It sets a number of replicas, so pods that were preempted are replaced.
             replicas = rented + region.preempted_pods
             pods[name] = max(wanted, min(replicas, max(n for _, n in kept.recent[name])))
-        return _plan(self.fleet, view, pods, self.steering), msgspec.json.encode(kept)
+        return _plan(self.fleet, observation, pods, self.steering), msgspec.json.encode(kept)
 
 
-class _Floors(Struct):
-    outlook: Outlook = field(default_factory=Outlook)
+class _Floors(Struct, rename={"demand_forecast": "outlook"}):
+    demand_forecast: DemandForecast = field(default_factory=DemandForecast)
     pods: dict[str, int] = field(default_factory=dict)
     age_s: float = 0.0
 
@@ -72,18 +79,18 @@ class Forecast:
     step_share: float = 0.03  # Dynamo steps by one pod, which is too slow for a pool of many small ones.
     steering: float = 0.42
 
-    def decide(self, view: View, memory: bytes) -> tuple[Plan, bytes]:
+    def decide(self, observation: Observation, memory: bytes) -> tuple[SizingPlan, bytes]:
         kept, pods = recall(memory, _Floors), {}
-        load_pods = sum(region.traffic.load_pods for region in view.regions.values())
-        kept.outlook.observe(view, load_pods, self.smoothing_s, self.fleet.sizing.slot_s)
-        kept.age_s += view.elapsed_s
+        load_pods = sum(region.traffic.load_pods for region in observation.regions.values())
+        kept.demand_forecast.observe(observation, load_pods, self.smoothing_s, self.fleet.sizing.slot_s)
+        kept.age_s += observation.elapsed_s
         if kept.age_s >= self.interval_s:
             kept.age_s = 0.0
-            for name in view.regions:
+            for name in observation.regions:
                 ahead = (0.0, self.fleet.boot_s + self.interval_s)
-                demand = max(kept.outlook.demand_pods(name, ahead_s) for ahead_s in ahead)
+                demand = max(kept.demand_forecast.demand_pods(name, ahead_s) for ahead_s in ahead)
                 kept.pods[name] = math.ceil(demand * self.floor_share)
-        for name, region in view.regions.items():
+        for name, region in observation.regions.items():
             count, load = region.rented.pods + region.preempted_pods, region.traffic.load_pods
             step = max(math.ceil(self.step_share * count), 1)
             load += self.step_up_at * region.unhealthy_pods
@@ -92,21 +99,21 @@ class Forecast:
             elif load < (self.step_up_at - self.step_down_gap) * (count - step) and not region.booting.pods:
                 count -= step
             pods[name] = max(count, kept.pods.get(name, self.fleet.region_named[name].pods))
-        return _plan(self.fleet, view, pods, self.steering), msgspec.json.encode(kept)
+        return _plan(self.fleet, observation, pods, self.steering), msgspec.json.encode(kept)
 
 
-def _plan(fleet: Fleet, view: View, pods: dict[str, int], steering: float) -> Plan:
+def _plan(fleet: Fleet, observation: Observation, pods: dict[str, int], steering: float) -> SizingPlan:
     sizes, factors = {}, {}
-    for name, region in view.regions.items():
+    for name, region in observation.regions.items():
         sizes[name] = _buy(region, max(pods[name], fleet.region_named[name].min_pods))
-        speed = pod_speed(fleet, name, view.decode_share)
+        speed = pod_speed(fleet, name, observation.decode_share)
         usual_usd_per_hour = speed * fleet.default_profile.spot_usd_per_hour
         dearness = region.lowest_usd_per_hour / usual_usd_per_hour
         factors[name] = lane_factor(fleet, name, usual_usd_per_hour * math.pow(dearness, steering))
-    return Plan(sizes, Prices(0, factors))
+    return SizingPlan(sizes, Prices(0, factors))
 
 
-def _buy(region: RegionView, pods: int) -> Size:
+def _buy(region: RegionObservation, pods: int) -> Size:
     """The cheaper kind that can be had. Pods of the other kind stay until their replacements serve."""
     rented, booting = region.rented, region.booting
     if region.spot_usd_per_hour > region.on_demand_usd_per_hour:

@@ -12,8 +12,8 @@ from msgspec.structs import replace
 
 from lanternfall.config.fleet import Fleet
 from lanternfall.controller.dpp import DriftPlusPenalty, Tuning
-from lanternfall.controller.forecast_outlook import Outlook
-from lanternfall.controller.policy import Plan, View
+from lanternfall.controller.forecast_outlook import DemandForecast
+from lanternfall.controller.policy import Observation, SizingPlan
 from lanternfall_lab.emulation.events import Event
 from lanternfall_lab.sizers.hindsight import mean_price_factor
 from lanternfall_lab.workloads.chat import Rates
@@ -29,20 +29,22 @@ class Foresight(DriftPlusPenalty):
         super().__init__(fleet, tuning)
         self._rates, self._events, self._now_s = rates, events, now_s
 
-    def decide(self, view: View, memory: bytes) -> tuple[Plan, bytes]:
+    def decide(self, observation: Observation, memory: bytes) -> tuple[SizingPlan, bytes]:
         """Each region's price is replaced by its mean over the time for which a new pod is expected to stay."""
         now_s, regions = self._now_s(), {}
         until_s = now_s + (1 + self._tuning.tenure) * self._horizon_s
-        for name, region in view.regions.items():
+        for name, region in observation.regions.items():
             listed = self._fleet.profile_of(name, "decode").spot_usd_per_hour
             listed *= self._fleet.region_named[name].spot_price_factor
             factor = mean_price_factor(self._events, name, now_s, until_s)
             regions[name] = replace(region, spot_usd_per_hour=listed * factor)
-        return super().decide(View(view.elapsed_s, regions), memory)
+        return super().decide(Observation(observation.elapsed_s, regions), memory)
 
-    def _peak_pods(self, view: View, outlook: Outlook) -> float:
+    def _peak_pods(self, observation: Observation, demand_forecast: DemandForecast) -> float:
         def minute_per_s(from_s: float) -> float:
-            return fmean(sum(self._rates(name, from_s + s) for name in view.regions) for s in _MINUTE_S)
+            return fmean(
+                sum(self._rates(name, from_s + s) for name in observation.regions) for s in _MINUTE_S
+            )
 
         peak_per_s = max(minute_per_s(self._now_s() + s) for s in range(0, int(self._horizon_s), 10))
-        return peak_per_s * outlook.pod_s_per_request
+        return peak_per_s * demand_forecast.pod_s_per_request

@@ -21,8 +21,8 @@ import typer
 from lanternfall.pod.agent import Pod
 from lanternfall.scheduler.scheduler import Scheduler
 from lanternfall_lab.options import Options
-from lanternfall_lab.score import Result, Tally
-from lanternfall_lab.sim.api_server import Client
+from lanternfall_lab.score import Result, ScoreCounters
+from lanternfall_lab.sim.api_server import VirtualClient
 from lanternfall_lab.sim.host import Host
 from lanternfall_lab.sim.run import Simulation
 
@@ -32,11 +32,11 @@ _SPAN_S = 10.0
 
 
 @dataclass
-class Trial:
+class FailureTrial:
     simulation: Simulation
     region: str
     affected: set[str] = field(default_factory=set)  # Requests, by id.
-    judged: list[Client] = field(default_factory=list)
+    judged: list[VirtualClient] = field(default_factory=list)
     notes: list[str] = field(default_factory=list)
 
     def __post_init__(self) -> None:
@@ -95,19 +95,19 @@ class Trial:
 def _requests_of(host: Host) -> list[str]:
     if isinstance(host.node, Pod):
         return [stream.reply.request_id for stream in host.node.streams.by_attempt.values()]
-    return [request.id for request in cast(Scheduler, host.node).outlet.by_request]
+    return [request.id for request in cast(Scheduler, host.node).sequencer.by_request]
 
 
-def _preempt(trial: Trial, notice_s: float) -> None:
+def _preempt(trial: FailureTrial, notice_s: float) -> None:
     trial.simulation.world.cloud.preempt([trial.busiest(Pod).me.name], notice_s)
 
 
-def _preempt_a_quarter(trial: Trial, notice_s: float) -> None:
+def _preempt_a_quarter(trial: FailureTrial, notice_s: float) -> None:
     hosts = trial.hosts(Pod)[::4]
     trial.simulation.world.cloud.preempt([trial.affect(host).me.name for host in hosts], notice_s)
 
 
-def _stutter(trial: Trial, kind: type, stopped_s: float, period_s: float) -> None:
+def _stutter(trial: FailureTrial, kind: type, stopped_s: float, period_s: float) -> None:
     host = trial.busiest(kind)
     for number in range(int(_GREY_S / period_s)):
         trial.after(number * period_s, host.pause)
@@ -115,7 +115,7 @@ def _stutter(trial: Trial, kind: type, stopped_s: float, period_s: float) -> Non
     trial.time_emptying(host)
 
 
-def _slow_pod(trial: Trial) -> None:
+def _slow_pod(trial: FailureTrial) -> None:
     host = trial.busiest(Pod)
     hardware = cast(Pod, host.node).hardware
     hardware.set_slowdown(4)
@@ -123,19 +123,19 @@ def _slow_pod(trial: Trial) -> None:
     trial.time_emptying(host)
 
 
-def _freeze(trial: Trial, kind: type, for_s: float) -> None:
+def _freeze(trial: FailureTrial, kind: type, for_s: float) -> None:
     host = trial.busiest(kind)
     host.pause()
     trial.after(for_s, host.wake)
 
 
-def _lose_region(trial: Trial) -> None:
+def _lose_region(trial: FailureTrial) -> None:
     for host in trial.hosts(Scheduler):
         trial.cluster.kill(trial.affect(host).me.name, silently=True)
     trial.simulation.world.cloud.preempt([trial.affect(host).me.name for host in trial.hosts(Pod)], 0.0)
 
 
-FAILURES: dict[str, Callable[[Trial], None]] = {
+FAILURES: dict[str, Callable[[FailureTrial], None]] = {
     "none": lambda _: None,
     "pod-lost": partial(_preempt, notice_s=0.0),
     "pod-noticed": partial(_preempt, notice_s=30.0),
@@ -170,9 +170,9 @@ def main(
             fleet=fleet, scale=scale, load=load, policy=policy, seed=seed, warmup_s=warmup_s, seconds=seconds
         )
     )
-    started: dict[str, Trial] = {}
+    started: dict[str, FailureTrial] = {}
 
-    def fork_when_warm(second: float, _: Tally) -> None:
+    def fork_when_warm(second: float, _: ScoreCounters) -> None:
         if second != warmup_s:
             return
         for name in trials:
@@ -180,7 +180,7 @@ def main(
                 os.waitpid(child, 0)
                 continue
             failure, _colon, region = name.partition(":")
-            started[name] = Trial(simulation, region or simulation.scenario.fleet.regions[0].name)
+            started[name] = FailureTrial(simulation, region or simulation.scenario.fleet.regions[0].name)
             FAILURES[failure](started[name])
             return
         raise typer.Exit

@@ -14,7 +14,7 @@ from typing import Any
 
 from lanternfall.scheduler.scheduler import Scheduler
 from lanternfall_lab.options import Options
-from lanternfall_lab.score import Result, Tally
+from lanternfall_lab.score import Result, ScoreCounters
 from lanternfall_lab.sim.host import Host
 from lanternfall_lab.sim.run import READY_S, Simulation
 from lanternfall_lab.workloads import WORKLOADS
@@ -54,21 +54,21 @@ class Accounts:
     def _read_totals(self) -> None:
         pods, tallies = (
             [pod for _, pod in self.simulation.world.pods()],
-            [each.tally for each in self._schedulers],
+            [each.counters for each in self._schedulers],
         )
         self.totals.append(
             {
                 "fixed_s": sum(
                     [pod.prefills.batches_alone * pod.profile.prefill_a_ms / 1000 for pod in pods]
                 ),
-                "offered": sum([tally.offered for tally in tallies]),
-                "offers": sum([tally.offers for tally in tallies]),
-                "forwarded": sum([tally.forwarded for tally in tallies]),
+                "offered": sum([counters.offered for counters in tallies]),
+                "offers": sum([counters.offers for counters in tallies]),
+                "forwarded": sum([counters.forwarded for counters in tallies]),
                 "scheduler_ns": self._scheduler_ns,
             }
         )
 
-    def sample(self, at_s: float, _: Tally) -> None:
+    def sample(self, at_s: float, _: ScoreCounters) -> None:
         if not self.from_s <= at_s < self.until_s:
             return
         samples, held = self.samples, defaultdict[str, set[int]](set)
@@ -78,10 +78,10 @@ class Accounts:
             samples["with streams"] += lanes * has_streams
             samples["idle without streams"] += lanes * (not has_streams and not pod.prefills.running)
             if at_s % _COUNT_COPIES_EVERY_S == 0:
-                for extent in pod.hardware.memory.cache.extents.values():
-                    if extent.audience:
-                        samples["announced blocks"] += extent.end - extent.start
-                        held[host.me.region].update(memoryview(extent.hashes).cast("Q"))
+                for node in pod.hardware.memory.cache.nodes.values():
+                    if node.subscribers:
+                        samples["announced blocks"] += node.end - node.start
+                        held[host.me.region].update(memoryview(node.hashes).cast("Q"))
         samples["different blocks"] += sum(map(len, held.values()))
 
     def report(self, result: Result) -> str:

@@ -20,12 +20,12 @@ from unittest.mock import patch
 import numpy as np
 
 from lanternfall.api.output import ROWS_AT_ONCE
-from lanternfall.native import TWIN_OF
+from lanternfall.native import FALLBACK_OF
 from lanternfall.native.buckets import holders, put, remove
-from lanternfall.native.events import HOLE, KEY_BYTES, Pen, digest_of, write_rows
+from lanternfall.native.events import HOLE, KEY_BYTES, SseEncoder, digest_of, write_rows
 from lanternfall.native.narrowing import narrow
-from lanternfall.native.sieve import sift
-from lanternfall.protocol.node import Charter, Port
+from lanternfall.native.sieve import accept_in_order
+from lanternfall.protocol.node import ClusterConfig, NodeIO
 from lanternfall.protocol.request_token_rows import ROW_WORDS
 from lanternfall.runtime.cores import Cores
 from lanternfall.scheduler.scheduler import Scheduler
@@ -40,9 +40,9 @@ _TRAFFIC = Options(fleet="lanternfall", scale=0.05, load=0.7, seconds=15, warmup
 _REPEATS = 31
 
 
-def _live_scheduler(port: Port, charter: Charter) -> Scheduler:
-    scheduler = Scheduler(port, charter)
-    scheduler.inflow.table_rows = ROWS_AT_ONCE
+def _live_scheduler(port: NodeIO, config: ClusterConfig) -> Scheduler:
+    scheduler = Scheduler(port, config)
+    scheduler.frame_batcher.table_rows = ROWS_AT_ONCE
     return scheduler
 
 
@@ -63,7 +63,7 @@ def time_in_simulation(modules: dict[str, list[Function]], in_c: bool) -> dict[s
     with ExitStack() as patches:
         for module, functions in modules.items():
             for function in functions:
-                stand_in = timed(module, function if in_c else TWIN_OF[function])
+                stand_in = timed(module, function if in_c else FALLBACK_OF[function])
                 for user in ours:
                     if getattr(user, function.__name__, None) is function:
                         patches.enter_context(patch.object(user, function.__name__, stand_in))
@@ -81,17 +81,17 @@ def time_call(call: Callable[[], object], requests: int) -> float:
     return 1e6 * median(times_s) / requests
 
 
-def time_events(pen_kind: Function, write: Function, has_ids: bool) -> float:
+def time_events(sse_encoder_kind: Function, write: Function, has_ids: bool) -> float:
     """The socket's write is left out, since it costs the same either way."""
-    rng, pens = np.random.default_rng(0), {}
+    rng, sse_encoders = np.random.default_rng(0), {}
     for slot in range(ROWS_AT_ONCE):
-        pen = pens[slot] = pen_kind(0, 0, 2**60 + slot, 600.0)
-        pen.key, pen.write = bytes(KEY_BYTES * has_ids), len
-        pen.pattern = b"i" * 120 + HOLE * has_ids + b"d" * 200 + HOLE + b"}]}\n\n"
+        sse_encoder = sse_encoders[slot] = sse_encoder_kind(0, 0, 2**60 + slot, 600.0)
+        sse_encoder.key, sse_encoder.write = bytes(KEY_BYTES * has_ids), len
+        sse_encoder.pattern = b"i" * 120 + HOLE * has_ids + b"d" * 200 + HOLE + b"}]}\n\n"
     tables = rng.integers(0, _VOCABULARY, (_EVENTS, ROWS_AT_ONCE, ROW_WORDS), np.uint32)
     tables[..., 0], tables[..., 3], tables[..., 4] = range(ROWS_AT_ONCE), _EVENT_TOKENS, 0
     texts = [b"t%d" % token for token in range(_VOCABULARY)]
-    return time_call(lambda: [write(pens, rows, texts, 1.0) for rows in tables], ROWS_AT_ONCE)
+    return time_call(lambda: [write(sse_encoders, rows, texts, 1.0) for rows in tables], ROWS_AT_ONCE)
 
 
 def time_narrowing(function: Function) -> float:
@@ -100,20 +100,25 @@ def time_narrowing(function: Function) -> float:
 
 
 def main() -> None:
-    if sift not in TWIN_OF:
+    if accept_in_order not in FALLBACK_OF:
         sys.exit("the native modules are not built, or are switched off")
 
-    def show(name: str, c_us: float, twin_us: float) -> None:
-        print(f"| {name} | {c_us:.0f} | {twin_us:.0f} | {(twin_us - c_us) / _SCHEDULER_US:.1%} |", flush=True)
+    def show(name: str, c_us: float, fallback_us: float) -> None:
+        print(
+            f"| {name} | {c_us:.0f} | {fallback_us:.0f} | {(fallback_us - c_us) / _SCHEDULER_US:.1%} |",
+            flush=True,
+        )
 
     print("| Module | In C, µs a request | In Python | Saved, of 3 ms |\n|---|--:|--:|--:|")
     for name, has_ids in ("events, with ids", True), ("events, without", False):
-        twins = TWIN_OF[Pen], TWIN_OF[write_rows]
-        with patch.object(sys.modules[TWIN_OF[Pen].__module__], "digest_of", TWIN_OF[digest_of]):
-            twin_us = time_events(*twins, has_ids)
-        show(name, time_events(Pen, write_rows, has_ids), twin_us)
-    show("narrowing", time_narrowing(narrow), time_narrowing(TWIN_OF[narrow]))
-    modules: dict[str, list[Any]] = {"sieve": [sift], "buckets": [holders, put, remove]}
+        fallbacks = FALLBACK_OF[SseEncoder], FALLBACK_OF[write_rows]
+        with patch.object(
+            sys.modules[FALLBACK_OF[SseEncoder].__module__], "digest_of", FALLBACK_OF[digest_of]
+        ):
+            fallback_us = time_events(*fallbacks, has_ids)
+        show(name, time_events(SseEncoder, write_rows, has_ids), fallback_us)
+    show("narrowing", time_narrowing(narrow), time_narrowing(FALLBACK_OF[narrow]))
+    modules: dict[str, list[Any]] = {"sieve": [accept_in_order], "buckets": [holders, put, remove]}
     in_c, in_python = time_in_simulation(modules, True), time_in_simulation(modules, False)
     for name in modules:
         show(name, in_c[name], in_python[name])

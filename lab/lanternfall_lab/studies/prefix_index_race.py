@@ -11,8 +11,8 @@ from typing import Any
 
 import numpy as np
 
-from lanternfall.protocol.messages import Shortage
-from lanternfall.scheduler.cluster_state_directory import Directory
+from lanternfall.protocol.messages import DeclineReason
+from lanternfall.scheduler.cluster_state_directory import PrefixIndex
 from lanternfall.scheduler.scheduler import Scheduler
 from lanternfall_lab.options import Options
 from lanternfall_lab.sim.run import Simulation
@@ -25,13 +25,13 @@ def race(options: Options) -> dict[str, str]:
     spent_ns: Counter[str] = Counter()
     for scheduler in schedulers:
         for method in ("note", "apply", "forget"):
-            _time(scheduler.view.directory, method, spent_ns, "upkeep")
-        _time(scheduler.view.directory, "holders", spent_ns, "lookup")
+            _time(scheduler.cluster_state.prefix_index, method, spent_ns, "upkeep")
+        _time(scheduler.cluster_state.prefix_index, "holders", spent_ns, "lookup")
     for _, pod in simulation.world.pods():
-        _time(pod.announcer, "take_changes", spent_ns, "sending")
+        _time(pod.kv_publisher, "take_changes", spent_ns, "sending")
     result = simulation.run()
-    requests = sum(simulation.tally.verdicts.values())
-    stale = sum(scheduler.tally.declines[Shortage.STALE] for scheduler in schedulers)
+    requests = sum(simulation.counters.verdicts.values())
+    stale = sum(scheduler.counters.declines[DeclineReason.STALE] for scheduler in schedulers)
     return {
         "good": f"{result.good / result.offered:.2%}",
         "hits": f"{result.prefix_hit_ratio:.1%}",
@@ -39,7 +39,7 @@ def race(options: Options) -> dict[str, str]:
         "started on a gone hit": f"{(result.gone_hits or 0) / result.offered:.3%}",
         "offers declined as stale": f"{stale / requests:.2%}",
         **{f"{use} a request": f"{ns / requests / 1000:.0f} us" for use, ns in sorted(spent_ns.items())},
-        "memory": f"{_size_bytes(schedulers[0].view.directory) / 1e6:.1f} MB a replica",
+        "memory": f"{_size_bytes(schedulers[0].cluster_state.prefix_index) / 1e6:.1f} MB a replica",
     }
 
 
@@ -57,7 +57,7 @@ def _time(owner: object, method: str, spent_ns: Counter[str], use: str) -> None:
 
 def _size_bytes(value: object) -> int:
     """Of arrays and of containers of numbers. It follows no reference out of the directory."""
-    if isinstance(value, Directory):
+    if isinstance(value, PrefixIndex):
         return sum(map(_size_bytes, vars(value).values()))
     if isinstance(value, np.ndarray):
         return value.nbytes

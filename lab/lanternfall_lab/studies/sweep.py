@@ -17,7 +17,7 @@ import typer
 
 from lanternfall_lab.options import Options
 from lanternfall_lab.policies import cores_for
-from lanternfall_lab.studies.compare.probe import Probe, probe
+from lanternfall_lab.studies.compare.probe import LoadProbe, probe
 
 
 def sweep(
@@ -45,7 +45,7 @@ def _options_of(run: str, common: str) -> Options:
     return msgspec.convert(fields | {"policy": policy}, Options, strict=False)
 
 
-def _figures(run: Probe) -> str:
+def _figures(run: LoadProbe) -> str:
     if not (result := run.result):
         return f"stopped: {1 - run.missed_share:.2%} good"
     verdict = "held" if result.held else f"not held ({result.not_held_because[-1]})"

@@ -18,17 +18,17 @@ from msgspec.structs import replace
 from lanternfall.config.fleet import BYTES_PER_S_PER_GBPS, DEFAULT_PROFILE, Fleet, Link, Region
 from lanternfall.config.fleet_errors import InputError
 from lanternfall.config.loader import load_fleet
-from lanternfall.link.pacer_slice_pace import SlicePace
+from lanternfall.link.pacer_slice_pace import CreditPacer
 from lanternfall.protocol.control_messages import Load
 from lanternfall.protocol.control_messages_links import LinkState
 from lanternfall.protocol.messages import Granted, Urgency
 from lanternfall.protocol.request import Request, Transport
 from lanternfall.protocol.request_blocks import BLOCK_TOKENS, HASH_BYTES, TOKEN_BYTES, reusable_blocks
-from lanternfall.scheduler.cluster_state import FleetView
+from lanternfall.scheduler.cluster_state import ClusterState
 from lanternfall.scheduler.planner import JointPlanner
 from lanternfall.scheduler.planner_offers import placement_of
-from lanternfall.scheduler.stream import Trial
-from lanternfall.scheduler.stream_plan import Need
+from lanternfall.scheduler.stream import PendingOffer
+from lanternfall.scheduler.stream_plan import RoutingRequest
 
 PROMPT_TOKENS = 6000
 _GBPS = np.geomspace(0.4, 100, 25)
@@ -68,8 +68,8 @@ def chosen_transport(fleet: Fleet, conditions: Conditions) -> Transport | None:
     hashes = Random(0).randbytes(reusable_blocks(PROMPT_TOKENS) * HASH_BYTES)
     request = Request("chart", "default", bytes(PROMPT_TOKENS * TOKEN_BYTES), b"", hashes, 300, 0.0, 600.0)
     limit_s = fleet.objectives.ttft_s(fleet.default_profile, PROMPT_TOKENS)
-    need = Need(request, PROMPT_TOKENS, hashes, limit_s, Urgency.NEW, set(), 300)
-    plan = JointPlanner(_view(fleet, conditions, hashes), Random(0)).plan(need)
+    routing = RoutingRequest(request, PROMPT_TOKENS, hashes, limit_s, Urgency.NEW, set(), 300)
+    plan = JointPlanner(_cluster_state(fleet, conditions, hashes), Random(0)).plan(routing)
     if plan is None:
         return None
     cached_tokens, reused_tokens = (
@@ -77,13 +77,13 @@ def chosen_transport(fleet: Fleet, conditions: Conditions) -> Transport | None:
     )
     fetched = not plan.route[-1].computes
     granted = Granted(0, 0.0, 0, cached_tokens, reused_tokens, fetched)
-    transport = placement_of(Trial(0, plan, Urgency.NEW, PROMPT_TOKENS, limit_s), granted, 1).transport
+    transport = placement_of(PendingOffer(0, plan, Urgency.NEW, PROMPT_TOKENS, limit_s), granted, 1).transport
     return None if transport == "unknown" else transport
 
 
-def _view(fleet: Fleet, conditions: Conditions, hashes: bytes) -> FleetView:
-    view, lanes = FleetView(fleet, "near"), fleet.default_profile.lanes
-    for name, region in view.regions.items():
+def _cluster_state(fleet: Fleet, conditions: Conditions, hashes: bytes) -> ClusterState:
+    cluster_state, lanes = ClusterState(fleet, "near"), fleet.default_profile.lanes
+    for name, region in cluster_state.regions.items():
         fill, queue_s = (conditions.far_decode_fill, conditions.far_queue_s) if name == "far" else (0.0, 0.0)
         prefill_lanes = int(lanes * (1 - fill))
         load = Load(
@@ -97,23 +97,23 @@ def _view(fleet: Fleet, conditions: Conditions, hashes: bytes) -> FleetView:
             queued_s=queue_s * prefill_lanes,
             decode_fill=fill,
             memory_fill=0.0,
-            pace=1.0,
+            slowdown=1.0,
             waiting=0,
             queued_tokens=0,
             streams=0,
             context_tokens=0,
         )
-        pod = view.report(region, load, 0.0)
+        pod = cluster_state.report(region, load, 0.0)
         for _ in range(20):  # Prices are smoothed, so let them settle.
-            view.rank(region, [pod])
+            cluster_state.rank(region, [pod])
         if name == conditions.cached_at:
             blocks = round(conditions.cached_share * len(hashes) / HASH_BYTES)
-            view.directory.note(pod.number, hashes[: blocks * HASH_BYTES], b"")
-    view.directory.apply()
+            cluster_state.prefix_index.note(pod.number, hashes[: blocks * HASH_BYTES], b"")
+    cluster_state.prefix_index.apply()
     capacity = conditions.gbps * BYTES_PER_S_PER_GBPS
-    leased = SlicePace(fleet, fleet.links[0], 0.0).bytes_per_s(capacity)
-    view.home.links = {"far": LinkState("far", capacity, leased, 0.0, 0.0)}
-    return view
+    leased = CreditPacer(fleet, fleet.links[0], 0.0).bytes_per_s(capacity)
+    cluster_state.local.links = {"far": LinkState("far", capacity, leased, 0.0, 0.0)}
+    return cluster_state
 
 
 def draw(path: Path) -> None:

@@ -6,7 +6,7 @@ from typing import Any
 import msgspec
 
 from lanternfall.api.errors import invalid
-from lanternfall.api.openai import Options, Tool, ToolCall, convert
+from lanternfall.api.openai import RequestOptions, Tool, ToolCall, convert
 
 # These are arguments of Hugging Face's `apply_chat_template`, or come from other fields of the request.
 _RESERVED = {
@@ -36,7 +36,7 @@ class TemplateInputs:
 NO_INPUTS = TemplateInputs()
 
 
-def template_inputs(options: Options) -> TemplateInputs:
+def template_inputs(options: RequestOptions) -> TemplateInputs:
     if not options.chat_field:
         return NO_INPUTS
     if options.continue_final_message and options.add_generation_prompt:

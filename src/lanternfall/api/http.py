@@ -25,7 +25,7 @@ from typing import Protocol, cast
 import httptools
 
 from lanternfall.api.errors import BUG, CROWDED, OVER_QUOTA, ApiError
-from lanternfall.api.tenants import Quota, Quotas, Usage
+from lanternfall.api.tenants import PoolUsage, Quota, Quotas
 
 log = logging.getLogger(__name__)
 
@@ -72,7 +72,7 @@ class Routed:
     """What is to be done with a request, decided from its headers alone."""
 
     quota: Quota
-    serve: Callable[["Connection", HttpRequest], None] | ApiError
+    serve: Callable[["HttpConnection", HttpRequest], None] | ApiError
     keeps_body: bool = False
     # It costs less than a connection does, so it never waits. Out of turn, it may cost the caller its connection.
     is_urgent: bool = False
@@ -119,25 +119,26 @@ class Listener:
     route: Callable[[HttpRequest], Routed]
     count_response: Callable[[int], None]
     quotas: Quotas
-    connections: set["Connection"] = field(default_factory=set)
-    strangers: dict["Connection", None] = field(default_factory=dict)  # The longest silent comes first.
+    connections: set["HttpConnection"] = field(default_factory=set)
+    # The longest silent comes first.
+    unauthenticated: dict["HttpConnection", None] = field(default_factory=dict)
     draining: bool = False
-    on_queued: Callable[["Connection", HttpRequest], None] = lambda *_: None  # It must wait for CPU time.
+    on_queued: Callable[["HttpConnection", HttpRequest], None] = lambda *_: None  # It must wait for CPU time.
 
     def sweep(self, now_s: float) -> None:
         for connection in [c for c in self.connections if c.expires_s < now_s and not c.busy]:
             connection.expire()
 
-    def add_stranger(self, connection: "Connection") -> None:
+    def add_unauthenticated(self, connection: "HttpConnection") -> None:
         """A newcomer may be about to show a key, so it is never the one that has to go."""
-        if len(self.strangers) >= self.quotas.max_stranger_connections:
-            oldest = next(iter(self.strangers))
-            del self.strangers[oldest]
+        if len(self.unauthenticated) >= self.quotas.max_unauthenticated_connections:
+            oldest = next(iter(self.unauthenticated))
+            del self.unauthenticated[oldest]
             oldest.transport.abort()
-        self.strangers[connection] = None
+        self.unauthenticated[connection] = None
 
 
-class Connection(asyncio.Protocol):
+class HttpConnection(asyncio.Protocol):
     transport: asyncio.Transport
     _incoming: HttpRequest
 
@@ -147,7 +148,7 @@ class Connection(asyncio.Protocol):
         self.chunked = True
         self.responses = 0  # How many it has begun.
         self.expires_s = time.monotonic() + IDLE_S
-        self.quota = listener.quotas.strangers
+        self.quota = listener.quotas.unauthenticated
         self._listener = listener
         self._parser = httptools.HttpRequestParser(self)
         self._routed: Routed | None = None  # Of the incoming request, once its headers are in.
@@ -155,7 +156,7 @@ class Connection(asyncio.Protocol):
         self._keep_alive = self._head_only = self._receiving = self._deaf = self._paused = False
         self._is_new = True
         self._unparsed_bytes = self._headers = self._body_bytes = self._chunks = 0
-        self._unread: tuple[Usage, int] | None = None  # A whole response that the kernel had no room for.
+        self._unread: tuple[PoolUsage, int] | None = None  # A whole response that the kernel had no room for.
 
     def has_hung_up(self) -> bool:
         """Asks the kernel, since a process that was frozen or busy has not yet read of it."""
@@ -299,19 +300,19 @@ class Connection(asyncio.Protocol):
         self._read_on()
         if (held := routed.quota.connections) and not held.has_room():
             _refuse_instead(request, routed, _no_room_for(request))
-            request.keep_alive, routed.quota = False, self._listener.quotas.strangers
+            request.keep_alive, routed.quota = False, self._listener.quotas.unauthenticated
         self.quota = routed.quota
         if held := self.quota.connections:
             held.add(1)
         else:
-            self._listener.add_stranger(self)
+            self._listener.add_unauthenticated(self)
 
     def _leave_quota(self) -> None:
         self.quota.cpu.waiting.pop(self._take_turn, None)
         if held := self.quota.connections:
             held.add(-1)
         else:
-            self._listener.strangers.pop(self, None)
+            self._listener.unauthenticated.pop(self, None)
 
     def _give_up(self, error: ApiError | None) -> None:
         """Reads nothing more. Requests that came whole are answered first."""
@@ -349,7 +350,7 @@ class Connection(asyncio.Protocol):
         self.transport = cast(asyncio.Transport, transport)
         self.transport.set_write_buffer_limits(CONGESTED_BYTES)
         self._listener.connections.add(self)
-        self._listener.add_stranger(self)
+        self._listener.add_unauthenticated(self)
 
     def data_received(self, data: bytes) -> None:
         started_s = time.monotonic()

@@ -19,14 +19,14 @@ from lanternfall.api.errors import ApiError, invalid
 from lanternfall.api.request_log.records import Outline
 from lanternfall.native.events import unseal
 
-_TICKET = struct.Struct("<QIQI")  # Page, nonce, arrival, time allowed.
+_REQUEST_ID_FIELDS = struct.Struct("<QIQI")  # Page, nonce, arrival, time allowed.
 _ARRIVAL_BITS = 48  # The rest of its word has the high bits of the time allowed.
 _MAX_LEFT_MS = 2**32 - 1  # An event id says this for 49 days or more.
 _NO_DEADLINE_MS = 30 * 365 * 24 * 3600 * 1000
-_TICKET_MAC_BYTES = 12
-_REQUEST_ID = "req-[A-Za-z0-9_-]{48}"
+_REQUEST_ID_MAC_BYTES = 12
+_REQUEST_ID_PATTERN = "req-[A-Za-z0-9_-]{48}"
 _EVENT_ID = re.compile(
-    rf"(?P<stem>(?P<request>{_REQUEST_ID})\.(?P<leg>[0-9]{{1,9}})\.(?P<cached>[0-9]{{0,9}})"
+    rf"(?P<stem>(?P<request>{_REQUEST_ID_PATTERN})\.(?P<leg>[0-9]{{1,9}})\.(?P<cached>[0-9]{{0,9}})"
     r"(?:~(?P<transcript>[A-Za-z0-9_-]+))?\."
     r"(?P<plan>(?:[^/]*/){3}.*)\.)"
     r"(?P<mark>(?:[0-9a-f]{1,8}\.){2}[012])\.(?P<sealed>[0-9a-f]{36})",
@@ -35,7 +35,7 @@ _EVENT_ID = re.compile(
 
 
 @dataclass(slots=True, frozen=True)
-class Ticket:
+class RequestId:
     """What a request id says. Times are on the fleet's clock."""
 
     id: str
@@ -49,11 +49,11 @@ class Ticket:
 
 
 @dataclass(slots=True, frozen=True)
-class Bookmark:
+class ResumeToken:
     """What an event id says."""
 
-    ticket: Ticket
-    leg: int  # 0 on the first connection, and one more with each resume.
+    parsed_id: RequestId
+    connection_number: int  # 0 on the first connection, and one more with each resume.
     cached_tokens: int | None
     plan: Outline
     position: int
@@ -64,48 +64,50 @@ class Bookmark:
 
     def allowed_ms(self, now_ms: int) -> int:
         """The time that a resume has."""
-        by_clock_ms = self.ticket.deadline_ms - now_ms
+        by_clock_ms = self.parsed_id.deadline_ms - now_ms
         return by_clock_ms if self.left_ms == _MAX_LEFT_MS else min(by_clock_ms, self.left_ms)
 
 
 def event_stem(
-    request_id: str, leg: int, cached_tokens: int | None, plan: Outline, transcript: str = ""
+    request_id: str, connection_number: int, cached_tokens: int | None, plan: Outline, transcript: str = ""
 ) -> bytes:
     """The part of an event id that changes only when the plan does, unless the reply is relayed."""
     reason = plan.reason.replace(" ", "_")  # Clients treat an id as one word.
     outline = f"{plan.prefill_pod}/{plan.decode_pod}/{plan.transport}/{reason}"
     cached = "" if cached_tokens is None else cached_tokens
-    return f"{request_id}.{leg}.{cached}{transcript and '~'}{transcript}.{outline}.".encode(
+    return f"{request_id}.{connection_number}.{cached}{transcript and '~'}{transcript}.{outline}.".encode(
         "ascii", "replace"
     )
 
 
-def read_unverified(request_id: str) -> Ticket | None:
+def read_unverified(request_id: str) -> RequestId | None:
     """What an id claims. Its signature cannot be checked without its tenant's name."""
-    if not re.fullmatch(_REQUEST_ID, request_id):
+    if not re.fullmatch(_REQUEST_ID_PATTERN, request_id):
         return None
-    page, _, word, low = _TICKET.unpack_from(urlsafe_b64decode(request_id.removeprefix("req-")))
+    page, _, word, low = _REQUEST_ID_FIELDS.unpack_from(urlsafe_b64decode(request_id.removeprefix("req-")))
     high, arrived_ms = divmod(word, 2**_ARRIVAL_BITS)
-    return Ticket(request_id, page, arrived_ms, arrived_ms + (high << 32 | low))
+    return RequestId(request_id, page, arrived_ms, arrived_ms + (high << 32 | low))
 
 
-class Notary:
+class IdSigner:
     def __init__(self, secret: bytes) -> None:
         self._key = blake2s(b"request and event ids\0" + secret).digest()
 
-    def issue(self, tenant: str, page: int, arrived_ms: int, allowed_ms: int) -> Ticket:
+    def issue(self, tenant: str, page: int, arrived_ms: int, allowed_ms: int) -> RequestId:
         high, low = divmod(allowed_ms, 2**32)
-        facts = _TICKET.pack(page, int.from_bytes(os.urandom(4)), high << _ARRIVAL_BITS | arrived_ms, low)
-        name = urlsafe_b64encode(facts + self._ticket_mac(tenant, facts)).decode()
-        return Ticket(f"req-{name}", page, arrived_ms, arrived_ms + allowed_ms)
+        facts = _REQUEST_ID_FIELDS.pack(
+            page, int.from_bytes(os.urandom(4)), high << _ARRIVAL_BITS | arrived_ms, low
+        )
+        name = urlsafe_b64encode(facts + self._request_id_mac(tenant, facts)).decode()
+        return RequestId(f"req-{name}", page, arrived_ms, arrived_ms + allowed_ms)
 
-    def read_ticket(self, tenant: str, request_id: str) -> Ticket | None:
+    def read_request_id(self, tenant: str, request_id: str) -> RequestId | None:
         """`None` alike for an id that was never issued and for another tenant's."""
-        if not (ticket := read_unverified(request_id)):
+        if not (parsed_id := read_unverified(request_id)):
             return None
         signed = urlsafe_b64decode(request_id.removeprefix("req-"))
-        facts, mac = signed[: _TICKET.size], signed[_TICKET.size :]
-        return ticket if compare_digest(mac, self._ticket_mac(tenant, facts)) else None
+        facts, mac = signed[: _REQUEST_ID_FIELDS.size], signed[_REQUEST_ID_FIELDS.size :]
+        return parsed_id if compare_digest(mac, self._request_id_mac(tenant, facts)) else None
 
     def digest_key(self, request_id: str) -> int:
         """For the digest of that request's reply. No client ever learns it."""
@@ -114,17 +116,17 @@ class Notary:
     def event_key(self, fingerprint: bytes, stem: bytes) -> bytes:
         return blake2s(fingerprint + stem, key=self._key, person=b"event").digest()
 
-    def read_bookmark(self, tenant: str, fingerprint: bytes, event_id: bytes) -> Bookmark:
+    def read_resume_token(self, tenant: str, fingerprint: bytes, event_id: bytes) -> ResumeToken:
         parts = _EVENT_ID.fullmatch(event_id.decode(errors="replace").strip())
-        if parts and (ticket := self.read_ticket(tenant, parts["request"])):
+        if parts and (parsed_id := self.read_request_id(tenant, parts["request"])):
             key = self.event_key(fingerprint, parts["stem"].encode())
             if (digest := unseal(key, parts["mark"].encode(), bytes.fromhex(parts["sealed"]))) is not None:
                 position, left_ms, end = (int(number, 16) for number in parts["mark"].split("."))
                 prefill_pod, decode_pod, transport, reason = parts["plan"].split("/", 3)
                 plan = Outline(prefill_pod, decode_pod, transport, reason.replace("_", " "))
                 cached_tokens = int(parts["cached"]) if parts["cached"] else None
-                return Bookmark(
-                    ticket,
+                return ResumeToken(
+                    parsed_id,
                     int(parts["leg"]),
                     cached_tokens,
                     plan,
@@ -138,11 +140,13 @@ class Notary:
 
     def check_owner(self, tenant: str, event_id: bytes) -> None:
         """As much of `read_bookmark`'s check as needs no body: the id names one of this tenant's requests."""
-        if not self.read_ticket(tenant, event_id.decode(errors="replace").strip().partition(".")[0]):
+        if not self.read_request_id(tenant, event_id.decode(errors="replace").strip().partition(".")[0]):
             raise _foreign_event_id()
 
-    def _ticket_mac(self, tenant: str, facts: bytes) -> bytes:
-        return blake2s(facts + tenant.encode(), key=self._key, person=b"ticket").digest()[:_TICKET_MAC_BYTES]
+    def _request_id_mac(self, tenant: str, facts: bytes) -> bytes:
+        return blake2s(facts + tenant.encode(), key=self._key, person=b"ticket").digest()[
+            :_REQUEST_ID_MAC_BYTES
+        ]
 
 
 def _foreign_event_id() -> ApiError:

@@ -34,11 +34,11 @@ class FleetClock:
     def has_heard_most(self) -> bool:
         others = len(self._others())
         if not others:  # It may just not have read the membership yet.
-            return sum(region.schedulers for region in self._node.charter.fleet.regions) <= 1
+            return sum(region.schedulers for region in self._node.config.fleet.regions) <= 1
         return 2 * len(self._epochs_s) > others
 
     def ask(self) -> None:
-        self._node.port.broadcast(self._others(), AskTime(time.monotonic()))
+        self._node.io.broadcast(self._others(), AskTime(time.monotonic()))
 
     async def keep_asking(self) -> None:
         while True:
@@ -46,10 +46,10 @@ class FleetClock:
             await asyncio.sleep(ASK_EVERY_S)
 
     def _others(self) -> list[str]:
-        return [name for name in self._node.names_of("scheduler") if name != self._node.port.me.name]
+        return [name for name in self._node.names_of("scheduler") if name != self._node.io.me.name]
 
     def _on_ask(self, sender: str, ask: AskTime) -> None:
-        self._node.port.send(sender, TellTime(ask.asked_s, time.time()))
+        self._node.io.send(sender, TellTime(ask.asked_s, time.time()))
 
     def _on_tell(self, sender: str, tell: TellTime) -> None:
         trip_s, own_s = time.monotonic() - tell.asked_s, _own_epoch_s()

@@ -41,7 +41,7 @@ _LEVELS = (
     ("running", "vllm:num_requests_running", "Accepted requests that have not ended"),
     ("waiting", "vllm:num_requests_waiting", "Requests that wait for admission"),
     ("connections", "lanternfall_http_connections", "Open client connections"),
-    ("spooled_bytes", "lanternfall_ledger_spooled_bytes", "Records not yet in the store"),
+    ("wal_bytes", "lanternfall_ledger_spooled_bytes", "Records not yet in the store"),
     (
         "unspooled_records",
         "lanternfall_ledger_unspooled_records",
@@ -79,7 +79,7 @@ class Metrics(Collector):
     running: Callable[[], int]
     waiting: Callable[[], int]
     connections: Callable[[], int]
-    spooled_bytes: Callable[[], int]
+    wal_bytes: Callable[[], int]
     unspooled_records: Callable[[], int]
     store_writable: Callable[[], bool]
 

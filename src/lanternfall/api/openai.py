@@ -134,7 +134,7 @@ class StreamOptions(Struct, frozen=True):
     include_obfuscation: bool | None = None
 
 
-class Options(Struct):
+class RequestOptions(Struct):
     model: str | None = None
     messages: Annotated[list[ChatMessage], Meta(min_length=1, max_length=MAX_MESSAGES)] | None = None
     prompt: Any = None
@@ -183,12 +183,12 @@ class Options(Struct):
 
 
 _DERIVED = {"passed_on", "needs_relay"}
-KNOWN_FIELDS = frozenset({*Options.__struct_fields__, *_LABELS, *_UNSUPPORTED} - _DERIVED)
+KNOWN_FIELDS = frozenset({*RequestOptions.__struct_fields__, *_LABELS, *_UNSUPPORTED} - _DERIVED)
 
 
 def read_options(
     body: bytes | bytearray, *, has_real_engines: bool = False, read_elsewhere: Collection[str] = ()
-) -> Options:
+) -> RequestOptions:
     if len(body) > MAX_BRACKETS and max(body.count(b"[") + body.count(b"{"), body.count(b":")) > MAX_BRACKETS:
         raise ApiError(400, "invalid_json", f"The body has over {MAX_BRACKETS} opening brackets, or colons.")
     try:
@@ -214,7 +214,7 @@ def read_options(
             )
         if not has_real_engines:
             raise invalid(name, "would change the reply, and needs real engines", "unsupported_parameter")
-    options = convert(given, Options)
+    options = convert(given, RequestOptions)
     if has_real_engines:
         unknown = given.keys() - KNOWN_FIELDS
         names = {

@@ -12,15 +12,17 @@ from hashlib import blake2s
 import msgspec
 
 from lanternfall.api.errors import invalid
-from lanternfall.api.openai import Options
-from lanternfall.protocol.request_generation import Relay, Sampling
+from lanternfall.api.openai import RequestOptions
+from lanternfall.protocol.request_generation import Passthrough, Sampling
 
 _NO_SEED = -1  # vLLM takes this for none.
-_MAX_RELAYED_BYTES = 2**20  # They are kept while the reply runs, and go with every offer.
+_MAX_PASSTHROUGH_BYTES = 2**20  # They are kept while the reply runs, and go with every offer.
 _A_CALL = {"id": "earlier", "type": "function", "function": {"name": "earlier", "arguments": "{}"}}
 
 
-def relay_for(options: Options, max_tokens: int, *, chat: bool, parses_reasoning: bool) -> Relay | None:
+def passthrough_for(
+    options: RequestOptions, max_tokens: int, *, chat: bool, parses_reasoning: bool
+) -> Passthrough | None:
     # Schedulers match stop strings from the first token on, and the engine only from `min_tokens`.
     if not (options.needs_relay or (chat and parses_reasoning) or (options.min_tokens and options.stops)):
         return None
@@ -34,13 +36,15 @@ def relay_for(options: Options, max_tokens: int, *, chat: bool, parses_reasoning
             [{"role": "assistant", "content": "", "tool_calls": [_A_CALL] * len(calls)}] if calls else []
         )
         fields = fields | {"messages": [*history, {"role": "assistant", "content": ""}]}
-    if len(packed := msgspec.json.encode(fields)) > _MAX_RELAYED_BYTES:
+    if len(packed := msgspec.json.encode(fields)) > _MAX_PASSTHROUGH_BYTES:
         largest = max(fields, key=lambda name: len(msgspec.json.encode(fields[name])))
         raise invalid(largest[:100], "is too large: the fields for the engine may have 1 MiB together")
-    return Relay(chat, packed, options.n, max_tokens, is_whole=not options.stream)
+    return Passthrough(chat, packed, options.n, max_tokens, is_whole=not options.stream)
 
 
-def sampling_for(options: Options, max_tokens: int, request_id: str, relay: Relay | None) -> Sampling:
+def sampling_for(
+    options: RequestOptions, max_tokens: int, request_id: str, passthrough: Passthrough | None
+) -> Sampling:
     if options.sim_output_tokens:
         raise invalid("sim_output_tokens", "needs simulated engines", "unsupported_parameter")
     if options.min_tokens > max_tokens:
@@ -58,5 +62,5 @@ def sampling_for(options: Options, max_tokens: int, request_id: str, relay: Rela
         presence_penalty=options.presence_penalty,
         frequency_penalty=options.frequency_penalty,
         min_tokens=options.min_tokens,
-        relay=relay,
+        passthrough=passthrough,
     )

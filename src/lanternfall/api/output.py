@@ -11,30 +11,30 @@ from dataclasses import replace
 from random import random
 
 from lanternfall.api import errors
-from lanternfall.api.http import Connection
-from lanternfall.api.ids import Notary
+from lanternfall.api.http import HttpConnection
+from lanternfall.api.ids import IdSigner
 from lanternfall.api.metrics import Metrics
 from lanternfall.api.output_stream_limits import StreamLimits
-from lanternfall.api.passthrough import RelayedStream
-from lanternfall.api.preprocessor import Order
+from lanternfall.api.passthrough import PassthroughStream
+from lanternfall.api.preprocessor import ParsedRequest
 from lanternfall.api.request_log.records import Event, Record
 from lanternfall.api.request_log.writer import Writer
-from lanternfall.api.stream import Stream
+from lanternfall.api.stream import ResponseStream
 from lanternfall.api.stream_shapes import spell
 from lanternfall.api.tokenizer import Tokenizer
-from lanternfall.api.tracing import Witness
-from lanternfall.native.events import Pen, write_rows
+from lanternfall.api.tracing import Tracer
+from lanternfall.native.events import SseEncoder, write_rows
 from lanternfall.protocol.request import (
     ANY_OTHER,
     FAST_HEARTBEAT_S,
     FAST_QUIET_S,
     QUIET_S,
-    Desk,
     Ending,
+    PackedPrompt,
     Placement,
     Refusal,
     Request,
-    Shelved,
+    SchedulerInterface,
 )
 from lanternfall.protocol.request_generation import Delta, EngineFailure
 from lanternfall.protocol.request_token_rows import AT_LENGTH, SLOT, STOPPED, Rows
@@ -44,60 +44,66 @@ log = logging.getLogger(__name__)
 ROWS_AT_ONCE = 128  # Two milliseconds of writes. A first token may wait that long at each of its hops.
 SWEEP_S = 0.05
 _SCAN_S = 1.3 * SWEEP_S
-MAX_LEGS = 4  # Resumes are never refused, so this is what stops one request from becoming many.
+# Resumes are never refused, so this is what stops one request from becoming many.
+MAX_CONNECTIONS_OF_A_REQUEST = 4
 # Of one request's recent records here: some 200 connections. No rate limit bounds what resumes write.
 MAX_RECORDED_BYTES = 64 * 1024
 _CLOCKS_AGREE_S = 0.2  # Two schedulers can compare their clocks only to within half a round trip.
 _REFUSAL_ERRORS = {Refusal.BUSY: errors.BUSY, Refusal.SHED: errors.SHED, Refusal.NO_PODS: errors.NO_PODS}
 
 
-class Streams:
+class OutputProcessor:
     def __init__(
         self,
-        desk: Desk,
+        scheduler: SchedulerInterface,
         name: str,
         model: str,
         tokenizer: Tokenizer,
-        notary: Notary,
-        ledger: Writer,
+        id_signer: IdSigner,
+        request_log: Writer,
         metrics: Metrics,
-        witness: Witness,
+        tracer: Tracer,
     ) -> None:
         self.name, self.model = name, model
-        self.tokenizer, self.notary, self.ledger = tokenizer, notary, ledger
+        self.tokenizer, self.id_signer, self.request_log = tokenizer, id_signer, request_log
         self.health_headers = b""  # For every 200, while this scheduler is degraded.
-        self._texts = spell(tokenizer.characters)
-        self.open: dict[Pen, Stream] = {}  # By pen, which is all that a sweep need read of most.
-        self._nearly_quiet: list[Pen] = []
+        self._texts = spell(tokenizer.detokenizer)
+        # By pen, which is all that a sweep need read of most.
+        self.open: dict[SseEncoder, ResponseStream] = {}
+        self._nearly_quiet: list[SseEncoder] = []
         self._scan_at_s = 0.0
-        self._hurried: set[Pen] = set()  # Of those that were promised the fast heartbeat.
-        self._desk, self._metrics, self._witness = desk, metrics, witness
-        self.limits = StreamLimits(desk)
-        self._slots: dict[int, Stream] = {}
-        self._pens: dict[int, Pen] = {}  # Of those same streams.
-        self._legs: dict[str, list[Stream]] = {}
+        self._hurried: set[SseEncoder] = set()  # Of those that were promised the fast heartbeat.
+        self._scheduler, self._metrics, self._tracer = scheduler, metrics, tracer
+        self.limits = StreamLimits(scheduler)
+        self._slots: dict[int, ResponseStream] = {}
+        self._sse_encoders: dict[int, SseEncoder] = {}  # Of those same streams.
+        self._streams_by_request: dict[str, list[ResponseStream]] = {}
         metrics.running = lambda: sum(stream.accepted for stream in self.open.values())
         metrics.waiting = lambda: sum(not stream.accepted for stream in self.open.values())
 
-    def begin(self, connection: Connection, order: Order) -> None:
-        request = order.request
-        if order.bookmark and (
-            len(self.ledger.recall(request.id)) > MAX_RECORDED_BYTES
-            or not self.ledger.pages.admit_resume(request.tenant, order.ticket.page, time.monotonic())
+    def begin(self, connection: HttpConnection, parsed: ParsedRequest) -> None:
+        request = parsed.request
+        if parsed.resume_token and (
+            len(self.request_log.recall(request.id)) > MAX_RECORDED_BYTES
+            or not self.request_log.pages.admit_resume(
+                request.tenant, parsed.parsed_id.page, time.monotonic()
+            )
         ):
             raise replace(errors.CROWDED)
-        legs = self._legs.get(request.id)
+        streams_by_request = self._streams_by_request.get(request.id)
         # A resume must not wait for its own earlier connection, which may be dead without our knowing.
-        if legs and (len(legs) >= MAX_LEGS or order.account.is_at_stream_limit):
-            legs[0].fail(errors.SUPERSEDED, "cancelled")
-        self.limits.open(order)
-        kind = RelayedStream if request.is_relayed else Stream
-        stream = request.client = connection.responder = kind(self, connection, order)
-        self.open[stream.pen] = stream
+        if streams_by_request and (
+            len(streams_by_request) >= MAX_CONNECTIONS_OF_A_REQUEST or parsed.account.is_at_stream_limit
+        ):
+            streams_by_request[0].fail(errors.SUPERSEDED, "cancelled")
+        self.limits.open(parsed)
+        kind = PassthroughStream if request.is_passthrough else ResponseStream
+        stream = request.client = connection.responder = kind(self, connection, parsed)
+        self.open[stream.sse_encoder] = stream
         if request.heartbeat_s == FAST_HEARTBEAT_S:
-            self._hurried.add(stream.pen)
-        self._legs.setdefault(request.id, []).append(stream)
-        if order.bookmark:
+            self._hurried.add(stream.sse_encoder)
+        self._streams_by_request.setdefault(request.id, []).append(stream)
+        if parsed.resume_token:
             self._metrics.resumes += 1
             # An earlier leg may have been given up, and nothing may be added to a reply that has ended.
             if stream.end or request.give_up_s <= time.monotonic() + _CLOCKS_AGREE_S:
@@ -107,56 +113,69 @@ class Streams:
                 return
         self.limits.submit(stream)
 
-    def withdraw(self, stream: Stream) -> None:
+    def withdraw(self, stream: ResponseStream) -> None:
         """Takes back a request that the core may still be serving."""
         self._vacate(stream)
-        self._desk.cancel(stream.order.request)
+        self._scheduler.cancel(stream.parsed.request)
 
-    def forget(self, stream: Stream, event: Event, reason: str) -> None:
-        request, metrics = stream.order.request, self._metrics
+    def forget(self, stream: ResponseStream, event: Event, reason: str) -> None:
+        request, metrics = stream.parsed.request, self._metrics
         self._vacate(stream)
-        del self.open[stream.pen]
-        self._hurried.discard(stream.pen)
-        self._legs[request.id].remove(stream)
-        if not self._legs[request.id]:
-            del self._legs[request.id]
+        del self.open[stream.sse_encoder]
+        self._hurried.discard(stream.sse_encoder)
+        self._streams_by_request[request.id].remove(stream)
+        if not self._streams_by_request[request.id]:
+            del self._streams_by_request[request.id]
         self.limits.close(stream)
         request.client = None
-        self._witness.note(stream, event, reason)
-        totals, mark = stream.order.account.totals, stream.order.bookmark
+        self._tracer.note(stream, event, reason)
+        totals, mark = stream.parsed.account.totals, stream.parsed.resume_token
         if not stream.accepted:
             totals.refused += not mark
             return
         totals.completed += event == "completed"
-        totals.output_tokens += stream.pen.position - (mark.position if mark else 0)
-        self.ledger.write(stream.record(event, reason))
+        totals.output_tokens += stream.sse_encoder.position - (mark.position if mark else 0)
+        self.request_log.write(stream.record(event, reason))
         if stream.cached_tokens is None and not request.resume:
             metrics.transports[stream.plans[0][1].transport] += 1
         metrics.count_ending(event == "completed", reason)
         if event == "completed" and not request.resume:
             now_s = time.monotonic()
             metrics.whole_s.observe(now_s - request.arrived_s)
-            if stream.pen.position > 1:
-                metrics.token_s.observe((now_s - stream.first_token_s) / (stream.pen.position - 1))
+            if stream.sse_encoder.position > 1:
+                metrics.token_s.observe((now_s - stream.first_token_s) / (stream.sse_encoder.position - 1))
 
     def progress(self, request_id: str) -> list[Record]:
-        return [stream.record("progress") for stream in self._legs.get(request_id, ()) if stream.accepted]
+        return [
+            stream.record("progress")
+            for stream in self._streams_by_request.get(request_id, ())
+            if stream.accepted
+        ]
 
     def sweep(self, now_s: float) -> None:
         """A stream past its deadline has no tokens coming, so it is soon among the quiet ones."""
         quiet_since_s = now_s - QUIET_S
         if now_s >= self._scan_at_s:  # Reading every pen is most of a sweep's cost, so only every other does.
             self._scan_at_s, soon_s = now_s + _SCAN_S, quiet_since_s + _SCAN_S
-            self._nearly_quiet = [pen for pen in self.open if pen.written_s < soon_s]
-        quiet = [pen for pen in self._nearly_quiet if pen.written_s < quiet_since_s and pen in self.open]
-        quiet += [pen for pen in self._hurried if quiet_since_s <= pen.written_s < now_s - FAST_QUIET_S]
-        for stream in [self.open[pen] for pen in quiet]:
+            self._nearly_quiet = [sse_encoder for sse_encoder in self.open if sse_encoder.written_s < soon_s]
+        quiet = [
+            sse_encoder
+            for sse_encoder in self._nearly_quiet
+            if sse_encoder.written_s < quiet_since_s and sse_encoder in self.open
+        ]
+        quiet += [
+            sse_encoder
+            for sse_encoder in self._hurried
+            if quiet_since_s <= sse_encoder.written_s < now_s - FAST_QUIET_S
+        ]
+        for stream in [self.open[sse_encoder] for sse_encoder in quiet]:
             if stream.closed:
                 continue
-            if stream.pen.deadline_s < now_s:  # The core is done with a reply that waits for a slow reader.
+            # The core is done with a reply that waits for a slow reader.
+            if stream.sse_encoder.deadline_s < now_s:
                 stream.fail(errors.DEADLINE if stream.accepted else errors.BUSY)
-            elif stream.accepted and stream.order.streamed and not stream.connection.congested:
-                stream.pen.written_s = now_s
+            elif stream.accepted and stream.parsed.streamed and not stream.connection.congested:
+                stream.sse_encoder.written_s = now_s
                 stream.send_keep_alive()
 
     def send_away(self) -> None:
@@ -172,10 +191,10 @@ class Streams:
 
     def hint(self, request: Request, move_to: str) -> None:
         """In a stream it is a comment, which clients that know nothing of hints skip."""
-        stream: Stream = request.client
+        stream: ResponseStream = request.client
         if not stream.accepted:
             stream.move_to = move_to
-        elif stream.order.is_resumable and not stream.connection.congested:
+        elif stream.parsed.is_resumable and not stream.connection.congested:
             stream.connection.send(b": move-to %b\n" % move_to.encode())
 
     def set_degraded(self, is_degraded: bool) -> None:
@@ -185,16 +204,16 @@ class Streams:
         self.health_headers = b"X-Move-To: %b\r\n" % ANY_OTHER.encode() if is_degraded else b""
 
     def accepted(self, request: Request, slot: int) -> None:
-        stream: Stream = request.client
-        stream.slot, self._slots[slot], self._pens[slot] = slot, stream, stream.pen
+        stream: ResponseStream = request.client
+        stream.slot, self._slots[slot], self._sse_encoders[slot] = slot, stream, stream.sse_encoder
         if not stream.accepted:  # A resume that had to wait has had its `200`.
             stream.accept()
-        request.tokens = Shelved(bytes(request.tokens))
+        request.tokens = PackedPrompt(bytes(request.tokens))
         if not request.resume:
             metrics = self._metrics
             metrics.queue_s.observe(stream.accepted_s - request.arrived_s)
             metrics.prompt_tokens += stream.prompt_tokens
-            stream.order.account.totals.prompt_tokens += stream.prompt_tokens
+            stream.parsed.account.totals.prompt_tokens += stream.prompt_tokens
             if stream.cached_tokens is not None:
                 self._count_cache_hit(stream, stream.cached_tokens)
 
@@ -202,14 +221,14 @@ class Streams:
         if stream := request.client:
             stream.place(placement)
             # Its first attempt failed before the hit was known, so this is the one that prefills the prompt.
-            is_unstarted = stream.accepted and not (stream.first_token_s or stream.pen.position)
+            is_unstarted = stream.accepted and not (stream.first_token_s or stream.sse_encoder.position)
             if is_unstarted and stream.cached_tokens is None and placement.is_hit_known:
                 self.measured(request, placement.cached_tokens)
 
     def deliver(self, rows: Rows) -> None:
         now_s = time.monotonic()
         try:
-            count, unwritten = write_rows(self._pens, rows, self._texts, now_s)
+            count, unwritten = write_rows(self._sse_encoders, rows, self._texts, now_s)
         except Exception:  # Which of the rows were written is not known.
             for spoiled in filter(None, map(self._slots.get, rows[:, SLOT].tolist())):
                 spoiled.fail_for_a_bug()
@@ -218,7 +237,7 @@ class Streams:
         self._metrics.generation_tokens += count
         # Rows cost alike, so charging them all to the tenant of one, taken at random, is right on average.
         if len(rows) and (stream := self._slots.get(rows.item(int(random() * len(rows)), SLOT))):
-            stream.order.account.quota.cpu.charge_delivery(now_s)
+            stream.parsed.account.quota.cpu.charge_delivery(now_s)
         for index in unwritten:
             slot, _, _, count, end, *tokens = rows[index].tolist()
             if stream := self._slots.get(slot):
@@ -229,7 +248,7 @@ class Streams:
                     stream.take(tokens[:count], end)
                 except Exception:  # The other streams must still get their rows.
                     stream.fail_for_a_bug()
-                stream.order.account.quota.cpu.charge_delivery(started_s)
+                stream.parsed.account.quota.cpu.charge_delivery(started_s)
 
     def ended(self, request: Request, ending: Ending) -> None:
         if not (stream := request.client):
@@ -258,12 +277,12 @@ class Streams:
         elif stream.plans and stream.plans[-1][1].awaits_prefix:
             stream.correct_plan(cached_tokens)
 
-    def relayed(self, request: Request, deltas: list[Delta], *, from_start: bool) -> None:
+    def pass_through(self, request: Request, deltas: list[Delta], *, from_start: bool) -> None:
         if stream := request.client:
             stream.take_deltas(deltas, from_start=from_start)
 
     def has_sent_tokens(self, request: Request) -> bool:
-        return request.client is None or request.client.order.streamed
+        return request.client is None or request.client.parsed.streamed
 
     def start_afresh(self, request: Request) -> None:
         request.client.start_afresh()
@@ -272,7 +291,7 @@ class Streams:
         if stream := request.client:
             stream.fail(errors.ApiError(failure.status, failure.code, failure.message, failure.param))
 
-    def _count_cache_hit(self, stream: Stream, cached_tokens: int) -> None:
+    def _count_cache_hit(self, stream: ResponseStream, cached_tokens: int) -> None:
         """Only a hit that is known is counted, and only its prompt counts as looked for."""
         metrics, placement = self._metrics, stream.plans[-1][1]
         metrics.cache_queries += stream.prompt_tokens
@@ -282,15 +301,15 @@ class Streams:
             metrics.host_hits += min(placement.host_tokens, cached_tokens)
         metrics.transports[placement.transport] += 1
 
-    def _first_token(self, stream: Stream, now_s: float) -> None:
+    def _first_token(self, stream: ResponseStream, now_s: float) -> None:
         stream.first_token_s = now_s
-        if not stream.order.bookmark:
-            ttft_s, totals = now_s - stream.order.request.arrived_s, stream.order.account.totals
+        if not stream.parsed.resume_token:
+            ttft_s, totals = now_s - stream.parsed.request.arrived_s, stream.parsed.account.totals
             self._metrics.first_token_s.observe(ttft_s)
             totals.first_tokens += 1
             totals.ttft_s += ttft_s
 
-    def _vacate(self, stream: Stream) -> None:
+    def _vacate(self, stream: ResponseStream) -> None:
         if stream.slot is not None and self._slots.get(stream.slot) is stream:
-            del self._slots[stream.slot], self._pens[stream.slot]
+            del self._slots[stream.slot], self._sse_encoders[stream.slot]
         stream.slot = None

@@ -15,11 +15,11 @@ from typing import Any
 import msgspec
 
 from lanternfall.api.errors import HUNG_UP, MISMATCH, UNREAD
-from lanternfall.api.http import Connection
+from lanternfall.api.http import HttpConnection
 from lanternfall.api.passthrough_transcript import Choice, Diverged, Transcript
-from lanternfall.api.preprocessor import Order
+from lanternfall.api.preprocessor import ParsedRequest
 from lanternfall.api.request_log.records import Event
-from lanternfall.api.stream import Owner, Stream
+from lanternfall.api.stream import ResponseStream, StreamOwner
 from lanternfall.api.stream_shapes import DONE, id_line, to_json, usage
 from lanternfall.native.events import HOLE
 from lanternfall.protocol.request_blocks import TOKEN_BYTES
@@ -29,10 +29,10 @@ from lanternfall.protocol.request_token_rows import GOES_ON
 _DELTA_OVERHEAD_BYTES = 200  # Of the Python objects around a delta's bytes.
 
 
-class RelayedStream(Stream):
-    def __init__(self, owner: Owner, connection: Connection, order: Order) -> None:
-        super().__init__(owner, connection, order)
-        self._transcript = Transcript(order.bookmark.transcript if order.bookmark else "")
+class PassthroughStream(ResponseStream):
+    def __init__(self, owner: StreamOwner, connection: HttpConnection, parsed: ParsedRequest) -> None:
+        super().__init__(owner, connection, parsed)
+        self._transcript = Transcript(parsed.resume_token.transcript if parsed.resume_token else "")
         self._waiting: deque[tuple[int, Delta]] = deque()  # Each with the position at which it ends.
         self._received_tokens = self._waiting_bytes = 0
         self._token_details: Any = None
@@ -49,7 +49,7 @@ class RelayedStream(Stream):
 
     def _charge(self, size_bytes: int) -> None:
         self._waiting_bytes += size_bytes
-        self.order.account.quota.buffered_bytes.add(size_bytes)
+        self.parsed.account.quota.buffered_bytes.add(size_bytes)
 
     def _drop_waiting(self) -> None:
         self._waiting.clear()
@@ -65,7 +65,7 @@ class RelayedStream(Stream):
     def _write_backlog(self) -> None:
         if self.end and self.connection.has_hung_up():
             self.fail(HUNG_UP, "cancelled")
-        elif self.order.streamed:
+        elif self.parsed.streamed:
             try:
                 self._write_events()
             except Diverged:
@@ -75,62 +75,62 @@ class RelayedStream(Stream):
 
     def _write_events(self) -> None:
         waiting, connection, last = self._waiting, self.connection, b""
-        released_tokens = self.pen.position + len(self._backlog)
+        released_tokens = self.sse_encoder.position + len(self._backlog)
         while waiting and waiting[0][0] <= released_tokens and not connection.congested:
             position, delta = waiting.popleft()
             self._charge(-_size_bytes(delta))
             if self.end and not waiting:
-                last = self._relayed_event(position, delta, self.end)
-            elif event := self._relayed_event(position, delta, GOES_ON):
+                last = self._passthrough_event(position, delta, self.end)
+            elif event := self._passthrough_event(position, delta, GOES_ON):
                 connection.send(event)
         if self.closed:  # A write that fills the buffer calls this again, which may have ended the stream.
             return
-        if waiting and connection.congested and not self.order.account.quota.buffered_bytes.has_room():
+        if waiting and connection.congested and not self.parsed.account.quota.buffered_bytes.has_room():
             self.fail(UNREAD, "cancelled")
         elif self.end and not waiting:
-            if self.order.with_usage:
-                last += self._shape.usage_event(self._usage())
+            if self.parsed.with_usage:
+                last += self._formatter.usage_event(self._usage())
             # First, so that no client sees an ending that is not on record.
             self._close("completed", self._transcript.finish_reason)
             connection.end_events(self._with_preamble(last + DONE))
 
-    def _relayed_event(self, position: int, delta: Delta, end: int) -> bytes:
+    def _passthrough_event(self, position: int, delta: Delta, end: int) -> bytes:
         self._note_details(delta)
         choice: Choice = msgspec.json.decode(delta.choice)
         new = self._transcript.unsent(choice)
         if end:
             self._transcript.check_complete()
-        tokens = self._backlog[: max(position - self.pen.position, 0)]
+        tokens = self._backlog[: max(position - self.sse_encoder.position, 0)]
         if not (new or tokens):
             return b""
         del self._backlog[: len(tokens)]
-        blank: Choice = {"delta": {}} if self.order.chat else {"text": ""}
+        blank: Choice = {"delta": {}} if self.parsed.chat else {"text": ""}
         new = {"index": choice["index"], **blank, "logprobs": None, "finish_reason": None} | new
-        if self.order.with_token_ids:
+        if self.parsed.with_token_ids:
             new["token_ids"] = tokens.tolist()
         stem = self._sign()
-        self.pen.pattern = b"%bdata: %b\n\n" % (id_line(stem), HOLE)
-        event = self.pen.event(tokens, self._shape.of([new]), end, time.monotonic())
+        self.sse_encoder.pattern = b"%bdata: %b\n\n" % (id_line(stem), HOLE)
+        event = self.sse_encoder.event(tokens, self._formatter.of([new]), end, time.monotonic())
         return self._with_preamble(self._with_running_usage(event))
 
     def _answer_whole(self) -> None:
         deltas = [delta for _, delta in self._waiting]
         self._note_details(deltas[-1])
         choices = msgspec.json.Decoder(Choice).decode_lines(b"".join([delta.choice for delta in deltas]))
-        for choice in () if self.order.with_token_ids else choices:
+        for choice in () if self.parsed.with_token_ids else choices:
             del choice["token_ids"]
-        self.pen.position += len(self._backlog)
-        body = b'%b,"usage":%b}' % (self._shape.of(choices)[:-1], to_json(self._usage()))
+        self.sse_encoder.position += len(self._backlog)
+        body = b'%b,"usage":%b}' % (self._formatter.of(choices)[:-1], to_json(self._usage()))
         self._close("completed", choices[-1]["finish_reason"])
         headers = self._plan_header() + self._owner.health_headers
-        self.connection.respond(200, body, self.order.ticket.id, headers)
+        self.connection.respond(200, body, self.parsed.parsed_id.id, headers)
 
     def _note_details(self, delta: Delta) -> None:
         if delta.reasoning_tokens is not None:
             self._token_details = {"reasoning_tokens": delta.reasoning_tokens}
 
     def _usage(self) -> dict[str, Any]:
-        used = usage(self.prompt_tokens, self.cached_tokens, self.pen.position)
+        used = usage(self.prompt_tokens, self.cached_tokens, self.sse_encoder.position)
         return used | ({"completion_tokens_details": self._token_details} if self._token_details else {})
 
 

@@ -18,15 +18,15 @@ from lanternfall.api.chat_template_conversation import template_inputs
 from lanternfall.api.chat_template_template import template_for
 from lanternfall.api.errors import ApiError, invalid
 from lanternfall.api.http import HttpRequest
-from lanternfall.api.ids import Bookmark, Notary, Ticket
-from lanternfall.api.openai import ChatMessage, Options, convert, read_options
-from lanternfall.api.openai_sampling import relay_for, sampling_for
+from lanternfall.api.ids import IdSigner, RequestId, ResumeToken
+from lanternfall.api.openai import ChatMessage, RequestOptions, convert, read_options
+from lanternfall.api.openai_sampling import passthrough_for, sampling_for
 from lanternfall.api.request_log.archive_pages import Pages
 from lanternfall.api.tenants_keys import BAD_KEY, Account, cache_domains
 from lanternfall.api.tokenizer import Tokenizer
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS, MAX_TOKENIZED_TOKENS
 from lanternfall.config.fleet import Fleet
-from lanternfall.protocol.node import Charter
+from lanternfall.protocol.node import ClusterConfig
 from lanternfall.protocol.request import Request, Resume, deadline_margin_s
 from lanternfall.protocol.request_blocks import BLOCK_TOKENS, HASH_BYTES, TOKEN_BYTES, PrefixHasher
 from lanternfall.protocol.request_generation import RenderedPrompt
@@ -41,14 +41,14 @@ _VLLM_COMPLETION_TOKENS = 16  # Where vLLM and OpenAI end a completion that has 
 
 
 @dataclass(slots=True)
-class Order:
+class ParsedRequest:
     """A request that has passed every check, and how its reply is wanted."""
 
     request: Request
     account: Account
     authorization: bytes  # The key may be revoked before the request is accepted.
-    ticket: Ticket
-    bookmark: Bookmark | None
+    parsed_id: RequestId
+    resume_token: ResumeToken | None
     fingerprint: bytes  # Of all that decides the reply.
     stops: list[str]
     chat: bool
@@ -60,26 +60,26 @@ class Order:
     is_resumable: bool  # Whether its events have ids. Common readers of streams take none.
 
 
-class Intake:
+class Preprocessor:
     def __init__(
         self,
-        charter: Charter,
+        config: ClusterConfig,
         tokenizer: Tokenizer,
-        notary: Notary,
+        id_signer: IdSigner,
         wall_s: Callable[[], float] = time.time,
         window_tokens: Callable[[], int] = lambda: MAX_CONTEXT_TOKENS,
         pages: Pages | None = None,
     ) -> None:
         self._wall_s, self._window_tokens = wall_s, window_tokens
-        self._has_real_engines = charter.fleet.has_real_engines
-        self._adapters, self._parses_reasoning = charter.fleet.adapters, charter.fleet.engines_parse_reasoning
-        self._model, self._tokenizer, self._notary = charter.fleet.model, tokenizer, notary
-        self._encoders = tokenizer.encoders_for(charter.fleet)
+        self._has_real_engines = config.fleet.has_real_engines
+        self._adapters, self._parses_reasoning = config.fleet.adapters, config.fleet.engines_parse_reasoning
+        self._model, self._tokenizer, self._id_signer = config.fleet.model, tokenizer, id_signer
+        self._encoders = tokenizer.encoders_for(config.fleet)
         self._templates = {
-            domain: template_for(charter.fleet, encoder) for domain, encoder in self._encoders.items()
+            domain: template_for(config.fleet, encoder) for domain, encoder in self._encoders.items()
         }
-        self._hasher = PrefixHasher(charter.secret)
-        self._pages = pages or Pages(charter.fleet)
+        self._hasher = PrefixHasher(config.secret)
+        self._pages = pages or Pages(config.fleet)
         self._token_ids: Any = list[Annotated[int, Meta(ge=0, lt=tokenizer.vocabulary_size)]]
 
     async def add_cache_domains(self, fleet: Fleet) -> None:
@@ -113,20 +113,20 @@ class Intake:
 
     def time_left_s(self, http: HttpRequest, account: Account) -> float:
         """Until the request would be given up."""
-        if ticket := self.resumed_ticket(http, account):
-            allowed_s = (ticket.deadline_ms - ticket.arrived_ms) / 1000
-            return ticket.deadline_ms / 1000 - deadline_margin_s(allowed_s) - self._wall_s()
+        if parsed_id := self.resumed_id(http, account):
+            allowed_s = (parsed_id.deadline_ms - parsed_id.arrived_ms) / 1000
+            return parsed_id.deadline_ms / 1000 - deadline_margin_s(allowed_s) - self._wall_s()
         allowed_s = _allowed_ms(http.headers.get(b"x-deadline-ms")) / 1000
         return http.arrived_s + allowed_s - deadline_margin_s(allowed_s) - time.monotonic()
 
-    def order(
+    def parse(
         self,
         http: HttpRequest,
         account: Account,
         chat: bool,
         read_elsewhere: Collection[str] = (),
         rendered: RenderedPrompt | None = None,
-    ) -> Order:
+    ) -> ParsedRequest:
         options = read_options(
             http.body, has_real_engines=self._has_real_engines, read_elsewhere=read_elsewhere
         )
@@ -134,7 +134,7 @@ class Intake:
         allowed_ms = max(1, allowed_ms - int(http.unread_s * 1000))
         arrived_ms = int((self._wall_s() - (time.monotonic() - http.arrived_s)) * 1000)
         # A template may print the date, and a resume after midnight must still get the same prompt.
-        resumed = self.resumed_ticket(http, account)
+        resumed = self.resumed_id(http, account)
         first_arrived_s = (resumed.arrived_ms if resumed else arrived_ms) / 1000
         tokens = (
             rendered.tokens
@@ -153,32 +153,34 @@ class Intake:
         hashes = self._hasher.chain(root, tokens)
         unhashed = tokens[len(hashes) // HASH_BYTES * BLOCK_TOKENS * TOKEN_BYTES :]
         ending = (max_tokens, ignore_eos, options.sim_output_tokens, options.stops)
-        asked = relay = None
+        asked = passthrough = None
         if self._has_real_engines:
             parses_reasoning = self._parses_reasoning or bool(rendered and rendered.parses_reasoning)
-            relay = relay_for(options, max_tokens, chat=chat, parses_reasoning=parses_reasoning)
-            asked = sampling_for(options, max_tokens, "", relay)
+            passthrough = passthrough_for(options, max_tokens, chat=chat, parses_reasoning=parses_reasoning)
+            asked = sampling_for(options, max_tokens, "", passthrough)
         facts = (chat, root, hashes[-HASH_BYTES:], unhashed, ending, asked)
         fingerprint = blake2s(msgspec.msgpack.encode(facts)).digest()
-        bookmark = resume = None
+        resume_token = resume = None
         if event_id := http.headers.get(b"last-event-id"):
             if not options.stream:
                 raise invalid("stream", "must be true to resume with Last-Event-ID")
-            bookmark = self._notary.read_bookmark(account.name, fingerprint, event_id)
-            ticket = bookmark.ticket
-            allowed_ms = bookmark.allowed_ms(arrived_ms)
-            spent_s = (ticket.deadline_ms - ticket.arrived_ms - allowed_ms) / 1000
-            digest_key = self._notary.digest_key(ticket.id)
-            resume = Resume(bookmark.position, bookmark.digest, digest_key, bookmark.plan.decode_pod, spent_s)
+            resume_token = self._id_signer.read_resume_token(account.name, fingerprint, event_id)
+            parsed_id = resume_token.parsed_id
+            allowed_ms = resume_token.allowed_ms(arrived_ms)
+            spent_s = (parsed_id.deadline_ms - parsed_id.arrived_ms - allowed_ms) / 1000
+            digest_key = self._id_signer.digest_key(parsed_id.id)
+            resume = Resume(
+                resume_token.position, resume_token.digest, digest_key, resume_token.plan.decode_pod, spent_s
+            )
             delivered = self._delivered(http.headers.get(b"x-delivered-text", b""), account)
             if resume.matches(delivered):
                 resume = replace(resume, tokens=delivered)
         else:
-            ticket = self._notary.issue(
+            parsed_id = self._id_signer.issue(
                 account.name, self._pages.next(account.name, http.arrived_s), arrived_ms, allowed_ms
             )
         request = Request(
-            id=ticket.id,
+            id=parsed_id.id,
             tenant=account.name,
             tokens=tokens,
             root=root,
@@ -191,18 +193,27 @@ class Intake:
             flex=options.service_tier == "flex",
             resume=resume,
             follows_hints=b"x-follows-hints" in http.headers,
-            sampling=asked and sampling_for(options, max_tokens, ticket.id, relay),
+            sampling=asked and sampling_for(options, max_tokens, parsed_id.id, passthrough),
             adapter=adapter,
         )
         with_usage = bool(options.stream_options.include_usage)
         with_running_usage = with_usage and bool(options.stream_options.continuous_usage_stats)
         wishes = options.stream, options.return_token_ids, with_usage, with_running_usage
         traceparent = http.headers.get(b"traceparent", b"")
-        is_resumable = (_asks_for_ids(http) or bookmark is not None) and options.stream
-        stops = [] if relay else options.stops  # The engine matches those of a relayed reply.
+        is_resumable = (_asks_for_ids(http) or resume_token is not None) and options.stream
+        stops = [] if passthrough else options.stops  # The engine matches those of a relayed reply.
         caller = account, http.headers.get(b"authorization", b"")
-        return Order(
-            request, *caller, ticket, bookmark, fingerprint, stops, chat, *wishes, traceparent, is_resumable
+        return ParsedRequest(
+            request,
+            *caller,
+            parsed_id,
+            resume_token,
+            fingerprint,
+            stops,
+            chat,
+            *wishes,
+            traceparent,
+            is_resumable,
         )
 
     def _delivered(self, header: bytes, account: Account) -> bytes:
@@ -229,7 +240,7 @@ class Intake:
         sizes = {"count": len(tokens), "max_model_len": self._window_tokens()}
         return msgspec.json.encode({**sizes, "tokens": tokens.tolist(), "token_strs": texts})
 
-    def _token_limit(self, options: Options, prompt_tokens: int, chat: bool, is_resume: bool) -> int:
+    def _token_limit(self, options: RequestOptions, prompt_tokens: int, chat: bool, is_resume: bool) -> int:
         """The same at every scheduler, whatever each has heard of the engines, because a resume depends on it."""
         field = "messages" if chat else "prompt"
         if not self._has_real_engines:
@@ -244,28 +255,28 @@ class Intake:
         room = MAX_CONTEXT_TOKENS - prompt_tokens
         return min(asked or (room if chat else _VLLM_COMPLETION_TOKENS), room)
 
-    def resumed_ticket(self, http: HttpRequest, account: Account) -> Ticket | None:
+    def resumed_id(self, http: HttpRequest, account: Account) -> RequestId | None:
         request_id = http.headers.get(b"last-event-id", b"").strip().partition(b".")[0]
         return (
-            self._notary.read_ticket(account.name, request_id.decode(errors="replace"))
+            self._id_signer.read_request_id(account.name, request_id.decode(errors="replace"))
             if request_id
             else None
         )
 
-    def _check_model(self, options: Options) -> None:
+    def _check_model(self, options: RequestOptions) -> None:
         if options.model not in (None, self._model, *self._adapters):
             names = " or ".join((self._model, *self._adapters))
             raise ApiError(
                 404, "model_not_found", f"`model` must be {names}. A fleet serves one base model.", "model"
             )
 
-    def _tokenize(self, options: Options, chat: bool, cache_domain: str, now_s: float) -> bytes:
+    def _tokenize(self, options: RequestOptions, chat: bool, cache_domain: str, now_s: float) -> bytes:
         self._check_model(options)
         if chat:
             return self._conversation(options, cache_domain, now_s)
         return self._prompt(options.prompt, cache_domain, options.add_special_tokens is not False)
 
-    def _conversation(self, options: Options, cache_domain: str, now_s: float) -> bytes:
+    def _conversation(self, options: RequestOptions, cache_domain: str, now_s: float) -> bytes:
         try:
             return _of_domain(self._templates, cache_domain).encode_chat(
                 _messages(options),
@@ -286,7 +297,7 @@ class Intake:
         return array("I", convert(prompt, self._token_ids, "prompt")).tobytes()
 
 
-def _messages(options: Options) -> list[ChatMessage]:
+def _messages(options: RequestOptions) -> list[ChatMessage]:
     if options.messages is None:
         raise invalid("messages", "is required", "missing_parameter")
     for number, message in enumerate(options.messages):
@@ -329,7 +340,7 @@ def _allowed_ms(header: bytes | None) -> int:
     return int(min(allowed_ms, MAX_DEADLINE_MS))
 
 
-def _refuse_other_routes_fields(options: Options, chat: bool) -> None:
+def _refuse_other_routes_fields(options: RequestOptions, chat: bool) -> None:
     for field, is_stray, route in (
         ("prompt", chat and options.prompt is not None, "/v1/completions"),
         ("messages", not chat and options.messages is not None, "/v1/chat/completions"),
@@ -341,7 +352,7 @@ def _refuse_other_routes_fields(options: Options, chat: bool) -> None:
             raise invalid(field, f"belongs to {route}, and would do nothing here", "unsupported_parameter")
 
 
-def _max_tokens(options: Options, prompt_tokens: int, prompt_field: str) -> int:
+def _max_tokens(options: RequestOptions, prompt_tokens: int, prompt_field: str) -> int:
     _check_prompt_length(prompt_tokens, prompt_field, MAX_CONTEXT_TOKENS)
     room = MAX_CONTEXT_TOKENS - prompt_tokens
     limit = options.max_completion_tokens or options.max_tokens or room
@@ -364,11 +375,11 @@ def _window_rule(prompt_tokens: int, window_tokens: int) -> str:
     return f"prompt and reply together may have {window_tokens} tokens, and the prompt has {prompt_tokens}"
 
 
-def _limit_field(options: Options) -> str:
+def _limit_field(options: RequestOptions) -> str:
     return "max_completion_tokens" if options.max_completion_tokens else "max_tokens"
 
 
-def _ignores_eos(options: Options, max_tokens: int) -> bool:
+def _ignores_eos(options: RequestOptions, max_tokens: int) -> bool:
     """Benchmarks fix a reply's length with `min_tokens`. That much of it can be honoured exactly."""
     if options.min_tokens <= 1:
         return options.ignore_eos

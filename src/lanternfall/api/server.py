@@ -18,26 +18,26 @@ from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
 
 from lanternfall.api import errors
 from lanternfall.api.errors import ApiError
-from lanternfall.api.http import Connection, HttpRequest, Listener, Routed
-from lanternfall.api.ids import Notary, read_unverified
+from lanternfall.api.http import HttpConnection, HttpRequest, Listener, Routed
+from lanternfall.api.ids import IdSigner, read_unverified
 from lanternfall.api.ids_clock import FleetClock
 from lanternfall.api.metrics import Metrics
-from lanternfall.api.output import SWEEP_S, Streams
-from lanternfall.api.preprocessor import Intake, Order
+from lanternfall.api.output import SWEEP_S, OutputProcessor
+from lanternfall.api.preprocessor import ParsedRequest, Preprocessor
 from lanternfall.api.request_log.archive import Archive
 from lanternfall.api.request_log.reader import NOT_FOUND, Reader
 from lanternfall.api.request_log.records import LongHistory
 from lanternfall.api.request_log.writer import Writer
-from lanternfall.api.request_log.writer_coverage import Census
+from lanternfall.api.request_log.writer_coverage import WatermarkReader
 from lanternfall.api.server_heartbeats import EarlyHeartbeats, asks_for_heartbeats
-from lanternfall.api.stats import GlanceAsk, glance
+from lanternfall.api.stats import StatsQuery, stats
 from lanternfall.api.stream_shapes import to_json
-from lanternfall.api.task_pool import Errands
+from lanternfall.api.task_pool import TaskPool
 from lanternfall.api.task_pool_rendering import EngineRendering
 from lanternfall.api.tenants import Quotas
-from lanternfall.api.tenants_keys import BAD_KEY, STRANGERS, Account, Keyring
+from lanternfall.api.tenants_keys import BAD_KEY, UNAUTHENTICATED, Account, Keyring
 from lanternfall.api.tokenizer import load_tokenizer
-from lanternfall.api.tracing import Witness
+from lanternfall.api.tracing import Tracer
 from lanternfall.api.tracing_collector import collector_from
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
 from lanternfall.config.fleet import Fleet
@@ -71,40 +71,46 @@ class Access(Enum):
 class Route(NamedTuple):
     method: bytes
     access: Access
-    serve: Callable[[Account | None, Connection, HttpRequest], None]
+    serve: Callable[[Account | None, HttpConnection, HttpRequest], None]
 
 
-class FrontDoor:
-    def __init__(self, scheduler: "Scheduler", connection: store.Connection, disk: Path) -> None:
+class ApiServer:
+    def __init__(self, scheduler: "Scheduler", connection: store.StoreConnection, disk: Path) -> None:
         """Takes a second or two, to load the tokenizer."""
-        charter, fleet = scheduler.charter, scheduler.charter.fleet
-        tokenizer, self._notary = load_tokenizer(fleet.tokenizer), Notary(charter.secret)
+        config, fleet = scheduler.config, scheduler.config.fleet
+        tokenizer, self._id_signer = load_tokenizer(fleet.tokenizer), IdSigner(config.secret)
         quotas = self.quotas = Quotas(fleet.tenants, _connection_limit())
         self._keyring, self._metrics = Keyring(fleet, quotas), Metrics(fleet.model)
-        self._operator = f"Bearer {key_for('operator', charter.secret)}".encode()
+        self._operator = f"Bearer {key_for('operator', config.secret)}".encode()
         self._has_pods = scheduler.has_pods
         self._store, self._clock = connection, FleetClock(scheduler)
         self._window_tokens = (
-            scheduler.view.window_tokens if fleet.has_real_engines else lambda: MAX_CONTEXT_TOKENS
+            scheduler.cluster_state.window_tokens if fleet.has_real_engines else lambda: MAX_CONTEXT_TOKENS
         )
         archive = Archive(connection, fleet)
         self._writer = Writer(scheduler, archive, self._clock, disk / "ledger", self._metrics)
-        self._intake = Intake(
-            charter, tokenizer, self._notary, self._clock.now_s, self._window_tokens, self._writer.pages
+        self._preprocessor = Preprocessor(
+            config, tokenizer, self._id_signer, self._clock.now_s, self._window_tokens, self._writer.pages
         )
-        name, parts = scheduler.port.me.name, (tokenizer, self._notary, self._writer, self._metrics)
-        self._witness = Witness(scheduler.port.me, fleet.model, self._metrics, collector_from())
-        self.streams = scheduler.door = Streams(scheduler, name, fleet.model, *parts, self._witness)
-        self._reader = Reader(scheduler, archive, Census(scheduler, archive), self.streams, self._clock)
+        name, parts = scheduler.io.me.name, (tokenizer, self._id_signer, self._writer, self._metrics)
+        self._tracer = Tracer(scheduler.io.me, fleet.model, self._metrics, collector_from())
+        self.streams = scheduler.api_server = OutputProcessor(
+            scheduler, name, fleet.model, *parts, self._tracer
+        )
+        self._reader = Reader(
+            scheduler, archive, WatermarkReader(scheduler, archive), self.streams, self._clock
+        )
         self.listener = Listener(self._route, self._metrics.count_response, quotas)
         self._metrics.connections = lambda: len(self.listener.connections)
         self._heartbeats = EarlyHeartbeats(time.monotonic())
-        self._region_header = b"X-Lanternfall-Region: %b\r\n" % scheduler.port.me.region.encode()
+        self._region_header = b"X-Lanternfall-Region: %b\r\n" % scheduler.io.me.region.encode()
         self.listener.on_queued = self._heartbeats.watch
         self._duties: list[asyncio.Task[None]] = []
-        self._errands = Errands()
+        self._task_pool = TaskPool()
         self._rendering = (
-            EngineRendering(scheduler, self._intake, self._errands) if fleet.has_real_engines else None
+            EngineRendering(scheduler, self._preprocessor, self._task_pool)
+            if fleet.has_real_engines
+            else None
         )
         self._rendered_metrics, self._rendered_s = b"", float("-inf")
         self._model = {
@@ -128,13 +134,13 @@ class FrontDoor:
         for adapter in fleet.adapters:
             self._routes[b"/v1/models/" + adapter.encode()] = Route(b"GET", Access.TENANT, self._show_model)
         self.offer(
-            "glance", partial(glance, scheduler, self._metrics, self._writer, self._keyring), GlanceAsk
+            "glance", partial(stats, scheduler, self._metrics, self._writer, self._keyring), StatsQuery
         )
 
     def offer(self, name: str, act: Callable[..., object], body_type: Any = None) -> None:
         """Serves `/admin/NAME` to the operator, in JSON. `act` is given the decoded body, if it has a type."""
 
-        def serve(account: Account | None, connection: Connection, http: HttpRequest) -> None:
+        def serve(account: Account | None, connection: HttpConnection, http: HttpRequest) -> None:
             try:
                 body = [msgspec.json.decode(http.body, type=body_type)] if body_type else []
             except (msgspec.DecodeError, UnicodeDecodeError) as error:
@@ -145,14 +151,14 @@ class FrontDoor:
 
     async def reconfigure(self, fleet: Fleet) -> None:
         """Takes up other tenants. Keys are checked for each request, so a revoked one fails at its next."""
-        await self._intake.add_cache_domains(fleet)
+        await self._preprocessor.add_cache_domains(fleet)
         self._keyring.set_tenants(fleet.tenants)
         for stream in [stream for stream in self.streams.open.values() if not stream.accepted]:
-            if self._keyring.find(stream.order.authorization) is not stream.order.account:
+            if self._keyring.find(stream.parsed.authorization) is not stream.parsed.account:
                 stream.fail(replace(BAD_KEY))  # It might wait at admission for another minute.
         self._writer.pages.reconfigure(fleet)
         self.streams.limits.review()
-        await self._intake.drop_other_cache_domains(fleet)
+        await self._preprocessor.drop_other_cache_domains(fleet)
 
     async def get_in_touch(self) -> None:
         """Waits briefly for the store and the other schedulers, so that even the first answers are informed."""
@@ -160,19 +166,21 @@ class FrontDoor:
         while not (self._store.is_up and self._clock.has_heard_most) and time.monotonic() < give_up_s:
             self._clock.ask()
             await asyncio.sleep(0.05)
-        await self._writer.coverage.register()
+        await self._writer.watermark.register()
 
     async def start(self, host: str, port: int, ssl: SSLContext | None = None) -> str:
         """Returns the URL that it serves at."""
         loop = asyncio.get_running_loop()
-        accept = partial(Connection, self.listener)
+        accept = partial(HttpConnection, self.listener)
         if ssl:
-            self.quotas.max_stranger_connections //= 2  # The other half is for handshakes.
-        self._server, port = await listen(accept, host, port, ssl, self.quotas.max_stranger_connections)
+            self.quotas.max_unauthenticated_connections //= 2  # The other half is for handshakes.
+        self._server, port = await listen(
+            accept, host, port, ssl, self.quotas.max_unauthenticated_connections
+        )
         duties = [self._keep_sweeping, self._writer.keep_shipping, self._writer.keep_safe]
-        duties += [self._witness.keep_logging, self._witness.keep_exporting, self._clock.keep_asking]
-        duties += [self._writer.coverage.keep_reporting]
-        self._duties = [loop.create_task(_for_ever(duty)) for duty in duties]
+        duties += [self._tracer.keep_logging, self._tracer.keep_exporting, self._clock.keep_asking]
+        duties += [self._writer.watermark.keep_reporting]
+        self._duties = [loop.create_task(_for_ever(current_role)) for current_role in duties]
         return f"{'https' if ssl else 'http'}://{host}:{port}"
 
     async def drain(self, within_s: float) -> None:
@@ -180,13 +188,13 @@ class FrontDoor:
         listener = self.listener
         listener.draining = True
         self._server.close()
-        await _until(lambda: not self.streams.open and not self._errands.tasks, within_s)
+        await _until(lambda: not self.streams.open and not self._task_pool.tasks, within_s)
         self.streams.send_away()
-        for task in [*self._duties, *self._errands.tasks]:
+        for task in [*self._duties, *self._task_pool.tasks]:
             task.cancel()
         for connection in list(listener.connections):
             connection.transport.close()  # After what has been written.
-        farewells = self._writer.close(_FAREWELL_S), self._witness.close(1.0)
+        farewells = self._writer.close(_FAREWELL_S), self._tracer.close(1.0)
         await asyncio.gather(*farewells, _until(lambda: not listener.connections, 1.0))
         for connection in list(listener.connections):
             connection.transport.abort()
@@ -202,7 +210,7 @@ class FrontDoor:
         self._heartbeats.sweep(now_s)
         self.streams.sweep(now_s)
 
-    def _is_wanted(self, connection: Connection, http: HttpRequest) -> bool:
+    def _is_wanted(self, connection: HttpConnection, http: HttpRequest) -> bool:
         """Keeps a request's client informed until its status line, unless the client has already gone."""
         now_s = time.monotonic()
         # A frozen neighbour's clients all come in one turn of the loop. Silence now would drive ours away too.
@@ -221,7 +229,9 @@ class FrontDoor:
         authorization = http.headers.get(b"authorization", b"")
         account = self._keyring.find(authorization)
         is_operator = not account and hmac.compare_digest(authorization, self._operator)
-        quota = account.quota if account else self.quotas.operator if is_operator else self.quotas.strangers
+        quota = (
+            account.quota if account else self.quotas.operator if is_operator else self.quotas.unauthenticated
+        )
         if route is None and path.startswith(_OTHER_APIS):
             problem = "The Responses and Messages APIs are not served. Use /v1/chat/completions."
             return Routed(quota, ApiError(404, "unknown_url", problem))
@@ -235,18 +245,18 @@ class FrontDoor:
                     return Routed(quota, BAD_KEY)
             case Access.OPERATOR if not is_operator:
                 return Routed(quota, ApiError(401, "invalid_api_key", "This needs the operator's key."))
-            case Access.PROBE if quota is self.quotas.strangers:
+            case Access.PROBE if quota is self.quotas.unauthenticated:
                 quota = self.quotas.probes
         has_body = route.method == b"POST"
         if account and has_body and (event_id := http.headers.get(b"last-event-id")):
             try:
-                self._notary.check_owner(account.name, event_id)
+                self._id_signer.check_owner(account.name, event_id)
             except ApiError as error:
                 return Routed(quota, replace(error))
         return Routed(quota, partial(self._serve, route, account), has_body, path in (b"/health", b"/live"))
 
     def _serve(
-        self, route: Route, account: Account | None, connection: Connection, http: HttpRequest
+        self, route: Route, account: Account | None, connection: HttpConnection, http: HttpRequest
     ) -> None:
         if self.listener.draining and http.target != b"/metrics":
             connection.refuse(errors.DRAINING)
@@ -259,12 +269,12 @@ class FrontDoor:
         if account and self._keyring.find(http.headers[b"authorization"]) is not account:
             raise replace(BAD_KEY)
 
-    def _begin(self, connection: Connection, http: HttpRequest, order: Order) -> None:
-        self._check_key_again(order.account, http)  # It may have waited for a thread, or for an engine.
-        self.streams.begin(connection, order)
+    def _begin(self, connection: HttpConnection, http: HttpRequest, parsed: ParsedRequest) -> None:
+        self._check_key_again(parsed.account, http)  # It may have waited for a thread, or for an engine.
+        self.streams.begin(connection, parsed)
 
     def _complete(
-        self, account: Account | None, connection: Connection, http: HttpRequest, chat: bool
+        self, account: Account | None, connection: HttpConnection, http: HttpRequest, chat: bool
     ) -> None:
         assert account
         if not self._is_wanted(connection, http):
@@ -273,34 +283,36 @@ class FrontDoor:
             account.admit(time.monotonic())  # Before tokenising, so that a refusal costs little.
         begin = partial(self._begin, connection, http)
         if self._rendering:
-            order = partial(self._rendering.order, connection, http, account, chat)
-            self._errands.finish(connection, len(http.body), order, begin)
+            parsed = partial(self._rendering.parse, connection, http, account, chat)
+            self._task_pool.finish(connection, len(http.body), parsed, begin)
         else:
-            self._errands.read(
-                connection, len(http.body), partial(self._intake.order, http, account, chat), begin
+            self._task_pool.read(
+                connection, len(http.body), partial(self._preprocessor.parse, http, account, chat), begin
             )
 
-    def _list_models(self, account: Account | None, connection: Connection, http: HttpRequest) -> None:
+    def _list_models(self, account: Account | None, connection: HttpConnection, http: HttpRequest) -> None:
         cards = [self._model_card(name) for name in ("", *self._adapters)]
         connection.respond(200, to_json({"object": "list", "data": cards}))
 
-    def _show_model(self, account: Account | None, connection: Connection, http: HttpRequest) -> None:
+    def _show_model(self, account: Account | None, connection: HttpConnection, http: HttpRequest) -> None:
         connection.respond(200, to_json(self._model_card(http.target.removeprefix(b"/v1/models/").decode())))
 
     def _model_card(self, name: str) -> dict[str, object]:
         adapter = {"id": name, "parent": self._model["id"]} if name in self._adapters else {}
         return self._model | adapter | {"max_model_len": self._window_tokens()}
 
-    def _tokenize(self, account: Account | None, connection: Connection, http: HttpRequest) -> None:
+    def _tokenize(self, account: Account | None, connection: HttpConnection, http: HttpRequest) -> None:
         respond = partial(connection.respond, 200)
         if self._rendering:
             ask = partial(self._rendering.preview, connection, http, account)
-            self._errands.finish(connection, len(http.body), ask, respond)
+            self._task_pool.finish(connection, len(http.body), ask, respond)
         else:
-            preview = partial(self._intake.preview, http, account.cache_domain if account else STRANGERS)
-            self._errands.read(connection, len(http.body), preview, respond)
+            preview = partial(
+                self._preprocessor.preview, http, account.cache_domain if account else UNAUTHENTICATED
+            )
+            self._task_pool.read(connection, len(http.body), preview, respond)
 
-    def _health(self, account: Account | None, connection: Connection, http: HttpRequest) -> None:
+    def _health(self, account: Account | None, connection: HttpConnection, http: HttpRequest) -> None:
         """Whether it can serve. A degraded scheduler can, and only asks to be avoided.
 
         One with no pod cannot. It still takes resumes, which are owed an ending, and its hint tells a client so.
@@ -313,49 +325,53 @@ class FrontDoor:
             error = replace(errors.NO_PODS, move_to=ANY_OTHER)
             connection.respond(error.status, error.body, headers=headers + error.headers)
 
-    def _live(self, account: Account | None, connection: Connection, http: HttpRequest) -> None:
+    def _live(self, account: Account | None, connection: HttpConnection, http: HttpRequest) -> None:
         """Whether it is running, for whoever would restart it if it were not."""
         connection.respond(200, b"", content_type=b"text/plain")
 
-    def _show_metrics(self, account: Account | None, connection: Connection, http: HttpRequest) -> None:
+    def _show_metrics(self, account: Account | None, connection: HttpConnection, http: HttpRequest) -> None:
         """Scrapes that have to queue share one rendering, so that a flood of them does not starve Prometheus."""
         now_s = time.monotonic()
         if not connection.quota.cpu.waiting or now_s - self._rendered_s > _REUSE_METRICS_S:
             self._rendered_metrics, self._rendered_s = self._metrics.render(), now_s
         connection.respond(200, self._rendered_metrics, content_type=CONTENT_TYPE_PLAIN_0_0_4.encode())
 
-    def _show_request(self, account: Account | None, connection: Connection, http: HttpRequest) -> None:
+    def _show_request(self, account: Account | None, connection: HttpConnection, http: HttpRequest) -> None:
         request_id = http.target.removeprefix(b"/v1/requests/").decode(errors="replace")
         tenants = [account.name] if account else self._keyring.accounts
-        signed = next(filter(None, (self._notary.read_ticket(name, request_id) for name in tenants)), None)
+        signed = next(
+            filter(None, (self._id_signer.read_request_id(name, request_id) for name in tenants)), None
+        )
         # A tenant that was removed is no longer known by name, so only its records show that an id was its own.
-        ticket = signed if signed or account else read_unverified(request_id)
-        if ticket is None:
+        parsed_id = signed if signed or account else read_unverified(request_id)
+        if parsed_id is None:
             raise replace(NOT_FOUND)
 
         async def look_up() -> None:
             try:
-                answer = await self._reader.describe(ticket)
+                answer = await self._reader.describe(parsed_id)
             except LongHistory:  # A tenant makes one by resuming again and again.
-                answer = await self._errands.in_turn(connection, partial(self._reader.describe, ticket, inf))
+                answer = await self._task_pool.in_turn(
+                    connection, partial(self._reader.describe, parsed_id, inf)
+                )
             if not signed and answer["status"] == "unknown" and not answer["last_known"]:
                 raise replace(NOT_FOUND)
             connection.respond(200, to_json(answer))
 
-        self._errands.start(connection, connection.quota.lookups, 1, look_up)
+        self._task_pool.start(connection, connection.quota.lookups, 1, look_up)
         connection.quota.cpu.charge(time.monotonic(), _LOOKUP_CPU_S)
 
 
-def _refuse_method(allowed: bytes, connection: Connection, http: HttpRequest) -> None:
+def _refuse_method(allowed: bytes, connection: HttpConnection, http: HttpRequest) -> None:
     error = ApiError(405, "wrong_method", f"This path takes {allowed.decode()}.")
     connection.respond(error.status, error.body, headers=b"Allow: %b\r\n" % allowed)
 
 
-async def _for_ever(duty: Callable[[], Coroutine[None, None, None]]) -> None:
+async def _for_ever(current_role: Callable[[], Coroutine[None, None, None]]) -> None:
     """A bug in one round must not silently end keep-alives or the ledger for good."""
     while True:
         try:
-            await duty()
+            await current_role()
         except Exception:
             log.exception("a duty of the front door failed, and starts again")
             await asyncio.sleep(SWEEP_S)

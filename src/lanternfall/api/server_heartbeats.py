@@ -9,7 +9,7 @@ The kernel goes on accepting requests for a frozen process. By the time it wakes
 To serve them would waste prefill, and a stale resume would take its stream away from the scheduler that now has it.
 """
 
-from lanternfall.api.http import Connection, HttpRequest
+from lanternfall.api.http import HttpConnection, HttpRequest
 from lanternfall.protocol.request import QUIET_S
 
 _PROCESSING = b"HTTP/1.1 102 Processing\r\n\r\n"
@@ -26,9 +26,9 @@ class EarlyHeartbeats:
         self.swept_s = now_s
         self._stalled_s = float("-inf")
         # For each connection, how many responses it had begun, and when it last had a sign of life.
-        self._waiting: dict[Connection, tuple[int, float]] = {}
+        self._waiting: dict[HttpConnection, tuple[int, float]] = {}
 
-    def watch(self, connection: Connection, http: HttpRequest) -> None:
+    def watch(self, connection: HttpConnection, http: HttpRequest) -> None:
         if asks_for_heartbeats(http):
             responses, _ = self._waiting.get(connection, (None, 0.0))
             if responses != connection.responses:
@@ -45,6 +45,6 @@ class EarlyHeartbeats:
                 self._waiting[connection] = responses, now_s
                 connection.transport.write(_PROCESSING)
 
-    def is_abandoned(self, connection: Connection, now_s: float) -> bool:
+    def is_abandoned(self, connection: HttpConnection, now_s: float) -> bool:
         """Whether the client has already hung up. That costs a system call, so it is asked only after a stall."""
         return now_s - self._stalled_s <= _BACKLOG_S and connection.has_hung_up()

@@ -11,7 +11,7 @@ from lanternfall.api.request_log.writer import Writer
 from lanternfall.api.tenants_keys import Account, Keyring, TenantTotals
 from lanternfall.protocol.control_messages_links import LinkState
 from lanternfall.protocol.request import ReportedTransport
-from lanternfall.scheduler.cluster_state import PodView
+from lanternfall.scheduler.cluster_state import PodState
 
 if TYPE_CHECKING:
     from lanternfall.scheduler.scheduler import Scheduler
@@ -20,11 +20,11 @@ _LISTED_REQUESTS = 6
 _FIRST_WRITE_S = 10.0  # A new scheduler may take this long to find out whether the store takes writes.
 
 
-class GlanceAsk(Struct, frozen=True):
+class StatsQuery(Struct, frozen=True):
     regions: list[str]  # Whose pods and links to describe.
 
 
-class PodGlance(Struct, frozen=True, array_like=True, gc=False):
+class PodStats(Struct, frozen=True, array_like=True, gc=False):
     name: str
     decodes: bool
     answering: bool
@@ -39,12 +39,12 @@ class PodGlance(Struct, frozen=True, array_like=True, gc=False):
     slowdown: float = 1.0  # Its engine's measured time over its profile's.
 
 
-class RegionGlance(Struct, frozen=True):
-    pods: list[PodGlance]
+class RegionStats(Struct, frozen=True):
+    pods: list[PodStats]
     links: list[LinkState]  # Outbound.
 
 
-class RequestGlance(Struct, frozen=True, gc=False):
+class RequestStats(Struct, frozen=True, gc=False):
     id: str
     at_s: float
     scheduler: str
@@ -55,7 +55,7 @@ class RequestGlance(Struct, frozen=True, gc=False):
     moved: bool  # To another pod or scheduler, after it was accepted.
 
 
-class TenantGlance(Struct, frozen=True, gc=False):
+class TenantStats(Struct, frozen=True, gc=False):
     totals: TenantTotals
     streams: int
     weight: float
@@ -63,7 +63,7 @@ class TenantGlance(Struct, frozen=True, gc=False):
     max_streams: int | None
 
 
-class Glance(Struct, frozen=True):
+class StatsSnapshot(Struct, frozen=True):
     """All counts run from the scheduler's start."""
 
     incarnation: int
@@ -72,70 +72,71 @@ class Glance(Struct, frozen=True):
     counts: dict[str, float]
     transports: dict[str, float]
     first_tokens: dict[str, float]  # How many came within each number of seconds.
-    regions: dict[str, RegionGlance]
-    requests: list[RequestGlance]
+    regions: dict[str, RegionStats]
+    requests: list[RequestStats]
     store_writable: bool | None = None
     unspooled_records: int = 0  # Which its own disk has refused.
     token_times: dict[
         str, float
     ] = {}  # How many replies' mean time per token was within each number of seconds.
-    tenants: dict[str, TenantGlance] = {}  # Those in force.
+    tenants: dict[str, TenantStats] = {}  # Those in force.
     tpot_objective_ms: float | None = None
 
 
-def glance(
-    scheduler: "Scheduler", metrics: Metrics, ledger: Writer, keyring: Keyring, ask: GlanceAsk
-) -> Glance:
-    tally, view = scheduler.tally, scheduler.view
-    is_starting = scheduler.port.now_s() < scheduler.started_s + _FIRST_WRITE_S
+def stats(
+    scheduler: "Scheduler", metrics: Metrics, request_log: Writer, keyring: Keyring, ask: StatsQuery
+) -> StatsSnapshot:
+    counters, cluster_state = scheduler.counters, scheduler.cluster_state
+    is_starting = scheduler.io.now_s() < scheduler.started_s + _FIRST_WRITE_S
     counts: dict[str, float] = {
-        "offered": tally.offered,
-        "refused": tally.refused,
-        "forwarded": tally.forwarded,
-        "failovers": tally.failovers,
+        "offered": counters.offered,
+        "refused": counters.refused,
+        "forwarded": counters.forwarded,
+        "failovers": counters.failovers,
         "prompt_tokens": metrics.cache_queries,  # Of the requests whose cache hit is known.
         "cached_tokens": metrics.cache_hits,
         "host_queries": metrics.host_queries,
         "host_tokens": metrics.host_hits,
-        "late": scheduler.outlet.late,
-        "output_tokens": scheduler.outlet.output_tokens,
+        "late": scheduler.sequencer.late,
+        "output_tokens": scheduler.sequencer.output_tokens,
     }
     counts["completed"], counts["unfinished"] = metrics.endings()
     regions = {
-        name: RegionGlance(
-            [_pod(pod) for pod in view.pods.values() if pod.region is region], list(region.links.values())
+        name: RegionStats(
+            [_pod(pod) for pod in cluster_state.pods.values() if pod.region is region],
+            list(region.links.values()),
         )
-        for name, region in view.regions.items()
+        for name, region in cluster_state.regions.items()
         if name in ask.regions
     }
-    started_ms = 1000 * (time.time() - (scheduler.port.now_s() - scheduler.started_s))
-    return Glance(
-        scheduler.port.me.incarnation,
-        scheduler.port.now_s() - scheduler.started_s,
+    started_ms = 1000 * (time.time() - (scheduler.io.now_s() - scheduler.started_s))
+    return StatsSnapshot(
+        scheduler.io.me.incarnation,
+        scheduler.io.now_s() - scheduler.started_s,
         scheduler.open_streams,
         counts,
         {**metrics.transports},
         metrics.first_token_s.buckets(),
         regions,
-        [_request(packed, started_ms) for packed in ledger.newest(_LISTED_REQUESTS)],
+        [_request(packed, started_ms) for packed in request_log.newest(_LISTED_REQUESTS)],
         metrics.store_writable() or (None if is_starting else False),
         metrics.unspooled_records(),
         metrics.token_s.buckets(),
-        {tenant.name: _tenant(keyring.accounts[tenant.name]) for tenant in view.fleet.tenants},
-        view.fleet.objectives.tpot_ms,
+        {tenant.name: _tenant(keyring.accounts[tenant.name]) for tenant in cluster_state.fleet.tenants},
+        cluster_state.fleet.objectives.tpot_ms,
     )
 
 
-def _tenant(account: Account) -> TenantGlance:
+def _tenant(account: Account) -> TenantStats:
     tenant = account.tenant
     limits = tenant.weight, tenant.max_requests_per_s, tenant.max_streams
-    return TenantGlance(account.totals, account.open_streams, *limits)
+    return TenantStats(account.totals, account.open_streams, *limits)
 
 
-def _pod(pod: PodView) -> PodGlance:
+def _pod(pod: PodState) -> PodStats:
     load = pod.load
     busy_fraction = load.decode_fill + load.busy_lanes / pod.profile.lanes
-    return PodGlance(
+    return PodStats(
         pod.name,
         load.decodes,
         pod.up,
@@ -147,15 +148,15 @@ def _pod(pod: PodView) -> PodGlance:
         load.host_fill if pod.profile.host_memory_bytes else None,
         load.waiting,
         bool(load.busy_lanes or load.waiting),
-        load.pace,
+        load.slowdown,
     )
 
 
-def _request(packed: bytes, started_ms: float) -> RequestGlance:
+def _request(packed: bytes, started_ms: float) -> RequestStats:
     records = unpack(packed)
     first, last = records[0], summarize(records) or records[0]
     was_cut_short = last.status == "running" and last.at_ms < started_ms  # By a crash.
-    return RequestGlance(
+    return RequestStats(
         first.id,
         first.at_ms / 1000,
         first.scheduler,

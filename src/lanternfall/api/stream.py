@@ -14,15 +14,23 @@ from typing import Protocol
 from msgspec.structs import replace
 
 from lanternfall.api.errors import BUG, DEADLINE, HUNG_UP, ApiError
-from lanternfall.api.http import Connection
-from lanternfall.api.ids import Notary, event_stem
-from lanternfall.api.preprocessor import Order
+from lanternfall.api.http import HttpConnection
+from lanternfall.api.ids import IdSigner, event_stem
+from lanternfall.api.preprocessor import ParsedRequest
 from lanternfall.api.request_log.records import Event, Outline, Record
 from lanternfall.api.request_log.writer import Writer
-from lanternfall.api.stream_shapes import DONE, END_OF_COMMENT, KEEP_ALIVE, Shape, StopReason, to_json, usage
+from lanternfall.api.stream_shapes import (
+    DONE,
+    END_OF_COMMENT,
+    KEEP_ALIVE,
+    ResponseFormatter,
+    StopReason,
+    to_json,
+    usage,
+)
 from lanternfall.api.stream_stops import StopMatcher
 from lanternfall.api.tokenizer import Tokenizer
-from lanternfall.native.events import Pen
+from lanternfall.native.events import SseEncoder
 from lanternfall.protocol.request import Placement
 from lanternfall.protocol.request_blocks import TOKEN_BYTES
 from lanternfall.protocol.request_token_rows import FINISH_REASON_OF, GOES_ON, STOPPED
@@ -33,36 +41,40 @@ _EVENT_TOKENS = 512  # More than a stop string can span, so its text is all in t
 _connection_numbers = numbers(1)
 
 
-class Owner(Protocol):
+class StreamOwner(Protocol):
     """What a stream needs of the `Streams` that holds it."""
 
     name: str
     model: str
     tokenizer: Tokenizer
-    notary: Notary
-    ledger: Writer
+    id_signer: IdSigner
+    request_log: Writer
     health_headers: bytes
 
-    def withdraw(self, stream: "Stream") -> None: ...
-    def forget(self, stream: "Stream", event: Event, reason: str) -> None: ...
+    def withdraw(self, stream: "ResponseStream") -> None: ...
+    def forget(self, stream: "ResponseStream", event: Event, reason: str) -> None: ...
 
 
-class Stream:
-    def __init__(self, owner: Owner, connection: Connection, order: Order) -> None:
-        self.order, self.connection = order, connection
+class ResponseStream:
+    def __init__(self, owner: StreamOwner, connection: HttpConnection, parsed: ParsedRequest) -> None:
+        self.parsed, self.connection = parsed, connection
         self.slot: int | None = None
         self.accepted = self.closed = False
         self.accepted_s = self.first_token_s = 0.0
         self.move_to = ""  # The hint that goes with its refusal, if it is refused.
-        mark = order.bookmark
+        mark = parsed.resume_token
         position, digest, self.end = (mark.position, mark.digest, mark.end) if mark else (0, 0, GOES_ON)
-        self.pen = Pen(position, digest, owner.notary.digest_key(order.ticket.id), order.request.deadline_s)
-        self.leg, self.cached_tokens = (mark.leg + 1, mark.cached_tokens) if mark else (0, None)
+        self.sse_encoder = SseEncoder(
+            position, digest, owner.id_signer.digest_key(parsed.parsed_id.id), parsed.request.deadline_s
+        )
+        self.connection_number, self.cached_tokens = (
+            (mark.connection_number + 1, mark.cached_tokens) if mark else (0, None)
+        )
         self._owner, self._number = owner, next(_connection_numbers)
-        self._shape = Shape(order, owner.model)
-        self._characters = owner.tokenizer.characters
+        self._formatter = ResponseFormatter(parsed, owner.model)
+        self._detokenizer = owner.tokenizer.detokenizer
         self._stop_tokens = owner.tokenizer.stop_tokens
-        self._matcher = StopMatcher(order.stops, self._characters) if order.stops else None
+        self._matcher = StopMatcher(parsed.stops, self._detokenizer) if parsed.stops else None
         self._backlog = array("I")
         self._preamble = b""  # What must be written together with the next event.
         self.plans: list[tuple[float, Placement]] = []  # Each with the time that it took over.
@@ -71,10 +83,10 @@ class Stream:
 
     @property
     def prompt_tokens(self) -> int:
-        return len(self.order.request.tokens) // TOKEN_BYTES
+        return len(self.parsed.request.tokens) // TOKEN_BYTES
 
     def place(self, placement: Placement) -> None:
-        if placement.is_hit_known and not (self.accepted or self.order.bookmark):
+        if placement.is_hit_known and not (self.accepted or self.parsed.resume_token):
             self.cached_tokens = min(placement.cached_tokens, self.prompt_tokens)
         self._placement = placement
         self._outline = Outline(
@@ -82,7 +94,7 @@ class Stream:
         )
         self.plans.append((time.monotonic(), placement))
         if self.accepted:
-            self._owner.ledger.write(self.record("moved", placement=placement))
+            self._owner.request_log.write(self.record("moved", placement=placement))
             self._sign()
 
     def note_cache_hit(self, cached_tokens: int) -> None:
@@ -97,31 +109,34 @@ class Stream:
             self._placement = granted.with_cache_hit(cached_tokens)
             self._outline = replace(self._outline, transport=self._placement.transport)
             self.plans[-1] = self.plans[-1][0], self._placement
-            if granted.awaits_prefix and (len(self.plans) > 1 or self.order.bookmark):
-                self._owner.ledger.write(self.record("measured", placement=self._placement))
+            if granted.awaits_prefix and (len(self.plans) > 1 or self.parsed.resume_token):
+                self._owner.request_log.write(self.record("measured", placement=self._placement))
 
     def accept(self) -> None:
-        order, mark, plan = self.order, self.order.bookmark, self._placement
+        parsed, mark, plan = self.parsed, self.parsed.resume_token, self._placement
         self.accepted, self.accepted_s = True, time.monotonic()
-        self._owner.ledger.write(self.record("resumed" if mark else "accepted", placement=plan))
-        if order.streamed:
+        self._owner.request_log.write(self.record("resumed" if mark else "accepted", placement=plan))
+        if parsed.streamed:
             stem = self._sign()
             # SDKs add up the deltas, so a second role would be appended to the first.
-            usual, self.pen.pattern = self.pen.pattern, self._shape.event_pattern(stem, with_role=not mark)
-            opening, self.pen.pattern = self._event(0, self.end), usual
-            if not order.is_resumable:
+            usual, self.sse_encoder.pattern = (
+                self.sse_encoder.pattern,
+                self._formatter.event_pattern(stem, with_role=not mark),
+            )
+            opening, self.sse_encoder.pattern = self._event(0, self.end), usual
+            if not parsed.is_resumable:
                 # Benchmarks take the first event for the first token, so the role waits for it, as in vLLM.
-                self._preamble, opening = opening if order.chat else b"", b""
-            heartbeat = b"X-Heartbeat-Ms: %d\r\n" % round(order.request.heartbeat_s * 1000)
+                self._preamble, opening = opening if parsed.chat else b"", b""
+            heartbeat = b"X-Heartbeat-Ms: %d\r\n" % round(parsed.request.heartbeat_s * 1000)
             self.connection.begin_events(
-                order.ticket.id, self._plan_header() + self._owner.health_headers + heartbeat, opening
+                parsed.parsed_id.id, self._plan_header() + self._owner.health_headers + heartbeat, opening
             )
         self.on_flow()
 
     def take(self, tokens: list[int], end: int) -> None:
         if self.end or self.closed:
             return
-        if end and time.monotonic() > self.order.request.deadline_s:
+        if end and time.monotonic() > self.parsed.request.deadline_s:
             # This process was frozen. Its client may have been told elsewhere that the request failed.
             self.fail(DEADLINE)
             return
@@ -136,27 +151,27 @@ class Stream:
 
     def start_afresh(self) -> None:
         del self._backlog[:]
-        self._matcher = self._matcher and StopMatcher(self.order.stops, self._characters)
+        self._matcher = self._matcher and StopMatcher(self.parsed.stops, self._detokenizer)
 
     def send_keep_alive(self) -> None:
         self.connection.send(KEEP_ALIVE)
-        if not (self.order.is_resumable or self._preamble.startswith(END_OF_COMMENT)):
-            self._preamble, self.pen.write = END_OF_COMMENT + self._preamble, None
+        if not (self.parsed.is_resumable or self._preamble.startswith(END_OF_COMMENT)):
+            self._preamble, self.sse_encoder.write = END_OF_COMMENT + self._preamble, None
 
     def fail(self, error: ApiError, event: Event = "failed") -> None:
         self._owner.withdraw(self)
         self._close(event, error.code)
         if not self.accepted:
             self.connection.refuse(error)
-        elif self.order.streamed:
-            told = error.for_a_resume() if self.order.bookmark else error
+        elif self.parsed.streamed:
+            told = error.for_a_resume() if self.parsed.resume_token else error
             self.connection.end_events(self._with_preamble(b"data: %b\n\n" % told.body))
         else:
-            self.connection.refuse(error, self.order.ticket.id)
+            self.connection.refuse(error, self.parsed.parsed_id.id)
 
     def fail_for_a_bug(self) -> None:
         """After an exception. The core never delivers a token twice, so to carry on would leave a hole."""
-        log.exception("a reply could not be written", extra={"request": self.order.ticket.id})
+        log.exception("a reply could not be written", extra={"request": self.parsed.parsed_id.id})
         if not self.closed:
             self.fail(BUG)
         elif self.connection.responder is self:
@@ -178,19 +193,19 @@ class Stream:
         now_ms = int(time.time() * 1000)
         since_first_ms = int((time.monotonic() - self.first_token_s) * 1000)
         return Record(
-            id=self.order.ticket.id,
-            page=self.order.ticket.page,
+            id=self.parsed.parsed_id.id,
+            page=self.parsed.parsed_id.page,
             event=event,
             at_ms=now_ms,
             scheduler=self._owner.name,
-            leg=self.leg,
+            connection_number=self.connection_number,
             prompt_tokens=self.prompt_tokens,
             cached_tokens=self.cached_tokens,
-            completion_tokens=self.pen.position,
+            completion_tokens=self.sse_encoder.position,
             first_token_ms=now_ms - since_first_ms if self.first_token_s else 0,
             reason=reason,
             placement=placement,
-            verdict=event if event in ("failed", "cancelled") and not self.order.is_resumable else None,
+            verdict=event if event in ("failed", "cancelled") and not self.parsed.is_resumable else None,
             inherited=self._outline if event == "resumed" else None,
             connection=self._number,
         )
@@ -201,41 +216,45 @@ class Stream:
             # Its client may have been told elsewhere that the request failed, and a completion is final.
             self.fail(HUNG_UP, "cancelled")
             return
-        if not self.order.streamed:
+        if not self.parsed.streamed:
             if self.end:
                 self._answer_whole()
             return
         while len(self._backlog) >= 2 * _EVENT_TOKENS and not connection.congested:
-            count = self._characters.whole(self._backlog[:_EVENT_TOKENS])
+            count = self._detokenizer.whole(self._backlog[:_EVENT_TOKENS])
             connection.send(self._event(count or _EVENT_TOKENS, GOES_ON))
         if not connection.congested:
             if self.end:
                 self._finish_events()
-            elif count := self._characters.whole(self._backlog):
+            elif count := self._detokenizer.whole(self._backlog):
                 connection.send(self._event(count, GOES_ON))
         is_held_up = connection.congested or self._matcher or self._backlog or self._preamble
-        is_direct = self.first_token_s and connection.chunked and not self.order.with_running_usage
-        self.pen.write = connection.transport.write if is_direct and not (is_held_up or self.end) else None
+        is_direct = self.first_token_s and connection.chunked and not self.parsed.with_running_usage
+        self.sse_encoder.write = (
+            connection.transport.write if is_direct and not (is_held_up or self.end) else None
+        )
 
     def _finish_events(self) -> None:
         reason = FINISH_REASON_OF[self.end]
-        finish = self._shape.finish_event(reason, self._stop_reason())
+        finish = self._formatter.finish_event(reason, self._stop_reason())
         last = self._event(len(self._backlog), self.end) if self._backlog else b""
         last += self._with_preamble(self._with_running_usage(finish))
-        if self.order.with_usage:
-            last += self._shape.usage_event(usage(self.prompt_tokens, self.cached_tokens, self.pen.position))
+        if self.parsed.with_usage:
+            last += self._formatter.usage_event(
+                usage(self.prompt_tokens, self.cached_tokens, self.sse_encoder.position)
+            )
         self._close("completed", reason)  # First, so that no client sees an ending that is not on record.
         self.connection.end_events(last + DONE)
 
     def _answer_whole(self) -> None:
         reason = FINISH_REASON_OF[self.end]
         text, token_ids = self._text(self._backlog, self.end), to_json(self._backlog.tolist())[1:-1]
-        self.pen.position += len(self._backlog)
-        used = usage(self.prompt_tokens, self.cached_tokens, self.pen.position)
+        self.sse_encoder.position += len(self._backlog)
+        used = usage(self.prompt_tokens, self.cached_tokens, self.sse_encoder.position)
         self._close("completed", reason)
-        body = self._shape.whole(text, token_ids, reason, self._stop_reason(), used)
+        body = self._formatter.whole(text, token_ids, reason, self._stop_reason(), used)
         self.connection.respond(
-            200, body, self.order.ticket.id, self._plan_header() + self._owner.health_headers
+            200, body, self.parsed.parsed_id.id, self._plan_header() + self._owner.health_headers
         )
 
     def _plan_header(self) -> bytes:
@@ -247,7 +266,7 @@ class Stream:
     def _event(self, count: int, end: int) -> bytes:
         tokens = self._backlog[:count]
         del self._backlog[:count]
-        event = self.pen.event(tokens, self._text(tokens, end), end, time.monotonic())
+        event = self.sse_encoder.event(tokens, self._text(tokens, end), end, time.monotonic())
         return self._with_preamble(self._with_running_usage(event))
 
     def _with_preamble(self, event: bytes) -> bytes:
@@ -255,19 +274,19 @@ class Stream:
         return preamble + event
 
     def _with_running_usage(self, event: bytes) -> bytes:
-        if not self.order.with_running_usage:
+        if not self.parsed.with_running_usage:
             return event
-        used = usage(self.prompt_tokens, self.cached_tokens, self.pen.position)
+        used = usage(self.prompt_tokens, self.cached_tokens, self.sse_encoder.position)
         return b'%b,"usage":%b}\n\n' % (event.removesuffix(b"}\n\n"), to_json(used))
 
     def _text(self, tokens: "array[int]", end: int) -> bytes:
         if end and self._matcher and (cut := self._matcher.cut_characters):
-            return to_json("".join(self._characters.pieces(tokens))[:-cut])[1:-1]
+            return to_json("".join(self._detokenizer.pieces(tokens))[:-cut])[1:-1]
         if end == STOPPED and tokens and tokens[-1] in self._stop_tokens:
             tokens = tokens[:-1]
         if end:
-            tokens = tokens[: self._characters.whole(tokens)]
-        return to_json(self._characters.text(tokens))[1:-1]
+            tokens = tokens[: self._detokenizer.whole(tokens)]
+        return to_json(self._detokenizer.text(tokens))[1:-1]
 
     def _stop_reason(self) -> StopReason:
         if self._matcher and self._matcher.matched:
@@ -276,12 +295,16 @@ class Stream:
 
     def _sign(self) -> bytes:
         stem = b""
-        if self.order.is_resumable:
+        if self.parsed.is_resumable:
             stem = event_stem(
-                self.order.ticket.id, self.leg, self.cached_tokens, self._outline, self._transcript_mark()
+                self.parsed.parsed_id.id,
+                self.connection_number,
+                self.cached_tokens,
+                self._outline,
+                self._transcript_mark(),
             )
-        self.pen.key = stem and self._owner.notary.event_key(self.order.fingerprint, stem)
-        self.pen.pattern = self._shape.event_pattern(stem)
+        self.sse_encoder.key = stem and self._owner.id_signer.event_key(self.parsed.fingerprint, stem)
+        self.sse_encoder.pattern = self._formatter.event_pattern(stem)
         return stem
 
     def _transcript_mark(self) -> str:
@@ -289,5 +312,5 @@ class Stream:
         return ""
 
     def _close(self, event: Event, reason: str) -> None:
-        self.closed, self.pen.write = True, None
+        self.closed, self.sse_encoder.write = True, None
         self._owner.forget(self, event, reason)

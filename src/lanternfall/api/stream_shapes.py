@@ -8,8 +8,8 @@ from typing import Any
 
 import msgspec
 
-from lanternfall.api.preprocessor import Order
-from lanternfall.api.tokenizer_characters import Characters
+from lanternfall.api.preprocessor import ParsedRequest
+from lanternfall.api.tokenizer_characters import IncrementalDetokenizer
 from lanternfall.native.events import HOLE
 
 DONE = b"data: [DONE]\n\n"
@@ -24,11 +24,11 @@ StopReason = str | int | None  # As in vLLM: the stop string or token, unless it
 to_json = msgspec.json.encode
 
 
-def spell(characters: Characters) -> list[bytes | None]:
+def spell(detokenizer: IncrementalDetokenizer) -> list[bytes | None]:
     """Each token's text as a piece of JSON, or `None` if it holds only part of a character."""
-    fragments = characters.fragments
+    fragments = detokenizer.fragments
     return [
-        None if token in fragments else to_json(text)[1:-1] for token, text in enumerate(characters.texts)
+        None if token in fragments else to_json(text)[1:-1] for token, text in enumerate(detokenizer.texts)
     ]
 
 
@@ -45,22 +45,22 @@ def usage(prompt_tokens: int, cached_tokens: int | None, completion_tokens: int)
     }
 
 
-class Shape:
+class ResponseFormatter:
     """How one reply is written. Text is passed already escaped, and ids already joined."""
 
     __slots__ = ("_chat", "_head", "_token_ids")
 
-    def __init__(self, order: Order, model: str) -> None:
-        chat_kind = "chat.completion.chunk" if order.streamed else "chat.completion"
+    def __init__(self, parsed: ParsedRequest, model: str) -> None:
+        chat_kind = "chat.completion.chunk" if parsed.streamed else "chat.completion"
         head = {
-            "id": order.ticket.id,
-            "object": chat_kind if order.chat else "text_completion",
-            "created": order.ticket.arrived_ms // 1000,
-            "model": order.request.adapter or model,
+            "id": parsed.parsed_id.id,
+            "object": chat_kind if parsed.chat else "text_completion",
+            "created": parsed.parsed_id.arrived_ms // 1000,
+            "model": parsed.request.adapter or model,
         }
-        self._head, self._chat = to_json(head)[:-1], order.chat
+        self._head, self._chat = to_json(head)[:-1], parsed.chat
         # `%.0b` takes the ids, and omits them.
-        self._token_ids = b',"token_ids":[%b]' if order.with_token_ids else b"%.0b"
+        self._token_ids = b',"token_ids":[%b]' if parsed.with_token_ids else b"%.0b"
 
     def event_pattern(self, stem: bytes, *, with_role: bool = False) -> bytes:
         """For a `Pen`. With no stem, events have no id."""

@@ -8,12 +8,12 @@ is the same however the tokens are batched.
 from bisect import bisect_left, bisect_right
 from itertools import accumulate
 
-from lanternfall.api.tokenizer_characters import Characters
+from lanternfall.api.tokenizer_characters import IncrementalDetokenizer
 
 
 class StopMatcher:
-    def __init__(self, stops: list[str], characters: Characters) -> None:
-        self._stops, self._characters = stops, characters
+    def __init__(self, stops: list[str], detokenizer: IncrementalDetokenizer) -> None:
+        self._stops, self._detokenizer = stops, detokenizer
         self._held: list[int] = []
         self.matched: str | None = None
         self.cut_characters = 0  # Once a stop has matched: how much of the released text is not to be shown.
@@ -21,7 +21,7 @@ class StopMatcher:
     def release(self, tokens: list[int], last: bool) -> list[int]:
         """The tokens that can now be sent. After a match, they run to the one that completed it."""
         held = self._held + tokens
-        pieces = self._characters.pieces(held)
+        pieces = self._detokenizer.pieces(held)
         text, ends = "".join(pieces), list(accumulate(map(len, pieces)))
         if found := {stop: at + len(stop) for stop in self._stops if (at := text.find(stop)) >= 0}:
             # As in vLLM, the one that is completed first wins, and then the one that was listed first.
@@ -30,7 +30,7 @@ class StopMatcher:
             self.cut_characters = ends[final] - found[stop] + len(stop)
             return held[: final + 1]
         clear = bisect_right(ends, min(_opening(text, stop) for stop in self._stops))
-        clear = len(held) if last else self._characters.whole(held[:clear])
+        clear = len(held) if last else self._detokenizer.whole(held[:clear])
         self._held = held[clear:]
         return held[:clear]
 

@@ -16,8 +16,8 @@ from functools import partial
 from typing import TypeVar
 
 from lanternfall.api.errors import BUG, CROWDED, ApiError
-from lanternfall.api.http import MAX_WAIT_FOR_CPU_S, Connection
-from lanternfall.api.tenants import Quota, Usage
+from lanternfall.api.http import MAX_WAIT_FOR_CPU_S, HttpConnection
+from lanternfall.api.tenants import PoolUsage, Quota
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")
@@ -25,7 +25,7 @@ T = TypeVar("T")
 # Tokenising one endless word of this size took 52 ms, and one of 4 MiB 3.3 s, which no stream may wait for.
 INLINE_BODY_BYTES = 256 * 1024
 _MAX_WAIT_FOR_THREAD_S = 20.0
-_MIN_ERRAND_BYTES = 8192  # About what a task and its frames take.
+_MIN_TASK_BYTES = 8192  # About what a task and its frames take.
 _COSTLY_CPU_SHARE = 0.2
 
 
@@ -36,7 +36,7 @@ class _Worker:
         self._thread, self._turn = ThreadPoolExecutor(1), asyncio.Lock()
         self._rested_s = 0.0
 
-    async def run(self, connection: Connection, quota: Quota, work: Callable[[], T]) -> T:
+    async def run(self, connection: HttpConnection, quota: Quota, work: Callable[[], T]) -> T:
         def timed() -> T:
             started_s = time.thread_time()
             try:
@@ -53,7 +53,7 @@ class _Worker:
             return await asyncio.wrap_future(self._thread.submit(timed))
 
 
-class Errands:
+class TaskPool:
     """Tasks, each of which owes a connection its answer, and is charged to a quota until it has given it."""
 
     def __init__(self) -> None:
@@ -62,19 +62,19 @@ class Errands:
         self._turns: defaultdict[Quota, asyncio.Lock] = defaultdict(asyncio.Lock)
 
     def start(
-        self, connection: Connection, usage: Usage, amount: int, errand: Callable[[], Awaitable[None]]
+        self, connection: HttpConnection, usage: PoolUsage, amount: int, handle: Callable[[], Awaitable[None]]
     ) -> None:
         if not usage.has_room(amount):
             raise replace(CROWDED)
         usage.add(amount)
-        task = asyncio.create_task(_answer(connection, errand))
+        task = asyncio.create_task(_answer(connection, handle))
         self.tasks.add(task)
         task.add_done_callback(self.tasks.discard)
         task.add_done_callback(lambda _: usage.add(-amount))
 
     async def in_turn(
         self,
-        connection: Connection,
+        connection: HttpConnection,
         work: Callable[[], Awaitable[T]],
         clock: Callable[[], float] = time.thread_time,
     ) -> T:
@@ -90,7 +90,7 @@ class Errands:
                 # That includes what the loop did for others meanwhile, which only makes the rest longer.
                 await asyncio.sleep((clock() - started_s) * (1 / _COSTLY_CPU_SHARE - 1))
 
-    async def work(self, connection: Connection, size_bytes: int, work: Callable[[], T]) -> T:
+    async def work(self, connection: HttpConnection, size_bytes: int, work: Callable[[], T]) -> T:
         """As `read`, for an errand that has already started."""
         quota, started_s = connection.quota, time.monotonic()
         if size_bytes > INLINE_BODY_BYTES:
@@ -102,22 +102,22 @@ class Errands:
 
     def finish(
         self,
-        connection: Connection,
+        connection: HttpConnection,
         size_bytes: int,
         work: Callable[[], Awaitable[T]],
         then: Callable[[T], None],
     ) -> None:
         """Holds a body of that size while `work` runs, and goes on only if the client is still there."""
 
-        async def errand() -> None:
+        async def handle() -> None:
             result = await work()
             if not connection.closing:
                 then(result)
 
-        self.start(connection, connection.quota.buffered_bytes, max(size_bytes, _MIN_ERRAND_BYTES), errand)
+        self.start(connection, connection.quota.buffered_bytes, max(size_bytes, _MIN_TASK_BYTES), handle)
 
     def read(
-        self, connection: Connection, size_bytes: int, work: Callable[[], T], then: Callable[[T], None]
+        self, connection: HttpConnection, size_bytes: int, work: Callable[[], T], then: Callable[[T], None]
     ) -> None:
         """Works on a body at once if it is small, and otherwise on a thread: the tokenizer frees the GIL."""
         if size_bytes <= INLINE_BODY_BYTES:
@@ -126,9 +126,9 @@ class Errands:
             self.finish(connection, size_bytes, partial(self.work, connection, size_bytes, work), then)
 
 
-async def _answer(connection: Connection, errand: Callable[[], Awaitable[None]]) -> None:
+async def _answer(connection: HttpConnection, handle: Callable[[], Awaitable[None]]) -> None:
     try:
-        await errand()
+        await handle()
     except ApiError as error:
         connection.refuse(error)
     except Exception:

@@ -15,10 +15,10 @@ from typing import TYPE_CHECKING, TypeVar
 
 from lanternfall.api import errors
 from lanternfall.api.errors import ApiError
-from lanternfall.api.http import Connection, HttpRequest
-from lanternfall.api.preprocessor import Intake, Order
-from lanternfall.api.task_pool import Errands
-from lanternfall.api.tenants_keys import STRANGERS, Account
+from lanternfall.api.http import HttpConnection, HttpRequest
+from lanternfall.api.preprocessor import ParsedRequest, Preprocessor
+from lanternfall.api.task_pool import TaskPool
+from lanternfall.api.tenants_keys import UNAUTHENTICATED, Account
 from lanternfall.protocol.messages_engines import Render, Rendered
 from lanternfall.protocol.request_generation import RenderedPrompt
 
@@ -36,51 +36,55 @@ _MAX_FAILURES = 4
 
 
 class EngineRendering:
-    def __init__(self, scheduler: "Scheduler", intake: Intake, errands: Errands) -> None:
-        self._scheduler, self._intake, self._errands = scheduler, intake, errands
+    def __init__(self, scheduler: "Scheduler", preprocessor: Preprocessor, task_pool: TaskPool) -> None:
+        self._scheduler, self._preprocessor, self._task_pool = scheduler, preprocessor, task_pool
         self._answers: dict[int, asyncio.Queue[Rendered]] = {}
         scheduler.handlers[Rendered] = self._on_rendered
 
-    async def order(self, connection: Connection, http: HttpRequest, account: Account, chat: bool) -> Order:
+    async def parse(
+        self, connection: HttpConnection, http: HttpRequest, account: Account, chat: bool
+    ) -> ParsedRequest:
         work = self._worker(connection, http)
-        order = partial(self._intake.order, http, account, chat)
-        if not await work(partial(self._intake.has_text, http, chat)):
-            return await work(order)
-        if resumed := self._intake.resumed_ticket(http, account):
+        parsed = partial(self._preprocessor.parse, http, account, chat)
+        if not await work(partial(self._preprocessor.has_text, http, chat)):
+            return await work(parsed)
+        if resumed := self._preprocessor.resumed_id(http, account):
             # An event id is signed over its prompt, so it proves our own rendering right. That needs no engine
             # to be alive, and keeps the date that a template printed before midnight.
             with suppress(ApiError):
-                return await work(order)
-        left_s = self._intake.time_left_s(http, account)
+                return await work(parsed)
+        left_s = self._preprocessor.time_left_s(http, account)
         wait_s = max(left_s, _MIN_RESUME_WAIT_S) if resumed else min(left_s, _MAX_WAIT_S)
         resumed_id = resumed.id if resumed else ""
         rendered = await self._render(connection, http, wait_s, is_for_chat_route=chat, resumed_id=resumed_id)
-        return await work(partial(order, rendered=rendered))
+        return await work(partial(parsed, rendered=rendered))
 
-    async def preview(self, connection: Connection, http: HttpRequest, account: Account | None) -> bytes:
+    async def preview(self, connection: HttpConnection, http: HttpRequest, account: Account | None) -> bytes:
         work, rendered = self._worker(connection, http), None
-        if await work(partial(self._intake.has_text, http, None)):
+        if await work(partial(self._preprocessor.has_text, http, None)):
             render = partial(self._render, connection, http, _MAX_WAIT_S)
             # A caller with no key may keep only a small share of one engine's renderer busy.
             rendered = await (
-                render() if account else self._errands.in_turn(connection, render, time.monotonic)
+                render() if account else self._task_pool.in_turn(connection, render, time.monotonic)
             )
-        cache_domain = account.cache_domain if account else STRANGERS
-        return await work(partial(self._intake.preview, http, cache_domain, rendered))
+        cache_domain = account.cache_domain if account else UNAUTHENTICATED
+        return await work(partial(self._preprocessor.preview, http, cache_domain, rendered))
 
-    def _worker(self, connection: Connection, http: HttpRequest) -> Callable[[Callable[[], T]], Awaitable[T]]:
-        return partial(self._errands.work, connection, len(http.body))
+    def _worker(
+        self, connection: HttpConnection, http: HttpRequest
+    ) -> Callable[[Callable[[], T]], Awaitable[T]]:
+        return partial(self._task_pool.work, connection, len(http.body))
 
     async def _render(
         self,
-        connection: Connection,
+        connection: HttpConnection,
         http: HttpRequest,
         wait_s: float,
         *,
         is_for_chat_route: bool = False,
         resumed_id: str = "",
     ) -> RenderedPrompt:
-        ask = Render(self._scheduler.port.rng.getrandbits(63), bytes(http.body), is_for_chat_route)
+        ask = Render(self._scheduler.io.rng.getrandbits(63), bytes(http.body), is_for_chat_route)
         self._answers[ask.id] = asyncio.Queue()
         try:
             async with asyncio.timeout(wait_s), connection.quota.renders:
@@ -91,7 +95,7 @@ class EngineRendering:
         finally:
             del self._answers[ask.id]
 
-    async def _ask_pods(self, connection: Connection, ask: Render, is_resume: bool) -> RenderedPrompt:
+    async def _ask_pods(self, connection: HttpConnection, ask: Render, is_resume: bool) -> RenderedPrompt:
         asked: list[str] = []
         timeout_s, failures, had_pod_s = _FIRST_TIMEOUT_S, 0, time.monotonic()
         while not connection.closing:
@@ -101,7 +105,7 @@ class EngineRendering:
                 await asyncio.sleep(_POLL_S)
                 continue
             asked.append(pod)
-            self._scheduler.port.send(pod, ask)
+            self._scheduler.io.send(pod, ask)
             try:
                 answer = await asyncio.wait_for(self._answers[ask.id].get(), timeout_s)
             except TimeoutError:
@@ -118,10 +122,10 @@ class EngineRendering:
 
     def _choose_pod(self, asked: list[str]) -> str | None:
         """One of the nearest, among those that have been asked least. A draining pod will do."""
-        rng = self._scheduler.port.rng
+        rng = self._scheduler.io.rng
         ranked = [
             (asked.count(pod.name), pod.region.rtt_s, rng.random(), pod.name)
-            for pod in self._scheduler.view.pods.values()
+            for pod in self._scheduler.cluster_state.pods.values()
             if pod.up and not pod.load.fault
         ]
         return min(ranked)[-1] if ranked else None

@@ -22,14 +22,14 @@ from math import inf
 from lanternfall.config.fleet import Tenant
 
 MIB = 1024 * 1024
-MAX_CONNECTIONS, MAX_STRANGER_CONNECTIONS = 50_000, 4096
-MAX_BUFFERED_BYTES, MAX_STRANGER_BYTES = 128 * MIB, 16 * MIB
+MAX_CONNECTIONS, MAX_UNAUTHENTICATED_CONNECTIONS = 50_000, 4096
+MAX_BUFFERED_BYTES, MAX_UNAUTHENTICATED_BYTES = 128 * MIB, 16 * MIB
 MAX_PROMPT_BYTES = 2048 * MIB
 MAX_LOOKUPS = 2048
 # An engine renders on one thread, so this bounds how far one caller's backlog can delay another's prompts.
 MAX_RENDERS = 16
 # Shares of the event loop's time. What is left over is for the scheduler's own work, and for other tenants.
-TENANTS_CPU_SHARE, STRANGERS_CPU_SHARE, PROBES_CPU_SHARE, OPERATOR_CPU_SHARE = 0.5, 0.05, 0.05, 0.25
+TENANTS_CPU_SHARE, UNAUTHENTICATED_CPU_SHARE, PROBES_CPU_SHARE, OPERATOR_CPU_SHARE = 0.5, 0.05, 0.05, 0.25
 _BURST_S = 0.05  # Of CPU time, which a caller that has been quiet may use at once.
 _MAX_DELIVERY_DEBT_S, _MAX_DELIVERY_CHARGE_S = 0.25, 0.005
 _MAX_CHARGE_S = 0.1  # Work that seems to take longer was interrupted: the process was paused or preempted.
@@ -43,7 +43,7 @@ class Pool:
 
 
 @dataclass(slots=True)
-class Usage:
+class PoolUsage:
     """One caller's part of a pool."""
 
     pool: Pool
@@ -81,7 +81,7 @@ class CpuBudget:
 
     def is_free(self, now_s: float) -> bool:
         """Whether new work may run at once."""
-        return not self.waiting and (self._least_credit_s > 0 or self._refill(now_s) > 0)
+        return not self.waiting and (self._min_credit_s > 0 or self._refill(now_s) > 0)
 
     def charge(self, started_s: float, unmeasured_s: float = 0.0) -> None:
         """For work from then until now, and for what it costs the kernel or a later turn of the loop."""
@@ -103,7 +103,7 @@ class CpuBudget:
             self._sleep()
 
     @property
-    def _least_credit_s(self) -> float:
+    def _min_credit_s(self) -> float:
         return min(self._credit_s, self._delivery_credit_s)
 
     def _refill(self, now_s: float) -> float:
@@ -111,7 +111,7 @@ class CpuBudget:
             self._credit_s = min(self._credit_s + elapsed_s * self.share, _BURST_S)
             self._delivery_credit_s = min(self._delivery_credit_s + elapsed_s * self._share, _BURST_S)
             self._updated_s = now_s
-        return self._least_credit_s
+        return self._min_credit_s
 
     def _sleep(self) -> None:
         # The share may grow meanwhile, so no sleep is long.
@@ -121,7 +121,7 @@ class CpuBudget:
     def _give_turns(self) -> None:
         self._refill(time.monotonic())
         try:
-            while self.waiting and self._least_credit_s > 0:
+            while self.waiting and self._min_credit_s > 0:
                 take_turn = next(iter(self.waiting))
                 del self.waiting[take_turn]
                 take_turn()
@@ -135,28 +135,30 @@ class CpuBudget:
 @dataclass(slots=True, eq=False)
 class Quota:
     cpu: CpuBudget
-    buffered_bytes: Usage  # Bodies not yet dealt with, and whole responses not yet read.
-    connections: Usage | None  # None for strangers, whose oldest connection makes way for a new one.
-    prompt_bytes: Usage  # Of open streams.
-    lookups: Usage
+    buffered_bytes: PoolUsage  # Bodies not yet dealt with, and whole responses not yet read.
+    connections: PoolUsage | None  # None for strangers, whose oldest connection makes way for a new one.
+    prompt_bytes: PoolUsage  # Of open streams.
+    lookups: PoolUsage
     renders: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(MAX_RENDERS), init=False)
 
 
 class Quotas:
     def __init__(self, tenants: Sequence[Tenant], descriptors: int = 2 * MAX_CONNECTIONS) -> None:
         """`descriptors` is how many connections the process can afford in all."""
-        self.max_stranger_connections = min(MAX_STRANGER_CONNECTIONS, descriptors // 8)
-        operator_connections = self.max_stranger_connections // 8
-        descriptors -= self.max_stranger_connections + operator_connections
+        self.max_unauthenticated_connections = min(MAX_UNAUTHENTICATED_CONNECTIONS, descriptors // 8)
+        operator_connections = self.max_unauthenticated_connections // 8
+        descriptors -= self.max_unauthenticated_connections + operator_connections
         self.connections = Pool(min(MAX_CONNECTIONS, descriptors))
         self.buffered_bytes = Pool(MAX_BUFFERED_BYTES)
         self.prompt_bytes, self._lookups = Pool(MAX_PROMPT_BYTES), Pool(MAX_LOOKUPS)
         self._peers: set[CpuBudget] = set()
         self.of_tenant: dict[str, Quota] = {}
         self.set_tenants(tenants)
-        self.strangers = _alone(STRANGERS_CPU_SHARE, MAX_STRANGER_BYTES)
+        self.unauthenticated = _alone(UNAUTHENTICATED_CPU_SHARE, MAX_UNAUTHENTICATED_BYTES)
         self.probes = _alone(PROBES_CPU_SHARE, 0)
-        self.operator = _alone(OPERATOR_CPU_SHARE, MAX_STRANGER_BYTES, operator_connections, MAX_LOOKUPS // 2)
+        self.operator = _alone(
+            OPERATOR_CPU_SHARE, MAX_UNAUTHENTICATED_BYTES, operator_connections, MAX_LOOKUPS // 2
+        )
 
     def set_tenants(self, tenants: Sequence[Tenant]) -> None:
         """A tenant keeps its quota, and so stays charged for what it holds."""
@@ -170,11 +172,15 @@ class Quotas:
                 quota.cpu.set_share(cpu_share, tenant.weight)
             else:
                 cpu = CpuBudget(cpu_share, tenant.weight, self._peers)
-                self.of_tenant[tenant.name] = Quota(cpu, *map(Usage, pools))
+                self.of_tenant[tenant.name] = Quota(cpu, *map(PoolUsage, pools))
 
 
 def _alone(cpu_share: float, buffered_bytes: int, connections: int | None = None, lookups: int = 0) -> Quota:
-    held = None if connections is None else Usage(Pool(connections))
+    held = None if connections is None else PoolUsage(Pool(connections))
     return Quota(
-        CpuBudget(cpu_share), Usage(Pool(buffered_bytes)), held, Usage(Pool(0)), Usage(Pool(lookups))
+        CpuBudget(cpu_share),
+        PoolUsage(Pool(buffered_bytes)),
+        held,
+        PoolUsage(Pool(0)),
+        PoolUsage(Pool(lookups)),
     )

@@ -15,7 +15,7 @@ from lanternfall.api.errors import ApiError
 from lanternfall.api.tenants import Quota, Quotas
 from lanternfall.config.fleet import Fleet, Tenant
 
-STRANGERS = "strangers"  # The cache domain of all who call `/tokenize` without a key.
+UNAUTHENTICATED = "strangers"  # The cache domain of all who call `/tokenize` without a key.
 BAD_KEY = ApiError(401, "invalid_api_key", "Send a valid key as `Authorization: Bearer KEY`.")
 
 
@@ -101,7 +101,7 @@ def cache_domains(fleet: Fleet) -> list[str]:
     weights = defaultdict[str, float](float)
     for tenant in fleet.tenants:
         weights[_cache_domain(tenant)] += tenant.weight
-    return [*sorted(weights, key=lambda domain: -weights[domain]), STRANGERS]
+    return [*sorted(weights, key=lambda domain: -weights[domain]), UNAUTHENTICATED]
 
 
 def _cache_domain(tenant: Tenant) -> str:

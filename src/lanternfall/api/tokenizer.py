@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 
 from lanternfall.api.tenants_keys import cache_domains
-from lanternfall.api.tokenizer_characters import Characters
+from lanternfall.api.tokenizer_characters import IncrementalDetokenizer
 from lanternfall.api.tokenizer_encoders import Encoder, build_encoders
 from lanternfall.api.tokenizer_model_files import ModelFiles
 from lanternfall.config.fleet import Fleet
@@ -43,10 +43,12 @@ class Tokenizer:
         return self._spelling[0]
 
     @cached_property
-    def characters(self) -> Characters:
+    def detokenizer(self) -> IncrementalDetokenizer:
         """How a reply is spelled. As in vLLM, control tokens such as its end have no text."""
         texts, fragments, controls = self._spelling
-        return Characters(["" if token in controls else text for token, text in enumerate(texts)], fragments)
+        return IncrementalDetokenizer(
+            ["" if token in controls else text for token, text in enumerate(texts)], fragments
+        )
 
     @cached_property
     def stop_tokens(self) -> dict[int, int | None]:

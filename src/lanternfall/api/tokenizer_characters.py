@@ -12,7 +12,7 @@ from collections.abc import Mapping, Sequence
 _decoder = codecs.getincrementaldecoder("utf-8")
 
 
-class Characters:
+class IncrementalDetokenizer:
     def __init__(self, texts: Sequence[str], fragments: Mapping[int, bytes]) -> None:
         """`fragments` are the bytes of the tokens that are not valid UTF-8 alone."""
         self.texts, self.fragments = texts, fragments

@@ -16,7 +16,7 @@ _TRACEPARENT = re.compile(
 )
 
 
-class Context(NamedTuple):
+class TraceContext(NamedTuple):
     trace_id: bytes
     parent_id: bytes  # Empty if the trace starts here.
 
@@ -27,10 +27,10 @@ def is_sampled(request_id: str, traceparent: bytes, ratio: float) -> bool:
     return crc32(request_id.encode()) < ratio * 2**32
 
 
-def context_of(request_id: str, traceparent: bytes) -> Context:
+def context_of(request_id: str, traceparent: bytes) -> TraceContext:
     if header := _read(traceparent):
-        return Context(bytes.fromhex(header["trace"].decode()), bytes.fromhex(header["parent"].decode()))
-    return Context(blake2s(request_id.encode(), digest_size=16).digest(), b"")
+        return TraceContext(bytes.fromhex(header["trace"].decode()), bytes.fromhex(header["parent"].decode()))
+    return TraceContext(blake2s(request_id.encode(), digest_size=16).digest(), b"")
 
 
 def _read(traceparent: bytes) -> re.Match[bytes] | None:

@@ -7,12 +7,12 @@ from lanternfall.protocol.request import Placement
 
 
 @dataclass(slots=True)
-class Visit:
+class RequestTrace:
     request_id: str
     tenant: str
     traceparent: bytes
     chat: bool
-    leg: int  # How many times it had been resumed.
+    connection_number: int  # How many times it had been resumed.
     event: Event
     reason: str
     prompt_tokens: int

@@ -12,7 +12,7 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from lanternfall.calibration.fit_hardware import Setting
+from lanternfall.calibration.fit_hardware import ProfileSetting
 from lanternfall.calibration.fit_points import Points
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet_errors import InputError
@@ -20,7 +20,7 @@ from lanternfall.config.fleet_objectives import Objectives
 
 FOLDS = 5
 _POOR_ERROR_PCT = 15.0
-_LEAST_POSITIVE_MS = 1e-9  # For the coefficients that a profile divides by.
+_MIN_POSITIVE_MS = 1e-9  # For the coefficients that a profile divides by.
 _POSITIVE = ("prefill_b_ms", "decode_d_ms")
 
 Array = NDArray[np.float64]
@@ -57,7 +57,7 @@ def cautions(fits: dict[str, Fit]) -> list[str]:
     return said
 
 
-def as_toml(name: str, fits: dict[str, Fit], settings: Sequence[Setting] = ()) -> str:
+def as_toml(name: str, fits: dict[str, Fit], settings: Sequence[ProfileSetting] = ()) -> str:
     lines = [f"[profiles.{name}]", *(f"# Caution: {caution}" for caution in cautions(fits))]
     for phase, fit in fits.items():
         errors = f"mean {fit.held_out_mean_pct:.1f}%, worst {fit.held_out_max_pct:.1f}%"
@@ -95,7 +95,7 @@ def _fit(phase: str, letters: str, rows: list[tuple[int, float, float, float]]) 
     values = {
         f"{phase}_{letter}_ms": float(f"{x:.4g}") for letter, x in zip(letters, _solve(terms), strict=True)
     }
-    values |= {key: max(values[key], _LEAST_POSITIVE_MS) for key in _POSITIVE if key in values}
+    values |= {key: max(values[key], _MIN_POSITIVE_MS) for key in _POSITIVE if key in values}
     return Fit(values, len(rows), round(float(errors_pct.mean()), 2), round(float(errors_pct.max()), 2))
 
 

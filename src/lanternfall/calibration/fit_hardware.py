@@ -28,7 +28,7 @@ _MAX_TRANSFER_S = 60.0
 _SALT = b"calibrate"
 
 
-class Setting(NamedTuple):
+class ProfileSetting(NamedTuple):
     key: str
     value: str | float
     source: str
@@ -41,7 +41,7 @@ async def describe(
     max_context: int,
     kv_bytes_per_token: int | None,
     usd_per_hour: float | None,
-) -> list[Setting]:
+) -> list[ProfileSetting]:
     """Empty for an engine whose metrics do not give the size of its KV cache."""
     async with aclosing(_client(url, key)) as engine:
         metrics = cache_metrics(await engine.metrics())
@@ -66,14 +66,18 @@ async def describe(
         (usd_per_hour, "Given.") if usd_per_hour else (_ASSUMED_USD_PER_HOUR, "Assumed. See --usd-per-hour.")
     )
     return [
-        Setting("engine", "server", "A stock engine,"),
-        Setting("lanes", 1, "which runs one batch at a time."),
-        Setting("kv_bytes_per_token", token_bytes, source),
-        Setting("memory_bytes", tokens * token_bytes, f"The engine reports room for {tokens:,} tokens."),
-        Setting("fabric_bytes_per_s", *fabric),
-        Setting("request_ms", request_ms, "Measured: how long a running stream waits for one more request."),
-        Setting("on_demand_usd_per_hour", *price),
-        Setting("spot_usd_per_hour", *price),
+        ProfileSetting("engine", "server", "A stock engine,"),
+        ProfileSetting("lanes", 1, "which runs one batch at a time."),
+        ProfileSetting("kv_bytes_per_token", token_bytes, source),
+        ProfileSetting(
+            "memory_bytes", tokens * token_bytes, f"The engine reports room for {tokens:,} tokens."
+        ),
+        ProfileSetting("fabric_bytes_per_s", *fabric),
+        ProfileSetting(
+            "request_ms", request_ms, "Measured: how long a running stream waits for one more request."
+        ),
+        ProfileSetting("on_demand_usd_per_hour", *price),
+        ProfileSetting("spot_usd_per_hour", *price),
     ]
 
 

@@ -15,14 +15,14 @@ Many = Annotated[float, Meta(ge=1, le=1e12)]
 Milliseconds = Annotated[float, Meta(ge=1e-6, le=1e12)]
 
 
-class Prefill(Struct, frozen=True, kw_only=True):
+class PrefillPoint(Struct, frozen=True, kw_only=True):
     batch: Many = 1
     new_tokens: Many  # This and the next are for each request.
     cached_tokens: Annotated[float, Meta(ge=0, le=1e12)] = 0
     latency_ms: Milliseconds
 
 
-class Decode(Struct, frozen=True, kw_only=True):
+class DecodePoint(Struct, frozen=True, kw_only=True):
     batch: Many
     context_tokens: Many  # Summed over the batch.
     step_ms: Milliseconds
@@ -30,13 +30,16 @@ class Decode(Struct, frozen=True, kw_only=True):
 
 @dataclass
 class Points:
-    prefill: list[Prefill] = field(default_factory=list)
-    decode: list[Decode] = field(default_factory=list)
+    prefill: list[PrefillPoint] = field(default_factory=list)
+    decode: list[DecodePoint] = field(default_factory=list)
 
     def save(self, directory: Path) -> None:
         try:
             directory.mkdir(parents=True, exist_ok=True)
-            for name, kind, points in (("prefill", Prefill, self.prefill), ("decode", Decode, self.decode)):
+            for name, kind, points in (
+                ("prefill", PrefillPoint, self.prefill),
+                ("decode", DecodePoint, self.decode),
+            ):
                 with (directory / f"{name}_points.csv").open("w", newline="") as file:
                     csv.writer(file).writerows(
                         [kind.__struct_fields__, *map(msgspec.structs.astuple, points)]
@@ -69,9 +72,9 @@ def _read(path: Path, by_config: dict[str, Points]) -> None:
             for row in rows:
                 points = by_config.setdefault(row.get("config") or "", Points())
                 if "latency_ms" in row:
-                    points.prefill.append(msgspec.convert(row, Prefill, strict=False))
+                    points.prefill.append(msgspec.convert(row, PrefillPoint, strict=False))
                 else:
-                    points.decode.append(msgspec.convert(row, Decode, strict=False))
+                    points.decode.append(msgspec.convert(row, DecodePoint, strict=False))
     except OSError as error:
         raise InputError(f"{path}: {error.strerror}") from None
     except (msgspec.ValidationError, csv.Error, UnicodeDecodeError) as error:

@@ -15,7 +15,7 @@ from typing import Any
 
 import aiohttp
 
-from lanternfall.calibration.fit_points import Decode, Points, Prefill
+from lanternfall.calibration.fit_points import DecodePoint, Points, PrefillPoint
 from lanternfall.config.fleet_errors import InputError
 
 _TOKEN_IDS = range(100, 1000)  # Ordinary tokens, in any vocabulary.
@@ -23,7 +23,7 @@ _TOKEN_IDS = range(100, 1000)  # Ordinary tokens, in any vocabulary.
 _PREFILL_SIZES = ((1, 0), (2, 0), (4, 0), (8, 0), (16, 0), (31, 0), (2, 8), (8, 8), (2, 24), (7, 24))
 _REPEATS = 3
 _TIMED_STEPS = 32
-_MOST_REPLY_TOKENS = 2048
+_MAX_REPLY_TOKENS = 2048
 _SILENCE_S = 300.0  # An engine on a CPU can take minutes over a long prompt.
 
 
@@ -43,14 +43,14 @@ class _Stream:
         return last_s - first_s, last - first, len(self.prompt) + (first + last) // 2
 
 
-class Engine:
+class ProbedEngine:
     def __init__(
         self, session: aiohttp.ClientSession, url: str, model: str, temperature: float | None
     ) -> None:
         self._session, self._url, self._rng = session, url, Random()
         self._settings = {"model": model} | ({} if temperature is None else {"temperature": temperature})
 
-    async def time_prefill(self, new_tokens: int, prefix_tokens: int = 0) -> Prefill | None:
+    async def time_prefill(self, new_tokens: int, prefix_tokens: int = 0) -> PrefillPoint | None:
         """The median of a few. With a prefix, `None` unless the engine says how much of it was cached."""
         prefix, timings = self._fresh(prefix_tokens), []
         if prefix:
@@ -61,11 +61,11 @@ class Engine:
                 return None
             new = max(prefix_tokens + new_tokens - (cached or 0), 1)
             timings.append(
-                Prefill(new_tokens=new, cached_tokens=cached or 0, latency_ms=round(latency_ms, 3))
+                PrefillPoint(new_tokens=new, cached_tokens=cached or 0, latency_ms=round(latency_ms, 3))
             )
         return sorted(timings, key=lambda timing: timing.latency_ms)[_REPEATS // 2]
 
-    async def time_decode(self, batch: int, prompt_tokens: int, max_tokens: int) -> Decode | None:
+    async def time_decode(self, batch: int, prompt_tokens: int, max_tokens: int) -> DecodePoint | None:
         """Only while every stream decodes. `None` if the engine would not run them all at once."""
         streams = [_Stream(self._fresh(prompt_tokens)) for _ in range(batch)]
 
@@ -102,7 +102,9 @@ class Engine:
         if not spans:
             return None
         step_ms = statistics.median(1000 * seconds / tokens for seconds, tokens, _ in spans)
-        return Decode(batch=batch, context_tokens=sum(span[2] for span in spans), step_ms=round(step_ms, 4))
+        return DecodePoint(
+            batch=batch, context_tokens=sum(span[2] for span in spans), step_ms=round(step_ms, 4)
+        )
 
     def _fresh(self, tokens: int) -> list[int]:
         return self._rng.choices(_TOKEN_IDS, k=tokens)
@@ -149,7 +151,7 @@ async def measure(
             async with session.get(f"{base}/models") as response:
                 listed = (await response.json())["data"]
             card = next((card for card in listed if card["id"] == model), listed[0])
-            engine = Engine(session, base, model or card["id"], temperature)
+            engine = ProbedEngine(session, base, model or card["id"], temperature)
             context = min(max_context, card.get("max_model_len") or max_context)
             return await _time_everything(engine, context, max_batch, tell)
     except (aiohttp.ClientError, OSError) as error:
@@ -159,7 +161,7 @@ async def measure(
 
 
 async def _time_everything(
-    engine: Engine, context: int, max_batch: int, tell: Callable[[str], None]
+    engine: ProbedEngine, context: int, max_batch: int, tell: Callable[[str], None]
 ) -> Points:
     points = Points()
     await engine.time_prefill(context // 16)  # The first requests pay for warming up.
@@ -169,7 +171,7 @@ async def _time_everything(
             tell(f"{prefill.new_tokens} new tokens on {prefill.cached_tokens}: {prefill.latency_ms:.1f} ms")
     for batch in sorted({1, max_batch // 4 or 1, max_batch // 2, max_batch}):
         for prompt in (context // 32, context // 8, context // 2):
-            if decode := await engine.time_decode(batch, prompt, min(context // 2, _MOST_REPLY_TOKENS)):
+            if decode := await engine.time_decode(batch, prompt, min(context // 2, _MAX_REPLY_TOKENS)):
                 points.decode.append(decode)
                 tell(f"{batch} streams on {decode.context_tokens} tokens: {decode.step_ms:.2f} ms a step")
     return points

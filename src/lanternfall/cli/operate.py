@@ -40,7 +40,7 @@ def calibrate(
     import asyncio
 
     from lanternfall.calibration.fit import as_toml, cautions, fit_phases
-    from lanternfall.calibration.fit_hardware import Setting, describe
+    from lanternfall.calibration.fit_hardware import ProfileSetting, describe
     from lanternfall.calibration.fit_points import read_points
     from lanternfall.calibration.probe import measure
 
@@ -50,7 +50,7 @@ def calibrate(
         raise InputError(f"--name may have letters, digits and hyphens, not {name}")
     if not engine and (peer or kv_bytes_per_token or usd_per_hour):
         raise InputError("--peer, --kv-bytes-per-token and --usd-per-hour are for an --engine")
-    settings: list[Setting] = []
+    settings: list[ProfileSetting] = []
     if engine:
         key = os.environ.get("OPENAI_API_KEY")
         settings = asyncio.run(describe(engine, peer, key, max_context, kv_bytes_per_token, usd_per_hour))

@@ -6,12 +6,12 @@ from typing import TYPE_CHECKING, Annotated
 import msgspec
 from typer import Argument, Option
 
-from lanternfall.cli.options import ClusterSecret, Json, State, Store, failure, find_cluster, watching
+from lanternfall.cli.options import ClusterSecret, Json, RunningState, Store, failure, find_cluster, watching
 from lanternfall.cli.options_node_options import DEFAULT_STATE, TlsDirectory
 
 if TYPE_CHECKING:
-    from lanternfall.dashboard.poller import Watch
-    from lanternfall.dashboard.server_chat import Ask
+    from lanternfall.dashboard.poller import Poller
+    from lanternfall.dashboard.server_chat import ChatRequest
 
 
 def chat(
@@ -19,7 +19,7 @@ def chat(
     region: Annotated[str | None, Option(help="Start at this region's schedulers.")] = None,
     max_tokens: Annotated[int, Option(min=1, max=128_000)] = 256,
     ignore_eos: Annotated[bool, Option("--ignore-eos", help="Never stop before the limit.")] = False,
-    state: State = DEFAULT_STATE,
+    state: RunningState = DEFAULT_STATE,
     store: Store = None,
     secret_file: ClusterSecret = None,
     tls: TlsDirectory = None,
@@ -28,7 +28,7 @@ def chat(
     """Talk to a running cluster. A reply carries on if its pod or its scheduler dies."""
     from functools import partial
 
-    from lanternfall.dashboard.server_chat import Ask, Said
+    from lanternfall.dashboard.server_chat import ChatRequest, Said
 
     def prompted() -> str | None:
         print("> " if sys.stdin.isatty() else "", end="", file=sys.stderr, flush=True)
@@ -39,15 +39,15 @@ def chat(
     for line in iter(prompted, None) if message is None else [message]:
         if line.strip():
             said.append(Said("user", line.removesuffix("\n")))
-            reply = partial(_print_reply, Ask(said, region, max_tokens, ignore_eos), as_json)
+            reply = partial(_print_reply, ChatRequest(said, region, max_tokens, ignore_eos), as_json)
             said.append(Said("assistant", watching(where, reply)))
 
 
-async def _print_reply(ask: "Ask", as_json: bool, watch: "Watch") -> str:
+async def _print_reply(ask: "ChatRequest", as_json: bool, poller: "Poller") -> str:
     from lanternfall.dashboard import server_chat as chat
 
     request_id = text = ""
-    async for part in chat.converse(watch, ask):
+    async for part in chat.converse(poller, ask):
         match part:
             case chat.Began():
                 request_id = part.id

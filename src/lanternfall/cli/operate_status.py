@@ -7,7 +7,7 @@ from typer import Option
 from lanternfall.cli.options import (
     ClusterSecret,
     Json,
-    State,
+    RunningState,
     Store,
     failure,
     find_cluster,
@@ -17,12 +17,12 @@ from lanternfall.cli.options import (
 from lanternfall.cli.options_node_options import DEFAULT_STATE, TlsDirectory
 
 if TYPE_CHECKING:
-    from lanternfall.dashboard.poller import Watch
-    from lanternfall.dashboard.snapshot import Picture
+    from lanternfall.dashboard.poller import Poller
+    from lanternfall.dashboard.snapshot import ClusterSnapshot
 
 
 def status(
-    state: State = DEFAULT_STATE,
+    state: RunningState = DEFAULT_STATE,
     seconds: Annotated[float, Option(min=0.1, max=600, help="Rates are measured over this long.")] = 2.0,
     store: Store = None,
     secret_file: ClusterSecret = None,
@@ -34,12 +34,12 @@ def status(
 
     from lanternfall.dashboard.text import print_status
 
-    async def look_twice(watch: "Watch") -> "Picture":
-        await watch.picture()
+    async def look_twice(poller: "Poller") -> "ClusterSnapshot":
+        await poller.snapshot()
         await asyncio.sleep(seconds)
-        return await watch.picture()
+        return await poller.snapshot()
 
-    picture = watching(find_cluster(state, store, secret_file, tls), look_twice)
-    (print_json if as_json else print_status)(picture)
-    if not any(region.schedulers for region in picture.regions):
+    snapshot = watching(find_cluster(state, store, secret_file, tls), look_twice)
+    (print_json if as_json else print_status)(snapshot)
+    if not any(region.schedulers for region in snapshot.regions):
         raise failure("no scheduler answers")

@@ -12,11 +12,11 @@ from lanternfall.cli.options_node_options import store_addresses
 from lanternfall.config.fleet_errors import InputError
 
 if TYPE_CHECKING:
-    from lanternfall.dashboard.poller import Watch, Where
+    from lanternfall.dashboard.poller import Poller, Where
 
 T = TypeVar("T")
 
-State = Annotated[
+RunningState = Annotated[
     Path,
     Option(
         "--state", "--cluster", metavar="DIR|FILE", help="The state directory of `up`, or a cluster.json."
@@ -50,14 +50,14 @@ def find_cluster(state: Path, store: str | None, secret_file: Path | None, tls: 
     return StoreAccess(store_addresses(store), read_secret(secret_file), Tls(tls) if tls else None)
 
 
-def watching(where: "Where", act: Callable[["Watch"], Awaitable[T]]) -> T:
+def watching(where: "Where", act: Callable[["Poller"], Awaitable[T]]) -> T:
     import asyncio
 
     from lanternfall.dashboard.poller import NoAnswer, open_watch
 
     async def run() -> T:
-        async with open_watch(where) as watch:
-            return await act(watch)
+        async with open_watch(where) as poller:
+            return await act(poller)
 
     try:
         return asyncio.run(run())

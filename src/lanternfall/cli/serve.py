@@ -11,7 +11,7 @@ from lanternfall.cli.options_node_options import DEFAULT_STATE, Shed, Sizer, Sta
 from lanternfall.config.fleet_errors import InputError
 
 if TYPE_CHECKING:
-    from lanternfall.cluster.manifest_roster import Roster
+    from lanternfall.cluster.manifest_roster import ClusterManifest
     from lanternfall.config.fleet import Fleet
 
 _DEFAULT_BASE_PORT = 10_000
@@ -77,12 +77,12 @@ def up(
     if len(hosts) > 1 and secret_file is None:
         raise InputError("--secret-file is needed with several --machines, and must be the same on each")
 
-    def announce(roster: "Roster") -> None:
-        scheduler = next((node.url for node in roster.nodes if node.role == "scheduler"), "a scheduler")
+    def announce(manifest: "ClusterManifest") -> None:
+        scheduler = next((node.url for node in manifest.nodes if node.role == "scheduler"), "a scheduler")
         regions = "one region" if len(chosen.regions) == 1 else f"{len(chosen.regions)} regions"
-        print(f"Serving {chosen.name}: {len(roster.nodes)} processes in {regions}.")
+        print(f"Serving {chosen.name}: {len(manifest.nodes)} processes in {regions}.")
         # The link holds a key, which is for a person to click and not for a log to keep.
-        dashboard = roster.dashboard if sys.stdout.isatty() else roster.dashboard.partition("#")[0]
+        dashboard = manifest.dashboard if sys.stdout.isatty() else manifest.dashboard.partition("#")[0]
         print(f"  API        {scheduler}/v1\n  Dashboard  {dashboard}")
         print(f"  Keys and every node's address are in {state / 'cluster.json'}. Ctrl-C stops.", flush=True)
         if engine:

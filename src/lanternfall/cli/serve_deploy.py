@@ -5,7 +5,7 @@ from typing import Annotated
 
 from typer import Option
 
-from lanternfall.cli.options import ClusterSecret, State, Store, failure, find_cluster
+from lanternfall.cli.options import ClusterSecret, RunningState, Store, failure, find_cluster
 from lanternfall.cli.options_node_options import DEFAULT_STATE, Stores, TlsDirectory, store_addresses
 
 SecretFile = Annotated[
@@ -49,7 +49,7 @@ def store(
 
 def publish(
     fleet: Annotated[str, Option(metavar="NAME|FILE", help="A built-in fleet, or a fleet file.")],
-    state: State = DEFAULT_STATE,
+    state: RunningState = DEFAULT_STATE,
     store: Store = None,
     secret_file: ClusterSecret = None,
     tls: TlsDirectory = None,
@@ -63,15 +63,15 @@ def publish(
     from lanternfall.cluster import config_sync
     from lanternfall.cluster.layout_setup import read_secret
     from lanternfall.cluster.manifest import StoreAccess
-    from lanternfall.cluster.manifest_roster import read_users_roster
+    from lanternfall.cluster.manifest_roster import read_users_manifest
     from lanternfall.config.loader import load_fleet
     from lanternfall.dashboard.text import in_runs
 
     chosen, access = load_fleet(fleet, scale), find_cluster(state, store, secret_file, tls)
     if isinstance(access, Path):
-        roster = read_users_roster(access)
+        manifest = read_users_manifest(access)
         access = StoreAccess(
-            roster.stores, read_secret(secret_file or access.with_name("secret")), roster.tls
+            manifest.stores, read_secret(secret_file or access.with_name("secret")), manifest.tls
         )
     done = config_sync.publish(chosen, access, force=force, check=check)
     changes = f", which changes {', '.join(done.changed_keys)}" if done.changed_keys else ""

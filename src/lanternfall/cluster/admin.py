@@ -61,7 +61,7 @@ class _Connection(web.RequestHandler):
         return response
 
 
-class AdminDoor:
+class AdminServer:
     def __init__(
         self, setup: Setup, health: Callable[[], Any] = dict, registry: CollectorRegistry = REGISTRY
     ) -> None:

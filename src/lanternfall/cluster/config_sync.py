@@ -18,7 +18,7 @@ from lanternfall.cluster.admin import AdminClient, Unreachable
 from lanternfall.cluster.config_sync_settings import SETTINGS_KEY
 from lanternfall.cluster.layout import Layout
 from lanternfall.cluster.manifest import StoreAccess
-from lanternfall.cluster.manifest_invitation import INVITATION_KEY, Invitation, decode_invitation, insist
+from lanternfall.cluster.manifest_invitation import BOOTSTRAP_KEY, BootstrapConfig, decode_bootstrap, insist
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.fleet_errors import InputError
 from lanternfall.config.loader_settings import (
@@ -56,7 +56,7 @@ def publish(fleet: Fleet, access: StoreAccess, *, force: bool = False, check: bo
     alphabet = load_tokenizer(fleet.tokenizer).alphabet.tobytes()
 
     async def write(table: Table) -> Publication | None:
-        invited, settled = await table.get(INVITATION_KEY), await table.get(SETTINGS_KEY)
+        invited, settled = await table.get(BOOTSTRAP_KEY), await table.get(SETTINGS_KEY)
         records = await read_members(Table(table.connection, MEMBERS_TABLE)) or []
         members = [record.member for record in records if record.state == "joined"]
         before = _published(invited.value, force)
@@ -79,8 +79,8 @@ def publish(fleet: Fleet, access: StoreAccess, *, force: bool = False, check: bo
         publication.out_of_touch = _schedulers_out_of_touch(old_fleet, records)
         if check:
             return publication
-        invitation = msgspec.msgpack.encode(Invitation(layout, alphabet, serial))
-        if not layout.nodes and not await table.put(INVITATION_KEY, invitation, revision=invited.revision):
+        bootstrap = msgspec.msgpack.encode(BootstrapConfig(layout, alphabet, serial))
+        if not layout.nodes and not await table.put(BOOTSTRAP_KEY, bootstrap, revision=invited.revision):
             return None
         settings = Settings(serial, layout.settings_basis, fleet.tenants, fleet.objectives)
         is_written = await table.put(
@@ -109,9 +109,9 @@ def _schedulers_out_of_touch(fleet: Fleet, records: Sequence[MemberRecord]) -> l
     return sorted(name for name in named | expired if states.get(name) != "joined")
 
 
-def _published(content: bytes, force: bool) -> Invitation | None:
+def _published(content: bytes, force: bool) -> BootstrapConfig | None:
     try:
-        return decode_invitation(content) if content else None
+        return decode_bootstrap(content) if content else None
     except InputError as error:
         if force:
             return None

@@ -35,7 +35,7 @@ Reconfigure = Callable[[Fleet], Awaitable[None]]
 class SettingsFollower:
     def __init__(self, setup: Setup, core: Node, table: Table, reconfigure_api: Reconfigure | None) -> None:
         self._setup, self._core, self._table, self._reconfigure_api = setup, core, table, reconfigure_api
-        self._copy = setup.directory("settings") / core.port.me.name
+        self._copy = setup.directory("settings") / core.io.me.name
         self._status = SettingsStatus(setup.settings_serial)
         self._seen_revision = 0
 

@@ -22,7 +22,7 @@ from lanternfall.cluster.layout import Layout, Spec, lay_out
 from lanternfall.cluster.layout_ports import CountedPorts, FreePorts
 from lanternfall.cluster.layout_setup import Setup, bind_host_for, lock, lock_for_up, own_secret
 from lanternfall.cluster.manifest_invitation import fetch
-from lanternfall.cluster.manifest_roster import ROSTER_FILE, Roster
+from lanternfall.cluster.manifest_roster import MANIFEST_FILE, ClusterManifest
 from lanternfall.cluster.roles import run_core
 from lanternfall.cluster.roles_emulation import check_up_can_run
 from lanternfall.cluster.roles_pod_kinds import vllm_pod
@@ -56,7 +56,7 @@ def up(
     secret: bytes | None,
     tls: Tls | None,
     run_dashboard: RunDashboard,
-    on_serving: Callable[[Roster], None],
+    on_serving: Callable[[ClusterManifest], None],
     until_stdin_closes: bool,
 ) -> None:
     """Returns when told to stop, and every node has."""
@@ -68,7 +68,7 @@ def up(
     allow_many_files()
     collector_from()  # A bad setting is refused once, here, and not by each scheduler.
     lock_for_up(state)
-    (state / ROSTER_FILE).unlink(missing_ok=True)
+    (state / MANIFEST_FILE).unlink(missing_ok=True)
     try:
         socket.gethostbyname(hosts[machine])  # Only this one: the others may not exist yet.
     except (OSError, UnicodeError):
@@ -136,9 +136,9 @@ def node(
     lock(state / f"{name}.lock", f"a node named {name} is running in {state}; choose another --name")
     (state / "logs").mkdir(exist_ok=True)
     log_to(state / "logs" / f"{name}.log", name, and_stdout=log_to_stdout)
-    invitation = fetch(stores, secret, tls, state / f"{name}.invitation")
-    layout = replace(invitation.layout, hosts=(*invitation.layout.hosts, host))
-    is_guest = _is_guest(layout, name, role, region, rented)
+    bootstrap = fetch(stores, secret, tls, state / f"{name}.invitation")
+    layout = replace(bootstrap.layout, hosts=(*bootstrap.layout.hosts, host))
+    is_dynamic = _is_dynamic(layout, name, role, region, rented)
     listed = engine_urls(layout.fleet)
     if bool(engine) != (role in POD_ROLES and layout.fleet.has_real_engines and name not in listed):
         raise InputError("--engine is for a pod that is added to a fleet of real engines, which must have it")
@@ -150,8 +150,8 @@ def node(
         cores = dataclasses.replace(cores, pod=partial(vllm_pod, url=engine))
     machine, free = len(layout.hosts) - 1, FreePorts(bind_host_for(host))
     spec = Spec(name, role, region, machine, port or free.take(), http_port or free.take())
-    alphabet = np.frombuffer(invitation.alphabet, np.uint32)
-    setup = Setup(layout, secret, alphabet, cores, state, machine, tls, stores, is_guest, invitation.serial)
+    alphabet = np.frombuffer(bootstrap.alphabet, np.uint32)
+    setup = Setup(layout, secret, alphabet, cores, state, machine, tls, stores, is_dynamic, bootstrap.serial)
     _warn_of_missing_native_modules()
     on_starting(setup.url_of(spec))
     try:
@@ -160,7 +160,7 @@ def node(
         raise InputError(f"{name} could not run: {errors.exceptions[0]}") from None
 
 
-def _is_guest(layout: Layout, name: str, role: Role, region: str, rented: bool) -> bool:
+def _is_dynamic(layout: Layout, name: str, role: Role, region: str, rented: bool) -> bool:
     """Whether it needs a seat. The links' shares have a part for each of the fleet's own names already."""
     fleet = layout.fleet
     if region not in fleet.region_named:

@@ -11,16 +11,16 @@ from functools import partial
 from time import monotonic
 
 from lanternfall.api.tokenizer import load_tokenizer
-from lanternfall.cluster.admin import AdminDoor
-from lanternfall.cluster.launch_roster_keeper import AWAIT_OTHERS_S, Report, RosterKeeper
+from lanternfall.cluster.admin import AdminServer
+from lanternfall.cluster.launch_roster_keeper import AWAIT_OTHERS_S, MachineReport, ManifestWriter
 from lanternfall.cluster.layout import DASHBOARD_NODE, PodOrder, Spec
 from lanternfall.cluster.layout_ports import CountedPorts, FreePorts
 from lanternfall.cluster.layout_setup import Setup
-from lanternfall.cluster.manifest_roster import ROSTER_FILE, Roster
+from lanternfall.cluster.manifest_roster import MANIFEST_FILE, ClusterManifest
 from lanternfall.cluster.roles import run_node
 from lanternfall.cluster.roles_emulation import find_emulation
 from lanternfall.cluster.store.disk import vouch_if_all_new
-from lanternfall.cluster.store.server_supervised import store_door
+from lanternfall.cluster.store.server_supervised import store_admin
 from lanternfall.cluster.supervisor import Fault, Supervisor
 from lanternfall.cluster.supervisor_children import Line
 from lanternfall.config.fleet_errors import InputError
@@ -40,7 +40,7 @@ class Machine:
         setup: Setup,
         ports: FreePorts | CountedPorts,
         run_dashboard: RunDashboard,
-        on_serving: Callable[[Roster], None],
+        on_serving: Callable[[ClusterManifest], None],
     ) -> None:
         def run(setup: Setup, spec: Spec, line: Line) -> None:
             if spec.name == DASHBOARD_NODE:
@@ -49,8 +49,8 @@ class Machine:
                 run_node(setup, spec, line)
 
         self._setup, self._ports = setup, ports
-        self._roster = RosterKeeper(setup, lambda: self._supervisor.entries(), on_serving)
-        self._supervisor: Supervisor = Supervisor(setup, run, self._roster.write_soon)
+        self._manifest = ManifestWriter(setup, lambda: self._supervisor.entries(), on_serving)
+        self._supervisor: Supervisor = Supervisor(setup, run, self._manifest.write_soon)
 
     async def run(self, until_stdin_closes: bool) -> None:
         setup, loop, stop = self._setup, asyncio.get_running_loop(), asyncio.Event()
@@ -59,8 +59,8 @@ class Machine:
                 loop.add_signal_handler(number, stop.set)
         if until_stdin_closes:
             loop.add_reader(sys.stdin, _read_stdin, stop)
-        async with AsyncExitStack() as doors:
-            await self._open_doors(doors)
+        async with AsyncExitStack() as admin_servers:
+            await self._open_admin_servers(admin_servers)
             working, stopped = asyncio.create_task(self._work()), asyncio.create_task(stop.wait())
             try:
                 await asyncio.wait([working, stopped], return_when=asyncio.FIRST_COMPLETED)
@@ -69,23 +69,23 @@ class Machine:
             finally:
                 working.cancel()
                 await self._stop()
-                (setup.state / ROSTER_FILE).unlink(missing_ok=True)
+                (setup.state / MANIFEST_FILE).unlink(missing_ok=True)
 
-    async def _open_doors(self, doors: AsyncExitStack) -> None:
+    async def _open_admin_servers(self, admin_servers: AsyncExitStack) -> None:
         setup, supervisor = self._setup, self._supervisor
-        door = AdminDoor(setup)
-        door.offer("fault", supervisor.inflict, Fault)
-        door.offer("retire", supervisor.retire, str)
-        door.offer("pods", self._run_only, list[PodOrder])
-        door.offer("nodes", self._roster.on_report, Report)
+        admin = AdminServer(setup)
+        admin.offer("fault", supervisor.inflict, Fault)
+        admin.offer("retire", supervisor.retire, str)
+        admin.offer("pods", self._run_only, list[PodOrder])
+        admin.offer("nodes", self._manifest.on_report, MachineReport)
         if emulation := find_emulation():
-            emulation.meter_machine(setup, supervisor, door)
+            emulation.meter_machine(setup, supervisor, admin)
         try:
-            await doors.enter_async_context(door.open(setup.layout.supervisor_ports[setup.machine]))
+            await admin_servers.enter_async_context(admin.open(setup.layout.supervisor_ports[setup.machine]))
             for store in setup.layout.stores:
                 if store.machine == setup.machine:
-                    door = store_door(setup, store, partial(self._pid_of, store.name))
-                    await doors.enter_async_context(door.open(store.http_port))
+                    admin = store_admin(setup, store, partial(self._pid_of, store.name))
+                    await admin_servers.enter_async_context(admin.open(store.http_port))
         except OSError as error:
             raise InputError(f"cannot listen: {error.strerror}") from None
         quieten_collector()
@@ -110,7 +110,7 @@ class Machine:
                 supervisor.start(spec)
         await self._until_ready()
         await asyncio.sleep(_SETTLE_S)
-        await self._roster.run()
+        await self._manifest.run()
 
     async def _until_ready(self) -> None:
         """Stores do not report: the nodes that join through them are the proof."""
@@ -131,7 +131,7 @@ class Machine:
 
     async def _stop(self) -> None:
         """Schedulers drain while pods still serve, and all say goodbye while the store still listens."""
-        self._roster.serving = False
+        self._manifest.serving = False
         children = list(self._supervisor.children.values())
         for child in children:
             child.wanted = False
@@ -144,7 +144,7 @@ class Machine:
 
     def _run_only(self, orders: list[PodOrder]) -> None:
         """Starts and ends pods, to match the whole list that the world sends each second."""
-        if not self._roster.serving:
+        if not self._manifest.serving:
             return
         supervisor, wanted = self._supervisor, {order.name for order in orders}
         for name, child in list(supervisor.children.items()):

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from lanternfall.cluster.admin import AdminClient, Unreachable
 from lanternfall.cluster.layout_setup import Setup
-from lanternfall.cluster.manifest_roster import NodeEntry, Roster
+from lanternfall.cluster.manifest_roster import ClusterManifest, NodeEntry
 from lanternfall.cluster.roles_emulation import find_emulation
 from lanternfall.runtime.tls_keys import key_for
 
@@ -25,19 +25,22 @@ AWAIT_OTHERS_S = 30.0  # Then the roster is written without the machines that ar
 _REPORT_S, _LOST_S = 1.0, 5.0
 
 
-class Report(Struct):
+class MachineReport(Struct):
     machine: int
     nodes: list[NodeEntry]
 
 
-class RosterKeeper:
+class ManifestWriter:
     def __init__(
-        self, setup: Setup, own_nodes: Callable[[], list[NodeEntry]], on_serving: Callable[[Roster], None]
+        self,
+        setup: Setup,
+        own_nodes: Callable[[], list[NodeEntry]],
+        on_serving: Callable[[ClusterManifest], None],
     ) -> None:
         """`on_serving` is given the first roster that is written."""
         self.serving = False  # From `run` until the machine starts to stop. The file is written only then.
         self._setup, self._own_nodes = setup, own_nodes
-        self._on_serving: Callable[[Roster], None] | None = on_serving
+        self._on_serving: Callable[[ClusterManifest], None] | None = on_serving
         self._elsewhere: dict[int, list[NodeEntry]] = {}  # By machine, as is the next.
         self._reported_at_s: dict[int, float] = {}
         self._await_others_until_s = 0.0
@@ -56,7 +59,7 @@ class RosterKeeper:
             self._is_due = True
             asyncio.get_running_loop().call_soon(self._write_until_written)
 
-    def on_report(self, report: Report) -> dict[int, list[NodeEntry]]:
+    def on_report(self, report: MachineReport) -> dict[int, list[NodeEntry]]:
         """At the first machine."""
         self._reported_at_s[report.machine] = monotonic()
         if self._elsewhere.get(report.machine) != report.nodes:
@@ -77,7 +80,7 @@ class RosterKeeper:
         async with aclosing(AdminClient(setup, may_use_threads=False)) as client:
             while True:
                 with suppress(Unreachable):
-                    report = Report(setup.machine, self._own_nodes())
+                    report = MachineReport(setup.machine, self._own_nodes())
                     everyone = await client.call(setup.supervisor_urls[0], "nodes", report, reply_type)
                     del everyone[setup.machine]
                     if (known := self._elsewhere | everyone) != self._elsewhere:
@@ -100,7 +103,7 @@ class RosterKeeper:
         is_waiting = len(by_machine) < len(layout.hosts) and monotonic() < self._await_others_until_s
         if is_waiting or not self.serving:
             return
-        roster = Roster(
+        manifest = ClusterManifest(
             api_key=key_for("api", setup.secret),
             dashboard=f"{setup.url_of(layout.dashboard)}/#key={key_for('dashboard', setup.secret)}",
             nodes=[node for _, nodes in sorted(by_machine.items()) for node in nodes],
@@ -111,7 +114,7 @@ class RosterKeeper:
             ca_file=str(setup.tls.ca_file) if setup.tls else None,
             fleet=layout.fleet,
         )
-        roster.write(setup.state)
+        manifest.write(setup.state)
         on_serving, self._on_serving = self._on_serving, None
         if on_serving:
-            on_serving(roster)
+            on_serving(manifest)

@@ -25,7 +25,7 @@ from msgspec.structs import replace
 from lanternfall.cluster.layout import Layout, Spec
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.fleet_errors import InputError
-from lanternfall.protocol.node import Charter
+from lanternfall.protocol.node import ClusterConfig
 from lanternfall.protocol.reference import Tokens
 from lanternfall.runtime.cores import Cores
 from lanternfall.runtime.node import Site
@@ -47,12 +47,12 @@ class Setup:
     machine: int
     tls: Tls | None = None
     outside_stores: Sequence[str] = ()  # For a layout that has none of its own.
-    is_guest: bool = False
+    is_dynamic: bool = False
     settings_serial: int = 0  # Of the live settings in the layout's fleet.
 
     @cached_property
-    def charter(self) -> Charter:
-        return Charter(self.with_api_key(self.layout.fleet), self.secret, self.alphabet)
+    def config(self) -> ClusterConfig:
+        return ClusterConfig(self.with_api_key(self.layout.fleet), self.secret, self.alphabet)
 
     def with_api_key(self, fleet: Fleet) -> Fleet:
         """The key that follows from the secret belongs to the first tenant."""
@@ -96,7 +96,7 @@ class Setup:
             layout.stores_from(region) or self.outside_stores,
             layout.via(region),
             self.tls,
-            self.is_guest,
+            self.is_dynamic,
             self.url_of(spec),
         )
 

@@ -9,8 +9,8 @@ import time
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from lanternfall.cluster.manifest_invitation import INVITATION_KEY, decode_invitation
-from lanternfall.cluster.manifest_roster import NodeEntry, Roster
+from lanternfall.cluster.manifest_invitation import BOOTSTRAP_KEY, decode_bootstrap
+from lanternfall.cluster.manifest_roster import ClusterManifest, NodeEntry
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.fleet_errors import InputError
 from lanternfall.config.loader_settings import startup_digest
@@ -18,7 +18,7 @@ from lanternfall.protocol.node import POD_ROLES, starting_nodes
 from lanternfall.runtime.membership import MemberRecord, read_members
 from lanternfall.runtime.node import CONTROL_TABLE, MEMBERS_TABLE
 from lanternfall.runtime.process_rest import rest
-from lanternfall.runtime.store import Connection, StoreAway, Table
+from lanternfall.runtime.store import StoreAway, StoreConnection, Table
 from lanternfall.runtime.tls import Tls
 from lanternfall.runtime.tls_keys import key_for
 
@@ -35,22 +35,22 @@ class StoreAccess:
     def operator_key(self) -> str:
         return key_for("operator", self.secret)
 
-    def connection(self, replicas: int = 1) -> Connection:
-        return Connection(self.stores, self.secret, replicas, self.tls)
+    def connection(self, replicas: int = 1) -> StoreConnection:
+        return StoreConnection(self.stores, self.secret, replicas, self.tls)
 
     def complaint(self, what: str) -> InputError:
         return InputError(f"--store {','.join(self.stores)}: {what}")
 
 
 class Discovery:
-    def __init__(self, access: StoreAccess, connection: Connection) -> None:
+    def __init__(self, access: StoreAccess, connection: StoreConnection) -> None:
         self._access = access
         self._control, self._members = Table(connection, CONTROL_TABLE), Table(connection, MEMBERS_TABLE)
         self._fleet: Fleet | None = None
         self._fleet_revision = 0
         self._records: list[MemberRecord] = []
 
-    async def first_roster(self) -> Roster:
+    async def first_manifest(self) -> ClusterManifest:
         give_up_s = time.monotonic() + _AWAIT_STORE_S * len(self._access.stores)
         while not (await self._refresh() and self._fleet):
             if time.monotonic() > give_up_s:
@@ -58,18 +58,18 @@ class Discovery:
                     "no store there answers to this secret and has a published fleet"
                 )
             await rest(0.05)
-        return self._roster(self._fleet)
+        return self._manifest(self._fleet)
 
-    async def roster(self) -> Roster:
+    async def manifest(self) -> ClusterManifest:
         """While the store is away, the nodes that it last listed. Whether they answer is for the caller to see."""
         await self._refresh()
         assert self._fleet
-        return self._roster(self._fleet)
+        return self._manifest(self._fleet)
 
     async def _refresh(self) -> bool:
         try:
-            if entry := await self._control.get_newer(INVITATION_KEY, self._fleet_revision):
-                layout = decode_invitation(entry.value).layout
+            if entry := await self._control.get_newer(BOOTSTRAP_KEY, self._fleet_revision):
+                layout = decode_bootstrap(entry.value).layout
                 if layout.nodes:
                     raise self._access.complaint("that store belongs to `lanternfall up`; use its --state")
                 self._fleet, self._fleet_revision = layout.fleet, entry.revision
@@ -78,7 +78,7 @@ class Discovery:
             return False
         return True
 
-    def _roster(self, fleet: Fleet) -> Roster:
+    def _manifest(self, fleet: Fleet) -> ClusterManifest:
         access, current = self._access, startup_digest(fleet)
         nodes = {
             name: NodeEntry(name, role, region, 0, "", running=False)
@@ -99,7 +99,7 @@ class Discovery:
                     needs_restart=is_running and member.fleet_digest != current,
                 )
         stores = [NodeEntry(f"store {each}", "store", "", 0, f"nats://{each}") for each in access.stores]
-        return Roster(
+        return ClusterManifest(
             api_key=key_for("api", access.secret),
             dashboard="",
             nodes=[*nodes.values(), *stores],

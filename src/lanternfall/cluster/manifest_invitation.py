@@ -18,52 +18,52 @@ from lanternfall.config.fleet_errors import InputError
 from lanternfall.runtime.node import CONTROL_TABLE
 from lanternfall.runtime.process_files import read_if_present, write_if_room
 from lanternfall.runtime.process_rest import rest
-from lanternfall.runtime.store import Connection, StoreAway, Table
+from lanternfall.runtime.store import StoreAway, StoreConnection, Table
 from lanternfall.runtime.tls import Tls
 
 T = TypeVar("T")
 
-INVITATION_KEY = "invitation"
-_AWAIT_STORE_S, _AWAIT_NEWER_S = 20.0, 10.0
+BOOTSTRAP_KEY = "invitation"
+_AWAIT_BOOTSTRAP_S, _AWAIT_NEWER_S = 20.0, 10.0
 _CHECK_S, _RETRY_S = 30.0, 0.25
 
 
-class Invitation(Struct):
+class BootstrapConfig(Struct):
     layout: Layout
     alphabet: bytes
     serial: int = 0  # Of the live settings in its fleet.
 
 
-async def keep_published(table: Table, invitation: Invitation) -> None:
-    content, written = msgspec.msgpack.encode(invitation), 0
+async def keep_published(table: Table, bootstrap: BootstrapConfig) -> None:
+    content, written = msgspec.msgpack.encode(bootstrap), 0
     while True:
         try:
-            if not written or (await table.get(INVITATION_KEY)).revision != written:
-                written = await table.put(INVITATION_KEY, content)
+            if not written or (await table.get(BOOTSTRAP_KEY)).revision != written:
+                written = await table.put(BOOTSTRAP_KEY, content)
             await rest(_CHECK_S)  # The store may lose every disk, and the invitation with them.
         except StoreAway:
             await rest(_RETRY_S)
 
 
-def fetch(stores: Sequence[str], secret: bytes, tls: Tls | None, copy: Path) -> Invitation:
+def fetch(stores: Sequence[str], secret: bytes, tls: Tls | None, copy: Path) -> BootstrapConfig:
     """From the store, which gets time for an election; or else as it was last time."""
 
     async def read(table: Table) -> bytes:
-        return (await table.get(INVITATION_KEY)).value
+        return (await table.get(BOOTSTRAP_KEY)).value
 
     saved = read_if_present(copy)
-    within_s = _AWAIT_NEWER_S if saved else _AWAIT_STORE_S
-    content = asyncio.run(insist(Connection(stores, secret, 1, tls), read, within_s)) or saved
+    within_s = _AWAIT_NEWER_S if saved else _AWAIT_BOOTSTRAP_S
+    content = asyncio.run(insist(StoreConnection(stores, secret, 1, tls), read, within_s)) or saved
     if not content:
         raise InputError(
             f"--store {','.join(stores)}: no store there answers to this secret, or no fleet is published in it"
         )
     write_if_room(copy, content, durably=True)
-    return decode_invitation(content)
+    return decode_bootstrap(content)
 
 
 async def insist(
-    connection: Connection, act: Callable[[Table], Awaitable[T | None]], within_s: float
+    connection: StoreConnection, act: Callable[[Table], Awaitable[T | None]], within_s: float
 ) -> T | None:
     """Repeats `act` on the control table until it gives something true, or the time is up."""
     try:
@@ -77,8 +77,8 @@ async def insist(
         return None
 
 
-def decode_invitation(content: bytes) -> Invitation:
+def decode_bootstrap(content: bytes) -> BootstrapConfig:
     try:
-        return msgspec.msgpack.decode(content, type=Invitation)
+        return msgspec.msgpack.decode(content, type=BootstrapConfig)
     except msgspec.DecodeError as error:
         raise InputError(f"the published fleet is from another release: {error}") from None

@@ -11,7 +11,7 @@ from lanternfall.protocol.node import POD_ROLES, Role
 from lanternfall.runtime.process_files import write_atomically
 from lanternfall.runtime.tls import Tls
 
-ROSTER_FILE = "cluster.json"
+MANIFEST_FILE = "cluster.json"
 TARGETS_FILE = "targets.json"  # For Prometheus's `file_sd_configs`.
 
 
@@ -42,7 +42,7 @@ class NodeEntry(Struct, frozen=True):
         return self.role == "world" and self.name.startswith("wire-")
 
 
-class Roster(Struct, frozen=True):
+class ClusterManifest(Struct, frozen=True):
     api_key: str
     dashboard: str
     nodes: list[NodeEntry]
@@ -68,17 +68,17 @@ class Roster(Struct, frozen=True):
 
     def write(self, state: Path) -> None:
         write_atomically(state / TARGETS_FILE, msgspec.json.encode([node.as_target() for node in self.nodes]))
-        write_atomically(state / ROSTER_FILE, msgspec.json.format(msgspec.json.encode(self)) + b"\n")
+        write_atomically(state / MANIFEST_FILE, msgspec.json.format(msgspec.json.encode(self)) + b"\n")
 
 
-def read_roster(path: Path) -> Roster:
-    return msgspec.json.decode(path.read_bytes(), type=Roster)
+def read_manifest(path: Path) -> ClusterManifest:
+    return msgspec.json.decode(path.read_bytes(), type=ClusterManifest)
 
 
-def read_users_roster(path: Path) -> Roster:
+def read_users_manifest(path: Path) -> ClusterManifest:
     """From a path that the user gave, so whatever is wrong with it is an `InputError`."""
     try:
-        return read_roster(path)
+        return read_manifest(path)
     except FileNotFoundError:
         raise InputError(
             f"no cluster is running: there is no {path}. Start one with `lanternfall up`"

@@ -12,12 +12,12 @@ import uvloop
 from prometheus_client import REGISTRY
 
 from lanternfall.api.output import ROWS_AT_ONCE
-from lanternfall.api.server import FrontDoor
-from lanternfall.cluster.admin import AdminDoor
+from lanternfall.api.server import ApiServer
+from lanternfall.cluster.admin import AdminServer
 from lanternfall.cluster.config_sync_settings import SettingsFollower
 from lanternfall.cluster.layout import Spec
 from lanternfall.cluster.layout_setup import Setup
-from lanternfall.cluster.manifest_invitation import Invitation, keep_published
+from lanternfall.cluster.manifest_invitation import BootstrapConfig, keep_published
 from lanternfall.cluster.roles_emulation import Duty, find_emulation, require_emulation
 from lanternfall.cluster.roles_pod_kinds import build_pod
 from lanternfall.cluster.store.rejoin import become_store
@@ -29,11 +29,11 @@ from lanternfall.pod.agent import Pod
 from lanternfall.protocol.control_messages_cloud import CLOUD_NODE
 from lanternfall.protocol.control_messages_control import Drain
 from lanternfall.protocol.node import POD_ROLES, Node, starting_nodes
-from lanternfall.runtime.node import Station
+from lanternfall.runtime.node import NodeRuntime
 from lanternfall.runtime.process import log_to
 from lanternfall.runtime.process_memory import quieten_collector
 from lanternfall.runtime.telemetry import CoreMetrics
-from lanternfall.runtime.telemetry_metrics import StationMetrics
+from lanternfall.runtime.telemetry_metrics import RuntimeMetrics
 
 log = logging.getLogger(__name__)
 
@@ -65,21 +65,21 @@ async def _run(setup: Setup, spec: Spec, line: Line) -> None:
     line.exit_when_cut()
     log.info("starting", extra={"role": spec.role, "region": spec.region})
     if spec.far_region:
-        door = AdminDoor(setup)
+        server = AdminServer(setup)
         async with (
-            require_emulation("an emulated link").run_links(setup, spec, door),
-            door.open(spec.http_port),
+            require_emulation("an emulated link").run_links(setup, spec, server),
+            server.open(spec.http_port),
         ):
             quieten_collector()
             line.report("ready")
             await stopping
         return
-    station = Station(setup.site(spec), setup.charter)
-    REGISTRY.register(StationMetrics(station))
-    if not await _unless_stopped(station.take_seat(), stopping):
+    runtime = NodeRuntime(setup.site(spec), setup.config)
+    REGISTRY.register(RuntimeMetrics(runtime))
+    if not await _unless_stopped(runtime.take_quota_lease(), stopping):
         return
-    run = _run_scheduler if spec.role == "scheduler" else _run_behind_admin_door
-    await run(setup, station, line, stopping)
+    run = _run_scheduler if spec.role == "scheduler" else _run_behind_admin_server
+    await run(setup, runtime, line, stopping)
     log.info("stopped")
 
 
@@ -88,13 +88,15 @@ def _stop(stopping: Stopping, drain_s: float) -> None:
         stopping.set_result(drain_s)
 
 
-def _offer_operations(door: FrontDoor | AdminDoor, settings: SettingsFollower, stopping: Stopping) -> None:
+def _offer_operations(
+    server: ApiServer | AdminServer, settings: SettingsFollower, stopping: Stopping
+) -> None:
     def drain(within_s: float | None) -> None:
         """As on SIGTERM. Whatever started this process decides whether it starts again."""
         _stop(stopping, _DRAIN_S[signal.SIGTERM] if within_s is None else max(within_s, _MIN_HAND_OVER_S))
 
-    door.offer("settings", settings.status)
-    door.offer("drain", drain, float | None)
+    server.offer("settings", settings.status)
+    server.offer("drain", drain, float | None)
 
 
 async def _unless_stopped(step: Coroutine[None, None, None], stopping: Stopping) -> bool:
@@ -108,33 +110,35 @@ async def _unless_stopped(step: Coroutine[None, None, None], stopping: Stopping)
     return True
 
 
-async def _run_scheduler(setup: Setup, station: Station, line: Line, stopping: Stopping) -> None:
-    scheduler = setup.cores.scheduler(station.port, setup.charter)
-    site = station.site
+async def _run_scheduler(setup: Setup, runtime: NodeRuntime, line: Line, stopping: Stopping) -> None:
+    scheduler = setup.cores.scheduler(runtime.io, setup.config)
+    site = runtime.site
     REGISTRY.register(CoreMetrics(scheduler))
-    scheduler.inflow.table_rows = ROWS_AT_ONCE
-    door = FrontDoor(scheduler, station.connection, site.disk)
-    settings = SettingsFollower(setup, scheduler, station.control, door.reconfigure)
-    _offer_operations(door, settings, stopping)
+    scheduler.frame_batcher.table_rows = ROWS_AT_ONCE
+    server = ApiServer(scheduler, runtime.connection, site.disk)
+    settings = SettingsFollower(setup, scheduler, runtime.control, server.reconfigure)
+    _offer_operations(server, settings, stopping)
 
     async def get_in_touch() -> None:
-        await door.get_in_touch()
+        await server.get_in_touch()
         await settings.catch_up()  # Or it would honour a key that was revoked while it was down.
 
     await settings.load_copy()
-    async with station.running(scheduler):
+    async with runtime.running(scheduler):
         if not await _unless_stopped(get_in_touch(), stopping):
             return
-        await door.start(site.bind_host, site.http_port, site.tls.for_http if site.tls else None)
+        await server.start(site.bind_host, site.http_port, site.tls.for_http if site.tls else None)
         quieten_collector()
-        async with _meanwhile(settings.follow(), _report_ready(station, line)):
+        async with _meanwhile(settings.follow(), _report_ready(runtime, line)):
             within_s = await stopping
-        await door.drain(within_s)
+        await server.drain(within_s)
 
 
-async def _run_behind_admin_door(setup: Setup, station: Station, line: Line, stopping: Stopping) -> None:
+async def _run_behind_admin_server(
+    setup: Setup, runtime: NodeRuntime, line: Line, stopping: Stopping
+) -> None:
     def health() -> dict[str, Any]:
-        members = len(station.port.roll.members)
+        members = len(runtime.io.member_list.members)
         facts: dict[str, Any] = {"incarnation": me.incarnation, "members": members}
         if isinstance(node, Gate):
             facts["capacity_bytes_per_s"] = {s.to_region: s.capacity_bytes_per_s for s in node.states()}
@@ -142,34 +146,34 @@ async def _run_behind_admin_door(setup: Setup, station: Station, line: Line, sto
             fault = node.engine.fault
             facts["open"] = node.open and not fault
             facts |= {"status": "unavailable", "fault": fault} if fault else {}
-        return facts | {"store": station.membership.in_touch}
+        return facts | {"store": runtime.membership.in_touch}
 
-    me, door = station.port.me, AdminDoor(setup, health)
+    me, server = runtime.io.me, AdminServer(setup, health)
     duties: list[Duty] = []
     node: Node
-    reconfigure_door = None
+    reconfigure_frontend = None
     if me.role == "world":
-        duties = [keep_published(station.control, Invitation(setup.layout, setup.alphabet.tobytes()))]
+        duties = [keep_published(runtime.control, BootstrapConfig(setup.layout, setup.alphabet.tobytes()))]
         if emulation := find_emulation():
-            node, duty = emulation.build_cloud(setup, station, door)
+            node, duty = emulation.build_cloud(setup, runtime, server)
             duties.append(duty)
         else:
-            node = Node(station.port, setup.charter)
+            node = Node(runtime.io, setup.config)
     elif me.role in POD_ROLES:
-        node, duties, reconfigure_door = build_pod(setup, station.port, door, line)
+        node, duties, reconfigure_frontend = build_pod(setup, runtime.io, server, line)
     else:
-        node = setup.cores.for_role(me.role)(station.port, setup.charter)
+        node = setup.cores.for_role(me.role)(runtime.io, setup.config)
     REGISTRY.register(CoreMetrics(node))
     if isinstance(node, Controller):
-        door.offer("snapshot", node.snapshot)
-        door.offer("listing", node.listing)
-    settings = SettingsFollower(setup, node, station.control, reconfigure_door)
-    _offer_operations(door, settings, stopping)
+        server.offer("snapshot", node.snapshot)
+        server.offer("listing", node.listing)
+    settings = SettingsFollower(setup, node, runtime.control, reconfigure_frontend)
+    _offer_operations(server, settings, stopping)
     await settings.load_copy()
     async with (
-        station.running(node),
-        door.open(station.site.http_port),
-        _meanwhile(*duties, settings.follow(), _report_ready(station, line)),
+        runtime.running(node),
+        server.open(runtime.site.http_port),
+        _meanwhile(*duties, settings.follow(), _report_ready(runtime, line)),
     ):
         quieten_collector()
         within_s = await stopping
@@ -187,12 +191,12 @@ async def _hand_over(pod: Pod, within_s: float) -> None:
     await asyncio.sleep(_LAST_FRAMES_S)
 
 
-async def _report_ready(station: Station, line: Line) -> None:
-    while not station.membership.in_touch:
+async def _report_ready(runtime: NodeRuntime, line: Line) -> None:
+    while not runtime.membership.in_touch:
         await asyncio.sleep(0.05)
-    expected = {name for name, _, _ in starting_nodes(station.charter.fleet)}
+    expected = {name for name, _, _ in starting_nodes(runtime.config.fleet)}
     give_up_at_s = monotonic() + _AWAIT_PEERS_S
-    while expected - station.port.roll.members.keys() and monotonic() < give_up_at_s:
+    while expected - runtime.io.member_list.members.keys() and monotonic() < give_up_at_s:
         await asyncio.sleep(0.05)
     line.report("ready")
 

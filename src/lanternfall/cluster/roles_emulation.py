@@ -8,7 +8,7 @@ from contextlib import AbstractAsyncContextManager
 from functools import cache
 from typing import Protocol
 
-from lanternfall.cluster.admin import AdminDoor
+from lanternfall.cluster.admin import AdminServer
 from lanternfall.cluster.config_sync_settings import Reconfigure
 from lanternfall.cluster.layout import Spec
 from lanternfall.cluster.layout_setup import Setup
@@ -17,8 +17,8 @@ from lanternfall.cluster.supervisor_children import Line
 from lanternfall.config import plugins
 from lanternfall.config.fleet import Fleet
 from lanternfall.pod.agent import Pod
-from lanternfall.protocol.node import Node, Port
-from lanternfall.runtime.node import Station
+from lanternfall.protocol.node import Node, NodeIO
+from lanternfall.runtime.node import NodeRuntime
 
 Duty = Coroutine[None, None, None]  # It runs beside a node's core, until it is cancelled.
 
@@ -26,18 +26,18 @@ Duty = Coroutine[None, None, None]  # It runs beside a node's core, until it is 
 class Emulation(Protocol):
     """Each method is called in the process that it is about, and may add operations to that process's `door`."""
 
-    def run_links(self, setup: Setup, spec: Spec, door: AdminDoor) -> AbstractAsyncContextManager[None]:
+    def run_links(self, setup: Setup, spec: Spec, admin: AdminServer) -> AbstractAsyncContextManager[None]:
         """Carries the traffic between two regions, while it is entered."""
 
-    def build_cloud(self, setup: Setup, station: Station, door: AdminDoor) -> tuple[Node, Duty]: ...
+    def build_cloud(self, setup: Setup, runtime: NodeRuntime, admin: AdminServer) -> tuple[Node, Duty]: ...
 
-    def build_pod(self, setup: Setup, port: Port, door: AdminDoor) -> tuple[Node, Reconfigure | None]:
+    def build_pod(self, setup: Setup, port: NodeIO, admin: AdminServer) -> tuple[Node, Reconfigure | None]:
         """A pod that also serves vLLM's API, and how that API takes up new tenants."""
 
-    def audit_pod(self, setup: Setup, pod: Pod, door: AdminDoor, line: Line) -> Duty:
+    def audit_pod(self, setup: Setup, pod: Pod, admin: AdminServer, line: Line) -> Duty:
         """Checks a simulated engine's memory, and does to it what only hardware could."""
 
-    def meter_machine(self, setup: Setup, supervisor: Supervisor, door: AdminDoor) -> None:
+    def meter_machine(self, setup: Setup, supervisor: Supervisor, admin: AdminServer) -> None:
         """Lets a benchmark ask what each node has used."""
 
 

@@ -3,7 +3,7 @@
 from functools import partial
 from typing import cast
 
-from lanternfall.cluster.admin import AdminDoor
+from lanternfall.cluster.admin import AdminServer
 from lanternfall.cluster.config_sync_settings import Reconfigure
 from lanternfall.cluster.layout_setup import Setup
 from lanternfall.cluster.roles_emulation import Duty, find_emulation, require_emulation
@@ -13,33 +13,33 @@ from lanternfall.pod.agent import Pod
 from lanternfall.protocol.control_messages_cloud import CLOUD_NODE
 from lanternfall.protocol.control_messages_control import Drain
 from lanternfall.protocol.messages_engines import Render
-from lanternfall.protocol.node import Charter, Node, Port, engine_urls
+from lanternfall.protocol.node import ClusterConfig, Node, NodeIO, engine_urls
 
 
-def vllm_pod(port: Port, charter: Charter, url: str) -> Pod:
-    pod = Pod(port, charter, partial(VllmEngine, url))
+def vllm_pod(io: NodeIO, config: ClusterConfig, url: str) -> Pod:
+    pod = Pod(io, config, partial(VllmEngine, url))
     pod.handlers[Render] = cast(VllmEngine, pod.engine).renderer.on_render
     return pod
 
 
 def build_pod(
-    setup: Setup, port: Port, door: AdminDoor, line: Line
+    setup: Setup, io: NodeIO, admin: AdminServer, line: Line
 ) -> tuple[Node, list[Duty], Reconfigure | None]:
     """The core, the duties that must run beside it, and how its own API takes up new tenants, if it has one."""
-    charter = setup.charter
+    config = setup.config
     node: Node
-    reconfigure_door = None
-    if url := engine_urls(charter.fleet).get(port.me.name):
-        node = vllm_pod(port, charter, url)
-    elif charter.fleet.pod_doors:
-        node, reconfigure_door = require_emulation("a fleet with `pod_doors`").build_pod(setup, port, door)
+    reconfigure_frontend = None
+    if url := engine_urls(config.fleet).get(io.me.name):
+        node = vllm_pod(io, config, url)
+    elif config.fleet.pod_doors:
+        node, reconfigure_frontend = require_emulation("a fleet with `pod_doors`").build_pod(setup, io, admin)
     else:
-        node = setup.cores.pod(port, charter)
+        node = setup.cores.pod(io, config)
     pod = cast(Pod, node)
-    door.offer("notice", lambda notice: pod.on_message(CLOUD_NODE, notice), Drain)
-    door.offer("jobs", lambda: pod.jobs_now)
-    door.offer("streams", lambda: len(pod.streams.by_attempt))
+    admin.offer("notice", lambda notice: pod.on_message(CLOUD_NODE, notice), Drain)
+    admin.offer("jobs", lambda: pod.jobs_now)
+    admin.offer("streams", lambda: len(pod.streams.by_attempt))
     if isinstance(pod.engine, VllmEngine):
         return pod, [pod.engine.watch(pod.reporter.send_status)], None
     emulation = find_emulation()
-    return pod, [emulation.audit_pod(setup, pod, door, line)] if emulation else [], reconfigure_door
+    return pod, [emulation.audit_pod(setup, pod, admin, line)] if emulation else [], reconfigure_frontend

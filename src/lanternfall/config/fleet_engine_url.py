@@ -6,7 +6,7 @@ from urllib.parse import parse_qs, urlsplit
 from lanternfall.config.fleet_errors import InputError
 
 
-class Endpoints(NamedTuple):
+class EngineEndpoints(NamedTuple):
     events: str | None
     replay: str | None
 
@@ -24,7 +24,7 @@ def device_in(url: str) -> str | None:
     return device
 
 
-def endpoints_in(url: str) -> Endpoints:
+def endpoints_in(url: str) -> EngineEndpoints:
     """From `http://host:8000?kv_events=5557&kv_replay=5558`. Each is a port on that host, or a ZeroMQ address."""
     parts = urlsplit(url)
     given = {name: value for name, value in _settings_in(url).items() if name != "device"}
@@ -36,4 +36,4 @@ def endpoints_in(url: str) -> Endpoints:
             given[name] = f"tcp://{host}:{value}"
         elif not value.startswith(("tcp://", "ipc://")):
             raise InputError(f"`{name}` of engine {url} must be a port, or start with tcp:// or ipc://")
-    return Endpoints(given.get("kv_events"), given.get("kv_replay"))
+    return EngineEndpoints(given.get("kv_events"), given.get("kv_replay"))

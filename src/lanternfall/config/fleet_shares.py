@@ -13,34 +13,34 @@ from lanternfall.config.fleet import Fleet, Link
 _USUAL_FIXED_FRACTION = 0.15
 # Beyond every sender's least. Without it, a large region's schedulers have too little to report on its pods.
 _MIN_SPARE_FRACTION = 0.05
-_MOST_FIXED_FRACTION = 0.75
+_MAX_FIXED_FRACTION = 0.75
 # The least allowance is this many of the sender's largest messages: two for bursts, one for the steady rate.
-_LEAST_MESSAGES = 3
+_MIN_MESSAGES = 3
 
 
 @dataclass(frozen=True)
-class _Kind:
+class _SenderKind:
     largest_message_bytes: int
     weight: float  # This kind's claim on what is left once every sender has its least.
 
 
 _KINDS = {
-    "scheduler": _Kind(600_000, 45),  # The longest prompt is 512 KB.
-    "pod": _Kind(128_000, 40),
-    "control": _Kind(32_000, 2),  # Gates, controllers and the cloud.
-    "guest": _Kind(600_000, 10),  # Started by hand, in any role. It sends only while it holds a seat.
-    "store": _Kind(300_000, 13),  # The store and its clients. Set aside, since we cannot pace it.
+    "scheduler": _SenderKind(600_000, 45),  # The longest prompt is 512 KB.
+    "pod": _SenderKind(128_000, 40),
+    "control": _SenderKind(32_000, 2),  # Gates, controllers and the cloud.
+    "guest": _SenderKind(600_000, 10),  # Started by hand, in any role. It sends only while it holds a seat.
+    "store": _SenderKind(300_000, 13),  # The store and its clients. Set aside, since we cannot pace it.
 }
 _KIND_OF_ROLE = {"scheduler": "scheduler", "prefill": "pod", "decode": "pod", "guest": "guest"}
 
 
 @dataclass(frozen=True)
-class Allowance:
+class SenderQuota:
     bytes_per_s: float  # In any one second.
     burst_bytes: float  # At one instant, and so the largest message.
 
 
-class Shares:
+class LinkQuotas:
     def __init__(self, fleet: Fleet, link: Link) -> None:
         region = fleet.region_named[link.source]
         self._senders = {
@@ -51,21 +51,21 @@ class Shares:
             "store": 1,
         }
         share = link.reserved_bytes_per_s
-        least = _LEAST_MESSAGES * sum(n * _KINDS[k].largest_message_bytes for k, n in self._senders.items())
-        self.least_reserved_bytes_per_s = least / _MOST_FIXED_FRACTION
+        least = _MIN_MESSAGES * sum(n * _KINDS[k].largest_message_bytes for k, n in self._senders.items())
+        self.min_reserved_bytes_per_s = least / _MAX_FIXED_FRACTION
         wanted = max(least + share * _MIN_SPARE_FRACTION, share * _USUAL_FIXED_FRACTION)
-        self.fixed_bytes_per_s = min(wanted, share * _MOST_FIXED_FRACTION)
+        self.fixed_bytes_per_s = min(wanted, share * _MAX_FIXED_FRACTION)
         self.leased_bytes_per_s = share - self.fixed_bytes_per_s
         self._squeeze = min(1.0, self.fixed_bytes_per_s / least)  # Below 1 only where loading would refuse.
         weights = sum(_KINDS[kind].weight for kind, senders in self._senders.items() if senders)
         self._spare_per_weight = max(0.0, self.fixed_bytes_per_s - least) / weights
 
-    def allowance(self, role: str) -> Allowance:
+    def sender_quota(self, role: str) -> SenderQuota:
         """What one node of that role may send without a lease. Nothing, if the fleet file has none there."""
         name = _KIND_OF_ROLE.get(role, "control")
         kind, senders = _KINDS[name], self._senders[name]
         if not senders:
-            return Allowance(0.0, 0.0)
+            return SenderQuota(0.0, 0.0)
         largest_bytes = kind.largest_message_bytes * self._squeeze
         spare = self._spare_per_weight * kind.weight / senders
-        return Allowance(_LEAST_MESSAGES * largest_bytes + spare, largest_bytes + spare / 10)
+        return SenderQuota(_MIN_MESSAGES * largest_bytes + spare, largest_bytes + spare / 10)

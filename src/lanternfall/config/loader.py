@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from lanternfall.config.fleet import BYTES_PER_S_PER_GBPS, DEFAULT_PROFILE, Fleet
 from lanternfall.config.fleet_engine_url import device_in, endpoints_in
 from lanternfall.config.fleet_errors import InputError
-from lanternfall.config.fleet_shares import Shares
+from lanternfall.config.fleet_shares import LinkQuotas
 from lanternfall.config.loader_derived import BASE, DERIVED, derived_fleet
 
 BUILT_IN = {path.stem: path for path in sorted(Path(__file__).with_name("fleets").glob("*.toml"))}
@@ -109,15 +109,15 @@ def _unmeetable_objectives(fleet: Fleet) -> Iterator[str]:
                 f"`objectives.tpot_ms` must be above {profile.decode_d_ms:g}, "
                 f"the shortest decode step of the profile {name}"
             )
-    least_ms = usual.delivery_interval_ms + 2 * usual.tpot_ms
+    min_ms = usual.delivery_interval_ms + 2 * usual.tpot_ms
     keys = {"objectives": usual} | {
         f"tenants[{index}].objectives": fleet.objectives_of(tenant.name)
         for index, tenant in enumerate(fleet.tenants)
     }
     for key, objectives in keys.items():
-        if objectives.ttft_base_ms <= least_ms:
+        if objectives.ttft_base_ms <= min_ms:
             yield (
-                f"`{key}.ttft_base_ms` must be above {least_ms:g}, to leave time for "
+                f"`{key}.ttft_base_ms` must be above {min_ms:g}, to leave time for "
                 "one `delivery_interval_ms` and two steps of `tpot_ms`"
             )
 
@@ -151,10 +151,10 @@ def _engine_problems(fleet: Fleet) -> Iterator[str]:
 
 def _narrow_links(fleet: Fleet) -> Iterator[str]:
     for index, link in enumerate(fleet.links):
-        least_gbps = Shares(fleet, link).least_reserved_bytes_per_s / BYTES_PER_S_PER_GBPS
-        if link.reserved_gbps < least_gbps:
+        min_gbps = LinkQuotas(fleet, link).min_reserved_bytes_per_s / BYTES_PER_S_PER_GBPS
+        if link.reserved_gbps < min_gbps:
             yield (
-                f"`links[{index}].reserved_gbps` must be at least {least_gbps + 0.005:.2f}, "
+                f"`links[{index}].reserved_gbps` must be at least {min_gbps + 0.005:.2f}, "
                 f"to carry the prompts and tokens of every node that {link.source} may have"
             )
 

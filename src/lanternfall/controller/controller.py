@@ -20,7 +20,7 @@ from lanternfall.controller.policy_state import LEASE_KEY, STATE_KEY, Snapshot, 
 from lanternfall.controller.reconciler_provider import EmulatedProvider, Provider
 from lanternfall.protocol.control_messages_cloud import Listing
 from lanternfall.protocol.control_messages_control import Demand, Usage
-from lanternfall.protocol.node import POD_ROLES, Charter, Entry, Node, Port
+from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Node, NodeIO, StoreEntry
 from lanternfall.protocol.node_lease import Lease
 
 _log = logging.getLogger(__name__)
@@ -33,8 +33,8 @@ _TICKS_PER_PRICES = 3
 class Controller(Node):
     def __init__(
         self,
-        port: Port,
-        charter: Charter,
+        io: NodeIO,
+        config: ClusterConfig,
         sizer: Sizer,
         provider: Callable[[Node], Provider] = EmulatedProvider,
         change_roles: bool = True,
@@ -44,13 +44,13 @@ class Controller(Node):
         Real engines always keep it, since a prefill pod is of no use unless its engine can hand KV cache on.
         So do servers, since schedulers part those between the two jobs by the second.
         """
-        super().__init__(port, charter)
-        is_racks = charter.fleet.default_profile.engine == "rack" and not charter.fleet.has_real_engines
+        super().__init__(io, config)
+        is_racks = config.fleet.default_profile.engine == "rack" and not config.fleet.has_real_engines
         change_roles = change_roles and is_racks
         self.handlers = {Usage: self._on_usage, Demand: self._on_demand}
-        self._telemetry = Telemetry(charter.fleet)
+        self._telemetry = Telemetry(config.fleet)
         self._sizer, self._provider, self._change_roles = sizer, provider(self), change_roles
-        self._lease = Lease(port, LEASE_KEY, LEASE_S)
+        self._lease = Lease(io, LEASE_KEY, LEASE_S)
         self._leader: Leader | None = None
         self._taking_over = False
         self._ticks = 0
@@ -69,14 +69,14 @@ class Controller(Node):
 
     def _on_usage(self, sender: str, usage: Usage) -> None:
         if member := self.members.get(sender):
-            self._telemetry.on_usage(self.port.now_s(), member, usage)
+            self._telemetry.on_usage(self.io.now_s(), member, usage)
 
     def _on_demand(self, sender: str, demand: Demand) -> None:
         if member := self.members.get(sender):
-            self._telemetry.on_demand(self.port.now_s(), member, demand)
+            self._telemetry.on_demand(self.io.now_s(), member, demand)
 
     def _tick(self) -> None:
-        self._telemetry.tick(self.port.now_s())
+        self._telemetry.tick(self.io.now_s())
         self._ticks += 1
         if self._leader and self._leader.leading:
             state = self._leader.state
@@ -85,9 +85,9 @@ class Controller(Node):
                 self._publish(state, ("scheduler",))
         elif self._lease.held and not self._taking_over:
             self._taking_over = True
-            self.port.store.read(STATE_KEY, self._take_over)
+            self.io.store.read(STATE_KEY, self._take_over)
 
-    def _take_over(self, entry: Entry | None) -> None:
+    def _take_over(self, entry: StoreEntry | None) -> None:
         if entry is None or not self._lease.held:
             self._taking_over = False
             return
@@ -108,14 +108,14 @@ class Controller(Node):
                 self._leader = Leader(self, *parts, state, revision, held, self._change_roles)
                 self._publish(state, ("scheduler", *POD_ROLES))
 
-        self.port.store.swap(STATE_KEY, msgspec.json.encode(state), entry.revision, on_written)
+        self.io.store.swap(STATE_KEY, msgspec.json.encode(state), entry.revision, on_written)
 
     def _publish(self, state: State, roles: tuple[str, ...]) -> None:
         names = [member.name for member in self.members.values() if member.role in roles]
-        self.port.broadcast(names, replace(state.prices, term=state.term))
+        self.io.broadcast(names, replace(state.prices, term=state.term))
 
 
-def _decode(entry: Entry) -> State:
+def _decode(entry: StoreEntry) -> State:
     if not entry.revision:
         return State()
     try:

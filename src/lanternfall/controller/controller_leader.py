@@ -13,10 +13,10 @@ from msgspec.structs import replace
 
 from lanternfall.controller.observation import Telemetry
 from lanternfall.controller.observation_inventory import Inventory
-from lanternfall.controller.observation_survey import Survey
+from lanternfall.controller.observation_survey import Observer
 from lanternfall.controller.policy import Sizer
 from lanternfall.controller.policy_state import KEPT_DECISIONS, STATE_KEY, Decision, Snapshot, State
-from lanternfall.controller.reconciler import Steps
+from lanternfall.controller.reconciler import Reconciler
 from lanternfall.controller.reconciler_provider import Provider
 from lanternfall.protocol.control_messages_cloud import Listing
 from lanternfall.protocol.control_messages_control import Drain
@@ -44,13 +44,13 @@ class Leader:
         self.fence = 0  # The highest term that the provider has seen.
         self.listing: Listing | None = None  # The latest, for operators.
         self._over = False
-        self._port, self._fleet = node.port, node.charter.fleet
+        self._io, self._fleet = node.io, node.config.fleet
         self._telemetry, self._sizer, self._provider = telemetry, sizer, provider
         self._revision, self._held, self._change_roles = revision, held, change_roles
         self._inventory = Inventory(self._telemetry)
-        self._survey = Survey(self._fleet, self._telemetry, self._inventory, state.snapshot.regions)
+        self._observer = Observer(self._fleet, self._telemetry, self._inventory, state.snapshot.regions)
         self._writing = False
-        self._decided_s = self._port.now_s() - self._fleet.sizing.slot_s
+        self._decided_s = self._io.now_s() - self._fleet.sizing.slot_s
         self._draining_since_s: dict[str, float] = {}
         self._doubts: list[str] = []
 
@@ -65,12 +65,12 @@ class Leader:
         self._over = self._over or listing.term > self.state.term
         if not self.leading or self._writing:
             return
-        now_s = self._port.now_s()
+        now_s = self._io.now_s()
         state = self.state
         if state.account != listing.account:  # As after a second `up`: an old store, but new pods.
             state = State(state.term, account=listing.account)
-            self._survey = Survey(self._fleet, self._telemetry, self._inventory, {})
-        self._survey.note_refusals(now_s, listing)
+            self._observer = Observer(self._fleet, self._telemetry, self._inventory, {})
+        self._observer.note_refusals(now_s, listing)
         intents, lost = self._inventory.update(now_s, listing, state.intents)
         state = replace(state, intents=intents)
         # A lost pod is replaced at once: a slot's wait would add to the time that the fleet runs short.
@@ -83,20 +83,22 @@ class Leader:
             self._write(state, listing)
 
     def _decide(self, now_s: float, listing: Listing, state: State) -> State:
-        view = self._survey.view(now_s, min(now_s - self._decided_s, 2 * self._fleet.sizing.slot_s), listing)
+        observation = self._observer.observation(
+            now_s, min(now_s - self._decided_s, 2 * self._fleet.sizing.slot_s), listing
+        )
         self._decided_s = now_s
-        plan, memory = self._sizer.decide(view, state.sizer_memory)
+        plan, memory = self._sizer.decide(observation, state.sizer_memory)
         # Even with the store wiped, no name that the provider lists is used again.
         taken = [name.rpartition("-")[2] for name in [*self._inventory.pods, *listing.endings]]
         serial = max([state.intents.next_serial, *(int(n) + 1 for n in taken if n.isdecimal())])
-        steps = Steps(replace(state.intents, next_serial=serial), self._change_roles)
+        steps = Reconciler(replace(state.intents, next_serial=serial), self._change_roles)
         for region in self._fleet.regions:
-            wanted = self._survey.bound(region, plan.sizes[region.name])
+            wanted = self._observer.bound(region, plan.sizes[region.name])
             steps.resize(
-                region, self._inventory.staying(region.name), wanted, view.regions[region.name].traffic
+                region, self._inventory.staying(region.name), wanted, observation.regions[region.name].traffic
             )
 
-        decisions, doubts = state.snapshot.decisions, self._survey.doubts
+        decisions, doubts = state.snapshot.decisions, self._observer.doubts
         if steps.actions or doubts != self._doubts:
             decisions = (*decisions, Decision(state.slot, steps.actions, doubts))[-KEPT_DECISIONS:]
         if doubts and doubts != self._doubts:
@@ -110,7 +112,7 @@ class Leader:
             intents=steps.intents,
             sizer_memory=memory,
             prices=plan.prices,
-            snapshot=Snapshot(self._port.me.name, view.regions, plan.gauges, decisions),
+            snapshot=Snapshot(self._io.me.name, observation.regions, plan.gauges, decisions),
         )
 
     def _write(self, state: State, listing: Listing) -> None:
@@ -120,23 +122,23 @@ class Leader:
                 self._over = True
                 return
             self.state, self._revision = state, revision
-            self._inventory.update(self._port.now_s(), listing, state.intents)
+            self._inventory.update(self._io.now_s(), listing, state.intents)
             self._act()
 
         self._writing = True
-        self._port.store.swap(STATE_KEY, msgspec.json.encode(state), self._revision, on_written)
+        self._io.store.swap(STATE_KEY, msgspec.json.encode(state), self._revision, on_written)
 
     def _act(self) -> None:
         if not self.leading:
             return
-        term, intents, now_s = self.state.term, self.state.intents, self._port.now_s()
+        term, intents, now_s = self.state.term, self.state.intents, self._io.now_s()
         for order in intents.launch:
             self._provider.launch(term, order)
         since_s = {name: self._draining_since_s.get(name, now_s) for name in [*intents.retire, *intents.turn]}
         self._draining_since_s = since_s
         for name, started_s in since_s.items():
             role = None if name in intents.retire else intents.turn[name]
-            self._port.send(name, Drain(term, max(started_s + DRAIN_S - now_s, 0.0), role))
+            self._io.send(name, Drain(term, max(started_s + DRAIN_S - now_s, 0.0), role))
         for name, pod in self._inventory.pods.items():
             empty = pod.usage is not None and pod.usage.draining and pod.usage.jobs == 0
             overdue = now_s - since_s.get(name, now_s) > DRAIN_S + _DRAIN_GRACE_S

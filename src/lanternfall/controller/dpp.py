@@ -18,9 +18,9 @@ from lanternfall.config.fleet import Fleet
 from lanternfall.controller.dpp_objective import Objective, minimise
 from lanternfall.controller.dpp_queues import Queues
 from lanternfall.controller.forecast import REACTION_S, RiskHistory, Shortfall, Vector
-from lanternfall.controller.forecast_capacity import Capacity, ForwardingRecord, pod_speed
-from lanternfall.controller.forecast_outlook import Outlook
-from lanternfall.controller.policy import Plan, Size, View, recall
+from lanternfall.controller.forecast_capacity import FleetCapacity, ForwardingRecord, pod_speed
+from lanternfall.controller.forecast_outlook import DemandForecast
+from lanternfall.controller.policy import Observation, Size, SizingPlan, recall
 
 _DRAIN_BOOTS = 0.25  # A retired pod is billed while it drains, for about this share of a boot.
 _RETIRING_WORK_SHARE = 0.1  # Of the fleet: the most extra work that one slot may cause by retiring pods.
@@ -54,9 +54,9 @@ class _Demand(NamedTuple):
     surge_pods: float  # What a surge would bring. The fleet has room for this whatever pods cost.
 
 
-class _Memory(Struct):
-    outlook: Outlook = field(default_factory=Outlook)
-    capacity: Capacity = field(default_factory=Capacity)
+class _Memory(Struct, rename={"demand_forecast": "outlook"}):
+    demand_forecast: DemandForecast = field(default_factory=DemandForecast)
+    capacity: FleetCapacity = field(default_factory=FleetCapacity)
     risks: RiskHistory = field(default_factory=RiskHistory)
     queues: Queues = field(default_factory=Queues)
     forwarding: dict[str, ForwardingRecord] = field(default_factory=dict)  # By region.
@@ -72,30 +72,32 @@ class DriftPlusPenalty:
         self._horizon_s = fleet.boot_s + self._slot_s + REACTION_S
         self._fewest = np.array([region.min_pods for region in fleet.regions], float)
 
-    def decide(self, view: View, memory: bytes) -> tuple[Plan, bytes]:
-        kept, regions = recall(memory, _Memory), list(view.regions.values())
-        speeds = self._learn(view, kept)
-        kept.queues.update(self._fleet, view, kept.outlook, kept.capacity.usable, speeds.tolist())
+    def decide(self, observation: Observation, memory: bytes) -> tuple[SizingPlan, bytes]:
+        kept, regions = recall(memory, _Memory), list(observation.regions.values())
+        speeds = self._learn(observation, kept)
+        kept.queues.update(
+            self._fleet, observation, kept.demand_forecast, kept.capacity.usable, speeds.tolist()
+        )
         rented = _pools([region.rented for region in regions])
         serving = rented - _pools([region.booting for region in regions])
-        later_pods, present_pods, surge_pods = self._forecast(view, kept)
-        later = self._objective(view, kept, speeds, later_pods, surge_pods, rented)
+        later_pods, present_pods, surge_pods = self._forecast(observation, kept)
+        later = self._objective(observation, kept, speeds, later_pods, surge_pods, rented)
 
         in_stock = np.array([region.spot_in_stock for region in regions])
         room = np.array([region.room_pods for region in regions])
         high = rented + np.concatenate([room * in_stock, room])
         most = np.array([region.rented.pods for region in regions]) + room
         local = np.array(
-            [self._local_floor_pods(kept, *each) for each in zip(view.regions, speeds, strict=True)]
+            [self._local_floor_pods(kept, *each) for each in zip(observation.regions, speeds, strict=True)]
         )
         fewest = np.maximum(self._fewest, local.round()).clip(max=most)
         # Until demand has been watched for a horizon, its absence proves nothing.
         # And a boot that is half paid for is seen through, so that a passing signal cannot undo an order.
         low = rented * ((kept.watched_s < self._horizon_s) | (serving < rented))
-        kept.watched_s += view.elapsed_s
+        kept.watched_s += observation.elapsed_s
         wanted = minimise(later, low, high, fewest, most)
         if (wanted < serving).any():
-            now = self._objective(view, kept, speeds, present_pods, surge_pods, serving)
+            now = self._objective(observation, kept, speeds, present_pods, surge_pods, serving)
             now = replace(now, retire_cost=np.zeros_like(rented))
             spot, on_demand = np.hsplit(serving, 2)
             fewest = np.maximum(
@@ -103,9 +105,9 @@ class DriftPlusPenalty:
             )
             needed = minimise(now, np.minimum(wanted, serving), serving, fewest, most)
             wanted = np.where(wanted < serving, needed, wanted)
-            wanted = self._gradually(view, kept, serving, wanted)
+            wanted = self._gradually(observation, kept, serving, wanted)
         spot, on_demand = np.hsplit(wanted.astype(int), 2)
-        sizes = {name: Size(int(spot[n]), int(on_demand[n])) for n, name in enumerate(view.regions)}
+        sizes = {name: Size(int(spot[n]), int(on_demand[n])) for n, name in enumerate(observation.regions)}
 
         gauges = {
             "debt": kept.queues.debt,
@@ -116,22 +118,22 @@ class DriftPlusPenalty:
             "surge_pods": surge_pods,
         }
         gauges |= {
-            f"floor_pods/{name}": pods for name, pods in zip(view.regions, local.tolist(), strict=True)
+            f"floor_pods/{name}": pods for name, pods in zip(observation.regions, local.tolist(), strict=True)
         }
         gauges |= {f"queue_pod_s/{name}": queue for name, queue in kept.queues.work_pod_s.items()}
-        prices = kept.queues.prices(self._fleet, view, speeds.tolist())
-        return Plan(sizes, prices, gauges), msgspec.json.encode(kept)
+        prices = kept.queues.prices(self._fleet, observation, speeds.tolist())
+        return SizingPlan(sizes, prices, gauges), msgspec.json.encode(kept)
 
     def _local_floor_pods(self, kept: _Memory, region: str, speed: float) -> float:
         """The fewest pods with which the region would forward no more than its requests can bear."""
         allowed_misses = self._fleet.sizing.miss_share_in_a_minute / (1 + kept.queues.debt)
         share = kept.forwarding[region].local_share(allowed_misses, self._horizon_s)
-        return share * kept.outlook.demand_pods(region) / (kept.capacity.usable * speed)
+        return share * kept.demand_forecast.demand_pods(region) / (kept.capacity.usable * speed)
 
-    def _gradually(self, view: View, kept: _Memory, serving: Vector, wanted: Vector) -> Vector:
+    def _gradually(self, observation: Observation, kept: _Memory, serving: Vector, wanted: Vector) -> Vector:
         """Puts off some retirements. Each moves streams and loses cache, and the rest must absorb that work."""
-        load_pods = sum(region.traffic.load_pods for region in view.regions.values())
-        work_pods = load_pods / serving.sum() * (1 + kept.capacity.cache_worth(view.decode_share))
+        load_pods = sum(region.traffic.load_pods for region in observation.regions.values())
+        work_pods = load_pods / serving.sum() * (1 + kept.capacity.cache_worth(observation.decode_share))
         most = max(_RETIRING_WORK_SHARE * serving.sum() / max(work_pods, 1e-9), 1.0)
         if kept.capacity.is_losing_hits:  # It may be short of memory, and then each pod less means more work.
             most = 0.0
@@ -140,75 +142,95 @@ class DriftPlusPenalty:
             wanted[np.argmax(serving - wanted)] += 1
         return wanted
 
-    def _learn(self, view: View, kept: _Memory) -> Vector:
+    def _learn(self, observation: Observation, kept: _Memory) -> Vector:
         """Updates every estimate, and answers the speed of each region's pods."""
-        fleet, tuning, regions = self._fleet, self._tuning, view.regions.values()
+        fleet, tuning, regions = self._fleet, self._tuning, observation.regions.values()
         loads = np.array([region.traffic.load_pods for region in regions])
-        speeds = np.array([pod_speed(fleet, name, view.decode_share) for name in view.regions])
+        speeds = np.array([pod_speed(fleet, name, observation.decode_share) for name in observation.regions])
         serving_pods = float(speeds @ [region.serving_pods for region in regions])
         # Load is a mean over the slot, so it is set against the larger of the fleets at the slot's two ends.
         utilisation = float(speeds @ loads) / max(serving_pods, kept.serving_pods, 1e-9)
         crowding = min(max(utilisation / kept.capacity.usable, _MIN_CROWDING), 1.0)
         power = tuning.crowding if fleet.default_profile.lanes > 1 else 0.0
         full_load_pods = float(speeds @ loads) / crowding**power
-        kept.outlook.observe(view, full_load_pods, tuning.smoothing * self._horizon_s, self._slot_s)
-        kept.risks.observe_losses(view)
-        kept.capacity.observe_cache(view)
+        kept.demand_forecast.observe(
+            observation, full_load_pods, tuning.smoothing * self._horizon_s, self._slot_s
+        )
+        kept.risks.observe_losses(observation)
+        kept.capacity.observe_cache(observation)
         # A slot in which pods came or went mixes two fleets, and recoveries miss whatever the utilisation.
-        if abs(serving_pods - kept.serving_pods) <= 0.02 * serving_pods and not kept.outlook.unsettled_s:
-            kept.capacity.observe_utilisation(fleet, view, utilisation)
+        if (
+            abs(serving_pods - kept.serving_pods) <= 0.02 * serving_pods
+            and not kept.demand_forecast.unsettled_s
+        ):
+            kept.capacity.observe_utilisation(fleet, observation, utilisation)
         # In a full fleet, or one that has just lost pods, requests miss wherever they are sent.
-        fewest_pods = max(min(serving_pods, kept.serving_pods), 1e-9)
-        offered = view.offered_per_s * kept.outlook.pod_s_per_request / fewest_pods
-        has_room = max(utilisation, offered) < 0.92 * kept.capacity.usable and not kept.outlook.unsettled_s
+        min_pods = max(min(serving_pods, kept.serving_pods), 1e-9)
+        offered = observation.offered_per_s * kept.demand_forecast.pod_s_per_request / min_pods
+        has_room = (
+            max(utilisation, offered) < 0.92 * kept.capacity.usable and not kept.demand_forecast.unsettled_s
+        )
         if has_room:
-            kept.capacity.observe_forwarding(view)
-        for speed, (name, region) in zip(speeds.tolist(), view.regions.items(), strict=True):
+            kept.capacity.observe_forwarding(observation)
+        for speed, (name, region) in zip(speeds.tolist(), observation.regions.items(), strict=True):
             record = kept.forwarding.setdefault(name, ForwardingRecord())
             if has_room and region.traffic.offered_per_s:
                 floor_pods = _LOCAL_SLACK * self._local_floor_pods(kept, name, speed)
-                record.observe(region.traffic, view.elapsed_s, region.serving_pods < floor_pods + 1)
+                record.observe(region.traffic, observation.elapsed_s, region.serving_pods < floor_pods + 1)
         kept.serving_pods = serving_pods
         return speeds
 
-    def _peak_pods(self, view: View, outlook: Outlook) -> float:
+    def _peak_pods(self, observation: Observation, demand_forecast: DemandForecast) -> float:
         """The most demand within a horizon. A fall is not forecast, since a pod can be retired at once."""
-        return max(sum(outlook.demand_pods(name, s) for name in view.regions) for s in (0.0, self._horizon_s))
+        return max(
+            sum(demand_forecast.demand_pods(name, s) for name in observation.regions)
+            for s in (0.0, self._horizon_s)
+        )
 
-    def _forecast(self, view: View, kept: _Memory) -> _Demand:
-        outlook = kept.outlook
-        now_pods = sum(outlook.demand_pods(name) for name in view.regions)
-        later_pods = self._peak_pods(view, outlook)
+    def _forecast(self, observation: Observation, kept: _Memory) -> _Demand:
+        demand_forecast = kept.demand_forecast
+        now_pods = sum(demand_forecast.demand_pods(name) for name in observation.regions)
+        later_pods = self._peak_pods(observation, demand_forecast)
         for forecast in kept.forecasts:
-            forecast.age_s += view.elapsed_s
+            forecast.age_s += observation.elapsed_s
         due = [forecast for forecast in kept.forecasts if forecast.age_s >= self._horizon_s]
         if due and due[-1].later_pods and kept.watched_s > 2 * self._horizon_s:  # The first ones are guesses.
-            actual_pods = view.offered_per_s * outlook.pod_s_per_request
-            kept.risks.observe_forecast(due[-1].later_pods, actual_pods, view.elapsed_s / self._horizon_s)
+            actual_pods = observation.offered_per_s * demand_forecast.pod_s_per_request
+            kept.risks.observe_forecast(
+                due[-1].later_pods, actual_pods, observation.elapsed_s / self._horizon_s
+            )
         if due and kept.watched_s > self._horizon_s + 2 * self._slot_s:
-            kept.risks.observe_surge(due[-1].ready_per_s, view, self._slot_s)
-        patience_s = self._tuning.patience * self._horizon_s
-        present_pods = max([later_pods, *(f.later_pods for f in kept.forecasts if f.age_s < patience_s)])
-        ready_per_s = present_pods / max(outlook.pod_s_per_request, 1e-9)
+            kept.risks.observe_surge(due[-1].ready_per_s, observation, self._slot_s)
+        timeout_s = self._tuning.patience * self._horizon_s
+        present_pods = max([later_pods, *(f.later_pods for f in kept.forecasts if f.age_s < timeout_s)])
+        ready_per_s = present_pods / max(demand_forecast.pod_s_per_request, 1e-9)
         kept.forecasts = [*kept.forecasts[len(due) :], _Forecast(0.0, later_pods, ready_per_s)]
         surge_share = kept.risks.surge_share(self._fleet.sizing, kept.watched_s)
         return _Demand(later_pods, present_pods, now_pods * (1 + surge_share))
 
     def _objective(
-        self, view: View, kept: _Memory, speeds: Vector, demand_pods: float, surge_pods: float, start: Vector
+        self,
+        observation: Observation,
+        kept: _Memory,
+        speeds: Vector,
+        demand_pods: float,
+        surge_pods: float,
+        start: Vector,
     ) -> Objective:
-        tuning, fleet, regions = self._tuning, self._fleet, view.regions.values()
-        local = np.array([kept.outlook.demand_pods(name, self._horizon_s) for name in view.regions])
+        tuning, fleet, regions = self._tuning, self._fleet, observation.regions.values()
+        local = np.array(
+            [kept.demand_forecast.demand_pods(name, self._horizon_s) for name in observation.regions]
+        )
         # The room for a surge is best kept where the surge would arrive.
         in_a_surge = local * max(surge_pods / max(local.sum(), 1e-9), 1.0)
-        queues = np.array([kept.queues.work_pod_s[name] for name in view.regions])
+        queues = np.array([kept.queues.work_pod_s[name] for name in observation.regions])
         prices = np.array(
             [r.spot_usd_per_hour for r in regions] + [r.on_demand_usd_per_hour for r in regions]
         )
         rent = fleet.sizing.v * prices / fleet.default_profile.spot_usd_per_hour
         usable_pods = kept.capacity.usable * speeds
         spot_pods = start[: len(speeds)] * usable_pods
-        cache_worth = kept.capacity.cache_worth(view.decode_share)
+        cache_worth = kept.capacity.cache_worth(observation.decode_share)
         return Objective(
             rent=rent,
             launch_cost=rent / tuning.tenure,  # A new pod is billed while it boots.

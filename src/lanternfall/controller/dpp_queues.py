@@ -12,8 +12,8 @@ those that pass within seconds, and serves on that alone when there is no contro
 from msgspec import Struct, field
 
 from lanternfall.config.fleet import Fleet
-from lanternfall.controller.forecast_outlook import Outlook
-from lanternfall.controller.policy import View, lane_factor
+from lanternfall.controller.forecast_outlook import DemandForecast
+from lanternfall.controller.policy import Observation, lane_factor
 from lanternfall.protocol.control_messages_control import Prices
 
 _MAX_MISSES = 0.03  # One slot's charge is capped, so that one outage is not paid for all day.
@@ -25,23 +25,30 @@ class Queues(Struct):
     work_pod_s: dict[str, float] = field(default_factory=dict)  # By region. Any lane can prefill or decode.
     debt: float = 0.0  # In seconds of all traffic, missed beyond the allowance.
 
-    def update(self, fleet: Fleet, view: View, outlook: Outlook, usable: float, speeds: list[float]) -> None:
+    def update(
+        self,
+        fleet: Fleet,
+        observation: Observation,
+        demand_forecast: DemandForecast,
+        usable: float,
+        speeds: list[float],
+    ) -> None:
         """Booting pods count as service, or a queue would go on ordering what is already on its way."""
-        elapsed_s, slot_s, regions = view.elapsed_s, fleet.sizing.slot_s, view.regions.values()
-        for speed, (name, region) in zip(speeds, view.regions.items(), strict=True):
+        elapsed_s, slot_s, regions = observation.elapsed_s, fleet.sizing.slot_s, observation.regions.values()
+        for speed, (name, region) in zip(speeds, observation.regions.items(), strict=True):
             traffic, pods = region.traffic, region.serving_pods
             work_pods = speed * (traffic.load_pods + traffic.waiting_pod_s / slot_s)
-            work_pods += traffic.missed_per_s * outlook.pod_s_per_request
+            work_pods += traffic.missed_per_s * demand_forecast.pod_s_per_request
             capacity_pods = usable * speed * (pods + region.booting.pods)
             backlog_pod_s = self.work_pod_s.get(name, 0.0) + elapsed_s * (work_pods - capacity_pods)
-            max_pod_s = _MAX_QUEUE_SLOTS * slot_s * outlook.demand_pods(name)
+            max_pod_s = _MAX_QUEUE_SLOTS * slot_s * demand_forecast.demand_pods(name)
             self.work_pod_s[name] = min(max(backlog_pod_s, 0.0), max_pod_s)
         coming = sum(r.booting.pods for r in regions) / max(sum(r.rented.pods for r in regions), 1)
-        share = min(max(view.miss_share - coming, 0.0), _MAX_MISSES)
+        share = min(max(observation.miss_share - coming, 0.0), _MAX_MISSES)
         self.debt = min(max(self.debt + elapsed_s * (share - fleet.sizing.miss_share), 0.0), _MAX_DEBT)
 
-    def prices(self, fleet: Fleet, view: View, speeds: list[float]) -> Prices:
-        regions = list(zip(speeds, view.regions.items(), strict=True))
+    def prices(self, fleet: Fleet, observation: Observation, speeds: list[float]) -> Prices:
+        regions = list(zip(speeds, observation.regions.items(), strict=True))
         marginal_usd_per_hour = min(region.lowest_usd_per_hour / speed for speed, (_, region) in regions)
         factors = {}
         for speed, (name, region) in regions:

@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 from lanternfall.config.fleet import Fleet, Sizing
 from lanternfall.controller.forecast_capacity import REWARMING_S
 from lanternfall.controller.forecast_outlook import CHANCE_SIGMAS
-from lanternfall.controller.policy import View
+from lanternfall.controller.policy import Observation
 from lanternfall.protocol.control_messages_control import prefills_for_s
 
 Vector = NDArray[np.float64]
@@ -53,10 +53,10 @@ class RiskHistory(Struct):
     forecast_error: float = _PRIOR_FORECAST_ERROR  # The root mean square of what came above a forecast.
     largest_surge: float = 0.0  # Of the request rate above its forecast, as a share. It fades.
 
-    def observe_losses(self, view: View) -> None:
-        kept = math.exp(-view.elapsed_s / _LOSS_MEMORY_S)
-        for name, region in view.regions.items():
-            pod_hours = region.rented.spot * view.elapsed_s / 3600
+    def observe_losses(self, observation: Observation) -> None:
+        kept = math.exp(-observation.elapsed_s / _LOSS_MEMORY_S)
+        for name, region in observation.regions.items():
+            pod_hours = region.rented.spot * observation.elapsed_s / 3600
             self.preempted_pods[name] = kept * self.preempted_pods.get(name, 0.0) + region.preempted_pods
             self.spot_pod_hours[name] = kept * self.spot_pod_hours.get(name, 0.0) + pod_hours
 
@@ -66,10 +66,12 @@ class RiskHistory(Struct):
         gain = 1 - math.exp(-elapsed_horizons / _ERROR_MEMORY_HORIZONS)
         self.forecast_error = math.sqrt((1 - gain) * self.forecast_error**2 + gain * 2 * error**2)
 
-    def observe_surge(self, forecast_per_s: float, view: View, slot_s: float) -> None:
-        chance_per_s = CHANCE_SIGMAS * math.sqrt(view.offered_per_s / slot_s)
-        surge = min((view.offered_per_s - chance_per_s) / max(forecast_per_s, 1 / slot_s) - 1, 1.0)
-        self.largest_surge = max(self.largest_surge * math.exp(-view.elapsed_s / _SURGE_MEMORY_S), surge)
+    def observe_surge(self, forecast_per_s: float, observation: Observation, slot_s: float) -> None:
+        chance_per_s = CHANCE_SIGMAS * math.sqrt(observation.offered_per_s / slot_s)
+        surge = min((observation.offered_per_s - chance_per_s) / max(forecast_per_s, 1 / slot_s) - 1, 1.0)
+        self.largest_surge = max(
+            self.largest_surge * math.exp(-observation.elapsed_s / _SURGE_MEMORY_S), surge
+        )
 
     def surge_share(self, sizing: Sizing, watched_s: float) -> float:
         """The sudden rise in demand to keep room for.

@@ -18,7 +18,7 @@ from msgspec import Struct, field
 
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import Fleet
-from lanternfall.controller.policy import Traffic, View
+from lanternfall.controller.policy import Observation, Traffic
 
 REWARMING_S = 100.0  # Until about half of a lost cache has been computed again, or is no longer wanted.
 
@@ -89,7 +89,7 @@ class ForwardingRecord(Struct):
         return _AMPLE_SHARE * max(1 - _MISSES_MARGIN * allowed_misses / miss_odds, 0.0)
 
 
-class Capacity(Struct):
+class FleetCapacity(Struct):
     hit_ratio: float = 0.0  # Of prompt tokens, smoothed.
     is_losing_hits: bool = False
     usable_offset: float = 0.0  # From the prior, towards which it decays.
@@ -115,35 +115,37 @@ class Capacity(Struct):
         hits_for_each_miss = self.hit_ratio / max(1 - self.hit_ratio, 0.1)
         return _ONLY_COPY_SHARE * (1 - decode_share) * hits_for_each_miss
 
-    def observe_cache(self, view: View) -> None:
-        for name, region in view.regions.items():
-            kept = 1 - self.lost_cache.get(name, 0.0) * math.exp(-view.elapsed_s / REWARMING_S)
+    def observe_cache(self, observation: Observation) -> None:
+        for name, region in observation.regions.items():
+            kept = 1 - self.lost_cache.get(name, 0.0) * math.exp(-observation.elapsed_s / REWARMING_S)
             if region.serving_pods < self.serving_pods.get(name, 0):
                 kept *= region.serving_pods / self.serving_pods[name]
             self.lost_cache[name], self.serving_pods[name] = 1 - kept, region.serving_pods
-        if prompt_tokens := sum(region.traffic.prompt_tokens_per_s for region in view.regions.values()):
-            cached_tokens = sum(region.traffic.cached_tokens_per_s for region in view.regions.values())
+        if prompt_tokens := sum(
+            region.traffic.prompt_tokens_per_s for region in observation.regions.values()
+        ):
+            cached_tokens = sum(region.traffic.cached_tokens_per_s for region in observation.regions.values())
             error = cached_tokens / prompt_tokens - self.hit_ratio
             self.is_losing_hits = -error > _LOST_HITS_SHARE * max(1 - self.hit_ratio, 0.1)
             memory_s = _HITS_RISE_S if error > 0 else _HITS_FALL_S
-            self.hit_ratio += error * (1 - math.exp(-view.elapsed_s / memory_s))
+            self.hit_ratio += error * (1 - math.exp(-observation.elapsed_s / memory_s))
 
-    def observe_utilisation(self, fleet: Fleet, view: View, utilisation: float) -> None:
+    def observe_utilisation(self, fleet: Fleet, observation: Observation, utilisation: float) -> None:
         """Misses below the estimate pull it down, and none above it push it up. Other slots say nothing.
 
         A shortage of pods lasts for a boot. Misses that end much sooner are those of some passing fault.
         """
-        self.usable_offset *= math.exp(-view.elapsed_s / _USABLE_MEMORY_S)
-        if view.offered_per_s * fleet.sizing.slot_s < _MIN_TELLING_REQUESTS:
+        self.usable_offset *= math.exp(-observation.elapsed_s / _USABLE_MEMORY_S)
+        if observation.offered_per_s * fleet.sizing.slot_s < _MIN_TELLING_REQUESTS:
             return
         error = min(utilisation, 1.0) - self.usable
-        is_missing = view.miss_share > _SATURATED_ALLOWANCES * fleet.sizing.miss_share
-        self.missing_for_s = self.missing_for_s + view.elapsed_s if is_missing else 0.0
+        is_missing = observation.miss_share > _SATURATED_ALLOWANCES * fleet.sizing.miss_share
+        self.missing_for_s = self.missing_for_s + observation.elapsed_s if is_missing else 0.0
         is_contradicted = self.missing_for_s > fleet.boot_s / 3 if error < 0 else not is_missing
         if is_contradicted and utilisation > _MIN_TELLING_UTILISATION:
-            self.usable_offset += _USABLE_GAIN * error * min(view.elapsed_s / fleet.sizing.slot_s, 1.0)
+            self.usable_offset += _USABLE_GAIN * error * min(observation.elapsed_s / fleet.sizing.slot_s, 1.0)
 
-    def observe_forwarding(self, view: View) -> None:
+    def observe_forwarding(self, observation: Observation) -> None:
         """Compares regions that forward much with those that forward little, at one moment.
 
         So a change that touches them all, such as cold caches or longer prompts, is not blamed on forwarding.
@@ -151,16 +153,20 @@ class Capacity(Struct):
         The cost of forwarding a share `s` is taken to be `forwarding_cost * s**2 / 2`, since a planner sends
         first the requests that lose least.
         """
-        warm = [r.traffic for name, r in view.regions.items() if self.lost_cache[name] < _MAX_LOST_CACHE]
+        warm = [
+            r.traffic for name, r in observation.regions.items() if self.lost_cache[name] < _MAX_LOST_CACHE
+        ]
         traffic = [t for t in warm if t.offered_per_s > 0 and t.prompt_tokens_per_s > 0]
-        if len(traffic) < 2 or view.offered_per_s * view.elapsed_s < _MIN_TELLING_REQUESTS:
+        if len(traffic) < 2 or observation.offered_per_s * observation.elapsed_s < _MIN_TELLING_REQUESTS:
             return
         weights = np.array([t.offered_per_s for t in traffic], float)
         weights /= weights.sum()
         uncached = np.array([1 - t.cached_tokens_per_s / t.prompt_tokens_per_s for t in traffic])
-        cost = (1 - view.decode_share) * uncached / max(float(weights @ uncached), 0.01)
+        cost = (1 - observation.decode_share) * uncached / max(float(weights @ uncached), 0.01)
         x = np.array([min(t.forwarded_per_s / t.offered_per_s, 1.0) ** 2 / 2 for t in traffic])
         x -= weights @ x
-        kept = math.exp(-view.elapsed_s / _FORWARDING_MEMORY_S)
-        self.forwarding_xy_s = kept * self.forwarding_xy_s + view.elapsed_s * float(weights @ (x * cost))
-        self.forwarding_xx_s = kept * self.forwarding_xx_s + view.elapsed_s * float(weights @ x**2)
+        kept = math.exp(-observation.elapsed_s / _FORWARDING_MEMORY_S)
+        self.forwarding_xy_s = kept * self.forwarding_xy_s + observation.elapsed_s * float(
+            weights @ (x * cost)
+        )
+        self.forwarding_xx_s = kept * self.forwarding_xx_s + observation.elapsed_s * float(weights @ x**2)

@@ -24,7 +24,7 @@ _EJECTED_S = 10.0  # A bad pod is let back in now and then, and it takes seconds
 
 
 @dataclass(slots=True)
-class _Totals:
+class _ReportedTotals:
     offered: float = 0.0
     refused: float = 0.0
     late: float = 0.0
@@ -43,7 +43,8 @@ class Telemetry:
         self._ejections: dict[str, dict[str, float]] = {}  # By pod: when each scheduler last reported one.
         self._schedulers_heard_s: dict[str, dict[str, float]] = {region: {} for region in fleet.region_named}
         self._open = self._blank()
-        self._window: deque[tuple[float, dict[str, _Totals]]] = deque()  # Each tick's length and totals.
+        # Each tick's length and totals.
+        self._window: deque[tuple[float, dict[str, _ReportedTotals]]] = deque()
         self._ticked_s = float("-inf")
         self._listening_from_s = float("inf")
 
@@ -167,5 +168,5 @@ class Telemetry:
     def _span_s(self) -> float:
         return sum(length_s for length_s, _ in self._window)
 
-    def _blank(self) -> dict[str, _Totals]:
-        return {region: _Totals() for region in self._fleet.region_named}
+    def _blank(self) -> dict[str, _ReportedTotals]:
+        return {region: _ReportedTotals() for region in self._fleet.region_named}

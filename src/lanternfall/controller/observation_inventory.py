@@ -10,11 +10,11 @@ from msgspec.structs import replace
 from lanternfall.controller.observation import Telemetry
 from lanternfall.controller.policy import Size
 from lanternfall.controller.policy_state import Intents
-from lanternfall.protocol.control_messages_cloud import Instance, Listing, Order, PodRole
+from lanternfall.protocol.control_messages_cloud import Instance, LaunchOrder, Listing, PodRole
 from lanternfall.protocol.control_messages_control import Usage
 
 # An order that a listing still does not show is dropped. If it lands later, it is listed.
-_ORDER_PATIENCE_S = 15.0
+_ORDER_TIMEOUT_S = 15.0
 _START_S = 30.0  # From the cloud's "running" to the pod's first report.
 _DEAD_S = 180.0  # A pod that is ejected for this long, or silent in a region that we can hear, is replaced.
 
@@ -23,7 +23,7 @@ Phase = Literal["booting", "serving", "leaving"]
 
 @dataclass(frozen=True)
 class Rented:
-    order: Order
+    order: LaunchOrder
     phase: Phase
     role: PodRole  # The one that it has, or is turning to.
     usage: Usage | None = None  # None if it is silent.
@@ -70,7 +70,7 @@ class Inventory:
             for order in intents.launch
             if order.name not in listed
             and order.name not in listing.endings
-            and now_s - self._ordered_s[order.name] < _ORDER_PATIENCE_S
+            and now_s - self._ordered_s[order.name] < _ORDER_TIMEOUT_S
         )
         self._note_health(now_s, listed)
         dead = [name for name, since_s in self._unwell_s.items() if now_s - since_s > _DEAD_S]
@@ -101,7 +101,7 @@ class Inventory:
         is_starting = name not in self._roles and now_s - self._running_s[name] < _START_S
         return "booting" if is_starting else "serving"
 
-    def _lost(self, pods: dict[str, Rented], intents: Intents) -> list[Order]:
+    def _lost(self, pods: dict[str, Rented], intents: Intents) -> list[LaunchOrder]:
         """Those that we counted on until now, and that are gone or going through no wish of ours."""
         return [
             pod.order

@@ -10,19 +10,19 @@ from msgspec.structs import replace
 from lanternfall.config.fleet import Fleet, Region
 from lanternfall.controller.observation import Telemetry
 from lanternfall.controller.observation_inventory import Inventory, size_of
-from lanternfall.controller.policy import RegionView, Size, Traffic, View
+from lanternfall.controller.policy import Observation, RegionObservation, Size, Traffic
 from lanternfall.protocol.control_messages_cloud import Listing, Quote
 
 _PRICE_RANGE = 50.0  # A quote further than this factor from the fleet file's price is taken for an error.
 _SOLD_OUT_SLOTS = 4  # Clouds do not publish their stock, so after a refusal we wait this long and try again.
-_LEAST_STEP_PODS = 2
+_MIN_STEP_PODS = 2
 
 
-class Survey:
+class Observer:
     """Lives for one term."""
 
     def __init__(
-        self, fleet: Fleet, telemetry: Telemetry, inventory: Inventory, last: dict[str, RegionView]
+        self, fleet: Fleet, telemetry: Telemetry, inventory: Inventory, last: dict[str, RegionObservation]
     ) -> None:
         self._fleet, self._telemetry, self._inventory = fleet, telemetry, inventory
         self._last = last
@@ -36,13 +36,13 @@ class Survey:
             if listing.endings.get(name) == "stock-out":
                 self._sold_out_until_s[pod.order.region] = now_s + _SOLD_OUT_SLOTS * self._fleet.sizing.slot_s
 
-    def view(self, now_s: float, elapsed_s: float, listing: Listing) -> View:
+    def observation(self, now_s: float, elapsed_s: float, listing: Listing) -> Observation:
         self.doubts, self.blind = [], False
         regions = {}
         for region in self._fleet.regions:
             pods = self._inventory.staying(region.name)
             quote = self._quote(region, listing.quotes.get(region.name))
-            regions[region.name] = RegionView(
+            regions[region.name] = RegionObservation(
                 traffic=self._traffic(now_s, region, [p.order.name for p in pods if p.phase == "serving"]),
                 rented=size_of(pods),
                 booting=size_of(pod for pod in pods if pod.phase == "booting"),
@@ -55,7 +55,7 @@ class Survey:
                 unhealthy_pods=sum(pod.is_unhealthy for pod in pods),
             )
         self._last = regions
-        return View(elapsed_s, regions)
+        return Observation(elapsed_s, regions)
 
     def bound(self, region: Region, wanted: Size) -> Size:
         seen = self._last[region.name]
@@ -76,7 +76,7 @@ class Survey:
 
     def _room(self, region: Region, staying: int) -> int:
         listed = sum(pod.order.region == region.name for pod in self._inventory.pods.values())
-        step = max(staying, _LEAST_STEP_PODS, region.pods - staying)
+        step = max(staying, _MIN_STEP_PODS, region.pods - staying)
         return max(min(step, region.quota_pods - listed), 0)
 
     def _traffic(self, now_s: float, region: Region, serving: list[str]) -> Traffic:

@@ -46,7 +46,7 @@ class Size(Struct, frozen=True):
         return self.spot + self.on_demand
 
 
-class RegionView(Struct, frozen=True):
+class RegionObservation(Struct, frozen=True):
     traffic: Traffic
     rented: Size  # Ordered, booting or serving; not those on their way out.
     booting: Size  # The part of `rented` that does not serve yet.
@@ -68,9 +68,9 @@ class RegionView(Struct, frozen=True):
         return self.rented.pods - self.booting.pods - self.unhealthy_pods + self.noticed_pods
 
 
-class View(Struct, frozen=True):
+class Observation(Struct, frozen=True):
     elapsed_s: float  # Since the last view: a slot, or less if pods were lost meanwhile.
-    regions: dict[str, RegionView]
+    regions: dict[str, RegionObservation]
 
     @property
     def offered_per_s(self) -> float:
@@ -88,14 +88,14 @@ class View(Struct, frozen=True):
         return missed_per_s / self.offered_per_s if self.offered_per_s else 0.0
 
 
-class Plan(Struct, frozen=True):
+class SizingPlan(Struct, frozen=True):
     sizes: dict[str, Size]
     prices: Prices = field(default_factory=lambda: NO_PRICES)  # The controller fills in the term.
     gauges: dict[str, float] = field(default_factory=dict)  # The sizer's own figures, for the operator.
 
 
 class Sizer(Protocol):
-    def decide(self, view: View, memory: bytes) -> tuple[Plan, bytes]:
+    def decide(self, observation: Observation, memory: bytes) -> tuple[SizingPlan, bytes]:
         """A pure function. `memory` is what it last returned, under any leader, or empty."""
 
 

@@ -6,8 +6,8 @@ carries out whatever it finds here. What is *rented* is not kept at all: the pro
 
 from msgspec import Struct, field
 
-from lanternfall.controller.policy import NO_PRICES, RegionView
-from lanternfall.protocol.control_messages_cloud import Order, PodRole
+from lanternfall.controller.policy import NO_PRICES, RegionObservation
+from lanternfall.protocol.control_messages_cloud import LaunchOrder, PodRole
 from lanternfall.protocol.control_messages_control import Prices
 
 STATE_KEY = "controller.state"
@@ -25,13 +25,13 @@ class Snapshot(Struct, frozen=True):
     """For the operator. Its size depends only on the number of regions."""
 
     leader: str = ""
-    regions: dict[str, RegionView] = field(default_factory=dict)
+    regions: dict[str, RegionObservation] = field(default_factory=dict)
     gauges: dict[str, float] = field(default_factory=dict)
     decisions: tuple[Decision, ...] = ()  # Those that changed something, oldest first.
 
 
 class Intents(Struct, frozen=True):
-    launch: tuple[Order, ...] = ()
+    launch: tuple[LaunchOrder, ...] = ()
     retire: tuple[str, ...] = ()  # Drain, then end.
     turn: dict[str, PodRole] = field(default_factory=dict)  # Drain, then serve in this role.
     next_serial: int = 0  # For pod names, which are never used twice.

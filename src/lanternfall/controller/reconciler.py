@@ -14,17 +14,17 @@ from lanternfall.config.fleet import Region
 from lanternfall.controller.observation_inventory import Rented, size_of
 from lanternfall.controller.policy import Size, Traffic
 from lanternfall.controller.policy_state import Intents
-from lanternfall.protocol.control_messages_cloud import Order, PodRole
+from lanternfall.protocol.control_messages_cloud import LaunchOrder, PodRole
 
 # Decode pods, as multiples of those that decode would fill.
-_FEWEST_DECODE, _USUAL_DECODE = 1.5, 3.0
+_MIN_DECODE, _USUAL_DECODE = 1.5, 3.0
 _FULL = 0.9  # Roles are planned for a region at least this busy, since others may forward to it at any time.
 _BUSY = 0.5  # Below this the split matters only if decode is tight.
 _TELLING = 0.1  # Below this the measured mix means little.
 _TURNING_FRACTION = 0.05  # Of a region's pods at once, or half of those it can spare: they serve nothing.
 
 
-class Steps:
+class Reconciler:
     """Adds one slot's steps to the intents, and describes them."""
 
     def __init__(self, intents: Intents, change_roles: bool) -> None:
@@ -55,7 +55,7 @@ class Steps:
 
     def _launch(self, region: Region, pods: list[Rented], spot: bool, role: PodRole) -> None:
         serial = self.intents.next_serial
-        order = Order(f"{region.name}-pod-{serial}", region.name, role, spot)
+        order = LaunchOrder(f"{region.name}-pod-{serial}", region.name, role, spot)
         pods.append(Rented(order, "booting", role))
         self.intents = replace(self.intents, launch=(*self.intents.launch, order), next_serial=serial + 1)
         self.actions.append(f"launch {order.name} ({role}, {'spot' if spot else 'on demand'})")
@@ -82,8 +82,8 @@ class Steps:
         decode_pods = _count(serving, "decode")
         busy = self._change_roles and traffic.load_pods >= _BUSY * len(serving)
         # When decode is what runs short, the region as a whole may look idle.
-        tight = self._change_roles and _FEWEST_DECODE * traffic.decode_load_pods > decode_pods
-        fewest = self._decode_pods(region, len(serving), traffic, _FEWEST_DECODE)
+        tight = self._change_roles and _MIN_DECODE * traffic.decode_load_pods > decode_pods
+        fewest = self._decode_pods(region, len(serving), traffic, _MIN_DECODE)
         if (busy or tight) and decode_pods < fewest:
             count = fewest - decode_pods
         elif self._change_roles and region.decode_pods and not decode_pods:  # It could serve nothing alone.

@@ -13,8 +13,8 @@ from lanternfall.protocol.control_messages_cloud import (
     CLOUD_NODE,
     AskListing,
     Launch,
+    LaunchOrder,
     Listing,
-    Order,
     Quote,
     Terminate,
 )
@@ -27,7 +27,7 @@ class Provider(Protocol):
     def ask_listing(self, term: int, then: Callable[[Listing], None]) -> None:
         """Answers later or never, and never with a listing older than one that it has given."""
 
-    def launch(self, term: int, order: Order) -> None: ...
+    def launch(self, term: int, order: LaunchOrder) -> None: ...
 
     def terminate(self, term: int, name: str) -> None: ...
 
@@ -46,8 +46,8 @@ class EmulatedProvider:
     """Rents from the emulated cloud, by messages to its node."""
 
     def __init__(self, node: Node) -> None:
-        self._port = node.port
-        self._asked = self._answered = node.port.rng.getrandbits(60)  # Not an earlier incarnation's numbers.
+        self._io = node.io
+        self._asked = self._answered = node.io.rng.getrandbits(60)  # Not an earlier incarnation's numbers.
         self._term = 0
         self._then: Callable[[Listing], None] | None = None
         node.handlers[Listing] = self._on_listing
@@ -57,13 +57,13 @@ class EmulatedProvider:
             self._term, self._answered = term, self._asked
         self._asked += 1
         self._then = then
-        self._port.send(CLOUD_NODE, AskListing(term, self._asked))
+        self._io.send(CLOUD_NODE, AskListing(term, self._asked))
 
-    def launch(self, term: int, order: Order) -> None:
-        self._port.send(CLOUD_NODE, Launch(term, order))
+    def launch(self, term: int, order: LaunchOrder) -> None:
+        self._io.send(CLOUD_NODE, Launch(term, order))
 
     def terminate(self, term: int, name: str) -> None:
-        self._port.send(CLOUD_NODE, Terminate(term, name))
+        self._io.send(CLOUD_NODE, Terminate(term, name))
 
     def _on_listing(self, sender: str, listing: Listing) -> None:
         if self._then and self._answered < listing.number <= self._asked:

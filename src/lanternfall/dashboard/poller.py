@@ -11,14 +11,14 @@ from typing import Any
 import aiohttp
 import msgspec
 
-from lanternfall.api.stats import Glance, GlanceAsk
+from lanternfall.api.stats import StatsQuery, StatsSnapshot
 from lanternfall.cluster.admin import AdminClient, Unreachable
 from lanternfall.cluster.manifest import Discovery, StoreAccess, store_greets
-from lanternfall.cluster.manifest_roster import NodeEntry, Roster, read_users_roster
+from lanternfall.cluster.manifest_roster import ClusterManifest, NodeEntry, read_users_manifest
 from lanternfall.config.fleet_errors import InputError
 from lanternfall.config.loader_settings import SettingsStatus, startup_digest
 from lanternfall.controller.policy_state import Snapshot
-from lanternfall.dashboard.snapshot import Answers, Painter, Picture
+from lanternfall.dashboard.snapshot import Answers, ClusterSnapshot, SnapshotBuilder
 from lanternfall.protocol.control_messages_cloud import CLOUD_NODE, Listing, Reading
 
 _CONNECT_S, _READ_S = 1.5, 6.0
@@ -32,14 +32,16 @@ class NoAnswer(Exception):
     """Its text is for the operator."""
 
 
-class Watch:
-    def __init__(self, where: Where, roster: Roster, read_roster: Callable[[], Awaitable[Roster]]) -> None:
-        self.where, self.roster, self._read_roster = where, roster, read_roster
-        self.admin, self._painter = AdminClient(self.roster), Painter(self.roster.fleet)
-        tls = self.roster.tls
+class Poller:
+    def __init__(
+        self, where: Where, manifest: ClusterManifest, read_manifest: Callable[[], Awaitable[ClusterManifest]]
+    ) -> None:
+        self.where, self.manifest, self._read_manifest = where, manifest, read_manifest
+        self.admin, self._snapshot_builder = AdminClient(self.manifest), SnapshotBuilder(self.manifest.fleet)
+        tls = self.manifest.tls
         self.session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=tls.dialling if tls else True, limit=0),
-            headers={"Authorization": f"Bearer {self.roster.operator_key}"},
+            headers={"Authorization": f"Bearer {self.manifest.operator_key}"},
             timeout=aiohttp.ClientTimeout(sock_connect=_CONNECT_S, sock_read=_READ_S),
         )
         self._silent: set[str] = set()
@@ -49,24 +51,26 @@ class Watch:
 
     def schedulers(self, region: str | None = None) -> list[NodeEntry]:
         """The likeliest to answer first, and of those the nearest."""
-        fleet = self.roster.fleet
+        fleet = self.manifest.fleet
 
         def rank(node: NodeEntry) -> tuple[bool, float]:
             is_doubtful = not node.running or node.name in self._silent
             return is_doubtful, fleet.rtt_s(region or node.region, node.region)
 
-        return sorted((node for node in self.roster.nodes if node.role == "scheduler" and node.url), key=rank)
+        return sorted(
+            (node for node in self.manifest.nodes if node.role == "scheduler" and node.url), key=rank
+        )
 
-    async def refresh_roster(self) -> None:
-        before, self.roster = self.roster, await self._read_roster()
-        if startup_digest(self.roster.fleet) != startup_digest(before.fleet):
-            self._painter = Painter(self.roster.fleet)
+    async def refresh_manifest(self) -> None:
+        before, self.manifest = self.manifest, await self._read_manifest()
+        if startup_digest(self.manifest.fleet) != startup_digest(before.fleet):
+            self._snapshot_builder = SnapshotBuilder(self.manifest.fleet)
 
-    async def picture(self) -> Picture:
-        await self.refresh_roster()
-        answers = Answers(time.time(), self.roster.nodes, is_emulated=self.roster.is_emulated)
+    async def snapshot(self) -> ClusterSnapshot:
+        await self.refresh_manifest()
+        answers = Answers(time.time(), self.manifest.nodes, is_emulated=self.manifest.is_emulated)
         describes = defaultdict[str, list[str]](list)
-        for region in self.roster.fleet.region_named:
+        for region in self.manifest.fleet.region_named:
             for scheduler in self.schedulers(region)[:1]:
                 describes[scheduler.name].append(region)
 
@@ -78,7 +82,7 @@ class Watch:
 
         await asyncio.gather(*(ask(node) for node in answers.nodes if node.running))
         self._silent = answers.silent
-        return self._painter.paint(answers)
+        return self._snapshot_builder.paint(answers)
 
     async def look_up(self, request_id: str) -> dict[str, Any]:
         """Any tenant's. Any scheduler can say."""
@@ -97,10 +101,10 @@ class Watch:
         raise NoAnswer("no scheduler can say just now")
 
     async def tell_world(self, name: str, body: bytes) -> None:
-        if not self.roster.is_emulated:
+        if not self.manifest.is_emulated:
             raise InputError("this cluster's links and cloud are real, so nothing can be broken from here")
         try:
-            async with self.session.post(f"{self.roster.world}/admin/{name}", data=body) as response:
+            async with self.session.post(f"{self.manifest.world}/admin/{name}", data=body) as response:
                 if response.status != 200:
                     raise InputError((await response.json())["error"])
         except (aiohttp.ClientError, OSError):
@@ -118,7 +122,7 @@ class Watch:
     async def _ask(self, node: NodeEntry, regions: list[str], answers: Answers) -> None:
         call, url = self.admin.call, node.url
         if node.role == "scheduler":
-            answers.glances[node.name] = await call(url, "glance", GlanceAsk(regions), Glance)
+            answers.snapshots[node.name] = await call(url, "glance", StatsQuery(regions), StatsSnapshot)
             answers.settings[node.name] = await call(url, "settings", None, SettingsStatus)
         elif node.role == "controller":
             snapshot = await call(url, "snapshot", None, Snapshot | None)
@@ -127,7 +131,7 @@ class Watch:
                 answers.listing = await call(url, "listing", None, Listing | None)
         elif node.role == "link":
             await call(url, "settings")  # Nothing else would show that a standby has gone.
-        elif node.role == "store" and not self.roster.is_supervised:
+        elif node.role == "store" and not self.manifest.is_supervised:
             if not await store_greets(url, _CONNECT_S):
                 raise Unreachable(may_have_acted=False)
         elif node.role == "store":
@@ -143,18 +147,18 @@ class Watch:
 
 
 @asynccontextmanager
-async def open_watch(where: Where) -> AsyncIterator[Watch]:
+async def open_watch(where: Where) -> AsyncIterator[Poller]:
     async with AsyncExitStack() as stack:
         if isinstance(where, StoreAccess):
             connection = where.connection()
             await stack.enter_async_context(connection.kept())
             discovery = Discovery(where, connection)
-            watch = Watch(where, await discovery.first_roster(), discovery.roster)
+            poller = Poller(where, await discovery.first_manifest(), discovery.manifest)
         else:
             path = where
 
-            async def read_roster() -> Roster:
-                return read_users_roster(path)
+            async def read_manifest() -> ClusterManifest:
+                return read_users_manifest(path)
 
-            watch = Watch(where, await read_roster(), read_roster)
-        yield await stack.enter_async_context(aclosing(watch))
+            poller = Poller(where, await read_manifest(), read_manifest)
+        yield await stack.enter_async_context(aclosing(poller))

@@ -22,18 +22,18 @@ import uvloop
 from aiohttp import web
 from msgspec.structs import asdict, replace
 
-from lanternfall.cluster.admin import AdminDoor, json_response
+from lanternfall.cluster.admin import AdminServer, json_response
 from lanternfall.cluster.layout import DASHBOARD_NODE
 from lanternfall.cluster.layout_ports import FreePorts
 from lanternfall.cluster.layout_setup import LOOPBACK, Setup
 from lanternfall.cluster.manifest import StoreAccess
 from lanternfall.cluster.manifest_invitation import fetch
-from lanternfall.cluster.manifest_roster import ROSTER_FILE
+from lanternfall.cluster.manifest_roster import MANIFEST_FILE
 from lanternfall.cluster.supervisor_children import Line
 from lanternfall.config.fleet_errors import InputError
-from lanternfall.dashboard.poller import NoAnswer, Watch, Where, open_watch
-from lanternfall.dashboard.server_traffic import Traffic
-from lanternfall.dashboard.snapshot import Picture
+from lanternfall.dashboard.poller import NoAnswer, Poller, Where, open_watch
+from lanternfall.dashboard.server_traffic import BackgroundTraffic
+from lanternfall.dashboard.snapshot import ClusterSnapshot
 from lanternfall.runtime.cores import Cores
 from lanternfall.runtime.process import log_to
 from lanternfall.runtime.process_memory import quieten_collector
@@ -55,17 +55,17 @@ Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
 
 def run_dashboard(setup: Setup, line: Line) -> None:
     """Under `up`."""
-    _run(setup, setup.state / ROSTER_FILE, setup.layout.dashboard.http_port, line)
+    _run(setup, setup.state / MANIFEST_FILE, setup.layout.dashboard.http_port, line)
 
 
 def run_alone(
     access: StoreAccess, host: str, port: int, state: Path, on_starting: Callable[[str], None]
 ) -> None:
     """For a cluster that is found through its store. `on_starting` is given the page's link."""
-    invitation = fetch(access.stores, access.secret, access.tls, state / f"{DASHBOARD_NODE}.invitation")
+    bootstrap = fetch(access.stores, access.secret, access.tls, state / f"{DASHBOARD_NODE}.invitation")
     layout, alphabet = (
-        replace(invitation.layout, hosts=(host,)),
-        np.frombuffer(invitation.alphabet, np.uint32),
+        replace(bootstrap.layout, hosts=(host,)),
+        np.frombuffer(bootstrap.alphabet, np.uint32),
     )
     setup = Setup(layout, access.secret, alphabet, Cores(), state, 0, access.tls)
     port = port or FreePorts(setup.bind_host).take()
@@ -79,10 +79,10 @@ def run_alone(
 def _run(setup: Setup, where: Where, port: int, line: Line) -> None:
     async def run() -> None:
         line.exit_when_cut()
-        door = AdminDoor(setup)
-        polling = asyncio.create_task(Dashboard(setup, where, door.app).run())
+        admin = AdminServer(setup)
+        polling = asyncio.create_task(Dashboard(setup, where, admin.app).run())
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, polling.cancel)
-        async with door.open(port):
+        async with admin.open(port):
             quieten_collector()
             with suppress(asyncio.CancelledError):
                 await polling
@@ -93,14 +93,14 @@ def _run(setup: Setup, where: Where, port: int, line: Line) -> None:
 
 
 class Dashboard:
-    _watch: Watch  # These two exist once there is a picture.
-    _traffic: Traffic
+    _poller: Poller  # These two exist once there is a picture.
+    _traffic: BackgroundTraffic
 
     def __init__(self, setup: Setup, where: Where, app: web.Application) -> None:
         self._setup, self._where = setup, where
         self._keys = [key.encode() for key in (key_for("dashboard", setup.secret), setup.operator_key)]
         self._hosts = {host.lower() for host in (*setup.layout.hosts, LOOPBACK, "localhost")}
-        self._picture: Picture | None = None
+        self._snapshot: ClusterSnapshot | None = None
         self._history: deque[dict[str, Any]] = deque()
         self._watched_s = float("-inf")
         app.on_response_prepare.append(_add_headers)
@@ -108,7 +108,7 @@ class Dashboard:
             [
                 web.get("/", _show_page),
                 web.static("/page", PAGE),
-                web.get("/api/picture", self._guarded(self._show_picture, needs_key=False)),
+                web.get("/api/picture", self._guarded(self._show_snapshot, needs_key=False)),
                 web.get("/api/requests/{id}", self._guarded(self._show_request)),
                 web.post("/api/{order:event|preempt}", self._guarded(self._tell_world)),
                 web.post("/api/traffic", self._guarded(self._switch_traffic)),
@@ -119,23 +119,23 @@ class Dashboard:
     async def run(self) -> None:
         while isinstance(self._where, Path) and not self._where.exists():
             await asyncio.sleep(0.1)
-        async with open_watch(self._where) as self._watch, asyncio.TaskGroup() as group:
-            self._traffic = Traffic(self._watch, self._setup.alphabet)
+        async with open_watch(self._where) as self._poller, asyncio.TaskGroup() as group:
+            self._traffic = BackgroundTraffic(self._poller, self._setup.alphabet)
             group.create_task(self._traffic.run())
             while True:
                 started_s = time.monotonic()
                 with suppress(InputError):  # The roster goes just before this process does.
-                    self._keep(await self._watch.picture())
+                    self._keep(await self._poller.snapshot())
                 while time.monotonic() < started_s + self._poll_s():
                     await asyncio.sleep(0.1)
 
     def _poll_s(self) -> float:
         return _WATCHED_POLL_S if time.monotonic() < self._watched_s + _WATCHED_FOR_S else _UNWATCHED_POLL_S
 
-    def _keep(self, picture: Picture) -> None:
-        self._picture = picture
-        self._history.append(history_point(picture))
-        while self._history[0]["at_s"] < picture.at_s - HISTORY_S:
+    def _keep(self, snapshot: ClusterSnapshot) -> None:
+        self._snapshot = snapshot
+        self._history.append(history_point(snapshot))
+        while self._history[0]["at_s"] < snapshot.at_s - HISTORY_S:
             self._history.popleft()
 
     def _has_key(self, request: web.Request) -> bool:
@@ -147,7 +147,7 @@ class Dashboard:
             host = request.host.lower().partition(":")[0]
             if not self._has_key(request) and (needs_key or host not in self._hosts):
                 return json_response({"error": "this needs the key in the dashboard's link"}, 401)
-            if self._picture is None:
+            if self._snapshot is None:
                 return json_response({"error": "the cluster is starting"}, 503)
             try:
                 return await handle(request)
@@ -158,22 +158,22 @@ class Dashboard:
 
         return guard
 
-    async def _show_picture(self, request: web.Request) -> web.Response:
-        assert self._picture
+    async def _show_snapshot(self, request: web.Request) -> web.Response:
+        assert self._snapshot
         self._watched_s, unlocked = time.monotonic(), self._has_key(request)
-        picture = self._picture if unlocked else replace(self._picture, requests=[], tenants=[])
+        snapshot = self._snapshot if unlocked else replace(self._snapshot, requests=[], tenants=[])
         extras = {"history": list(self._history), "traffic": self._traffic.on, "unlocked": unlocked}
-        return json_response(asdict(picture) | extras)
+        return json_response(asdict(snapshot) | extras)
 
     async def _show_request(self, request: web.Request) -> web.Response:
-        return json_response(await self._watch.look_up(request.match_info["id"]))
+        return json_response(await self._poller.look_up(request.match_info["id"]))
 
     async def _tell_world(self, request: web.Request) -> web.Response:
-        await self._watch.tell_world(request.match_info["order"], await request.read())
+        await self._poller.tell_world(request.match_info["order"], await request.read())
         return json_response({})
 
     async def _switch_traffic(self, request: web.Request) -> web.Response:
-        if self._watch.roster.fleet.has_real_engines or not self._watch.roster.is_emulated:
+        if self._poller.manifest.fleet.has_real_engines or not self._poller.manifest.is_emulated:
             raise InputError("background traffic is only for a cluster that is emulated throughout")
         self._traffic.switch(msgspec.json.decode(await request.read(), type=bool))
         return json_response({})
@@ -182,10 +182,10 @@ class Dashboard:
         # Here, since the SDK takes a second to load, which `up` need not wait for.
         from lanternfall.dashboard import server_chat as chat
 
-        ask = msgspec.json.decode(await request.read(), type=chat.Ask)
+        ask = msgspec.json.decode(await request.read(), type=chat.ChatRequest)
         response = web.StreamResponse(headers={"Content-Type": "application/x-ndjson"})
-        alphabet = None if self._watch.roster.fleet.has_real_engines else self._setup.alphabet
-        async with aclosing(chat.converse(self._watch, ask, alphabet)) as reply:
+        alphabet = None if self._poller.manifest.fleet.has_real_engines else self._setup.alphabet
+        async with aclosing(chat.converse(self._poller, ask, alphabet)) as reply:
             with suppress(ConnectionError):  # The page has stopped it.
                 async for part in reply:
                     await response.prepare(request)
@@ -193,7 +193,7 @@ class Dashboard:
         return response
 
 
-def history_point(picture: Picture) -> dict[str, Any]:
+def history_point(snapshot: ClusterSnapshot) -> dict[str, Any]:
     """What the page draws over time."""
     drawn: tuple[str, ...] = (
         "offered_per_s",
@@ -204,8 +204,8 @@ def history_point(picture: Picture) -> dict[str, Any]:
         "itl_p99_ms",
     )
     drawn += ("hit_ratio", "host_hit_ratio")
-    point = {name: getattr(picture.figures, name) for name in drawn}
-    return point | {"at_s": picture.at_s, "usd_per_hour": picture.usd_per_hour}
+    point = {name: getattr(snapshot.figures, name) for name in drawn}
+    return point | {"at_s": snapshot.at_s, "usd_per_hour": snapshot.usd_per_hour}
 
 
 async def _show_page(request: web.Request) -> web.FileResponse:

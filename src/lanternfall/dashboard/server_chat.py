@@ -12,7 +12,7 @@ from msgspec import Meta, Struct, to_builtins
 from lanternfall.client import AsyncResumingTransport
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
 from lanternfall.config.fleet_errors import InputError
-from lanternfall.dashboard.poller import Watch
+from lanternfall.dashboard.poller import Poller
 from lanternfall.protocol import reference
 
 
@@ -21,7 +21,7 @@ class Said(Struct, frozen=True):
     content: str
 
 
-class Ask(Struct, frozen=True):
+class ChatRequest(Struct, frozen=True):
     messages: list[Said]
     region: str | None = None  # Where the user is.
     max_tokens: Annotated[int, Meta(ge=1, le=MAX_CONTEXT_TOKENS)] = 256
@@ -48,26 +48,26 @@ class Failed(Struct, frozen=True, tag="failed"):
 
 
 async def converse(
-    watch: Watch, ask: Ask, alphabet: reference.Tokens | None = None
+    poller: Poller, ask: ChatRequest, alphabet: reference.Tokens | None = None
 ) -> AsyncGenerator[Began | Text | Ended | Failed, None]:
     """With an `alphabet`, the reply is checked against the reference."""
-    roster = watch.roster
-    if ask.region not in (None, *roster.fleet.region_named):
-        raise InputError(f"the region must be one of {', '.join(roster.fleet.region_named)}")
-    urls = [node.url for node in watch.schedulers(ask.region)]
+    manifest = poller.manifest
+    if ask.region not in (None, *manifest.fleet.region_named):
+        raise InputError(f"the region must be one of {', '.join(manifest.fleet.region_named)}")
+    urls = [node.url for node in poller.schedulers(ask.region)]
     if not urls:
         yield Failed("no scheduler is running")
         return
-    inner = httpx2.AsyncHTTPTransport(verify=roster.tls.dialling if roster.tls else False)
+    inner = httpx2.AsyncHTTPTransport(verify=manifest.tls.dialling if manifest.tls else False)
     http = httpx2.AsyncClient(transport=AsyncResumingTransport(urls, inner=inner), trust_env=False)
     tokens: list[int] = []
     waits_s, last_s = [], time.monotonic()
     try:
         async with openai.AsyncOpenAI(
-            base_url=f"{urls[0]}/v1", api_key=roster.api_key, http_client=http
+            base_url=f"{urls[0]}/v1", api_key=manifest.api_key, http_client=http
         ) as api:
             stream: openai.AsyncStream[Any] = await api.chat.completions.create(
-                model=roster.fleet.model,
+                model=manifest.fleet.model,
                 messages=to_builtins(ask.messages),
                 max_tokens=ask.max_tokens,
                 stream=True,
@@ -85,16 +85,17 @@ async def converse(
         yield Failed(body.get("message", str(error)) if isinstance(body, dict) else str(error) or repr(error))
         return
     exact = None
-    if alphabet is not None and (prompt := await _prompt_of(watch, ask)):
+    if alphabet is not None and (prompt := await _prompt_of(poller, ask)):
         exact = tokens == reference.reply(prompt, alphabet, ask.max_tokens, ignore_eos=ask.ignore_eos)[0]
     yield Ended(len(tokens), sum(waits_s[:1]), max(waits_s[1:], default=0.0), exact)
 
 
-async def _prompt_of(watch: Watch, ask: Ask) -> list[int] | None:
-    url, body = f"{watch.schedulers()[0].url}/tokenize", {"messages": to_builtins(ask.messages)}
-    headers = {"Authorization": f"Bearer {watch.roster.api_key}"}  # Keeps its words in its own cache domain.
+async def _prompt_of(poller: Poller, ask: ChatRequest) -> list[int] | None:
+    url, body = f"{poller.schedulers()[0].url}/tokenize", {"messages": to_builtins(ask.messages)}
+    # Keeps its words in its own cache domain.
+    headers = {"Authorization": f"Bearer {poller.manifest.api_key}"}
     try:
-        async with watch.session.post(url, json=body, headers=headers, raise_for_status=True) as response:
+        async with poller.session.post(url, json=body, headers=headers, raise_for_status=True) as response:
             return list((await response.json())["tokens"])
     except (aiohttp.ClientError, OSError):
         return None

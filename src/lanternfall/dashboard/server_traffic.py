@@ -13,20 +13,20 @@ from random import Random
 import aiohttp
 import msgspec
 
-from lanternfall.dashboard.poller import Watch
+from lanternfall.dashboard.poller import Poller
 from lanternfall.protocol.reference import Tokens
 
 REQUESTS_PER_S = 24.0
 LASTS_S = 900.0
-_MOST_OPEN = 600
+_MAX_OPEN = 600
 _DOCUMENTS = 60
 _NEW_DOCUMENT_CHANCE = 0.3
 _DEADLINE_S = 60
 
 
-class Traffic:
-    def __init__(self, watch: Watch, alphabet: Tokens) -> None:
-        self._watch, self._alphabet, self._rng = watch, alphabet.tolist(), Random()
+class BackgroundTraffic:
+    def __init__(self, poller: Poller, alphabet: Tokens) -> None:
+        self._poller, self._alphabet, self._rng = poller, alphabet.tolist(), Random()
         self._documents: deque[list[int]] = deque(maxlen=_DOCUMENTS)
         self._open: set[asyncio.Task[None]] = set()
         self._until_s = 0.0
@@ -41,23 +41,25 @@ class Traffic:
     async def run(self) -> None:
         while True:
             await asyncio.sleep(self._rng.expovariate(REQUESTS_PER_S) if self.on else 0.5)
-            if self.on and len(self._open) < _MOST_OPEN:
+            if self.on and len(self._open) < _MAX_OPEN:
                 task = asyncio.create_task(self._ask())
                 self._open.add(task)
                 task.add_done_callback(self._open.discard)
 
     async def _ask(self) -> None:
-        rng, roster = self._rng, self._watch.roster
+        rng, manifest = self._rng, self._poller.manifest
         if not self._documents or rng.random() < _NEW_DOCUMENT_CHANCE:
             self._documents.append(
                 rng.choices(self._alphabet, k=rng.choice((1000, 3000, 6000, 12_000, 20_000)))
             )
         prompt = rng.choice(self._documents) + rng.choices(self._alphabet, k=rng.randint(50, 3000))
-        headers = {"Authorization": f"Bearer {roster.api_key}", "X-Deadline-Ms": str(1000 * _DEADLINE_S)}
+        headers = {"Authorization": f"Bearer {manifest.api_key}", "X-Deadline-Ms": str(1000 * _DEADLINE_S)}
         with suppress(aiohttp.ClientError, OSError):
-            async with self._watch.session.post(
-                f"{rng.choice(self._watch.schedulers()).url}/v1/completions",
-                data=msgspec.json.encode({"model": roster.fleet.model, "prompt": prompt, "max_tokens": 300}),
+            async with self._poller.session.post(
+                f"{rng.choice(self._poller.schedulers()).url}/v1/completions",
+                data=msgspec.json.encode(
+                    {"model": manifest.fleet.model, "prompt": prompt, "max_tokens": 300}
+                ),
                 headers=headers,
                 timeout=aiohttp.ClientTimeout(total=_DEADLINE_S),
             ) as response:

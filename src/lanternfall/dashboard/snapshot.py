@@ -9,16 +9,16 @@ from typing import Literal
 
 from msgspec import Struct
 
-from lanternfall.api.stats import Glance, PodGlance, RegionGlance, RequestGlance
+from lanternfall.api.stats import PodStats, RegionStats, RequestStats, StatsSnapshot
 from lanternfall.cluster.manifest_roster import NodeEntry
 from lanternfall.config.fleet import BYTES_PER_S_PER_GBPS, Fleet, Link, Region
 from lanternfall.config.loader_settings import SettingsStatus
 from lanternfall.controller.policy_state import Snapshot
 from lanternfall.dashboard.snapshot_rates import (
     Figures,
+    RateWindow,
     Slope,
     TenantFigures,
-    Window,
     figures,
     tenant_figures,
 )
@@ -37,7 +37,7 @@ Activity = Literal["decode", "prefill", "idle"]
 class Answers:
     at_s: float
     nodes: list[NodeEntry]
-    glances: dict[str, Glance] = field(default_factory=dict)  # By scheduler.
+    snapshots: dict[str, StatsSnapshot] = field(default_factory=dict)  # By scheduler.
     listing: Listing | None = None
     pods_usd: float | None = None  # Since the start.
     readings: list[Reading] = field(default_factory=list)
@@ -48,7 +48,7 @@ class Answers:
     is_emulated: bool = True
 
 
-class Pod(Struct, frozen=True):
+class PodSnapshot(Struct, frozen=True):
     name: str
     role: str
     state: PodState
@@ -63,17 +63,17 @@ class Pod(Struct, frozen=True):
     slowdown: float | None = None  # Its engine's measured time over its profile's.
 
 
-class RegionPicture(Struct, frozen=True):
+class RegionSnapshot(Struct, frozen=True):
     name: str
     cloud: str
     figures: Figures  # Of the requests that arrived here.
-    pods: list[Pod]
+    pods: list[PodSnapshot]
     schedulers: int  # Answering.
     spot_usd_per_hour: float | None
     on_demand_usd_per_hour: float | None
 
 
-class LinkPicture(Struct, frozen=True):
+class LinkSnapshot(Struct, frozen=True):
     source: str
     target: str
     reserved_gbps: float
@@ -85,7 +85,7 @@ class LinkPicture(Struct, frozen=True):
     true_gbps: float | None  # 0 when cut.
 
 
-class Picture(Struct, frozen=True):
+class ClusterSnapshot(Struct, frozen=True):
     fleet: str
     at_s: float
     figures: Figures
@@ -93,12 +93,12 @@ class Picture(Struct, frozen=True):
     spent_usd: float | None  # Pods and egress, since the start.
     usd_per_hour: float | None
     usd_per_million_good: float | None
-    regions: list[RegionPicture]
-    links: list[LinkPicture]
+    regions: list[RegionSnapshot]
+    links: list[LinkSnapshot]
     controller: Snapshot | None
     down: list[str]
     storage_troubles: list[str]  # Each is a phrase for an operator.
-    requests: list[RequestGlance]  # Newest first.
+    requests: list[RequestStats]  # Newest first.
     tenants: list[TenantFigures]
     settings_troubles: list[str]  # Phrases, as for storage.
     provider_troubles: list[str]
@@ -110,33 +110,33 @@ class Picture(Struct, frozen=True):
     nodes: dict[str, str]  # Each one's URL.
 
 
-class Painter:
+class SnapshotBuilder:
     def __init__(self, fleet: Fleet) -> None:
         self._fleet = fleet
-        self._windows: dict[str, Window] = {}
+        self._windows: dict[str, RateWindow] = {}
         self._egress_usd: dict[tuple[str, str], float] = {}  # A silent wire has not refunded anything.
         self._spending = Slope()
         self._carrying = {(link.source, link.target): Slope() for link in fleet.links}
 
-    def paint(self, answers: Answers) -> Picture:
-        for name, glance in answers.glances.items():
-            self._windows.setdefault(name, Window()).add(glance)
+    def paint(self, answers: Answers) -> ClusterSnapshot:
+        for name, stats in answers.snapshots.items():
+            self._windows.setdefault(name, RateWindow()).add(stats)
         seen = _views_by_region(answers)
         readings = {(reading.source, reading.target): reading for reading in answers.readings}
         self._egress_usd |= {link: reading.egress_usd for link, reading in readings.items()}
         carried = {k: self._carrying[k].add(answers.at_s, each.carried_bytes) for k, each in readings.items()}
-        overall = figures(self._windows[name] for name in answers.glances)
+        overall = figures(self._windows[name] for name in answers.snapshots)
         spent_usd, usd_per_s = self._spend(answers)
         good_per_s = overall.good_per_s
-        listed = [request for glance in answers.glances.values() for request in glance.requests]
+        listed = [request for stats in answers.snapshots.values() for request in stats.requests]
         # A resumed request is listed by several schedulers. The one that knows most comes last, and wins.
         listed.sort(key=lambda request: (request.status == "completed", request.status == "running"))
         requests = {request.id: request for request in listed}
-        return Picture(
+        return ClusterSnapshot(
             fleet=self._fleet.name,
             at_s=answers.at_s,
             figures=overall,
-            tpot_objective_ms=next((glance.tpot_objective_ms for glance in answers.glances.values()), None),
+            tpot_objective_ms=next((stats.tpot_objective_ms for stats in answers.snapshots.values()), None),
             spent_usd=spent_usd,
             usd_per_hour=usd_per_s and 3600 * usd_per_s,
             usd_per_million_good=1e6 * usd_per_s / good_per_s if usd_per_s and good_per_s else None,
@@ -149,7 +149,7 @@ class Painter:
             down=sorted(answers.silent | {node.name for node in answers.nodes if not node.running}),
             storage_troubles=_storage_troubles(answers),
             requests=sorted(requests.values(), key=lambda request: -request.at_s)[:_LISTED_REQUESTS],
-            tenants=tenant_figures([self._windows[name] for name in answers.glances]),
+            tenants=tenant_figures([self._windows[name] for name in answers.snapshots]),
             settings_troubles=_settings_troubles(answers.settings),
             provider_troubles=list(answers.listing.troubles) if answers.listing else [],
             needs_restart=sorted(node.name for node in answers.nodes if node.needs_restart),
@@ -164,9 +164,9 @@ class Painter:
         usd = answers.pods_usd + sum(self._egress_usd.values())
         return usd, self._spending.add(answers.at_s, usd)
 
-    def _region(self, region: Region, view: RegionGlance | None, answers: Answers) -> RegionPicture:
+    def _region(self, region: Region, view: RegionStats | None, answers: Answers) -> RegionSnapshot:
         listing, here = answers.listing, [node for node in answers.nodes if node.region == region.name]
-        schedulers = [node.name for node in here if node.name in answers.glances]
+        schedulers = [node.name for node in here if node.name in answers.snapshots]
         heard = {pod.name: pod for pod in view.pods} if view else {}
         instances = listing.instances if listing else []
         rented = {each.order.name: each for each in instances if each.order.region == region.name}
@@ -175,7 +175,7 @@ class Painter:
         names |= {pod.name for pod in heard.values() if pod.answering}
         pods = [_pod(name, rented.get(name), heard.get(name)) for name in sorted(names, key=_in_number_order)]
         quote = listing.quotes.get(region.name) if listing else None
-        return RegionPicture(
+        return RegionSnapshot(
             region.name,
             region.cloud,
             figures(self._windows[name] for name in schedulers),
@@ -187,14 +187,14 @@ class Painter:
 
 
 def _storage_troubles(answers: Answers) -> list[str]:
-    glances, troubles = answers.glances, []
-    if refused := [name for name, glance in glances.items() if glance.store_writable is False]:
+    snapshots, troubles = answers.snapshots, []
+    if refused := [name for name, stats in snapshots.items() if stats.store_writable is False]:
         regions = sorted({node.region for node in answers.nodes if node.name in refused})
-        where = "" if len(refused) == len(glances) else f" from {', '.join(regions)}"
+        where = "" if len(refused) == len(snapshots) else f" from {', '.join(regions)}"
         troubles.append(f"The store takes no writes{where}")
     elif answers.unwritable_stores:  # The other nodes may still have a majority.
         troubles.append(f"No writes through {', '.join(sorted(answers.unwritable_stores))}")
-    if full := sorted(name for name, glance in glances.items() if glance.unspooled_records):
+    if full := sorted(name for name, stats in snapshots.items() if stats.unspooled_records):
         troubles.append(f"Disk refuses writes at {', '.join(full)}")
     return troubles
 
@@ -210,25 +210,25 @@ def _settings_troubles(settings: dict[str, SettingsStatus]) -> list[str]:
     return sorted(troubles) + [f"Older tenants and objectives at {', '.join(behind)}"] * bool(behind)
 
 
-def _views_by_region(answers: Answers) -> dict[str, RegionGlance]:
-    return {name: view for glance in answers.glances.values() for name, view in glance.regions.items()}
+def _views_by_region(answers: Answers) -> dict[str, RegionStats]:
+    return {name: view for stats in answers.snapshots.values() for name, view in stats.regions.items()}
 
 
-def _pod(name: str, rented: Instance | None, heard: PodGlance | None) -> Pod:
+def _pod(name: str, rented: Instance | None, heard: PodStats | None) -> PodSnapshot:
     on_demand = bool(rented and not rented.order.spot)
     role = ("decode" if heard.decodes else "prefill") if heard else rented.order.role if rented else "decode"
     is_booting = rented is not None and rented.state == "booting"
     if not (heard and heard.answering) or (
         is_booting and heard.fault
     ):  # A pod may join before its engine is up.
-        return Pod(name, role, "booting" if is_booting else "silent", on_demand)
+        return PodSnapshot(name, role, "booting" if is_booting else "silent", on_demand)
     if heard.fault:
-        return Pod(name, role, "failing", on_demand, streams=heard.streams, fault=heard.fault)
+        return PodSnapshot(name, role, "failing", on_demand, streams=heard.streams, fault=heard.fault)
     state: PodState = "leaving" if not heard.open or (rented and rented.state == "noticed") else "serving"
     if state == "serving" and heard.slowdown > _SLOW:
         state = "slow"
     loads = round(heard.busy_fraction, 3), round(heard.memory_fraction, 3)
-    return Pod(
+    return PodSnapshot(
         name,
         role,
         state,
@@ -243,10 +243,10 @@ def _pod(name: str, rented: Instance | None, heard: PodGlance | None) -> Pod:
 
 
 def _link(
-    link: Link, view: RegionGlance | None, reading: Reading | None, carried_bytes_per_s: float | None
-) -> LinkPicture:
+    link: Link, view: RegionStats | None, reading: Reading | None, carried_bytes_per_s: float | None
+) -> LinkSnapshot:
     state = next((state for state in view.links if state.to_region == link.target), None) if view else None
-    return LinkPicture(
+    return LinkSnapshot(
         link.source,
         link.target,
         link.reserved_gbps,

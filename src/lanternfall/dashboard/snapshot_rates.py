@@ -14,7 +14,7 @@ from typing import TypeVar
 from msgspec import Struct
 from msgspec.structs import asdict
 
-from lanternfall.api.stats import Glance, TenantGlance
+from lanternfall.api.stats import StatsSnapshot, TenantStats
 from lanternfall.api.tenants_keys import TenantTotals
 
 WINDOW_S = 10.0
@@ -59,17 +59,17 @@ class TenantFigures(Struct, frozen=True):
 
 
 @dataclass
-class Window:
+class RateWindow:
     """One scheduler's glances, from just before the window to now."""
 
-    glances: deque[Glance] = field(default_factory=deque)
+    snapshots: deque[StatsSnapshot] = field(default_factory=deque)
 
-    def add(self, glance: Glance) -> None:
-        if self.glances and self.glances[-1].incarnation != glance.incarnation:
-            self.glances.clear()
-        self.glances.append(glance)
-        while len(self.glances) > 2 and glance.uptime_s - self.glances[1].uptime_s >= WINDOW_S:
-            self.glances.popleft()
+    def add(self, stats: StatsSnapshot) -> None:
+        if self.snapshots and self.snapshots[-1].incarnation != stats.incarnation:
+            self.snapshots.clear()
+        self.snapshots.append(stats)
+        while len(self.snapshots) > 2 and stats.uptime_s - self.snapshots[1].uptime_s >= WINDOW_S:
+            self.snapshots.popleft()
 
 
 @dataclass
@@ -87,14 +87,14 @@ class Slope:
         return max(total - then, 0) / (at_s - then_s) if at_s > then_s else None
 
 
-def figures(windows: Iterable[Window]) -> Figures:
+def figures(windows: Iterable[RateWindow]) -> Figures:
     rate: Counter[str] = Counter()
     transports: Counter[str] = Counter()
     first_tokens: Counter[str] = Counter()
     token_times: Counter[str] = Counter()
     streams = 0
     for window in windows:
-        old, new = window.glances[0], window.glances[-1]
+        old, new = window.snapshots[0], window.snapshots[-1]
         streams += new.streams
         if (span_s := new.uptime_s - old.uptime_s) > 0:
             rate.update(_per_s(old.counts, new.counts, span_s))
@@ -121,12 +121,12 @@ def figures(windows: Iterable[Window]) -> Figures:
     )
 
 
-def tenant_figures(windows: Sequence[Window]) -> list[TenantFigures]:
+def tenant_figures(windows: Sequence[RateWindow]) -> list[TenantFigures]:
     """The busiest first."""
     rates: defaultdict[str, Counter[str]] = defaultdict(Counter)
-    in_force: dict[str, TenantGlance] = {}
+    in_force: dict[str, TenantStats] = {}
     for window in windows:
-        old, new = window.glances[0], window.glances[-1]
+        old, new = window.snapshots[0], window.snapshots[-1]
         in_force |= new.tenants
         span_s = new.uptime_s - old.uptime_s
         for name, tenant in new.tenants.items():
@@ -135,7 +135,7 @@ def tenant_figures(windows: Sequence[Window]) -> list[TenantFigures]:
             if span_s > 0 and before != tenant.totals:
                 rates[name].update(_per_s(asdict(before), asdict(tenant.totals), span_s))
 
-    def figures_of(name: str, tenant: TenantGlance) -> TenantFigures:
+    def figures_of(name: str, tenant: TenantStats) -> TenantFigures:
         rate = rates[name]
         counted = ("offered", "completed", "rate_limited", "refused", "prompt_tokens", "output_tokens")
         return TenantFigures(

@@ -8,7 +8,7 @@ from rich import box
 from rich.console import Console
 from rich.table import Column, Table
 
-from lanternfall.dashboard.snapshot import LinkPicture, Picture, RegionPicture
+from lanternfall.dashboard.snapshot import ClusterSnapshot, LinkSnapshot, RegionSnapshot
 from lanternfall.dashboard.snapshot_rates import TenantFigures
 
 _LISTED_DECISIONS = 5
@@ -17,12 +17,12 @@ _LISTED_TENANTS = 8
 _MAX_WHOLE_NAMES = 3  # So few like names are spelled out, for `grep`.
 
 
-def print_status(picture: Picture) -> None:
-    console, figures, regions = _console(), picture.figures, picture.regions
+def print_status(snapshot: ClusterSnapshot) -> None:
+    console, figures, regions = _console(), snapshot.figures, snapshot.regions
     pods = [pod for region in regions for pod in region.pods]
-    down = sorted({*picture.down, *(pod.name for pod in pods if pod.state == "silent")})
+    down = sorted({*snapshot.down, *(pod.name for pod in pods if pod.state == "silent")})
     console.print(
-        f"{picture.fleet}: {_count(len(pods), 'pod')} in {_count(len(regions), 'region')}", style="bold"
+        f"{snapshot.fleet}: {_count(len(pods), 'pod')} in {_count(len(regions), 'region')}", style="bold"
     )
     console.print(
         f"Not answering: {in_runs(down)}" if down else "Every node that was asked answers",
@@ -36,13 +36,13 @@ def print_status(picture: Picture) -> None:
         console.print(
             f"Slower than their profile, by up to {worst:.1f} times: {in_runs(slow)}", style="yellow"
         )
-    for trouble in (*picture.storage_troubles, *picture.settings_troubles, *picture.provider_troubles):
+    for trouble in (*snapshot.storage_troubles, *snapshot.settings_troubles, *snapshot.provider_troubles):
         console.print(trouble, style="red")
-    if picture.needs_restart:
-        console.print(f"Restart for the published fleet: {in_runs(picture.needs_restart)}", style="yellow")
+    if snapshot.needs_restart:
+        console.print(f"Restart for the published fleet: {in_runs(snapshot.needs_restart)}", style="yellow")
     accepted_per_s = sum(figures.transports.values())
     mix = [f"{name} {per_s / accepted_per_s:.0%}" for name, per_s in figures.transports.items() if per_s]
-    objective = _or_dash(picture.tpot_objective_ms, "{:g} ms")
+    objective = _or_dash(snapshot.tpot_objective_ms, "{:g} ms")
     is_tiered = any(pod.host_fraction is not None for pod in pods)
     from_host = f" ({_or_dash(figures.host_hit_ratio, '{:.0%}')} from host memory)" if is_tiered else ""
     console.print(
@@ -54,23 +54,26 @@ def print_status(picture: Picture) -> None:
         f"Inter-token  median {_or_dash(figures.itl_p50_ms, '{:,.0f} ms')}, "
         f"p99 about {_or_dash(figures.itl_p99_ms, '{:,.0f} ms')}; objective {objective}\n"
         f"Cache        {_or_dash(figures.hit_ratio, '{:.0%}')} hit{from_host}; {', '.join(mix) or 'no plans'}\n"
-        f"Cost         {_or_dash(picture.usd_per_hour, '${:,.0f}')} an hour, "
-        f"{_or_dash(picture.usd_per_million_good, '${:,.0f}')} per million good, "
-        f"{_or_dash(picture.spent_usd, '${:,.2f}')} so far"
+        f"Cost         {_or_dash(snapshot.usd_per_hour, '${:,.0f}')} an hour, "
+        f"{_or_dash(snapshot.usd_per_million_good, '${:,.0f}')} per million good, "
+        f"{_or_dash(snapshot.spent_usd, '${:,.2f}')} so far"
     )
     _print_pools(console, regions, is_tiered)
-    _print_tenants(console, picture.tenants)
-    if picture.links:
+    _print_tenants(console, snapshot.tenants)
+    if snapshot.links:
         used = (
-            "in use" if picture.is_emulated else "carrying KV cache"
+            "in use" if snapshot.is_emulated else "carrying KV cache"
         )  # Only the emulator counts every byte.
         console.print(f"Links in Gb/s: {used} / estimated / reserved", style="bold")
-        names, links = [r.name for r in regions], {(link.source, link.target): link for link in picture.links}
+        names, links = (
+            [r.name for r in regions],
+            {(link.source, link.target): link for link in snapshot.links},
+        )
         matrix = _table("From \\ to", *names)
         for source in names:
-            matrix.add_row(source, *(_link(links.get((source, target)), picture) for target in names))
+            matrix.add_row(source, *(_link(links.get((source, target)), snapshot) for target in names))
         console.print(matrix)
-    _print_controller(console, picture)
+    _print_controller(console, snapshot)
 
 
 def print_story(story: dict[str, Any]) -> None:
@@ -116,8 +119,8 @@ def print_story(story: dict[str, Any]) -> None:
         console.print(plans)
 
 
-def _print_controller(console: Console, picture: Picture) -> None:
-    if not (controller := picture.controller) or not controller.leader:
+def _print_controller(console: Console, snapshot: ClusterSnapshot) -> None:
+    if not (controller := snapshot.controller) or not controller.leader:
         console.print("Controller: none has decided anything yet, or none answers")
         return
     console.print(f"Controller: {controller.leader}", style="bold")
@@ -131,7 +134,7 @@ def _print_controller(console: Console, picture: Picture) -> None:
         )
 
 
-def _print_pools(console: Console, regions: list[RegionPicture], is_tiered: bool) -> None:
+def _print_pools(console: Console, regions: list[RegionSnapshot], is_tiered: bool) -> None:
     host = ["Host"] if is_tiered else []
     pools = _table(
         "Region", "Sched.", "Decode", "Prefill", "Idle", "Others", "Busy", *host, "Req/s", "Spot $/h"
@@ -199,13 +202,13 @@ def _mean(values: list[float]) -> float | None:
     return sum(values) / len(values) if values else None
 
 
-def _link(link: LinkPicture | None, picture: Picture) -> str:
+def _link(link: LinkSnapshot | None, snapshot: ClusterSnapshot) -> str:
     if link is None:
         return ""
     if link.estimated_gbps == 0:
         return "cut"
     rates = (
-        link.used_gbps if picture.is_emulated else link.cache_gbps,
+        link.used_gbps if snapshot.is_emulated else link.cache_gbps,
         link.estimated_gbps,
         link.reserved_gbps,
     )

@@ -20,8 +20,8 @@ from typing import Generic, NamedTuple, TypeVar
 
 from lanternfall.config.cost_model import Profile
 from lanternfall.native.decoding import Frames
-from lanternfall.protocol.messages import Keep, Offer, Piece, Shortage
-from lanternfall.protocol.messages_engines import CacheHit, Relayed, Working
+from lanternfall.protocol.messages import DeclineReason, Keep, KvChunk, Offer
+from lanternfall.protocol.messages_engines import CacheHit, PassthroughDeltas, Working
 from lanternfall.protocol.request_generation import Delta, EngineFailure
 
 ALL_LAYERS = -1  # In place of a layer group's number.
@@ -36,7 +36,7 @@ class Capabilities:
     exports_at_once: bool
     crosses_links: bool = True  # Its exports pass through the agent, which can meter them onto a link.
     # It is a real server: its role is fixed, and its cache hit is only an estimate until a reply ends.
-    is_opaque: bool = False
+    is_external: bool = False
 
 
 @dataclass(slots=True, eq=False)
@@ -48,7 +48,7 @@ class Sequence:
     host_blocks: int = 0  # Those of them that were found in host memory.
     ready_s: float = 0.0  # A prefill cannot start sooner, since KV cache is still being loaded or received.
     prefilled_tokens: int = 0  # How many the engine has really had to compute.
-    failure: Shortage | None = None  # Why its last slice could not be computed.
+    failure: DeclineReason | None = None  # Why its last slice could not be computed.
     error: EngineFailure | None = None  # What to tell the client, if a real engine rejected or failed it.
 
 
@@ -56,7 +56,7 @@ S = TypeVar("S", bound=Sequence)
 
 
 @dataclass(slots=True)
-class Slice(Generic[S]):
+class PrefillChunk(Generic[S]):
     """A prefill of the context up to `end_tokens`. To a stock engine, it is a one-token request."""
 
     sequence: S
@@ -69,7 +69,8 @@ class Progress(NamedTuple, Generic[S]):
     frames: Frames  # New tokens, as `token_rows`, by owner.
     starved: list[S]  # These stand still for want of memory.
     ended: list[tuple[S, int]]  # Each with its `token_rows` ending, or `GOES_ON` if it was given up.
-    news: Iterable[tuple[S, CacheHit | Working | Relayed]] = ()  # For their schedulers, ahead of the frames.
+    # For their schedulers, ahead of the frames.
+    news: Iterable[tuple[S, CacheHit | Working | PassthroughDeltas]] = ()
 
 
 class Occupancy(NamedTuple):
@@ -135,10 +136,10 @@ class Engine(ABC, Generic[S]):
         """Keeps a waiting sequence's prefix from being the least recently used, on an engine that cannot pin it."""
 
     @abstractmethod
-    def publish(self, sequence: S, audience: int) -> None:
+    def publish(self, sequence: S, subscribers: int) -> None:
         """Makes this pod the place where those regions' schedulers find the context."""
 
-    def publish_end(self, sequence: S, audience: int) -> None:
+    def publish_end(self, sequence: S, subscribers: int) -> None:
         """Says only that the context's end is here for now, so that a quick next turn can decode here again."""
 
     @abstractmethod
@@ -146,13 +147,13 @@ class Engine(ABC, Generic[S]):
         """Says that another pod keeps the context from now on. An engine need not act on it."""
 
     @abstractmethod
-    def close(self, sequence: S, audience: int) -> None:
+    def close(self, sequence: S, subscribers: int) -> None:
         """Aborts whatever is left. KV cache that had arrived whole is published to `audience`."""
 
     # Transfers.
 
     @abstractmethod
-    def export(self, sequence: S, first_block: int, end_block: int, layer_group: int) -> tuple[Piece, int]:
+    def export(self, sequence: S, first_block: int, end_block: int, layer_group: int) -> tuple[KvChunk, int]:
         """Gives what another engine needs to receive those blocks, and the bytes that it stands for."""
 
     @abstractmethod
@@ -160,7 +161,7 @@ class Engine(ABC, Generic[S]):
         """When an export to a pod of this region will have left."""
 
     @abstractmethod
-    def receive(self, sequence: S, piece: Piece, fabric_s: float | None) -> bool:
+    def receive(self, sequence: S, kv_chunk: KvChunk, fabric_s: float | None) -> bool:
         """False if the piece fails its check. `fabric_s` is the sender's time, or `None` after a link."""
 
     @abstractmethod
@@ -168,7 +169,7 @@ class Engine(ABC, Generic[S]):
         """Whether every layer is here up to that block. If so, the sequence goes on from there."""
 
     @abstractmethod
-    def store(self, reply: Keep, audience: int) -> int:
+    def store(self, reply: Keep, subscribers: int) -> int:
         """Adds a reply's KV cache to its prompt's, if that is still here. Returns how many blocks that lacks."""
 
     # Prefill.
@@ -181,7 +182,7 @@ class Engine(ABC, Generic[S]):
         grant()
 
     @abstractmethod
-    def prefill(self, slices: list[Slice[S]], on_done: Callable[[], None], *, mixed: bool) -> None:
+    def prefill(self, chunks: list[PrefillChunk[S]], on_done: Callable[[], None], *, mixed: bool) -> None:
         """Runs the slices as one iteration: alone on a free lane, or `mixed` into a decode step."""
 
     # Decode.
@@ -194,7 +195,7 @@ class Engine(ABC, Generic[S]):
         ahead: bytes,
         ahead_kv: bytes,
         on_first_token: Callable[[S, bytes, int], None],
-    ) -> Shortage | None:
+    ) -> DeclineReason | None:
         """Starts the reply, after any tokens that another pod made `ahead` of the context.
 
         The first token's row and ending go to the callback at once. The rest wait for `poll`. The row is empty

@@ -9,12 +9,12 @@ from bisect import bisect_right
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from lanternfall.protocol.control_messages_links import MOST_BACKLOG_S, SLICE_VALID_S
+from lanternfall.protocol.control_messages_links import CREDIT_VALID_S, MAX_BACKLOG_S
 
-_MOST_TRANSFERS = 512
+_MAX_TRANSFERS = 512
 _SILENT_S = 3.0
 _DOOMED_S = 0.35  # Late for this long, and it is not just a hiccup in the estimate.
-_ASK_FRESH_S = 0.9 * SLICE_VALID_S
+_ASK_FRESH_S = 0.9 * CREDIT_VALID_S
 
 
 @dataclass(slots=True, eq=False)
@@ -26,10 +26,10 @@ class Transfer:
     due_at_s: float
     heard_at_s: float
     # The plan was chosen for the wait that was promised. With a far longer one it is better made again.
-    patience_s: float = MOST_BACKLOG_S
+    timeout_s: float = MAX_BACKLOG_S
     late_since_s: float = math.inf
     sent_bytes: int = 0  # Counting the last slice as spent, until the sender says otherwise.
-    last_slice: int = -1  # Its number.
+    last_credit: int = -1  # Its number.
     ask_number: int = -1
     asked_bytes: int = 0  # 0 once that ask is answered.
 
@@ -40,7 +40,7 @@ class Backlog:
 
     def admit(self, new: Transfer, now_s: float, bytes_per_s: float, lead_s: float) -> float | None:
         """In how long its last byte will arrive, or `None`. Any byte takes `lead_s` once it has a slice."""
-        if not bytes_per_s or len(self._transfers) >= _MOST_TRANSFERS:
+        if not bytes_per_s or len(self._transfers) >= _MAX_TRANSFERS:
             return None
         place = bisect_right(self._transfers, new.due_at_s, key=lambda transfer: transfer.due_at_s)
         transfers = [*self._transfers[:place], new, *self._transfers[place:]]
@@ -49,7 +49,7 @@ class Backlog:
         if any(t.sent_bytes < t.size_bytes and _is_late(t, wait_s, now_s) for t, wait_s in behind):
             return None
         self._transfers = transfers
-        new.patience_s = 2 * waits_s[place] + 2.0
+        new.timeout_s = 2 * waits_s[place] + 2.0
         return waits_s[place]
 
     def wait_s(self, transfer: Transfer, now_s: float, bytes_per_s: float, lead_s: float) -> float:
@@ -101,4 +101,4 @@ def _wait_s(transfer: Transfer, now_s: float, ahead_s: float, own_s: float) -> f
 
 
 def _is_late(transfer: Transfer, wait_s: float, now_s: float) -> bool:
-    return wait_s > min(transfer.patience_s, transfer.due_at_s - now_s)
+    return wait_s > min(transfer.timeout_s, transfer.due_at_s - now_s)

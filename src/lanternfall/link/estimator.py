@@ -17,24 +17,24 @@ from collections.abc import Hashable
 from dataclasses import dataclass
 from enum import Enum, auto
 
-SLICE_S = 0.025  # Long enough to time on a busy machine, and still under a second after a 25-fold fall.
+CREDIT_S = 0.025  # Long enough to time on a busy machine, and still under a second after a 25-fold fall.
 CONFIRMED_S = 0.03  # A gap this long between the receipts of a pair is taken for the link's doing.
-_MIN_SLICE_BYTES = 40_000  # An emulated link charges about this much for the framing alone.
-_NARROW_BYTES_PER_S = _MIN_SLICE_BYTES / SLICE_S
+_MIN_CREDIT_BYTES = 40_000  # An emulated link charges about this much for the framing alone.
+_NARROW_BYTES_PER_S = _MIN_CREDIT_BYTES / CREDIT_S
 _MEMORY_S = 0.12  # Older evidence fades by a factor of e in this time.
-_MOST_GROWTH = 4.0  # For one receipt, since a parcel that crossed in no time says little about how fast.
+_MAX_GROWTH = 4.0  # For one receipt, since a parcel that crossed in no time says little about how fast.
 _MOVED = 1.25
 _MIN_NOISE_S = 0.0005
 _OVERDUE_S = 0.15
 _COLLAPSED_S = 0.5  # By then a later probe would have overtaken one that was merely lost.
 _CUT_S = 3.0
-_CUT_BYTES_PER_S = _MIN_SLICE_BYTES / _CUT_S  # A link this slow is not told apart from one that is cut.
+_CUT_BYTES_PER_S = _MIN_CREDIT_BYTES / _CUT_S  # A link this slow is not told apart from one that is cut.
 _QUEUE_S = 0.1  # What may be in flight beyond a round trip's worth. It is all that a fall can strand.
 _FORGET_S = 10.0
 
 
-class Kind(Enum):
-    SLICE = auto()  # Of cache, or a full probe in its place.
+class ParcelKind(Enum):
+    CREDIT = auto()  # Of cache, or a full probe in its place.
     TINY = auto()  # Gauges the round trip, and is late after a deep fall.
     MARKER = auto()  # Only its place among the receipts matters.
     CONFIRMING = auto()  # Timed from the receipt of the marker just ahead of it.
@@ -42,15 +42,15 @@ class Kind(Enum):
 
 @dataclass(slots=True)
 class _Parcel:
-    kind: Kind
+    kind: ParcelKind
     size_bytes: int
     sent_at_s: float
     timeable: bool  # Large enough that its time on the wire stands out from noise.
 
 
-class Capacity:
+class CapacityEstimator:
     def __init__(self, ceiling_bytes_per_s: float, round_trip_s: float) -> None:
-        self.measured_bytes_per_s = max(ceiling_bytes_per_s / _MOST_GROWTH**2, _NARROW_BYTES_PER_S)
+        self.measured_bytes_per_s = max(ceiling_bytes_per_s / _MAX_GROWTH**2, _NARROW_BYTES_PER_S)
         self.measured_at_s = -math.inf  # Until then, the figure above only sizes the first probe.
         self.heard_at_s = -math.inf
         self.doubted = True  # Something suggests that the estimate is wrong, so measure again.
@@ -65,10 +65,10 @@ class Capacity:
         self._falling = False
 
     @property
-    def slice_bytes(self) -> int:
+    def credit_bytes(self) -> int:
         """Where receipts are noisy, slices must be longer to be timed. The pace counts on the ceiling."""
-        wire_s = min(max(SLICE_S, 4 * self._jitter_s), 4 * SLICE_S)
-        return int(min(self.sizing_bytes_per_s * wire_s, self._ceiling_bytes_per_s * SLICE_S))
+        wire_s = min(max(CREDIT_S, 4 * self._jitter_s), 4 * CREDIT_S)
+        return int(min(self.sizing_bytes_per_s * wire_s, self._ceiling_bytes_per_s * CREDIT_S))
 
     @property
     def sizing_bytes_per_s(self) -> float:
@@ -83,7 +83,9 @@ class Capacity:
     @property
     def timing(self) -> bool:
         """Whether a parcel that can be timed is on its way."""
-        return any(parcel.timeable or parcel.kind is Kind.CONFIRMING for parcel in self._flying.values())
+        return any(
+            parcel.timeable or parcel.kind is ParcelKind.CONFIRMING for parcel in self._flying.values()
+        )
 
     def bytes_per_s(self, now_s: float) -> float:
         owed_bytes = 0
@@ -113,8 +115,10 @@ class Capacity:
         """How long a parcel sent now would wait behind those in flight."""
         return max(0.0, self.flying_bytes / bytes_per_s - self._round_trip_s)
 
-    def sent(self, key: Hashable, size_bytes: int, now_s: float, kind: Kind = Kind.SLICE) -> None:
-        timeable = 2 * size_bytes >= self.slice_bytes
+    def sent(
+        self, key: Hashable, size_bytes: int, now_s: float, kind: ParcelKind = ParcelKind.CREDIT
+    ) -> None:
+        timeable = 2 * size_bytes >= self.credit_bytes
         self.forget(key)
         self._flying[key] = _Parcel(kind, size_bytes, now_s, timeable)
         self.flying_bytes += size_bytes
@@ -148,10 +152,10 @@ class Capacity:
         self.suspected_bytes_per_s = None
         if overtook:
             self.doubted = True
-        elif parcel.kind is Kind.CONFIRMING and now_s - self._start_s(parcel) > CONFIRMED_S:
+        elif parcel.kind is ParcelKind.CONFIRMING and now_s - self._start_s(parcel) > CONFIRMED_S:
             parcel.timeable, self._faded_at_s = True, -math.inf  # What came before the fall is no guide.
             self._measure(parcel, now_s)
-        elif parcel.kind is Kind.CONFIRMING and not parcel.timeable:
+        elif parcel.kind is ParcelKind.CONFIRMING and not parcel.timeable:
             self._watch(parcel, now_s)
         elif parcel.timeable or self.heard_at_s > parcel.sent_at_s + self._round_trip_s:
             self._measure(parcel, now_s)
@@ -174,20 +178,20 @@ class Capacity:
         self._faded_at_s = now_s if wire_s < _CUT_S else -math.inf
         self._recent_bytes = self._recent_bytes * fade + parcel.size_bytes
         self._recent_wire_s = self._recent_wire_s * fade + wire_s
-        if not parcel.timeable and self._recent_wire_s < SLICE_S:
+        if not parcel.timeable and self._recent_wire_s < CREDIT_S:
             return
         before = self.measured_bytes_per_s
-        most = min(self.sizing_bytes_per_s * _MOST_GROWTH, self._ceiling_bytes_per_s)
+        most = min(self.sizing_bytes_per_s * _MAX_GROWTH, self._ceiling_bytes_per_s)
         seen = min(self._recent_bytes / self._recent_wire_s, most)
         self.measured_bytes_per_s, self.measured_at_s = max(seen, _CUT_BYTES_PER_S), now_s
         self.doubted = not before / _MOVED < self.measured_bytes_per_s < before * _MOVED
 
     def _watch(self, parcel: _Parcel, now_s: float) -> None:
         """A small parcel on an idle link cannot give the capacity, but it is late if that has collapsed."""
-        is_late = parcel.kind is not Kind.MARKER and self._lateness_s(parcel, now_s) > self.noise_s
+        is_late = parcel.kind is not ParcelKind.MARKER and self._lateness_s(parcel, now_s) > self.noise_s
         if is_late and not self.is_narrow(now_s):  # On a narrow link it has only waited for a prompt.
             self.suspected_bytes_per_s = parcel.size_bytes / (now_s - self._start_s(parcel))
-        if parcel.kind is Kind.TINY:
+        if parcel.kind is ParcelKind.TINY:
             wire_s = parcel.size_bytes / self.measured_bytes_per_s
             self._round_trips_s.append(now_s - parcel.sent_at_s - wire_s)
             ranked_s = sorted(self._round_trips_s)

@@ -15,7 +15,7 @@ A link so narrow that even the smallest slice takes it a long time gives up more
 
 import math
 
-from lanternfall.link.estimator import CONFIRMED_S, Capacity, Kind
+from lanternfall.link.estimator import CONFIRMED_S, CapacityEstimator, ParcelKind
 
 _TINY_EVERY_S = 0.3
 _NARROW_TINY_EVERY_S = 1.0  # On a narrow link even a probe's framing is worth saving.
@@ -24,14 +24,14 @@ _MAX_TINY_WIRE_S = 0.0008
 _MARKER_BYTES = 100
 _FRESH_S = 0.11  # A receipt is still fresh at the gate's next tick, in case the pace allows nothing sooner.
 _FULL_EVERY_S = 5.0
-_FULL_AT_MOST_EVERY_S = 2.5  # On average. A pair counts as its share of a full probe.
+_MIN_FULL_INTERVAL_S = 2.5  # On average. A pair counts as its share of a full probe.
 _FULL_IN_A_ROW = 8  # Enough to climb from the smallest slice to the largest.
 
-Probes = tuple[tuple[Kind, int], ...]  # Each with its size in bytes.
+Probes = tuple[tuple[ParcelKind, int], ...]  # Each with its size in bytes.
 
 
 class Probing:
-    def __init__(self, capacity: Capacity) -> None:
+    def __init__(self, capacity: CapacityEstimator) -> None:
         self._capacity = capacity
         self._sent_at_s = -math.inf
         self._paid_until_s = -math.inf
@@ -41,7 +41,7 @@ class Probing:
         capacity = self._capacity
         if capacity.overdue(now_s):
             # A marker tells a slow link from a dead receiver, since it overtakes parcels that were lost.
-            probes: Probes = ((Kind.MARKER, _MARKER_BYTES),) if self._is_tiny_due(now_s) else ()
+            probes: Probes = ((ParcelKind.MARKER, _MARKER_BYTES),) if self._is_tiny_due(now_s) else ()
         elif capacity.timing:
             probes = ()
         else:
@@ -52,25 +52,25 @@ class Probing:
 
     def _measurement(self, now_s: float) -> Probes:
         capacity = self._capacity
-        paid_until_s = max(self._paid_until_s, now_s - _FULL_IN_A_ROW * _FULL_AT_MOST_EVERY_S)
+        paid_until_s = max(self._paid_until_s, now_s - _FULL_IN_A_ROW * _MIN_FULL_INTERVAL_S)
         if now_s > capacity.heard_at_s + _FRESH_S or paid_until_s >= now_s:
             return ()
-        size_bytes = capacity.slice_bytes
+        size_bytes = capacity.credit_bytes
         if capacity.suspected_bytes_per_s is not None:
             size_bytes = min(size_bytes, math.ceil(capacity.suspected_bytes_per_s * 2 * CONFIRMED_S))
-            probes: Probes = (Kind.MARKER, _MARKER_BYTES), (Kind.CONFIRMING, size_bytes)
+            probes: Probes = (ParcelKind.MARKER, _MARKER_BYTES), (ParcelKind.CONFIRMING, size_bytes)
         elif capacity.doubted or now_s > capacity.measured_at_s + _FULL_EVERY_S:
-            probes = ((Kind.SLICE, size_bytes),)
+            probes = ((ParcelKind.CREDIT, size_bytes),)
         else:
             return ()
-        self._paid_until_s = paid_until_s + _FULL_AT_MOST_EVERY_S * size_bytes / capacity.slice_bytes
+        self._paid_until_s = paid_until_s + _MIN_FULL_INTERVAL_S * size_bytes / capacity.credit_bytes
         return probes
 
     def _tiny(self, now_s: float) -> Probes:
         if not self._is_tiny_due(now_s):
             return ()
         wire_s = min(self._capacity.noise_s / (_NOTICED_FALL - 1), _MAX_TINY_WIRE_S)
-        return ((Kind.TINY, max(int(self._capacity.bytes_per_s(now_s) * wire_s), 1)),)
+        return ((ParcelKind.TINY, max(int(self._capacity.bytes_per_s(now_s) * wire_s), 1)),)
 
     def _is_tiny_due(self, now_s: float) -> bool:
         interval_s = _NARROW_TINY_EVERY_S if self._capacity.is_narrow(now_s) else _TINY_EVERY_S

@@ -12,6 +12,8 @@ from lanternfall.link.backlog import Transfer
 from lanternfall.link.gate_outbound import OutboundLink
 from lanternfall.link.pacer_slice_pace import SPAN_S
 from lanternfall.protocol.control_messages_links import (
+    Ack,
+    CreditAsk,
     LinkAsk,
     LinkDone,
     LinkGrant,
@@ -19,11 +21,9 @@ from lanternfall.protocol.control_messages_links import (
     LinkReport,
     LinkState,
     Probe,
-    ProbeReceipt,
-    Receipt,
-    SliceAsk,
+    ProbeAck,
 )
-from lanternfall.protocol.node import POD_ROLES, Charter, Member, Node, Port
+from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Member, Node, NodeIO
 from lanternfall.protocol.node_lease import Lease
 
 TERM_S = 12.0  # Renewed every 2 s, so it outlasts the 5 to 8 s that the store takes to elect a leader.
@@ -35,22 +35,22 @@ _NEWS = 1.5  # A capacity that has moved by this factor is reported without wait
 class Gate(Node):
     link_kind = OutboundLink
 
-    def __init__(self, port: Port, charter: Charter) -> None:
-        super().__init__(port, charter)
-        self.lease = Lease(port, f"gate.{port.me.region}", TERM_S, handover_s=SPAN_S)
+    def __init__(self, io: NodeIO, config: ClusterConfig) -> None:
+        super().__init__(io, config)
+        self.lease = Lease(io, f"gate.{io.me.region}", TERM_S, handover_s=SPAN_S)
         self.links: dict[str, OutboundLink] = {}  # By far region. Empty on a standby.
         self._transfers: dict[tuple[str, int], tuple[OutboundLink, Transfer]] = {}
         self._listeners: list[str] = []
-        self._far_gates: dict[str, list[str]] = {}
+        self._remote_gates: dict[str, list[str]] = {}
         self._reported: dict[str, float] = {}
         self._reported_at_s = float("-inf")
         self.handlers |= {
             LinkAsk: self._on_link_ask,
-            SliceAsk: self._on_slice_ask,
+            CreditAsk: self._on_credit_ask,
             LinkDone: lambda sender, done: self._drop(sender, done.transfer),
-            Receipt: self._on_receipt,
-            Probe: lambda sender, probe: port.send(sender, ProbeReceipt(probe.number)),
-            ProbeReceipt: lambda sender, receipt: self._on_delivery(receipt.number),
+            Ack: self._on_ack,
+            Probe: lambda sender, probe: io.send(sender, ProbeAck(probe.number)),
+            ProbeAck: lambda sender, ack: self._on_delivery(ack.number),
         }
 
     def start(self) -> None:
@@ -59,11 +59,11 @@ class Gate(Node):
 
     def on_members(self, members: Mapping[str, Member]) -> None:
         super().on_members(members)
-        here = self.port.me.region
+        here = self.io.me.region
         roles = ("scheduler", *POD_ROLES)
         self._listeners = sorted(m.name for m in members.values() if m.region == here and m.role in roles)
-        self._far_gates = {
-            region: self.names_of("link", region) for region in self.charter.fleet.region_named
+        self._remote_gates = {
+            region: self.names_of("link", region) for region in self.config.fleet.region_named
         }
 
     def on_peer_down(self, name: str) -> None:
@@ -84,18 +84,18 @@ class Gate(Node):
         for region, link in self.links.items():
             for transfer in link.hopeless():
                 self._revoke(transfer.sender, transfer.id)
-            link.probe(self._far_gates[region])
+            link.probe(self._remote_gates[region])
             link.serve()
         self._report()
 
     def _take_over(self) -> None:
-        fleet = self.charter.fleet
+        fleet = self.config.fleet
         for link in fleet.links:
-            if link.source == self.port.me.region:
-                self.links[link.target] = self.link_kind(self.port, fleet, link, lambda: self.lease.held)
+            if link.source == self.io.me.region:
+                self.links[link.target] = self.link_kind(self.io, fleet, link, lambda: self.lease.held)
 
     def _report(self) -> None:
-        states, now_s = self.states(), self.port.now_s()
+        states, now_s = self.states(), self.io.now_s()
         capacities = {state.to_region: state.capacity_bytes_per_s for state in states}
         news = any(
             not capacity / _NEWS <= self._reported.get(region, -1.0) <= capacity * _NEWS
@@ -103,10 +103,10 @@ class Gate(Node):
         )
         if news or now_s >= self._reported_at_s + _REPORT_S - _TICK_S / 2:
             self._reported, self._reported_at_s = capacities, now_s
-            self.port.broadcast(self._listeners, LinkReport(states))
+            self.io.broadcast(self._listeners, LinkReport(states))
 
     def _on_link_ask(self, sender: str, ask: LinkAsk) -> None:
-        link, now_s = self.links.get(ask.to_region), self.port.now_s()
+        link, now_s = self.links.get(ask.to_region), self.io.now_s()
         wait_s = None
         if known := self._transfers.get((sender, ask.transfer)):
             wait_s = known[0].wait_s(known[1])
@@ -119,32 +119,32 @@ class Gate(Node):
         if wait_s is None:
             self._revoke(sender, ask.transfer)
         else:
-            self.port.send(sender, LinkGrant(ask.transfer, wait_s))
+            self.io.send(sender, LinkGrant(ask.transfer, wait_s))
 
-    def _on_slice_ask(self, sender: str, ask: SliceAsk) -> None:
+    def _on_credit_ask(self, sender: str, ask: CreditAsk) -> None:
         if (known := self._transfers.get((sender, ask.transfer))) is None:
-            self.port.send(sender, LinkRefusal(ask.transfer))
+            self.io.send(sender, LinkRefusal(ask.transfer))
             return
         link, transfer = known
-        link.on_slice_ask(transfer, ask)
+        link.on_credit_ask(transfer, ask)
         if link.has_arrived(transfer):
             self._drop(sender, ask.transfer)
-            self.port.send(sender, LinkDone(ask.transfer))
+            self.io.send(sender, LinkDone(ask.transfer))
 
-    def _on_receipt(self, receiver: str, receipt: Receipt) -> None:
-        self._on_delivery((receipt.sender, receipt.transfer, receipt.number))
+    def _on_ack(self, receiver: str, ack: Ack) -> None:
+        self._on_delivery((ack.sender, ack.transfer, ack.number))
 
     def _on_delivery(self, parcel: Hashable) -> None:
         """Parcels outlive their transfers, and membership may not list the receiver, so every link looks."""
         for region, link in self.links.items():
-            if link.capacity.delivered(parcel, self.port.now_s()):
+            if link.capacity.delivered(parcel, self.io.now_s()):
                 link.serve()
-                link.probe(self._far_gates[region])
+                link.probe(self._remote_gates[region])
                 return
 
     def _revoke(self, sender: str, transfer: int) -> None:
         self._drop(sender, transfer)
-        self.port.send(sender, LinkRefusal(transfer))
+        self.io.send(sender, LinkRefusal(transfer))
 
     def _drop(self, sender: str, transfer: int) -> None:
         if known := self._transfers.pop((sender, transfer), None):

@@ -11,34 +11,34 @@ from collections.abc import Callable
 from typing import Any
 
 from lanternfall.config.fleet import Fleet
-from lanternfall.config.fleet_shares import Shares
-from lanternfall.link.pacer_seat import Seat
-from lanternfall.protocol.node import Port
+from lanternfall.config.fleet_shares import LinkQuotas
+from lanternfall.link.pacer_seat import QuotaLease
+from lanternfall.protocol.node import NodeIO
 from lanternfall.protocol.node_lease import CLOCK_RATE_MARGIN
 
 FRAMING_BYTES = 64  # A length prefix and a TLS record, for each message.
 _QUEUE_S = 2.0  # A message that would wait longer is dropped. Its sender has tried something else by then.
-_LEAST_WAIT_S = 0.001
+_MIN_WAIT_S = 0.001
 
 
 class Pacer:
     def __init__(
         self,
-        port: Port,
+        io: NodeIO,
         fleet: Fleet,
         to_region: str,
         transmit: Callable[..., None],
-        seat: Seat | None = None,
+        quota_lease: QuotaLease | None = None,
     ) -> None:
         """A guest has a `seat`, and sends nothing while that is not held."""
-        shares = Shares(fleet, fleet.link_between[port.me.region, to_region])
-        allowance = shares.allowance("guest" if seat else port.me.role)
-        self.burst_bytes = allowance.burst_bytes
-        self.bytes_per_s = (allowance.bytes_per_s - 2 * allowance.burst_bytes) / CLOCK_RATE_MARGIN
+        shares = LinkQuotas(fleet, fleet.link_between[io.me.region, to_region])
+        sender_quota = shares.sender_quota("guest" if quota_lease else io.me.role)
+        self.burst_bytes = sender_quota.burst_bytes
+        self.bytes_per_s = (sender_quota.bytes_per_s - 2 * sender_quota.burst_bytes) / CLOCK_RATE_MARGIN
         self.dropped = 0
-        self._port, self._transmit, self._seat = port, transmit, seat
+        self._io, self._transmit, self._quota_lease = io, transmit, quota_lease
         self._credit_bytes = 0.0
-        self._credited_at_s = port.now_s()
+        self._credited_at_s = io.now_s()
         self._queue: deque[tuple[int, tuple[Any, ...]]] = deque()
         self._queued_bytes = 0
 
@@ -56,11 +56,11 @@ class Pacer:
                 self._wait()
 
     def _take(self, size_bytes: int) -> bool:
-        now_s = self._port.now_s()
+        now_s = self._io.now_s()
         credit_bytes = self._credit_bytes + (now_s - self._credited_at_s) * self.bytes_per_s
         if credit_bytes > self.burst_bytes:
             credit_bytes = self.burst_bytes
-        if self._seat and not self._seat.is_held():
+        if self._quota_lease and not self._quota_lease.is_held():
             self._credit_bytes, self._credited_at_s = 0.0, now_s
             return False
         enough = credit_bytes >= size_bytes
@@ -70,7 +70,7 @@ class Pacer:
 
     def _wait(self) -> None:
         wait_s = (self._queue[0][0] - self._credit_bytes) / self.bytes_per_s
-        self._port.call_at(self._credited_at_s + max(wait_s, _LEAST_WAIT_S), self._release)
+        self._io.call_at(self._credited_at_s + max(wait_s, _MIN_WAIT_S), self._release)
 
     def _release(self) -> None:
         while self._queue and self._take(self._queue[0][0]):

@@ -9,24 +9,24 @@ from collections.abc import Callable
 from importlib import import_module
 from typing import Any, TypeVar
 
-_Twin = TypeVar("_Twin", bound=Callable[..., Any])
+_Fallback = TypeVar("_Fallback", bound=Callable[..., Any])
 
-TWIN_OF: dict[Callable[..., Any], Callable[..., Any]] = {}  # By what stands in for each.
+FALLBACK_OF: dict[Callable[..., Any], Callable[..., Any]] = {}  # By what stands in for each.
 _missing: set[str] = set()
 
 
-def compiled(twin: _Twin) -> _Twin:
+def compiled(fallback: _Fallback) -> _Fallback:
     """Replaces a function or class of `NAME.py` by its namesake in `NAME.c`, if that was built."""
-    package, _, name = twin.__module__.rpartition(".")
+    package, _, name = fallback.__module__.rpartition(".")
     if {"1", name} & set(os.environ.get("LANTERNFALL_PURE", "").split(",")):
-        return twin
+        return fallback
     try:
         module = import_module(f"{package}._{name}")
     except ImportError:
         _missing.add(name)
-        return twin
-    namesake: _Twin = getattr(module, twin.__name__)
-    TWIN_OF[namesake] = twin
+        return fallback
+    namesake: _Fallback = getattr(module, fallback.__name__)
+    FALLBACK_OF[namesake] = fallback
     return namesake
 
 

@@ -5,7 +5,7 @@
 #include "mixing.h"
 #include "replies.h"
 
-enum { STOPPED = 1, NATURAL_STOP_ODDS = 300, MOST_STEPS_OWED = 3 * ROW_TOKENS, MOST_OWNERS = 1 << 20 };
+enum { STOPPED = 1, NATURAL_STOP_ODDS = 300, MAX_STEPS_OWED = 3 * ROW_TOKENS, MAX_OWNERS = 1 << 20 };
 
 typedef struct {
     int64_t attempt, owner, context, made, last, ending, natural, step, room;
@@ -27,7 +27,7 @@ static PyObject *short_of_room(PyObject *module, PyObject *args) {
 }
 
 static int64_t owed(const Stream *s, int64_t step) {
-    return s->owner > 0 && s->owner < MOST_OWNERS ? Py_MIN(step - s->step, s->room - s->context) : 0;
+    return s->owner > 0 && s->owner < MAX_OWNERS ? Py_MIN(step - s->step, s->room - s->context) : 0;
 }
 
 static void advance(Stream *s, int64_t step, const uint32_t *alphabet, uint64_t size, Row *row) {
@@ -40,7 +40,7 @@ static void advance(Stream *s, int64_t step, const uint32_t *alphabet, uint64_t 
         if (s->natural && (draw >> 32) % NATURAL_STOP_ODDS == 0) row->end = STOPPED;
     }
     s->made += row->count;
-    s->step = Py_MAX(s->step + row->count, step - MOST_STEPS_OWED);
+    s->step = Py_MAX(s->step + row->count, step - MAX_STEPS_OWED);
     if (s->made == s->last) row->end = s->ending;
 }
 

@@ -14,7 +14,7 @@ Endings = list[tuple[int, int]]  # A slot and why its reply ended.
 
 NATURAL_STOP_ODDS = 300
 _ROW_TOKENS, _STOPPED = 11, 1
-_MOST_STEPS_OWED = 3 * _ROW_TOKENS  # A late timer is made up for; a long freeze is not.
+_MAX_STEPS_OWED = 3 * _ROW_TOKENS  # A late timer is made up for; a long freeze is not.
 _STEP_WORD = np.array(POSITION_STEP, np.uint64)
 
 
@@ -47,7 +47,7 @@ def step_to(
     rows[:, 2], rows[:, 3], rows[:, 4] = moved[:, MADE], counts, ends
     moved[:, CONTEXT] += counts
     moved[:, MADE] += counts
-    moved[:, STEP] = np.maximum(moved[:, STEP] + counts, step - _MOST_STEPS_OWED)
+    moved[:, STEP] = np.maximum(moved[:, STEP] + counts, step - _MAX_STEPS_OWED)
     table[slots] = moved
 
     packed, row_bytes = rows.tobytes(), rows.strides[0]

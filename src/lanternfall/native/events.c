@@ -20,7 +20,7 @@ typedef struct {
     unsigned long long digest, digest_key;
     double deadline_s, written_s;
     PyObject *key, *pattern, *write;
-} Pen;
+} SseEncoder;
 
 static const char DIGITS[] = "0123456789abcdef";
 
@@ -69,41 +69,41 @@ static int hash(const char *message, Py_ssize_t size, unsigned char mac[MAC_BYTE
 }
 
 /* It is NULL on an error. */
-static char *put_signed_mark(char *at, const Pen *pen, unsigned char end) {
-    char block[64], *mark = put(block, PyBytes_AS_STRING(pen->key), KEY_BYTES), *stop = mark;
-    double left_ms = (pen->deadline_s - pen->written_s) * 1000;
-    uint32_t numbers[] = {pen->position, left_ms > 0 ? (uint32_t)Py_MIN(left_ms, UINT32_MAX) : 0};
+static char *put_signed_mark(char *at, const SseEncoder *sse, unsigned char end) {
+    char block[64], *mark = put(block, PyBytes_AS_STRING(sse->key), KEY_BYTES), *stop = mark;
+    double left_ms = (sse->deadline_s - sse->written_s) * 1000;
+    uint32_t numbers[] = {sse->position, left_ms > 0 ? (uint32_t)Py_MIN(left_ms, UINT32_MAX) : 0};
     for (int i = 0; i < 2; i++) stop = put(put_number(stop, numbers[i], 16), ".", 1);
     stop = put_number(stop, end, 10);
     at = put(put(at, mark, stop - mark), ".", 1);
     unsigned char mac[MAC_BYTES], pad[MAC_BYTES];
-    if (hash(block, put(stop, (const char *)&pen->digest, DIGEST_BYTES) - block, mac)) return NULL;
+    if (hash(block, put(stop, (const char *)&sse->digest, DIGEST_BYTES) - block, mac)) return NULL;
     if (hash(block, put(mark, (const char *)mac, MAC_BYTES) - block, pad)) return NULL;
-    for (int i = 0; i < DIGEST_BYTES; i++) pad[i] ^= pen->digest >> 8 * i;
+    for (int i = 0; i < DIGEST_BYTES; i++) pad[i] ^= sse->digest >> 8 * i;
     return put_hex(put_hex(at, mac, MAC_BYTES), pad, DIGEST_BYTES);
 }
 
 /* `texts` are bytes objects. No Python code may run in here, or they could change between measuring and writing. */
-static PyObject *make_event(Pen *pen, const unsigned char *tokens, Py_ssize_t count, PyObject *const *texts,
+static PyObject *make_event(SseEncoder *sse, const unsigned char *tokens, Py_ssize_t count, PyObject *const *texts,
                             Py_ssize_t text_count, unsigned char end, double now_s, int as_chunk) {
-    Py_ssize_t key_bytes = pen->key && PyBytes_Check(pen->key) ? PyBytes_GET_SIZE(pen->key) : -1;
-    if ((key_bytes && key_bytes != KEY_BYTES) || !pen->pattern || !PyBytes_Check(pen->pattern))
-        return PyErr_Format(PyExc_ValueError, "the pen needs a key and a pattern");
-    const char *pattern = PyBytes_AS_STRING(pen->pattern), *pattern_end = pattern + PyBytes_GET_SIZE(pen->pattern);
+    Py_ssize_t key_bytes = sse->key && PyBytes_Check(sse->key) ? PyBytes_GET_SIZE(sse->key) : -1;
+    if ((key_bytes && key_bytes != KEY_BYTES) || !sse->pattern || !PyBytes_Check(sse->pattern))
+        return PyErr_Format(PyExc_ValueError, "the SSE encoder needs a key and a pattern");
+    const char *pattern = PyBytes_AS_STRING(sse->pattern), *pattern_end = pattern + PyBytes_GET_SIZE(sse->pattern);
     size_t room = CHUNK_HEAD_BYTES + (pattern_end - pattern) + SIGNED_BYTES + count * ID_BYTES + 2;
     for (Py_ssize_t i = 0; i < text_count; i++) room += PyBytes_GET_SIZE(texts[i]);
     char usual[2048], *buffer = room <= sizeof usual ? usual : PyMem_Malloc(room);
     if (!buffer) return PyErr_NoMemory();
 
-    pen->digest = extend_digest(pen->digest, pen->digest_key, tokens, count);
-    pen->position += count, pen->written_s = now_s;
+    sse->digest = extend_digest(sse->digest, sse->digest_key, tokens, count);
+    sse->position += count, sse->written_s = now_s;
 
     char *start = buffer + CHUNK_HEAD_BYTES, *at = start;
     const char *hole;
     for (int filled = !key_bytes; filled < 3 && (hole = memchr(pattern, 0, pattern_end - pattern)); filled++) {
         at = put(at, pattern, hole - pattern);
         pattern = hole + 1;
-        if (filled == 0 && !(at = put_signed_mark(at, pen, end))) {
+        if (filled == 0 && !(at = put_signed_mark(at, sse, end))) {
             if (buffer != usual) PyMem_Free(buffer);
             return NULL;
         }
@@ -127,58 +127,58 @@ static PyObject *make_event(Pen *pen, const unsigned char *tokens, Py_ssize_t co
     return event;
 }
 
-static PyObject *pen_event(Pen *pen, PyObject *args) {
+static PyObject *sse_event(SseEncoder *sse, PyObject *args) {
     Py_buffer tokens;
     PyObject *text;
     unsigned char end;
     double now_s;
     if (!PyArg_ParseTuple(args, "y*Sbd", &tokens, &text, &end, &now_s)) return NULL;
-    PyObject *event = make_event(pen, tokens.buf, tokens.len / 4, &text, 1, end, now_s, 0);
+    PyObject *event = make_event(sse, tokens.buf, tokens.len / 4, &text, 1, end, now_s, 0);
     PyBuffer_Release(&tokens);
     return event;
 }
 
-static int pen_init(Pen *pen, PyObject *args, PyObject *keywords) {
-    return PyArg_ParseTuple(args, "IKKd", &pen->position, &pen->digest, &pen->digest_key, &pen->deadline_s) ? 0 : -1;
+static int sse_init(SseEncoder *sse, PyObject *args, PyObject *keywords) {
+    return PyArg_ParseTuple(args, "IKKd", &sse->position, &sse->digest, &sse->digest_key, &sse->deadline_s) ? 0 : -1;
 }
 
-static void pen_free(Pen *pen) {
-    Py_XDECREF(pen->key);
-    Py_XDECREF(pen->pattern);
-    Py_XDECREF(pen->write);
-    Py_TYPE(pen)->tp_free(pen);
+static void sse_free(SseEncoder *sse) {
+    Py_XDECREF(sse->key);
+    Py_XDECREF(sse->pattern);
+    Py_XDECREF(sse->write);
+    Py_TYPE(sse)->tp_free(sse);
 }
 
-#define MEMBER(name, type) {#name, type, offsetof(Pen, name)}
-static PyTypeObject PenType = {
-    PyVarObject_HEAD_INIT(NULL, 0).tp_name = "lanternfall.native._events.Pen",
-    .tp_basicsize = sizeof(Pen),
+#define MEMBER(name, type) {#name, type, offsetof(SseEncoder, name)}
+static PyTypeObject SseEncoderType = {
+    PyVarObject_HEAD_INIT(NULL, 0).tp_name = "lanternfall.native._events.SseEncoder",
+    .tp_basicsize = sizeof(SseEncoder),
     .tp_new = PyType_GenericNew,
-    .tp_init = (initproc)pen_init,
-    .tp_dealloc = (destructor)pen_free,
-    .tp_methods = (PyMethodDef[]){{"event", (PyCFunction)pen_event, METH_VARARGS}, {NULL}},
+    .tp_init = (initproc)sse_init,
+    .tp_dealloc = (destructor)sse_free,
+    .tp_methods = (PyMethodDef[]){{"event", (PyCFunction)sse_event, METH_VARARGS}, {NULL}},
     .tp_members = (PyMemberDef[]){MEMBER(position, T_UINT), MEMBER(digest, T_ULONGLONG), MEMBER(deadline_s, T_DOUBLE),
                                   MEMBER(written_s, T_DOUBLE), MEMBER(key, T_OBJECT), MEMBER(pattern, T_OBJECT),
                                   MEMBER(write, T_OBJECT), {NULL}},
 };
 
 /* 1 if it was written, 0 if it is left, -1 on an error. A write may run any code, so nothing is kept across it. */
-static int write_row(PyObject *pens, const Row *row, uint32_t count, PyObject *texts, double now_s) {
+static int write_row(PyObject *encoders, const Row *row, uint32_t count, PyObject *texts, double now_s) {
     PyObject *slot = PyLong_FromUnsignedLong(row->slot), *spelled[ROW_TOKENS];
     if (!slot) return -1;
-    Pen *pen = (Pen *)PyDict_GetItemWithError(pens, slot);
+    SseEncoder *sse = (SseEncoder *)PyDict_GetItemWithError(encoders, slot);
     Py_DECREF(slot);
-    if (!pen) return PyErr_Occurred() ? -1 : 0;
-    if (row->end || !Py_IS_TYPE(pen, &PenType) || !pen->write || pen->write == Py_None) return 0;
+    if (!sse) return PyErr_Occurred() ? -1 : 0;
+    if (row->end || !Py_IS_TYPE(sse, &SseEncoderType) || !sse->write || sse->write == Py_None) return 0;
     for (uint32_t i = 0; i < count; i++) {
         if (row->tokens[i] >= PyList_GET_SIZE(texts)) return 0;
         spelled[i] = PyList_GET_ITEM(texts, row->tokens[i]);
         if (!PyBytes_Check(spelled[i])) return 0;
     }
     const unsigned char *tokens = (const unsigned char *)row + offsetof(Row, tokens);
-    PyObject *chunk = make_event(pen, tokens, count, spelled, count, 0, now_s, 1);
+    PyObject *chunk = make_event(sse, tokens, count, spelled, count, 0, now_s, 1);
     if (!chunk) return -1;
-    PyObject *write = Py_NewRef(pen->write), *result = PyObject_CallOneArg(write, chunk);
+    PyObject *write = Py_NewRef(sse->write), *result = PyObject_CallOneArg(write, chunk);
     Py_DECREF(write);
     Py_DECREF(chunk);
     if (!result) return -1;
@@ -187,17 +187,17 @@ static int write_row(PyObject *pens, const Row *row, uint32_t count, PyObject *t
 }
 
 static PyObject *write_rows(PyObject *module, PyObject *args) {
-    PyObject *pens, *texts;
+    PyObject *encoders, *texts;
     Py_buffer table;
     double now_s;
-    if (!PyArg_ParseTuple(args, "O!y*O!d", &PyDict_Type, &pens, &table, &PyList_Type, &texts, &now_s)) return NULL;
+    if (!PyArg_ParseTuple(args, "O!y*O!d", &PyDict_Type, &encoders, &table, &PyList_Type, &texts, &now_s)) return NULL;
     PyObject *left = PyList_New(0);
     Py_ssize_t total = 0;
     for (size_t index = 0; left && index < table.len / sizeof(Row); index++) {
         const Row *row = (const Row *)table.buf + index;
         uint32_t count = Py_MIN(row->count, ROW_TOKENS);
         total += count;
-        int written = write_row(pens, row, count, texts, now_s);
+        int written = write_row(encoders, row, count, texts, now_s);
         PyObject *number = written ? NULL : PyLong_FromSize_t(index);
         if (written <= 0 && (!number || PyList_Append(left, number))) Py_CLEAR(left);
         Py_XDECREF(number);
@@ -225,6 +225,6 @@ PyMODINIT_FUNC PyInit__events(void) {
     Py_XDECREF(hashlib);
     if (!blake2s || !(digest_name = PyUnicode_InternFromString("digest"))) return NULL;
     PyObject *module = PyModule_Create(&definition);
-    if (module && PyModule_AddType(module, &PenType)) Py_CLEAR(module);
+    if (module && PyModule_AddType(module, &SseEncoderType)) Py_CLEAR(module);
     return module;
 }

@@ -21,7 +21,7 @@ from lanternfall.native import compiled
 
 HOLE = b"\0"  # JSON never holds one.
 KEY_BYTES = 32
-_MOST_LEFT_MS = 2**32 - 1
+_MAX_LEFT_MS = 2**32 - 1
 _MAC_BYTES, _DIGEST_BYTES = 10, 8
 _PRIME = 2**61 - 1
 
@@ -51,7 +51,7 @@ def _pad(key: bytes, mac: bytes) -> int:
 
 
 @compiled
-class Pen:
+class SseEncoder:
     """All that one stream's next event depends on."""
 
     def __init__(self, position: int, digest: int, digest_key: int, deadline_s: float) -> None:
@@ -66,7 +66,7 @@ class Pen:
         """Moves on past the tokens."""
         self.position, self.written_s = self.position + len(tokens), now_s
         self.digest = digest_of(tokens.tobytes(), self._digest_key, self.digest)
-        left_ms = int(min(max(self.deadline_s - now_s, 0.0) * 1000, _MOST_LEFT_MS))
+        left_ms = int(min(max(self.deadline_s - now_s, 0.0) * 1000, _MAX_LEFT_MS))
         mark = b"%x.%x.%d" % (self.position, left_ms, end)
         signed = [b"%b.%b" % (mark, seal(self.key, mark, self.digest).hex().encode())] if self.key else []
         fillings = *signed, text, b",".join([b"%d" % token for token in tokens])
@@ -76,7 +76,7 @@ class Pen:
 
 @compiled
 def write_rows(
-    pens: dict[int, Pen], rows: NDArray[np.uint32], texts: list[bytes | None], now_s: float
+    sse_encoders: dict[int, SseEncoder], rows: NDArray[np.uint32], texts: list[bytes | None], now_s: float
 ) -> tuple[int, list[int]]:
     """Writes each row of `token_rows` as one HTTP chunk, with the pen in its slot.
 
@@ -85,12 +85,12 @@ def write_rows(
     """
     total, left = 0, []
     for index, (slot, _, _, count, end, *columns) in enumerate(rows.tolist()):
-        tokens, pen = array("I", columns[:count]), pens.get(slot)
+        tokens, sse_encoder = array("I", columns[:count]), sse_encoders.get(slot)
         total += len(tokens)
         spelled = [text for token in tokens if token < len(texts) and (text := texts[token]) is not None]
-        if end or pen is None or pen.write is None or len(spelled) < len(tokens):
+        if end or sse_encoder is None or sse_encoder.write is None or len(spelled) < len(tokens):
             left.append(index)
             continue
-        event = pen.event(tokens, b"".join(spelled), end, now_s)
-        pen.write(b"%x\r\n%b\r\n" % (len(event), event))
+        event = sse_encoder.event(tokens, b"".join(spelled), end, now_s)
+        sse_encoder.write(b"%x\r\n%b\r\n" % (len(event), event))
     return total, left

@@ -13,7 +13,7 @@ static int fits(const Row *row, const uint32_t *serials, PyObject *replies, Py_s
            PyByteArray_GET_SIZE(reply) == 4 * (int64_t)row->position;
 }
 
-static PyObject *sift(PyObject *module, PyObject *args) {
+static PyObject *accept_in_order(PyObject *module, PyObject *args) {
     Py_buffer b[5];
     PyObject *replies;
     double now_s;
@@ -57,6 +57,6 @@ done:
 }
 
 static PyModuleDef definition = {
-    PyModuleDef_HEAD_INIT, "_sieve", .m_methods = (PyMethodDef[]){{"sift", sift, METH_VARARGS}, {NULL}}};
+    PyModuleDef_HEAD_INIT, "_sieve", .m_methods = (PyMethodDef[]){{"accept_in_order", accept_in_order, METH_VARARGS}, {NULL}}};
 
 PyMODINIT_FUNC PyInit__sieve(void) { return PyModule_Create(&definition); }

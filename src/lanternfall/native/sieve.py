@@ -7,12 +7,12 @@ from lanternfall.native import compiled
 
 
 @compiled
-def sift(
+def accept_in_order(
     rows: NDArray[np.uint32],
     serials: NDArray[np.uint32],
     replies: list[bytearray],
     last_rows: NDArray[np.int64],
-    patience_s: NDArray[np.float64],
+    timeout_s: NDArray[np.float64],
     expect_by_s: NDArray[np.float64],
     now_s: float,
 ) -> tuple[list[int], list[tuple[int, int, int]]]:
@@ -41,5 +41,5 @@ def sift(
         if position == 0 or end:
             edges.append((slot, position, end))
     renewed = np.fromiter(taken, np.intp, len(taken))
-    expect_by_s[renewed] = patience_s[renewed] + now_s
+    expect_by_s[renewed] = timeout_s[renewed] + now_s
     return others, edges

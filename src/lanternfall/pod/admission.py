@@ -5,17 +5,17 @@ from typing import Any
 from lanternfall.engine.interface import Engine
 from lanternfall.pod.prefill_scheduler import PrefillScheduler
 from lanternfall.pod.state import Job
-from lanternfall.protocol.messages import Shortage, Urgency
+from lanternfall.protocol.messages import DeclineReason, Urgency
 from lanternfall.protocol.request_blocks import BLOCK_TOKENS, TOKEN_BYTES, blocks_for
 
 OUTPUT_AHEAD_TOKENS = 192  # Memory for a reply is reserved this far ahead of it.
 
-_MEMORY_LIMIT = {Urgency.RECOVERY: 0.985, Urgency.MOVE: 0.97, Urgency.NEW: 0.95, Urgency.THRIFTY: 0.88}
+_MEMORY_LIMIT = {Urgency.RECOVERY: 0.985, Urgency.MIGRATE: 0.97, Urgency.NEW: 0.95, Urgency.BEST_EFFORT: 0.88}
 DECODE_LIMIT = {
     Urgency.RECOVERY: 1.15,
-    Urgency.MOVE: 1.02,
+    Urgency.MIGRATE: 1.02,
     Urgency.NEW: 1.0,
-    Urgency.THRIFTY: 0.88,
+    Urgency.BEST_EFFORT: 0.88,
 }
 # No pod keeps a conversation that its decode pod prefills unasked, so it must be cheap to compute again.
 _MAX_OWN_PREFILL_S, _MAX_UNKEPT_TOKENS = 0.03, 6000
@@ -23,19 +23,19 @@ _OWN_PREFILL_SLACK_SHARE = 0.6
 # A waiting prompt holds memory on its decode server too. Long queues of them would make the decode pool grow at the
 # expense of prefill, and so make themselves longer. Cheap prompts pass the queue, and have no such limit.
 _MAX_QUEUED_MEMORY, _CHEAP_PREFILL_S = 0.1, 0.6
-_THRIFTY_WAIT_S = 0.05
+_BEST_EFFORT_WAIT_S = 0.05
 # Best-effort work this long leaves a lane free, or short prompts would wait out its chunks.
 _LONG_PREFILL_S = 1.0
-_MOVE_WAIT_S = 0.2  # A stream stands still on its way, and many pods may be sending streams to this one.
+_MIGRATION_WAIT_S = 0.2  # A stream stands still on its way, and many pods may be sending streams to this one.
 _RECOVERY_WAIT_S = 1.0  # A longer line of recoveries than this is better spread over other pods.
 
 
 class Admission:
     def __init__(self, engine: Engine[Any], prefills: PrefillScheduler) -> None:
         self.engine, self.prefills = engine, prefills
-        self._moves_land_s = 0.0  # When the fabric will have brought the streams that are moving here.
+        self._migrations_land_s = 0.0  # When the fabric will have brought the streams that are moving here.
 
-    def shortage(self, job: Job, decode_load_s: float, *, receives: bool) -> Shortage | None:
+    def reason_to_decline(self, job: Job, decode_load_s: float, *, receives: bool) -> DeclineReason | None:
         """Checks lanes, then takes memory: last, since making room evicts."""
         offer, sequence = job.offer, job.sequence
         end_tokens = sequence.cached_blocks * BLOCK_TOKENS if job.only_supplies else offer.context_tokens
@@ -43,27 +43,27 @@ class Admission:
             left_tokens = offer.reply.max_tokens - len(offer.reply.so_far) // TOKEN_BYTES
             end_tokens += min(left_tokens, OUTPUT_AHEAD_TOKENS)
             if not self.can_decode(job, decode_load_s):
-                return Shortage.DECODE
-        is_move = offer.urgency is Urgency.MOVE and offer.reply is not None and receives
-        if is_move and self._moves_land_s > job.offered_s + _MOVE_WAIT_S:
-            return Shortage.DECODE
+                return DeclineReason.DECODE
+        is_migration = offer.urgency is Urgency.MIGRATE and offer.reply is not None and receives
+        if is_migration and self._migrations_land_s > job.offered_s + _MIGRATION_WAIT_S:
+            return DeclineReason.DECODE
         if sequence.host_blocks:
             load_s = self.engine.profile.host_load_s(sequence.host_blocks * BLOCK_TOKENS)
             job.answer.ready_in_s = max(job.answer.ready_in_s, load_s)
         if job.task and not self.can_prefill(job):
-            return Shortage.PREFILL
+            return DeclineReason.PREFILL
         limit = 1.0 if job.only_supplies else _MEMORY_LIMIT[offer.urgency]
         if self._would_wait_on_a_server(job):
             limit = min(limit, _MAX_QUEUED_MEMORY)
         if not self.engine.reserve(sequence, blocks_for(end_tokens), limit, receives=receives):
-            return Shortage.MEMORY
+            return DeclineReason.MEMORY
         self.prefills.note_memory_taken(
             end_tokens - (sequence.cached_blocks - sequence.host_blocks) * BLOCK_TOKENS
         )
-        if is_move:
+        if is_migration:
             profile = self.engine.profile
             transfer_s = offer.context_tokens * profile.kv_bytes_per_token / profile.fabric_bytes_per_s
-            self._moves_land_s = max(self._moves_land_s, job.offered_s) + transfer_s
+            self._migrations_land_s = max(self._migrations_land_s, job.offered_s) + transfer_s
         return None
 
     def _would_wait_on_a_server(self, job: Job) -> bool:
@@ -91,7 +91,7 @@ class Admission:
 
     def can_decode(self, job: Job, load_s: float) -> bool:
         prefills, urgency = self.prefills, job.offer.urgency
-        if urgency in (Urgency.RECOVERY, Urgency.THRIFTY):  # Late tokens are better than none.
+        if urgency in (Urgency.RECOVERY, Urgency.BEST_EFFORT):  # Late tokens are better than none.
             has_room = prefills.nominal_fill(load_s) <= DECODE_LIMIT[urgency]
         else:
             has_room = not prefills.too_slow and prefills.decode_fill(load_s) <= DECODE_LIMIT[urgency]
@@ -111,10 +111,10 @@ class Admission:
             saved_s = prefills.profile.work_s(task.done_tokens, 0)
             return finish_s - now_s - alone_s <= _RECOVERY_WAIT_S + saved_s
         lanes = prefills.prefill_lanes()
-        is_in_the_way = prefills.queued_s() / max(lanes, 1) > _THRIFTY_WAIT_S or (
+        is_in_the_way = prefills.queued_s() / max(lanes, 1) > _BEST_EFFORT_WAIT_S or (
             task.work_s > _LONG_PREFILL_S and 1 < lanes <= len(prefills.queue.tasks) + 1
         )
-        if job.offer.urgency is Urgency.THRIFTY and is_in_the_way and not job.only_supplies:
+        if job.offer.urgency is Urgency.BEST_EFFORT and is_in_the_way and not job.only_supplies:
             return False
         # With one lane it is memory that bounds the queue.
         max_queue_s = prefills.objectives.max_queue_s(task.due_s - now_s - alone_s, task.work_s)

@@ -4,7 +4,7 @@ The first is the leader. A later one that shares a long run of the leader's bloc
 follows it: it takes no lane until the leader is done, and then finds the prefix in the cache.
 """
 
-from lanternfall.engine.kv_events import KEY_SPACING_BLOCKS, Announcer
+from lanternfall.engine.kv_events import KEY_SPACING_BLOCKS, KvEventPublisher
 from lanternfall.pod.prefill_scheduler import PrefillScheduler
 from lanternfall.pod.state import Job
 from lanternfall.protocol.request_blocks import BLOCK_TOKENS, HASH_BYTES, reusable_blocks, shared_blocks
@@ -12,9 +12,9 @@ from lanternfall.protocol.request_blocks import BLOCK_TOKENS, HASH_BYTES, reusab
 _WORTH_WAITING_BLOCKS = 2
 
 
-class Followers:
-    def __init__(self, prefills: PrefillScheduler, announcer: Announcer) -> None:
-        self._prefills, self._announcer = prefills, announcer
+class InFlightPrefixes:
+    def __init__(self, prefills: PrefillScheduler, kv_publisher: KvEventPublisher) -> None:
+        self._prefills, self._kv_publisher = prefills, kv_publisher
         self._leaders: dict[bytes, Job] = {}  # By the first hash that each is bringing in.
 
     def follow(self, job: Job) -> int:
@@ -44,8 +44,8 @@ class Followers:
         self._leaders[first_hash], job.leads_from = job, first_hash
         coming = job.offer.hashes[hit_blocks * HASH_BYTES :]
         if len(coming) >= 2 * KEY_SPACING_BLOCKS * HASH_BYTES:
-            job.foretold = self._announcer.keys_in(coming, hit_blocks)
-            self._announcer.foretell(job.foretold, job.audience)
+            job.pending_blocks = self._kv_publisher.keys_in(coming, hit_blocks)
+            self._kv_publisher.publish_pending(job.pending_blocks, job.subscribers)
 
     def advance(self, job: Job) -> None:
         """A stock engine caches each slice, so later requests will find more, and look for a leader there."""
@@ -57,8 +57,8 @@ class Followers:
         if not job.leads_from:
             return []
         del self._leaders[job.leads_from]
-        if job.foretold:
-            self._announcer.retract(job.foretold, job.audience)
+        if job.pending_blocks:
+            self._kv_publisher.retract(job.pending_blocks, job.subscribers)
         followers, job.followers, job.leads_from = job.followers, [], b""
         for follower in followers:
             follower.leader = None

@@ -12,21 +12,21 @@ from lanternfall.protocol.request_blocks import (
 
 
 def is_whole(offer: Offer) -> bool:
-    leg, length = offer.route[0], offer.context_tokens
+    hop, length = offer.route[0], offer.context_tokens
     counted_on_blocks = max(offer.first_block, *(each.expected_blocks for each in offer.route))
     if length == 0 or len(offer.hashes) != length // BLOCK_TOKENS * HASH_BYTES:
         return False
     if counted_on_blocks > reusable_blocks(length):
         return False
     if offer.alternates and not (
-        offer.reply and not leg.computes and len(offer.route) > 1 and offer.route[1].computes
+        offer.reply and not hop.computes and len(offer.route) > 1 and offer.route[1].computes
     ):
         return False
-    if not (offer.reply or leg.computes):
+    if not (offer.reply or hop.computes):
         return len(offer.route) == 1
     return (
-        not leg.takes_over
-        and (leg.computes or len(offer.route) > 1)
+        not hop.takes_over
+        and (hop.computes or len(offer.route) > 1)
         and len(offer.tokens) == (length - offer.first_block * BLOCK_TOKENS) * TOKEN_BYTES
         and _has_tokens_left(offer, b"")
     )

@@ -5,21 +5,21 @@ from collections.abc import Mapping
 from lanternfall.engine.simulated.engine import SimulatedEngine
 from lanternfall.engine.simulated.kinds import simulated_engine
 from lanternfall.pod.admission import Admission
-from lanternfall.pod.agent_reporter import USAGE_INTERVAL_S, Reporter
-from lanternfall.pod.decode import Streams
+from lanternfall.pod.agent_reporter import USAGE_INTERVAL_S, StatusReporter
+from lanternfall.pod.decode import DecodeStreams
 from lanternfall.pod.jobs import Jobs
 from lanternfall.pod.kv_replication_cache_handover import CacheHandover
 from lanternfall.pod.state_node import BuildEngine, PodNode
 from lanternfall.protocol.control_messages_cloud import PodRole
 from lanternfall.protocol.control_messages_control import (
     NOTICE_DRAIN_S,
-    NOTICE_MOVES_S,
+    NOTICE_MIGRATIONS_S,
     Drain,
     Prices,
     Usage,
     prefills_for_s,
 )
-from lanternfall.protocol.node import POD_ROLES, Charter, Member, Port
+from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Member, NodeIO
 
 
 class Pod(PodNode):
@@ -27,10 +27,12 @@ class Pod(PodNode):
     jobs_kind: type[Jobs] = Jobs
     cache_handover_kind: type[CacheHandover] = CacheHandover
 
-    def __init__(self, port: Port, charter: Charter, build_engine: BuildEngine = simulated_engine) -> None:
-        super().__init__(port, charter, build_engine)
-        self.reporter = Reporter(self)
-        self.streams = Streams(self, self.reporter.on_frames_sent)
+    def __init__(
+        self, io: NodeIO, config: ClusterConfig, build_engine: BuildEngine = simulated_engine
+    ) -> None:
+        super().__init__(io, config, build_engine)
+        self.reporter = StatusReporter(self)
+        self.streams = DecodeStreams(self, self.reporter.on_frames_sent)
         self.jobs = self.jobs_kind(self, self.streams, self.admission_kind(self.engine, self.prefills))
         self._cache_handover = self.cache_handover_kind(self)
         self._term = 0  # Of the newest controller heard from.
@@ -59,8 +61,8 @@ class Pod(PodNode):
 
     def on_members(self, members: Mapping[str, Member]) -> None:
         super().on_members(members)
-        here = self.port.me.region
-        self.prefills.planned_servers = self.charter.fleet.region_named[here].planned_pods
+        here = self.io.me.region
+        self.prefills.planned_servers = self.config.fleet.region_named[here].planned_pods
         self.prefills.servers_in_region = sum(
             [m.region == here and m.role in POD_ROLES for m in members.values()]
         )
@@ -73,10 +75,10 @@ class Pod(PodNode):
         self.streams.expire()
         for task in self.prefills.queue.tasks:
             self.engine.refresh(task.sequence)
-        self.prefills.measure_pace()
+        self.prefills.measure_slowdown()
         if self._next_role and not self._refitting and not self.jobs_now:
             self._refitting = True
-            self.port.call_at(self.port.now_s() + self.charter.fleet.role_change_s, self._change_role)
+            self.io.call_at(self.io.now_s() + self.config.fleet.role_change_s, self._change_role)
         self.reporter.send_usage(self.usage())
 
     def _on_prices(self, _: str, prices: Prices) -> None:
@@ -89,22 +91,22 @@ class Pod(PodNode):
             return
         self._term = max(self._term, drain.term)
         self._next_role, self._leaving = drain.then_role, drain.then_role is None
-        self.empty_by_s = self.port.now_s() + drain.within_s
+        self.empty_by_s = self.io.now_s() + drain.within_s
         works_for_s = prefills_for_s(drain.within_s) if drain.term == 0 else 0.0
-        self.port.call_at(self.port.now_s() + works_for_s, self._close)
+        self.io.call_at(self.io.now_s() + works_for_s, self._close)
         if works_for_s:
-            self.port.call_at(self.empty_by_s - NOTICE_DRAIN_S, self._wind_down)
+            self.io.call_at(self.empty_by_s - NOTICE_DRAIN_S, self._wind_down)
         if drain.term == 0:
-            starts_s = max(self.empty_by_s - NOTICE_DRAIN_S, self.port.now_s())
-            self.port.call_at(starts_s, self._cache_handover.start)
+            starts_s = max(self.empty_by_s - NOTICE_DRAIN_S, self.io.now_s())
+            self.io.call_at(starts_s, self._cache_handover.start)
         # Most streams end within a notice. Moving them sooner would only load pods that are already short.
-        keeps_for_s = max(drain.within_s - NOTICE_MOVES_S, 0.0) if drain.term == 0 else 0.0
-        self.moves_from_s = min(self.moves_from_s, self.port.now_s() + keeps_for_s)
+        keeps_for_s = max(drain.within_s - NOTICE_MIGRATIONS_S, 0.0) if drain.term == 0 else 0.0
+        self.migrations_from_s = min(self.migrations_from_s, self.io.now_s() + keeps_for_s)
 
     def _could_serve_as(self, role: PodRole) -> bool:
-        if self.engine.capabilities.is_opaque:  # A real engine's role is set where it is started.
+        if self.engine.capabilities.is_external:  # A real engine's role is set where it is started.
             return False
-        return self.charter.fleet.profile_of(self.port.me.region, role).engine == self.profile.engine
+        return self.config.fleet.profile_of(self.io.me.region, role).engine == self.profile.engine
 
     def _wind_down(self) -> None:
         self.winding_down = True
@@ -118,6 +120,6 @@ class Pod(PodNode):
         self._refitting = False
         if self._next_role:
             self.role, self._next_role, self.open = self._next_role, None, True
-            self.moves_from_s = float("inf")
+            self.migrations_from_s = float("inf")
             self.engine.refit(self.profile)
             self.prefills.refit()

@@ -21,10 +21,10 @@ _SMOOTHING, _FABRIC_SMOOTHING = 0.2, 0.15
 _ALL_KEYS_FRESH_S = 1.0  # Listing them takes milliseconds, and schedulers that start together ask together.
 
 
-class Reporter:
+class StatusReporter:
     def __init__(self, pod: PodNode) -> None:
-        self._pod, self._port = pod, pod.port
-        self._started_s = pod.port.now_s()
+        self._pod, self._io = pod, pod.io
+        self._started_s = pod.io.now_s()
         self._number = 0
         self._sent_s = float("-inf")
         self._turned_away = self._fabric_fill = self._receiving_s = 0.0
@@ -36,24 +36,24 @@ class Reporter:
 
     def on_frames_sent(self) -> None:
         """A status that goes with them shares their write, and wakes no scheduler a second time."""
-        if self._port.now_s() - self._sent_s > 0.8 * STATUS_INTERVAL_S:
+        if self._io.now_s() - self._sent_s > 0.8 * STATUS_INTERVAL_S:
             self.send_status()
 
     def start(self) -> None:
         """The second status comes at a random time, so that pods which start together do not report in step."""
         self.send_status()
-        self._port.call_at(
-            self._sent_s + self._port.rng.random() * STATUS_INTERVAL_S, self._keep_promise, self._number
+        self._io.call_at(
+            self._sent_s + self._io.rng.random() * STATUS_INTERVAL_S, self._keep_promise, self._number
         )
 
     def _keep_promise(self, number: int) -> None:
         if number == self._number:
             self.send_status()
-        self._port.call_at(self._sent_s + MAX_STATUS_GAP_S, self._keep_promise, self._number)
+        self._io.call_at(self._sent_s + MAX_STATUS_GAP_S, self._keep_promise, self._number)
 
     def send_status(self) -> None:
-        since_s = min(max(self._port.now_s() - self._sent_s, STATUS_INTERVAL_S / 2), 1.0)
-        self._sent_s = self._port.now_s()
+        since_s = min(max(self._io.now_s() - self._sent_s, STATUS_INTERVAL_S / 2), 1.0)
+        self._sent_s = self._io.now_s()
         self._look_up_listeners()
         self._number += 1
         share = self._pod.turned_away_s / since_s / self._pod.profile.lanes
@@ -63,12 +63,12 @@ class Reporter:
         self._fabric_fill += _FABRIC_SMOOTHING * (
             (self._receiving_s - before_s) / since_s - self._fabric_fill
         )
-        self._port.broadcast(
-            self._schedulers, Status(self._number, self.load(), self._pod.announcer.take_changes())
+        self._io.broadcast(
+            self._schedulers, Status(self._number, self.load(), self._pod.kv_publisher.take_changes())
         )
 
     def load(self) -> Load:
-        pod, prefills, me, now_s = self._pod, self._pod.prefills, self._port.me, self._port.now_s()
+        pod, prefills, me, now_s = self._pod, self._pod.prefills, self._io.me, self._io.now_s()
         prefill_lanes, tasks, occupancy = (
             prefills.prefill_lanes(),
             prefills.queue.tasks,
@@ -86,7 +86,7 @@ class Reporter:
             queued_s=prefills.queued_s() if tasks else 0.0,
             decode_fill=max(prefills.decode_fill(), 0.0),
             memory_fill=occupancy.held,
-            pace=prefills.pace,
+            slowdown=prefills.slowdown,
             waiting=len(tasks),
             queued_tokens=sum([task.end_tokens - task.done_tokens for task in tasks]),
             streams=streams,
@@ -107,16 +107,16 @@ class Reporter:
         )
 
     def send_usage(self, usage: Usage) -> None:
-        self._port.broadcast(self._controllers, usage)
+        self._io.broadcast(self._controllers, usage)
 
     def usage(self, jobs: int) -> Usage:
         pod, prefills, occupancy = self._pod, self._pod.prefills, self._pod.engine.occupancy()
         prefills.settle()
         return Usage(
-            incarnation=self._port.me.incarnation,
+            incarnation=self._io.me.incarnation,
             role=pod.role,
             draining=not pod.open or bool(pod.engine.fault),  # If that lasts, the controller replaces it.
-            uptime_s=self._port.now_s() - self._started_s,
+            uptime_s=self._io.now_s() - self._started_s,
             prefill_lane_s=prefills.prefill_lane_s,
             decode_lane_s=prefills.decode_lane_s,
             queued_s=prefills.queued_s(),
@@ -130,11 +130,11 @@ class Reporter:
         if self._members is not pod.members:
             self._members = pod.members
             # With no scheduler here to speak for it, a pod speaks to all of them.
-            self._schedulers = pod.names_of("scheduler", self._port.me.region) or pod.names_of("scheduler")
+            self._schedulers = pod.names_of("scheduler", self._io.me.region) or pod.names_of("scheduler")
             self._controllers = pod.names_of("controller")
 
     def _on_resync(self, scheduler: str, _: Resync) -> None:
-        now_s = self._port.now_s()
+        now_s = self._io.now_s()
         if now_s - self._all_keys_s > _ALL_KEYS_FRESH_S:
             self._all_keys, self._all_keys_s = self._pod.engine.published_keys(), now_s
-        self._port.send(scheduler, AllKeys(self._port.me.incarnation, *self._all_keys))
+        self._io.send(scheduler, AllKeys(self._io.me.incarnation, *self._all_keys))

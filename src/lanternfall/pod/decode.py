@@ -14,73 +14,77 @@ from math import inf
 
 from lanternfall.engine.interface import Progress, Sequence
 from lanternfall.pod.decode_early_frames import EarlyFrames
-from lanternfall.pod.decode_lingering import Lingering, replay_of
+from lanternfall.pod.decode_lingering import ReplayBuffer, replay_of
 from lanternfall.pod.decode_owners import Owners
 from lanternfall.pod.kv_replication import Replicas
 from lanternfall.pod.state import Job
 from lanternfall.pod.state_node import PodNode
-from lanternfall.pod.state_stream import Stream
+from lanternfall.pod.state_stream import DecodeStream
 from lanternfall.protocol.messages import (
     Attach,
-    ChangeBackup,
+    ChangeReplicaHolder,
     Claimed,
     Declined,
-    Evacuate,
+    DeclineReason,
+    DrainStreams,
     Keep,
     KeepWanted,
-    Move,
-    Shortage,
+    Migrate,
     TokenFrame,
 )
-from lanternfall.protocol.messages_engines import CacheHit, relayed
+from lanternfall.protocol.messages_engines import CacheHit, passthrough_messages
 from lanternfall.protocol.request_blocks import BLOCK_TOKENS, TOKEN_BYTES
 from lanternfall.protocol.request_token_rows import GOES_ON
 
 _QUIET_STREAMS = 16  # With so few, frequent frames cost nothing and a chat looks smooth.
 _QUIET_INTERVAL_S = 0.05
-_MOVES_PER_TICK = 150
+_MIGRATIONS_PER_TICK = 150
 # A pod that is sent streams faster than its prefills give lanes back slows every stream that it has.
-_GENTLE_MOVES_PER_TICK = 20
+_GENTLE_MIGRATIONS_PER_TICK = 20
 _ASK_AGAIN_S = 1.0
 _OVERFULL = 1.05
 # A stream stands still while its KV cache waits for the fabric, so moves are asked for no faster than it carries.
-_MOVE_FABRIC_SHARE, _MOVE_BACKLOG_S = 0.8, 0.15
+_MIGRATION_FABRIC_SHARE, _MIGRATION_BACKLOG_S = 0.8, 0.15
 _EXPORT_STRETCH = 2.0  # An export computes half a block on average, and may take a quarter of each step.
 # A shorter context costs the fabric too little for schedulers to be told that it is still here.
 _WORTH_RETURNING_TOKENS = 6000
 
 
-class Streams:
+class DecodeStreams:
     def __init__(self, pod: PodNode, on_frames_sent: Callable[[], None]) -> None:
-        self.by_attempt: dict[int, Stream] = {}
-        self.lingering = Lingering()
-        self._pod, self._port, self._engine, self._prefills = pod, pod.port, pod.engine, pod.prefills
+        self.by_attempt: dict[int, DecodeStream] = {}
+        self.replay_buffer = ReplayBuffer()
+        self._pod, self._io, self._engine, self._prefills = pod, pod.io, pod.engine, pod.prefills
         self._owners = Owners(pod)
         self.replicas = Replicas(pod, pod.engine.replication) if pod.engine.replication else None
-        self._by_request: dict[str, Stream] = {}
+        self._by_request: dict[str, DecodeStream] = {}
         self.early_frames = EarlyFrames(pod)
         pod.prefills.streams_slack_s = self.early_frames.slack_s
         self._tick_s = self._early_s = inf  # When the next regular frames go, and the next early ones.
-        self._moves_until_s = 0.0  # When the fabric will have carried the streams that were asked to move.
+        # When the fabric will have carried the streams that were asked to move.
+        self._migrations_until_s = 0.0
         self._on_frames_sent = on_frames_sent
         pod.handlers |= {Keep: self._on_keep}
-        pod.handlers |= {Evacuate: self._on_evacuate, ChangeBackup: self._on_change_backup}
+        pod.handlers |= {
+            DrainStreams: self._on_drain_streams,
+            ChangeReplicaHolder: self._on_change_replica_holder,
+        }
 
-    def start(self, job: Job) -> Shortage | None:
+    def start(self, job: Job) -> DeclineReason | None:
         """Takes over the job's sequence, unless the engine cannot decode it."""
         offer, answer = job.offer, job.answer
         assert offer.reply is not None
         owner = self._owners.number_of(offer.scheduler)
-        shortage = self._engine.decode(
+        decline_reason = self._engine.decode(
             job.sequence, owner, answer.ahead, answer.ahead_cache, self._on_first_token
         )
-        if shortage is None:
+        if decline_reason is None:
             deadline_s = job.offered_s + offer.reply.deadline_in_s
-            stream = Stream(
+            stream = DecodeStream(
                 job.sequence,
                 offer.scheduler,
                 offer.reply,
-                job.audience,
+                job.subscribers,
                 offer.context_tokens,
                 deadline_s,
                 inf if offer.reply.slo_in_s is None else job.offered_s + offer.reply.slo_in_s,
@@ -88,10 +92,10 @@ class Streams:
             )
             self.by_attempt[offer.attempt] = self._by_request[offer.reply.request_id] = stream
             if offer.context_tokens >= _WORTH_RETURNING_TOKENS:  # Its next turn may not wait for the reply.
-                self._engine.publish_end(job.sequence, job.audience)
+                self._engine.publish_end(job.sequence, job.subscribers)
             if self.replicas:
-                self.replicas.start(stream, offer.reply.backup)
-        return shortage
+                self.replicas.start(stream, offer.reply.replica_holder)
+        return decline_reason
 
     def cancel(self, attempt: int) -> None:
         if stream := self.by_attempt.get(attempt):
@@ -109,8 +113,8 @@ class Streams:
         return handed
 
     def expire(self) -> None:
-        now_s = self._port.now_s()
-        self.lingering.expire(now_s)
+        now_s = self._io.now_s()
+        self.replay_buffer.expire(now_s)
         if self.replicas:
             self.replicas.expire()
         gone = self._owners.take_silent()
@@ -118,15 +122,15 @@ class Streams:
         for stream in [
             s
             for s in self.by_attempt.values()
-            if s.deadline_s < now_s or (s.scheduler in gone and s.can_move)
+            if s.deadline_s < now_s or (s.scheduler in gone and s.can_migrate)
         ]:
-            self._port.send(stream.scheduler, Declined(stream.attempt, self._port.me.name, Shortage.BROKEN))
+            self._io.send(stream.scheduler, Declined(stream.attempt, self._io.me.name, DeclineReason.BROKEN))
             self.cancel(stream.attempt)
 
     def _on_first_token(self, sequence: Sequence, row: bytes, end: int) -> None:
         stream = self.by_attempt[sequence.attempt]
         if row:
-            self._port.send(stream.scheduler, TokenFrame(row))
+            self._io.send(stream.scheduler, TokenFrame(row))
         if end != GOES_ON:
             self._stop(stream, end)
             self._prefills.on_decode_changed()
@@ -141,10 +145,10 @@ class Streams:
     def _tick(self) -> None:
         self._send_tokens(self._engine.poll())
         self._prefills.on_decode_changed()
-        self._ask_to_move(self.by_attempt.values(), self._surplus())
+        self._ask_to_migrate(self.by_attempt.values(), self._surplus())
         if self.replicas:
             self.replicas.on_polled()
-        self._prefills.measure_pace()
+        self._prefills.measure_slowdown()
         self._on_frames_sent()
         last_s, self._tick_s = self._tick_s, inf
         if self.by_attempt:
@@ -153,10 +157,10 @@ class Streams:
             self._plan_early_frames()
 
     def _plan_early_frames(self) -> None:
-        at_s = max(self.early_frames.next_s(self._tick_s), self._port.now_s())
+        at_s = max(self.early_frames.next_s(self._tick_s), self._io.now_s())
         if at_s < min(self._early_s, self._tick_s):
             self._early_s = at_s
-            self._port.call_at(at_s, self._send_early_frames, at_s)
+            self._io.call_at(at_s, self._send_early_frames, at_s)
 
     def _send_early_frames(self, planned_s: float) -> None:
         if planned_s != self._early_s:
@@ -172,19 +176,21 @@ class Streams:
     def _send_tokens(self, progress: Progress[Sequence]) -> None:
         frames, starved, ended, news = progress
         for sequence, message in news:
-            self._port.send(self.by_attempt[sequence.attempt].scheduler, message)
+            self._io.send(self.by_attempt[sequence.attempt].scheduler, message)
         self._owners.send_frames(frames)
-        self._ask_to_move([self.by_attempt[sequence.attempt] for sequence in starved], len(starved))
+        self._ask_to_migrate([self.by_attempt[sequence.attempt] for sequence in starved], len(starved))
         for sequence, end in ended:
             stream = self.by_attempt[sequence.attempt]
             if end == GOES_ON:
-                failed = Declined(stream.attempt, self._port.me.name, Shortage.BROKEN, failure=sequence.error)
-                self._port.send(stream.scheduler, failed)
+                failed = Declined(
+                    stream.attempt, self._io.me.name, DeclineReason.BROKEN, failure=sequence.error
+                )
+                self._io.send(stream.scheduler, failed)
             self._stop(stream, end)
 
     def _plan_tick(self, last_s: float) -> None:
-        self._tick_s = max(last_s + self._interval_s(), self._port.now_s() + _QUIET_INTERVAL_S / 2)
-        self._port.call_at(self._tick_s, self._tick)
+        self._tick_s = max(last_s + self._interval_s(), self._io.now_s() + _QUIET_INTERVAL_S / 2)
+        self._io.call_at(self._tick_s, self._tick)
 
     def _interval_s(self) -> float:
         interval_s = self._pod.objectives.delivery_interval_s
@@ -195,20 +201,22 @@ class Streams:
 
     def _surplus(self) -> int:
         """How many streams to be rid of this tick, of those that this pod cannot keep on time, or at all."""
-        now_s, streams = self._port.now_s(), len(self.by_attempt)
+        now_s, streams = self._io.now_s(), len(self.by_attempt)
         if self._prefills.too_slow:
-            return _MOVES_PER_TICK
-        if now_s >= self._pod.moves_from_s:
+            return _MIGRATIONS_PER_TICK
+        if now_s >= self._pod.migrations_from_s:
             ticks = (self._pod.empty_by_s - now_s) / self._interval_s() / 2  # Half, so that a try may fail.
-            return max(int(streams / max(ticks, 1)), _GENTLE_MOVES_PER_TICK)
+            return max(int(streams / max(ticks, 1)), _GENTLE_MIGRATIONS_PER_TICK)
         if (fill := self._prefills.decode_fill()) > _OVERFULL:
-            return min(int(streams * (1 - 1 / fill) / 4) + 1, _MOVES_PER_TICK)
+            return min(int(streams * (1 - 1 / fill) / 4) + 1, _MIGRATIONS_PER_TICK)
         return 0
 
-    def _on_evacuate(self, scheduler: str, _: Evacuate) -> None:
-        self._ask_to_move((s for s in self.by_attempt.values() if s.scheduler == scheduler), _MOVES_PER_TICK)
+    def _on_drain_streams(self, scheduler: str, _: DrainStreams) -> None:
+        self._ask_to_migrate(
+            (s for s in self.by_attempt.values() if s.scheduler == scheduler), _MIGRATIONS_PER_TICK
+        )
 
-    def _transfer_s(self, stream: Stream) -> float:
+    def _transfer_s(self, stream: DecodeStream) -> float:
         """The fabric's time, or for a short context on a stock engine, the decode steps' time that it takes."""
         profile = self._engine.profile
         export_s = (
@@ -218,39 +226,39 @@ class Streams:
         )
         return max(stream.context_tokens * profile.kv_bytes_per_token / profile.fabric_bytes_per_s, export_s)
 
-    def _ask_to_move(self, streams: Iterable[Stream], count: int) -> None:
+    def _ask_to_migrate(self, streams: Iterable[DecodeStream], count: int) -> None:
         """Asking again gives up the last try, so each try is left time to cross a link and come back."""
         if not count:
             return
-        attempts, now_s = defaultdict(list), self._port.now_s()
-        streams = (stream for stream in streams if stream.can_move)
-        for stream in islice((s for s in streams if now_s - s.asked_to_move_s > _ASK_AGAIN_S), count):
-            if self._moves_until_s > now_s + _MOVE_BACKLOG_S:
+        attempts, now_s = defaultdict(list), self._io.now_s()
+        streams = (stream for stream in streams if stream.can_migrate)
+        for stream in islice((s for s in streams if now_s - s.asked_to_migrate_s > _ASK_AGAIN_S), count):
+            if self._migrations_until_s > now_s + _MIGRATION_BACKLOG_S:
                 break
-            self._moves_until_s = (
-                max(self._moves_until_s, now_s) + self._transfer_s(stream) / _MOVE_FABRIC_SHARE
+            self._migrations_until_s = (
+                max(self._migrations_until_s, now_s) + self._transfer_s(stream) / _MIGRATION_FABRIC_SHARE
             )
-            stream.asked_to_move_s = now_s
+            stream.asked_to_migrate_s = now_s
             attempts[stream.scheduler].append(stream.attempt)
         for scheduler, own_attempts in attempts.items():
-            self._port.send(scheduler, Move(own_attempts))
+            self._io.send(scheduler, Migrate(own_attempts))
 
-    def _stop(self, stream: Stream, end: int) -> None:
-        sequence, keeper = stream.sequence, stream.reply.keeper
-        reply, is_keeper = self._engine.reply_of(sequence), keeper == self._port.me.name
+    def _stop(self, stream: DecodeStream, end: int) -> None:
+        sequence, kv_owner = stream.sequence, stream.reply.kv_owner
+        reply, is_kv_owner = self._engine.reply_of(sequence), kv_owner == self._io.me.name
         if end != GOES_ON:
             self._prefills.note_stream_life(len(reply) // TOKEN_BYTES * self._pod.objectives.tpot_s)
         if keep := self._engine.stop_decoding(
-            sequence, finished=end != GOES_ON, export=bool(keeper) and not is_keeper
+            sequence, finished=end != GOES_ON, export=bool(kv_owner) and not is_kv_owner
         ):
-            self._port.send(keeper, keep)
-        if is_keeper:
-            self._engine.publish(sequence, stream.audience)
+            self._io.send(kv_owner, keep)
+        if is_kv_owner:
+            self._engine.publish(sequence, stream.subscribers)
         elif stream.context_tokens >= _WORTH_RETURNING_TOKENS:
-            self._engine.publish_end(sequence, stream.audience)
+            self._engine.publish_end(sequence, stream.subscribers)
         self._forget(stream, reply, end)
 
-    def _forget(self, stream: Stream, reply: bytes, end: int) -> None:
+    def _forget(self, stream: DecodeStream, reply: bytes, end: int) -> None:
         request_id = stream.reply.request_id
         del self.by_attempt[stream.attempt]
         self.early_frames.remove(stream)
@@ -258,38 +266,46 @@ class Streams:
             del self._by_request[request_id]
         if self.replicas:
             self.replicas.stop(stream)
-        self.lingering.keep(
-            request_id, reply, end, self._port.now_s(), self._engine.deltas_of(stream.sequence)
+        self.replay_buffer.keep(
+            request_id, reply, end, self._io.now_s(), self._engine.deltas_of(stream.sequence)
         )
         if stream.corrected_hit_tokens is not None:
-            self.lingering.corrected_hit_tokens[request_id] = stream.corrected_hit_tokens
-        self._engine.close(stream.sequence, stream.audience)
+            self.replay_buffer.corrected_hit_tokens[request_id] = stream.corrected_hit_tokens
+        self._engine.close(stream.sequence, stream.subscribers)
 
-    def _on_change_backup(self, _: str, change: ChangeBackup) -> None:
+    def _on_change_replica_holder(self, _: str, change: ChangeReplicaHolder) -> None:
         if self.replicas and (stream := self.by_attempt.get(change.attempt)):
-            self.replicas.start(stream, change.backup)
+            self.replicas.start(stream, change.replica_holder)
 
     def _on_keep(self, sender: str, keep: Keep) -> None:
-        missing_blocks = self._engine.store(keep, self._pod.announcer.home_bit)
+        missing_blocks = self._engine.store(keep, self._pod.kv_publisher.local_bit)
         self._pod.kept.note(keep.hashes)
         if missing_blocks:
-            self._port.send(sender, KeepWanted(keep.hashes, keep.piece.first_block - missing_blocks))
+            self._io.send(sender, KeepWanted(keep.hashes, keep.kv_chunk.first_block - missing_blocks))
 
     def attach(self, scheduler: str, attach: Attach) -> None:
         stream = self._by_request.get(attach.request_id)
-        lingering_hit_tokens = self.lingering.corrected_hit_tokens.get(attach.request_id)
-        if (hit_tokens := stream.corrected_hit_tokens if stream else lingering_hit_tokens) is not None:
-            self._port.send(scheduler, CacheHit(attach.attempt, hit_tokens))
+        replay_hit_tokens = self.replay_buffer.corrected_hit_tokens.get(attach.request_id)
+        if (hit_tokens := stream.corrected_hit_tokens if stream else replay_hit_tokens) is not None:
+            self._io.send(scheduler, CacheHit(attach.attempt, hit_tokens))
         if stream is None:
-            for message in (*self.lingering.relay_again(attach), self.lingering.replay(attach)):
-                self._port.send(scheduler, message)
+            for message in (
+                *self.replay_buffer.pass_through_again(attach),
+                self.replay_buffer.replay(attach),
+            ):
+                self._io.send(scheduler, message)
             return
         if attach.claim and attach.attempt not in self.by_attempt:
-            self._port.send(stream.scheduler, Claimed(stream.attempt))
+            self._io.send(stream.scheduler, Claimed(stream.attempt))
             self.by_attempt[attach.attempt] = self.by_attempt.pop(stream.attempt)
             stream.scheduler = scheduler
             self._engine.reassign(stream.sequence, attach.attempt, self._owners.number_of(scheduler))
-        for message in relayed(attach.attempt, self._engine.deltas_of(stream.sequence) or [], GOES_ON):
-            self._port.send(scheduler, message)
+        for message in passthrough_messages(
+            attach.attempt, self._engine.deltas_of(stream.sequence) or [], GOES_ON
+        ):
+            self._io.send(scheduler, message)
         reply, running = self._engine.reply_of(stream.sequence), stream.attempt == attach.attempt
-        self._port.send(scheduler, replay_of(attach, reply, GOES_ON, running=running, backup=stream.backup))
+        self._io.send(
+            scheduler,
+            replay_of(attach, reply, GOES_ON, running=running, replica_holder=stream.replica_holder),
+        )

@@ -16,7 +16,7 @@ from math import inf
 from operator import attrgetter
 
 from lanternfall.pod.state_node import PodNode
-from lanternfall.pod.state_stream import Stream
+from lanternfall.pod.state_stream import DecodeStream
 from lanternfall.protocol.request_blocks import TOKEN_BYTES
 
 _SEND_AHEAD_S = 0.015  # For a late timer here, and for the scheduler's gathering of frames.
@@ -29,17 +29,17 @@ _rank = attrgetter("rank_s")
 class EarlyFrames:
     def __init__(self, pod: PodNode) -> None:
         self._pod = pod
-        self._streams: list[Stream] = []  # Those that are still on time, with the least slack first.
+        self._streams: list[DecodeStream] = []  # Those that are still on time, with the least slack first.
         self._polled_steps = 0.0  # The engine's count at the last regular frames.
         self._deliveries_left = 0.0
 
-    def add(self, stream: Stream) -> None:
+    def add(self, stream: DecodeStream) -> None:
         """Call once it has had its first token from this pod."""
         stream.rank_s = self._send_by_s(stream) - self._pod.engine.steps() * self._pod.objectives.tpot_s
         if stream.rank_s < inf:
             insort(self._streams, stream, key=_rank)
 
-    def remove(self, stream: Stream) -> None:
+    def remove(self, stream: DecodeStream) -> None:
         index = bisect_left(self._streams, stream.rank_s, key=_rank)
         while index < len(self._streams) and self._streams[index].rank_s == stream.rank_s:
             if self._streams[index] is stream:
@@ -53,26 +53,26 @@ class EarlyFrames:
         """When to send early frames, given the time of the next regular ones. Infinite if none are needed."""
         return min(self._cannot_wait(regular_s).values(), default=inf)
 
-    def take(self, regular_s: float) -> list[Stream]:
+    def take(self, regular_s: float) -> list[DecodeStream]:
         """The streams to send tokens to now. They all go together, so that they share frames."""
         streams = list(self._cannot_wait(regular_s))
         self._deliveries_left -= len(streams)
         for stream in streams:
-            stream.polled_early_s = self._pod.port.now_s() + _ROUNDING_S
+            stream.polled_early_s = self._pod.io.now_s() + _ROUNDING_S
         return streams
 
     def slack_s(self) -> float:
         """How long all could stand still, and those that are on time stay so."""
-        now_s = self._pod.port.now_s()
+        now_s = self._pod.io.now_s()
         return next(
             (slack_s for each in self._streams if (slack_s := self._send_by_s(each) - now_s) >= 0), inf
         )
 
-    def _cannot_wait(self, regular_s: float) -> dict[Stream, float]:
-        tpot_s, now_s = self._pod.objectives.tpot_s, self._pod.port.now_s()
+    def _cannot_wait(self, regular_s: float) -> dict[DecodeStream, float]:
+        tpot_s, now_s = self._pod.objectives.tpot_s, self._pod.io.now_s()
         # A rank counts fractions of a step, so it can be one step out.
         end = bisect_left(self._streams, regular_s - (self._polled_steps - 1) * tpot_s, key=_rank)
-        found: dict[Stream, float] = {}
+        found: dict[DecodeStream, float] = {}
         for stream in self._streams[:end]:
             if len(found) + 1 > self._deliveries_left:
                 break
@@ -83,7 +83,7 @@ class EarlyFrames:
                 found[stream] = send_by_s
         return found
 
-    def _send_by_s(self, stream: Stream) -> float:
+    def _send_by_s(self, stream: DecodeStream) -> float:
         """When its next token must leave."""
         position = len(self._pod.engine.reply_of(stream.sequence)) // TOKEN_BYTES
         return stream.slo_s + position * self._pod.objectives.tpot_s - _SEND_AHEAD_S

@@ -12,7 +12,7 @@ _FRAME_BYTES = 1000 * ROW_BYTES  # Small enough for a pod's fixed share of any l
 
 class Owners:
     def __init__(self, pod: Node) -> None:
-        self._port = pod.port
+        self._io = pod.io
         self._names = [""]  # Numbers start at 1.
         self._numbers: dict[str, int] = {}
         self._heard_s: dict[str, float] = {}
@@ -23,7 +23,7 @@ class Owners:
         if scheduler not in self._numbers:
             self._numbers[scheduler] = len(self._names)
             self._names.append(scheduler)
-            self._heard_s[scheduler] = self._port.now_s()
+            self._heard_s[scheduler] = self._io.now_s()
         return self._numbers[scheduler]
 
     def send_frames(self, frames: Frames) -> None:
@@ -32,21 +32,21 @@ class Owners:
 
     def send_rows(self, scheduler: str, packed: bytes) -> None:
         """In as many frames as they need. Now and then these ask the scheduler for a sign of life."""
-        now_s = self._port.now_s()
+        now_s = self._io.now_s()
         wants_answer = now_s - self._heard_s.setdefault(scheduler, now_s) > _ASK_EVERY_S
         if wants_answer:
             self._asked_s.setdefault(scheduler, now_s)
         for start in range(0, len(packed), _FRAME_BYTES):
-            self._port.send(scheduler, TokenFrame(packed[start : start + _FRAME_BYTES], wants_answer))
+            self._io.send(scheduler, TokenFrame(packed[start : start + _FRAME_BYTES], wants_answer))
 
     def take_silent(self) -> set[str]:
         """Schedulers that have stopped listening."""
-        now_s = self._port.now_s()
+        now_s = self._io.now_s()
         silent = {name for name, asked_s in self._asked_s.items() if now_s - asked_s > _SILENT_S}
         for name in silent:
             del self._asked_s[name]
         return silent
 
     def _on_listening(self, scheduler: str, _: Listening) -> None:
-        self._heard_s[scheduler] = self._port.now_s()
+        self._heard_s[scheduler] = self._io.now_s()
         self._asked_s.pop(scheduler, None)

@@ -9,27 +9,27 @@ from functools import partial
 from msgspec.structs import replace
 
 from lanternfall.pod.admission import Admission
-from lanternfall.pod.admission_followers import Followers
+from lanternfall.pod.admission_followers import InFlightPrefixes
 from lanternfall.pod.admission_scrutiny import grant_fits, is_whole
-from lanternfall.pod.decode import Streams
-from lanternfall.pod.kv_transfer_outbound import Outbound
+from lanternfall.pod.decode import DecodeStreams
+from lanternfall.pod.kv_transfer_outbound import KvSender
 from lanternfall.pod.prefill_queue import Prefill
 from lanternfall.pod.state import Job, Phase
-from lanternfall.pod.state_far_transfer import FarTransfer
+from lanternfall.pod.state_far_transfer import RemoteTransfer
 from lanternfall.pod.state_node import PodNode
-from lanternfall.protocol.control_messages_links import Receipt
+from lanternfall.protocol.control_messages_links import Ack
 from lanternfall.protocol.messages import (
     EXPIRY_GRACE_S,
     Attach,
     Blocks,
     Cancel,
     Declined,
-    FarBlocks,
+    DeclineReason,
     Granted,
-    Leg,
+    Hop,
+    KvChunk,
     Offer,
-    Piece,
-    Shortage,
+    RemoteBlocks,
     Urgency,
 )
 from lanternfall.protocol.messages_engines import CacheHit
@@ -41,14 +41,14 @@ _MAX_COUNTED_S = 0.5  # One huge prompt that was declined does not make a pod lo
 
 
 class Jobs:
-    outbound_kind = Outbound
+    kv_sender_kind = KvSender
 
-    def __init__(self, pod: PodNode, streams: Streams, admission: Admission) -> None:
+    def __init__(self, pod: PodNode, streams: DecodeStreams, admission: Admission) -> None:
         self.by_attempt: dict[int, Job] = {}
         self._pod, self._streams, self._admission = pod, streams, admission
-        self._port, self._engine, self._prefills = pod.port, pod.engine, pod.prefills
-        self._outbound = self.outbound_kind(pod)
-        self._followers = Followers(pod.prefills, pod.announcer)
+        self._io, self._engine, self._prefills = pod.io, pod.engine, pod.prefills
+        self._kv_sender = self.kv_sender_kind(pod)
+        self._in_flight = InFlightPrefixes(pod.prefills, pod.kv_publisher)
         pod.handlers |= {
             Offer: self._on_offer,
             Granted: self._on_granted,
@@ -56,27 +56,27 @@ class Jobs:
             Cancel: self._on_cancel,
             Attach: self._on_attach,
             Blocks: self._on_blocks,
-            FarBlocks: self._on_far_blocks,
+            RemoteBlocks: self._on_remote_blocks,
             CacheHit: self._on_cache_hit,
         }
 
     def expire(self) -> None:
-        now_s = self._port.now_s()
+        now_s = self._io.now_s()
         for job in [job for job in self.by_attempt.values() if job.expires_s < now_s]:
             if not self._is_only_slow(job, now_s):
-                self._fail(job, Shortage.BROKEN)
+                self._fail(job, DeclineReason.BROKEN)
 
     def _is_only_slow(self, job: Job, now_s: float) -> bool:
         """A real engine may queue a prompt for any time, and would put another attempt at the back of its queue."""
         reply, is_in_engine = (
             job.offer.reply,
-            self._engine.capabilities.is_opaque and job.phase is Phase.PREFILLING,
+            self._engine.capabilities.is_external and job.phase is Phase.PREFILLING,
         )
         return is_in_engine and reply is not None and now_s < job.offered_s + reply.deadline_in_s
 
     def on_peer_down(self, name: str) -> None:
         for job in [job for job in self.by_attempt.values() if name in (job.downstream, job.upstream)]:
-            self._fail(job, Shortage.BROKEN, blame=name)
+            self._fail(job, DeclineReason.BROKEN, blame=name)
 
     # From the offer to the grant.
 
@@ -87,30 +87,30 @@ class Jobs:
             or not is_whole(offer)
         ):
             return
-        leg, onward = offer.route[0], offer.route[1:]
+        hop, onward = offer.route[0], offer.route[1:]
         if not self._is_open_to(downstream, offer):
-            self._port.send(downstream, Declined(offer.attempt, self._port.me.name, Shortage.CLOSED))
+            self._io.send(downstream, Declined(offer.attempt, self._io.me.name, DeclineReason.CLOSED))
             return
         job = self._open(downstream, offer)
         if offer.reply and onward and onward[0].computes and self._admission.has_time_to_prefill(job):
             self._close(job)
-            leg, onward = Leg(leg.pod, computes=True), ()
-            reply = offer.reply if offer.reply.keeper == leg.pod else replace(offer.reply, keeper="")
-            job = self._open(downstream, replace(offer, route=(leg,), reply=reply))
-            job.answer.prefill_pod = leg.pod
+            hop, onward = Hop(hop.pod, computes=True), ()
+            reply = offer.reply if offer.reply.kv_owner == hop.pod else replace(offer.reply, kv_owner="")
+            job = self._open(downstream, replace(offer, route=(hop,), reply=reply))
+            job.answer.prefill_pod = hop.pod
         if job.sequence.failure is not None:
             self._fail(job, job.sequence.failure)
             return
-        if leg.takes_over:
+        if hop.takes_over:
             self._hand_over(job)
             return
-        if onward and leg.computes and job.sequence.cached_blocks >= onward[0].expected_blocks:
+        if onward and hop.computes and job.sequence.cached_blocks >= onward[0].expected_blocks:
             onward = ()  # It has the prefix itself.
-        cached_blocks = onward[0].expected_blocks if onward else self._followers.follow(job)
+        cached_blocks = onward[0].expected_blocks if onward else self._in_flight.follow(job)
         if not onward and cached_blocks < offer.first_block:
-            self._fail(job, Shortage.STALE)
-        elif (shortage := self._admit(job, cached_blocks, onward)) is not None:
-            self._fail(job, shortage)
+            self._fail(job, DeclineReason.STALE)
+        elif (decline_reason := self._admit(job, cached_blocks, onward)) is not None:
+            self._fail(job, decline_reason)
         elif onward:
             self._pass_on(job, onward)
         elif self._grant(job) and not job.leader:
@@ -122,29 +122,29 @@ class Jobs:
             return False
         if offer.reply:
             return pod.open and pod.decodes
-        is_in_reach = capabilities.crosses_links or pod.region_of(downstream) == self._port.me.region
+        is_in_reach = capabilities.crosses_links or pod.region_of(downstream) == self._io.me.region
         return is_in_reach and (pod.open or not offer.route[0].computes)
 
     def _open(self, downstream: str, offer: Offer) -> Job:
-        now_s, leg = self._port.now_s(), offer.route[0]
-        is_source = offer.route[-1].pod == leg.pod and not leg.takes_over
-        sequence = self._engine.open(offer, prefix_is_used=leg.computes or is_source)
-        if offer.reply.keeper != leg.pod if offer.reply else leg.gives_up:
+        now_s, hop = self._io.now_s(), offer.route[0]
+        is_source = offer.route[-1].pod == hop.pod and not hop.takes_over
+        sequence = self._engine.open(offer, prefix_is_used=hop.computes or is_source)
+        if offer.reply.kv_owner != hop.pod if offer.reply else hop.gives_up:
             self._engine.skip_offload(sequence)  # A spare copy would only push kept ones out of host memory.
         reused_tokens = sequence.cached_blocks * BLOCK_TOKENS
         answer = Granted(offer.attempt, 0.0, blocks_for(offer.context_tokens), 0, reused_tokens)
         answer.host_tokens = sequence.host_blocks * BLOCK_TOKENS
-        answer.estimated = self._engine.capabilities.is_opaque
-        expires_s = now_s + offer.patience_s + EXPIRY_GRACE_S  # Until it is granted, however late it is due.
-        audience = self._pod.announcer.audience_for(self._pod.region_of(offer.scheduler))
-        job = Job(offer, downstream, sequence, now_s, answer, expires_s, audience, offer.have_blocks)
+        answer.estimated = self._engine.capabilities.is_external
+        expires_s = now_s + offer.timeout_s + EXPIRY_GRACE_S  # Until it is granted, however late it is due.
+        subscribers = self._pod.kv_publisher.subscribers_for(self._pod.region_of(offer.scheduler))
+        job = Job(offer, downstream, sequence, now_s, answer, expires_s, subscribers, offer.have_blocks)
         self.by_attempt[offer.attempt] = job
         return job
 
-    def _admit(self, job: Job, cached_blocks: int, onward: tuple[Leg, ...]) -> Shortage | None:
-        offer, leg = job.offer, job.offer.route[0]
+    def _admit(self, job: Job, cached_blocks: int, onward: tuple[Hop, ...]) -> DeclineReason | None:
+        offer, hop = job.offer, job.offer.route[0]
         job.answer.cached_tokens = cached_blocks * BLOCK_TOKENS
-        if leg.computes:
+        if hop.computes:
             job.task = self._task_for(job, job.answer.cached_tokens, offer.context_tokens)
             job.answer.ready_in_s += onward[0].transfer_s if onward else 0.0
         elif job.only_supplies:
@@ -152,14 +152,16 @@ class Jobs:
             if cached_blocks > offer.have_blocks:
                 job.task = self._export_task_for(job, job.answer.cached_tokens)
         load_s = self._prefills.profile.decode_load_s(1, offer.context_tokens) if offer.reply else 0.0
-        if (shortage := self._admission.shortage(job, load_s, receives=bool(onward))) is not None:
-            if job.task and shortage is Shortage.PREFILL and offer.urgency is Urgency.NEW:
+        if (
+            decline_reason := self._admission.reason_to_decline(job, load_s, receives=bool(onward))
+        ) is not None:
+            if job.task and decline_reason is DeclineReason.PREFILL and offer.urgency is Urgency.NEW:
                 self._pod.turned_away_s += min(job.task.work_s, _MAX_COUNTED_S)
-            return shortage
+            return decline_reason
         self._promise(job, load_s, job.ready_s)
         if job.task:
-            if leg.computes:
-                self._followers.lead(job)
+            if hop.computes:
+                self._in_flight.lead(job)
             else:  # Downstream has its own queue to get through, so an export takes only half of the slack.
                 job.task.due_s = max(job.ready_s, (job.offered_s + job.task.due_s) / 2)
             self._prefills.enqueue(job.task)
@@ -192,7 +194,7 @@ class Jobs:
     def _hand_over(self, job: Job) -> None:
         handed = self._streams.hand_over(job.offer.route[0].takes_over, job.sequence)
         if handed is None:
-            self._fail(job, Shortage.STALE)
+            self._fail(job, DeclineReason.STALE)
             return
         job.answer.ahead, job.answer.ahead_cache = handed
         job.answer.cached_tokens = job.offer.context_tokens
@@ -204,7 +206,7 @@ class Jobs:
         else:
             self._finish(job)
 
-    def _pass_on(self, job: Job, onward: tuple[Leg, ...]) -> None:
+    def _pass_on(self, job: Job, onward: tuple[Hop, ...]) -> None:
         offer = job.offer
         job.phase, job.upstream = Phase.ASKING, onward[0].pod
         job.upstream_attempt = offer.attempt if onward[0].computes else offer.attempt | _SOURCE_BIT
@@ -219,14 +221,14 @@ class Jobs:
             alternates=(),
             have_blocks=job.sequence.cached_blocks,
         )
-        self._port.send(job.upstream, passed)
+        self._io.send(job.upstream, passed)
 
     def _on_granted(self, sender: str, granted: Granted) -> None:
         job = self._supplied_by(sender, granted.attempt)
         if not job or job.phase is not Phase.ASKING:
             return
         if not grant_fits(granted, job.offer):
-            self._fail(job, Shortage.BROKEN, blame=sender)
+            self._fail(job, DeclineReason.BROKEN, blame=sender)
             return
         job.phase = Phase.RECEIVING
         job.upstream_blocks = max(granted.supplies_blocks, job.sequence.cached_blocks)
@@ -236,7 +238,7 @@ class Jobs:
         answer.awaits_prefix = granted.awaits_prefix
         answer.fetched = granted.fetched or job.task is not None
         answer.ahead, answer.ahead_cache = granted.ahead, granted.ahead_cache
-        supplied_in_s = self._port.now_s() - job.offered_s + granted.ready_in_s
+        supplied_in_s = self._io.now_s() - job.offered_s + granted.ready_in_s
         own_s = self._prefills.alone_s(job.task) if job.task else 0.0
         answer.ready_in_s = max(answer.ready_in_s, supplied_in_s + own_s)
         # Later work may pass it upstream.
@@ -251,50 +253,50 @@ class Jobs:
             return True
         region = self._pod.region_of(job.downstream)
         blocks = job.answer.supplies_blocks - job.sent_blocks
-        if job.offer.reply or region == self._port.me.region or blocks <= 0:
+        if job.offer.reply or region == self._io.me.region or blocks <= 0:
             self._answer(job)
             return True
-        job.far = FarTransfer(
+        job.remote = RemoteTransfer(
             job.offer.attempt,
             job.downstream,
             blocks * BLOCK_TOKENS * self._engine.profile.kv_bytes_per_token,
             on_granted=partial(self._answer, job),
             on_arrived=partial(self._close, job),
-            on_refused=partial(self._fail, job, Shortage.LINK),
+            on_refused=partial(self._fail, job, DeclineReason.LINK),
         )
-        now_s = self._port.now_s()
+        now_s = self._io.now_s()
         head_start_s = 0.0
         if job.task and job.offer.route[0].layered:  # Its first layer is ready long before its last.
             head_start_s = self._prefills.alone_s(job.task) * (1 - 1 / LAYER_GROUPS)
         ready_in_s = max(job.ready_s - head_start_s - now_s, 0.0)
-        if not self._outbound.far.open(job.far, region, ready_in_s, job.due_s - now_s):
-            self._fail(job, Shortage.LINK)
+        if not self._kv_sender.remote.open(job.remote, region, ready_in_s, job.due_s - now_s):
+            self._fail(job, DeclineReason.LINK)
         return job.phase is not Phase.CLOSED
 
     def _answer(self, job: Job, arrives_in_s: float = 0.0) -> None:
-        now_s = self._port.now_s()
+        now_s = self._io.now_s()
         ready_in_s = max(job.ready_s - now_s, arrives_in_s)
-        job.expires_s = max(job.due_s, now_s + 1.5 * ready_in_s) + job.offer.patience_s + EXPIRY_GRACE_S
-        self._port.send(job.downstream, replace(job.answer, ready_in_s=ready_in_s))
+        job.expires_s = max(job.due_s, now_s + 1.5 * ready_in_s) + job.offer.timeout_s + EXPIRY_GRACE_S
+        self._io.send(job.downstream, replace(job.answer, ready_in_s=ready_in_s))
 
     # Receiving KV cache.
 
     def _on_blocks(self, sender: str, blocks: Blocks) -> None:
-        self._receive(sender, blocks.attempt, [blocks.piece], blocks.lands_in_s)
+        self._receive(sender, blocks.attempt, [blocks.kv_chunk], blocks.lands_in_s)
 
-    def _on_far_blocks(self, sender: str, blocks: FarBlocks) -> None:
+    def _on_remote_blocks(self, sender: str, blocks: RemoteBlocks) -> None:
         """The gate measures its link by receipts, so even bytes that nobody wants any more get one."""
-        receipt = Receipt(sender, blocks.attempt, blocks.number, blocks.charged_bytes, self._port.now_s())
-        self._port.send(blocks.gate, receipt)
-        self._receive(sender, blocks.attempt, blocks.pieces, None)
+        ack = Ack(sender, blocks.attempt, blocks.number, blocks.charged_bytes, self._io.now_s())
+        self._io.send(blocks.gate, ack)
+        self._receive(sender, blocks.attempt, blocks.kv_chunks, None)
 
-    def _receive(self, sender: str, attempt: int, pieces: list[Piece], fabric_s: float | None) -> None:
+    def _receive(self, sender: str, attempt: int, kv_chunks: list[KvChunk], fabric_s: float | None) -> None:
         if not (job := self._supplied_by(sender, attempt)):
             return
-        if all(self._engine.receive(job.sequence, piece, fabric_s) for piece in pieces):
+        if all(self._engine.receive(job.sequence, kv_chunk, fabric_s) for kv_chunk in kv_chunks):
             self._check_received(job)
         else:
-            self._fail(job, Shortage.BROKEN, blame=sender)
+            self._fail(job, DeclineReason.BROKEN, blame=sender)
 
     def _check_received(self, job: Job) -> None:
         """Pieces may pass the grant that says how many there will be, so either can be the last to come."""
@@ -317,9 +319,9 @@ class Jobs:
             return
         offer, task, sequence = job.offer, job.task, job.sequence
         if sequence.cached_blocks < (job.answer.supplies_blocks if job.only_supplies else offer.first_block):
-            self._fail(job, Shortage.STALE)  # Its leader was cancelled.
-        elif sequence.ready_s > self._port.now_s() + 1e-6:
-            self._port.call_at(sequence.ready_s, self._proceed, job)
+            self._fail(job, DeclineReason.STALE)  # Its leader was cancelled.
+        elif sequence.ready_s > self._io.now_s() + 1e-6:
+            self._io.call_at(sequence.ready_s, self._proceed, job)
         elif not task:
             self._finish(job)
         elif job.only_supplies:
@@ -329,11 +331,11 @@ class Jobs:
             capabilities, job.phase = self._engine.capabilities, Phase.PREFILLING
             if job.answer.awaits_prefix:  # Its leader has finished, or was cancelled and left less.
                 self._correct_hit(job, sequence.cached_blocks * BLOCK_TOKENS)
-            task.on_slice = partial(self._followers.advance, job)
+            task.on_chunk = partial(self._in_flight.advance, job)
             if offer.route[0].layered and capabilities.by_layer and not offer.reply:
-                task.on_layer = partial(self._outbound.send_layer, job)
+                task.on_layer = partial(self._kv_sender.send_layer, job)
                 if capabilities.exports_at_once:
-                    self._outbound.send_whole(job, sequence.cached_blocks)
+                    self._kv_sender.send_whole(job, sequence.cached_blocks)
             self._prefills.release(task, sequence.cached_blocks * BLOCK_TOKENS)
 
     def _finish(self, job: Job) -> None:
@@ -342,10 +344,10 @@ class Jobs:
         if sequence.failure is not None:
             self._fail(job, sequence.failure)
             return
-        if offer.reply.keeper == self._port.me.name if offer.reply else offer.route[0].computes:
-            self._engine.publish(sequence, job.audience)
+        if offer.reply.kv_owner == self._io.me.name if offer.reply else offer.route[0].computes:
+            self._engine.publish(sequence, job.subscribers)
             self._pod.kept.note(offer.hashes)
-            job.foretold = b""
+            job.pending_blocks = b""
         self._release_followers(job)
         cached_tokens = max(offer.context_tokens - sequence.prefilled_tokens, 0)
         if offer.route[0].computes and cached_tokens != job.answer.cached_tokens and not job.answer.estimated:
@@ -354,11 +356,11 @@ class Jobs:
             self._start_stream(job)
             return
         job.phase = Phase.SENDING
-        sent_s = self._outbound.send_whole(job, job.answer.supplies_blocks)
+        sent_s = self._kv_sender.send_whole(job, job.answer.supplies_blocks)
         if offer.route[0].gives_up:
             self._engine.disown(sequence)
-        if not job.far:
-            self._port.call_at(sent_s, self._close, job)
+        if not job.remote:
+            self._io.call_at(sent_s, self._close, job)
 
     def _on_cache_hit(self, sender: str, hit: CacheHit) -> None:
         """The prefill pod's engine had more or less cached than it was granted with."""
@@ -369,30 +371,38 @@ class Jobs:
         """The answer may not have been sent yet, and then downstream ignores the correction."""
         job.answer.awaits_prefix, job.answer.cached_tokens = False, cached_tokens
         job.corrected_hit_tokens = cached_tokens
-        self._port.send(job.downstream, CacheHit(job.offer.attempt, cached_tokens))
+        self._io.send(job.downstream, CacheHit(job.offer.attempt, cached_tokens))
 
     def _start_stream(self, job: Job) -> None:
-        if (shortage := self._streams.start(job)) is None:
+        if (decline_reason := self._streams.start(job)) is None:
             self._forget(job)
             self._prefills.on_decode_changed()
         else:
-            self._fail(job, shortage, blame=job.offer.route[-1].pod if shortage is Shortage.BROKEN else None)
+            self._fail(
+                job,
+                decline_reason,
+                blame=job.offer.route[-1].pod if decline_reason is DeclineReason.BROKEN else None,
+            )
 
     def _release_followers(self, job: Job) -> None:
-        for follower in self._followers.step_down(job):
+        for follower in self._in_flight.step_down(job):
             self._engine.catch_up(follower.sequence)
-            self._port.call_at(self._port.now_s(), self._proceed, follower)
+            self._io.call_at(self._io.now_s(), self._proceed, follower)
 
     # Endings.
 
     def _on_declined(self, sender: str, declined: Declined) -> None:
         if not (job := self._supplied_by(sender, declined.attempt)):
             return
-        if job.phase is Phase.ASKING and declined.shortage is Shortage.PREFILL and job.offer.alternates:
+        if (
+            job.phase is Phase.ASKING
+            and declined.decline_reason is DeclineReason.PREFILL
+            and job.offer.alternates
+        ):
             self._try_an_alternate(job)
         else:
             job.upstream = None
-            self._port.send(job.downstream, replace(declined, attempt=job.offer.attempt))
+            self._io.send(job.downstream, replace(declined, attempt=job.offer.attempt))
             self._close(job)
 
     def _try_an_alternate(self, job: Job) -> None:
@@ -400,7 +410,7 @@ class Jobs:
         offer, pod = job.offer, job.offer.alternates[0]
         assert offer.reply is not None
         route = offer.route[0], replace(offer.route[1], pod=pod, expected_blocks=0)
-        reply = offer.reply if route[1].gives_up else replace(offer.reply, keeper=pod)
+        reply = offer.reply if route[1].gives_up else replace(offer.reply, kv_owner=pod)
         job.offer = replace(offer, route=route, alternates=offer.alternates[1:], reply=reply)
         job.answer.prefill_pod = pod
         self._pass_on(job, route[1:])
@@ -415,32 +425,32 @@ class Jobs:
         if attach.attempt not in self.by_attempt:  # Otherwise it has no tokens yet, but is not gone.
             self._streams.attach(scheduler, attach)
 
-    def _fail(self, job: Job, shortage: Shortage, blame: str | None = None) -> None:
+    def _fail(self, job: Job, decline_reason: DeclineReason, blame: str | None = None) -> None:
         if job.phase is not Phase.CLOSED:
-            pod = blame or self._port.me.name
+            pod = blame or self._io.me.name
             hit_blocks, error = job.sequence.cached_blocks, job.sequence.error
-            self._port.send(job.downstream, Declined(job.offer.attempt, pod, shortage, hit_blocks, error))
+            self._io.send(job.downstream, Declined(job.offer.attempt, pod, decline_reason, hit_blocks, error))
             self._close(job)
 
     def _close(self, job: Job) -> None:
         if job.phase is Phase.CLOSED:
             return
         if job.upstream:
-            self._port.send(job.upstream, Cancel(job.upstream_attempt))
+            self._io.send(job.upstream, Cancel(job.upstream_attempt))
         if job.task:
             self._prefills.cancel(job.task)
-        if job.far:
-            self._outbound.far.close(job.far)
+        if job.remote:
+            self._kv_sender.remote.close(job.remote)
         self._release_followers(job)
-        self._engine.close(job.sequence, job.audience)
+        self._engine.close(job.sequence, job.subscribers)
         self._forget(job)
 
     def _forget(self, job: Job) -> None:
         del self.by_attempt[job.offer.attempt]
         self._promise(job, 0.0, 0.0)
-        self._followers.unfollow(job)
+        self._in_flight.unfollow(job)
         job.phase = Phase.CLOSED
-        job.task = job.far = None  # They refer back to the job, and cycles are never collected.
+        job.task = job.remote = None  # They refer back to the job, and cycles are never collected.
 
     def _supplied_by(self, sender: str, attempt: int) -> Job | None:
         job = self.by_attempt.get(attempt & ~_SOURCE_BIT)

@@ -13,7 +13,7 @@ from typing import Any
 
 from lanternfall.engine.interface import Replication
 from lanternfall.pod.state_node import PodNode
-from lanternfall.pod.state_stream import Stream
+from lanternfall.pod.state_stream import DecodeStream
 from lanternfall.protocol.messages import DropReplica, Replicate, ReplicaWanted
 from lanternfall.protocol.request_blocks import BLOCK_TOKENS, HASH_BYTES, TOKEN_BYTES
 
@@ -22,7 +22,7 @@ _LEASE_BLOCKS = 1.5  # A replica lasts as long as this many blocks take to decod
 
 @dataclass(slots=True)
 class Source:
-    stream: Stream
+    stream: DecodeStream
     sent_blocks: int = 0
 
 
@@ -30,7 +30,7 @@ class Replicas:
     """Both ends: this pod's streams that have a backup, and the replicas that it holds for others."""
 
     def __init__(self, pod: PodNode, replication: Replication[Any]) -> None:
-        self._port, self._engine, self._replication = pod.port, pod.engine, replication
+        self._io, self._engine, self._replication = pod.io, pod.engine, replication
         self._pod = pod
         self._sources: dict[int, Source] = {}
         self._due: list[tuple[float, int]] = []  # A heap of the step at which each source completes a block.
@@ -43,17 +43,17 @@ class Replicas:
 
     # As the pod that decodes.
 
-    def start(self, stream: Stream, backup: str) -> None:
+    def start(self, stream: DecodeStream, replica_holder: str) -> None:
         self.stop(stream)
-        if backup not in ("", self._port.me.name):
-            stream.backup, stream.replica = backup, self._port.rng.getrandbits(63) | 1
+        if replica_holder not in ("", self._io.me.name):
+            stream.replica_holder, stream.replica = replica_holder, self._io.rng.getrandbits(63) | 1
             source = self._sources[stream.replica] = Source(stream)
             self._send(source, None)
             self._plan(source)
 
-    def stop(self, stream: Stream) -> None:
+    def stop(self, stream: DecodeStream) -> None:
         if self._sources.pop(stream.replica, None):
-            self._port.send(stream.backup, DropReplica(stream.replica))
+            self._io.send(stream.replica_holder, DropReplica(stream.replica))
 
     def on_polled(self) -> None:
         steps = self._engine.steps()
@@ -72,8 +72,8 @@ class Replicas:
         stream = source.stream
         blocks, lands_s = self._replication.export(stream.sequence, first_block)
         source.sent_blocks = len(blocks.hashes) // HASH_BYTES
-        lands_in_s = max(lands_s - self._port.now_s(), 0.0) if blocks.piece.data else 0.0
-        self._port.send(stream.backup, Replicate(stream.replica, blocks, lands_in_s))
+        lands_in_s = max(lands_s - self._io.now_s(), 0.0) if blocks.kv_chunk.data else 0.0
+        self._io.send(stream.replica_holder, Replicate(stream.replica, blocks, lands_in_s))
 
     def _on_wanted(self, _: str, wanted: ReplicaWanted) -> None:
         if (source := self._sources.get(wanted.replica)) and wanted.first_block < source.sent_blocks:
@@ -82,23 +82,23 @@ class Replicas:
     # As the backup.
 
     def expire(self) -> None:
-        now_s = self._port.now_s()
+        now_s = self._io.now_s()
         for replica in [replica for replica, at_s in self._expires_s.items() if at_s < now_s]:
             self._release(replica)
 
     def _on_replicate(self, sender: str, message: Replicate) -> None:
-        now_s = self._port.now_s()
+        now_s = self._io.now_s()
         self._expires_s[message.replica] = now_s + _LEASE_BLOCKS * BLOCK_TOKENS * self._pod.objectives.tpot_s
         if message.lands_in_s:
-            self._port.call_at(now_s + message.lands_in_s, self._hold, sender, message)
+            self._io.call_at(now_s + message.lands_in_s, self._hold, sender, message)
         else:
             self._hold(sender, message)
 
     def _hold(self, sender: str, message: Replicate) -> None:
         if message.replica in self._expires_s:
             blocks = self._replication.hold(message.replica, message.blocks)
-            if blocks is not None and blocks < message.blocks.piece.first_block:
-                self._port.send(sender, ReplicaWanted(message.replica, blocks))
+            if blocks is not None and blocks < message.blocks.kv_chunk.first_block:
+                self._io.send(sender, ReplicaWanted(message.replica, blocks))
 
     def _on_drop(self, _: str, drop: DropReplica) -> None:
         self._release(drop.replica)

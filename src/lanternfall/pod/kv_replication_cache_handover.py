@@ -28,7 +28,7 @@ _EXPORT_DUE_S = 0.3
 
 class CacheHandover:
     def __init__(self, pod: PodNode) -> None:
-        self._pod, self._port, self._engine = pod, pod.port, pod.engine
+        self._pod, self._io, self._engine = pod, pod.io, pod.engine
         self._block_bytes = pod.profile.kv_bytes_per_token * BLOCK_TOKENS
         self._targets: list[str] = []
         self._sent_to: dict[bytes, str] = {}  # By block hash.
@@ -44,28 +44,28 @@ class CacheHandover:
         return self._exports > 0 or (self._left_blocks > 0 and not self._pod.kept.is_empty)
 
     def start(self) -> None:
-        if not self._has_started and not self._engine.capabilities.is_opaque:
+        if not self._has_started and not self._engine.capabilities.is_external:
             self._has_started = True
             self._left_blocks = _SHARE_OF_MEMORY * self._pod.kept.capacity_blocks
             self._tick(0)
 
     def _tick(self, number: int) -> None:
-        pod, now_s = self._pod, self._port.now_s()
+        pod, now_s = self._pod, self._io.now_s()
         if self._left_blocks <= 0 or now_s > pod.empty_by_s:
             return
-        self._port.call_at(now_s + _TICK_S, self._tick, number + 1)
-        schedulers = [] if number % _ASK_EVERY_TICKS else pod.names_of("scheduler", self._port.me.region)
+        self._io.call_at(now_s + _TICK_S, self._tick, number + 1)
+        schedulers = [] if number % _ASK_EVERY_TICKS else pod.names_of("scheduler", self._io.me.region)
         if schedulers:
-            self._port.send(self._port.rng.choice(schedulers), AskCacheTargets())
+            self._io.send(self._io.rng.choice(schedulers), AskCacheTargets())
         while self._targets and self._fabric_free_s < now_s + _TICK_S and (hashes := pod.kept.take_newest()):
             self._hand_over(hashes, now_s)
 
     def _on_targets(self, _: str, targets: CacheTargets) -> None:
-        self._targets = [name for name in targets.pods if name != self._port.me.name]
+        self._targets = [name for name in targets.pods if name != self._io.me.name]
 
-    def _on_keep_wanted(self, keeper: str, wanted: KeepWanted) -> None:
+    def _on_keep_wanted(self, kv_owner: str, wanted: KeepWanted) -> None:
         # A decode pod's memory is nearly all held, and this holds only what a stream has just let go.
-        self._export(wanted.hashes, wanted.first_block, keeper, 1.0)
+        self._export(wanted.hashes, wanted.first_block, kv_owner, 1.0)
 
     def _hand_over(self, hashes: bytes, now_s: float) -> None:
         keys = [hashes[at : at + HASH_BYTES] for at in range(0, len(hashes), HASH_BYTES)]
@@ -84,8 +84,8 @@ class CacheHandover:
 
     def _export(self, hashes: bytes, first_block: int, target: str, max_fraction: float) -> int:
         """Sends as much of the context as is cached, from that block on. Returns how many blocks."""
-        length, now_s = len(hashes) // HASH_BYTES * BLOCK_TOKENS + 1, self._port.now_s()
-        offer = Offer(0, "", (), b"", hashes, length, 0, b"", Urgency.THRIFTY, 0.0, 0.0)
+        length, now_s = len(hashes) // HASH_BYTES * BLOCK_TOKENS + 1, self._io.now_s()
+        offer = Offer(0, "", (), b"", hashes, length, 0, b"", Urgency.BEST_EFFORT, 0.0, 0.0)
         sequence = self._engine.open(offer, prefix_is_used=True)
         self._engine.skip_offload(sequence)
         end_block: int = sequence.cached_blocks
@@ -103,18 +103,18 @@ class CacheHandover:
             work_s = prefills.profile.work_s(1, tokens)
             task = Prefill(sequence, tokens - 1, tokens, work_s, now_s + _EXPORT_DUE_S, send, exports=True)
             prefills.enqueue(task)
-            self._port.call_at(max(sequence.ready_s, now_s), prefills.release, task, task.done_tokens)
+            self._io.call_at(max(sequence.ready_s, now_s), prefills.release, task, task.done_tokens)
         return end_block - first_block
 
     def _send(self, sequence: Sequence, hashes: bytes, first_block: int, target: str) -> None:
-        sent_s = self._port.now_s()
+        sent_s = self._io.now_s()
         if sequence.failure is None:
-            piece, size_bytes = self._engine.export(
+            kv_chunk, size_bytes = self._engine.export(
                 sequence, first_block, len(hashes) // HASH_BYTES, ALL_LAYERS
             )
             sent_s = self._engine.send_on_fabric(sequence, size_bytes)
-            self._port.call_at(sent_s, self._port.send, target, Keep(hashes, piece))
-        self._port.call_at(sent_s, self._finish, sequence)
+            self._io.call_at(sent_s, self._io.send, target, Keep(hashes, kv_chunk))
+        self._io.call_at(sent_s, self._finish, sequence)
 
     def _finish(self, sequence: Sequence) -> None:
         self._exports -= 1

@@ -5,78 +5,78 @@ slice as soon as it has spent the last, so its rate does not depend on the link'
 until the gate has seen it arrive, so that it can still be revoked if its last slices are stranded.
 """
 
-from lanternfall.pod.state_far_transfer import FarTransfer
+from lanternfall.pod.state_far_transfer import RemoteTransfer
 from lanternfall.protocol.control_messages_links import (
-    SLICE_VALID_S,
+    CREDIT_VALID_S,
+    CreditAsk,
     LinkAsk,
     LinkDone,
     LinkGrant,
     LinkRefusal,
     LinkReport,
-    Slice,
-    SliceAsk,
+    SendCredit,
 )
-from lanternfall.protocol.messages import FarBlocks, Piece
+from lanternfall.protocol.messages import KvChunk, RemoteBlocks
 from lanternfall.protocol.node import Node
 
 _GATE_SILENT_S = 1.5
 _CONNECTING_POLL_S = 0.01
 
 
-class FarSender:
+class RemoteKvSender:
     def __init__(self, pod: Node) -> None:
-        self._port = pod.port
-        self._transfers: dict[int, FarTransfer] = {}
+        self._io = pod.io
+        self._transfers: dict[int, RemoteTransfer] = {}
         self._gate, self._gate_heard_s = "", float("-inf")
         pod.handlers |= {
             LinkReport: self._on_report,
             LinkGrant: self._on_grant,
             LinkRefusal: self._on_refusal,
-            Slice: self._on_slice,
+            SendCredit: self._on_credit,
             LinkDone: self._on_done,
         }
 
-    def open(self, transfer: FarTransfer, to_region: str, ready_in_s: float, within_s: float) -> bool:
+    def open(self, transfer: RemoteTransfer, to_region: str, ready_in_s: float, within_s: float) -> bool:
         """False if no gate owns the links now."""
-        if self._port.now_s() - self._gate_heard_s > _GATE_SILENT_S:
+        if self._io.now_s() - self._gate_heard_s > _GATE_SILENT_S:
             return False
         transfer.gate = self._gate
-        self._port.ready_for_bulk(transfer.receiver)  # Connects while the gate and the prefill do their work.
+        self._io.ready_for_bulk(transfer.receiver)  # Connects while the gate and the prefill do their work.
         self._transfers[transfer.attempt] = transfer
-        self._port.send(
+        self._io.send(
             self._gate, LinkAsk(transfer.attempt, to_region, transfer.size_bytes, ready_in_s, within_s)
         )
         return True
 
-    def add(self, transfer: FarTransfer, piece: Piece, size_bytes: int) -> None:
-        if not transfer.pieces:
+    def add(self, transfer: RemoteTransfer, kv_chunk: KvChunk, size_bytes: int) -> None:
+        if not transfer.kv_chunks:
             transfer.asked_s = None  # The last ask was for nothing.
         transfer.ready_bytes += size_bytes
-        transfer.pieces.append((transfer.ready_bytes, piece))
+        transfer.kv_chunks.append((transfer.ready_bytes, kv_chunk))
         self._ask(transfer)
 
-    def close(self, transfer: FarTransfer) -> None:
+    def close(self, transfer: RemoteTransfer) -> None:
         if self._transfers.pop(transfer.attempt, None):
-            self._port.send(transfer.gate, LinkDone(transfer.attempt))
+            self._io.send(transfer.gate, LinkDone(transfer.attempt))
 
-    def _ask(self, transfer: FarTransfer) -> None:
+    def _ask(self, transfer: RemoteTransfer) -> None:
         """Even with nothing ready, so that the gate can tell a long prefill from a dead sender."""
         if transfer.granted and transfer.asked_s is None:
             transfer.number += 1
-            transfer.asked_s = self._port.now_s()
-            if not self._port.ready_for_bulk(transfer.receiver):  # A slice would lapse before it could leave.
+            transfer.asked_s = self._io.now_s()
+            if not self._io.ready_for_bulk(transfer.receiver):  # A slice would lapse before it could leave.
                 again_s = transfer.asked_s + _CONNECTING_POLL_S
-                self._port.call_at(again_s, self._ask_again, transfer, transfer.number)
+                self._io.call_at(again_s, self._ask_again, transfer, transfer.number)
                 return
             waiting_bytes = transfer.ready_bytes - transfer.sent_bytes
-            ask = SliceAsk(transfer.attempt, transfer.number, waiting_bytes, transfer.sent_bytes)
-            self._port.send(transfer.gate, ask)
-            self._port.call_at(transfer.asked_s + SLICE_VALID_S, self._ask_again, transfer, transfer.number)
+            ask = CreditAsk(transfer.attempt, transfer.number, waiting_bytes, transfer.sent_bytes)
+            self._io.send(transfer.gate, ask)
+            self._io.call_at(transfer.asked_s + CREDIT_VALID_S, self._ask_again, transfer, transfer.number)
 
-    def _ask_again(self, transfer: FarTransfer, number: int) -> None:
+    def _ask_again(self, transfer: RemoteTransfer, number: int) -> None:
         if transfer.number != number or self._transfers.get(transfer.attempt) is not transfer:
             return
-        if transfer.gate != self._gate or self._port.now_s() - self._gate_heard_s > _GATE_SILENT_S:
+        if transfer.gate != self._gate or self._io.now_s() - self._gate_heard_s > _GATE_SILENT_S:
             self.close(transfer)
             transfer.on_refused()
         else:
@@ -84,7 +84,7 @@ class FarSender:
             self._ask(transfer)
 
     def _on_report(self, gate: str, _: LinkReport) -> None:
-        self._gate, self._gate_heard_s = gate, self._port.now_s()
+        self._gate, self._gate_heard_s = gate, self._io.now_s()
 
     def _on_grant(self, gate: str, grant: LinkGrant) -> None:
         transfer = self._transfers.get(grant.transfer)
@@ -99,7 +99,7 @@ class FarSender:
             del self._transfers[refusal.transfer]
             transfer.on_refused()
 
-    def _on_slice(self, gate: str, granted: Slice) -> None:
+    def _on_credit(self, gate: str, granted: SendCredit) -> None:
         transfer = self._transfers.get(granted.transfer)
         if (
             not transfer
@@ -107,14 +107,14 @@ class FarSender:
             or (gate, granted.number) != (transfer.gate, transfer.number)
         ):
             return
-        if self._port.now_s() - transfer.asked_s < SLICE_VALID_S:
+        if self._io.now_s() - transfer.asked_s < CREDIT_VALID_S:
             size_bytes = min(granted.size_bytes, transfer.ready_bytes - transfer.sent_bytes)
             transfer.sent_bytes += size_bytes
-            pieces = []
-            while transfer.pieces and transfer.pieces[0][0] <= transfer.sent_bytes:
-                pieces.append(transfer.pieces.popleft()[1])
-            self._port.send(
-                transfer.receiver, FarBlocks(size_bytes, transfer.attempt, pieces, gate, granted.number)
+            kv_chunks = []
+            while transfer.kv_chunks and transfer.kv_chunks[0][0] <= transfer.sent_bytes:
+                kv_chunks.append(transfer.kv_chunks.popleft()[1])
+            self._io.send(
+                transfer.receiver, RemoteBlocks(size_bytes, transfer.attempt, kv_chunks, gate, granted.number)
             )
         transfer.asked_s = None
         self._ask(transfer)

@@ -1,26 +1,26 @@
 """Sends a job's KV cache downstream: whole, or each layer as it is made."""
 
 from lanternfall.engine.interface import ALL_LAYERS
-from lanternfall.pod.kv_transfer import FarSender
+from lanternfall.pod.kv_transfer import RemoteKvSender
 from lanternfall.pod.state import Job, Phase
 from lanternfall.pod.state_node import PodNode
-from lanternfall.protocol.messages import Blocks, Piece
+from lanternfall.protocol.messages import Blocks, KvChunk
 from lanternfall.protocol.request_blocks import BLOCK_TOKENS, LAYER_GROUPS
 
-_FAR_PIECE_BLOCKS = 4  # Small, so that a revoked transfer has delivered most of what it sent.
+_REMOTE_KV_CHUNK_BLOCKS = 4  # Small, so that a revoked transfer has delivered most of what it sent.
 
 
-class Outbound:
+class KvSender:
     def __init__(self, pod: PodNode) -> None:
-        self.far = FarSender(pod)
-        self._port, self._engine = pod.port, pod.engine
+        self.remote = RemoteKvSender(pod)
+        self._io, self._engine = pod.io, pod.engine
         self._fabric_free_s = 0.0
 
     def send_whole(self, job: Job, end_block: int) -> float:
         """Every layer of the blocks not yet sent, up to that one. Returns when the fabric is done with them."""
-        stride = _FAR_PIECE_BLOCKS if job.far else max(end_block, 1)
+        stride = _REMOTE_KV_CHUNK_BLOCKS if job.remote else max(end_block, 1)
         for first in range(job.sent_blocks, end_block, stride):
-            self.send_piece(
+            self.send_kv_chunk(
                 job, *self._engine.export(job.sequence, first, min(first + stride, end_block), ALL_LAYERS)
             )
         job.sent_blocks = max(job.sent_blocks, end_block)
@@ -31,14 +31,16 @@ class Outbound:
         is_last = end_tokens == job.offer.context_tokens
         end_block = job.answer.supplies_blocks if is_last else end_tokens // BLOCK_TOKENS
         if job.phase is Phase.PREFILLING and end_block > job.sent_blocks:
-            self.send_piece(job, *self._engine.export(job.sequence, job.sent_blocks, end_block, layer_group))
+            self.send_kv_chunk(
+                job, *self._engine.export(job.sequence, job.sent_blocks, end_block, layer_group)
+            )
             if layer_group == LAYER_GROUPS - 1:
                 job.sent_blocks = end_block
 
-    def send_piece(self, job: Job, piece: Piece, size_bytes: int) -> None:
-        if job.far:
-            self.far.add(job.far, piece, size_bytes)
+    def send_kv_chunk(self, job: Job, kv_chunk: KvChunk, size_bytes: int) -> None:
+        if job.remote:
+            self.remote.add(job.remote, kv_chunk, size_bytes)
         else:
             self._fabric_free_s = self._engine.send_on_fabric(job.sequence, size_bytes)
-            lands_in_s = self._fabric_free_s - self._port.now_s()
-            self._port.send(job.downstream, Blocks(job.offer.attempt, piece, lands_in_s))
+            lands_in_s = self._fabric_free_s - self._io.now_s()
+            self._io.send(job.downstream, Blocks(job.offer.attempt, kv_chunk, lands_in_s))

@@ -25,7 +25,7 @@ class Prefill:
     work_s: float  # What is left after `done_tokens`, by the cost model.
     due_s: float
     on_done: Callable[[], None]  # Also after a failure, which the sequence then shows.
-    on_slice: Callable[[], None] | None = None  # After each slice but the last.
+    on_chunk: Callable[[], None] | None = None  # After each slice but the last.
     on_layer: Callable[[int, int], None] | None = None  # As in `Slice`.
     urgent: bool = False  # Ahead of everything that is not.
     exports: bool = False  # It is only a one-token request, too small to be held back for the sake of decode.

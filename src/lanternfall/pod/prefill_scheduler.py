@@ -20,10 +20,10 @@ from functools import partial
 from typing import Any
 
 from lanternfall.config.fleet_objectives import Objectives, pays_to_split
-from lanternfall.engine.interface import Engine, Slice
+from lanternfall.engine.interface import Engine, PrefillChunk
 from lanternfall.pod.prefill_queue import Prefill, PrefillQueue
 from lanternfall.pod.slowdown import SlowdownMeter, Stopwatch
-from lanternfall.protocol.node import Port
+from lanternfall.protocol.node import NodeIO
 from lanternfall.protocol.request_blocks import BLOCK_TOKENS
 
 _MIN_SPARE_S = 0.002  # A mixed prefill gets at least this much of each step, so that it ends.
@@ -31,13 +31,13 @@ _MIXED_STEPS = 2  # A slice waits for the step under way, and so has the spare t
 _SMALL_BATCH_S = 0.15
 _LEND_OVER_S, _KEPT_SLACK_S = 0.5, 0.1  # The streams' lead is spent over about this long, but for a margin.
 _MAX_LENT_SHARE = 0.6  # Of a server's time. Each slice also waits for one step, and shares the next.
-_MIN_SLICE_REQUESTS = 3  # A slice has at least as much work as this many requests cost.
+_MIN_CHUNK_REQUESTS = 3  # A slice has at least as much work as this many requests cost.
 _LENT_SLACK_SHARE, _SHORT_TASK_S = 0.3, 0.2
 _MIN_BATCH_S = 0.05
 # With many servers, an urgent request can always find one whose slice is about to end.
-_ONE_LANE_BATCH_S, _SLICE_S_A_SERVER = 0.7, 0.03
+_ONE_LANE_BATCH_S, _CHUNK_S_A_SERVER = 0.7, 0.03
 # A running slice cannot be aborted, and the streams of a lost pod stand still at their backup until one ends.
-_MAX_SLICE_S, _MAX_BACKUP_SLICE_S = 1.5, 0.7
+_MAX_CHUNK_S, _MAX_BACKUP_CHUNK_S = 1.5, 0.7
 _OVERRUN = 1.3  # A batch may be this much longer than usual to finish a prompt, and save it an iteration.
 _MAX_LEAD_S, _MAX_LAG_S = 0.01, 0.5  # A stream that joins later has no share in the lead.
 _MAX_SQUEEZE = 1.15
@@ -48,12 +48,12 @@ _MAX_OFFSET = 0.9  # Of the promised load, by streams that are expected to end f
 _BATCH_DEVIATIONS, _STEP_DEVIATIONS = 1.0, 0.2
 # A batch is not stretched right up to a due time, since the transfer after it may be slow.
 _BATCH_MARGIN_S = 0.02
-_PACE_WEIGHT = 0.3
-_PACE_MEMORY_S = 5.0
+_SLOWDOWN_WEIGHT = 0.3
+_SLOWDOWN_MEMORY_S = 5.0
 
 
 @dataclass(slots=True, eq=False)
-class Batch:
+class PrefillBatch:
     tasks: list[Prefill]
     lane_s: float  # By the cost model. For a mixed batch, only what it adds to its step.
     ends_s: float  # As expected.
@@ -63,13 +63,13 @@ class Batch:
 
 
 class PrefillScheduler:
-    def __init__(self, port: Port, engine: Engine[Any], objectives: Objectives, queue: PrefillQueue) -> None:
-        self.port, self.engine, self.profile, self.queue = port, engine, engine.profile, queue
-        self.running: list[Batch] = []
+    def __init__(self, io: NodeIO, engine: Engine[Any], objectives: Objectives, queue: PrefillQueue) -> None:
+        self.io, self.engine, self.profile, self.queue = io, engine, engine.profile, queue
+        self.running: list[PrefillBatch] = []
         self.promised_s = 0.0  # The decode load of streams that were granted and have not started.
         self.stream_life_s = _FIRST_LIFE_S  # Of recent replies.
         self._promised_starts = 0.0  # Their start times, each times its load, added up.
-        self.pace = 1.0  # Measured time over modelled time.
+        self.slowdown = 1.0  # Measured time over modelled time.
         self.prefill_lane_s = self.decode_lane_s = 0.0  # Totals, as is the next.
         self.batches_alone = 0
         self.servers_in_region = self.planned_servers = 1
@@ -79,9 +79,9 @@ class PrefillScheduler:
         self._room_s = objectives.decode_room_s(self.profile)
         self._streams, self._load_s = 0, 0.0
         self._lead_s = 0.0  # How far recent steps are ahead of the target pace.
-        self._steps, self._steps_at_s = engine.steps(), port.now_s()
-        self._meter = SlowdownMeter(port, self._observe)
-        self._paced_at_s = self._mix_from_s = self._wakes_s = port.now_s()
+        self._steps, self._steps_at_s = engine.steps(), io.now_s()
+        self._meter = SlowdownMeter(io, self._observe)
+        self._paced_at_s = self._mix_from_s = self._wakes_s = io.now_s()
 
     # Decode.
 
@@ -94,7 +94,7 @@ class PrefillScheduler:
 
     def settle(self) -> None:
         """Brings the lead and the totals up to now."""
-        now_s, steps = self.port.now_s(), self.engine.steps()
+        now_s, steps = self.io.now_s(), self.engine.steps()
         elapsed_s = now_s - self._steps_at_s
         lead_s = self._lead_s + (steps - self._steps) * self._step_target_s - elapsed_s
         self._lead_s = min(max(lead_s, -_MAX_LAG_S), _MAX_LEAD_S) if self._streams else 0.0
@@ -131,7 +131,7 @@ class PrefillScheduler:
         """Promised streams start only after their prefills, and by then some of today's will have ended."""
         if not self.promised_s:
             return self._load_s
-        wait_s = self._promised_starts / self.promised_s - self.port.now_s()
+        wait_s = self._promised_starts / self.promised_s - self.io.now_s()
         ending_s = self._load_s * wait_s / self.stream_life_s
         return self._load_s + self.promised_s - min(max(ending_s, 0.0), _MAX_OFFSET * self.promised_s)
 
@@ -164,7 +164,7 @@ class PrefillScheduler:
     @property
     def too_slow(self) -> bool:
         """Whether even an empty lane would now fall behind."""
-        return self.pace > 1.5 and self.pace * self.profile.decode_d_ms / 1000 > self._step_target_s
+        return self.slowdown > 1.5 and self.slowdown * self.profile.decode_d_ms / 1000 > self._step_target_s
 
     def set_objectives(self, objectives: Objectives) -> None:
         self.settle()
@@ -174,14 +174,14 @@ class PrefillScheduler:
     def refit(self) -> None:
         """After the engine has changed its profile."""
         self.profile = self.engine.profile
-        self._room_s = self.objectives.decode_room_s(self.profile, self.pace)
+        self._room_s = self.objectives.decode_room_s(self.profile, self.slowdown)
 
-    def measure_pace(self) -> None:
+    def measure_slowdown(self) -> None:
         """Called now and then."""
         self.settle()
         is_idle = not (self._streams or self.running)
         # A pod that looks slow gets no work, and could never show that it has recovered.
-        if is_idle and self.port.now_s() - self._paced_at_s > _PACE_MEMORY_S:
+        if is_idle and self.io.now_s() - self._paced_at_s > _SLOWDOWN_MEMORY_S:
             self._observe(1.0)
 
     def note_memory_taken(self, tokens: int) -> None:
@@ -192,17 +192,17 @@ class PrefillScheduler:
                 tokens * profile.kv_bytes_per_token / profile.host_write_bytes_per_s
             )
 
-    def _observe(self, pace: float) -> None:
-        self._paced_at_s = self.port.now_s()
-        if abs(pace - self.pace) > 1e-3:
-            self.pace += _PACE_WEIGHT * (pace - self.pace)
+    def _observe(self, slowdown: float) -> None:
+        self._paced_at_s = self.io.now_s()
+        if abs(slowdown - self.slowdown) > 1e-3:
+            self.slowdown += _SLOWDOWN_WEIGHT * (slowdown - self.slowdown)
         margin = 1 + _STEP_DEVIATIONS * self._meter.decode_deviation
-        self._room_s = self.objectives.decode_room_s(self.profile, self.pace * margin)
+        self._room_s = self.objectives.decode_room_s(self.profile, self.slowdown * margin)
 
     def _safe_work_s(self, task: Prefill) -> float:
         """The most work that an iteration which starts now may have, if the task is to end with it on time."""
-        pace = self.pace * (1 + _BATCH_DEVIATIONS * self._meter.prefill_deviation)
-        return (task.due_s - self._steps_at_s - _BATCH_MARGIN_S) / pace - self.profile.prefill_a_ms / 1000
+        slowdown = self.slowdown * (1 + _BATCH_DEVIATIONS * self._meter.prefill_deviation)
+        return (task.due_s - self._steps_at_s - _BATCH_MARGIN_S) / slowdown - self.profile.prefill_a_ms / 1000
 
     # Estimates.
 
@@ -229,7 +229,7 @@ class PrefillScheduler:
         spare_s = self._spare_s()
         if self.queue.tasks or not self._streams or self.prefill_lanes() or spare_s <= _MIN_SPARE_S:
             return math.inf
-        return self.free_at_s(0)[0] - self.port.now_s() + self._step_target_s * (1 + work_s / spare_s)
+        return self.free_at_s(0)[0] - self.io.now_s() + self._step_target_s * (1 + work_s / spare_s)
 
     def slack_s(self) -> float:
         """On a pod with one lane, how long a newcomer could run ahead of everything that is queued."""
@@ -238,7 +238,7 @@ class PrefillScheduler:
 
     def free_at_s(self, lanes: int) -> list[float]:
         """When each prefill lane is next free. If decode needs some back, it takes the earliest."""
-        now_s = self.port.now_s()
+        now_s = self.io.now_s()
         ends_s = [max(batch.ends_s, now_s) for batch in self.running]
         if not lanes:
             return [max(now_s, self._mix_from_s, *ends_s)]
@@ -250,7 +250,7 @@ class PrefillScheduler:
         """A prefill takes the first, plus the second times its work."""
         if lanes:
             fixed_s = self.profile.prefill_a_ms / 1000
-            return fixed_s * self.pace, (1 + fixed_s / self._slice_s(lanes)) * self.pace
+            return fixed_s * self.slowdown, (1 + fixed_s / self._chunk_s(lanes)) * self.slowdown
         return self._step_target_s, self._step_target_s / self._spare_s()
 
     def _spare_s(self) -> float:
@@ -260,20 +260,20 @@ class PrefillScheduler:
     def _own_spare_s(self) -> float:
         return max(self._room_s - self._expected_load_s() / self.profile.lanes, _MIN_SPARE_S)
 
-    def _slice_s(self, lanes: int) -> float:
+    def _chunk_s(self, lanes: int) -> float:
         """Long slices pay the fixed cost less often, but with few lanes they keep urgent work waiting."""
         if self.profile.lanes == 1:  # A stream that is on its way must wait for the slice too.
-            shared_s = min(_SLICE_S_A_SERVER * self.servers_in_region, _ONE_LANE_BATCH_S)
+            shared_s = min(_CHUNK_S_A_SERVER * self.servers_in_region, _ONE_LANE_BATCH_S)
             return _SMALL_BATCH_S if self.promised_s else max(shared_s, _SMALL_BATCH_S)
-        return min(max(0.1 * lanes, 0.2), _MAX_BACKUP_SLICE_S if self.engine.replicates else _MAX_SLICE_S)
+        return min(max(0.1 * lanes, 0.2), _MAX_BACKUP_CHUNK_S if self.engine.replicates else _MAX_CHUNK_S)
 
     def _batch_s(self, lanes: int) -> float:
         """The most work that prefills may share. Sharing delays the first, so it grows only with the queue."""
         if not lanes:
             return 0.0
         if self.profile.lanes == 1:
-            return self._slice_s(lanes)
-        return min(max(2 * self.queued_s() / lanes, _SMALL_BATCH_S), self._slice_s(lanes))
+            return self._chunk_s(lanes)
+        return min(max(2 * self.queued_s() / lanes, _SMALL_BATCH_S), self._chunk_s(lanes))
 
     # The queue.
 
@@ -304,7 +304,9 @@ class PrefillScheduler:
 
     def _lead_of(self, task: Prefill) -> float:
         return (
-            0.0 if self.profile.lanes == 1 else (self.profile.prefill_a_ms / 1000 + task.work_s) * self.pace
+            0.0
+            if self.profile.lanes == 1
+            else (self.profile.prefill_a_ms / 1000 + task.work_s) * self.slowdown
         )
 
     def _advance(self, task: Prefill, done_tokens: int) -> None:
@@ -338,19 +340,19 @@ class PrefillScheduler:
     def _next_batch(self, lanes: int) -> dict[Prefill, float]:
         """The tasks for a free lane, each with about how much of its work to do."""
         if self.profile.lanes == 1:
-            return self._fill_the_only_lane(self._slice_s(lanes))
-        fixed_s, slice_s = self.profile.prefill_a_ms / 1000, self._slice_s(lanes)
+            return self._fill_the_only_lane(self._chunk_s(lanes))
+        fixed_s, chunk_s = self.profile.prefill_a_ms / 1000, self._chunk_s(lanes)
         batch_s = self._batch_s(lanes) if len(self.running) + 1 == lanes else 0.0  # Or else none need wait.
         shares: dict[Prefill, float] = {}
         work_s, room_s, now_s = 0.0, 0.0, self._steps_at_s
         for task in self.queue.tasks:
             if task.running or not task.ready:
                 continue
-            slack_s = (task.due_s - now_s) / self.pace - fixed_s
+            slack_s = (task.due_s - now_s) / self.slowdown - fixed_s
             if shares and work_s + task.work_s > min(room_s, slack_s):
                 continue
             room_s = min(room_s if shares else batch_s, slack_s)
-            shares[task] = task.work_s / max(math.ceil(task.work_s / slice_s), 1)
+            shares[task] = task.work_s / max(math.ceil(task.work_s / chunk_s), 1)
             work_s += task.work_s
             if work_s >= room_s:
                 break
@@ -373,30 +375,30 @@ class PrefillScheduler:
         fixed_s = self.profile.prefill_a_ms / 1000
         shares = self._short_ones_first(usual_s)
         work_s, passed_s = sum(shares.values()), 0.0
-        most_s = min([usual_s * _OVERRUN, *map(self._safe_work_s, shares)])
+        max_s = min([usual_s * _OVERRUN, *map(self._safe_work_s, shares)])
         for task in self.queue.tasks:
             if task in shares:
                 continue
             slack_s = self._safe_work_s(task)
             if not task.ready:  # It must have time for an iteration of its own after this one.
                 passed_s += task.work_s
-                most_s = min(most_s, max(slack_s - fixed_s - passed_s, _MIN_BATCH_S))
-            elif work_s + task.work_s <= most_s:
+                max_s = min(max_s, max(slack_s - fixed_s - passed_s, _MIN_BATCH_S))
+            elif work_s + task.work_s <= max_s:
                 shares[task] = task.work_s
                 work_s += task.work_s
-                most_s = min(most_s, slack_s)
+                max_s = min(max_s, slack_s)
             else:
-                left_s = min(most_s, usual_s) - work_s
+                left_s = min(max_s, usual_s) - work_s
                 if not shares or left_s > fixed_s / 2:
                     shares[task] = left_s
                 break
         return shares
 
-    def _short_ones_first(self, most_s: float) -> dict[Prefill, float]:
+    def _short_ones_first(self, max_s: float) -> dict[Prefill, float]:
         """A short prefill holds as much memory as a long one while it waits, so it may use some of their slack."""
         shares: dict[Prefill, float] = {}
         if len(self.queue.tasks) > 1:
-            left_s = min(_LENT_SLACK_SHARE * self.queue.slack_s(self._steps_at_s, *self._terms(1)), most_s)
+            left_s = min(_LENT_SLACK_SHARE * self.queue.slack_s(self._steps_at_s, *self._terms(1)), max_s)
             for task in self.queue.tasks:
                 if task.ready and task.work_s < min(_SHORT_TASK_S, left_s):
                     shares[task], left_s = task.work_s, left_s - task.work_s
@@ -408,11 +410,11 @@ class PrefillScheduler:
         if now_s < self._mix_from_s - 1e-6:
             if len(shares) < len(ready) and self._wakes_s != self._mix_from_s:
                 self._wakes_s = self._mix_from_s
-                self.port.call_at(self._wakes_s, self._dispatch)
+                self.io.call_at(self._wakes_s, self._dispatch)
             return shares
-        left_s = max(_MIXED_STEPS * self._spare_s(), _MIN_SLICE_REQUESTS * self.profile.request_s)
+        left_s = max(_MIXED_STEPS * self._spare_s(), _MIN_CHUNK_REQUESTS * self.profile.request_s)
         if self._mixes_every_prefill():
-            left_s = max(left_s, min(self.streams_slack_s() - _KEPT_SLACK_S, _SMALL_BATCH_S) / self.pace)
+            left_s = max(left_s, min(self.streams_slack_s() - _KEPT_SLACK_S, _SMALL_BATCH_S) / self.slowdown)
         for task in ready:
             if left_s > 0 and task not in shares:
                 shares[task] = left_s
@@ -420,45 +422,47 @@ class PrefillScheduler:
         return shares
 
     def _submit(self, shares: dict[Prefill, float], *, mixed: bool) -> None:
-        slices, work_s, now_s = [], 0.0, self._steps_at_s
+        chunks, work_s, now_s = [], 0.0, self._steps_at_s
         for task, share_s in shares.items():
-            end_tokens, left_s = self._end_of_slice(task, share_s), task.work_s
+            end_tokens, left_s = self._end_of_chunk(task, share_s), task.work_s
             is_last, task.running = end_tokens == task.end_tokens, True
             self.queue.remove(task)
             self._advance(task, end_tokens)
             if not is_last:
                 self.enqueue(task)
             work_s += left_s - task.work_s
-            slices.append(Slice(task.sequence, end_tokens, is_last, task.on_layer))
+            chunks.append(PrefillChunk(task.sequence, end_tokens, is_last, task.on_layer))
         if mixed:
-            work_s += self.profile.request_s * len(slices)
+            work_s += self.profile.request_s * len(chunks)
             self._mix_from_s = max(self._mix_from_s, now_s) + work_s / self._spare_s() * self._step_target_s
-            batch = Batch(list(shares), work_s, now_s + self._step_target_s + work_s * self.pace, mixed)
+            batch = PrefillBatch(
+                list(shares), work_s, now_s + self._step_target_s + work_s * self.slowdown, mixed
+            )
         else:
             lane_s = self.profile.prefill_a_ms / 1000 + work_s
-            batch = Batch(list(shares), lane_s, now_s + lane_s * self.pace, mixed)
+            batch = PrefillBatch(list(shares), lane_s, now_s + lane_s * self.slowdown, mixed)
             batch.stopwatch = self._meter.start_prefill(lane_s)
         if self.profile.host_memory_bytes:
             host_tokens = sum([task.sequence.host_blocks for task in shares]) * BLOCK_TOKENS
             loading_s = self.profile.host_load_s(host_tokens) if host_tokens else 0.0
             batch.host_wait_s = max(loading_s, self._meter.host_backlog_s())
         self.running.append(batch)
-        self.engine.prefill(slices, partial(self._on_done, batch), mixed=mixed)
+        self.engine.prefill(chunks, partial(self._on_done, batch), mixed=mixed)
 
     @staticmethod
-    def _end_of_slice(task: Prefill, share_s: float) -> int:
+    def _end_of_chunk(task: Prefill, share_s: float) -> int:
         """A slice ends with a block, since only whole blocks are cached for the next."""
         if task.work_s <= share_s * 1.001:
             return task.end_tokens
         blocks = (task.end_tokens - task.done_tokens) * share_s / task.work_s / BLOCK_TOKENS
         return min((task.done_tokens // BLOCK_TOKENS + max(round(blocks), 1)) * BLOCK_TOKENS, task.end_tokens)
 
-    def _on_done(self, batch: Batch) -> None:
+    def _on_done(self, batch: PrefillBatch) -> None:
         self.settle()
         if batch.stopwatch:
             self.prefill_lane_s += self._meter.stop_prefill(batch.stopwatch, batch.host_wait_s)
         else:
-            self.prefill_lane_s += batch.lane_s * self.pace
+            self.prefill_lane_s += batch.lane_s * self.slowdown
             if self._streams:
                 self._meter.note_mixed_prefill(batch.lane_s, batch.host_wait_s)
         self.batches_alone += not batch.mixed
@@ -469,8 +473,8 @@ class PrefillScheduler:
             if task.sequence.failure is not None or task.done_tokens == task.end_tokens:
                 self.cancel(task)
                 task.on_done()
-            elif task.on_slice:
-                task.on_slice()
+            elif task.on_chunk:
+                task.on_chunk()
         for task in batch.tasks:
             task.running = False
         self.running.remove(batch)

@@ -16,7 +16,7 @@ that was set for its modelled end. Whether the agent itself keeps time is for th
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from lanternfall.protocol.node import Port
+from lanternfall.protocol.node import NodeIO
 
 _WINDOW_S = 0.15  # Several decode steps, so that an engine which counts whole steps is measured well enough.
 _DECODE_TOLERANCE, _PREFILL_TOLERANCE = 1.05, 1.2
@@ -56,7 +56,7 @@ class Level:
 
 
 @dataclass(slots=True)
-class Window:
+class SlowdownWindow:
     tolerance: float
     elapsed_s: float = 0.0
     modelled_s: float = 0.0
@@ -74,9 +74,9 @@ class Stopwatch:
 
 
 class SlowdownMeter:
-    def __init__(self, port: Port, on_measured: Callable[[float], None]) -> None:
-        self._port, self._on_measured = port, on_measured
-        self._decode, self._prefill = Window(_DECODE_TOLERANCE), Window(_PREFILL_TOLERANCE)
+    def __init__(self, io: NodeIO, on_measured: Callable[[float], None]) -> None:
+        self._io, self._on_measured = io, on_measured
+        self._decode, self._prefill = SlowdownWindow(_DECODE_TOLERANCE), SlowdownWindow(_PREFILL_TOLERANCE)
         self._host_link_free_s = 0.0  # At the latest.
 
     @property
@@ -96,19 +96,19 @@ class SlowdownMeter:
         self._add(self._decode, 0.0, modelled_s, is_whole=True)
 
     def note_host_traffic(self, seconds: float) -> None:
-        self._host_link_free_s = max(self._host_link_free_s, self._port.now_s()) + seconds
+        self._host_link_free_s = max(self._host_link_free_s, self._io.now_s()) + seconds
 
     def host_backlog_s(self) -> float:
-        return max(self._host_link_free_s - self._port.now_s(), 0.0)
+        return max(self._host_link_free_s - self._io.now_s(), 0.0)
 
     def start_prefill(self, modelled_s: float) -> Stopwatch:
-        stopwatch = Stopwatch(self._port.now_s(), modelled_s)
-        self._port.call_at(stopwatch.started_s + modelled_s - _EARLY_S, self._ring, stopwatch)
+        stopwatch = Stopwatch(self._io.now_s(), modelled_s)
+        self._io.call_at(stopwatch.started_s + modelled_s - _EARLY_S, self._ring, stopwatch)
         return stopwatch
 
     def stop_prefill(self, stopwatch: Stopwatch, host_wait_s: float) -> float:
         """Returns how long the engine took, less the `host_wait_s` that it may have waited for the host link."""
-        now_s, modelled_s = self._port.now_s(), stopwatch.modelled_s
+        now_s, modelled_s = self._io.now_s(), stopwatch.modelled_s
         if stopwatch.rang_s is None:
             took_s = min(now_s - stopwatch.started_s, modelled_s)
         else:
@@ -117,9 +117,9 @@ class SlowdownMeter:
         return took_s
 
     def _ring(self, stopwatch: Stopwatch) -> None:
-        stopwatch.rang_s = self._port.now_s()
+        stopwatch.rang_s = self._io.now_s()
 
-    def _add(self, window: Window, elapsed_s: float, modelled_s: float, *, is_whole: bool) -> None:
+    def _add(self, window: SlowdownWindow, elapsed_s: float, modelled_s: float, *, is_whole: bool) -> None:
         window.elapsed_s += elapsed_s
         window.modelled_s += modelled_s
         if is_whole and window.elapsed_s >= _WINDOW_S and window.modelled_s > 0:

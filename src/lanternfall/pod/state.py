@@ -5,7 +5,7 @@ from enum import Enum, auto
 
 from lanternfall.engine.interface import Sequence
 from lanternfall.pod.prefill_queue import Prefill
-from lanternfall.pod.state_far_transfer import FarTransfer
+from lanternfall.pod.state_far_transfer import RemoteTransfer
 from lanternfall.protocol.messages import Granted, Offer
 
 
@@ -28,14 +28,14 @@ class Job:
     offered_s: float
     answer: Granted  # Filled in as it becomes known, and sent once.
     expires_s: float
-    audience: int  # Who should hear of what it leaves in the cache.
+    subscribers: int  # Who should hear of what it leaves in the cache.
     sent_blocks: int  # How far downstream's copy reaches, counting what is on its way.
     phase: Phase = Phase.WAITING
 
     decode_load_s: float = 0.0  # Promised to it,
     decodes_from_s: float = 0.0  # from about then.
     task: Prefill | None = None
-    far: FarTransfer | None = None
+    remote: RemoteTransfer | None = None
 
     upstream: str | None = None  # Set while it is `ASKING` or `RECEIVING`.
     upstream_attempt: int = 0  # What upstream calls it.
@@ -44,7 +44,7 @@ class Job:
     leader: "Job | None" = None  # Is computing a prefix that this job waits for.
     followers: list["Job"] = field(default_factory=list)
     leads_from: bytes = b""  # The next hash that it is bringing into the cache.
-    foretold: bytes = b""
+    pending_blocks: bytes = b""
     corrected_hit_tokens: int | None = None  # Set if the grant did not have the true figure.
 
     @property

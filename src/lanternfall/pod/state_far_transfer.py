@@ -2,11 +2,11 @@ from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from lanternfall.protocol.messages import Piece
+from lanternfall.protocol.messages import KvChunk
 
 
 @dataclass(slots=True, eq=False)
-class FarTransfer:
+class RemoteTransfer:
     attempt: int
     receiver: str
     size_bytes: int
@@ -15,7 +15,8 @@ class FarTransfer:
     on_refused: Callable[[], None]  # Or revoked.
     gate: str = ""
     granted: bool = False
-    pieces: deque[tuple[int, Piece]] = field(default_factory=deque)  # Each with the byte count that ends it.
+    # Each with the byte count that ends it.
+    kv_chunks: deque[tuple[int, KvChunk]] = field(default_factory=deque)
     ready_bytes: int = 0
     sent_bytes: int = 0
     number: int = 0

@@ -7,19 +7,19 @@ from lanternfall.protocol.messages import Reply
 
 
 @dataclass(slots=True, eq=False)
-class Stream:
+class DecodeStream:
     sequence: Sequence
     scheduler: str
     reply: Reply
-    audience: int
+    subscribers: int
     context_tokens: int  # As offered.
     deadline_s: float
     slo_s: float  # Token `i` meets the SLO if it leaves by this time, plus `i` times the TPOT objective.
     corrected_hit_tokens: int | None = None  # A client may resume from an event id that was made before it.
     rank_s: float = 0.0  # Its place among `EarlyFrames`.
     polled_early_s: float = float("-inf")
-    asked_to_move_s: float = float("-inf")
-    backup: str = ""
+    asked_to_migrate_s: float = float("-inf")
+    replica_holder: str = ""
     replica: int = 0  # What its backup calls it.
 
     @property
@@ -27,6 +27,6 @@ class Stream:
         return self.sequence.attempt
 
     @property
-    def can_move(self) -> bool:
+    def can_migrate(self) -> bool:
         """A sampled reply would have to start again, so it stays for as long as it can."""
         return self.reply.sampling is None or self.reply.sampling.can_continue

@@ -26,7 +26,7 @@ class Load(Struct, frozen=True, array_like=True, gc=False):
     queued_s: Quantity  # Prefill work that has not started, in lane seconds.
     decode_fill: Quantity  # The share of its lanes that its streams need, counting those still in prefill.
     memory_fill: Quantity  # The share that cannot be evicted.
-    pace: Annotated[float, Meta(ge=1e-6, le=1e18)]  # Measured time over modelled time.
+    slowdown: Annotated[float, Meta(ge=1e-6, le=1e18)]  # Measured time over modelled time.
     waiting: Amount  # Requests in the prefill queue,
     queued_tokens: Amount  # and their tokens still to compute.
     streams: Amount
@@ -52,7 +52,7 @@ class KeyChanges(Struct, frozen=True, array_like=True, gc=False):
     """Block hashes that one region's schedulers should start, then stop, finding at one pod."""
 
     pod: str
-    audience: str
+    subscribers: str
     added: bytes
     removed: bytes
     on_host: bool = False  # Which of its memories they are about.

@@ -16,7 +16,7 @@ PodRole = Literal["prefill", "decode"]
 Ending = Literal["ended", "preempted", "stock-out", "quota", "boot-failure"]
 
 
-class Order(Struct, frozen=True, array_like=True, gc=False):
+class LaunchOrder(Struct, frozen=True, array_like=True, gc=False):
     """A pod to rent. Its name is the launch's id: a name is launched once, however often it is ordered."""
 
     name: str
@@ -26,7 +26,7 @@ class Order(Struct, frozen=True, array_like=True, gc=False):
 
 
 class Instance(Struct, frozen=True, array_like=True, gc=False):
-    order: Order
+    order: LaunchOrder
     state: Literal["booting", "running", "noticed"]  # "noticed": the cloud will soon take it back.
     age_s: Quantity
 
@@ -45,7 +45,7 @@ class AskListing(Message):
 
 class Launch(Message):
     term: Id
-    order: Order
+    order: LaunchOrder
 
 
 class Terminate(Message):

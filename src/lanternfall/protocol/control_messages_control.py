@@ -5,7 +5,7 @@ from typing import Literal
 from lanternfall.protocol.messages_base import Amount, Id, Message, Quantity, Seconds
 
 NOTICE_DRAIN_S = 30.0  # A pod takes new streams until this much of a preemption notice is left.
-NOTICE_MOVES_S = 12.0  # With this much left, it has the streams that are still running moved elsewhere.
+NOTICE_MIGRATIONS_S = 12.0  # With this much left, it has the streams that are still running moved elsewhere.
 _NOTICE_PREFILL_S = 6.0  # Enough to finish the prefills that it has taken, and to hand them on.
 
 

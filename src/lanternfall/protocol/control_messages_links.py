@@ -11,8 +11,8 @@ from lanternfall.protocol.messages_base import Amount, Bulk, Id, Message, Quanti
 
 # A slice may be spent only this long after it was *asked* for, by the sender's own clock. So a sender that
 # was paused cannot wake and spend old slices, and no two clocks need agree.
-SLICE_VALID_S = 0.2
-MOST_BACKLOG_S = 15.0  # However distant its deadline, no transfer is promised a later arrival than this.
+CREDIT_VALID_S = 0.2
+MAX_BACKLOG_S = 15.0  # However distant its deadline, no transfer is promised a later arrival than this.
 URGENT_S = 2.0
 
 
@@ -35,7 +35,7 @@ class LinkRefusal(Message):
     transfer: Id
 
 
-class SliceAsk(Message):
+class CreditAsk(Message, tag="SliceAsk"):
     """Sent again, with the next number, if no slice comes within `SLICE_VALID_S`."""
 
     transfer: Id
@@ -44,13 +44,13 @@ class SliceAsk(Message):
     sent_bytes: Amount  # So far. Less than the gate has granted, if a slice expired.
 
 
-class Slice(Message):
+class SendCredit(Message, tag="Slice"):
     transfer: Id
     number: Id
     size_bytes: Amount
 
 
-class Receipt(Message):
+class Ack(Message, tag="Receipt"):
     """From the receiver of a slice to the gate that granted it."""
 
     sender: str
@@ -72,7 +72,7 @@ class Probe(Bulk):
     number: Id
 
 
-class ProbeReceipt(Message):
+class ProbeAck(Message, tag="ProbeReceipt"):
     number: Id
 
 

@@ -25,13 +25,13 @@ EXPIRY_GRACE_S = 2.0  # What a pod holds for an offer outlasts the scheduler's p
 
 class Urgency(IntEnum):
     RECOVERY = 0  # An accepted stream that has stopped. It goes first, and may use the headroom.
-    MOVE = 1  # An accepted stream that is still running elsewhere.
+    MIGRATE = 1  # An accepted stream that is still running elsewhere.
     NEW = 2
     # Taken only where it is in nobody's way: it is late already, or its tenant is over its share.
-    THRIFTY = 3
+    BEST_EFFORT = 3
 
 
-class Shortage(IntEnum):
+class DeclineReason(IntEnum):
     MEMORY = 0
     DECODE = 1
     PREFILL = 2
@@ -41,7 +41,7 @@ class Shortage(IntEnum):
     BROKEN = 6  # A transfer failed its check, a hold expired, or an engine failed.
 
 
-class Leg(Struct, frozen=True, array_like=True, gc=False):
+class Hop(Struct, frozen=True, array_like=True, gc=False):
     pod: str
     computes: bool  # Whether the prefill runs here.
     expected_blocks: TokenCount = 0  # What the plan believes that it holds.
@@ -60,9 +60,9 @@ class Reply(Struct, frozen=True, array_like=True, gc=False):
     ignore_eos: bool
     sim_output_tokens: Amount
     deadline_in_s: Seconds
-    keeper: str  # The pod that should hold the conversation for its next turn, if any.
+    kv_owner: str  # The pod that should hold the conversation for its next turn, if any.
     sampling: Sampling | None = None
-    backup: str = ""  # The pod that should hold a replica of its KV cache while it runs.
+    replica_holder: str = ""  # The pod that should hold a replica of its KV cache while it runs.
     # The reply's first token meets the SLO if it leaves the decode pod within this long. Flex work has none.
     slo_in_s: Seconds | None = None
 
@@ -70,7 +70,7 @@ class Reply(Struct, frozen=True, array_like=True, gc=False):
 class Offer(Message):
     attempt: Id  # Names every hold and transfer made for this offer. Never used again.
     scheduler: str
-    route: Annotated[tuple[Leg, ...], Meta(min_length=1, max_length=3)]  # The first leg is the recipient's.
+    route: Annotated[tuple[Hop, ...], Meta(min_length=1, max_length=3)]  # The first leg is the recipient's.
     root: bytes
     hashes: bytes
     context_tokens: TokenCount
@@ -78,7 +78,7 @@ class Offer(Message):
     tokens: bytes  # so only the tokens after them are sent.
     urgency: Urgency
     due_in_s: Seconds  # When the recipient's part should be done.
-    patience_s: Seconds  # How far past that, or past its own quote, the scheduler will wait.
+    timeout_s: Seconds  # How far past that, or past its own quote, the scheduler will wait.
     reply: Reply | None = None  # For the decode pod only.
     have_blocks: TokenCount = 0  # What the sender has, and need not be sent.
     alternates: tuple[
@@ -107,7 +107,7 @@ class Declined(Message):
 
     attempt: Id
     pod: str  # Who was short.
-    shortage: Shortage
+    decline_reason: DeclineReason
     hit_blocks: TokenCount = 0
     failure: EngineFailure | None = None  # If a real engine rejected or failed the request.
 
@@ -116,28 +116,28 @@ class Cancel(Message):
     attempt: Id
 
 
-class Piece(Struct, frozen=True, array_like=True, gc=False):
+class KvChunk(Struct, frozen=True, array_like=True, gc=False):
     """Some layers of a run of blocks."""
 
     first_block: TokenCount
     layer_group: int  # Or -1 for all of them.
     data: bytes
-    seal: int  # A checksum over the data and the blocks' hashes.
+    checksum: int  # A checksum over the data and the blocks' hashes.
 
 
 class Blocks(Message):
     """Cache moving inside a region, where the fabric's time is modelled."""
 
     attempt: Id
-    piece: Piece
+    kv_chunk: KvChunk
     lands_in_s: Seconds
 
 
-class FarBlocks(Bulk):
+class RemoteBlocks(Bulk, tag="FarBlocks"):
     """One slice of cache crossing a link, with the pieces that it completes."""
 
     attempt: Id
-    pieces: list[Piece]
+    kv_chunks: list[KvChunk]
     gate: str
     number: Id
 
@@ -146,7 +146,7 @@ class Keep(Message):
     """A finished reply's blocks, for the pod that holds its prompt."""
 
     hashes: bytes  # From the start of the conversation.
-    piece: Piece
+    kv_chunk: KvChunk
 
 
 class KeepWanted(Message):
@@ -181,11 +181,11 @@ class ReplicaWanted(Message):
     first_block: TokenCount
 
 
-class ChangeBackup(Message):
+class ChangeReplicaHolder(Message, tag="ChangeBackup"):
     """From a stream's scheduler to its decode pod, when its backup has been lost."""
 
     attempt: Id
-    backup: str
+    replica_holder: str
 
 
 class DropReplica(Message):
@@ -218,7 +218,7 @@ class Replay(Message):
     tokens: bytes
     end: Annotated[int, Meta(ge=0, le=2)]  # As in `token_rows`.
     running: bool  # Whether more will follow.
-    backup: str = ""
+    replica_holder: str = ""
 
 
 class Claimed(Message):
@@ -227,11 +227,11 @@ class Claimed(Message):
     attempt: Id
 
 
-class Evacuate(Message):
+class DrainStreams(Message, tag="Evacuate"):
     """The sender has ejected this pod, and wants its own streams moved as fast as they can go."""
 
 
-class Move(Message):
+class Migrate(Message, tag="Move"):
     """These streams would be better off elsewhere. They keep running until they are taken over."""
 
     attempts: list[Id]

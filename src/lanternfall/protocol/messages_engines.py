@@ -40,7 +40,7 @@ class CacheHit(Message):
     cached_tokens: Amount
 
 
-class Relayed(Message):
+class PassthroughDeltas(Message, tag="Relayed"):
     """The next deltas of a relayed reply. Only this can end one, so no reply ends with some of its text missing."""
 
     attempt: Id
@@ -50,12 +50,12 @@ class Relayed(Message):
     end: Annotated[int, Meta(ge=0, le=2)]  # As in `token_rows`.
 
 
-def relayed(
+def passthrough_messages(
     attempt: int, deltas: list[Delta], end: int, first: int = 0, position: int = 0
-) -> Iterator[Relayed]:
+) -> Iterator[PassthroughDeltas]:
     for start in range(0, len(deltas), _DELTAS_PER_MESSAGE):
         run = deltas[start : start + _DELTAS_PER_MESSAGE]
-        yield Relayed(
+        yield PassthroughDeltas(
             attempt, first + start, position, run, end if start + len(run) == len(deltas) else GOES_ON
         )
         position += sum([len(delta.tokens) for delta in run]) // TOKEN_BYTES

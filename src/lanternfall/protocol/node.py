@@ -35,7 +35,7 @@ class Member(Struct, frozen=True):
 
 
 @dataclass(frozen=True)
-class Charter:
+class ClusterConfig:
     """What every node of one cluster is told at its start."""
 
     fleet: Fleet
@@ -43,7 +43,7 @@ class Charter:
     alphabet: Tokens
 
 
-class Entry(Struct, frozen=True):
+class StoreEntry(Struct, frozen=True):
     value: bytes
     revision: int  # Rises with every write to the key. 0 means that the key does not exist.
 
@@ -51,7 +51,7 @@ class Entry(Struct, frozen=True):
 class Store(Protocol):
     """A replicated map. Each call answers exactly once, later, with `None` if the store did not reply."""
 
-    def read(self, key: str, then: Callable[[Entry | None], None]) -> None:
+    def read(self, key: str, then: Callable[[StoreEntry | None], None]) -> None:
         """The answer may be stale, so it proves nothing about ownership."""
 
     def swap(self, key: str, value: bytes, revision: int, then: Callable[[int | None], None]) -> None:
@@ -61,7 +61,7 @@ class Store(Protocol):
         """
 
 
-class Port(Protocol):
+class NodeIO(Protocol):
     me: Member
     rng: Random
 
@@ -86,9 +86,9 @@ class Port(Protocol):
 class Node:
     """A core. It receives the kinds of message that it lists in `handlers`, and ignores the rest."""
 
-    def __init__(self, port: Port, charter: Charter) -> None:
-        self.port = port
-        self.charter = charter
+    def __init__(self, io: NodeIO, config: ClusterConfig) -> None:
+        self.io = io
+        self.config = config
         self.members: Mapping[str, Member] = {}
         self.handlers: dict[type, Callable[[str, Any], None]] = {}
 
@@ -105,7 +105,7 @@ class Node:
 
     def reconfigure(self, fleet: Fleet) -> None:
         """The same fleet, with other tenants or objectives. A core that keeps anything from them extends this."""
-        self.charter = replace(self.charter, fleet=fleet)
+        self.config = replace(self.config, fleet=fleet)
 
     def on_peer_down(self, name: str) -> None:
         """A connection to that node broke or was refused. A frozen or cut-off node gives no such sign."""
@@ -114,10 +114,10 @@ class Node:
         """Repeats for ever, from a random phase so that nodes do not act in step."""
 
         def run() -> None:
-            self.port.call_at(self.port.now_s() + interval_s, run)
+            self.io.call_at(self.io.now_s() + interval_s, run)
             callback()
 
-        self.port.call_at(self.port.now_s() + self.port.rng.random() * interval_s, run)
+        self.io.call_at(self.io.now_s() + self.io.rng.random() * interval_s, run)
 
     def names_of(self, role: Role, region: str | None = None) -> list[str]:
         members = self.members.values()

@@ -63,7 +63,7 @@ class Prompt(Protocol):
     def __bytes__(self) -> bytes: ...
 
 
-class Shelved:
+class PackedPrompt:
     """A `Prompt` that only a failover will read again, in about half the memory."""
 
     __slots__ = ("_narrowed", "_size_bytes", "_width")
@@ -99,8 +99,8 @@ class Request:
     adapter: str = ""  # The LoRA adapter that it names, if any. Its `root` then depends on that.
 
     @property
-    def is_relayed(self) -> bool:
-        return self.sampling is not None and self.sampling.relay is not None
+    def is_passthrough(self) -> bool:
+        return self.sampling is not None and self.sampling.passthrough is not None
 
     @property
     def allowed_s(self) -> float:
@@ -193,7 +193,7 @@ class Ending(Enum):
     MISMATCH = "resume_mismatch"
 
 
-class Door(Protocol):
+class ApiServerInterface(Protocol):
     """Gets, for each request, `refused`, or else `accepted`, tokens and `ended`; after `cancel`, nothing.
 
     Any of these may be called before `submit` returns. A resume is accepted at once, and never refused.
@@ -233,7 +233,7 @@ class Door(Protocol):
         """How much of the context was really cached, if its placement did not know or was wrong."""
         return  # A door that needs none of this and those below inherits them.
 
-    def relayed(self, request: Request, deltas: list[Delta], *, from_start: bool) -> None:
+    def pass_through(self, request: Request, deltas: list[Delta], *, from_start: bool) -> None:
         """The next deltas of a relayed reply, or the first of another attempt. `deliver` brings their tokens."""
         return
 
@@ -250,7 +250,7 @@ class Door(Protocol):
         return
 
 
-class Desk(Protocol):
+class SchedulerInterface(Protocol):
     """The scheduler core, as a door sees it. Both calls are safe from inside a `Door` callback."""
 
     def submit(self, request: Request) -> None: ...

@@ -14,7 +14,7 @@ class RenderedPrompt(Struct, frozen=True, array_like=True, gc=False):
     parses_reasoning: bool = False
 
 
-class Relay(Struct, frozen=True, array_like=True, gc=False):
+class Passthrough(Struct, frozen=True, array_like=True, gc=False):
     """Asks for a reply as the engine writes it, through its own grammars and parsers, and not only its tokens."""
 
     chat: bool
@@ -46,15 +46,15 @@ class Sampling(Struct, frozen=True, array_like=True, gc=False):
     presence_penalty: float | None = None
     frequency_penalty: float | None = None
     min_tokens: int = 0
-    relay: Relay | None = None
+    passthrough: Passthrough | None = None
 
     @property
     def choices(self) -> int:
-        return self.relay.choices if self.relay else 1
+        return self.passthrough.choices if self.passthrough else 1
 
     @property
     def is_whole(self) -> bool:
-        return self.relay is not None and self.relay.is_whole
+        return self.passthrough is not None and self.passthrough.is_whole
 
     @property
     def can_continue(self) -> bool:
@@ -63,7 +63,7 @@ class Sampling(Struct, frozen=True, array_like=True, gc=False):
         An engine seeds its random numbers once for each request, so a sampled reply can only be made again
         from its start. So can a relayed one: grammars, parsers and penalties all tell the reply from the prompt.
         """
-        return self.temperature == 0 and self.relay is None
+        return self.temperature == 0 and self.passthrough is None
 
 
 class EngineFailure(Struct, frozen=True, array_like=True, gc=False):

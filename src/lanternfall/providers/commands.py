@@ -22,14 +22,14 @@ from msgspec import Meta, Struct
 from lanternfall.config.cost_model import Positive
 from lanternfall.config.fleet_errors import InputError
 from lanternfall.controller.reconciler_provider import list_prices
-from lanternfall.protocol.control_messages_cloud import Ending, Listing, Order
-from lanternfall.protocol.node import Entry, Member, Node
-from lanternfall.providers.commands_book import Book, Findings, Timeouts
+from lanternfall.protocol.control_messages_cloud import Ending, LaunchOrder, Listing
+from lanternfall.protocol.node import Member, Node, StoreEntry
+from lanternfall.providers.commands_book import DesiredEngines, EngineFindings, Timeouts
 from lanternfall.runtime.tls import Tls
 
 log = logging.getLogger(__name__)
 
-BOOK_KEY = "controller.engines"
+DESIRED_KEY = "controller.engines"
 SOLD_OUT_STATUS = os.EX_TEMPFAIL
 RETRY_STOP_S = 10.0
 _PROBE = aiohttp.ClientTimeout(total=1.0)
@@ -63,7 +63,8 @@ class CommandProvider:
         self._timeouts = Timeouts(commands.timeout_s, commands.boot_timeout_s)
         self._term = self._number = 0
         self._round: asyncio.Task[None] | None = None
-        self._launches: dict[str, Order] = {}  # Until the next round. The controller repeats what is lost.
+        # Until the next round. The controller repeats what is lost.
+        self._launches: dict[str, LaunchOrder] = {}
         self._terminations: set[str] = set()
         self._running: dict[str, asyncio.Task[None]] = {}  # At most one command for each pod.
         # These two are kept until the book has them, so that no outcome is lost with a write.
@@ -83,7 +84,7 @@ class CommandProvider:
                 finished.result()  # So that a bug in it is logged and counted.
             self._round = asyncio.create_task(self._run_round(term, then))
 
-    def launch(self, term: int, order: Order) -> None:
+    def launch(self, term: int, order: LaunchOrder) -> None:
         if term == self._term:
             self._launches[order.name] = order
 
@@ -94,39 +95,39 @@ class CommandProvider:
     async def _run_round(self, term: int, then: Callable[[Listing], None]) -> None:
         launches, terminations = self._launches.values(), self._terminations
         self._launches, self._terminations = {}, set()
-        node, store, me = self._node, self._node.port.store, self._node.port.me.incarnation
+        node, store, me = self._node, self._node.io.store, self._node.io.me.incarnation
         healthy = await self._healthy([node.members[name] for name in self._booting if name in node.members])
-        read = asyncio.Future[Entry | None]()
-        store.read(BOOK_KEY, read.set_result)
+        read = asyncio.Future[StoreEntry | None]()
+        store.read(DESIRED_KEY, read.set_result)
         if (entry := await asyncio.shield(read)) is None:
             return
-        book, now = msgspec.json.decode(entry.value or b"{}", type=Book), time.time()
-        if term >= book.term:
-            book.term = term
-            found = Findings(node.members, healthy, dict(self._starts), set(self._stopped))
-            book.observe(found, self._timeouts, now)
-            book.adopt(node.members, now)
+        desired, now = msgspec.json.decode(entry.value or b"{}", type=DesiredEngines), time.time()
+        if term >= desired.term:
+            desired.term = term
+            found = EngineFindings(node.members, healthy, dict(self._starts), set(self._stopped))
+            desired.observe(found, self._timeouts, now)
+            desired.adopt(node.members, now)
             for name in terminations:
-                book.end(name, "ended", now)
+                desired.end(name, "ended", now)
             for order in launches:
-                book.launch(order, now)
-            book.begin_starts(node.charter.fleet, me, self._timeouts, now)
-            if (content := msgspec.json.encode(book)) != entry.value:
+                desired.launch(order, now)
+            desired.begin_starts(node.config.fleet, me, self._timeouts, now)
+            if (content := msgspec.json.encode(desired)) != entry.value:
                 written = asyncio.Future[int | None]()
-                store.swap(BOOK_KEY, content, entry.revision, written.set_result)
+                store.swap(DESIRED_KEY, content, entry.revision, written.set_result)
                 if not await asyncio.shield(written):
                     return
             self._starts = {name: how for name, how in self._starts.items() if name not in found.starts}
             self._stopped -= set(found.stopped)
-            self._booting = book.booting()
-            for order in book.due_to_start(me):
+            self._booting = desired.booting()
+            for order in desired.due_to_start(me):
                 self._begin(order, self._start)
-            for order in book.due_to_stop(now):
+            for order in desired.due_to_stop(now):
                 self._begin(order, self._stop)
         self._number += 1
-        instances, quotes = book.instances(now), list_prices(node.charter.fleet)
+        instances, quotes = desired.instances(now), list_prices(node.config.fleet)
         troubles = tuple(self._troubles.values())
-        then(Listing(self._number, book.term, instances, book.endings, quotes, troubles=troubles))
+        then(Listing(self._number, desired.term, instances, desired.endings, quotes, troubles=troubles))
 
     async def _healthy(self, members: list[Member]) -> set[str]:
         """A pod may join long before its engine has loaded the model."""
@@ -144,24 +145,24 @@ class CommandProvider:
             answers = await asyncio.gather(*map(is_healthy, members))
         return {member.name for member, is_well in zip(members, answers, strict=True) if is_well}
 
-    def _begin(self, order: Order, act: Callable[[Order], Coroutine[None, None, None]]) -> None:
+    def _begin(self, order: LaunchOrder, act: Callable[[LaunchOrder], Coroutine[None, None, None]]) -> None:
         name = order.name
         if name not in self._running and name not in self._starts and name not in self._stopped:
             self._running[name] = asyncio.create_task(act(order))
             self._running[name].add_done_callback(lambda _: self._running.pop(name))
 
-    async def _start(self, order: Order) -> None:
+    async def _start(self, order: LaunchOrder) -> None:
         status = await self._run("start", self._commands.start, order)
         is_sold_out = status == SOLD_OUT_STATUS and order.spot
         self._starts[order.name] = None if status == 0 else "stock-out" if is_sold_out else "boot-failure"
 
-    async def _stop(self, order: Order) -> None:
+    async def _stop(self, order: LaunchOrder) -> None:
         if await self._run("stop", self._commands.stop, order) == 0:
             self._stopped.add(order.name)
         else:
             await asyncio.sleep(RETRY_STOP_S)
 
-    async def _run(self, what: str, command: str, order: Order) -> int | None:
+    async def _run(self, what: str, command: str, order: LaunchOrder) -> int | None:
         """Its exit status, or `None` if it took too long or could not be run."""
         env = self._env | {
             "LANTERNFALL_POD": order.name,

@@ -21,7 +21,7 @@ from msgspec import Struct
 from msgspec import field as struct_field
 
 from lanternfall.config.fleet import Fleet
-from lanternfall.protocol.control_messages_cloud import Ending, Instance, Order, PodRole
+from lanternfall.protocol.control_messages_cloud import Ending, Instance, LaunchOrder, PodRole
 from lanternfall.protocol.node import POD_ROLES, Member
 
 _KEPT_ENDINGS = 200
@@ -31,7 +31,7 @@ _MEMBERSHIP_LAPSES_S = 60.0  # A pod that was killed is listed for less than thi
 _MIN_BACKOFF_S, _MAX_BACKOFF_S = 5.0, 300.0
 
 
-class Stage(Enum):
+class RentalStage(Enum):
     ORDERED = "ordered"
     STARTING = "starting"
     BOOTING = "booting"
@@ -39,10 +39,10 @@ class Stage(Enum):
     STOPPING = "stopping"
 
 
-class Rental(Struct):
-    order: Order
+class EngineRental(Struct):
+    order: LaunchOrder
     ordered_at: float  # Unix time, as are the next two.
-    stage: Stage = Stage.ORDERED
+    stage: RentalStage = RentalStage.ORDERED
     staged_at: float = 0.0
     start_ends_by: float = 0.0  # Until then its `start` may be running somewhere, and a `stop` could pass it.
     starter: int = 0  # The incarnation of the controller that is to run `start`.
@@ -56,7 +56,7 @@ class Timeouts:
 
 
 @dataclass
-class Findings:
+class EngineFindings:
     """What one controller has seen since the book was last written."""
 
     members: Mapping[str, Member]
@@ -65,50 +65,50 @@ class Findings:
     stopped: Collection[str] = ()
 
 
-class Book(Struct):
+class DesiredEngines(Struct):
     term: int = 0
-    rentals: dict[str, Rental] = struct_field(default_factory=dict)
+    rentals: dict[str, EngineRental] = struct_field(default_factory=dict)
     endings: dict[str, Ending] = struct_field(default_factory=dict)
     stopped_at: dict[str, float] = struct_field(default_factory=dict)  # Of those same pods.
     # By region: how many starts have failed in a row, and when the last did.
     failures: dict[str, tuple[int, float]] = struct_field(default_factory=dict)
 
-    def launch(self, order: Order, now: float) -> None:
+    def launch(self, order: LaunchOrder, now: float) -> None:
         if order.name not in self.rentals and order.name not in self.endings:
-            self.rentals[order.name] = Rental(order, now)
+            self.rentals[order.name] = EngineRental(order, now)
 
     def end(self, name: str, ending: Ending, now: float) -> None:
-        if (rental := self.rentals.get(name)) is None or rental.stage is Stage.STOPPING:
+        if (rental := self.rentals.get(name)) is None or rental.stage is RentalStage.STOPPING:
             return
         if ending == "boot-failure":
             self.failures[rental.order.region] = self.failures.get(rental.order.region, (0, now))[0] + 1, now
-        if rental.stage is Stage.ORDERED:
+        if rental.stage is RentalStage.ORDERED:
             del self.rentals[name]
-        rental.stage, rental.staged_at = Stage.STOPPING, now
+        rental.stage, rental.staged_at = RentalStage.STOPPING, now
         self.endings = dict([*self.endings.items(), (name, ending)][-_KEPT_ENDINGS:])
 
-    def observe(self, found: Findings, timeouts: Timeouts, now: float) -> None:
+    def observe(self, found: EngineFindings, timeouts: Timeouts, now: float) -> None:
         for name, failure in found.starts.items():
             if rental := self.rentals.get(name):
                 rental.start_ends_by = 0.0
                 if failure:
                     self.end(name, failure, now)
-                elif rental.stage is Stage.STARTING:
-                    rental.stage, rental.staged_at = Stage.BOOTING, now
+                elif rental.stage is RentalStage.STARTING:
+                    rental.stage, rental.staged_at = RentalStage.BOOTING, now
         for name in found.stopped:
             if self.rentals.pop(name, None):
                 self.stopped_at = dict([*self.stopped_at.items(), (name, now)][-_KEPT_ENDINGS:])
         regions_heard = {member.region for member in found.members.values()}
         for name, rental in list(self.rentals.items()):
-            if rental.stage is Stage.RUNNING:
+            if rental.stage is RentalStage.RUNNING:
                 # A region that is cut off from the store goes on serving its own clients, and keeps its engines.
                 is_absent = name not in found.members and rental.order.region in regions_heard
                 rental.absent_since = (rental.absent_since or now) if is_absent else None
                 if rental.absent_since and now - rental.absent_since > _ABSENT_S:
                     self.end(name, "preempted", now)
-            elif rental.stage in (Stage.STARTING, Stage.BOOTING):
+            elif rental.stage in (RentalStage.STARTING, RentalStage.BOOTING):
                 if name in found.healthy:
-                    rental.stage, rental.staged_at = Stage.RUNNING, now
+                    rental.stage, rental.staged_at = RentalStage.RUNNING, now
                     self.failures.pop(rental.order.region, None)
                 elif now > max(rental.staged_at, rental.start_ends_by) + timeouts.boot_s:
                     self.end(name, "boot-failure", now)
@@ -119,42 +119,52 @@ class Book(Struct):
             if name in self.rentals or not (member.role in POD_ROLES and is_rented_name(name, member.region)):
                 continue
             role: PodRole = "prefill" if member.role == "prefill" else "decode"
-            order = Order(name, member.region, role, spot=True)
+            order = LaunchOrder(name, member.region, role, spot=True)
             if name not in self.endings:
-                self.rentals[name] = Rental(order, now, Stage.RUNNING, now)
+                self.rentals[name] = EngineRental(order, now, RentalStage.RUNNING, now)
             elif now > self.stopped_at.get(name, 0.0) + _MEMBERSHIP_LAPSES_S:
-                self.rentals[name] = Rental(order, now, Stage.STOPPING, now)
+                self.rentals[name] = EngineRental(order, now, RentalStage.STOPPING, now)
 
     def begin_starts(self, fleet: Fleet, starter: int, timeouts: Timeouts, now: float) -> None:
         """An engine that is still being stopped has its machine, and so its part of the quota."""
         for rental in self.rentals.values():
             region = fleet.region_named.get(rental.order.region)
-            if rental.stage is not Stage.ORDERED or region is None:
+            if rental.stage is not RentalStage.ORDERED or region is None:
                 continue
-            begun = [r for r in self.rentals.values() if r.stage is not Stage.ORDERED]
+            begun = [r for r in self.rentals.values() if r.stage is not RentalStage.ORDERED]
             has_room = sum(r.order.region == region.name for r in begun) < region.quota_pods
             failures, failed_at = self.failures.get(region.name, (0, now))
             backoff_s = min(_MIN_BACKOFF_S * 2 ** min(failures - 1, 10), _MAX_BACKOFF_S) if failures else 0.0
             if has_room and now >= failed_at + backoff_s:
-                rental.stage, rental.staged_at, rental.starter = Stage.STARTING, now, starter
+                rental.stage, rental.staged_at, rental.starter = RentalStage.STARTING, now, starter
                 rental.start_ends_by = now + timeouts.command_s
 
-    def due_to_start(self, starter: int) -> list[Order]:
-        return [r.order for r in self.rentals.values() if r.stage is Stage.STARTING and r.starter == starter]
+    def due_to_start(self, starter: int) -> list[LaunchOrder]:
+        return [
+            r.order for r in self.rentals.values() if r.stage is RentalStage.STARTING and r.starter == starter
+        ]
 
-    def due_to_stop(self, now: float) -> list[Order]:
-        return [r.order for r in self.rentals.values() if r.stage is Stage.STOPPING and now > r.start_ends_by]
+    def due_to_stop(self, now: float) -> list[LaunchOrder]:
+        return [
+            r.order
+            for r in self.rentals.values()
+            if r.stage is RentalStage.STOPPING and now > r.start_ends_by
+        ]
 
     def booting(self) -> list[str]:
-        return [name for name, r in self.rentals.items() if r.stage in (Stage.STARTING, Stage.BOOTING)]
+        return [
+            name for name, r in self.rentals.items() if r.stage in (RentalStage.STARTING, RentalStage.BOOTING)
+        ]
 
     def instances(self, now: float) -> list[Instance]:
         return [
             Instance(
-                r.order, "running" if r.stage is Stage.RUNNING else "booting", max(now - r.ordered_at, 0.0)
+                r.order,
+                "running" if r.stage is RentalStage.RUNNING else "booting",
+                max(now - r.ordered_at, 0.0),
             )
             for r in self.rentals.values()
-            if r.stage is not Stage.STOPPING
+            if r.stage is not RentalStage.STOPPING
         ]
 
 

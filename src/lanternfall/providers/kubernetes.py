@@ -17,18 +17,18 @@ from collections.abc import Collection
 import msgspec
 
 from lanternfall.config.fleet import Fleet, Region
-from lanternfall.protocol.control_messages_cloud import Ending, Instance, Order
+from lanternfall.protocol.control_messages_cloud import Ending, Instance, LaunchOrder
 from lanternfall.providers.kubernetes_api import Api, ApiFailure, Object, Place
-from lanternfall.providers.kubernetes_book import Book, is_going
+from lanternfall.providers.kubernetes_book import DesiredPods, is_going
 
 log = logging.getLogger(__name__)
 
-BOOK, TEMPLATE = "pod-book", "pod"
+DESIRED, TEMPLATE = "pod-book", "pod"
 RENTED_LABEL, ROLE_LABEL = "lanternfall/rented", "lanternfall/first-role"
-_MOST_CALLS = 20  # In one round, so that a large order does not hold up the listing.
+_MAX_CALLS = 20  # In one round, so that a large order does not hold up the listing.
 
 
-class Pool:
+class RegionPool:
     def __init__(self, api: Api, place: Place, fleet: Fleet, region: Region) -> None:
         self.term = 0  # These three are as of the last round that reached the book.
         self.instances: list[Instance] = []
@@ -37,59 +37,65 @@ class Pool:
         self._made: list[str] = []
         self._refused: dict[str, Ending] = {}
 
-    async def round(self, term: int, launches: Collection[Order], terminations: Collection[str]) -> None:
+    async def round(
+        self, term: int, launches: Collection[LaunchOrder], terminations: Collection[str]
+    ) -> None:
         """Raises `ApiFailure`, after which the orders may or may not have been taken."""
         pods = {pod["metadata"]["name"]: pod for pod in await self._api.find("pods", RENTED_LABEL)}
-        book, version = await self._read()
-        now, before = time.time(), msgspec.json.encode(book)
-        if leading := term >= book.term:
-            book.term = term
-            book.observe(pods, self._made, self._boot_s, now)
+        desired, version = await self._read()
+        now, before = time.time(), msgspec.json.encode(desired)
+        if leading := term >= desired.term:
+            desired.term = term
+            desired.observe(pods, self._made, self._boot_s, now)
             for name, ending in self._refused.items():
-                book.end(name, ending)
+                desired.end(name, ending)
             for name in terminations:
-                book.end(name, "ended")
+                desired.end(name, "ended")
             # One that is still draining uses its part of the links' shares, and so of the quota.
-            room = self._region.quota_pods - len(pods.keys() - book.rentals.keys())
+            room = self._region.quota_pods - len(pods.keys() - desired.rentals.keys())
             for order in launches:
-                book.launch(order, room, now)
-            if (after := msgspec.json.encode(book)) != before:
+                desired.launch(order, room, now)
+            if (after := msgspec.json.encode(desired)) != before:
                 await self._write(after, version)
-        self._made, self._refused = [name for name, rental in book.rentals.items() if rental.made], {}
-        self.term, self.instances, self.endings = book.term, book.instances(pods, now), book.endings
+        self._made, self._refused = [name for name, rental in desired.rentals.items() if rental.made], {}
+        self.term, self.instances, self.endings = desired.term, desired.instances(pods, now), desired.endings
         if leading:
-            await self._delete([n for n, pod in pods.items() if n not in book.rentals and not is_going(pod)])
-            await self._make([rental.order for rental in book.rentals.values() if not rental.made])
+            await self._delete(
+                [n for n, pod in pods.items() if n not in desired.rentals and not is_going(pod)]
+            )
+            await self._make([rental.order for rental in desired.rentals.values() if not rental.made])
 
-    async def _read(self) -> tuple[Book, str | None]:
+    async def _read(self) -> tuple[DesiredPods, str | None]:
         try:
-            stored = await self._api.get("configmaps", BOOK)
+            stored = await self._api.get("configmaps", DESIRED)
         except ApiFailure as failure:
             if failure.status != 404:
                 raise
-            return Book(), None
-        return msgspec.json.decode(stored["data"]["book"], type=Book), stored["metadata"]["resourceVersion"]
+            return DesiredPods(), None
+        return msgspec.json.decode(stored["data"]["book"], type=DesiredPods), stored["metadata"][
+            "resourceVersion"
+        ]
 
-    async def _write(self, book: bytes, version: str | None) -> None:
-        content = {"apiVersion": "v1", "kind": "ConfigMap", "data": {"book": book.decode()}}
+    async def _write(self, desired: bytes, version: str | None) -> None:
+        content = {"apiVersion": "v1", "kind": "ConfigMap", "data": {"book": desired.decode()}}
         if version is None:
-            await self._api.create("configmaps", content | {"metadata": {"name": BOOK}})
+            await self._api.create("configmaps", content | {"metadata": {"name": DESIRED}})
         else:
-            await self._api.patch("configmaps", BOOK, content | {"metadata": {"resourceVersion": version}})
+            await self._api.patch("configmaps", DESIRED, content | {"metadata": {"resourceVersion": version}})
 
     async def _delete(self, names: list[str]) -> None:
-        for name in names[:_MOST_CALLS]:
+        for name in names[:_MAX_CALLS]:
             try:
                 await self._api.delete("pods", name)
             except ApiFailure as failure:
                 if failure.status != 404:
                     raise
 
-    async def _make(self, orders: list[Order]) -> None:
+    async def _make(self, orders: list[LaunchOrder]) -> None:
         if not orders:
             return
         template = (await self._api.get("podtemplates", TEMPLATE))["template"]
-        for order in orders[:_MOST_CALLS]:
+        for order in orders[:_MAX_CALLS]:
             try:
                 await self._api.create("pods", self._pod_for(order, template))
             except ApiFailure as failure:
@@ -99,7 +105,7 @@ class Pool:
                 elif failure.status != 409:  # An earlier round made it.
                     raise
 
-    def _pod_for(self, order: Order, template: Object) -> Object:
+    def _pod_for(self, order: LaunchOrder, template: Object) -> Object:
         metadata, spec = template.get("metadata", {}), template["spec"]
         labels = metadata.get("labels", {}) | {RENTED_LABEL: "spot" if order.spot else "on-demand"}
         nodes = self._place.spot_nodes if order.spot else self._place.on_demand_nodes

@@ -9,30 +9,30 @@ from collections.abc import Iterable, Mapping
 
 from msgspec import Struct, field
 
-from lanternfall.protocol.control_messages_cloud import Ending, Instance, Order
+from lanternfall.protocol.control_messages_cloud import Ending, Instance, LaunchOrder
 from lanternfall.providers.kubernetes_api import Object
 
 _KEPT_ENDINGS = 200
 # In boot times. An autoscaler gets that long to find a node, and the pod that much longer to be ready.
 _SCHEDULE_BOOTS, _READY_BOOTS = 2, 5
-_LEAST_BOOT_S = 60.0
+_MIN_BOOT_S = 60.0
 
 
-class Rental(Struct):
-    order: Order
+class PodRental(Struct):
+    order: LaunchOrder
     ordered_at: float  # Unix time.
     made: bool = False  # Its pod has been seen. If that goes, it is not made again.
     booted: bool = False
 
 
-class Book(Struct):
+class DesiredPods(Struct):
     term: int = 0
-    rentals: dict[str, Rental] = field(default_factory=dict)
+    rentals: dict[str, PodRental] = field(default_factory=dict)
     endings: dict[str, Ending] = field(default_factory=dict)
 
-    def launch(self, order: Order, quota_pods: int, now: float) -> None:
+    def launch(self, order: LaunchOrder, quota_pods: int, now: float) -> None:
         if order.name not in self.rentals and order.name not in self.endings:
-            self.rentals[order.name] = Rental(order, now)
+            self.rentals[order.name] = PodRental(order, now)
             if len(self.rentals) > quota_pods:
                 self.end(order.name, "quota")
 
@@ -49,7 +49,7 @@ class Book(Struct):
             rental, status = self.rentals[name], pods[name].get("status", {})
             holds = {condition["type"]: condition["status"] for condition in status.get("conditions", ())}
             rental.made, rental.booted = True, rental.booted or holds.get("Ready") == "True"
-            boots = 0.0 if rental.booted else (now - rental.ordered_at) / max(boot_s, _LEAST_BOOT_S)
+            boots = 0.0 if rental.booted else (now - rental.ordered_at) / max(boot_s, _MIN_BOOT_S)
             if status.get("phase") in ("Failed", "Succeeded"):
                 self.end(name, "preempted" if rental.booted else "boot-failure")
             elif boots > _SCHEDULE_BOOTS and holds.get("PodScheduled") == "False":
@@ -58,7 +58,7 @@ class Book(Struct):
                 self.end(name, "boot-failure")
 
     def instances(self, pods: Mapping[str, Object], now: float) -> list[Instance]:
-        def instance(rental: Rental) -> Instance:
+        def instance(rental: PodRental) -> Instance:
             age_s = max(now - rental.ordered_at, 0.0)
             if is_going(pods.get(rental.order.name)):
                 return Instance(rental.order, "noticed", age_s)

@@ -13,9 +13,9 @@ import logging
 from collections.abc import Callable
 
 from lanternfall.controller.reconciler_provider import list_prices
-from lanternfall.protocol.control_messages_cloud import Listing, Order
+from lanternfall.protocol.control_messages_cloud import LaunchOrder, Listing
 from lanternfall.protocol.node import Node
-from lanternfall.providers.kubernetes import Pool
+from lanternfall.providers.kubernetes import RegionPool
 from lanternfall.providers.kubernetes_api import Api, ApiFailure, Place, require_every_region
 
 log = logging.getLogger(__name__)
@@ -25,12 +25,12 @@ AWAIT_FENCE_S = 15.0
 
 class KubernetesProvider:
     def __init__(self, places: dict[str, Place], node: Node) -> None:
-        fleet = node.charter.fleet
+        fleet = node.config.fleet
         require_every_region(places, fleet)
-        self._now_s = node.port.now_s
+        self._now_s = node.io.now_s
         self._apis = {name: Api(places[name]) for name in fleet.region_named}
         self._pools = {
-            region.name: Pool(self._apis[region.name], places[region.name], fleet, region)
+            region.name: RegionPool(self._apis[region.name], places[region.name], fleet, region)
             for region in fleet.regions
         }
         self._quotes = list_prices(fleet)
@@ -38,7 +38,8 @@ class KubernetesProvider:
         self._failing: set[str] = set()
         self._term, self._term_since_s, self._number = 0, 0.0, 0
         self._fenced: set[str] = set()
-        self._launches: dict[str, Order] = {}  # Until the next ask. The controller repeats what is lost.
+        # Until the next ask. The controller repeats what is lost.
+        self._launches: dict[str, LaunchOrder] = {}
         self._terminations: set[str] = set()
         self._closing = asyncio.create_task(self._close_with_the_loop())
 
@@ -56,7 +57,7 @@ class KubernetesProvider:
         if len(self._fenced) == len(self._pools) or self._now_s() > self._term_since_s + AWAIT_FENCE_S:
             asyncio.get_running_loop().call_soon(then, self._listing())
 
-    def launch(self, term: int, order: Order) -> None:
+    def launch(self, term: int, order: LaunchOrder) -> None:
         if term == self._term:
             self._launches[order.name] = order
 
@@ -72,7 +73,9 @@ class KubernetesProvider:
             for api in self._apis.values():
                 await api.aclose()
 
-    async def _round(self, region: str, term: int, launches: list[Order], terminations: set[str]) -> None:
+    async def _round(
+        self, region: str, term: int, launches: list[LaunchOrder], terminations: set[str]
+    ) -> None:
         try:
             await self._pools[region].round(term, launches, terminations)
             self._failing.discard(region)

@@ -3,12 +3,12 @@
 A length with its top bit set announces padding instead, which is skipped as it arrives and never held.
 """
 
+import struct
 from collections.abc import Iterator
-from struct import Struct
 
 MAX_FRAME_BYTES = 16 * 2**20
 
-_HEADER = Struct("<I")
+_HEADER = struct.Struct("<I")
 _HEADER_BYTES = _HEADER.size
 _PADDING_BIT = 1 << 31
 

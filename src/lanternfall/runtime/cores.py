@@ -16,19 +16,19 @@ from lanternfall.controller.policy_fixed import Fixed
 from lanternfall.controller.reconciler_provider import EmulatedProvider, Provider
 from lanternfall.link.gate import Gate
 from lanternfall.pod.agent import Pod
-from lanternfall.protocol.node import POD_ROLES, Charter, Node, Port, Role
+from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Node, NodeIO, Role
 from lanternfall.scheduler.scheduler import Scheduler
 
-Build = Callable[[Port, Charter], Node]
+Build = Callable[[NodeIO, ClusterConfig], Node]
 
 
-def _fixed_controller(port: Port, charter: Charter) -> Node:
-    return Controller(port, charter, Fixed(charter.fleet))
+def _fixed_controller(io: NodeIO, config: ClusterConfig) -> Node:
+    return Controller(io, config, Fixed(config.fleet))
 
 
 @dataclasses.dataclass(frozen=True)
 class Cores:
-    scheduler: Callable[[Port, Charter], Scheduler] = Scheduler
+    scheduler: Callable[[NodeIO, ClusterConfig], Scheduler] = Scheduler
     pod: Build = Pod
     gate: Build = Gate
     controller: Build = _fixed_controller
@@ -120,13 +120,11 @@ def parse_sizer(sizer: str) -> tuple[str, dict[str, float]]:
 
 def controller_for(
     sizer: str, *, change_roles: bool = True, provider: Callable[[Node], Provider] = EmulatedProvider
-) -> Callable[[Port, Charter], Controller]:
+) -> Callable[[NodeIO, ClusterConfig], Controller]:
     """A policy that tunes its own split of prefill and decode pods turns `change_roles` off."""
     name, settings = parse_sizer(sizer)
     build = _sizer_named(name)[0]
-    return lambda port, charter: Controller(
-        port, charter, build(charter.fleet, **settings), provider, change_roles
-    )
+    return lambda io, config: Controller(io, config, build(config.fleet, **settings), provider, change_roles)
 
 
 def chosen_cores(policy: str, sizer: str) -> Cores:

@@ -19,7 +19,7 @@ from nats.aio.msg import Msg
 from nats.errors import Error as NatsError
 
 from lanternfall.protocol.node import Member
-from lanternfall.runtime.membership_roll import Roll
+from lanternfall.runtime.membership_roll import MemberList
 from lanternfall.runtime.process_rest import rest
 from lanternfall.runtime.store import TIMEOUT_S, StoreAway, Table
 
@@ -77,8 +77,10 @@ async def _read_from(table: Table, sequence: int, learn: Callable[[MemberRecord,
 
 
 class Membership:
-    def __init__(self, me: Member, table: Table, roll: Roll, on_news: Callable[[], None]) -> None:
-        self._me, self._table, self._roll, self._on_news = me, table, roll, on_news
+    def __init__(
+        self, me: Member, table: Table, member_list: MemberList, on_news: Callable[[], None]
+    ) -> None:
+        self._me, self._table, self._member_list, self._on_news = me, table, member_list, on_news
         self._connection = table.connection
         self._revisions: dict[str, int] = {}  # Of the record of each member that the store lists.
         self._next_sequence = 1
@@ -97,10 +99,10 @@ class Membership:
                     self._joined_revision = await self._write(self._me, "joined")
                 if not self.in_touch:
                     self.in_touch = True
-                    self._roll.back_in_touch(monotonic())
-                elif self._roll.has_doubts and not await self._has_leader():
-                    self._roll.back_in_touch(monotonic())
-                self._roll.settle(monotonic())
+                    self._member_list.back_in_touch(monotonic())
+                elif self._member_list.has_doubts and not await self._has_leader():
+                    self._member_list.back_in_touch(monotonic())
+                self._member_list.settle(monotonic())
             except StoreAway:
                 self.in_touch = False
             self._on_news()
@@ -143,7 +145,7 @@ class Membership:
                 await asyncio.gather(*map(self._expire, silent))
 
     async def _expire(self, name: str) -> None:
-        member, revision = self._roll.members.get(name), self._revisions.get(name)
+        member, revision = self._member_list.members.get(name), self._revisions.get(name)
         if member and revision and await self._write(member, "expired", revision):
             log.warning("expired a silent member", extra={"member": name})
 
@@ -169,7 +171,7 @@ class Membership:
         if whole:
             reread_s = _REREAD_S * max(len(self._revisions) / _REREAD_MEMBERS, 1.0)
             self._read_on, self._reread_at_s = connection, monotonic() + reread_s * (1 + random())
-            self._roll.listed(self._revisions, monotonic())
+            self._member_list.listed(self._revisions, monotonic())
             if self._me.name not in self._revisions:
                 self._joined_revision = 0
 
@@ -195,12 +197,12 @@ class Membership:
         self._next_sequence = revision + 1
         if record.state == "joined":
             self._revisions[member.name] = revision
-            self._roll.joined(member, monotonic())
+            self._member_list.joined(member, monotonic())
             return
         self._revisions.pop(member.name, None)
         if member.name == self._me.name and revision > self._joined_revision:
             self._joined_revision = 0
         if record.state == "left":
-            self._roll.left(member)
+            self._member_list.left(member)
         else:
-            self._roll.expired(member.name, monotonic())
+            self._member_list.expired(member.name, monotonic())

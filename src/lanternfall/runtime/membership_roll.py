@@ -12,7 +12,7 @@ from lanternfall.protocol.node import Member
 DOUBT_S = 5.0
 
 
-class Roll:
+class MemberList:
     def __init__(
         self,
         me: Member,

@@ -15,11 +15,11 @@ from pathlib import Path
 import msgspec
 
 from lanternfall.config.loader_settings import startup_digest
-from lanternfall.protocol.node import POD_ROLES, Charter, Member, Node, Role
+from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Member, Node, Role
 from lanternfall.runtime.membership import Membership
 from lanternfall.runtime.process_files import read_if_present, write_atomically
-from lanternfall.runtime.rpc import SocketPort
-from lanternfall.runtime.store import Connection, NatsStore, Table
+from lanternfall.runtime.rpc import SocketIO
+from lanternfall.runtime.store import NatsStore, StoreConnection, Table
 from lanternfall.runtime.tls import Tls
 
 log = logging.getLogger(__name__)
@@ -43,13 +43,13 @@ class Site:
     stores: Sequence[str]  # Nearest first.
     via: Mapping[str, str] = field(default_factory=dict)  # By region: the relay to go through, if any.
     tls: Tls | None = None
-    is_guest: bool = False  # The fleet file has no part of the links' shares for this node by name.
+    is_dynamic: bool = False  # The fleet file has no part of the links' shares for this node by name.
     url: str = ""  # Of its HTTP port, as operators dial it.
 
 
-class Station:
-    def __init__(self, site: Site, charter: Charter) -> None:
-        self.site, self.charter = site, charter
+class NodeRuntime:
+    def __init__(self, site: Site, config: ClusterConfig) -> None:
+        self.site, self.config = site, config
         self._members_file = site.disk / "members.json"
         known = self._last_known()
         # The clock, for a node with an empty disk; the disk, for one whose clock went back.
@@ -63,32 +63,32 @@ class Station:
             incarnation,
             site.address,
             site.url,
-            startup_digest(charter.fleet),
+            startup_digest(config.fleet),
         )
-        self.connection = Connection(site.stores, charter.secret, charter.fleet.stores, site.tls)
+        self.connection = StoreConnection(site.stores, config.secret, config.fleet.stores, site.tls)
         self.control = Table(self.connection, CONTROL_TABLE)
-        self.port = SocketPort(me, charter, NatsStore(self.control), known, site.via, site.tls, site.is_guest)
+        self.io = SocketIO(me, config, NatsStore(self.control), known, site.via, site.tls, site.is_dynamic)
         members = Table(self.connection, MEMBERS_TABLE)
-        self.membership = Membership(me, members, self.port.roll, self.port.spread_news)
+        self.membership = Membership(me, members, self.io.member_list, self.io.spread_news)
 
-    async def take_seat(self) -> None:
+    async def take_quota_lease(self) -> None:
         """A guest waits here for its seat. Joining without one would draw work that it could not answer."""
-        if (seat := self.port.seat) is None:
+        if (quota_lease := self.io.quota_lease) is None:
             return
         log.info("waiting for a guest's seat")
-        seat.start()
+        quota_lease.start()
         async with self.connection.kept():
-            while not seat.is_held():
+            while not quota_lease.is_held():
                 await asyncio.sleep(0.05)
 
     @asynccontextmanager
     async def running(self, node: Node) -> AsyncIterator[None]:
         """A failure of any background duty ends the node: it is better restarted than half alive."""
-        await self.port.open(node, self.site.bind_host)
+        await self.io.open(node, self.site.bind_host)
         duties = [self.connection.keep(), self.membership.follow(), self.membership.beat(), self._remember()]
         if self.site.role == "scheduler":
             duties.append(self._introduce_without_store())
-        if self._is_warden():
+        if self._is_failure_detector():
             duties.append(self.membership.keep_watch(self.control))
         try:
             async with asyncio.TaskGroup() as group:
@@ -99,7 +99,7 @@ class Station:
                 for task in tasks:
                     task.cancel()
         finally:
-            self.port.close()
+            self.io.close()
 
     async def _introduce_without_store(self) -> None:
         """Pods and gates report only to schedulers that they know, and forget one that is down for long."""
@@ -107,16 +107,16 @@ class Station:
             await asyncio.sleep(_INTRODUCE_S)
             if self.membership.in_touch:
                 continue
-            members = list(self.port.roll.members.values())
+            members = list(self.io.member_list.members.values())
             # Another region's nodes report here only if they have no scheduler of their own.
             summarised = {m.region for m in members if m.role == "scheduler"} - {self.site.region}
             for member in members:
                 if member.role in (*POD_ROLES, "link") and member.region not in summarised:
-                    self.port.dial(member.name)
+                    self.io.dial(member.name)
 
-    def _is_warden(self) -> bool:
+    def _is_failure_detector(self) -> bool:
         """Hearing every heartbeat is a job for nodes that carry no requests, if the fleet has any."""
-        fleet = self.charter.fleet
+        fleet = self.config.fleet
         has_idle_nodes = fleet.controllers > 0 or len(fleet.regions) > 1
         return self.site.role in (("controller", "link") if has_idle_nodes else ("scheduler",))
 
@@ -126,13 +126,13 @@ class Station:
         except msgspec.DecodeError:
             log.warning("the saved membership is damaged, and ignored")
             return []
-        return [member for member in known if member.region in self.charter.fleet.region_named]
+        return [member for member in known if member.region in self.config.fleet.region_named]
 
     async def _remember(self) -> None:
-        roll, saved = self.port.roll, -1
+        member_list, saved = self.io.member_list, -1
         while True:
-            if saved != (changes := roll.changes):
-                content = msgspec.json.encode(list(roll.members.values()))
+            if saved != (changes := member_list.changes):
+                content = msgspec.json.encode(list(member_list.members.values()))
                 try:
                     await asyncio.to_thread(write_atomically, self._members_file, content, durably=True)
                     saved = changes

@@ -17,14 +17,14 @@ from typing import Any, Union
 import msgspec
 
 from lanternfall.link.pacer import Pacer
-from lanternfall.link.pacer_seat import Seat
+from lanternfall.link.pacer_seat import QuotaLease
 from lanternfall.protocol.control_messages_messages import all_kinds
 from lanternfall.protocol.messages_base import Bulk, Message
-from lanternfall.protocol.node import Charter, Member, Node, Store
+from lanternfall.protocol.node import ClusterConfig, Member, Node, Store
 from lanternfall.runtime.connection import HANDSHAKE_S, Channel
 from lanternfall.runtime.connection_frames import MAX_FRAME_BYTES, ProtocolError, frame, padded
 from lanternfall.runtime.connection_handshake import Handshake
-from lanternfall.runtime.membership_roll import Roll
+from lanternfall.runtime.membership_roll import MemberList
 from lanternfall.runtime.rpc_outbox import MAX_QUEUED_BYTES, Caller, Outbox, Way, split_address
 from lanternfall.runtime.rpc_timers import Timers
 from lanternfall.runtime.tls import Tls
@@ -37,23 +37,23 @@ _DIAL_ROUND_TRIPS, _DIAL_SLACK_S = 3, 0.2
 _UNKNOWN_TAG = re.compile(r"Invalid value '\w+' - at `\$\[0\]`")
 
 
-class SocketPort:
+class SocketIO:
     def __init__(
         self,
         me: Member,
-        charter: Charter,
+        config: ClusterConfig,
         store: Store,
         known: Iterable[Member] = (),
         via: Mapping[str, str] | None = None,
         tls: Tls | None = None,
-        is_guest: bool = False,
+        is_dynamic: bool = False,
     ) -> None:
         self.me, self.store, self.rng = me, store, Random()
-        self.roll = Roll(me, known, self._heard_at_s, charter.fleet.region_named)
+        self.member_list = MemberList(me, known, self._heard_at_s, config.fleet.region_named)
         self.troubles: Counter[str] = Counter()
         self.sent_messages = self.received_messages = 0
-        self._fleet, self._via, self._tls = charter.fleet, via or {}, tls
-        self._secret = charter.secret
+        self._fleet, self._via, self._tls = config.fleet, via or {}, tls
+        self._secret = config.secret
         self._loop = asyncio.get_running_loop()
         self._timers = Timers(
             self._on_core_error, self._flush
@@ -61,14 +61,15 @@ class SocketPort:
         self._encode = msgspec.msgpack.Encoder().encode
         kinds: Any = Union[tuple(all_kinds())]  # noqa: UP007
         self._decode: Callable[[memoryview], Message] = msgspec.msgpack.Decoder(kinds).decode
-        key = key_for("peers", charter.secret).encode()
+        key = key_for("peers", config.secret).encode()
         self._caller = Caller(me, key, tls.dialling if tls else None, self._on_open, self._on_down)
         self._outboxes: dict[str, Outbox] = {}
         self._bulk_outboxes: dict[str, Outbox] = {}  # Apart, so that tokens never wait behind cache.
-        far_regions = self._fleet.region_named.keys() - {me.region}
-        self.seat = Seat(self, self._fleet) if is_guest else None
+        remote_regions = self._fleet.region_named.keys() - {me.region}
+        self.quota_lease = QuotaLease(self, self._fleet) if is_dynamic else None
         self.pacers = {
-            region: Pacer(self, self._fleet, region, self._post, self.seat) for region in far_regions
+            region: Pacer(self, self._fleet, region, self._post, self.quota_lease)
+            for region in remote_regions
         }
         self._unflushed: list[Outbox] = []
         self._strangers: dict[Channel, None] = {}
@@ -92,7 +93,7 @@ class SocketPort:
             reuse_address=True,
             start_serving=False,
         )
-        node.on_members(dict(self.roll.members))
+        node.on_members(dict(self.member_list.members))
         node.start()
         await self._server.start_serving()
 
@@ -147,9 +148,9 @@ class SocketPort:
 
     def spread_news(self) -> None:
         """Tells the core if the membership has changed, and hangs up on those who have gone."""
-        if self._changes_told == self.roll.changes:
+        if self._changes_told == self.member_list.changes:
             return
-        self._changes_told, members = self.roll.changes, self.roll.members
+        self._changes_told, members = self.member_list.changes, self.member_list.members
         for outboxes in (self._outboxes, self._bulk_outboxes):
             for name in [name for name, outbox in outboxes.items() if outbox.peer != members.get(name)]:
                 outboxes.pop(name).close()
@@ -191,7 +192,7 @@ class SocketPort:
                 outbox.flush()
 
     def _new_outbox(self, name: str, outboxes: dict[str, Outbox], weight: int) -> Outbox | None:
-        peer = self.roll.members.get(name)
+        peer = self.member_list.members.get(name)
         if peer is None:
             return None
         way = Way(peer.address)
@@ -256,7 +257,7 @@ class SocketPort:
         self._on_met(peer)
 
     def _on_met(self, peer: Member) -> None:
-        self.roll.met(peer)
+        self.member_list.met(peer)
         self.spread_news()
 
     def _on_down(self, name: str) -> None:

@@ -21,7 +21,7 @@ from nats.aio.msg import Msg
 from nats.errors import Error as NatsError
 from nats.errors import NoRespondersError
 
-from lanternfall.protocol.node import Entry
+from lanternfall.protocol.node import StoreEntry
 from lanternfall.runtime.process_rest import rest, stop_if_cancelled
 from lanternfall.runtime.tls import Tls
 from lanternfall.runtime.tls_keys import key_for
@@ -39,7 +39,7 @@ class StoreAway(Exception):
     """No answer came, so a write may or may not have happened."""
 
 
-class Connection:
+class StoreConnection:
     """Tries each address in turn, nearest first, for ever.
 
     nats-py's own reconnection would replay what was buffered meanwhile, and gives up on some errors.
@@ -170,19 +170,19 @@ async def _close(client: Client | None) -> None:
 class Table:
     """A replicated stream that keeps the last value of each key. Its first writer creates it."""
 
-    def __init__(self, connection: Connection, name: str) -> None:
+    def __init__(self, connection: StoreConnection, name: str) -> None:
         self.connection, self.name = connection, name
 
-    async def get(self, key: str) -> Entry:
+    async def get(self, key: str) -> StoreEntry:
         query = msgspec.json.encode({"last_by_subj": self._subject(key)})
         reply = await self.connection.ask(f"$JS.API.STREAM.MSG.GET.{self.name}", query)
         if message := reply.get("message"):
-            return Entry(base64.b64decode(message.get("data", "")), message["seq"])
+            return StoreEntry(base64.b64decode(message.get("data", "")), message["seq"])
         if reply["error"].get("err_code") in (NO_MESSAGE, _NO_STREAM):
-            return Entry(b"", 0)
+            return StoreEntry(b"", 0)
         raise StoreAway
 
-    async def get_newer(self, key: str, revision: int) -> Entry | None:
+    async def get_newer(self, key: str, revision: int) -> StoreEntry | None:
         """The entry, if it is past that revision. Any replica answers, even with no majority, and may be behind."""
         query = msgspec.json.encode({"seq": revision + 1, "next_by_subj": self._subject(key)})
         try:
@@ -193,7 +193,7 @@ class Table:
             stop_if_cancelled()
         headers = reply.headers or {}
         if "Status" not in headers:
-            return Entry(reply.data, int(headers["Nats-Sequence"]))
+            return StoreEntry(reply.data, int(headers["Nats-Sequence"]))
         if headers["Status"] != "404":
             raise StoreAway
         return None
@@ -251,7 +251,7 @@ class NatsStore:
         self._table = table
         self._calls: set[asyncio.Task[None]] = set()
 
-    def read(self, key: str, then: Callable[[Entry | None], None]) -> None:
+    def read(self, key: str, then: Callable[[StoreEntry | None], None]) -> None:
         self._call(self._table.get(key), then)
 
     def swap(self, key: str, value: bytes, revision: int, then: Callable[[int | None], None]) -> None:

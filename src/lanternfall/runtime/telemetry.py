@@ -13,7 +13,7 @@ from prometheus_client.registry import Collector
 from lanternfall.controller.controller import Controller
 from lanternfall.link.gate import Gate
 from lanternfall.pod.agent import Pod
-from lanternfall.protocol.messages import Shortage
+from lanternfall.protocol.messages import DeclineReason
 from lanternfall.protocol.node import Node
 from lanternfall.scheduler.scheduler import Scheduler
 
@@ -35,33 +35,39 @@ class CoreMetrics(Collector):
 
 
 def _of_scheduler(scheduler: Scheduler) -> Iterator[Metric]:
-    tally = scheduler.tally
-    yield _count("scheduler_offered", "New requests that reached the planner.", tally.offered)
-    yield _count("scheduler_refused", "Those refused for want of capacity or pods.", tally.refused)
-    yield _count("scheduler_shed", "Those refused to make room for cheaper ones.", tally.shed)
-    yield _count("scheduler_late", "Accepted, but the first token missed its limit.", scheduler.outlet.late)
-    yield _count("scheduler_forwarded", "Placed in another region.", tally.forwarded)
-    yield _count("scheduler_offers", "Plans put to pods.", tally.offers)
-    yield _count("scheduler_failovers", "Accepted streams that lost their pod.", tally.failovers)
+    counters = scheduler.counters
+    yield _count("scheduler_offered", "New requests that reached the planner.", counters.offered)
+    yield _count("scheduler_refused", "Those refused for want of capacity or pods.", counters.refused)
+    yield _count("scheduler_shed", "Those refused to make room for cheaper ones.", counters.shed)
     yield _count(
-        "scheduler_false_alarms", "Failovers after which the pod kept its stream.", tally.false_alarms
+        "scheduler_late", "Accepted, but the first token missed its limit.", scheduler.sequencer.late
     )
-    yield _count("scheduler_suspicions", "Times that a pod of its region went silent.", tally.suspicions)
-    yield _count("scheduler_ejections", "Times that it ejected a pod as an outlier.", tally.ejections)
+    yield _count("scheduler_forwarded", "Placed in another region.", counters.forwarded)
+    yield _count("scheduler_offers", "Plans put to pods.", counters.offers)
+    yield _count("scheduler_failovers", "Accepted streams that lost their pod.", counters.failovers)
+    yield _count(
+        "scheduler_false_alarms", "Failovers after which the pod kept its stream.", counters.false_alarms
+    )
+    yield _count("scheduler_suspicions", "Times that a pod of its region went silent.", counters.suspicions)
+    yield _count("scheduler_ejections", "Times that it ejected a pod as an outlier.", counters.ejections)
     declines = CounterMetricFamily(
         "lanternfall_scheduler_declines", "Offers that a pod or gate declined.", labels=["shortage"]
     )
-    for shortage in Shortage:
-        declines.add_metric([shortage.name.lower()], tally.declines[shortage])
+    for decline_reason in DeclineReason:
+        declines.add_metric([decline_reason.name.lower()], counters.declines[decline_reason])
     yield declines
-    view, now_s = scheduler.view, scheduler.port.now_s()
-    pauses_s = {name: far.road.pause_s(now_s) for name, far in view.regions.items() if far is not view.home}
+    cluster_state, now_s = scheduler.cluster_state, scheduler.io.now_s()
+    pauses_s = {
+        name: remote.backpressure.pause_s(now_s)
+        for name, remote in cluster_state.regions.items()
+        if remote is not cluster_state.local
+    }
     meaning = "Left before each long prompt sent to that region; 0 unless the way is jammed."
     yield _by("to", "lanternfall_scheduler_jam_pause_seconds", meaning, pauses_s)
 
 
 def _of_pod(pod: Pod) -> Iterator[Metric]:
-    load, usage, model = pod.reporter.load(), pod.usage(), pod.charter.fleet.model
+    load, usage, model = pod.reporter.load(), pod.usage(), pod.config.fleet.model
     occupancy = pod.engine.occupancy()
     held = round(occupancy.held - occupancy.planned, 9)
     yield _by("model_name", "vllm:kv_cache_usage_perc", "Held memory; 1 is full.", {model: held})
@@ -75,7 +81,7 @@ def _of_pod(pod: Pod) -> Iterator[Metric]:
     yield _level("pod_streams", "Replies being decoded.", load.streams)
     yield _level("pod_waiting_prefills", "Prompts in the prefill queue.", load.waiting)
     yield _level("pod_queued_lane_seconds", "The work in that queue.", load.queued_s)
-    yield _level("pod_pace_ratio", "Measured time over modelled time.", load.pace)
+    yield _level("pod_pace_ratio", "Measured time over modelled time.", load.slowdown)
     busy = CounterMetricFamily("lanternfall_pod_busy_lane_seconds", "Lane time used.", labels=["phase"])
     busy.add_metric(["prefill"], usage.prefill_lane_s)
     busy.add_metric(["decode"], usage.decode_lane_s)
@@ -84,8 +90,8 @@ def _of_pod(pod: Pod) -> Iterator[Metric]:
 
 def _of_gate(gate: Gate) -> Iterator[Metric]:
     yield _level("link_owner", "1 while this gate owns its region's outbound links.", gate.lease.held)
-    states, links = gate.states(), gate.charter.fleet.link_between
-    reserved = {far: links[gate.port.me.region, far].reserved_bytes_per_s for far in gate.links}
+    states, links = gate.states(), gate.config.fleet.link_between
+    reserved = {remote: links[gate.io.me.region, remote].reserved_bytes_per_s for remote in gate.links}
     yield _by("to", "lanternfall_link_reserved_bytes_per_second", "Our share, by the fleet file.", reserved)
     for name, field, meaning in (
         ("capacity_bytes_per_second", "capacity_bytes_per_s", "As measured; 0 if cut off."),
@@ -103,7 +109,7 @@ def _of_controller(controller: Controller) -> Iterator[Metric]:
     doubts = snapshot.decisions[-1].doubts if snapshot.decisions else []
     yield _level("controller_doubts", "Inputs that it does not believe now.", len(doubts))
     yield _level("controller_latency_debt", "The debt queue, 0 to 10.", snapshot.gauges.get("debt", 0))
-    regions, views = controller.charter.fleet.region_named, snapshot.regions.items()
+    regions, views = controller.config.fleet.region_named, snapshot.regions.items()
     for name, meaning, values in (
         ("spot_pods", "Rented, booting ones included.", {r: v.rented.spot for r, v in views}),
         ("on_demand_pods", "Rented, booting ones included.", {r: v.rented.on_demand for r, v in views}),

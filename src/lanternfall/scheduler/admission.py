@@ -23,8 +23,8 @@ from lanternfall.config.fleet import Fleet
 from lanternfall.protocol.control_messages import TenantUsage
 from lanternfall.protocol.node import Node
 from lanternfall.protocol.request_blocks import TOKEN_BYTES
-from lanternfall.scheduler.cluster_state import FleetView
-from lanternfall.scheduler.sequencer import Outlet
+from lanternfall.scheduler.cluster_state import ClusterState
+from lanternfall.scheduler.sequencer import TokenSequencer
 
 # A tenant's prefill is a leaky bucket that drains at its share of the lanes. These are in seconds of draining.
 _BURST_S, _MAX_BACKLOG_S = 1.0, 30.0
@@ -38,19 +38,19 @@ _TOLERANCE = 1.4
 _SCARCE = 0.7  # The share of all lanes that streams may fill before any tenant is refused more of them.
 
 
-class Standing(Enum):
+class QuotaStatus(Enum):
     UNRIVALLED = auto()  # No other tenant is active.
     WITHIN_SHARE = auto()
     DOMINANT = auto()
     FULL = auto()  # It may start no more streams.
 
 
-class Dominance:
-    def __init__(self, node: Node, view: FleetView, outlet: Outlet) -> None:
-        self._node, self._view, self._outlet = node, view, outlet
-        self._profile = node.charter.fleet.default_profile
+class FairShareLimiter:
+    def __init__(self, node: Node, cluster_state: ClusterState, sequencer: TokenSequencer) -> None:
+        self._node, self._cluster_state, self._sequencer = node, cluster_state, sequencer
+        self._profile = node.config.fleet.default_profile
         self._active_s: dict[str, float] = {}
-        self.reconfigure(node.charter.fleet)
+        self.reconfigure(node.config.fleet)
         self._unreported_s: defaultdict[str, float] = defaultdict(float)  # Its keys are all who have asked.
         self._unreported_short_s: defaultdict[str, float] = defaultdict(float)
         self._reports: dict[str, tuple[float, dict[str, float]]] = {}  # By scheduler: when, and decode lanes.
@@ -58,7 +58,7 @@ class Dominance:
         self._prefill_s: defaultdict[str, float] = defaultdict(float)
         self._short_prefill_s: defaultdict[str, float] = defaultdict(float)
         self._decode_lanes: defaultdict[str, float] = defaultdict(float)
-        self._reviewed_s = node.port.now_s()
+        self._reviewed_s = node.io.now_s()
         self._lanes = self._prefill_lanes = 1
         self._room_lanes = (
             1.0  # How many lanes' worth of streams would fill the decode pods, or their memory.
@@ -72,19 +72,19 @@ class Dominance:
             str, float
         ] = {}  # Only of tenants that have a rival. The next review fills it.
 
-    def standing(self, tenant: str, prefill_s: float = float("inf")) -> Standing:
+    def quota_status(self, tenant: str, prefill_s: float = float("inf")) -> QuotaStatus:
         """For a request with that much to prefill."""
         share = self._max_shares.get(tenant)
         if share is None:
-            return Standing.UNRIVALLED
+            return QuotaStatus.UNRIVALLED
         decode_lanes = self._decode_lanes[tenant]
         if decode_lanes > share * self._lanes and sum(self._decode_lanes.values()) > _SCARCE * self._lanes:
-            return Standing.FULL
-        allowed_s = share * self._prefill_lanes * (_BURST_S + self._node.port.now_s() - self._reviewed_s)
+            return QuotaStatus.FULL
+        allowed_s = share * self._prefill_lanes * (_BURST_S + self._node.io.now_s() - self._reviewed_s)
         granted_s = self._short_prefill_s if prefill_s <= _SHORT_PREFILL_S else self._prefill_s
         if granted_s[tenant] > allowed_s or decode_lanes > share * self._room_lanes:
-            return Standing.DOMINANT
-        return Standing.WITHIN_SHARE
+            return QuotaStatus.DOMINANT
+        return QuotaStatus.WITHIN_SHARE
 
     def note_asked(self, tenant: str) -> None:
         self._unreported_s.setdefault(tenant, 0.0)
@@ -102,7 +102,7 @@ class Dominance:
         """Called each second."""
         if len(self._weights) < 2:
             return
-        now_s = self._reviewed_s = self._node.port.now_s()
+        now_s = self._reviewed_s = self._node.io.now_s()
         self._report(now_s)
         self._size_up_fleet()
         # With no pod in sight there is nothing to share, and a refusal must give that reason.
@@ -116,19 +116,19 @@ class Dominance:
         return self._profile.decode_load_s(1, context_tokens) / self._lane_room_s
 
     def _running_here(self) -> dict[str, float]:
-        streams, lanes = self._outlet.by_request.values(), defaultdict[str, float](float)
+        streams, lanes = self._sequencer.by_request.values(), defaultdict[str, float](float)
         step = len(streams) // _SAMPLED_STREAMS + 1
         for stream in islice(streams, 0, None, step):
             if stream.live:
-                context_tokens = len(stream.request.tokens) // TOKEN_BYTES + self._outlet.position(stream)
+                context_tokens = len(stream.request.tokens) // TOKEN_BYTES + self._sequencer.position(stream)
                 lanes[stream.request.tenant] += step * self._lanes_for(context_tokens)
         return dict(lanes)
 
     def _report(self, now_s: float) -> None:
-        node, me, running = self._node, self._node.port.me.name, self._running_here()
+        node, me, running = self._node, self._node.io.me.name, self._running_here()
         if self._unreported_s or running:
             others = [name for name in node.names_of("scheduler") if name != me]
-            node.port.broadcast(
+            node.io.broadcast(
                 others, TenantUsage(dict(self._unreported_s), running, dict(self._unreported_short_s))
             )
         self._active_s |= dict.fromkeys(self._unreported_s, now_s)
@@ -149,7 +149,7 @@ class Dominance:
         return {t: _TOLERANCE * weights[t] / (weights[t] + weights[r]) for t, r in rivals.items() if r}
 
     def _size_up_fleet(self) -> None:
-        pods = [pod for region in self._view.regions.values() for pod in region.pods]
+        pods = [pod for region in self._cluster_state.regions.values() for pod in region.pods]
         decoders = [pod for pod in pods if pod.load.decodes]
         self._lanes = sum([pod.profile.lanes for pod in pods])
         self._prefill_lanes = max(sum([pod.load.prefill_lanes for pod in pods]), 1)
@@ -159,7 +159,7 @@ class Dominance:
             self._room_lanes = min(self._room_lanes, in_use / memory_fill)
 
     def _on_usage(self, sender: str, usage: TenantUsage) -> None:
-        now_s = self._node.port.now_s()
+        now_s = self._node.io.now_s()
         # After a freeze or a partition many come at once. Their work was done long ago, and has drained.
         is_backlog = sender in self._reports and now_s - self._reports[sender][0] < _MIN_REPORT_GAP_S
         self._reports[sender] = now_s, usage.decode_lanes

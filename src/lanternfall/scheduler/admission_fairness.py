@@ -13,15 +13,15 @@ from random import Random
 
 from lanternfall.config.fleet import Fleet
 
-_MEMORY = 0.7  # Of what each tenant asked, and of the share served, from one second to the next.
+_FAIRNESS_DECAY = 0.7  # Of what each tenant asked, and of the share served, from one second to the next.
 _SHORT = 0.05  # The share of ordinary requests refused at which the fleet counts as full.
 # These two scale the ordinary part each second, which in a flood is small: a step of the whole would swamp it.
 _EASING = 1.03
 _HARDEST_CUT = 0.3
-_MOST_HELD_BACK = 0.97
+_MAX_THROTTLED = 0.97
 # Ordinary traffic is never less than this share of what is served, and a smaller share in a deeper overload.
 # Holding back knows less of costs than shedding does, and left to overshoot it kept an overload going.
-_LEAST_ORDINARY = 0.9
+_MIN_ORDINARY = 0.9
 _MEAN_WEIGHT = 0.02
 _FLOOD_SHARE = 0.7  # Of all tokens asked for. Ordinary traffic is uneven, and one tenant may well have half.
 
@@ -34,7 +34,7 @@ class Fairness:
         self._mean_cold_tokens: dict[str, float] = {}
         self._asked = self._refused = self._stranded = 0  # In this second.
         self._served = 1.0  # As a share of requests.
-        self._held_back = 0.0  # As a share of all tokens asked for.
+        self._throttled = 0.0  # As a share of all tokens asked for.
         self._odds: dict[str, float] = {}
 
     def reconfigure(self, fleet: Fleet) -> None:
@@ -65,18 +65,20 @@ class Fairness:
 
     def review(self) -> None:
         """Called each second."""
-        ordinary, asked = 1 - self._held_back, max(self._asked, self._refused, 1)
-        self._served = _MEMORY * self._served + (1 - _MEMORY) * (served := 1 - self._refused / asked)
-        if self._stranded > max(_SHORT * asked * ordinary, 0 if self._held_back else 1):
+        ordinary, asked = 1 - self._throttled, max(self._asked, self._refused, 1)
+        self._served = _FAIRNESS_DECAY * self._served + (1 - _FAIRNESS_DECAY) * (
+            served := 1 - self._refused / asked
+        )
+        if self._stranded > max(_SHORT * asked * ordinary, 0 if self._throttled else 1):
             ordinary = max(ordinary - self._stranded / asked, ordinary * _HARDEST_CUT)
         else:
             ordinary = min(ordinary * _EASING, 1.0)
-        self._held_back = min(1 - max(ordinary, _LEAST_ORDINARY * served**2), _MOST_HELD_BACK)
+        self._throttled = min(1 - max(ordinary, _MIN_ORDINARY * served**2), _MAX_THROTTLED)
         self._odds = {}
-        if self._held_back and len(self._asked_tokens) > 1:
-            self._odds = shortfalls(self._asked_tokens, self._weights, 1 - self._held_back, self._served)
+        if self._throttled and len(self._asked_tokens) > 1:
+            self._odds = shortfalls(self._asked_tokens, self._weights, 1 - self._throttled, self._served)
         self._asked_tokens = defaultdict(
-            float, {t: n * _MEMORY for t, n in self._asked_tokens.items() if n > 1}
+            float, {t: n * _FAIRNESS_DECAY for t, n in self._asked_tokens.items() if n > 1}
         )
         self._asked = self._refused = self._stranded = 0
 

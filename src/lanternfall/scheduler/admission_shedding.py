@@ -22,9 +22,9 @@ from random import Random
 from lanternfall.protocol.request import Request
 from lanternfall.protocol.request_blocks import TOKEN_BYTES
 from lanternfall.scheduler.admission_fairness import shortfalls
-from lanternfall.scheduler.cluster_state import FleetView
+from lanternfall.scheduler.cluster_state import ClusterState
 from lanternfall.scheduler.scoring_holdings import cached_tokens_of
-from lanternfall.scheduler.stream_tally import Tally
+from lanternfall.scheduler.stream_tally import SchedulerCounters
 
 # With the pressure x past the point where shedding starts, a share of exp(-x) of the work asked for is let in.
 _MAX_EXCESS = 3.0
@@ -39,7 +39,7 @@ _BUSY_OCCUPANCY = 0.6  # Below this, whatever keeps a request from being placed,
 _LENGTH_FLOOR = 0.6  # Prompts of each length are served at least this many times as often as all prompts.
 _MAX_SAVED_REQUESTS = 4.0  # In a bucket that has not been spent.
 _WINDOW_REQUESTS = 400
-_MEMORY = 0.8  # Of the totals, from one second to the next.
+_SHEDDING_DECAY = 0.8  # Of the totals, from one second to the next.
 _TIE_BREAK = 0.02  # Costs are blurred by this share, so that a part of many equal requests can be shed.
 
 
@@ -57,8 +57,8 @@ class _Totals:
         return max(self.asked_s - self.refused_s, 0.0) / max(self.asked - self.refused, 1.0)
 
     def fade(self) -> None:
-        self.asked, self.asked_s = self.asked * _MEMORY, self.asked_s * _MEMORY
-        self.refused, self.refused_s = self.refused * _MEMORY, self.refused_s * _MEMORY
+        self.asked, self.asked_s = self.asked * _SHEDDING_DECAY, self.asked_s * _SHEDDING_DECAY
+        self.refused, self.refused_s = self.refused * _SHEDDING_DECAY, self.refused_s * _SHEDDING_DECAY
 
 
 @dataclass(slots=True)
@@ -85,15 +85,15 @@ class _Tenant:
 
 
 class LoadShedder:
-    def __init__(self, view: FleetView, tally: Tally, rng: Random) -> None:
-        self._view, self._tally, self._rng = view, tally, rng
+    def __init__(self, cluster_state: ClusterState, counters: SchedulerCounters, rng: Random) -> None:
+        self._cluster_state, self._counters, self._rng = cluster_state, counters, rng
         self.is_coping = False  # It is shedding, and no limit keeps it from shedding as much as it should.
         self._pressure, self._calm_s = 0.0, 0
         self._admitted, self._no_room = 0, 0.0  # In this second.
         # The rest is kept up only from a request that finds no room until the pressure is back at zero.
         self._is_watching = self._has_refused = False
         # It stands still meanwhile. Were it to fall, every new request would cost less than the threshold.
-        self._mean_reply_tokens = tally.mean_reply_tokens
+        self._mean_reply_tokens = counters.mean_reply_tokens
         self._totals = _Totals()
         self._tenants: defaultdict[str, _Tenant] = defaultdict(_Tenant)
         # How many may yet be refused, by the bit length of the prompt, without starving that length.
@@ -112,9 +112,9 @@ class LoadShedder:
 
         Best-effort work may be refused by a fleet that is not full, so it counts only if its length is starved.
         """
-        view = self._view
-        is_busy = max(view.occupancy, view.home.occupancy) > _BUSY_OCCUPANCY
-        if not is_busy or not view.fleet.max_shed:
+        cluster_state = self._cluster_state
+        is_busy = max(cluster_state.occupancy, cluster_state.local.occupancy) > _BUSY_OCCUPANCY
+        if not is_busy or not cluster_state.fleet.max_shed:
             return
         self._is_watching = self._has_refused = True
         cost_s, mean_s = self._cost_of(request)[0], self._totals.mean_served_s
@@ -129,22 +129,24 @@ class LoadShedder:
         self._calm_s = 0 if no_room > _TOLERATED_NO_ROOM / 2 else self._calm_s + 1
         change = _GAIN * (no_room - _TOLERATED_NO_ROOM) - _RELEASE * self._calm_s
         change -= _LEAK * self._excess()
-        self._pressure = min(max(self._pressure + change, 0.0), self._view.fleet.max_shed + _MAX_EXCESS)
+        self._pressure = min(
+            max(self._pressure + change, 0.0), self._cluster_state.fleet.max_shed + _MAX_EXCESS
+        )
         self._is_watching, self._has_refused = self._has_refused or self._pressure > 0, False
         self._set_thresholds()
         self._totals.fade()
         for tenant in self._tenants.values():
-            tenant.asked_s *= _MEMORY
+            tenant.asked_s *= _SHEDDING_DECAY
         if not self._is_watching:
             self._tenants.clear()
-            self._mean_reply_tokens = self._tally.mean_reply_tokens
+            self._mean_reply_tokens = self._counters.mean_reply_tokens
 
     def _excess(self) -> float:
         """The less that may be shed, the less harm a false start can do, and so the less pressure it takes."""
-        return max(self._pressure - self._view.fleet.max_shed, 0.0)
+        return max(self._pressure - self._cluster_state.fleet.max_shed, 0.0)
 
     def _set_thresholds(self) -> None:
-        fleet, totals = self._view.fleet, self._totals
+        fleet, totals = self._cluster_state.fleet, self._totals
         asked_s = {name: tenant.asked_s for name, tenant in self._tenants.items()}
         short: dict[str, float] = {}
         if self._excess() and totals.asked_s:
@@ -161,7 +163,10 @@ class LoadShedder:
     def _judge(self, request: Request) -> bool:
         cost_s, cached_share = self._cost_of(request)
         cost_s *= 1 + _TIE_BREAK * self._rng.random()
-        tenant, objectives = self._tenants[request.tenant], self._view.fleet.objectives_of(request.tenant)
+        tenant, objectives = (
+            self._tenants[request.tenant],
+            self._cluster_state.fleet.objectives_of(request.tenant),
+        )
         length = _length_of(request)
         tenant.recent.append((cost_s, length))
         tenant.asked_s += cost_s
@@ -193,9 +198,9 @@ class LoadShedder:
 
     def _cost_of(self, request: Request) -> tuple[float, float]:
         """The lane time that it would take at the pod that has most of its prompt, and the share cached there."""
-        fleet, tokens = self._view.fleet, len(request.tokens) // TOKEN_BYTES
+        fleet, tokens = self._cluster_state.fleet, len(request.tokens) // TOKEN_BYTES
         profile, objectives = fleet.default_profile, fleet.objectives
-        cached_tokens = cached_tokens_of(self._view, request)
+        cached_tokens = cached_tokens_of(self._cluster_state, request)
         share_of_lane = profile.decode_load_s(1, tokens) / objectives.decode_room_s(profile)
         decode_s = share_of_lane * objectives.step_target_s * min(self._mean_reply_tokens, request.max_tokens)
         return profile.work_s(tokens - cached_tokens, cached_tokens) + decode_s, cached_tokens / tokens

@@ -25,10 +25,10 @@ _PAUSE_TOKENS = 8000  # before an offer of this size.
 _OVERHEAD_TOKENS = 500  # Stands for an offer's hashes, and for the frames that it brings back.
 _RECOVERY_SHARE = 0.25  # Of the pause.
 _HALF_LIFE_S = 1.5
-_MOST_ONCE_CLEAR_S = 0.5  # After an answer on time, or the link would stand idle for seconds after a bad jam.
-_LEAST_PAUSE_S = 0.01
-_MOST_PAUSE_S = 4.0  # Then anything may go, since only an answer can show that the way is clear again.
-_MOST_UNANSWERED = 1000
+_MAX_ONCE_CLEAR_S = 0.5  # After an answer on time, or the link would stand idle for seconds after a bad jam.
+_MIN_PAUSE_S = 0.01
+_MAX_PAUSE_S = 4.0  # Then anything may go, since only an answer can show that the way is clear again.
+_MAX_UNANSWERED = 1000
 _MIN_DRAIN_S = 0.5  # Over less, a burst of offers is answered at the pace of the whole link.
 
 
@@ -38,7 +38,7 @@ class _Pending:
     tokens: int
 
 
-class Road:
+class RegionBackpressure:
     def __init__(self) -> None:
         self._pending: dict[int, _Pending] = {}  # In the order of the offers.
         self._last_late_s = 0.0
@@ -54,16 +54,16 @@ class Road:
     def room_tokens(self, urgency: Urgency, now_s: float) -> float:
         """The most that an offer may carry now. New work waits behind recoveries, and never the reverse."""
         pause_s, quiet_s = self.pause_s(now_s), now_s - self._offered_s
-        if urgency <= Urgency.MOVE:
+        if urgency <= Urgency.MIGRATE:
             pause_s, quiet_s = pause_s * _RECOVERY_SHARE, now_s - self._recovered_s
-        if not pause_s or quiet_s >= _MOST_PAUSE_S:
+        if not pause_s or quiet_s >= _MAX_PAUSE_S:
             return inf
         return quiet_s / pause_s * _PAUSE_TOKENS - _OVERHEAD_TOKENS
 
     def note_offer(
         self, attempt: int, urgency: Urgency, answer_in_s: float, now_s: float, tokens: int = 0
     ) -> None:
-        if len(self._pending) >= _MOST_UNANSWERED:
+        if len(self._pending) >= _MAX_UNANSWERED:
             del self._pending[next(iter(self._pending))]
         due_s = now_s + answer_in_s
         # Earlier offers may have been given longer, to connect. That must not hide a queue that holds this one.
@@ -73,7 +73,7 @@ class Road:
             earlier.due_s = due_s
         self._pending[attempt] = _Pending(due_s, tokens)
         self._offered_s = now_s
-        if urgency <= Urgency.MOVE:
+        if urgency <= Urgency.MIGRATE:
             self._recovered_s = now_s
 
     def note_answer(self, attempt: int, now_s: float) -> None:
@@ -89,7 +89,7 @@ class Road:
             self._drain_tokens += offer.tokens + _OVERHEAD_TOKENS
         pause_s = max(self._remembered_s(now_s), _pause_for(min(late_s, self._last_late_s)))
         if late_s < _USUAL_LATENESS_S:
-            pause_s = min(pause_s, _MOST_ONCE_CLEAR_S)
+            pause_s = min(pause_s, _MAX_ONCE_CLEAR_S)
             if self._drain_s > _MIN_DRAIN_S:
                 pause_s = min(pause_s, self._drain_s * _PAUSE_TOKENS / self._drain_tokens)
             self._drain_s, self._drain_tokens = 0.0, 0
@@ -105,4 +105,4 @@ def _pause_for(late_s: float) -> float:
 
 
 def _bounded(pause_s: float) -> float:
-    return min(pause_s, _MOST_PAUSE_S) if pause_s > _LEAST_PAUSE_S else 0.0
+    return min(pause_s, _MAX_PAUSE_S) if pause_s > _MIN_PAUSE_S else 0.0

@@ -18,11 +18,11 @@ from lanternfall.native.buckets import POD_BITS
 from lanternfall.protocol.control_messages import Load
 from lanternfall.protocol.control_messages_control import Prices
 from lanternfall.protocol.control_messages_links import LinkState
-from lanternfall.protocol.messages import Shortage, Urgency
+from lanternfall.protocol.messages import DeclineReason, Urgency
 from lanternfall.protocol.request_blocks import BLOCK_TOKENS
-from lanternfall.scheduler.backpressure import Road
-from lanternfall.scheduler.cluster_state_directory import Directory
-from lanternfall.scheduler.cluster_state_split import FULL_MEMORY, Duty, duties
+from lanternfall.scheduler.backpressure import RegionBackpressure
+from lanternfall.scheduler.cluster_state_directory import PrefixIndex
+from lanternfall.scheduler.cluster_state_split import FULL_MEMORY, CurrentRole, current_roles
 
 _FREE_OCCUPANCY = 0.55  # Below this nobody waits, so there is nothing to price.
 _FREE_REGION_OCCUPANCY = 0.7  # Higher, or noise alone would send requests abroad.
@@ -31,7 +31,7 @@ _POD_SLOPE = 0.7  # Steeper, a pod's passing queue outbids the cache that it hol
 _QUEUE_SCALE_S = 0.5  # A queue this long on every lane weighs as much as every lane being busy.
 # A pod's queue stops growing once it declines, so the queue alone cannot tell full from overrun.
 _TURNED_AWAY_WEIGHT = 10.0
-_MOST_OCCUPANCY = 3.0  # One pod counts for no more than this in its region's mean.
+_MAX_OCCUPANCY = 3.0  # One pod counts for no more than this in its region's mean.
 _SMOOTHING = 0.12
 _DIALLING_ROUND_TRIPS = 6  # One connection for the offer, and then another for its answer.
 # A server's one lane is busy whenever anything waits, and a single long prompt makes a queue of seconds.
@@ -40,20 +40,20 @@ _MAX_FABRIC_FILL = 0.8
 # Of a context. The rest is likely to be a prefix that the pod holds for other streams.
 _OWN_MEMORY_SHARE = 0.75
 _SERVER_REGION_SLOPE = 0.8  # Their queues swing more, and a steeper price sends requests abroad for nothing.
-_LEAST_PREFILL_SERVERS = 4  # With fewer, long prompts need the standby and the decode pool too.
+_MIN_PREFILL_SERVERS = 4  # With fewer, long prompts need the standby and the decode pool too.
 _KEYS_PER_BLOCK = 0.6  # Of one region, with what it hears of the others.
 
 
 @dataclass(slots=True, eq=False)
-class RegionView:
+class RegionState:
     spec: Region
     rtt_s: float  # From this scheduler.
-    pods: list["PodView"] = field(default_factory=list)  # Those that are answering and open.
-    decoders: list["PodView"] = field(default_factory=list)
-    light_pods: list["PodView"] = field(default_factory=list)  # The least occupied third.
-    light_decoders: list["PodView"] = field(default_factory=list)
-    decode_pool: list["PodView"] = field(default_factory=list)
-    next_decoders: list["PodView"] = field(default_factory=list)  # Racks, and then the servers on standby.
+    pods: list["PodState"] = field(default_factory=list)  # Those that are answering and open.
+    decoders: list["PodState"] = field(default_factory=list)
+    light_pods: list["PodState"] = field(default_factory=list)  # The least occupied third.
+    light_decoders: list["PodState"] = field(default_factory=list)
+    decode_pool: list["PodState"] = field(default_factory=list)
+    next_decoders: list["PodState"] = field(default_factory=list)  # Racks, and then the servers on standby.
     has_prefill_pool: bool = False  # Whether enough servers only prefill for long prompts to be left to them.
     occupancy: float = 0.0
     idle: float = 1.0  # The share of its lanes with nothing to do.
@@ -63,14 +63,14 @@ class RegionView:
     usd_per_lane_s: float = 0.0  # A typical pod's here, all factors included.
     links: dict[str, LinkState] = field(default_factory=dict)  # Outbound.
     links_heard_s: float = float("-inf")
-    road: Road = field(default_factory=Road)
+    backpressure: RegionBackpressure = field(default_factory=RegionBackpressure)
 
 
 @dataclass(slots=True, eq=False)
-class PodView:
+class PodState:
     name: str
     number: int  # In the directory, and even: its host memory is the next. A new incarnation gets a new one.
-    region: RegionView
+    region: RegionState
     load: Load
     heard_s: float
     objectives: Objectives
@@ -78,11 +78,11 @@ class PodView:
     resynced_s: float = float("-inf")
     up: bool = True
     has_answered: bool = False  # Any offer of ours. If so, there are connections both ways.
-    partner: "PodView | None" = None  # Where its requests decode by preference, so that they share prefixes.
+    partner: "PodState | None" = None  # Where its requests decode by preference, so that they share prefixes.
     profile: Profile = field(init=False)
     base_usd_per_lane_s: float = 0.0
     is_server: bool = False  # It has one lane and can hand KV cache on, so it should do one job at a time.
-    duty: Duty = Duty.BOTH
+    current_role: CurrentRole = CurrentRole.BOTH
 
     # These start from the last report, and rise with what this scheduler has sent there since.
     occupancy: float = 0.0
@@ -109,7 +109,7 @@ class PodView:
         """What it adds to its region's mean occupancy."""
         if self.is_server:  # One refusal is a large share of one lane, so it counts only in the mean.
             return min(self.occupancy, _SERVER_MAX_OCCUPANCY) + _TURNED_AWAY_WEIGHT * self.load.turned_away
-        return min(self.occupancy, _MOST_OCCUPANCY)
+        return min(self.occupancy, _MAX_OCCUPANCY)
 
     @property
     def prefill_usd_per_s(self) -> float:
@@ -125,13 +125,13 @@ class PodView:
     @property
     def urgent_wait_s(self) -> float:
         """The wait of a prefill that is due within `URGENT_S`. It passes all that can wait longer."""
-        return self.wait_s - self.load.deferrable_s * self.load.pace / max(self.load.prefill_lanes, 1)
+        return self.wait_s - self.load.deferrable_s * self.load.slowdown / max(self.load.prefill_lanes, 1)
 
     @property
     def prefill_stretch(self) -> float:
         """How many times longer than on an idle lane a prefill takes there."""
         if self.load.prefill_lanes:
-            return self.load.pace
+            return self.load.slowdown
         room_s = self.objectives.decode_room_s(self.profile)
         spare_s = max((1 - self.decode_fill) * room_s, 0.002)
         return self.objectives.step_target_s / (spare_s + self.load.lent_s)
@@ -148,12 +148,12 @@ class PodView:
         else:
             self.occupancy += min(work_s / _QUEUE_SCALE_S, 1.0) * 2 / self.profile.lanes
 
-    def note_shortage(self, shortage: Shortage) -> None:
+    def note_decline(self, decline_reason: DeclineReason) -> None:
         """It declined, so until its next report it is fuller than it said."""
-        if shortage is Shortage.PREFILL:
+        if decline_reason is DeclineReason.PREFILL:
             self.slack_s = 0.0
             self.occupancy, self.wait_s = max(self.occupancy, 1.0) + 0.1, self.wait_s + 0.05
-        elif shortage in (Shortage.DECODE, Shortage.MEMORY):
+        elif decline_reason in (DeclineReason.DECODE, DeclineReason.MEMORY):
             self.decode_fill = max(self.decode_fill, 1.0 if self.is_server else 0.96)
 
     def add_stream(self, context_tokens: int) -> None:
@@ -167,14 +167,14 @@ class PodView:
         )
 
 
-class FleetView:
-    def __init__(self, fleet: Fleet, home: str) -> None:
+class ClusterState:
+    def __init__(self, fleet: Fleet, local: str) -> None:
         self.fleet = fleet
-        self.regions = {spec.name: RegionView(spec, fleet.rtt_s(home, spec.name)) for spec in fleet.regions}
-        self.home = self.regions[home]
-        self.pods: dict[str, PodView] = {}
-        self.by_number: dict[int, PodView] = {}
-        self.duties: Callable[[list[Load], float], dict[str, Duty]] = duties
+        self.regions = {spec.name: RegionState(spec, fleet.rtt_s(local, spec.name)) for spec in fleet.regions}
+        self.local = self.regions[local]
+        self.pods: dict[str, PodState] = {}
+        self.by_number: dict[int, PodState] = {}
+        self.current_roles: Callable[[list[Load], float], dict[str, CurrentRole]] = current_roles
         self.delay_factor = self.unit_factor = 1.0
         self.occupancy, self.idle = 0.0, 1.0  # Of the whole fleet, as far as it can be reached.
         profile = fleet.default_profile
@@ -182,11 +182,11 @@ class FleetView:
             (profile.memory_bytes + profile.host_memory_bytes) / profile.kv_bytes_per_token / BLOCK_TOKENS
         )
         pods = max(region.pods for region in fleet.regions)
-        self.directory = Directory(int(pods * min(pod_blocks, 400_000) * _KEYS_PER_BLOCK))
+        self.prefix_index = PrefixIndex(int(pods * min(pod_blocks, 400_000) * _KEYS_PER_BLOCK))
         self._last_number = 0
         self._pods_by_window: Counter[int] = Counter()  # So that no request has to look at every pod.
 
-    def report(self, region: RegionView, load: Load, now_s: float) -> PodView:
+    def report(self, region: RegionState, load: Load, now_s: float) -> PodState:
         pod = self.pods.get(load.pod)
         if pod is None or pod.load.incarnation != load.incarnation:
             pod = self._add(region, load, now_s)
@@ -196,7 +196,7 @@ class FleetView:
             self._pods_by_window[load.window_tokens] += 1
             self._pods_by_window[pod.load.window_tokens] -= 1
         pod.load, pod.heard_s, pod.up = load, now_s, True
-        queue_s = load.queued_s * load.pace / max(load.prefill_lanes, 1)
+        queue_s = load.queued_s * load.slowdown / max(load.prefill_lanes, 1)
         pod.decode_fill, pod.slack_s = load.decode_fill, load.slack_s
         if pod.is_server:
             pod.wait_s = load.next_lane_s + load.queued_s * pod.prefill_stretch
@@ -224,24 +224,24 @@ class FleetView:
         )  # A copy, because long prompts are checked on another thread.
         return min([MAX_CONTEXT_TOKENS, *[tokens for tokens, pods in windows if tokens and pods]])
 
-    def room_tokens(self, urgency: Urgency, now_s: float) -> dict[RegionView, float]:
+    def room_tokens(self, urgency: Urgency, now_s: float) -> dict[RegionState, float]:
         """The most that an offer may carry to each region whose road is jammed."""
-        rooms = {region: region.road.room_tokens(urgency, now_s) for region in self.regions.values()}
+        rooms = {region: region.backpressure.room_tokens(urgency, now_s) for region in self.regions.values()}
         return {region: tokens for region, tokens in rooms.items() if tokens < MAX_CONTEXT_TOKENS}
 
-    def answer_s(self, route: list[PodView]) -> float:
+    def answer_s(self, route: list[PodState]) -> float:
         """How long an offer's answer should take, if no link is jammed."""
-        regions = [self.home.spec.name, *[pod.region.spec.name for pod in route]]
+        regions = [self.local.spec.name, *[pod.region.spec.name for pod in route]]
         dialling_s = 0.0 if route[0].has_answered else _DIALLING_ROUND_TRIPS * route[0].region.rtt_s
         return dialling_s + sum([self.fleet.rtt_s(*hop) for hop in pairwise(regions)])
 
-    def drop(self, pod: PodView) -> None:
+    def drop(self, pod: PodState) -> None:
         """Its directory entries die with its number."""
         pod.up = False
         self._pods_by_window[pod.load.window_tokens] -= 1
         del self.pods[pod.name], self.by_number[pod.number], self.by_number[pod.number + 1]
 
-    def rank(self, region: RegionView, pods: list[PodView]) -> None:
+    def rank(self, region: RegionState, pods: list[PodState]) -> None:
         """Redraws a region's short lists and prices from all of its pods."""
         region.pods = usable = [pod for pod in pods if pod.up and pod.load.open]
         region.decoders = decoders = [pod for pod in usable if pod.load.decodes]
@@ -266,22 +266,24 @@ class FleetView:
             pod.partner = decoders[index % len(decoders)] if decoders else None
         self._weigh_regions()
 
-    def _split(self, region: RegionView) -> list[PodView]:
+    def _split(self, region: RegionState) -> list[PodState]:
         """Gives each server its duty, and lists the region's decoders. Returns the pods that should prefill."""
-        duty_of = self.duties([pod.load for pod in region.decoders if pod.is_server], region.prefill_idle)
-        servers = [self.pods[name] for name in duty_of]
-        for pod, duty in zip(servers, duty_of.values(), strict=True):
-            pod.duty = duty
+        current_role_of = self.current_roles(
+            [pod.load for pod in region.decoders if pod.is_server], region.prefill_idle
+        )
+        servers = [self.pods[name] for name in current_role_of]
+        for pod, current_role in zip(servers, current_role_of.values(), strict=True):
+            pod.current_role = current_role
         region.decoders = [pod for pod in region.decoders if not pod.is_server] + servers
-        both = [pod for pod in region.decoders if pod.duty is Duty.BOTH]
+        both = [pod for pod in region.decoders if pod.current_role is CurrentRole.BOTH]
         # The whole pool, since a server that has just joined would have its fabric swamped by all new streams.
-        region.decode_pool = pool = [pod for pod in servers if pod.duty is Duty.DECODE]
+        region.decode_pool = pool = [pod for pod in servers if pod.current_role is CurrentRole.DECODE]
         region.light_decoders = _lightest(both, "decode_usd_per_s") + pool
-        region.next_decoders = both + [pod for pod in servers if pod.duty is Duty.STANDBY]
-        prefillers = [pod for pod in region.pods if pod.duty is not Duty.DECODE]
+        region.next_decoders = both + [pod for pod in servers if pod.current_role is CurrentRole.STANDBY]
+        prefillers = [pod for pod in region.pods if pod.current_role is not CurrentRole.DECODE]
         is_idle = [not pod.wait_s for pod in prefillers if pod.is_server and not pod.load.streams]
         region.prefill_idle += _SMOOTHING * (sum(is_idle) / max(len(is_idle), 1) - region.prefill_idle)
-        region.has_prefill_pool = len(prefillers) > _LEAST_PREFILL_SERVERS
+        region.has_prefill_pool = len(prefillers) > _MIN_PREFILL_SERVERS
         return prefillers or region.pods
 
     def _weigh_regions(self) -> None:
@@ -299,19 +301,19 @@ class FleetView:
         for pod in self.pods.values():
             self._set_price(pod)
 
-    def _add(self, region: RegionView, load: Load, now_s: float) -> PodView:
+    def _add(self, region: RegionState, load: Load, now_s: float) -> PodState:
         if old := self.pods.get(load.pod):
             self.drop(old)
         while (number := self._last_number % (2**POD_BITS - 2) + 2) in self.by_number:
             self._last_number = number
         self._last_number = number
-        pod = PodView(load.pod, number, region, load, now_s, self.fleet.objectives)
+        pod = PodState(load.pod, number, region, load, now_s, self.fleet.objectives)
         self.pods[load.pod] = self.by_number[number] = self.by_number[number + 1] = pod
         self._pods_by_window[load.window_tokens] += 1
         self._set_profile(pod, load)
         return pod
 
-    def _set_profile(self, pod: PodView, load: Load) -> None:
+    def _set_profile(self, pod: PodState, load: Load) -> None:
         spec = pod.region.spec
         pod.profile = profile = self.fleet.profile_of(spec.name, "decode" if load.decodes else "prefill")
         pod.is_server = (
@@ -319,10 +321,10 @@ class FleetView:
             and load.transfers
             and pays_to_split(profile, pod.objectives, spec.planned_pods)
         )
-        pod.duty = Duty.PREFILL if pod.is_server else Duty.BOTH
+        pod.current_role = CurrentRole.PREFILL if pod.is_server else CurrentRole.BOTH
         self._set_price(pod)
 
-    def _set_price(self, pod: PodView) -> None:
+    def _set_price(self, pod: PodState) -> None:
         profile, spec = pod.profile, pod.region.spec
         usd_per_s = profile.spot_usd_per_hour * spec.spot_price_factor * pod.region.price_factor / 3600
         pod.base_usd_per_lane_s = usd_per_s / profile.lanes
@@ -332,5 +334,5 @@ def _bounded(factor: float) -> float:
     return min(max(factor, 0.05), 20.0)
 
 
-def _lightest(pods: list[PodView], measure: str) -> list[PodView]:
+def _lightest(pods: list[PodState], measure: str) -> list[PodState]:
     return sorted(pods, key=attrgetter(measure))[: max(len(pods) // 3, 2)]

@@ -11,13 +11,13 @@ from lanternfall.native import buckets
 
 # A table is usually under a third full. Past this many buckets (64 MB) it is left to run half full instead,
 # which loses a few keys in a hundred and cost no hits (journal/simulator-speed.md).
-_MOST_ROOMY_BUCKETS = 2**22
+_MAX_ROOMY_BUCKETS = 2**22
 
 
-class Directory:
+class PrefixIndex:
     def __init__(self, expected_keys: int) -> None:
         rows = 1 << max(expected_keys // 2, 1024).bit_length()
-        if rows > _MOST_ROOMY_BUCKETS:
+        if rows > _MAX_ROOMY_BUCKETS:
             rows //= 2
         self._table = np.zeros((rows, buckets.WAYS), np.uint32)
         self._added: buckets.Changes = []

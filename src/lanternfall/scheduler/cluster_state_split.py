@@ -30,7 +30,7 @@ _STANDBY_SHARE = 0.15  # Of the pool. In a burst it must grow by about this much
 _SHORT_QUEUE_S = 1.0  # A server with more prefill queued than this could not start decoding soon.
 
 
-class Duty(Enum):
+class CurrentRole(Enum):
     BOTH = auto()  # For a rack, which parts the jobs among its lanes, or a pod that cannot move KV cache.
     DECODE = auto()
     STANDBY = auto()
@@ -38,10 +38,10 @@ class Duty(Enum):
 
     @property
     def decodes(self) -> bool:
-        return self in (Duty.BOTH, Duty.DECODE)
+        return self in (CurrentRole.BOTH, CurrentRole.DECODE)
 
 
-def duties(loads: list[Load], idle: float) -> dict[str, Duty]:
+def current_roles(loads: list[Load], idle: float) -> dict[str, CurrentRole]:
     """For servers that can decode, in the order in which they take streams.
 
     `idle` is the share of the servers with no stream that have nothing to do.
@@ -52,7 +52,11 @@ def duties(loads: list[Load], idle: float) -> dict[str, Duty]:
     standby_end = size + ceil(size * _STANDBY_SHARE)
     ranked = sorted([(-load.decode_fill, load.queued_s > _SHORT_QUEUE_S, load.pod) for load in loads])
     return {
-        name: Duty.DECODE if place < size else Duty.STANDBY if place < standby_end else Duty.PREFILL
+        name: CurrentRole.DECODE
+        if place < size
+        else CurrentRole.STANDBY
+        if place < standby_end
+        else CurrentRole.PREFILL
         for place, (_, _, name) in enumerate(ranked)
     }
 

@@ -8,24 +8,24 @@ from collections import defaultdict
 
 from lanternfall.config.fleet import Fleet
 from lanternfall.protocol.control_messages import STATUS_INTERVAL_S
-from lanternfall.protocol.messages import Attach, Cancel, Declined, Granted, Move, Shortage, Urgency
+from lanternfall.protocol.messages import Attach, Cancel, Declined, DeclineReason, Granted, Migrate, Urgency
 from lanternfall.protocol.node import Node
 from lanternfall.protocol.request import Refusal
 from lanternfall.protocol.request_blocks import HASH_BYTES, TOKEN_BYTES, PrefixHasher, reusable_blocks
 from lanternfall.protocol.request_generation import DIVERGED, EngineFailure
-from lanternfall.scheduler.admission import Dominance, Standing
+from lanternfall.scheduler.admission import FairShareLimiter, QuotaStatus
 from lanternfall.scheduler.admission_fairness import Fairness
 from lanternfall.scheduler.admission_shedding import LoadShedder
-from lanternfall.scheduler.planner_backups import Backups
+from lanternfall.scheduler.planner_backups import ReplicaHolders
 from lanternfall.scheduler.planner_offers import offer_for, placement_of, with_prefill_on
 from lanternfall.scheduler.scoring_holdings import cached_tokens_of
-from lanternfall.scheduler.sequencer import Outlet
-from lanternfall.scheduler.stream import Stream, Trial
-from lanternfall.scheduler.stream_plan import LONG_CONTEXT_TOKENS, Need, Plan, Planner
-from lanternfall.scheduler.stream_tally import Tally
+from lanternfall.scheduler.sequencer import TokenSequencer
+from lanternfall.scheduler.stream import PendingOffer, Stream
+from lanternfall.scheduler.stream_plan import LONG_CONTEXT_TOKENS, Plan, Planner, RoutingRequest
+from lanternfall.scheduler.stream_tally import SchedulerCounters
 
-_MOST_OFFERS = 6
-_MOST_WAITS = 4
+_MAX_OFFERS = 6
+_MAX_WAITS = 4
 _PATIENT_OFFERS = 3  # Between two waits.
 _WAIT_S = 0.06
 # Only this many of the requests that wait to run late ask at once, so a long queue costs no more than a short one.
@@ -37,9 +37,9 @@ _MAX_RETRY_DEBT, _FORGIVEN_BY_A_GRANT, _DEBT_KEPT_EACH_SECOND = 40.0, 0.1, 0.95
 _SATURATED_LAG_S = 0.08  # An event loop this far behind has no time for retries either.
 _THROTTLED_OFFERS = 3  # Servers decline many offers even when they have room, so fewer would leave them idle.
 _ANSWER_S = 1.0  # Beyond the round trips, for an offer to be answered.
-_PATIENCE_S = 1.0  # For a running stream's next frame. It doubles with each failover, in case all are slow.
-_MOST_PATIENCE_S = 16.0
-_MOST_QUEUED_S = 20.0  # Work that can wait still has a due time, so that a lost attempt is noticed.
+_TIMEOUT_S = 1.0  # For a running stream's next frame. It doubles with each failover, in case all are slow.
+_MAX_TIMEOUT_S = 16.0
+_MAX_QUEUED_S = 20.0  # Work that can wait still has a due time, so that a lost attempt is noticed.
 # A scheduler that has just started, or just lost its last pod, may simply not have heard of the others yet.
 _AWAIT_NEWS_S = 3.0
 # The first token must beat its objective by a delivery interval, for which later tokens wait, and by this.
@@ -47,44 +47,46 @@ _AWAIT_NEWS_S = 3.0
 _DELIVERY_MARGIN_S = 0.005
 # A full pod starts each prefill at the last moment, so time lost in a busy scheduler must be set aside too.
 _LAGS_ON_THE_WAY = 2
-_MOST_LAG_MARGIN_S = 0.12
+_MAX_LAG_MARGIN_S = 0.12
 _SHORT_PROMPT_TOKENS = 2048
 RESUME_YIELDS_S = 2.0  # Long enough for word of a flood to come from the other schedulers.
 MAX_ENGINE_FAILURES = 7  # With no new token between them. The pauses add up to about three seconds.
 _ENGINE_BACKOFF_S = 0.05  # It doubles with each of those failures.
 
 
-class Placer:
-    backups_kind = Backups  # A subclass may name another.
+class Dispatcher:
+    replica_holders_kind = ReplicaHolders  # A subclass may name another.
 
-    def __init__(self, node: Node, planner: Planner, outlet: Outlet, tally: Tally) -> None:
-        self.fairness = Fairness(node.charter.fleet, node.port.rng)
-        self.shedder = LoadShedder(planner.view, tally, node.port.rng)
-        self._objectives = node.charter.fleet.objectives
+    def __init__(
+        self, node: Node, planner: Planner, sequencer: TokenSequencer, counters: SchedulerCounters
+    ) -> None:
+        self.fairness = Fairness(node.config.fleet, node.io.rng)
+        self.shedder = LoadShedder(planner.cluster_state, counters, node.io.rng)
+        self._objectives = node.config.fleet.objectives
         self._retry_debt: defaultdict[str, float] = defaultdict(float)  # By tenant.
-        self.dominance = Dominance(node, planner.view, outlet)
-        self._port, self.planner, self._view = node.port, planner, planner.view
-        self._outlet, self._tally = outlet, tally
-        self.backups = self.backups_kind(planner.view, node.port)
-        self._hasher = PrefixHasher(node.charter.secret)
-        self._serial = node.port.rng.randrange(1, 2**31)
+        self.fair_share = FairShareLimiter(node, planner.cluster_state, sequencer)
+        self._io, self.planner, self._cluster_state = node.io, planner, planner.cluster_state
+        self._sequencer, self._counters = sequencer, counters
+        self.replica_holders = self.replica_holders_kind(planner.cluster_state, node.io)
+        self._hasher = PrefixHasher(node.config.secret)
+        self._serial = node.io.rng.randrange(1, 2**31)
         self._late_queue: dict[Stream, None] = {}  # Oldest first. A timer runs while it is not empty.
         self._expired_s = float("-inf")  # When one of those was last refused.
         self.lag_s = 0.0  # The longest that this process has lately kept an event waiting.
-        self.had_pods_s = node.port.now_s()  # When it last knew of a pod in service, or else when it started.
-        node.handlers |= {Granted: self._on_granted, Move: self._on_move}
+        self.had_pods_s = node.io.now_s()  # When it last knew of a pod in service, or else when it started.
+        node.handlers |= {Granted: self._on_granted, Migrate: self._on_migrate}
 
     def reconfigure(self, fleet: Fleet) -> None:
         self._objectives = fleet.objectives
         self.fairness.reconfigure(fleet)
-        self.dominance.reconfigure(fleet)
-        self.backups.min_tokens = fleet.objectives.replicate_from_tokens
+        self.fair_share.reconfigure(fleet)
+        self.replica_holders.min_tokens = fleet.objectives.replicate_from_tokens
 
     def review(self) -> None:
         """Called each second."""
         self.shedder.review()
         self.fairness.review()
-        self.dominance.review()
+        self.fair_share.review()
         debts = {
             tenant: debt * _DEBT_KEPT_EACH_SECOND for tenant, debt in self._retry_debt.items() if debt > 1
         }
@@ -95,51 +97,53 @@ class Placer:
         request = stream.request
         tokens = len(request.tokens) // TOKEN_BYTES
         is_rationed = self.fairness.note_asked(request.tenant, tokens)
-        self.dominance.note_asked(request.tenant)
+        self.fair_share.note_asked(request.tenant)
         if self.has_pods() and self.shedder.sheds(request):
             self.refuse(stream, is_shed=True)
             return
         if is_rationed and (not self.shedder.is_coping or self.fairness.is_flooding(request.tenant)):
-            cold_tokens = tokens - cached_tokens_of(self._view, request)
-            stream.held_back = self.fairness.holds_back(request.tenant, cold_tokens)
-        if (standing := self.dominance.standing(request.tenant)) is Standing.DOMINANT:
-            cached_tokens = cached_tokens_of(self._view, request)
-            prefill_s = self._view.fleet.default_profile.work_s(tokens - cached_tokens, cached_tokens)
-            standing = self.dominance.standing(request.tenant, prefill_s)
+            cold_tokens = tokens - cached_tokens_of(self._cluster_state, request)
+            stream.throttled = self.fairness.holds_back(request.tenant, cold_tokens)
+        if (quota_status := self.fair_share.quota_status(request.tenant)) is QuotaStatus.DOMINANT:
+            cached_tokens = cached_tokens_of(self._cluster_state, request)
+            prefill_s = self._cluster_state.fleet.default_profile.work_s(
+                tokens - cached_tokens, cached_tokens
+            )
+            quota_status = self.fair_share.quota_status(request.tenant, prefill_s)
         # A short prefill commits no lane for long, so where either is at work, its finer choice stands.
         is_rationed |= self.shedder.is_coping
-        if standing is Standing.DOMINANT and not (is_rationed and tokens <= _SHORT_PROMPT_TOKENS):
-            stream.held_back = True
-        if standing is Standing.FULL:
+        if quota_status is QuotaStatus.DOMINANT and not (is_rationed and tokens <= _SHORT_PROMPT_TOKENS):
+            stream.throttled = True
+        if quota_status is QuotaStatus.FULL:
             self.refuse(stream)
         else:
             stream.patient_until_s = request.arrived_s + self._wait_for_holder_s(stream, tokens)
             self.place(stream)
 
     def place(self, stream: Stream) -> None:
-        if not self._outlet.holds(stream) or stream.trial or stream.live:
+        if not self._sequencer.holds(stream) or stream.pending or stream.live:
             return
-        now_s = self._port.now_s()
+        now_s = self._io.now_s()
         urgency, due_s = self._terms(stream, now_s)
         may_start = True
         if stream.silent_until:
-            self._outlet.restore(stream)
+            self._sequencer.restore(stream)
         if urgency is Urgency.RECOVERY and stream.request.resume and not stream.was_granted:
-            standing = self.dominance.standing(stream.request.tenant)
-            urgency, due_s = self._terms_of_resume(stream, standing, now_s)
-            may_start = standing is not Standing.FULL
+            quota_status = self.fair_share.quota_status(stream.request.tenant)
+            urgency, due_s = self._terms_of_resume(stream, quota_status, now_s)
+            may_start = quota_status is not QuotaStatus.FULL
         if may_start and self._offer(stream, urgency, due_s, now_s):
             return
         if stream.accepted:
             stream.avoid.clear()
-            self._wait(stream, now_s + _WAIT_S * min(1.5**stream.waits, 8) * (0.5 + self._port.rng.random()))
+            self._wait(stream, now_s + _WAIT_S * min(1.5**stream.waits, 8) * (0.5 + self._io.rng.random()))
         elif self._awaits_news():
             self._wait(stream, now_s + 0.2)
         elif self._is_patient(stream):
             self._wait_patiently(stream)
         elif self._is_throttled(stream) and stream.waits:
             self._settle_for_less(stream)
-        elif stream.waits < _MOST_WAITS and not stream.gave_up_on_good and due_s - now_s > 3 * _WAIT_S:
+        elif stream.waits < _MAX_WAITS and not stream.missed_slo and due_s - now_s > 3 * _WAIT_S:
             stream.avoid.clear()
             self._wait(stream, now_s + max(_WAIT_S, (due_s - now_s) / 20))
         else:
@@ -147,34 +151,34 @@ class Placer:
 
     def reattach(self, stream: Stream, decode_pod: str) -> None:
         """A resume: asks the pod that was decoding for what it has."""
-        self.dominance.note_asked(stream.request.tenant)
-        pod = self._view.pods.get(decode_pod)
+        self.fair_share.note_asked(stream.request.tenant)
+        pod = self._cluster_state.pods.get(decode_pod)
         if pod is None or not pod.up:
             self.place(stream)
             return
         stream.live, stream.pods = self._next_attempt(stream), (decode_pod,)
-        self._port.send(decode_pod, Attach(stream.live, stream.request.id, 0, claim=True))
-        self._outlet.listen_to(stream, stream.live, _PATIENCE_S)
-        self._outlet.expect_by(stream, self._port.now_s() + _ANSWER_S / 2 + pod.region.rtt_s)
+        self._io.send(decode_pod, Attach(stream.live, stream.request.id, 0, claim=True))
+        self._sequencer.listen_to(stream, stream.live, _TIMEOUT_S)
+        self._sequencer.expect_by(stream, self._io.now_s() + _ANSWER_S / 2 + pod.region.rtt_s)
 
     def fail_over(self, stream: Stream, blame: str | None) -> None:
         """Gives up whatever the stream has, and tries again."""
         stream.failovers += stream.accepted
-        self._tally.failovers += stream.accepted
+        self._counters.failovers += stream.accepted
         self.abandon(stream)
-        self.backups.recall(stream)
+        self.replica_holders.recall(stream)
         if blame:
             stream.avoid.add(blame)
         self._retry(stream)
 
     def abandon(self, stream: Stream) -> None:
-        self._drop_trial(stream)
+        self._drop_pending(stream)
         if stream.live:
             # Once tokens flow only the decode pod holds anything; before that, it passes the word on.
-            self._port.send(stream.pods[0], Cancel(stream.live))
+            self._io.send(stream.pods[0], Cancel(stream.live))
         stream.live, stream.replaced, stream.pods = 0, 0, ()
-        self._outlet.listen_to(stream, 0, 0.0)
-        self._outlet.expect_by(stream, float("inf"))
+        self._sequencer.listen_to(stream, 0, 0.0)
+        self._sequencer.expect_by(stream, float("inf"))
 
     def _wait_for_holder_s(self, stream: Stream, tokens: int) -> float:
         """How long a long context that is mostly cached on a server may wait for room near there.
@@ -182,10 +186,10 @@ class Placer:
         That is as long as computing it from nothing would take, but at most half of its slack. A cold prompt is not
         so patient, since it would then take the room of many cheaper requests.
         """
-        profile, request = self._view.fleet.default_profile, stream.request
-        if profile.lanes > 1 or tokens < LONG_CONTEXT_TOKENS or request.flex or stream.held_back:
+        profile, request = self._cluster_state.fleet.default_profile, stream.request
+        if profile.lanes > 1 or tokens < LONG_CONTEXT_TOKENS or request.flex or stream.throttled:
             return 0.0
-        cached_tokens = cached_tokens_of(self._view, request)
+        cached_tokens = cached_tokens_of(self._cluster_state, request)
         if cached_tokens < max(LONG_CONTEXT_TOKENS, tokens / 2):
             return 0.0
         cold_s = profile.prefill_s(tokens)
@@ -193,14 +197,14 @@ class Placer:
 
     def _is_patient(self, stream: Stream) -> bool:
         """Even in an overload, since it is cheap to serve and dear to refuse; but not in a saturated scheduler."""
-        is_waiting = not stream.accepted and self._port.now_s() < stream.patient_until_s
+        is_waiting = not stream.accepted and self._io.now_s() < stream.patient_until_s
         return is_waiting and self.lag_s <= _SATURATED_LAG_S
 
     def _wait_patiently(self, stream: Stream) -> None:
         """Until the pods have reported again."""
         stream.avoid.clear()
-        self._port.call_at(
-            min(self._port.now_s() + STATUS_INTERVAL_S, stream.patient_until_s), self.place, stream
+        self._io.call_at(
+            min(self._io.now_s() + STATUS_INTERVAL_S, stream.patient_until_s), self.place, stream
         )
 
     def _terms(self, stream: Stream, now_s: float) -> tuple[Urgency, float]:
@@ -210,21 +214,23 @@ class Placer:
             stream.accepted
         ):  # Flex work too, or in an overload new requests would keep it out until its deadline.
             return Urgency.RECOVERY, request.deadline_s
-        reply_s = self._tally.expected_output_tokens(request) * self._objectives.tpot_s
+        reply_s = self._counters.expected_output_tokens(request) * self._objectives.tpot_s
         left_s = request.deadline_s - now_s
-        if request.flex or stream.gave_up_on_good:
-            longest_s = _MOST_QUEUED_S + stream.limit_s - request.arrived_s
+        if request.flex or stream.missed_slo:
+            longest_s = _MAX_QUEUED_S + stream.limit_s - request.arrived_s
             due_s = now_s + min(max(left_s - reply_s, left_s / 2) * 0.8, longest_s)
         else:
-            lag_margin_s = min(_LAGS_ON_THE_WAY * self.lag_s, _MOST_LAG_MARGIN_S)
+            lag_margin_s = min(_LAGS_ON_THE_WAY * self.lag_s, _MAX_LAG_MARGIN_S)
             margin_s = self._objectives.delivery_interval_s + _DELIVERY_MARGIN_S + lag_margin_s
             due_s = min(stream.limit_s - margin_s, request.deadline_s)
         if self._is_starving(stream, now_s):  # A pod may not keep it waiting for longer than we would.
             return Urgency.NEW, min(due_s, stream.wait_until_s + stream.limit_s - request.arrived_s)
-        is_thrifty = stream.gave_up_on_good or stream.held_back
-        return Urgency.THRIFTY if is_thrifty else Urgency.NEW, due_s
+        is_best_effort = stream.missed_slo or stream.throttled
+        return Urgency.BEST_EFFORT if is_best_effort else Urgency.NEW, due_s
 
-    def _terms_of_resume(self, stream: Stream, standing: Standing, now_s: float) -> tuple[Urgency, float]:
+    def _terms_of_resume(
+        self, stream: Stream, quota_status: QuotaStatus, now_s: float
+    ) -> tuple[Urgency, float]:
         """A client can hang up and resume at will, so that must not put its work ahead of other tenants'.
 
         It asks as a new request would, and waits where that would be refused. Only a tenant that has stayed
@@ -232,17 +238,17 @@ class Placer:
         """
         request = stream.request
         due_s = now_s + stream.limit_s - request.arrived_s
-        if standing in (Standing.DOMINANT, Standing.FULL):
+        if quota_status in (QuotaStatus.DOMINANT, QuotaStatus.FULL):
             stream.yields_until_s = now_s + RESUME_YIELDS_S
-            return Urgency.THRIFTY, due_s
-        if standing is Standing.WITHIN_SHARE and now_s < stream.yields_until_s:
+            return Urgency.BEST_EFFORT, due_s
+        if quota_status is QuotaStatus.WITHIN_SHARE and now_s < stream.yields_until_s:
             return Urgency.NEW, due_s
         return Urgency.RECOVERY, request.deadline_s
 
     def _offer(self, stream: Stream, urgency: Urgency, due_s: float, now_s: float) -> bool:
         """False if there was no plan, and the stream is still waiting for one."""
         request = stream.request
-        so_far = self._outlet.reply(stream) if stream.accepted else b""
+        so_far = self._sequencer.reply(stream) if stream.accepted else b""
         # A reply that cannot be continued is made again from its prompt, and `so_far` only checks it.
         given = so_far if request.sampling is None or request.sampling.can_continue else b""
         hashes = (
@@ -252,158 +258,164 @@ class Placer:
         )
         length = (len(request.tokens) + len(given)) // TOKEN_BYTES
         reusable = hashes[: reusable_blocks(length) * HASH_BYTES]
-        output_tokens = self._tally.expected_output_tokens(request)
+        output_tokens = self._counters.expected_output_tokens(request)
         if stream.hedge and request.sampling:  # The same engine would be no quicker with a second attempt.
             stream.avoid.add(stream.hedge.pods[0])
-        need = Need(request, length, reusable, due_s - now_s, urgency, stream.avoid, output_tokens, now_s)
-        need.room_tokens = self._view.room_tokens(urgency, now_s)
-        need.can_wait = self._is_patient(stream)
-        plan = self._plan(stream, need)
+        routing = RoutingRequest(
+            request, length, reusable, due_s - now_s, urgency, stream.avoid, output_tokens, now_s
+        )
+        routing.room_tokens = self._cluster_state.room_tokens(urgency, now_s)
+        routing.can_wait = self._is_patient(stream)
+        plan = self._plan(stream, routing)
         if plan is None:
             return False
-        if urgency <= Urgency.MOVE:
+        if urgency <= Urgency.MIGRATE:
             due_s = now_s + plan.predicted_s + _ANSWER_S / 2
-        self.backups.protect(plan, length)
-        trial = stream.trial = Trial(self._next_attempt(stream), plan, urgency, length, due_s)
+        self.replica_holders.protect(plan, length)
+        pending = stream.pending = PendingOffer(self._next_attempt(stream), plan, urgency, length, due_s)
         stream.offers += 1
-        stream.patient_offers += need.can_wait
-        self._tally.offers += 1
-        route = [self._view.pods[leg.pod] for leg in plan.route]
+        stream.patient_offers += routing.can_wait
+        self._counters.offers += 1
+        route = [self._cluster_state.pods[hop.pod] for hop in plan.route]
         rtts_s = [pod.region.rtt_s for pod in route]
         due_in_s = due_s - now_s - rtts_s[0] - 2 * self._objectives.step_target_s
-        name, patience_s = self._port.me.name, self.patience_s(stream)
+        name, timeout_s = self._io.me.name, self.timeout_s(stream)
         offer = offer_for(
             stream,
-            trial,
+            pending,
             name,
             so_far,
             hashes,
             due_in_s=due_in_s,
             rtt_s=rtts_s[0],
-            patience_s=patience_s,
+            timeout_s=timeout_s,
             now_s=now_s,
         )
-        self._port.send(plan.route[0].pod, offer)
-        if (region := route[0].region) is not self._view.home:
-            answer_s = self._view.answer_s(route) + self.lag_s
-            region.road.note_offer(trial.attempt, urgency, answer_s, now_s, len(offer.tokens) // TOKEN_BYTES)
+        self._io.send(plan.route[0].pod, offer)
+        if (region := route[0].region) is not self._cluster_state.local:
+            answer_s = self._cluster_state.answer_s(route) + self.lag_s
+            region.backpressure.note_offer(
+                pending.attempt, urgency, answer_s, now_s, len(offer.tokens) // TOKEN_BYTES
+            )
         if not stream.live:
-            self._outlet.expect_by(stream, now_s + patience_s + 2 * sum(rtts_s))
+            self._sequencer.expect_by(stream, now_s + timeout_s + 2 * sum(rtts_s))
         return True
 
-    def _plan(self, stream: Stream, need: Need) -> Plan | None:
-        if need.urgency is Urgency.MOVE and (leaving := self._view.pods.get(stream.pods[0])):
-            return self.planner.plan_move(need, leaving, stream.live)
-        return self.planner.plan(need)
+    def _plan(self, stream: Stream, routing: RoutingRequest) -> Plan | None:
+        if routing.urgency is Urgency.MIGRATE and (leaving := self._cluster_state.pods.get(stream.pods[0])):
+            return self.planner.plan_migration(routing, leaving, stream.live)
+        return self.planner.plan(routing)
 
     def _on_granted(self, sender: str, granted: Granted) -> None:
         self._time_answer(sender, granted.attempt)
-        stream = self._outlet.find(granted.attempt)
-        if not stream or not stream.trial or stream.trial.attempt != granted.attempt:
+        stream = self._sequencer.find(granted.attempt)
+        if not stream or not stream.pending or stream.pending.attempt != granted.attempt:
             if not stream or stream.live != granted.attempt:
-                self._port.send(sender, Cancel(granted.attempt))
+                self._io.send(sender, Cancel(granted.attempt))
             return
-        trial, now_s = stream.trial, self._port.now_s()
-        if granted.prefill_pod and len(trial.plan.route) > 1:
-            trial.plan = with_prefill_on(trial.plan, granted.prefill_pod)
-        if stream.live and not trial.plan.route[-1].takes_over:
-            self._port.send(stream.pods[0], Cancel(stream.live))
-        stream.replaced, stream.live, stream.trial, stream.waits = stream.live, trial.attempt, None, 0
-        stream.pods = tuple([leg.pod for leg in trial.plan.route])
-        stream.backup = trial.plan.backup
-        stream.context_made = trial.context_tokens - len(stream.request.tokens) // TOKEN_BYTES
+        pending, now_s = stream.pending, self._io.now_s()
+        if granted.prefill_pod and len(pending.plan.route) > 1:
+            pending.plan = with_prefill_on(pending.plan, granted.prefill_pod)
+        if stream.live and not pending.plan.route[-1].takes_over:
+            self._io.send(stream.pods[0], Cancel(stream.live))
+        stream.replaced, stream.live, stream.pending, stream.waits = stream.live, pending.attempt, None, 0
+        stream.pods = tuple([hop.pod for hop in pending.plan.route])
+        stream.replica_holder = pending.plan.replica_holder
+        stream.context_made = pending.context_tokens - len(stream.request.tokens) // TOKEN_BYTES
         stream.avoid.clear()
-        patience_s = self.patience_s(stream)
-        self._outlet.listen_to(stream, 0 if stream.hedge else trial.attempt, patience_s)
-        self._outlet.expect_by(stream, max(trial.due_s, now_s + 1.5 * granted.ready_in_s) + patience_s)
-        placement = placement_of(trial, granted, stream.offers)
+        timeout_s = self.timeout_s(stream)
+        self._sequencer.listen_to(stream, 0 if stream.hedge else pending.attempt, timeout_s)
+        self._sequencer.expect_by(stream, max(pending.due_s, now_s + 1.5 * granted.ready_in_s) + timeout_s)
+        placement = placement_of(pending, granted, stream.offers)
         stream.was_granted = True
-        if trial.urgency is not Urgency.MOVE:
-            self.dominance.note_granted(stream.request.tenant, trial.context_tokens, granted.cached_tokens)
+        if pending.urgency is not Urgency.MIGRATE:
+            self.fair_share.note_granted(stream.request.tenant, pending.context_tokens, granted.cached_tokens)
         if stream.hedge:
             stream.hedge.placement, stream.hedge.cached_tokens = placement, None
         else:
-            self._outlet.door.placed(stream.request, placement)
-        if not stream.accepted and self._outlet.holds(stream):
+            self._sequencer.api_server.placed(stream.request, placement)
+        if not stream.accepted and self._sequencer.holds(stream):
             stream.accepted = True
             tenant = stream.request.tenant
             self._retry_debt[tenant] = max(self._retry_debt[tenant] - _FORGIVEN_BY_A_GRANT, 0.0)
-            decode = self._view.pods.get(sender)
-            self._tally.note_accepted(
-                trial.context_tokens, placement, bool(decode and decode.region is not self._view.home)
+            decode = self._cluster_state.pods.get(sender)
+            self._counters.note_accepted(
+                pending.context_tokens,
+                placement,
+                bool(decode and decode.region is not self._cluster_state.local),
             )
-            self._outlet.door.accepted(stream.request, stream.slot)
+            self._sequencer.api_server.accepted(stream.request, stream.slot)
 
     def on_declined(self, sender: str, declined: Declined) -> None:
         self._time_answer(sender, declined.attempt)
-        stream = self._outlet.find(declined.attempt)
+        stream = self._sequencer.find(declined.attempt)
         if not stream:
             return
-        is_pending = stream.trial is not None and stream.trial.attempt == declined.attempt
+        is_pending = stream.pending is not None and stream.pending.attempt == declined.attempt
         if declined.failure and (stream.live == declined.attempt or (is_pending and not stream.live)):
             self._on_engine_failure(stream, declined.pod, declined.failure)
-        elif stream.trial and is_pending:
-            trial, stream.trial = stream.trial, None
-            self._learn(stream, trial, declined)
+        elif stream.pending and is_pending:
+            pending, stream.pending = stream.pending, None
+            self._learn(stream, pending, declined)
             if not stream.live:
-                self._outlet.expect_by(stream, float("inf"))
+                self._sequencer.expect_by(stream, float("inf"))
                 self._retry(stream)
         elif stream.live == declined.attempt:
-            self._tally.declines[declined.shortage] += 1
+            self._counters.declines[declined.decline_reason] += 1
             # A revoked transfer left whole blocks at the decode pod, which is no worse a choice for it.
             self.fail_over(stream, None if declined.pod == stream.pods[0] else declined.pod)
 
     def _on_engine_failure(self, stream: Stream, pod: str, failure: EngineFailure) -> None:
         """Passes a permanent failure on. Others are retried a few times, elsewhere if possible, with backoff."""
-        self._tally.declines[Shortage.BROKEN] += 1
-        if (position := self._outlet.position(stream)) > stream.failed_at_position:
+        self._counters.declines[DeclineReason.BROKEN] += 1
+        if (position := self._sequencer.position(stream)) > stream.failed_at_position:
             stream.failed_at_position, stream.engine_failures = position, 0
         stream.engine_failures += 1
         self.abandon(stream)
-        if failure == DIVERGED and not self._outlet.door.has_sent_tokens(stream.request):
-            self._outlet.start_afresh(stream)
+        if failure == DIVERGED and not self._sequencer.api_server.has_sent_tokens(stream.request):
+            self._sequencer.start_afresh(stream)
             stream.failed_at_position = stream.engine_failures = 0
             self.fail_over(stream, None)
             return
         if failure.is_permanent or stream.engine_failures >= MAX_ENGINE_FAILURES:
-            self._outlet.remove(stream)
-            self._outlet.door.failed(stream.request, failure)
+            self._sequencer.remove(stream)
+            self._sequencer.api_server.failed(stream.request, failure)
             return
         stream.engine_failure = failure
         stream.failovers += stream.accepted
-        self._tally.failovers += stream.accepted
+        self._counters.failovers += stream.accepted
         stream.avoid.add(pod)
-        pause_s = _ENGINE_BACKOFF_S * 2 ** (stream.engine_failures - 1) * (0.5 + self._port.rng.random())
-        self._port.call_at(self._port.now_s() + pause_s, self.place, stream)
+        pause_s = _ENGINE_BACKOFF_S * 2 ** (stream.engine_failures - 1) * (0.5 + self._io.rng.random())
+        self._io.call_at(self._io.now_s() + pause_s, self.place, stream)
 
     def _time_answer(self, sender: str, attempt: int) -> None:
-        if pod := self._view.pods.get(sender):
+        if pod := self._cluster_state.pods.get(sender):
             pod.has_answered = True
-            pod.region.road.note_answer(attempt, self._port.now_s())
+            pod.region.backpressure.note_answer(attempt, self._io.now_s())
 
-    def _learn(self, stream: Stream, trial: Trial, declined: Declined) -> None:
+    def _learn(self, stream: Stream, pending: PendingOffer, declined: Declined) -> None:
         """A refusal carries the truth, which this scheduler's other requests should not have to ask for."""
-        self._tally.declines[declined.shortage] += 1
-        pod = self._view.pods.get(declined.pod)
-        if pod and declined.shortage is Shortage.STALE and trial.urgency is not Urgency.MOVE:
+        self._counters.declines[declined.decline_reason] += 1
+        pod = self._cluster_state.pods.get(declined.pod)
+        if pod and declined.decline_reason is DeclineReason.STALE and pending.urgency is not Urgency.MIGRATE:
             request = stream.request
             hashes = self._hasher.extend(
-                request.root, request.hashes, bytes(request.tokens) + self._outlet.reply(stream)
+                request.root, request.hashes, bytes(request.tokens) + self._sequencer.reply(stream)
             )
             if gone := hashes[declined.hit_blocks * HASH_BYTES :]:
-                self._view.directory.forget(pod.number, gone)
-                self._view.directory.forget(pod.number + 1, gone)
+                self._cluster_state.prefix_index.forget(pod.number, gone)
+                self._cluster_state.prefix_index.forget(pod.number + 1, gone)
             return
         stream.avoid.add(declined.pod)
-        if pod and trial.urgency is not Urgency.THRIFTY:
-            pod.note_shortage(declined.shortage)
+        if pod and pending.urgency is not Urgency.BEST_EFFORT:
+            pod.note_decline(declined.decline_reason)
 
     def _retry(self, stream: Stream) -> None:
         if stream.accepted:
             stream.waits += 1
             # On the next turn, so that a thousand failovers do not hold up the tokens of other streams.
-            self._port.call_at(
-                self._port.now_s() + (0 if stream.waits < _MOST_OFFERS else _WAIT_S), self.place, stream
+            self._io.call_at(
+                self._io.now_s() + (0 if stream.waits < _MAX_OFFERS else _WAIT_S), self.place, stream
             )
         elif self._is_patient(stream) and not stream.offers % _PATIENT_OFFERS:
             self._wait_patiently(stream)
@@ -420,37 +432,37 @@ class Placer:
         tenant, fairness = stream.request.tenant, self.fairness
         if self._retry_debt[tenant] <= _MAX_RETRY_DEBT / 2 or stream.request.flex:
             return False
-        return stream.held_back or not (fairness.is_rationed(tenant) and fairness.is_flooding(tenant))
+        return stream.throttled or not (fairness.is_rationed(tenant) and fairness.is_flooding(tenant))
 
     def _max_offers(self, stream: Stream) -> int:
-        return _THROTTLED_OFFERS if self._is_throttled(stream) else _MOST_OFFERS + 2 * stream.gave_up_on_good
+        return _THROTTLED_OFFERS if self._is_throttled(stream) else _MAX_OFFERS + 2 * stream.missed_slo
 
     def _wait(self, stream: Stream, until_s: float) -> None:
         stream.waits = min(stream.waits + 1, 100)
-        self._port.call_at(until_s, self.place, stream)
+        self._io.call_at(until_s, self.place, stream)
 
     def _settle_for_less(self, stream: Stream) -> None:
         """It cannot be good. It may still run late where that harms nobody; otherwise it is refused."""
-        is_first_time, stream.gave_up_on_good = not stream.gave_up_on_good, True
+        is_first_time, stream.missed_slo = not stream.missed_slo, True
         if is_first_time and not self._is_in_debt(stream):
             stream.avoid.clear()
             self.place(stream)
         elif self._may_wait_late(stream):
             if not self._late_queue:
-                self._port.call_at(self._port.now_s() + _LATE_RETRY_S, self._serve_late_queue)
+                self._io.call_at(self._io.now_s() + _LATE_RETRY_S, self._serve_late_queue)
             self._late_queue[stream] = None
         else:
             if stream in self._late_queue:
-                self._expired_s = self._port.now_s()
+                self._expired_s = self._io.now_s()
             tenant = stream.request.tenant
             self._retry_debt[tenant] = min(self._retry_debt[tenant] + 1, _MAX_RETRY_DEBT)
-            is_dominant = stream.held_back and self.dominance.standing(tenant) is Standing.DOMINANT
+            is_dominant = stream.throttled and self.fair_share.quota_status(tenant) is QuotaStatus.DOMINANT
             self.shedder.note_no_room(stream.request, was_best_effort=is_dominant or stream.request.flex)
-            self.refuse(stream, is_stranded=not stream.held_back)
+            self.refuse(stream, is_stranded=not stream.throttled)
 
     def _may_wait_late(self, stream: Stream) -> bool:
-        is_only_busy = not (stream.held_back or stream.engine_failure) and self.has_pods()
-        return is_only_busy and self._port.now_s() < stream.wait_until_s
+        is_only_busy = not (stream.throttled or stream.engine_failure) and self.has_pods()
+        return is_only_busy and self._io.now_s() < stream.wait_until_s
 
     def _is_starving(self, stream: Stream, now_s: float) -> bool:
         """Whether it has waited so long that it no longer gives way to requests that can be on time.
@@ -464,19 +476,19 @@ class Placer:
 
     def waiting_prefill_s(self) -> float:
         """No pod knows of this work, and it is not refused, so nothing else would show it to the sizer."""
-        profile = self._view.fleet.default_profile
+        profile = self._cluster_state.fleet.default_profile
         return sum([profile.work_s(len(each.request.tokens) // TOKEN_BYTES, 0) for each in self._late_queue])
 
     def _serve_late_queue(self) -> None:
         """The oldest ask again, and so do those whose time is up, for the last time."""
-        now_s = self._port.now_s()
+        now_s = self._io.now_s()
         # One that an engine has failed has a timer of its own.
         queue = [
-            s for s in self._late_queue if self._outlet.holds(s) and not (s.accepted or s.engine_failure)
+            s for s in self._late_queue if self._sequencer.holds(s) and not (s.accepted or s.engine_failure)
         ]
         self._late_queue = dict.fromkeys(queue)
         if queue:
-            self._port.call_at(now_s + _LATE_RETRY_S, self._serve_late_queue)
+            self._io.call_at(now_s + _LATE_RETRY_S, self._serve_late_queue)
         for number, stream in enumerate(() if self._awaits_news() else queue):
             if number < _LATE_TRIES or now_s >= stream.wait_until_s:
                 stream.avoid.clear()
@@ -485,39 +497,39 @@ class Placer:
     def refuse(self, stream: Stream, *, is_stranded: bool = False, is_shed: bool = False) -> None:
         self.fairness.note_refused(is_stranded=is_stranded and not self.shedder.is_coping)
         self.abandon(stream)
-        self._outlet.remove(stream)
-        self._tally.refused += 1
-        self._tally.shed += is_shed
+        self._sequencer.remove(stream)
+        self._counters.refused += 1
+        self._counters.shed += is_shed
         if stream.engine_failure:  # To say that the fleet is busy would hide the reason.
-            self._outlet.door.failed(stream.request, stream.engine_failure)
+            self._sequencer.api_server.failed(stream.request, stream.engine_failure)
         else:
             why = Refusal.SHED if is_shed else Refusal.BUSY if self.has_pods() else Refusal.NO_PODS
-            self._outlet.door.refused(stream.request, why)
+            self._sequencer.api_server.refused(stream.request, why)
 
     def has_pods(self) -> bool:
-        return any(pod.up for region in self._view.regions.values() for pod in region.decoders)
+        return any(pod.up for region in self._cluster_state.regions.values() for pod in region.decoders)
 
     def _awaits_news(self) -> bool:
-        return not self.has_pods() and self._port.now_s() < self.had_pods_s + _AWAIT_NEWS_S
+        return not self.has_pods() and self._io.now_s() < self.had_pods_s + _AWAIT_NEWS_S
 
-    def _on_move(self, sender: str, move: Move) -> None:
-        now_s = self._port.now_s()
-        for attempt in move.attempts:
-            stream = self._outlet.find(attempt)
+    def _on_migrate(self, sender: str, migrate: Migrate) -> None:
+        now_s = self._io.now_s()
+        for attempt in migrate.attempts:
+            stream = self._sequencer.find(attempt)
             if stream and stream.live == attempt:
-                self._drop_trial(stream)  # The pod asks again only if the last try came to nothing.
+                self._drop_pending(stream)  # The pod asks again only if the last try came to nothing.
                 stream.avoid = {sender}
-                self._offer(stream, Urgency.MOVE, stream.request.deadline_s, now_s)
+                self._offer(stream, Urgency.MIGRATE, stream.request.deadline_s, now_s)
 
-    def _drop_trial(self, stream: Stream) -> None:
-        if stream.trial:
-            self._port.send(stream.trial.plan.route[0].pod, Cancel(stream.trial.attempt))
-            stream.trial = None
+    def _drop_pending(self, stream: Stream) -> None:
+        if stream.pending:
+            self._io.send(stream.pending.plan.route[0].pod, Cancel(stream.pending.attempt))
+            stream.pending = None
 
-    def patience_s(self, stream: Stream) -> float:
+    def timeout_s(self, stream: Stream) -> float:
         frame_gap_s = self._objectives.delivery_interval_s + self._objectives.tpot_s
-        first_s = max(_PATIENCE_S, 2 * frame_gap_s)
-        return min(first_s * 2.0 ** min(max(stream.failovers - 1, 0), 10), max(_MOST_PATIENCE_S, first_s))
+        first_s = max(_TIMEOUT_S, 2 * frame_gap_s)
+        return min(first_s * 2.0 ** min(max(stream.failovers - 1, 0), 10), max(_MAX_TIMEOUT_S, first_s))
 
     def _next_attempt(self, stream: Stream) -> int:
         self._serial = self._serial % (2**31 - 1) + 1

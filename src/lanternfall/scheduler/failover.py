@@ -21,11 +21,11 @@ from msgspec.structs import replace
 
 from lanternfall.config.fleet_objectives import Objectives
 from lanternfall.protocol.control_messages import MAX_STATUS_GAP_S, Load
-from lanternfall.protocol.node import Port
+from lanternfall.protocol.node import NodeIO
 from lanternfall.protocol.request_token_rows import ROW_BYTES, attempt_of
-from lanternfall.scheduler.cluster_state import FleetView, PodView
-from lanternfall.scheduler.sequencer import Outlet
-from lanternfall.scheduler.stream_tally import Tally
+from lanternfall.scheduler.cluster_state import ClusterState, PodState
+from lanternfall.scheduler.sequencer import TokenSequencer
+from lanternfall.scheduler.stream_tally import SchedulerCounters
 
 _TICK_S = 0.1
 _JITTER_S = 0.03  # A timer or a status that is later than this has been held up.
@@ -47,7 +47,7 @@ _MIN_EJECTION_S, _MAX_EJECTION_S, _FORGIVEN_AFTER_S = 5.0, 80.0, 120.0
 
 
 @dataclass(slots=True, eq=False)
-class Record:
+class HealthRecord:
     """What one pod has been seen to do."""
 
     heard_s: float
@@ -68,32 +68,42 @@ class Record:
 
 class PodHealth:
     def __init__(
-        self, port: Port, view: FleetView, outlet: Outlet, tally: Tally, on_silent: Callable[[PodView], None]
+        self,
+        io: NodeIO,
+        cluster_state: ClusterState,
+        sequencer: TokenSequencer,
+        counters: SchedulerCounters,
+        on_silent: Callable[[PodState], None],
     ) -> None:
-        self._port, self._view, self._outlet, self._tally = port, view, outlet, tally
+        self._io, self._cluster_state, self._sequencer, self._counters = (
+            io,
+            cluster_state,
+            sequencer,
+            counters,
+        )
         self._on_silent = on_silent
-        self._records: dict[str, Record] = {}
-        self._awaited: OrderedDict[str, Record] = OrderedDict()  # The longest unheard first.
+        self._records: dict[str, HealthRecord] = {}
+        self._awaited: OrderedDict[str, HealthRecord] = OrderedDict()  # The longest unheard first.
         self._worst_late: dict[str, tuple[float, float]] = {}  # By node: how late it has been, and when.
         self._suspected_s: list[float] = []
         self._ejected_s: list[float] = []
-        self._tick_due_s, self._stood_still_s = port.now_s(), 0.0
-        self.set_objectives(view.fleet.objectives)
+        self._tick_due_s, self._stood_still_s = io.now_s(), 0.0
+        self.set_objectives(cluster_state.fleet.objectives)
 
     def set_objectives(self, objectives: Objectives) -> None:
         self._slow_tpot_s = _SLOW_OVER_OBJECTIVE * objectives.tpot_s
         self._max_behind_s = _MAX_BEHIND_S + objectives.delivery_interval_s + objectives.tpot_s
 
     def start(self) -> None:
-        self._tick_due_s = self._port.now_s()
+        self._tick_due_s = self._io.now_s()
         self._tick()
 
     def on_status(self, load: Load) -> Load:
         """Returns the load as this scheduler, and those that it informs, should take it."""
-        name, now_s = load.pod, self._port.now_s()
+        name, now_s = load.pod, self._io.now_s()
         stood_still_s = self._stood_still_s + max(now_s - self._tick_due_s, 0.0)
         if (record := self._records.get(name)) is None:
-            record = self._records[name] = Record(now_s, stood_still_s)
+            record = self._records[name] = HealthRecord(now_s, stood_still_s)
         late_s = now_s - record.heard_s - MAX_STATUS_GAP_S - (stood_still_s - record.stood_still_s)
         record.heard_s, record.stood_still_s = now_s, stood_still_s
         self._awaited[name] = record
@@ -121,16 +131,16 @@ class PodHealth:
     # Silence.
 
     def _tick(self) -> None:
-        now_s = self._port.now_s()
+        now_s = self._io.now_s()
         late_s = max(now_s - self._tick_due_s, 0.0)
         self._stood_still_s += late_s
         if late_s > _JITTER_S:  # Statuses are probably waiting to be read.
-            self._note_worst(self._port.me.name, late_s, now_s)
+            self._note_worst(self._io.me.name, late_s, now_s)
             wait_s = _JITTER_S
         else:
             wait_s = self._suspect_the_silent(now_s)
         self._tick_due_s = now_s + min(max(wait_s, 0.005), _TICK_S)
-        self._port.call_at(self._tick_due_s, self._tick)
+        self._io.call_at(self._tick_due_s, self._tick)
 
     def _suspect_the_silent(self, now_s: float) -> float:
         """Returns how soon the next pod could be overdue. Those over the limit are left to `Gossip`."""
@@ -143,10 +153,10 @@ class PodHealth:
                 return grace_s - overdue_s
             del self._awaited[name]
             self._suspected_s = [at_s for at_s in self._suspected_s if now_s - at_s < 1.0]
-            pod = self._view.pods.get(name)
+            pod = self._cluster_state.pods.get(name)
             if pod and pod.up and len(self._suspected_s) < self._at_most(_MAX_SUSPECT_SHARE):
                 self._suspected_s.append(now_s)
-                self._tally.suspicions += 1
+                self._counters.suspicions += 1
                 self._on_silent(pod)
         return _TICK_S
 
@@ -168,7 +178,7 @@ class PodHealth:
 
     # Ejection.
 
-    def _note_late(self, name: str, record: Record, late_s: float, now_s: float) -> None:
+    def _note_late(self, name: str, record: HealthRecord, late_s: float, now_s: float) -> None:
         self._note_worst(name, late_s, now_s)
         record.late = [each for each in record.late if now_s - each[0] < _STUTTER_WINDOW_S]
         record.late.append((now_s, late_s))
@@ -178,16 +188,16 @@ class PodHealth:
                 self._eject(name, record, "its reports keep coming late", now_s)
 
     @staticmethod
-    def _is_late(record: Record, now_s: float) -> bool:
+    def _is_late(record: HealthRecord, now_s: float) -> bool:
         return record.late_s(now_s) > _MAX_LATE_IN_WINDOW_S / 3
 
-    def _judge_speed(self, name: str, record: Record, elapsed_s: float, now_s: float) -> None:
+    def _judge_speed(self, name: str, record: HealthRecord, elapsed_s: float, now_s: float) -> None:
         """Keeps a running sum of how far the witnesses have fallen behind a generous pace."""
         made: list[int] = []
         witnesses, record.witnesses = record.witnesses, {}
         for attempt, before in witnesses.items():
-            if (stream := self._outlet.find(attempt)) and stream.live == attempt and not stream.trial:
-                position = record.witnesses[attempt] = self._outlet.position(stream)
+            if (stream := self._sequencer.find(attempt)) and stream.live == attempt and not stream.pending:
+                position = record.witnesses[attempt] = self._sequencer.position(stream)
                 if before is not None:
                     made.append(position - before)
         if not made:
@@ -205,9 +215,9 @@ class PodHealth:
             if peers_keep_up and 2 * sum(peers_keep_up) >= len(peers_keep_up):
                 self._eject(name, record, "its streams are far slower than its neighbours'", now_s)
 
-    def _eject(self, name: str, record: Record, why: str, now_s: float) -> None:
+    def _eject(self, name: str, record: HealthRecord, why: str, now_s: float) -> None:
         ejected = sum([bool(each.fault) and now_s - each.heard_s < 2.0 for each in self._records.values()])
-        has_other = any(pod.usable and pod.name != name for pod in self._view.home.decoders)
+        has_other = any(pod.usable and pod.name != name for pod in self._cluster_state.local.decoders)
         self._ejected_s = [at_s for at_s in self._ejected_s if now_s - at_s < _NEW_EJECTIONS_WINDOW_S]
         is_over_budget = len(self._ejected_s) >= _MAX_NEW_EJECTIONS
         if not has_other or is_over_budget or ejected >= self._at_most(_MAX_EJECTED_SHARE):
@@ -217,7 +227,7 @@ class PodHealth:
         record.ejection_s = min(2 * record.ejection_s, _MAX_EJECTION_S) if is_repeat else _MIN_EJECTION_S
         record.fault, record.ejected_until_s = f"ejected, since {why}", now_s + record.ejection_s
         record.behind_s = 0.0
-        self._tally.ejections += 1
+        self._counters.ejections += 1
 
     def _at_most(self, share: float) -> int:
-        return max(int(share * len(self._view.home.pods)), 1)
+        return max(int(share * len(self._cluster_state.local.pods)), 1)

@@ -11,14 +11,14 @@ be gone. A successor that fails leaves the stream waiting for the first again, e
 """
 
 from lanternfall.protocol.messages import Attach, Cancel, Declined, Replay
-from lanternfall.protocol.node import Port
+from lanternfall.protocol.node import NodeIO
 from lanternfall.protocol.request_blocks import TOKEN_BYTES
 from lanternfall.protocol.request_generation import DIVERGED
 from lanternfall.protocol.request_token_rows import GOES_ON
-from lanternfall.scheduler.dispatcher import Placer
-from lanternfall.scheduler.sequencer import Outlet
+from lanternfall.scheduler.dispatcher import Dispatcher
+from lanternfall.scheduler.sequencer import TokenSequencer
 from lanternfall.scheduler.stream import Hedge, Stream
-from lanternfall.scheduler.stream_tally import Tally
+from lanternfall.scheduler.stream_tally import SchedulerCounters
 
 _REVIEW_S = 0.7
 _MAX_ASKING_INTERVAL_S = 4.0
@@ -26,28 +26,30 @@ _AFRESH_AFTER_FAILOVERS = 3  # By then the first attempt has been quiet for abou
 
 
 class Hedging:
-    def __init__(self, port: Port, outlet: Outlet, placer: Placer, tally: Tally) -> None:
-        self._port, self._outlet, self._placer, self._tally = port, outlet, placer, tally
+    def __init__(
+        self, io: NodeIO, sequencer: TokenSequencer, dispatcher: Dispatcher, counters: SchedulerCounters
+    ) -> None:
+        self._io, self._sequencer, self._dispatcher, self._counters = io, sequencer, dispatcher, counters
 
     def start(self, streams: list[Stream], suspect: str) -> None:
         """The streams all need that pod."""
         for stream in streams:
-            if not self._outlet.holds(stream):
+            if not self._sequencer.holds(stream):
                 continue
             if stream.live and not stream.hedge:
-                stream.hedge = Hedge(stream.live, stream.pods, stream.context_made, stream.backup)
+                stream.hedge = Hedge(stream.live, stream.pods, stream.context_made, stream.replica_holder)
                 stream.live = 0  # So that the failover does not cancel it.
                 if stream.request.sampling:
                     self._ask_after_first(stream, stream.hedge, _REVIEW_S)
-            self._placer.fail_over(stream, suspect)
+            self._dispatcher.fail_over(stream, suspect)
         if streams:
-            self._port.call_at(self._port.now_s() + _REVIEW_S, self._review, streams, suspect)
+            self._io.call_at(self._io.now_s() + _REVIEW_S, self._review, streams, suspect)
 
     def on_tokens(
         self, stream: Stream, hedge: Hedge, attempt: int, position: int, tokens: bytes, end: int
     ) -> None:
         """Called before they are released. Tokens that the client has decide nothing, but an ending does."""
-        if position + len(tokens) // TOKEN_BYTES + (end != GOES_ON) <= self._outlet.position(stream):
+        if position + len(tokens) // TOKEN_BYTES + (end != GOES_ON) <= self._sequencer.position(stream):
             return
         if attempt == stream.live:
             self._give_up_first(stream, hedge)
@@ -56,12 +58,12 @@ class Hedging:
 
     def on_false_alarm(self, stream: Stream, hedge: Hedge) -> None:
         stream.failovers -= 1
-        self._tally.false_alarms += 1
+        self._counters.false_alarms += 1
         self._return_to_first(stream, hedge)
 
     def on_replay(self, stream: Stream, hedge: Hedge, replay: Replay) -> None:
         """The first attempt's pod has said what it has. Having lost that attempt, it may have an older one's."""
-        known = self._outlet.reply(stream)[replay.position * TOKEN_BYTES :]
+        known = self._sequencer.reply(stream)[replay.position * TOKEN_BYTES :]
         is_same_reply = known[: len(replay.tokens)] == replay.tokens[: len(known)]
         if not is_same_reply or not (replay.running or replay.end != GOES_ON):
             self._give_up_first(stream, hedge)
@@ -70,16 +72,18 @@ class Hedging:
         """Called before the placer hears of it, which would end the request if a successor had failed for good."""
         if declined.attempt == hedge.attempt:
             self._give_up_first(stream, hedge)
-        elif declined.failure and declined.attempt == (stream.trial.attempt if stream.trial else stream.live):
+        elif declined.failure and declined.attempt == (
+            stream.pending.attempt if stream.pending else stream.live
+        ):
             is_stuck = declined.failure == DIVERGED and stream.failovers >= _AFRESH_AFTER_FAILOVERS
-            if is_stuck and not self._outlet.door.has_sent_tokens(stream.request):
+            if is_stuck and not self._sequencer.api_server.has_sent_tokens(stream.request):
                 hedge.placement = None
                 self._give_up_first(stream, hedge)
             else:
                 self._return_to_first(stream, hedge)
 
     def on_pod_gone(self, name: str) -> None:
-        for stream in list(self._outlet.by_request.values()):
+        for stream in list(self._sequencer.by_request.values()):
             if stream.hedge and stream.hedge.pods[0] == name:
                 self._give_up_first(stream, stream.hedge)
 
@@ -87,20 +91,23 @@ class Hedging:
         """Its last tokens, or word of its end, may have been lost on the way."""
         if stream.hedge is not hedge:
             return
-        if not self._outlet.holds(stream) or hedge.pods[0] not in self._placer.planner.view.pods:
+        if (
+            not self._sequencer.holds(stream)
+            or hedge.pods[0] not in self._dispatcher.planner.cluster_state.pods
+        ):
             self._give_up_first(stream, hedge)
             return
-        self._port.send(hedge.pods[0], Attach(hedge.attempt, stream.request.id, 0, claim=False))
+        self._io.send(hedge.pods[0], Attach(hedge.attempt, stream.request.id, 0, claim=False))
         next_in_s = min(2 * again_in_s, _MAX_ASKING_INTERVAL_S)
-        self._port.call_at(self._port.now_s() + again_in_s, self._ask_after_first, stream, hedge, next_in_s)
+        self._io.call_at(self._io.now_s() + again_in_s, self._ask_after_first, stream, hedge, next_in_s)
 
     def _return_to_first(self, stream: Stream, hedge: Hedge) -> None:
-        self._placer.abandon(stream)
+        self._dispatcher.abandon(stream)
         stream.live, stream.pods, stream.context_made = hedge.attempt, hedge.pods, hedge.context_made
-        stream.backup, stream.hedge, stream.waits = hedge.backup, None, 0
+        stream.replica_holder, stream.hedge, stream.waits = hedge.replica_holder, None, 0
         stream.avoid.clear()
-        self._outlet.listen_to(stream, stream.live, self._placer.patience_s(stream))
-        self._outlet.expect_by(stream, self._port.now_s() + self._placer.patience_s(stream))
+        self._sequencer.listen_to(stream, stream.live, self._dispatcher.timeout_s(stream))
+        self._sequencer.expect_by(stream, self._io.now_s() + self._dispatcher.timeout_s(stream))
 
     def _review(self, streams: list[Stream], suspect: str) -> None:
         """A healthy decode pod should not hold memory for long for a prefill that may never come."""
@@ -114,14 +121,14 @@ class Hedging:
                 awaits_prefill = suspect in hedge.pods[1:] and not (
                     stream.has_first_token or stream.request.resume
                 )
-            if awaits_prefill or not self._outlet.holds(stream):
+            if awaits_prefill or not self._sequencer.holds(stream):
                 self._give_up_first(stream, hedge)
 
     def _give_up_first(self, stream: Stream, hedge: Hedge) -> None:
         stream.hedge = None
-        self._port.send(hedge.pods[0], Cancel(hedge.attempt))
-        if hedge.placement and self._outlet.holds(stream):
-            self._outlet.listen_to(stream, stream.live, self._placer.patience_s(stream))
-            self._outlet.door.placed(stream.request, hedge.placement)
+        self._io.send(hedge.pods[0], Cancel(hedge.attempt))
+        if hedge.placement and self._sequencer.holds(stream):
+            self._sequencer.listen_to(stream, stream.live, self._dispatcher.timeout_s(stream))
+            self._sequencer.api_server.placed(stream.request, hedge.placement)
             if hedge.cached_tokens is not None:
-                self._outlet.door.measured(stream.request, hedge.cached_tokens)
+                self._sequencer.api_server.measured(stream.request, hedge.cached_tokens)

@@ -13,14 +13,14 @@ from random import Random
 
 from lanternfall.protocol.messages import Urgency
 from lanternfall.protocol.request_blocks import BLOCK_TOKENS, HASH_BYTES
-from lanternfall.scheduler.cluster_state import FleetView, PodView, RegionView
-from lanternfall.scheduler.cluster_state_split import Duty
+from lanternfall.scheduler.cluster_state import ClusterState, PodState, RegionState
+from lanternfall.scheduler.cluster_state_split import CurrentRole
 from lanternfall.scheduler.planner_verdict import plan_from
 from lanternfall.scheduler.scoring import Pricing
-from lanternfall.scheduler.scoring_holdings import Holdings
+from lanternfall.scheduler.scoring_holdings import OverlapScores
 from lanternfall.scheduler.scoring_options import Option, PrefillOption
 from lanternfall.scheduler.scoring_recovery import Recovery
-from lanternfall.scheduler.stream_plan import LONG_CONTEXT_TOKENS, Need, Plan, Planner
+from lanternfall.scheduler.stream_plan import LONG_CONTEXT_TOKENS, Plan, Planner, RoutingRequest
 
 _USUAL_DECODE_LANE_S = 0.1
 _ALTERNATE_CACHED_SHARE = 0.2
@@ -32,54 +32,56 @@ _POOL_SERVERS_A_NEWCOMER = (
 class JointPlanner(Planner):
     pricing_kind = Pricing
 
-    def __init__(self, view: FleetView, rng: Random) -> None:
-        super().__init__(view, rng)
-        self.pricing = self.pricing_kind(view)
+    def __init__(self, cluster_state: ClusterState, rng: Random) -> None:
+        super().__init__(cluster_state, rng)
+        self.pricing = self.pricing_kind(cluster_state)
         self._recovery = Recovery(rng)
 
-    def plan(self, need: Need) -> Plan | None:
-        view, held = self.view, Holdings(self.view, need.hashes)
-        pods = [*held.best_from(view.home), *self._some(view.home.light_pods)]
-        if abroad := self._cheaper_region(need, held):
-            pods += [*held.by_region.get(abroad, ())[:1], *self._some(abroad.light_pods)]
-        options = self._options(need, held, pods, across=self.pricing.links_are_cheap)
-        if need.can_wait and (holder := _holder_to_wait_for(held, options)):
+    def plan(self, routing: RoutingRequest) -> Plan | None:
+        cluster_state, overlap = self.cluster_state, OverlapScores(self.cluster_state, routing.hashes)
+        pods = [*overlap.best_from(cluster_state.local), *self._some(cluster_state.local.light_pods)]
+        if remote := self._cheaper_region(routing, overlap):
+            pods += [*overlap.by_region.get(remote, ())[:1], *self._some(remote.light_pods)]
+        options = self._options(routing, overlap, pods, across=self.pricing.links_are_cheap)
+        if routing.can_wait and (holder := _holder_to_wait_for(overlap, options)):
             near = holder.region.light_pods
-            options += self._options(need, held, [*self._some(near), *self._some(near)], across=False)
-            if _holder_to_wait_for(held, options):
+            options += self._options(routing, overlap, [*self._some(near), *self._some(near)], across=False)
+            if _holder_to_wait_for(overlap, options):
                 return None
         if not options:
-            tried_in = {view.pods[name].region for name in need.avoid if name in view.pods}
-            for region in view.regions.values():
+            tried_in = {
+                cluster_state.pods[name].region for name in routing.avoid if name in cluster_state.pods
+            }
+            for region in cluster_state.regions.values():
                 untried = region.light_pods
                 if region in tried_in:  # Only then, since the list grows with the fleet.
-                    untried = [pod for pod in untried if pod.name not in need.avoid]
+                    untried = [pod for pod in untried if pod.name not in routing.avoid]
                 pods += self._some(untried or region.pods)
-            options = self._options(need, held, pods, across=True)
-        return self._choose(need, held, options)
+            options = self._options(routing, overlap, pods, across=True)
+        return self._choose(routing, overlap, options)
 
-    def plan_on(self, need: Need, pods: list[PodView]) -> Plan | None:
+    def plan_on(self, routing: RoutingRequest, pods: list[PodState]) -> Plan | None:
         """The best plan that prefills on one of those pods."""
-        held = Holdings(self.view, need.hashes)
-        return self._choose(need, held, self._options(need, held, pods, across=False))
+        overlap = OverlapScores(self.cluster_state, routing.hashes)
+        return self._choose(routing, overlap, self._options(routing, overlap, pods, across=False))
 
-    def _choose(self, need: Need, held: Holdings, options: list[Option]) -> Plan | None:
+    def _choose(self, routing: RoutingRequest, overlap: OverlapScores, options: list[Option]) -> Plan | None:
         if not options:
             return None
-        if need.urgency is Urgency.RECOVERY:
-            self._recovery.choose(need, held, options)
+        if routing.urgency is Urgency.RECOVERY:
+            self._recovery.choose(routing, overlap, options)
         else:
             options.sort(key=attrgetter("cost_usd"))
         prefill = options[0].prefill
         prefill.pod.add_prefill(prefill.work_s)
-        options[0].decode.add_stream(need.context_tokens)
-        decode_keeps = self._decode_keeps(need, options[0])
-        plan = plan_from(options, need.context_tokens, self.view.home, decode_keeps=decode_keeps)
-        if alternates := self._alternates(need, options[0]):
+        options[0].decode.add_stream(routing.context_tokens)
+        decode_keeps = self._decode_keeps(routing, options[0])
+        plan = plan_from(options, routing.context_tokens, self.cluster_state.local, decode_keeps=decode_keeps)
+        if alternates := self._alternates(routing, options[0]):
             plan.alternates, plan.first_block = alternates, 0
         return plan
 
-    def _decode_keeps(self, need: Need, option: Option) -> bool:
+    def _decode_keeps(self, routing: RoutingRequest, option: Option) -> bool:
         """Whether the conversation should rest in its decode server's host memory, which would otherwise be empty.
 
         The decode pool takes its share of the conversations that are not yet on their prefill server, so that all
@@ -88,139 +90,145 @@ class JointPlanner(Planner):
         decode, prefill, profile = option.decode, option.prefill, option.decode.profile
         if not (decode.is_server and profile.host_memory_bytes) or decode is prefill.pod:
             return False
-        if 2 * prefill.own_blocks * BLOCK_TOKENS > need.context_tokens:
+        if 2 * prefill.own_blocks * BLOCK_TOKENS > routing.context_tokens:
             return False
         pool_share = len(decode.region.decode_pool) / max(len(decode.region.pods), 1)
         return self.rng.random() < pool_share * min(profile.host_memory_bytes / profile.memory_bytes, 1.0)
 
-    def _alternates(self, need: Need, option: Option) -> tuple[str, ...]:
+    def _alternates(self, routing: RoutingRequest, option: Option) -> tuple[str, ...]:
         """Other servers of a far region that would do nearly as well, if little of the prompt is cached."""
         pod, region = option.prefill.pod, option.decode.region
         is_handed_on = pod.is_server and pod is not option.decode and pod.region is region
-        if not is_handed_on or region is self.view.home or need.urgency is not Urgency.NEW:
+        if not is_handed_on or region is self.cluster_state.local or routing.urgency is not Urgency.NEW:
             return ()
-        cached_share = option.prefill.cached_blocks * BLOCK_TOKENS / need.context_tokens
-        if cached_share > _ALTERNATE_CACHED_SHARE or not need.can_reach(region, 0):
+        cached_share = option.prefill.cached_blocks * BLOCK_TOKENS / routing.context_tokens
+        if cached_share > _ALTERNATE_CACHED_SHARE or not routing.can_reach(region, 0):
             return ()
         others = dict.fromkeys([*self._some(region.light_pods), *self._some(region.light_pods)])
-        able = [other.name for other in others if other.duty is Duty.PREFILL and other.usable]
-        return tuple([name for name in able if name != pod.name and name not in need.avoid])
+        able = [other.name for other in others if other.current_role is CurrentRole.PREFILL and other.usable]
+        return tuple([name for name in able if name != pod.name and name not in routing.avoid])
 
-    def _some(self, pods: list[PodView]) -> list[PodView]:
+    def _some(self, pods: list[PodState]) -> list[PodState]:
         """Two at random, so that replicas with the same view do not all pick the same."""
         if len(pods) <= 2:
             return pods
         random = self.rng.random
         return [pods[int(random() * len(pods))], pods[int(random() * len(pods))]]
 
-    def _cheaper_region(self, need: Need, held: Holdings) -> RegionView | None:
+    def _cheaper_region(self, routing: RoutingRequest, overlap: OverlapScores) -> RegionState | None:
         """One where this request's saving would repay the round trip. So large, cold requests leave first."""
-        home, delay_usd_per_s = self.view.home, self.pricing.delay_usd_per_s
-        cached_blocks = held.deepest_blocks(home)
-        cold_tokens = need.context_tokens - cached_blocks * BLOCK_TOKENS
-        lane_s = self.view.fleet.default_profile.work_s(cold_tokens, 0) + _USUAL_DECODE_LANE_S
-        regions, gains, toll_usd = [], [], self.pricing.toll_usd(need)
-        for region in self.view.regions.values():
-            gain = (home.usd_per_lane_s - region.usd_per_lane_s) * lane_s - region.rtt_s * delay_usd_per_s
-            gain -= toll_usd
-            is_worth_it = gain > 0 and region.pods and region.rtt_s < need.budget_s
-            if is_worth_it and need.can_reach(region, held.deepest_blocks(region) * BLOCK_TOKENS):
+        local, delay_usd_per_s = self.cluster_state.local, self.pricing.delay_usd_per_s
+        cached_blocks = overlap.deepest_blocks(local)
+        cold_tokens = routing.context_tokens - cached_blocks * BLOCK_TOKENS
+        lane_s = self.cluster_state.fleet.default_profile.work_s(cold_tokens, 0) + _USUAL_DECODE_LANE_S
+        regions, gains, cross_region_penalty_usd = [], [], self.pricing.cross_region_penalty_usd(routing)
+        for region in self.cluster_state.regions.values():
+            gain = (local.usd_per_lane_s - region.usd_per_lane_s) * lane_s - region.rtt_s * delay_usd_per_s
+            gain -= cross_region_penalty_usd
+            is_worth_it = gain > 0 and region.pods and region.rtt_s < routing.budget_s
+            if is_worth_it and routing.can_reach(region, overlap.deepest_blocks(region) * BLOCK_TOKENS):
                 regions.append(region)
                 gains.append(gain * len(region.pods))
         if not regions:
             return None
         # Drawn by the first cold block, so that requests for one new document tend to meet.
-        cold = need.hashes[cached_blocks * HASH_BYTES :][:HASH_BYTES]
+        cold = routing.hashes[cached_blocks * HASH_BYTES :][:HASH_BYTES]
         draw = int.from_bytes(cold, "little") / 2**64 if cold else self.rng.random()
         totals = list(accumulate(gains))
         return regions[min(bisect(totals, draw * totals[-1]), len(regions) - 1)]
 
-    def _options(self, need: Need, held: Holdings, pods: list[PodView], *, across: bool) -> list[Option]:
+    def _options(
+        self, routing: RoutingRequest, overlap: OverlapScores, pods: list[PodState], *, across: bool
+    ) -> list[Option]:
         """Every way to prefill on one of those pods. With `across`, cache may cross between regions."""
-        prefills = self._prefills(need, held, pods, across=across)
+        prefills = self._prefills(routing, overlap, pods, across=across)
         regions = (
-            [pod.region for pod in pods] + [self.view.home] if across else [p.pod.region for p in prefills]
+            [pod.region for pod in pods] + [self.cluster_state.local]
+            if across
+            else [p.pod.region for p in prefills]
         )
-        decoder_in = {region: self._decoder(need, region) for region in dict.fromkeys(regions)}
-        far = [*decoder_in.values(), *list(held.blocks)[:2]] if across else []
+        decoder_in = {region: self._decoder(routing, region) for region in dict.fromkeys(regions)}
+        remote = [*decoder_in.values(), *list(overlap.blocks)[:2]] if across else []
         # The server that decoded the last turn may still have it, and then little has to move.
-        last = next((pod for pod in held.blocks if pod.duty is Duty.DECODE), None)
+        last = next((pod for pod in overlap.blocks if pod.current_role is CurrentRole.DECODE), None)
         options = []
-        is_long = need.context_tokens > LONG_CONTEXT_TOKENS and need.urgency is not Urgency.RECOVERY
+        is_long = routing.context_tokens > LONG_CONTEXT_TOKENS and routing.urgency is not Urgency.RECOVERY
         for prefill in prefills:
             pod = prefill.pod
-            own = pod if pod.duty.decodes or need.urgency is Urgency.RECOVERY else None
+            own = pod if pod.current_role.decodes or routing.urgency is Urgency.RECOVERY else None
             again = last if last and last.region is pod.region else None
             # A server has no replicas, so the prefill pod's copy is all that would outlive the decode pod.
             must_leave = is_long and pod.is_server and pod.region.has_prefill_pool
             for decode in dict.fromkeys(
-                [own if pod.load.decodes else pod.partner, decoder_in[pod.region], again, *far]
+                [own if pod.load.decodes else pod.partner, decoder_in[pod.region], again, *remote]
             ):
                 if (
                     decode
                     and not (must_leave and decode is pod)
-                    and _decodes(need, decode)
-                    and (option := self.pricing.join(need, held, prefill, decode))
+                    and _decodes(routing, decode)
+                    and (option := self.pricing.join(routing, overlap, prefill, decode))
                 ):
                     options.append(option)
         return options
 
     def _prefills(
-        self, need: Need, held: Holdings, pods: list[PodView], *, across: bool
+        self, routing: RoutingRequest, overlap: OverlapScores, pods: list[PodState], *, across: bool
     ) -> list[PrefillOption]:
         ways, price = [], self.pricing.prefill
-        far = next(iter(held.blocks), None) if across else None  # The deepest holder anywhere.
+        remote = next(iter(overlap.blocks), None) if across else None  # The deepest holder anywhere.
         for pod in dict.fromkeys(pods):
-            if pod.usable and pod.name not in need.avoid:
-                near = held.by_region.get(pod.region)
-                ways.append(fetched := price(need, held, pod, near[0]) if near else None)
+            if pod.usable and pod.name not in routing.avoid:
+                near = overlap.by_region.get(pod.region)
+                ways.append(fetched := price(routing, overlap, pod, near[0]) if near else None)
                 # A server that would stand idle until the prefix came may do better to compute it.
                 if not fetched or (pod.is_server and fetched.fetch.seconds > pod.wait_s):
-                    ways.append(price(need, held, pod, None))
-                if far and far.region is not pod.region:
-                    ways.append(price(need, held, pod, far))
+                    ways.append(price(routing, overlap, pod, None))
+                if remote and remote.region is not pod.region:
+                    ways.append(price(routing, overlap, pod, remote))
         return [way for way in ways if way]
 
-    def _decoder(self, need: Need, region: RegionView) -> PodView | None:
+    def _decoder(self, routing: RoutingRequest, region: RegionState) -> PodState | None:
         """The cheaper of two, or else another with room, or else one of the first in line.
 
         A large pool always has some servers that only just seem to have room, and have none by now. A long context
         would use up its offers on those, so each time that the pool declines, the next must have room for one more.
         """
-        if need.urgency is Urgency.RECOVERY and (chosen := self._recovery.decoder(need, region)):
+        if routing.urgency is Urgency.RECOVERY and (chosen := self._recovery.decoder(routing, region)):
             return chosen
-        known = self.view.pods
-        declines = sum([name in known and known[name].duty is Duty.DECODE for name in need.avoid])
+        known = self.cluster_state.pods
+        declines = sum(
+            [name in known and known[name].current_role is CurrentRole.DECODE for name in routing.avoid]
+        )
 
-        def fits(pod: PodView) -> bool:
-            return pod.has_room(need.context_tokens * (1 + declines)) and _decodes(need, pod)
+        def fits(pod: PodState) -> bool:
+            return pod.has_room(routing.context_tokens * (1 + declines)) and _decodes(routing, pod)
 
         if pods := list(filter(fits, self._some(region.light_decoders))):
             return min(pods, key=attrgetter("decode_usd_per_s"))
         drawn = self.draw_from_pool(region)
         if pod := next(filter(fits, drawn), None):
             return pod
-        line = region.decoders if need.urgency is Urgency.RECOVERY else region.next_decoders
+        line = region.decoders if routing.urgency is Urgency.RECOVERY else region.next_decoders
         if first := list(islice(filter(fits, line), 1 + len(region.decode_pool) // _POOL_SERVERS_A_NEWCOMER)):
             return self.rng.choice(first) if len(first) > 1 else first[0]
-        return next((pod for pod in chain(drawn, line) if _decodes(need, pod)), None)
+        return next((pod for pod in chain(drawn, line) if _decodes(routing, pod)), None)
 
 
-def _holder_to_wait_for(held: Holdings, options: list[Option]) -> PodView | None:
+def _holder_to_wait_for(overlap: OverlapScores, options: list[Option]) -> PodState | None:
     """The server with the most of the context, if every option would compute a long run of that again."""
     cached_blocks = max([option.prefill.cached_blocks for option in options], default=0)
-    if (held.most_blocks - cached_blocks) * BLOCK_TOKENS < LONG_CONTEXT_TOKENS:
+    if (overlap.max_blocks - cached_blocks) * BLOCK_TOKENS < LONG_CONTEXT_TOKENS:
         return None
-    holder = next(iter(held.blocks))
+    holder = next(iter(overlap.blocks))
     return holder if holder.is_server else None
 
 
-def _decodes(need: Need, pod: PodView) -> bool:
+def _decodes(routing: RoutingRequest, pod: PodState) -> bool:
     """A recovery may go anywhere, and best-effort work is left to the pod's own, lower limits."""
-    if not (pod.load.decodes and pod.usable) or pod.name in need.avoid:
+    if not (pod.load.decodes and pod.usable) or pod.name in routing.avoid:
         return False
-    if need.urgency is Urgency.THRIFTY:
-        return pod.duty.decodes
-    return need.urgency is Urgency.RECOVERY or (
-        pod.duty is not Duty.PREFILL and pod.has_room(need.context_tokens)
+    if routing.urgency is Urgency.BEST_EFFORT:
+        return pod.current_role.decodes
+    return routing.urgency is Urgency.RECOVERY or (
+        pod.current_role is not CurrentRole.PREFILL and pod.has_room(routing.context_tokens)
     )

@@ -8,45 +8,49 @@ memory.
 
 from collections.abc import Iterable
 
-from lanternfall.protocol.messages import ChangeBackup
-from lanternfall.protocol.node import Port
+from lanternfall.protocol.messages import ChangeReplicaHolder
+from lanternfall.protocol.node import NodeIO
 from lanternfall.protocol.request_blocks import BLOCK_TOKENS, HASH_BYTES, TOKEN_BYTES, reusable_blocks
-from lanternfall.scheduler.cluster_state import FleetView, PodView
+from lanternfall.scheduler.cluster_state import ClusterState, PodState
 from lanternfall.scheduler.stream import Stream
 from lanternfall.scheduler.stream_plan import Plan
 
-_DRAWS = 4
+_HOLDER_DRAWS = 4
 
 
-class Backups:
-    def __init__(self, view: FleetView, port: Port) -> None:
-        self._view, self._port, self._rng = view, port, port.rng
-        self.min_tokens = view.fleet.objectives.replicate_from_tokens
+class ReplicaHolders:
+    def __init__(self, cluster_state: ClusterState, io: NodeIO) -> None:
+        self._cluster_state, self._io, self._rng = cluster_state, io, io.rng
+        self.min_tokens = cluster_state.fleet.objectives.replicate_from_tokens
 
     def protect(self, plan: Plan, context_tokens: int) -> None:
         if context_tokens >= max(self.min_tokens, BLOCK_TOKENS + 1):
-            plan.backup = self._draw(self._view.pods[plan.route[0].pod])
+            plan.replica_holder = self._draw(self._cluster_state.pods[plan.route[0].pod])
 
     def replace(self, streams: Iterable[Stream], lost: str) -> None:
         """Finds those streams that relied on a lost pod another backup."""
         for stream in streams:
-            if stream.backup == lost and stream.live and (decode := self._view.pods.get(stream.pods[0])):
-                stream.backup = self._draw(decode)
-                self._port.send(decode.name, ChangeBackup(stream.live, stream.backup))
+            if (
+                stream.replica_holder == lost
+                and stream.live
+                and (decode := self._cluster_state.pods.get(stream.pods[0]))
+            ):
+                stream.replica_holder = self._draw(decode)
+                self._io.send(decode.name, ChangeReplicaHolder(stream.live, stream.replica_holder))
 
-    def _draw(self, decode: PodView) -> str:
+    def _draw(self, decode: PodState) -> str:
         """At random, so that a lost pod's streams start again all over its region."""
         pods = decode.region.decoders if decode.load.replicates else []
-        for pod in self._rng.sample(pods, min(len(pods), _DRAWS)):
+        for pod in self._rng.sample(pods, min(len(pods), _HOLDER_DRAWS)):
             if pod is not decode and pod.usable and pod.load.replicates:
                 return pod.name
         return ""
 
     def recall(self, stream: Stream) -> None:
         """If the replica is not there after all, the backup says so, and the key is forgotten like any other."""
-        if pod := self._view.pods.get(stream.backup):
+        if pod := self._cluster_state.pods.get(stream.replica_holder):
             blocks = reusable_blocks(len(stream.request.tokens) // TOKEN_BYTES)
             key = stream.request.hashes[: blocks * HASH_BYTES][-HASH_BYTES:]
-            self._view.directory.note(pod.number + 1, key, b"")
-            self._view.directory.apply()
-        stream.backup = ""
+            self._cluster_state.prefix_index.note(pod.number + 1, key, b"")
+            self._cluster_state.prefix_index.apply()
+        stream.replica_holder = ""

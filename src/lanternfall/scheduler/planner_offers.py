@@ -4,27 +4,27 @@ from dataclasses import replace
 
 import msgspec
 
-from lanternfall.protocol.messages import Granted, Leg, Offer, Reply
+from lanternfall.protocol.messages import Granted, Hop, Offer, Reply
 from lanternfall.protocol.request import Placement
 from lanternfall.protocol.request_blocks import BLOCK_TOKENS, TOKEN_BYTES
 from lanternfall.scheduler.scoring_options import name_of
-from lanternfall.scheduler.stream import Stream, Trial
+from lanternfall.scheduler.stream import PendingOffer, Stream
 from lanternfall.scheduler.stream_plan import Plan
 
 
 def offer_for(
     stream: Stream,
-    trial: Trial,
+    pending: PendingOffer,
     scheduler: str,
     so_far: bytes,
     hashes: bytes,
     *,
     due_in_s: float,
     rtt_s: float,
-    patience_s: float,
+    timeout_s: float,
     now_s: float,
 ) -> Offer:
-    request, plan = stream.request, trial.plan
+    request, plan = stream.request, pending.plan
     reply = Reply(
         request.id,
         so_far,
@@ -32,25 +32,25 @@ def offer_for(
         request.ignore_eos,
         request.sim_output_tokens,
         request.deadline_s - now_s,
-        plan.keeper,
+        plan.kv_owner,
         request.sampling,
-        plan.backup,
+        plan.replica_holder,
         None if request.flex else stream.limit_s - now_s - rtt_s,
     )
-    first_byte, end_byte = plan.first_block * BLOCK_TOKENS * TOKEN_BYTES, trial.context_tokens * TOKEN_BYTES
+    first_byte, end_byte = plan.first_block * BLOCK_TOKENS * TOKEN_BYTES, pending.context_tokens * TOKEN_BYTES
     tokens = (bytes(request.tokens) + so_far)[first_byte:end_byte]
     return Offer(
-        trial.attempt,
+        pending.attempt,
         scheduler,
         plan.route,
         request.root,
         hashes,
-        trial.context_tokens,
+        pending.context_tokens,
         plan.first_block,
         tokens,
-        trial.urgency,
+        pending.urgency,
         due_in_s,
-        patience_s,
+        timeout_s,
         reply,
         alternates=plan.alternates,
         adapter=request.adapter,
@@ -62,17 +62,17 @@ def with_prefill_on(plan: Plan, pod: str) -> Plan:
     decode = plan.route[0]
     if pod == decode.pod:
         reason = "the decode pod had most of the prompt cached, and spare time in its steps for the rest"
-        return replace(plan, route=(Leg(pod, computes=True),), keeper="", reason=reason)
+        return replace(plan, route=(Hop(pod, computes=True),), kv_owner="", reason=reason)
     prefill = msgspec.structs.replace(plan.route[1], pod=pod, expected_blocks=0)
     return replace(
-        plan, route=(decode, prefill), keeper=pod, reason=f"{plan.route[1].pod} was full, and this was next"
+        plan, route=(decode, prefill), kv_owner=pod, reason=f"{plan.route[1].pod} was full, and this was next"
     )
 
 
-def placement_of(trial: Trial, granted: Granted, offers: int) -> Placement:
-    plan, length = trial.plan, trial.context_tokens
+def placement_of(pending: PendingOffer, granted: Granted, offers: int) -> Placement:
+    plan, length = pending.plan, pending.context_tokens
     decode = plan.route[0]
-    prefill = next((leg for leg in plan.route if leg.computes), plan.route[-1])
+    prefill = next((hop for hop in plan.route if hop.computes), plan.route[-1])
     if prefill is decode:
         # A prefix that another request was computing there counts as reused.
         reused = granted.reused_tokens if granted.fetched else granted.cached_tokens

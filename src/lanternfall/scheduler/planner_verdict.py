@@ -1,8 +1,8 @@
 """Turns the cheapest option into a plan: its route, why it won, and what lost."""
 
-from lanternfall.protocol.messages import Leg
+from lanternfall.protocol.messages import Hop
 from lanternfall.protocol.request import Alternative
-from lanternfall.scheduler.cluster_state import RegionView
+from lanternfall.scheduler.cluster_state import RegionState
 from lanternfall.scheduler.scoring_options import Option
 from lanternfall.scheduler.stream_plan import Plan
 
@@ -10,7 +10,7 @@ _LOSERS_KEPT = 2
 
 
 def plan_from(
-    options: list[Option], context_tokens: int, home: RegionView, *, decode_keeps: bool = False
+    options: list[Option], context_tokens: int, local: RegionState, *, decode_keeps: bool = False
 ) -> Plan:
     """`options` are cheapest first. With `decode_keeps`, the conversation is to rest on the decode pod."""
     best = options[0]
@@ -18,24 +18,24 @@ def plan_from(
     return Plan(
         route=_route(best, decode_keeps=decode_keeps),
         first_block=best.prefill.cached_blocks,
-        keeper=(pod if pod.region is decode.region and not decode_keeps else decode).name,
+        kv_owner=(pod if pod.region is decode.region and not decode_keeps else decode).name,
         predicted_s=best.predicted_s,
         cost_usd=best.cost_usd,
-        reason=_reason(options, home),
+        reason=_reason(options, local),
         alternatives=tuple([_loser(lost, context_tokens) for lost in options[1 : 1 + _LOSERS_KEPT]]),
         prefill_s=best.prefill.work_s,
     )
 
 
-def _route(option: Option, *, decode_keeps: bool) -> tuple[Leg, ...]:
+def _route(option: Option, *, decode_keeps: bool) -> tuple[Hop, ...]:
     prefill, pod, handoff = option.prefill, option.prefill.pod, option.handoff
-    route = [Leg(pod.name, True, prefill.own_blocks, handoff.layered, handoff.seconds, decode_keeps)]
+    route = [Hop(pod.name, True, prefill.own_blocks, handoff.layered, handoff.seconds, decode_keeps)]
     if option.decode is not pod:
-        route.insert(0, Leg(option.decode.name, False, option.decode_blocks))
+        route.insert(0, Hop(option.decode.name, False, option.decode_blocks))
     if source := prefill.source:
         gives_up = source.region is pod.region
         transfer_s = prefill.fetch.seconds - prefill.fetch.wait_s
-        route.append(Leg(source.name, False, prefill.cached_blocks, False, transfer_s, gives_up))
+        route.append(Hop(source.name, False, prefill.cached_blocks, False, transfer_s, gives_up))
     return tuple(route)
 
 
@@ -44,7 +44,7 @@ def _loser(lost: Option, context_tokens: int) -> Alternative:
     return Alternative(lost.prefill.pod.name, lost.decode.name, transport, lost.predicted_s, lost.cost_usd)
 
 
-def _reason(options: list[Option], home: RegionView) -> str:
+def _reason(options: list[Option], local: RegionState) -> str:
     """What set the winner apart from the next best."""
     if len(options) == 1:
         return "the only plan that could be on time"
@@ -54,7 +54,7 @@ def _reason(options: list[Option], home: RegionView) -> str:
     elif best.decode.region is not second.decode.region:
         edge = (
             "it stays in the client's region"
-            if best.decode.region is home
+            if best.decode.region is local
             else "lanes are cheaper in that region"
         )
     elif best.prefill.own_blocks > second.prefill.own_blocks:

@@ -15,19 +15,19 @@ from math import inf
 
 from lanternfall.protocol.control_messages import Ping, Pong
 from lanternfall.protocol.node import Node
-from lanternfall.scheduler.cluster_state import FleetView, RegionView
-from lanternfall.scheduler.dispatcher import Placer
-from lanternfall.scheduler.sequencer import Outlet
+from lanternfall.scheduler.cluster_state import ClusterState, RegionState
+from lanternfall.scheduler.dispatcher import Dispatcher
+from lanternfall.scheduler.sequencer import TokenSequencer
 from lanternfall.scheduler.stream import Stream
 
-_TICK_S = 0.05
+_PARTITION_TICK_S = 0.05
 _PING_AFTER_S = 0.08  # Of silence, and between pings.
 _CUT_AFTER_S = 0.24  # Of silence. A pod's frames come every 0.2 s.
 _PONG_SLACK_S = 0.06  # Beyond the round trip.
 # A cut that heals at once was a stall, and moved streams for nothing. That link is then given longer, for a while.
 _STALL_S, _PATIENT_FOR_S = 1.0, 120.0
 _IN_USE_S = 1.0  # A region that has sent no tokens for this long is not pinged, unless another is cut.
-_HINT_EVERY_S = 0.25
+_PARTITION_HINT_EVERY_S = 0.25
 # How long a cut-off scheduler waits before it looks whether a request has found a pod.
 _LOCAL_ANSWER_S = 0.02
 
@@ -36,7 +36,7 @@ _LOCAL_ANSWER_S = 0.02
 class _Contact:
     """What has lately been heard from one far region."""
 
-    region: RegionView
+    region: RegionState
     heard_s: float = -inf
     tokens_s: float = -inf
     pinged_s: float = -inf
@@ -51,24 +51,31 @@ class _Contact:
         self.heard_s, self.unanswered_since_s, self.is_cut = now_s, inf, False
 
 
-class Partitions:
+class PartitionDetector:
     def __init__(
-        self, node: Node, view: FleetView, outlet: Outlet, placer: Placer, on_cut: Callable[[str], None]
+        self,
+        node: Node,
+        cluster_state: ClusterState,
+        sequencer: TokenSequencer,
+        dispatcher: Dispatcher,
+        on_cut: Callable[[str], None],
     ) -> None:
         self.token_senders: set[str] = set()  # Since the last tick. The scheduler adds to it.
-        self._node, self._port, self._view = node, node.port, view
-        self._outlet, self._placer, self._on_cut = outlet, placer, on_cut
+        self._node, self._io, self._cluster_state = node, node.io, cluster_state
+        self._sequencer, self._dispatcher, self._on_cut = sequencer, dispatcher, on_cut
         self._contacts = {
-            name: _Contact(each) for name, each in view.regions.items() if each is not view.home
+            name: _Contact(each)
+            for name, each in cluster_state.regions.items()
+            if each is not cluster_state.local
         }
-        self._unreachable: list[RegionView] = []
-        self._ticked_s, self._hinted_s = self._port.now_s(), -inf
+        self._unreachable: list[RegionState] = []
+        self._ticked_s, self._hinted_s = self._io.now_s(), -inf
         self._pings = 0
         node.handlers |= {Ping: self._on_ping, Pong: self._on_pong}
 
     def start(self) -> None:
         if self._contacts:
-            self._port.call_at(self._port.now_s() + _TICK_S, self._tick)
+            self._io.call_at(self._io.now_s() + _PARTITION_TICK_S, self._tick)
 
     def watch_admission(self, stream: Stream) -> None:
         """A cut-off scheduler does not keep a new request waiting for room, if its client can go elsewhere.
@@ -76,40 +83,40 @@ class Partitions:
         The hint is given first, so that it goes with a refusal of any kind. Near regions that had idle lanes are
         the likeliest to be named.
         """
-        if not self._is_cut_off or stream.accepted or not self._outlet.holds(stream):
+        if not self._is_cut_off or stream.accepted or not self._sequencer.holds(stream):
             return
         regions = self._unreachable
         weights = [region.spec.pods * (region.idle + 0.01) / (region.rtt_s + 0.02) ** 2 for region in regions]
-        self._outlet.door.hint(stream.request, self._port.rng.choices(regions, weights)[0].spec.name)
+        self._sequencer.api_server.hint(stream.request, self._io.rng.choices(regions, weights)[0].spec.name)
         if stream.request.follows_hints:
-            self._port.call_at(self._port.now_s(), self._redirect, stream)
+            self._io.call_at(self._io.now_s(), self._redirect, stream)
 
     @property
     def _is_cut_off(self) -> bool:
         return 2 * len(self._unreachable) > len(self._contacts)
 
     def _redirect(self, stream: Stream) -> None:
-        if stream.accepted or not (self._outlet.holds(stream) and self._is_cut_off):
+        if stream.accepted or not (self._sequencer.holds(stream) and self._is_cut_off):
             return
-        if stream.trial:
-            self._port.call_at(self._port.now_s() + _LOCAL_ANSWER_S, self._redirect, stream)
+        if stream.pending:
+            self._io.call_at(self._io.now_s() + _LOCAL_ANSWER_S, self._redirect, stream)
         else:
-            self._placer.refuse(stream)
+            self._dispatcher.refuse(stream)
 
     def _on_ping(self, sender: str, _: Ping) -> None:
-        self._port.send(sender, Pong())
+        self._io.send(sender, Pong())
 
     def _on_pong(self, sender: str, _: Pong) -> None:
         if (member := self._node.members.get(sender)) and (contact := self._contacts.get(member.region)):
-            contact.hear(self._port.now_s())
+            contact.hear(self._io.now_s())
 
     def _tick(self) -> None:
-        now_s, contacts = self._port.now_s(), self._contacts.values()
-        self._port.call_at(now_s + _TICK_S, self._tick)
-        was_stalled, self._ticked_s = now_s - self._ticked_s > 2 * _TICK_S, now_s
+        now_s, contacts = self._io.now_s(), self._contacts.values()
+        self._io.call_at(now_s + _PARTITION_TICK_S, self._tick)
+        was_stalled, self._ticked_s = now_s - self._ticked_s > 2 * _PARTITION_TICK_S, now_s
         for sender in self.token_senders:
             if contact := self._contact_of(sender):
-                contact.hear(now_s - _TICK_S / 2)
+                contact.hear(now_s - _PARTITION_TICK_S / 2)
                 contact.tokens_s = now_s
         self.token_senders.clear()
         is_any_new_cut = any(c.is_cut and now_s - c.tokens_s < 2 * _IN_USE_S for c in contacts)
@@ -123,39 +130,43 @@ class Partitions:
         # A region that has never been heard of is starting up, and is no sign of a partition.
         known = [c for c in contacts if c.region.spec.pods and (c.is_cut or c.region.occupancy)]
         self._unreachable = [c.region for c in known if c.is_cut or not c.region.pods]
-        if any(contact.is_cut for contact in contacts) and now_s - self._hinted_s > _HINT_EVERY_S:
+        if any(contact.is_cut for contact in contacts) and now_s - self._hinted_s > _PARTITION_HINT_EVERY_S:
             self._hinted_s = now_s
             self._route_round_cuts()
 
     def _check(self, contact: _Contact, now_s: float) -> None:
         region, silent_s = contact.region, now_s - contact.heard_s
-        interval_s = _HINT_EVERY_S if contact.is_cut else _PING_AFTER_S
+        interval_s = _PARTITION_HINT_EVERY_S if contact.is_cut else _PING_AFTER_S
         if silent_s > _PING_AFTER_S and now_s - contact.pinged_s > interval_s:
             names = self._node.names_of("scheduler", region.spec.name)
             contact.pinged_s, self._pings = now_s, self._pings + 1
             if names:
                 contact.unanswered_since_s = min(contact.unanswered_since_s, now_s)
-                self._port.broadcast(sorted({names[(self._pings + n) % len(names)] for n in (0, 1)}), Ping())
+                self._io.broadcast(sorted({names[(self._pings + n) % len(names)] for n in (0, 1)}), Ping())
         is_overdue = now_s - contact.unanswered_since_s > region.rtt_s + _PONG_SLACK_S
         cut_after_s = _STALL_S if now_s < contact.patient_until_s else _CUT_AFTER_S
         if is_overdue and silent_s > cut_after_s and not contact.is_cut:
             contact.is_cut, contact.cut_s, self._hinted_s = True, now_s, -inf
             self._on_cut(region.spec.name)
-            for stream in list(self._outlet.by_request.values()):  # Their offers will never be answered.
-                is_new = stream.trial and not stream.accepted and self._outlet.holds(stream)
-                if is_new and stream.trial and self._contact_of(stream.trial.plan.route[0].pod) is contact:
-                    self._placer.fail_over(stream, stream.trial.plan.route[0].pod)
+            for stream in list(self._sequencer.by_request.values()):  # Their offers will never be answered.
+                is_new = stream.pending and not stream.accepted and self._sequencer.holds(stream)
+                if (
+                    is_new
+                    and stream.pending
+                    and self._contact_of(stream.pending.plan.route[0].pod) is contact
+                ):
+                    self._dispatcher.fail_over(stream, stream.pending.plan.route[0].pod)
                     self.watch_admission(stream)
 
     def _route_round_cuts(self) -> None:
-        for request, stream in list(self._outlet.by_request.items()):
+        for request, stream in list(self._sequencer.by_request.items()):
             pods = (
                 stream.hedge.pods if stream.hedge else stream.pods
             )  # A hedged stream still runs on its first.
             contact = self._contact_of(pods[0]) if stream.accepted and pods else None
-            if contact and contact.is_cut and self._outlet.holds(stream):
-                self._outlet.door.hint(request, contact.region.spec.name)
+            if contact and contact.is_cut and self._sequencer.holds(stream):
+                self._sequencer.api_server.hint(request, contact.region.spec.name)
 
     def _contact_of(self, pod_name: str) -> _Contact | None:
-        pod = self._view.pods.get(pod_name)
+        pod = self._cluster_state.pods.get(pod_name)
         return self._contacts.get(pod.region.spec.name) if pod else None

@@ -15,93 +15,106 @@ from lanternfall.protocol.messages import (
     Cancel,
     Claimed,
     Declined,
-    Evacuate,
+    DrainStreams,
     Listening,
     Replay,
     TokenFrame,
 )
-from lanternfall.protocol.messages_engines import CacheHit, Relayed, Working
-from lanternfall.protocol.node import Charter, Node, Port
-from lanternfall.protocol.request import Door, Ending, Request
+from lanternfall.protocol.messages_engines import CacheHit, PassthroughDeltas, Working
+from lanternfall.protocol.node import ClusterConfig, Node, NodeIO
+from lanternfall.protocol.request import ApiServerInterface, Ending, Request
 from lanternfall.protocol.request_blocks import BLOCK_TOKENS, TOKEN_BYTES
 from lanternfall.protocol.request_token_rows import GOES_ON, ROW_BYTES, ROW_TOKENS, TOKENS, unpack_rows
-from lanternfall.scheduler.cluster_state import FleetView, PodView
-from lanternfall.scheduler.dispatcher import RESUME_YIELDS_S, Placer
+from lanternfall.scheduler.cluster_state import ClusterState, PodState
+from lanternfall.scheduler.dispatcher import RESUME_YIELDS_S, Dispatcher
 from lanternfall.scheduler.failover import PodHealth
 from lanternfall.scheduler.failover_budgets import hedge_budget, timeout_budget
 from lanternfall.scheduler.failover_hedging import Hedging
 from lanternfall.scheduler.planner import JointPlanner
-from lanternfall.scheduler.redirects import Partitions
-from lanternfall.scheduler.redirects_health import Health
-from lanternfall.scheduler.scoring_holdings import Holdings
-from lanternfall.scheduler.sequencer import Outlet
-from lanternfall.scheduler.sequencer_inflow import Inflow, Table
-from lanternfall.scheduler.state_sync import Gossip
+from lanternfall.scheduler.redirects import PartitionDetector
+from lanternfall.scheduler.redirects_health import SchedulerHealth
+from lanternfall.scheduler.scoring_holdings import OverlapScores
+from lanternfall.scheduler.sequencer import TokenSequencer
+from lanternfall.scheduler.sequencer_inflow import FrameBatcher, Table
+from lanternfall.scheduler.state_sync import StateSync
 from lanternfall.scheduler.stream import Stream
 from lanternfall.scheduler.stream_plan import Planner
-from lanternfall.scheduler.stream_tally import Tally
+from lanternfall.scheduler.stream_tally import SchedulerCounters
 
 _WATCH_INTERVAL_S = 0.1
 _LAG_DECAY = 0.98  # At each watch.
-_REWIND_AT_MOST_EVERY_S = 0.4
+_MIN_REWIND_INTERVAL_S = 0.4
 _CHEAP_RESTART_S = 0.3
 _CONFIRM_SILENCE_S = 0.7  # A suspected pod that has said nothing for this much longer is taken to be lost.
 _OVER_BUDGET_WAIT_S = 0.5
 _AWAIT_RESUME_S = 3.0
-_NEW_BACKUPS_AFTER_S = 1.5  # By then a false alarm has passed, and the recoveries have had the fabric.
+# By then a false alarm has passed, and the recoveries have had the fabric.
+_NEW_REPLICA_HOLDERS_AFTER_S = 1.5
 
 
 class Scheduler(Node):
-    outlet_kind, placer_kind = Outlet, Placer  # A subclass may name others, as for the next.
+    # A subclass may name others, as for the next.
+    sequencer_kind, dispatcher_kind = TokenSequencer, Dispatcher
     pod_health_kind = PodHealth
 
     def __init__(
-        self, port: Port, charter: Charter, planner: Callable[[FleetView, Random], Planner] = JointPlanner
+        self,
+        io: NodeIO,
+        config: ClusterConfig,
+        planner: Callable[[ClusterState, Random], Planner] = JointPlanner,
     ) -> None:
-        super().__init__(port, charter)
-        self.view = FleetView(charter.fleet, port.me.region)
-        self.tally = Tally()
-        self.outlet = self.outlet_kind(self._end)
-        self.placer = self.placer_kind(self, planner(self.view, port.rng), self.outlet, self.tally)
-        self.hedging = Hedging(port, self.outlet, self.placer, self.tally)
-        self.pod_health = self.pod_health_kind(port, self.view, self.outlet, self.tally, self._on_pod_silent)
-        self.gossip = Gossip(self, self.view, self.pod_health, self._on_pod_lost, self._on_pod_ejected)
-        self.health = Health(self, self.outlet, self.tally)
-        self.partitions = Partitions(self, self.view, self.outlet, self.placer, self.gossip.forget_summary)
-        self.inflow = Inflow(port, self._release)
-        self.started_s = self._watched_s = port.now_s()
+        super().__init__(io, config)
+        self.cluster_state = ClusterState(config.fleet, io.me.region)
+        self.counters = SchedulerCounters()
+        self.sequencer = self.sequencer_kind(self._end)
+        self.dispatcher = self.dispatcher_kind(
+            self, planner(self.cluster_state, io.rng), self.sequencer, self.counters
+        )
+        self.hedging = Hedging(io, self.sequencer, self.dispatcher, self.counters)
+        self.pod_health = self.pod_health_kind(
+            io, self.cluster_state, self.sequencer, self.counters, self._on_pod_silent
+        )
+        self.state_sync = StateSync(
+            self, self.cluster_state, self.pod_health, self._on_pod_lost, self._on_pod_ejected
+        )
+        self.health = SchedulerHealth(self, self.sequencer, self.counters)
+        self.partitions = PartitionDetector(
+            self, self.cluster_state, self.sequencer, self.dispatcher, self.state_sync.forget_summary
+        )
+        self.frame_batcher = FrameBatcher(io, self._release)
+        self.started_s = self._watched_s = io.now_s()
         self._prices_term = self._budgeted_requests = 0
         self._hedges, self._timeouts = hedge_budget(), timeout_budget()
         self._awaiting_resume: set[int] = set()  # Attempts that run on, although their clients have hung up.
         self.handlers |= {TokenFrame: self._on_frame, Replay: self._on_replay, Prices: self._on_prices}
         self.handlers |= {Working: self._on_working, CacheHit: self._on_cache_hit}
-        self.handlers |= {Relayed: self._on_relayed, Claimed: self._on_claimed}
+        self.handlers |= {PassthroughDeltas: self._on_passthrough, Claimed: self._on_claimed}
         self.handlers |= {Declined: self._on_declined}
 
     @property
-    def door(self) -> Door:
-        return self.outlet.door
+    def api_server(self) -> ApiServerInterface:
+        return self.sequencer.api_server
 
-    @door.setter
-    def door(self, door: Door) -> None:
-        self.outlet.door = door
+    @api_server.setter
+    def api_server(self, api_server: ApiServerInterface) -> None:
+        self.sequencer.api_server = api_server
 
     @property
     def open_streams(self) -> int:
-        return len(self.outlet.by_request)
+        return len(self.sequencer.by_request)
 
     def reconfigure(self, fleet: Fleet) -> None:
         super().reconfigure(fleet)
-        self.view.reconfigure(fleet)
-        self.placer.reconfigure(fleet)
+        self.cluster_state.reconfigure(fleet)
+        self.dispatcher.reconfigure(fleet)
         self.pod_health.set_objectives(fleet.objectives)
 
     def has_pods(self) -> bool:
-        return self.placer.has_pods()
+        return self.dispatcher.has_pods()
 
     def start(self) -> None:
-        self.placer.had_pods_s = self.started_s = self._watched_s = self.port.now_s()
-        self.gossip.start()
+        self.dispatcher.had_pods_s = self.started_s = self._watched_s = self.io.now_s()
+        self.state_sync.start()
         self.pod_health.start()
         self.health.start()
         self.partitions.start()
@@ -110,67 +123,67 @@ class Scheduler(Node):
 
     def submit(self, request: Request) -> None:
         prompt_tokens = len(request.tokens) // TOKEN_BYTES
-        limit_s = request.arrived_s + self.charter.fleet.ttft_s(request.tenant, prompt_tokens)
+        limit_s = request.arrived_s + self.config.fleet.ttft_s(request.tenant, prompt_tokens)
         stream = Stream(
-            request, limit_s, request.arrived_s + self.charter.fleet.admission_wait_s(request.tenant)
+            request, limit_s, request.arrived_s + self.config.fleet.admission_wait_s(request.tenant)
         )
-        self.outlet.add(stream, request.give_up_s)
+        self.sequencer.add(stream, request.give_up_s)
         if request.deadline_s - request.arrived_s < 5:  # The watch is too coarse for so small a margin.
-            self.port.call_at(request.give_up_s, self._run_out, stream)
+            self.io.call_at(request.give_up_s, self._run_out, stream)
         if request.resume is None:
-            self.tally.offered += 1
+            self.counters.offered += 1
             self.partitions.watch_admission(stream)
-            self.placer.admit(stream)
+            self.dispatcher.admit(stream)
             return
         stream.accepted, stream.silent_until = True, request.resume.position
-        self.door.accepted(request, stream.slot)
-        if self.outlet.holds(stream):
-            self.placer.reattach(stream, request.resume.decode_pod)
+        self.api_server.accepted(request, stream.slot)
+        if self.sequencer.holds(stream):
+            self.dispatcher.reattach(stream, request.resume.decode_pod)
 
     def cancel(self, request: Request) -> None:
-        if stream := self.outlet.by_request.get(request):
+        if stream := self.sequencer.by_request.get(request):
             if stream.live and self.health.may_be_losing_clients():
                 self._await_resume(stream)
-            self.placer.abandon(stream)
-            self.outlet.remove(stream)
+            self.dispatcher.abandon(stream)
+            self.sequencer.remove(stream)
 
     def _await_resume(self, stream: Stream) -> None:
         """A resume elsewhere takes over a running attempt for nothing. A cancelled one needs a failover."""
         pod, attempt, stream.live = stream.pods[0], stream.live, 0
         self._awaiting_resume.add(attempt)
-        self.port.call_at(self.port.now_s() + _AWAIT_RESUME_S, self._cancel_unless_claimed, pod, attempt)
+        self.io.call_at(self.io.now_s() + _AWAIT_RESUME_S, self._cancel_unless_claimed, pod, attempt)
 
     def _cancel_unless_claimed(self, pod: str, attempt: int) -> None:
         """A claim gives the stream a new attempt id, which this does not match."""
         self._awaiting_resume.discard(attempt)
-        self.port.send(pod, Cancel(attempt))
+        self.io.send(pod, Cancel(attempt))
 
     def on_peer_down(self, name: str) -> None:
-        if pod := self.view.pods.get(name):
-            if self.charter.fleet.has_real_engines and not pod.up:  # Streams may still be waiting for it.
+        if pod := self.cluster_state.pods.get(name):
+            if self.config.fleet.has_real_engines and not pod.up:  # Streams may still be waiting for it.
                 self._on_pod_lost(name, is_certain=True)
-            self.gossip.lose(pod, is_certain=True)
+            self.state_sync.lose(pod, is_certain=True)
 
-    def _on_pod_silent(self, pod: PodView) -> None:
-        self.gossip.lose(pod)
+    def _on_pod_silent(self, pod: PodState) -> None:
+        self.state_sync.lose(pod)
 
     def _on_pod_lost(self, name: str, is_certain: bool) -> None:
-        self.port.call_at(self.port.now_s() + _NEW_BACKUPS_AFTER_S, self._replace_backups, name)
+        self.io.call_at(self.io.now_s() + _NEW_REPLICA_HOLDERS_AFTER_S, self._replace_replica_holders, name)
         streams = self._streams_that_need(name)
         if not is_certain:
             is_hedged = self._hedges.try_spend(len(streams))
             self.hedging.start(streams if is_hedged else [each for each in streams if not each.live], name)
-            at_s = self.port.now_s() + _CONFIRM_SILENCE_S
-            self.port.call_at(at_s, self._confirm_silence, name, len(streams) if is_hedged else None)
+            at_s = self.io.now_s() + _CONFIRM_SILENCE_S
+            self.io.call_at(at_s, self._confirm_silence, name, len(streams) if is_hedged else None)
             return
         self.hedging.on_pod_gone(name)
         for stream in streams:
-            if self.outlet.holds(stream):
-                self.placer.fail_over(stream, name)
+            if self.sequencer.holds(stream):
+                self.dispatcher.fail_over(stream, name)
 
     def _confirm_silence(self, name: str, hedged: int | None) -> None:
         """`hedged` is how many streams were hedged at the first suspicion, or None if that was over budget."""
-        pod = self.view.pods.get(name)
+        pod = self.cluster_state.pods.get(name)
         if pod and pod.up:
             if hedged:
                 self._hedges.note_wasted()
@@ -180,49 +193,51 @@ class Scheduler(Node):
             self._hedges.refund(hedged)
 
     def _streams_that_need(self, pod: str) -> list[Stream]:
-        nearby = [s for s in self.outlet.by_request.values() if pod in s.pods or s.trial]
+        nearby = [s for s in self.sequencer.by_request.values() if pod in s.pods or s.pending]
         return [stream for stream in nearby if self._needs(stream, pod)]
 
-    def _on_pod_ejected(self, pod: PodView) -> None:
+    def _on_pod_ejected(self, pod: PodState) -> None:
         """A server's fabric takes seconds to carry all its streams, so those with another copy start from that."""
-        self.port.send(pod.name, Evacuate())
-        for stream in list(self.outlet.by_request.values()) if pod.is_server else ():
+        self.io.send(pod.name, DrainStreams())
+        for stream in list(self.sequencer.by_request.values()) if pod.is_server else ():
             if (
                 stream.pods[:1] == (pod.name,)
                 and not stream.waiting
                 and self._is_cheap_to_restart(stream, pod)
             ):
-                self.placer.fail_over(stream, pod.name)
+                self.dispatcher.fail_over(stream, pod.name)
 
-    def _is_cheap_to_restart(self, stream: Stream, pod: PodView) -> bool:
+    def _is_cheap_to_restart(self, stream: Stream, pod: PodState) -> bool:
         request = stream.request
-        cached_tokens = Holdings(self.view, request.hashes).deepest_blocks(pod.region) * BLOCK_TOKENS
-        new_tokens = len(request.tokens) // TOKEN_BYTES + self.outlet.position(stream) - cached_tokens
+        cached_tokens = (
+            OverlapScores(self.cluster_state, request.hashes).deepest_blocks(pod.region) * BLOCK_TOKENS
+        )
+        new_tokens = len(request.tokens) // TOKEN_BYTES + self.sequencer.position(stream) - cached_tokens
         can_continue = request.sampling is None or request.sampling.can_continue
         return can_continue and pod.profile.work_s(new_tokens, cached_tokens) < _CHEAP_RESTART_S
 
-    def _replace_backups(self, name: str) -> None:
-        pod = self.view.pods.get(name)
+    def _replace_replica_holders(self, name: str) -> None:
+        pod = self.cluster_state.pods.get(name)
         if pod and pod.load.replicates and not pod.up:
-            self.placer.backups.replace(self.outlet.by_request.values(), name)
+            self.dispatcher.replica_holders.replace(self.sequencer.by_request.values(), name)
 
     def _needs(self, stream: Stream, pod: str) -> bool:
         if not stream.live:
-            return stream.trial is not None and any(leg.pod == pod for leg in stream.trial.plan.route)
-        is_decoding = self.outlet.position(stream) > stream.context_made
+            return stream.pending is not None and any(hop.pod == pod for hop in stream.pending.plan.route)
+        is_decoding = self.sequencer.position(stream) > stream.context_made
         return pod in (stream.pods[:1] if is_decoding else stream.pods)
 
     def _on_frame(self, sender: str, frame: TokenFrame) -> None:
         self.partitions.token_senders.add(sender)
         if frame.wants_answer:
-            self.port.send(sender, Listening())
+            self.io.send(sender, Listening())
         if not len(frame.rows) % ROW_BYTES:
             self.pod_health.on_frame(sender, frame.rows)
-            self.inflow.add(sender, frame.rows)
+            self.frame_batcher.add(sender, frame.rows)
 
     def _release(self, table: Table) -> None:
         rows = unpack_rows(b"".join(table.values()))
-        if others := self.outlet.release(rows, self.port.now_s()):
+        if others := self.sequencer.release(rows, self.io.now_s()):
             sender_of = [sender for sender, own in table.items() for _ in range(len(own) // ROW_BYTES)]
             for index in others:
                 slot, serial, position, count, end = rows[index, :TOKENS].tolist()
@@ -230,157 +245,158 @@ class Scheduler(Node):
                 self._take(sender_of[index], serial % 2**31 << 32 | slot, position, tokens, end)
 
     def _take(self, sender: str, attempt: int, position: int, tokens: bytes, end: int) -> None:
-        stream, now_s = self.outlet.find(attempt), self.port.now_s()
+        stream, now_s = self.sequencer.find(attempt), self.io.now_s()
         if stream and (hedge := stream.hedge):
             self.hedging.on_tokens(stream, hedge, attempt, position, tokens, end)
             if stream.hedge and attempt == hedge.attempt:
                 return
         if not stream or attempt not in (stream.live, stream.replaced):
             # The grant of an attempt that is on offer may be just behind its first token.
-            is_offered = stream and stream.trial and stream.trial.attempt == attempt
+            is_offered = stream and stream.pending and stream.pending.attempt == attempt
             if not (is_offered or attempt in self._awaiting_resume):
-                self.port.send(sender, Cancel(attempt))
-        elif not self.outlet.take(stream, position, tokens, end, now_s):
+                self.io.send(sender, Cancel(attempt))
+        elif not self.sequencer.take(stream, position, tokens, end, now_s):
             self._rewind(stream, now_s)
 
     def _rewind(self, stream: Stream, now_s: float) -> None:
         """Asks its pod for what was lost on the way."""
-        if now_s - stream.rewound_s > _REWIND_AT_MOST_EVERY_S:
+        if now_s - stream.rewound_s > _MIN_REWIND_INTERVAL_S:
             stream.rewound_s = now_s
-            self.port.send(
+            self.io.send(
                 stream.pods[0],
-                Attach(stream.live, stream.request.id, self.outlet.position(stream), claim=False),
+                Attach(stream.live, stream.request.id, self.sequencer.position(stream), claim=False),
             )
 
-    def _on_relayed(self, sender: str, news: Relayed) -> None:
-        stream, tokens = self.outlet.find(news.attempt), b"".join([delta.tokens for delta in news.deltas])
-        if len(tokens) % TOKEN_BYTES or (stream and not stream.request.is_relayed):
+    def _on_passthrough(self, sender: str, news: PassthroughDeltas) -> None:
+        stream, tokens = self.sequencer.find(news.attempt), b"".join([delta.tokens for delta in news.deltas])
+        if len(tokens) % TOKEN_BYTES or (stream and not stream.request.is_passthrough):
             return
         if stream and (hedge := stream.hedge):
             self.hedging.on_tokens(stream, hedge, news.attempt, news.position, tokens, news.end)
         if stream and stream.live == news.attempt:
-            if news.first and stream.relayed != (news.attempt, news.first):
-                self._rewind(stream, self.port.now_s())
+            if news.first and stream.passthrough_at != (news.attempt, news.first):
+                self._rewind(stream, self.io.now_s())
                 return
-            stream.relayed = news.attempt, news.first + len(news.deltas)
-            self.door.relayed(stream.request, news.deltas, from_start=not news.first)
+            stream.passthrough_at = news.attempt, news.first + len(news.deltas)
+            self.api_server.pass_through(stream.request, news.deltas, from_start=not news.first)
         self._take(sender, news.attempt, news.position, tokens, news.end)
 
     def _on_replay(self, sender: str, replay: Replay) -> None:
         if len(replay.tokens) % TOKEN_BYTES:
             return
-        stream = self.outlet.find(replay.attempt)
+        stream = self.sequencer.find(replay.attempt)
         if stream and stream.hedge and stream.hedge.attempt == replay.attempt:
             self.hedging.on_replay(stream, stream.hedge, replay)
-        if not (stream and stream.request.is_relayed):  # Its tokens came just before, with their deltas.
+        if not (stream and stream.request.is_passthrough):  # Its tokens came just before, with their deltas.
             self._take(sender, replay.attempt, replay.position, replay.tokens, replay.end)
-        stream = self.outlet.find(replay.attempt)
+        stream = self.sequencer.find(replay.attempt)
         if not stream or stream.live != replay.attempt:
             return
         if replay.running:
-            stream.was_granted, stream.backup = True, replay.backup
-        elif not stream.trial and replay.end == GOES_ON:
+            stream.was_granted, stream.replica_holder = True, replay.replica_holder
+        elif not stream.pending and replay.end == GOES_ON:
             # The pod is well, so if this is a resume, it was probably the client that hung up.
-            stream.yields_until_s = self.port.now_s() + RESUME_YIELDS_S
-            self.placer.fail_over(stream, None)
+            stream.yields_until_s = self.io.now_s() + RESUME_YIELDS_S
+            self.dispatcher.fail_over(stream, None)
 
     def _on_claimed(self, _: str, claimed: Claimed) -> None:
         """The silence that follows is not the pod's fault. The client may yet hang up, so a new attempt waits."""
-        if (stream := self.outlet.find(claimed.attempt)) and stream.live == claimed.attempt:
-            self.placer.abandon(stream)
-            self.outlet.expect_by(stream, self.port.now_s() + self.placer.patience_s(stream))
+        if (stream := self.sequencer.find(claimed.attempt)) and stream.live == claimed.attempt:
+            self.dispatcher.abandon(stream)
+            self.sequencer.expect_by(stream, self.io.now_s() + self.dispatcher.timeout_s(stream))
 
     def _on_declined(self, sender: str, declined: Declined) -> None:
-        if (stream := self.outlet.find(declined.attempt)) and stream.hedge:
+        if (stream := self.sequencer.find(declined.attempt)) and stream.hedge:
             self.hedging.on_declined(stream, stream.hedge, declined)
-        self.placer.on_declined(sender, declined)
+        self.dispatcher.on_declined(sender, declined)
 
     def _on_working(self, sender: str, news: Working) -> None:
         self.partitions.token_senders.add(sender)
-        stream = self.outlet.find(news.attempt)
+        stream = self.sequencer.find(news.attempt)
         if stream and stream.hedge and stream.hedge.attempt == news.attempt:
             self.hedging.on_false_alarm(stream, stream.hedge)
         elif stream and stream.live == news.attempt:
-            self.outlet.renew(stream, self.port.now_s())
+            self.sequencer.renew(stream, self.io.now_s())
         else:  # A whole reply has no frames, by which an attempt that was given up would be found and cancelled.
             self._take(sender, news.attempt, 0, b"", GOES_ON)
 
     def _on_cache_hit(self, _: str, hit: CacheHit) -> None:
-        if (stream := self.outlet.find(hit.attempt)) and stream.live == hit.attempt:
+        if (stream := self.sequencer.find(hit.attempt)) and stream.live == hit.attempt:
             if stream.hedge:
                 stream.hedge.cached_tokens = hit.cached_tokens
             else:
-                self.door.measured(stream.request, hit.cached_tokens)
+                self.api_server.measured(stream.request, hit.cached_tokens)
 
     def _end(self, stream: Stream, ending: Ending) -> None:
         if ending in (Ending.STOP, Ending.LENGTH):
-            self.tally.note_reply(self.outlet.position(stream))
+            self.counters.note_reply(self.sequencer.position(stream))
             if not stream.replaced:
                 stream.live = 0  # It ended by itself, and needs no cancelling.
-        if stream.live or stream.trial:
-            self.placer.abandon(stream)
-        self.outlet.remove(stream)
-        self.door.ended(stream.request, ending)
+        if stream.live or stream.pending:
+            self.dispatcher.abandon(stream)
+        self.sequencer.remove(stream)
+        self.api_server.ended(stream.request, ending)
 
     def _run_out(self, stream: Stream) -> None:
-        if not self.outlet.holds(stream):
+        if not self.sequencer.holds(stream):
             return
         if stream.accepted:
             self._end(stream, Ending.DEADLINE)
         else:
-            self.placer.refuse(stream)
+            self.dispatcher.refuse(stream)
 
     def _watch(self) -> None:
-        now_s = self.port.now_s()
+        now_s = self.io.now_s()
         stood_still_s, self._watched_s = now_s - self._watched_s - _WATCH_INTERVAL_S, now_s
-        self.placer.lag_s = max(min(stood_still_s, _WATCH_INTERVAL_S), self.placer.lag_s * _LAG_DECAY)
-        if self.placer.has_pods():
-            self.placer.had_pods_s = now_s
+        self.dispatcher.lag_s = max(min(stood_still_s, _WATCH_INTERVAL_S), self.dispatcher.lag_s * _LAG_DECAY)
+        if self.dispatcher.has_pods():
+            self.dispatcher.had_pods_s = now_s
         if stood_still_s > _WATCH_INTERVAL_S:  # The frames are probably waiting to be read.
-            self.outlet.extend_all(stood_still_s)
-        for stream in self.outlet.out_of_time(now_s + _WATCH_INTERVAL_S):  # Its client needs all the margin.
-            self.port.call_at(max(stream.request.give_up_s, now_s), self._run_out, stream)
-        for stream in self.outlet.overdue(now_s):
-            if self.outlet.holds(stream):
+            self.sequencer.extend_all(stood_still_s)
+        # Its client needs all the margin.
+        for stream in self.sequencer.out_of_time(now_s + _WATCH_INTERVAL_S):
+            self.io.call_at(max(stream.request.give_up_s, now_s), self._run_out, stream)
+        for stream in self.sequencer.overdue(now_s):
+            if self.sequencer.holds(stream):
                 self._on_overdue(stream, now_s)
 
     def _on_overdue(self, stream: Stream, now_s: float) -> None:
-        route = stream.pods or tuple(leg.pod for leg in (stream.trial.plan.route if stream.trial else ()))
+        route = stream.pods or tuple(hop.pod for hop in (stream.pending.plan.route if stream.pending else ()))
         needed = [name for name in route if self._needs(stream, name)]
-        seems_well = all((pod := self.view.pods.get(name)) and pod.up for name in needed)
+        seems_well = all((pod := self.cluster_state.pods.get(name)) and pod.up for name in needed)
         if stream.live and seems_well and not self._timeouts.try_spend():
-            self.outlet.expect_by(stream, now_s + _OVER_BUDGET_WAIT_S * (0.5 + self.port.rng.random()))
+            self.sequencer.expect_by(stream, now_s + _OVER_BUDGET_WAIT_S * (0.5 + self.io.rng.random()))
             return
         stream.avoid.update(needed)
         if stream.request.sampling and stream.live and not stream.hedge:
             self.hedging.start([stream], stream.pods[0])
         else:
-            self.placer.fail_over(stream, None)
+            self.dispatcher.fail_over(stream, None)
 
     def _on_prices(self, _: str, prices: Prices) -> None:
         if prices.term >= self._prices_term:
             self._prices_term = prices.term
-            self.view.set_prices(prices)
+            self.cluster_state.set_prices(prices)
 
     def _each_second(self) -> None:
-        self.placer.review()
-        tally, outlet = self.tally, self.outlet
+        self.dispatcher.review()
+        counters, sequencer = self.counters, self.sequencer
         for budget in (self._hedges, self._timeouts):
-            budget.refill(tally.offered - self._budgeted_requests, self.open_streams)
-        self._budgeted_requests = tally.offered
-        ejected = [pod for pod in self.view.pods.values() if pod.load.ejected]
+            budget.refill(counters.offered - self._budgeted_requests, self.open_streams)
+        self._budgeted_requests = counters.offered
+        ejected = [pod for pod in self.cluster_state.pods.values() if pod.load.ejected]
         demand = Demand(
-            incarnation=self.port.me.incarnation,
-            uptime_s=self.port.now_s() - self.started_s,
-            offered=tally.offered,
-            refused=tally.refused,
-            late=outlet.late,
-            forwarded=tally.forwarded,
-            prompt_tokens=tally.prompt_tokens,
-            cached_tokens=tally.cached_tokens,
-            output_tokens=outlet.output_tokens,
-            first_token_s=outlet.first_token_s,
-            waiting_s=self.placer.waiting_prefill_s(),
-            ejected=tuple([pod.name for pod in ejected if pod.region is self.view.home]),
+            incarnation=self.io.me.incarnation,
+            uptime_s=self.io.now_s() - self.started_s,
+            offered=counters.offered,
+            refused=counters.refused,
+            late=sequencer.late,
+            forwarded=counters.forwarded,
+            prompt_tokens=counters.prompt_tokens,
+            cached_tokens=counters.cached_tokens,
+            output_tokens=sequencer.output_tokens,
+            first_token_s=sequencer.first_token_s,
+            waiting_s=self.dispatcher.waiting_prefill_s(),
+            ejected=tuple([pod.name for pod in ejected if pod.region is self.cluster_state.local]),
         )
-        self.port.broadcast(self.names_of("controller"), demand)
+        self.io.broadcast(self.names_of("controller"), demand)

@@ -10,29 +10,36 @@ send more of the prompt than a jammed road has room for.
 from lanternfall.protocol.control_messages_links import URGENT_S
 from lanternfall.protocol.messages import Urgency
 from lanternfall.protocol.request_blocks import BLOCK_TOKENS, TOKEN_BYTES
-from lanternfall.scheduler.cluster_state import FleetView, PodView
-from lanternfall.scheduler.cluster_state_split import Duty
-from lanternfall.scheduler.scoring_holdings import WORTH_FETCHING_BLOCKS, Holdings
-from lanternfall.scheduler.scoring_options import NO_CROSSING, Crossing, Option, PrefillOption, crossing
-from lanternfall.scheduler.stream_plan import Need
+from lanternfall.scheduler.cluster_state import ClusterState, PodState
+from lanternfall.scheduler.cluster_state_split import CurrentRole
+from lanternfall.scheduler.scoring_holdings import WORTH_FETCHING_BLOCKS, OverlapScores
+from lanternfall.scheduler.scoring_options import (
+    NO_TRANSFER,
+    Option,
+    PrefillOption,
+    TransferCost,
+    transfer_cost,
+)
+from lanternfall.scheduler.stream_plan import RoutingRequest
 
 _DELAY_PRICE = 0.15  # Lane seconds, for each second that the first token takes.
 # In a large fleet a far stream has a connection to itself, and five packets a second, so fewer and larger
 # requests should travel. In a small one they share frames, and cost a link next to nothing.
-_TOLL_S = 0.3  # Lane seconds.
+_CROSS_REGION_PENALTY_S = 0.3  # Lane seconds.
 # News of a far server's one lane is stale, so requests that travel are often declined, and a small one has no time
 # to ask again. For the others the toll is low, so that conversations leave a busy region at their start.
-_SERVER_TOLL_S, _HURRIED_SERVER_TOLL_S = 0.1, 0.5
+_SERVER_CROSS_REGION_PENALTY_S, _HURRIED_SERVER_CROSS_REGION_PENALTY_S = 0.1, 0.5
 _HURRIED_S = 0.75
-_TOLL_FROM_PODS, _WHOLE_TOLL_PODS = 100, 400
+_CROSS_REGION_PENALTY_FROM_PODS, _WHOLE_CROSS_REGION_PENALTY_PODS = 100, 400
 # As shares of the time to recompute a token. A second copy pushes out cache that would have been hit.
-_REPLICA_RENT = 1.0  # Kept for a cache lifetime.
-_FAR_REPLICA_RENT = 0.5  # Less, since recomputing it in this region would make a copy too.
-_TRANSIT_RENT = 0.15  # Held while one reply is decoded.
+_DUPLICATION_COST = 1.0  # Kept for a cache lifetime.
+_REMOTE_DUPLICATION_COST = 0.5  # Less, since recomputing it in this region would make a copy too.
+_TRANSIT_DUPLICATION_COST = 0.15  # Held while one reply is decoded.
 
 # A server cannot be told to drop its old copy, and its memory is too small for more than the commonest prefixes.
-_SERVER_COPY_RENT = 4.0
-_DECODE_POOL_RENT = 0.5  # Streams push a conversation out of such a server long before its next turn.
+_SERVER_DUPLICATION_COST = 4.0
+# Streams push a conversation out of such a server long before its next turn.
+_DECODE_POOL_DUPLICATION_COST = 0.5
 
 _SHORT_PREFILL_S = 0.3  # A server that is soon to decode takes nothing longer.
 _EXPORT_WAIT_S, _EXPORT_LANE_S = 0.08, 0.01  # For the one-token request with which a server exports a prefix.
@@ -40,176 +47,217 @@ _BLOCKED_SHARE = 0.5  # Of a server's wait for a prefix. Other work arrives to f
 _SERVER_QUEUE_AHEAD = 0.8  # A prefill that cannot go first still passes some of the queue.
 _QUEUE_JUMPED = 0.7  # Pods order by slack, so a request in a hurry passes about this share of a queue.
 _QUEUE_MET = 0.5  # One that is in no hurry waits for at least about this share.
-_THRIFTY_WAIT_S = 0.1
-_MOST_RELAYED_TOKENS = 100_000 // TOKEN_BYTES  # A pod's fixed share of a link carries no longer a prompt.
+_BEST_EFFORT_WAIT_S = 0.1
+_MAX_PASSTHROUGH_TOKENS = 100_000 // TOKEN_BYTES  # A pod's fixed share of a link carries no longer a prompt.
 _NOTICED_ON_FABRIC_TOKENS = 16_000  # Less crosses a fabric too quickly to matter.
 
 
 class Pricing:
-    def __init__(self, view: FleetView) -> None:
-        self._view = view
-        profile = view.fleet.default_profile
+    def __init__(self, cluster_state: ClusterState) -> None:
+        self._cluster_state = cluster_state
+        profile = cluster_state.fleet.default_profile
         self._lane_usd_per_s = profile.spot_usd_per_hour / 3600 / profile.lanes
         self._block_usd = profile.work_s(BLOCK_TOKENS, 0) * self._lane_usd_per_s  # To recompute one.
-        pods = sum(region.pods for region in view.fleet.regions)
-        share_of_toll = min(max((pods - _TOLL_FROM_PODS) / (_WHOLE_TOLL_PODS - _TOLL_FROM_PODS), 0.0), 1.0)
-        self._toll_s = self._hurried_toll_s = share_of_toll * _TOLL_S
+        pods = sum(region.pods for region in cluster_state.fleet.regions)
+        share_of_cross_region_penalty = min(
+            max(
+                (pods - _CROSS_REGION_PENALTY_FROM_PODS)
+                / (_WHOLE_CROSS_REGION_PENALTY_PODS - _CROSS_REGION_PENALTY_FROM_PODS),
+                0.0,
+            ),
+            1.0,
+        )
+        self._cross_region_penalty_s = self._hurried_cross_region_penalty_s = (
+            share_of_cross_region_penalty * _CROSS_REGION_PENALTY_S
+        )
         if profile.lanes == 1:
-            self._toll_s, self._hurried_toll_s = max(self._toll_s, _SERVER_TOLL_S), _HURRIED_SERVER_TOLL_S
+            self._cross_region_penalty_s, self._hurried_cross_region_penalty_s = (
+                max(self._cross_region_penalty_s, _SERVER_CROSS_REGION_PENALTY_S),
+                _HURRIED_SERVER_CROSS_REGION_PENALTY_S,
+            )
         block_gb = profile.kv_bytes_per_token * BLOCK_TOKENS / 1e9
-        egress_usd = [link.egress_usd_per_gb * block_gb for link in view.fleet.links]
+        egress_usd = [link.egress_usd_per_gb * block_gb for link in cluster_state.fleet.links]
         self.links_are_cheap = any(usd < 3 * self._block_usd for usd in egress_usd)
 
     @property
     def delay_usd_per_s(self) -> float:
-        return _DELAY_PRICE * self._lane_usd_per_s * self._view.unit_factor * self._view.delay_factor
+        return (
+            _DELAY_PRICE
+            * self._lane_usd_per_s
+            * self._cluster_state.unit_factor
+            * self._cluster_state.delay_factor
+        )
 
-    def toll_usd(self, need: Need) -> float:
+    def cross_region_penalty_usd(self, routing: RoutingRequest) -> float:
         """For being served in another region. A recovery goes wherever there is room."""
-        if need.urgency is Urgency.RECOVERY:
+        if routing.urgency is Urgency.RECOVERY:
             return 0.0
-        toll_s = self._hurried_toll_s if need.budget_s < _HURRIED_S else self._toll_s
-        return toll_s * self._lane_usd_per_s * self._view.unit_factor
+        cross_region_penalty_s = (
+            self._hurried_cross_region_penalty_s
+            if routing.budget_s < _HURRIED_S
+            else self._cross_region_penalty_s
+        )
+        return cross_region_penalty_s * self._lane_usd_per_s * self._cluster_state.unit_factor
 
     def _memory_usd(self, blocks: float) -> float:
         """For filling a pod's memory with cache that pushes out as much as would take `blocks` to recompute."""
-        return blocks * self._block_usd * self._view.unit_factor
+        return blocks * self._block_usd * self._cluster_state.unit_factor
 
     def prefill(
-        self, need: Need, held: Holdings, pod: PodView, source: PodView | None
+        self, routing: RoutingRequest, overlap: OverlapScores, pod: PodState, source: PodState | None
     ) -> PrefillOption | None:
         """On that pod, with whatever more of the prefix `source` holds."""
-        cached_blocks = own_blocks = held.blocks.get(pod, 0)
-        fetch, usd = NO_CROSSING, 0.0
+        cached_blocks = own_blocks = overlap.blocks.get(pod, 0)
+        fetch, usd = NO_TRANSFER, 0.0
         if source:
-            cached_blocks = held.blocks[source]
+            cached_blocks = overlap.blocks[source]
             if cached_blocks - own_blocks < WORTH_FETCHING_BLOCKS or not _can_move(source, pod):
                 return None
-            if (way := self._fetch(need, held, source, pod, cached_blocks - own_blocks)) is None:
+            if (way := self._fetch(routing, overlap, source, pod, cached_blocks - own_blocks)) is None:
                 return None
             fetch = way
         cached_tokens = cached_blocks * BLOCK_TOKENS
-        if not need.can_reach(pod.region, cached_tokens):
+        if not routing.can_reach(pod.region, cached_tokens):
             return None
         ready_s = fetch.seconds
-        if host_blocks := own_blocks - held.gpu_blocks.get(pod, 0):
+        if host_blocks := own_blocks - overlap.gpu_blocks.get(pod, 0):
             ready_s = max(ready_s, pod.profile.host_load_s(host_blocks * BLOCK_TOKENS))
-        work_s = pod.profile.prefill_s(need.context_tokens - cached_tokens, cached_tokens)
+        work_s = pod.profile.prefill_s(routing.context_tokens - cached_tokens, cached_tokens)
         if pod.is_server:
-            if work_s > _SHORT_PREFILL_S and _decodes_soon(pod) and need.urgency is not Urgency.RECOVERY:
+            if work_s > _SHORT_PREFILL_S and _decodes_soon(pod) and routing.urgency is not Urgency.RECOVERY:
                 return None
-            soonest_s, likely_s = _times_on_server(need, pod, ready_s, work_s)
-            usd += self._server_usd(need, held, pod, ready_s)
+            soonest_s, likely_s = _times_on_server(routing, pod, ready_s, work_s)
+            usd += self._server_usd(routing, overlap, pod, ready_s)
         else:
-            soonest_s, likely_s = _times_on_rack(need, pod, ready_s, work_s)
-            if _queue_is_too_long(need, pod, work_s):
+            soonest_s, likely_s = _times_on_rack(routing, pod, ready_s, work_s)
+            if _queue_is_too_long(routing, pod, work_s):
                 return None
-        if soonest_s > need.budget_s or (need.urgency is Urgency.THRIFTY and pod.wait_s > _THRIFTY_WAIT_S):
+        if soonest_s > routing.budget_s or (
+            routing.urgency is Urgency.BEST_EFFORT and pod.wait_s > _BEST_EFFORT_WAIT_S
+        ):
             return None
-        usd += fetch.usd + work_s * pod.load.pace * pod.prefill_usd_per_s
+        usd += fetch.usd + work_s * pod.load.slowdown * pod.prefill_usd_per_s
         return PrefillOption(pod, source, own_blocks, cached_blocks, work_s, fetch, soonest_s, likely_s, usd)
 
-    def _server_usd(self, need: Need, held: Holdings, pod: PodView, ready_s: float) -> float:
+    def _server_usd(
+        self, routing: RoutingRequest, overlap: OverlapScores, pod: PodState, ready_s: float
+    ) -> float:
         """For the copy that it makes, by fetching or by computing, and for standing idle until its prefix comes."""
-        rent = _TRANSIT_RENT if need.urgency is Urgency.RECOVERY else _SERVER_COPY_RENT
-        rent_blocks = (held.most_blocks - held.blocks.get(pod, 0)) * rent
-        if pod.duty is Duty.DECODE:
-            rent_blocks += need.context_tokens / BLOCK_TOKENS * _DECODE_POOL_RENT
+        duplication_cost = (
+            _TRANSIT_DUPLICATION_COST if routing.urgency is Urgency.RECOVERY else _SERVER_DUPLICATION_COST
+        )
+        duplicated_blocks = (overlap.max_blocks - overlap.blocks.get(pod, 0)) * duplication_cost
+        if pod.current_role is CurrentRole.DECODE:
+            duplicated_blocks += routing.context_tokens / BLOCK_TOKENS * _DECODE_POOL_DUPLICATION_COST
         blocked_s = max(ready_s - pod.wait_s, 0.0) * _BLOCKED_SHARE
-        return self._memory_usd(rent_blocks) + blocked_s * pod.prefill_usd_per_s
+        return self._memory_usd(duplicated_blocks) + blocked_s * pod.prefill_usd_per_s
 
     def _fetch(
-        self, need: Need, held: Holdings, source: PodView, pod: PodView, blocks: int
-    ) -> Crossing | None:
+        self, routing: RoutingRequest, overlap: OverlapScores, source: PodState, pod: PodState, blocks: int
+    ) -> TransferCost | None:
         # A stalled stream must not queue at the few pods that hold its context.
-        rent = _TRANSIT_RENT if need.urgency is Urgency.RECOVERY else _REPLICA_RENT
+        duplication_cost = (
+            _TRANSIT_DUPLICATION_COST if routing.urgency is Urgency.RECOVERY else _DUPLICATION_COST
+        )
         if source.region is not pod.region:
-            rent = _FAR_REPLICA_RENT
-        if not (way := crossing(self._view, source, pod, blocks * BLOCK_TOKENS, need.budget_s)):
+            duplication_cost = _REMOTE_DUPLICATION_COST
+        if not (
+            way := transfer_cost(self._cluster_state, source, pod, blocks * BLOCK_TOKENS, routing.budget_s)
+        ):
             return None
-        wait_s, usd = 0.0, way.usd + (0.0 if pod.is_server else self._memory_usd(blocks * rent))
-        if host_blocks := min(held.blocks[source] - held.gpu_blocks.get(source, 0), blocks):
+        wait_s, usd = 0.0, way.usd + (0.0 if pod.is_server else self._memory_usd(blocks * duplication_cost))
+        if host_blocks := min(overlap.blocks[source] - overlap.gpu_blocks.get(source, 0), blocks):
             wait_s = source.profile.host_load_s(host_blocks * BLOCK_TOKENS)
         if not source.load.exports_at_once:
             # One that had no room for the prefill may well have room for an export.
-            if source.name in need.avoid and not need.can_wait:
+            if source.name in routing.avoid and not routing.can_wait:
                 return None
             wait_s = max(wait_s, source.load.next_lane_s) + _EXPORT_WAIT_S
             lane_s = _EXPORT_LANE_S + source.profile.request_s + pod.profile.request_s
             usd += lane_s * source.base_usd_per_lane_s * source.region.congestion
-        return Crossing(way.seconds + wait_s, usd, wait_s=wait_s)
+        return TransferCost(way.seconds + wait_s, usd, wait_s=wait_s)
 
-    def join(self, need: Need, held: Holdings, prefill: PrefillOption, decode: PodView) -> Option | None:
-        if not need.can_reach(decode.region, prefill.cached_blocks * BLOCK_TOKENS):
+    def join(
+        self, routing: RoutingRequest, overlap: OverlapScores, prefill: PrefillOption, decode: PodState
+    ) -> Option | None:
+        if not routing.can_reach(decode.region, prefill.cached_blocks * BLOCK_TOKENS):
             return None
-        decode_blocks, profile = held.blocks.get(decode, 0), decode.profile
+        decode_blocks, profile = overlap.blocks.get(decode, 0), decode.profile
         stays = decode is prefill.pod
-        handoff = NO_CROSSING if stays else self._handoff(need, prefill, decode, decode_blocks)
+        handoff = NO_TRANSFER if stays else self._handoff(routing, prefill, decode, decode_blocks)
         if handoff is None:
             return None
         objectives = decode.objectives
         after_s = handoff.seconds + objectives.first_step_s + decode.region.rtt_s
-        if prefill.soonest_s + after_s > need.budget_s:
+        if prefill.soonest_s + after_s > routing.budget_s:
             return None
-        share_of_lane = profile.decode_load_s(1, need.context_tokens) / objectives.decode_room_s(
-            profile, decode.load.pace
+        share_of_lane = profile.decode_load_s(1, routing.context_tokens) / objectives.decode_room_s(
+            profile, decode.load.slowdown
         )
-        reply_s = objectives.step_target_s * need.expected_output_tokens
+        reply_s = objectives.step_target_s * routing.expected_output_tokens
         decode_usd = share_of_lane * reply_s * decode.decode_usd_per_s
         predicted_s = prefill.likely_s + after_s
         usd = prefill.usd + handoff.usd + decode_usd + predicted_s * self.delay_usd_per_s
-        if decode.region is not self._view.home:
-            usd += self.toll_usd(need)
+        if decode.region is not self._cluster_state.local:
+            usd += self.cross_region_penalty_usd(routing)
         return Option(usd, predicted_s, prefill, decode, decode_blocks, handoff)
 
     def _handoff(
-        self, need: Need, prefill: PrefillOption, decode: PodView, held_blocks: int
-    ) -> Crossing | None:
-        pod, moved_tokens = prefill.pod, need.context_tokens - held_blocks * BLOCK_TOKENS
-        is_far = pod.region is not decode.region
-        relayed_tokens = need.context_tokens - prefill.cached_blocks * BLOCK_TOKENS
-        if not _can_move(pod, decode) or (is_far and relayed_tokens > _MOST_RELAYED_TOKENS):
+        self, routing: RoutingRequest, prefill: PrefillOption, decode: PodState, held_blocks: int
+    ) -> TransferCost | None:
+        pod, moved_tokens = prefill.pod, routing.context_tokens - held_blocks * BLOCK_TOKENS
+        is_remote = pod.region is not decode.region
+        passthrough_tokens = routing.context_tokens - prefill.cached_blocks * BLOCK_TOKENS
+        if not _can_move(pod, decode) or (is_remote and passthrough_tokens > _MAX_PASSTHROUGH_TOKENS):
             return None
-        way: Crossing | None = NO_CROSSING
-        if is_far or pod.is_server or moved_tokens > _NOTICED_ON_FABRIC_TOKENS:
-            way = crossing(self._view, pod, decode, moved_tokens, need.budget_s, prefill.work_s)
+        way: TransferCost | None = NO_TRANSFER
+        if is_remote or pod.is_server or moved_tokens > _NOTICED_ON_FABRIC_TOKENS:
+            way = transfer_cost(
+                self._cluster_state, pod, decode, moved_tokens, routing.budget_s, prefill.work_s
+            )
         # A prefill pod's partner probably has much of the same prefix pinned already.
         shared_blocks = prefill.cached_blocks / 2 if decode is pod.partner else 0
-        rent_usd = self._memory_usd((moved_tokens / BLOCK_TOKENS - shared_blocks) * _TRANSIT_RENT)
+        duplication_usd = self._memory_usd(
+            (moved_tokens / BLOCK_TOKENS - shared_blocks) * _TRANSIT_DUPLICATION_COST
+        )
         request_usd = decode.profile.request_s * decode.prefill_usd_per_s
-        return way and Crossing(way.seconds, way.usd + rent_usd + request_usd, way.layered)
+        return way and TransferCost(way.seconds, way.usd + duplication_usd + request_usd, way.layered)
 
 
-def _times_on_rack(need: Need, pod: PodView, ready_s: float, work_s: float) -> tuple[float, float]:
+def _times_on_rack(
+    routing: RoutingRequest, pod: PodState, ready_s: float, work_s: float
+) -> tuple[float, float]:
     """When a prefill could end at the soonest, and when it is likely to."""
     running_s = ready_s + work_s * pod.prefill_stretch
-    ahead_s = pod.urgent_wait_s if need.budget_s <= URGENT_S else pod.wait_s
+    ahead_s = pod.urgent_wait_s if routing.budget_s <= URGENT_S else pod.wait_s
     return running_s + ahead_s * (1 - _QUEUE_JUMPED), running_s + pod.wait_s
 
 
-def _queue_is_too_long(need: Need, pod: PodView, work_s: float) -> bool:
+def _queue_is_too_long(routing: RoutingRequest, pod: PodState, work_s: float) -> bool:
     """Whether a rack would surely decline, so that the prompt need not be sent to find out."""
-    if need.urgency is not Urgency.NEW or need.budget_s <= URGENT_S or pod.profile.lanes == 1:
+    if routing.urgency is not Urgency.NEW or routing.budget_s <= URGENT_S or pod.profile.lanes == 1:
         return False
-    return _QUEUE_MET * pod.wait_s > pod.objectives.max_queue_s(need.budget_s - work_s, work_s)
+    return _QUEUE_MET * pod.wait_s > pod.objectives.max_queue_s(routing.budget_s - work_s, work_s)
 
 
-def _times_on_server(need: Need, pod: PodView, ready_s: float, work_s: float) -> tuple[float, float]:
+def _times_on_server(
+    routing: RoutingRequest, pod: PodState, ready_s: float, work_s: float
+) -> tuple[float, float]:
     """With one lane, a prefill can go first only if all that waits has the slack for it."""
     running_s = work_s * pod.prefill_stretch
     if not pod.load.prefill_lanes:  # It shares decode steps, and so has no fixed cost of its own.
         running_s += pod.objectives.step_target_s - pod.profile.prefill_a_ms / 1000 * pod.prefill_stretch
-    goes_first = running_s <= pod.slack_s or need.urgency is Urgency.RECOVERY
+    goes_first = running_s <= pod.slack_s or routing.urgency is Urgency.RECOVERY
     ahead_s = pod.load.next_lane_s if goes_first else pod.wait_s * _SERVER_QUEUE_AHEAD
-    ahead_s -= need.now_s - pod.heard_s  # At best, nobody else has sent it work since its report.
+    ahead_s -= routing.now_s - pod.heard_s  # At best, nobody else has sent it work since its report.
     return max(ready_s, ahead_s) + running_s, max(ready_s, pod.wait_s) + running_s
 
 
-def _decodes_soon(pod: PodView) -> bool:
-    return pod.duty in (Duty.DECODE, Duty.STANDBY) and pod.region.has_prefill_pool
+def _decodes_soon(pod: PodState) -> bool:
+    return pod.current_role in (CurrentRole.DECODE, CurrentRole.STANDBY) and pod.region.has_prefill_pool
 
 
-def _can_move(sender: PodView, receiver: PodView) -> bool:
+def _can_move(sender: PodState, receiver: PodState) -> bool:
     is_in_reach = sender.region is receiver.region or (
         sender.load.crosses_links and receiver.load.crosses_links
     )

@@ -7,10 +7,10 @@ of filling it gets a cost, and the least wins.
 
 from msgspec import Struct
 
-from lanternfall.protocol.control_messages_links import MOST_BACKLOG_S, URGENT_S
+from lanternfall.protocol.control_messages_links import MAX_BACKLOG_S, URGENT_S
 from lanternfall.protocol.request import Transport
 from lanternfall.protocol.request_blocks import BLOCK_TOKENS, LAYER_GROUPS
-from lanternfall.scheduler.cluster_state import FleetView, PodView
+from lanternfall.scheduler.cluster_state import ClusterState, PodState
 
 _FABRIC_SHARING = 1.5  # A transfer takes about this many times longer than it would on an idle fabric.
 # A server's fabric is narrow, and whole caches come in bursts that delay others.
@@ -18,7 +18,7 @@ _SERVER_STREAM_IF_SAVES_S = 0.02
 _STREAM_IF_SAVES_S = 0.045  # Less is a tie: even a complete cache has one short iteration left to overlap.
 
 
-class Crossing(Struct, frozen=True, gc=False):
+class TransferCost(Struct, frozen=True, gc=False):
     """Cache moving from one pod to another."""
 
     seconds: float  # From when the last of it exists until it has landed.
@@ -27,16 +27,16 @@ class Crossing(Struct, frozen=True, gc=False):
     wait_s: float = 0.0  # The part of `seconds` before its sender can begin.
 
 
-NO_CROSSING = Crossing(0.0, 0.0)
+NO_TRANSFER = TransferCost(0.0, 0.0)
 
 
 class PrefillOption(Struct, gc=False):
-    pod: PodView
-    source: PodView | None
+    pod: PodState
+    source: PodState | None
     own_blocks: int
     cached_blocks: int  # With the source's.
     work_s: float
-    fetch: Crossing
+    fetch: TransferCost
     soonest_s: float  # If it went to the head of the pod's queue.
     likely_s: float
     usd: float
@@ -46,9 +46,9 @@ class Option(Struct, gc=False):
     cost_usd: float
     predicted_s: float
     prefill: PrefillOption
-    decode: PodView
+    decode: PodState
     decode_blocks: int  # What the decode pod holds already.
-    handoff: Crossing
+    handoff: TransferCost
 
     def transport(self, context_tokens: int) -> Transport:
         reused = self.decode_blocks * BLOCK_TOKENS
@@ -67,9 +67,14 @@ def name_of(reused_tokens: int, moved_tokens: int, recomputed_tokens: int, *, la
     return "stream" if layered else "ship"
 
 
-def crossing(
-    view: FleetView, sender: PodView, receiver: PodView, tokens: int, budget_s: float, prefill_s: float = 0.0
-) -> Crossing | None:
+def transfer_cost(
+    cluster_state: ClusterState,
+    sender: PodState,
+    receiver: PodState,
+    tokens: int,
+    budget_s: float,
+    prefill_s: float = 0.0,
+) -> TransferCost | None:
     """Moving that many tokens' cache, which takes `prefill_s` to make. `None` if no link can carry it."""
     size_bytes = tokens * sender.profile.kv_bytes_per_token
     if sender.region is receiver.region:
@@ -81,12 +86,12 @@ def crossing(
         )
     else:
         pair = sender.region.spec.name, receiver.region.spec.name
-        state, link = sender.region.links.get(pair[1]), view.fleet.link_between[pair]
+        state, link = sender.region.links.get(pair[1]), cluster_state.fleet.link_between[pair]
         if state is None or state.leased_bytes_per_s <= 0:
             return None
-        send_s, delay_s = size_bytes / state.leased_bytes_per_s, view.fleet.rtt_s(*pair)
+        send_s, delay_s = size_bytes / state.leased_bytes_per_s, cluster_state.fleet.rtt_s(*pair)
         wait_s = state.urgent_backlog_s if budget_s <= URGENT_S else state.backlog_s
-        if wait_s + send_s > MOST_BACKLOG_S:
+        if wait_s + send_s > MAX_BACKLOG_S:
             return None
         # A link's time is priced like a lane's, and rises with its queue, so that a flat rate is not free.
         usd = (
@@ -95,7 +100,7 @@ def crossing(
     whole_s = wait_s + send_s
     # Layered, sending starts when the first layer exists, and cannot end before the last has been sent.
     layered_s = max(whole_s - prefill_s * (1 - 1 / LAYER_GROUPS), send_s / LAYER_GROUPS)
-    least_saving_s = _SERVER_STREAM_IF_SAVES_S if sender.is_server else _STREAM_IF_SAVES_S
-    if whole_s - layered_s > least_saving_s and sender.load.by_layer:
-        return Crossing(layered_s + delay_s, usd, True)
-    return Crossing(whole_s + delay_s, usd)
+    min_saving_s = _SERVER_STREAM_IF_SAVES_S if sender.is_server else _STREAM_IF_SAVES_S
+    if whole_s - layered_s > min_saving_s and sender.load.by_layer:
+        return TransferCost(layered_s + delay_s, usd, True)
+    return TransferCost(whole_s + delay_s, usd)

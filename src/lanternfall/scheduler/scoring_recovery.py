@@ -10,13 +10,13 @@ from dataclasses import dataclass
 from random import Random
 
 from lanternfall.protocol.request_blocks import BLOCK_TOKENS
-from lanternfall.scheduler.cluster_state import PodView, RegionView
-from lanternfall.scheduler.cluster_state_split import Duty
-from lanternfall.scheduler.scoring_holdings import Holdings
+from lanternfall.scheduler.cluster_state import PodState, RegionState
+from lanternfall.scheduler.cluster_state_split import CurrentRole
+from lanternfall.scheduler.scoring_holdings import OverlapScores
 from lanternfall.scheduler.scoring_options import Option
-from lanternfall.scheduler.stream_plan import Need
+from lanternfall.scheduler.stream_plan import RoutingRequest
 
-_DRAWS = 6
+_RECOVERY_DRAWS = 6
 _MAX_DECODE_FILL, _MAX_MEMORY_FILL = 1.12, 0.975  # Just under what a pod admits of recoveries.
 _WORK_WEIGHT = 1.0  # Recomputing delays other requests by about as much as it does this one.
 _NO_ROOM_PENALTY_S = 1.0
@@ -25,7 +25,7 @@ _PREFILL_SERVER_PENALTY_S = 0.15  # A stream halves such a server's prefill spee
 
 
 @dataclass(slots=True)
-class Backlog:
+class RecoveryBacklog:
     since_s: float  # The report that it follows.
     lanes_s: float = 0.0
     host_link_s: float = 0.0
@@ -35,70 +35,76 @@ class Backlog:
 class Recovery:
     def __init__(self, rng: Random) -> None:
         self._rng = rng
-        self._backlogs: dict[int, Backlog] = {}  # By the pod's number, which bounds it.
+        self._backlogs: dict[int, RecoveryBacklog] = {}  # By the pod's number, which bounds it.
 
-    def decoder(self, need: Need, region: RegionView) -> PodView | None:
+    def decoder(self, routing: RoutingRequest, region: RegionState) -> PodState | None:
         """Of a few that decode already, the one that is being sent the least. It may be filled past its TPOT."""
         pods = [
             pod
             for pod in region.decoders
-            if pod.duty is not Duty.PREFILL and pod.usable and _has_room(pod) and pod.name not in need.avoid
+            if pod.current_role is not CurrentRole.PREFILL
+            and pod.usable
+            and _has_room(pod)
+            and pod.name not in routing.avoid
         ]
-        pods = self._rng.sample(pods, min(len(pods), _DRAWS))
+        pods = self._rng.sample(pods, min(len(pods), _RECOVERY_DRAWS))
         return min(pods, key=lambda pod: (self._of(pod).fabric_in_s, pod.decode_fill), default=None)
 
-    def choose(self, need: Need, held: Holdings, options: list[Option]) -> None:
+    def choose(self, routing: RoutingRequest, overlap: OverlapScores, options: list[Option]) -> None:
         """Puts the best first."""
-        options.sort(key=lambda option: self._score_s(need, held, option))
+        options.sort(key=lambda option: self._score_s(routing, overlap, option))
         best = options[0]
         prefill, pod = best.prefill, best.prefill.pod
-        best.predicted_s = self._pause_s(need, held, best)
+        best.predicted_s = self._pause_s(routing, overlap, best)
         times = max(pod.region.spec.schedulers, 1)
         work_s = prefill.work_s - pod.profile.prefill_a_ms / 1000  # Recoveries share iterations.
         self._of(pod).lanes_s += times * work_s * _stretch(pod) / max(pod.load.prefill_lanes, 1)
         holder = prefill.source or pod
-        self._of(holder).host_link_s += times * _load_s(held, holder)
-        self._of(best.decode).fabric_in_s += times * _handoff_s(need, best)
+        self._of(holder).host_link_s += times * _load_s(overlap, holder)
+        self._of(best.decode).fabric_in_s += times * _handoff_s(routing, best)
 
-    def _pause_s(self, need: Need, held: Holdings, option: Option) -> float:
+    def _pause_s(self, routing: RoutingRequest, overlap: OverlapScores, option: Option) -> float:
         prefill, pod, decode = option.prefill, option.prefill.pod, option.decode
         holder = prefill.source or pod
-        loaded_s = load_s + self._of(holder).host_link_s if (load_s := _load_s(held, holder)) else 0.0
+        loaded_s = load_s + self._of(holder).host_link_s if (load_s := _load_s(overlap, holder)) else 0.0
         starts_s = max(pod.load.next_lane_s + self._of(pod).lanes_s, loaded_s + prefill.fetch.seconds)
         work_s = prefill.work_s - pod.profile.prefill_a_ms / 1000
         prefilled_s = starts_s + pod.profile.prefill_a_ms / 1000 + work_s * _stretch(pod)
         lands_s = 0.0 if decode is pod else option.handoff.seconds + self._of(decode).fabric_in_s
         return prefilled_s + lands_s + decode.objectives.first_step_s + decode.region.rtt_s
 
-    def _score_s(self, need: Need, held: Holdings, option: Option) -> float:
+    def _score_s(self, routing: RoutingRequest, overlap: OverlapScores, option: Option) -> float:
         decode = option.decode
-        penalty_s = _PREFILL_SERVER_PENALTY_S * (decode.duty is Duty.PREFILL)
+        penalty_s = _PREFILL_SERVER_PENALTY_S * (decode.current_role is CurrentRole.PREFILL)
         penalty_s += _NO_ROOM_PENALTY_S * (not _has_room(decode))
-        return self._pause_s(need, held, option) + _WORK_WEIGHT * option.prefill.work_s + penalty_s
+        return self._pause_s(routing, overlap, option) + _WORK_WEIGHT * option.prefill.work_s + penalty_s
 
-    def _of(self, pod: PodView) -> Backlog:
+    def _of(self, pod: PodState) -> RecoveryBacklog:
         backlog = self._backlogs.get(pod.number)
         if backlog is None or backlog.since_s != pod.heard_s:
-            backlog = self._backlogs[pod.number] = Backlog(pod.heard_s)
+            backlog = self._backlogs[pod.number] = RecoveryBacklog(pod.heard_s)
         return backlog
 
 
-def _has_room(pod: PodView) -> bool:
+def _has_room(pod: PodState) -> bool:
     return pod.decode_fill < _MAX_DECODE_FILL and pod.load.memory_fill < _MAX_MEMORY_FILL
 
 
-def _stretch(pod: PodView) -> float:
+def _stretch(pod: PodState) -> float:
     """The decode pool and its standby are about to be filled, and will then have next to no time for prefill."""
-    return max(pod.prefill_stretch, _FULL_SERVER_STRETCH * (pod.duty in (Duty.DECODE, Duty.STANDBY)))
+    return max(
+        pod.prefill_stretch,
+        _FULL_SERVER_STRETCH * (pod.current_role in (CurrentRole.DECODE, CurrentRole.STANDBY)),
+    )
 
 
-def _load_s(held: Holdings, pod: PodView) -> float:
-    tokens = (held.blocks.get(pod, 0) - held.gpu_blocks.get(pod, 0)) * BLOCK_TOKENS
+def _load_s(overlap: OverlapScores, pod: PodState) -> float:
+    tokens = (overlap.blocks.get(pod, 0) - overlap.gpu_blocks.get(pod, 0)) * BLOCK_TOKENS
     return tokens * pod.profile.kv_bytes_per_token / pod.profile.host_read_bytes_per_s
 
 
-def _handoff_s(need: Need, option: Option) -> float:
+def _handoff_s(routing: RoutingRequest, option: Option) -> float:
     if option.decode is option.prefill.pod:
         return 0.0
-    profile, tokens = option.decode.profile, need.context_tokens - option.decode_blocks * BLOCK_TOKENS
+    profile, tokens = option.decode.profile, routing.context_tokens - option.decode_blocks * BLOCK_TOKENS
     return tokens * profile.kv_bytes_per_token / profile.fabric_bytes_per_s

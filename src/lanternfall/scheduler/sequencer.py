@@ -12,16 +12,16 @@ from collections.abc import Callable
 
 import numpy as np
 
-from lanternfall.native.sieve import sift
-from lanternfall.protocol.request import Door, Ending, Request
+from lanternfall.native.sieve import accept_in_order
+from lanternfall.protocol.request import ApiServerInterface, Ending, Request
 from lanternfall.protocol.request_arrays import grown
 from lanternfall.protocol.request_blocks import TOKEN_BYTES
 from lanternfall.protocol.request_token_rows import GOES_ON, ROW_TOKENS, STOPPED, Rows, pack_row, unpack_rows
 from lanternfall.scheduler.stream import Stream
 
 
-class Outlet:
-    door: Door
+class TokenSequencer:
+    api_server: ApiServerInterface
 
     def __init__(self, on_ended: Callable[[Stream, Ending], None]) -> None:
         self.streams: list[Stream | None] = []  # By slot.
@@ -34,7 +34,7 @@ class Outlet:
         self._free: deque[int] = deque()
         self._serial = np.zeros(0, np.uint32)  # The attempt whose rows may take the quick way; 0 for none.
         self._last_row = np.zeros(0, np.int64)
-        self._patience_s = np.zeros(0)
+        self._timeout_s = np.zeros(0)
         self._expect_by_s = np.zeros(0)
         self._give_up_s = np.zeros(0)
         self._grow()
@@ -82,12 +82,12 @@ class Outlet:
     def start_afresh(self, stream: Stream) -> None:
         """Forgets a reply of which its client has been sent nothing."""
         self._replies[stream.slot].clear()
-        self.door.start_afresh(stream.request)
+        self.api_server.start_afresh(stream.request)
 
-    def listen_to(self, stream: Stream, attempt: int, patience_s: float) -> None:
+    def listen_to(self, stream: Stream, attempt: int, timeout_s: float) -> None:
         """From now on each row of that attempt renews the stream's watch for that long."""
         self._serial[stream.slot] = 0 if stream.silent_until else attempt >> 32
-        self._patience_s[stream.slot] = patience_s
+        self._timeout_s[stream.slot] = timeout_s
 
     def expect_by(self, stream: Stream, at_s: float) -> None:
         self._expect_by_s[stream.slot] = at_s
@@ -97,8 +97,8 @@ class Outlet:
         slot = stream.slot
         if not stream.has_first_token and not stream.request.resume:
             self._note_first_token(stream, now_s)
-            self.door.started(stream.request)
-        self._expect_by_s[slot] = max(self._expect_by_s[slot], now_s + self._patience_s[slot])
+            self.api_server.started(stream.request)
+        self._expect_by_s[slot] = max(self._expect_by_s[slot], now_s + self._timeout_s[slot])
 
     def extend_all(self, by_s: float) -> None:
         self._expect_by_s += by_s
@@ -111,8 +111,8 @@ class Outlet:
 
     def release(self, rows: Rows, now_s: float) -> list[int]:
         """Releases the rows that simply continue their streams, and returns the indexes of the others."""
-        others, edges = sift(
-            rows, self._serial, self._replies, self._last_row, self._patience_s, self._expect_by_s, now_s
+        others, edges = accept_in_order(
+            rows, self._serial, self._replies, self._last_row, self._timeout_s, self._expect_by_s, now_s
         )
         if len(others) == len(rows):
             return others
@@ -124,7 +124,7 @@ class Outlet:
                 self._note_first_token(self.streams[slot], now_s)
             if end:
                 ended.append((self.streams[slot], end))
-        self.door.deliver(rows)
+        self.api_server.deliver(rows)
         for stream, end in ended:
             if stream and self.holds(stream):
                 self._on_ended(stream, _ending(end))
@@ -140,7 +140,7 @@ class Outlet:
         if tokens := tokens[(known - position) * TOKEN_BYTES :]:
             self._replies[slot] += tokens
             self._expect_by_s[slot] = max(
-                self._expect_by_s[slot] if stream.waiting else 0, now_s + self._patience_s[slot]
+                self._expect_by_s[slot] if stream.waiting else 0, now_s + self._timeout_s[slot]
             )
         if stream.silent_until:
             if self.position(stream) < stream.silent_until and end == GOES_ON:
@@ -157,7 +157,9 @@ class Outlet:
             run = tokens[start : start + ROW_TOKENS * TOKEN_BYTES]
             row_end = end if start + len(run) == len(tokens) else GOES_ON
             if self.holds(stream):
-                self.door.deliver(unpack_rows(pack_row(slot, known + start // TOKEN_BYTES, run, row_end)))
+                self.api_server.deliver(
+                    unpack_rows(pack_row(slot, known + start // TOKEN_BYTES, run, row_end))
+                )
         if end != GOES_ON and self.holds(stream):
             self._on_ended(stream, _ending(end))
         return True
@@ -177,7 +179,7 @@ class Outlet:
         self.streams += [None] * (new - old)
         self._free += range(old, new)
         self._replies += [bytearray() for _ in range(old, new)]
-        for name in ("_serial", "_last_row", "_patience_s", "_expect_by_s", "_give_up_s"):
+        for name in ("_serial", "_last_row", "_timeout_s", "_expect_by_s", "_give_up_s"):
             setattr(self, name, grown(getattr(self, name), new))
         self._expect_by_s[old:] = self._give_up_s[old:] = np.inf
 

@@ -7,7 +7,7 @@ several, one for each turn, so that a new request or a first token never waits f
 from collections import deque
 from collections.abc import Callable
 
-from lanternfall.protocol.node import Port
+from lanternfall.protocol.node import NodeIO
 from lanternfall.protocol.request_token_rows import ROW_BYTES, starts_a_reply
 
 Table = dict[str, bytes]  # Rows by sender, so that no stream is likely to have two.
@@ -15,13 +15,13 @@ Table = dict[str, bytes]  # Rows by sender, so that no stream is likely to have 
 _GATHER_S = 0.006
 # Then tokens go before all else, so no flood of requests can hold them back. Any shorter, and the writing of a
 # few large frames would itself take this long, and end in one stall.
-_MOST_WAIT_S = 0.15
+_MAX_WAIT_S = 0.15
 
 
-class Inflow:
-    def __init__(self, port: Port, release: Callable[[Table], None]) -> None:
+class FrameBatcher:
+    def __init__(self, io: NodeIO, release: Callable[[Table], None]) -> None:
         self.table_rows = 512  # A door whose rows take real time asks for fewer.
-        self._port, self._release = port, release
+        self._io, self._release = io, release
         self._tables: deque[tuple[float, Table]] = deque()  # Each with the time that it was begun.
         self._room_bytes = 0  # In the last.
         self._turn_s, self._released_s = float("inf"), float("-inf")
@@ -30,7 +30,7 @@ class Inflow:
         if starts_a_reply(rows):
             self._release({sender: rows})
             return
-        tables, now_s = self._tables, self._port.now_s()
+        tables, now_s = self._tables, self._io.now_s()
         while rows:
             if not (tables and self._room_bytes) or sender in tables[-1][1]:
                 tables.append((now_s, {}))
@@ -46,7 +46,7 @@ class Inflow:
         at_s = self._released_s + (0.0 if len(self._tables) > 1 else _GATHER_S)
         if self._tables and at_s < self._turn_s:
             self._turn_s = at_s
-            self._port.call_at(max(at_s, self._port.now_s()), self._on_timer, at_s)
+            self._io.call_at(max(at_s, self._io.now_s()), self._on_timer, at_s)
 
     def _on_timer(self, at_s: float) -> None:
         if at_s == self._turn_s:
@@ -54,8 +54,8 @@ class Inflow:
 
     def _take_turn(self) -> None:
         tables, due = self._tables, list[Table]()
-        self._turn_s, self._released_s = float("inf"), self._port.now_s()
-        while tables and (not due or tables[0][0] < self._released_s - _MOST_WAIT_S):
+        self._turn_s, self._released_s = float("inf"), self._io.now_s()
+        while tables and (not due or tables[0][0] < self._released_s - _MAX_WAIT_S):
             due.append(tables.popleft()[1])
         self._plan_turn()  # First, so that an exception cannot strand the rest.
         for table in due:

@@ -11,8 +11,8 @@ from lanternfall.protocol.control_messages import AllKeys, Follow, KeyChanges, R
 from lanternfall.protocol.control_messages_links import LinkReport, LinkState
 from lanternfall.protocol.messages import AskCacheTargets, CacheTargets
 from lanternfall.protocol.node import Node
-from lanternfall.scheduler.cluster_state import FleetView, PodView, RegionView
-from lanternfall.scheduler.cluster_state_split import Duty
+from lanternfall.scheduler.cluster_state import ClusterState, PodState, RegionState
+from lanternfall.scheduler.cluster_state_split import CurrentRole
 from lanternfall.scheduler.failover import PodHealth
 
 _RANK_INTERVAL_S = 0.2
@@ -23,31 +23,36 @@ _FOLLOW_LASTS_S = 3.0
 _POD_SILENT_S = 1.0
 _REGION_SILENT_S = 2.0
 _FORGET_POD_S = 120.0
-_RESYNC_AT_MOST_EVERY_S = 20.0
-_MOST_RELAYED_BYTES = 400_000  # A summary must fit the sender's share of the link. Keys are only hints.
+_MIN_RESYNC_INTERVAL_S = 20.0
+_MAX_PASSTHROUGH_BYTES = 400_000  # A summary must fit the sender's share of the link. Keys are only hints.
 
 
-class Gossip:
+class StateSync:
     def __init__(
         self,
         node: Node,
-        view: FleetView,
+        cluster_state: ClusterState,
         pod_health: PodHealth,
         on_pod_lost: Callable[[str, bool], None],
-        on_ejected: Callable[[PodView], None],
+        on_ejected: Callable[[PodState], None],
     ) -> None:
         self._pod_health, self._on_ejected = pod_health, on_ejected
-        self._node, self._port, self._view, self._on_pod_lost = node, node.port, view, on_pod_lost
-        self._direct: dict[str, dict[str, PodView]] = defaultdict(dict)  # Pods that report here, by region.
-        self._summarised: dict[str, list[PodView]] = {}
+        self._node, self._io, self._cluster_state, self._on_pod_lost = (
+            node,
+            node.io,
+            cluster_state,
+            on_pod_lost,
+        )
+        self._direct: dict[str, dict[str, PodState]] = defaultdict(dict)  # Pods that report here, by region.
+        self._summarised: dict[str, list[PodState]] = {}
         self._informants: dict[str, tuple[str, float]] = {}  # By region: who, and since when.
         self._summary_heard_s: dict[str, float] = {}
         self._summary_numbers: dict[str, tuple[str, int]] = {}
         self._followers: dict[str, float] = {}  # Until when.
-        self._to_relay: dict[str, list[KeyChanges]] = defaultdict(list)
+        self._to_pass_through: dict[str, list[KeyChanges]] = defaultdict(list)
         self._summaries_sent = 0
         self._has_bad_news = False
-        self._checked_s = node.port.now_s()
+        self._checked_s = node.io.now_s()
         node.handlers |= {
             Status: self._on_status,
             AllKeys: self._on_all_keys,
@@ -63,77 +68,77 @@ class Gossip:
         self._node.every(_FOLLOW_INTERVAL_S, self._follow)
         self._node.every(_SUMMARY_INTERVAL_S, self._send_summaries)
 
-    def lose(self, pod: PodView, *, is_certain: bool = False) -> None:
+    def lose(self, pod: PodState, *, is_certain: bool = False) -> None:
         """Until it is heard from again. Silence alone is never certain."""
         if pod.up:
             pod.up = False
             self._on_pod_lost(pod.name, is_certain)
-            if pod.region is self._view.home and not self._has_bad_news:
+            if pod.region is self._cluster_state.local and not self._has_bad_news:
                 self._has_bad_news = True  # Other regions have streams there too.
-                self._port.call_at(self._port.now_s() + _BAD_NEWS_S, self._send_summaries)
+                self._io.call_at(self._io.now_s() + _BAD_NEWS_S, self._send_summaries)
 
     def forget_summary(self, region: str) -> None:
         """Plans no more work in a far region, until its next summary."""
         if self._summary_heard_s.pop(region, None) is not None:
             for pod in self._summarised.pop(region):
                 pod.up = False  # Its streams may be fine; each is watched on its own.
-            self._view.rank(self._view.regions[region], [])
+            self._cluster_state.rank(self._cluster_state.regions[region], [])
 
     def _on_status(self, sender: str, status: Status) -> None:
-        view, now_s = self._view, self._port.now_s()
-        known = view.pods.get(sender)
+        cluster_state, now_s = self._cluster_state, self._io.now_s()
+        known = cluster_state.pods.get(sender)
         if known and known.load.incarnation == status.load.incarnation:
             if status.number <= known.status_number:
                 return
             region = known.region
         elif (member := self._node.members.get(sender)) and sender == status.load.pod:
-            region = view.regions[member.region]
+            region = cluster_state.regions[member.region]
             if known:
                 self.lose(known, is_certain=True)
                 self._pod_health.forget(sender)
         else:
             return
-        load = self._pod_health.on_status(status.load) if region is view.home else status.load
-        pod = self._direct[region.spec.name][sender] = view.report(region, load, now_s)
+        load = self._pod_health.on_status(status.load) if region is cluster_state.local else status.load
+        pod = self._direct[region.spec.name][sender] = cluster_state.report(region, load, now_s)
         if load.ejected and load.streams:
             self._on_ejected(pod)
         if pod is not known and not region.pods:
-            view.rank(region, list(self._direct[region.spec.name].values()))
-        if status.number != pod.status_number + 1 and now_s - pod.resynced_s > _RESYNC_AT_MOST_EVERY_S:
+            cluster_state.rank(region, list(self._direct[region.spec.name].values()))
+        if status.number != pod.status_number + 1 and now_s - pod.resynced_s > _MIN_RESYNC_INTERVAL_S:
             pod.resynced_s = now_s
-            self._port.send(sender, Resync())
+            self._io.send(sender, Resync())
         pod.status_number = status.number
         for changes in status.changes:
-            if changes.audience == self._port.me.region:
-                view.directory.note(pod.number + changes.on_host, changes.added, changes.removed)
-            elif changes.audience in view.regions:
-                self._to_relay[changes.audience].append(changes)
+            if changes.subscribers == self._io.me.region:
+                cluster_state.prefix_index.note(pod.number + changes.on_host, changes.added, changes.removed)
+            elif changes.subscribers in cluster_state.regions:
+                self._to_pass_through[changes.subscribers].append(changes)
 
     def _on_all_keys(self, sender: str, keys: AllKeys) -> None:
-        if (pod := self._view.pods.get(sender)) and pod.load.incarnation == keys.incarnation:
-            self._view.directory.note(pod.number, keys.keys, b"")
-            self._view.directory.note(pod.number + 1, keys.host_keys, b"")
+        if (pod := self._cluster_state.pods.get(sender)) and pod.load.incarnation == keys.incarnation:
+            self._cluster_state.prefix_index.note(pod.number, keys.keys, b"")
+            self._cluster_state.prefix_index.note(pod.number + 1, keys.host_keys, b"")
 
     def _on_ask_cache_targets(self, sender: str, _: AskCacheTargets) -> None:
         """Pods that are leaving too take no streams, and a decode pool would soon push the cache out."""
-        pods = [pod for pod in self._view.home.decoders if pod.usable and pod.load.transfers]
-        pods = [pod for pod in pods if pod.duty in (Duty.BOTH, Duty.PREFILL)] or pods
-        self._port.send(sender, CacheTargets([pod.name for pod in pods]))
+        pods = [pod for pod in self._cluster_state.local.decoders if pod.usable and pod.load.transfers]
+        pods = [pod for pod in pods if pod.current_role in (CurrentRole.BOTH, CurrentRole.PREFILL)] or pods
+        self._io.send(sender, CacheTargets([pod.name for pod in pods]))
 
     def _on_link_report(self, _: str, report: LinkReport) -> None:
-        self._note_links(self._view.home, report.links)
+        self._note_links(self._cluster_state.local, report.links)
 
-    def _note_links(self, region: RegionView, links: list[LinkState]) -> None:
-        region.links, region.links_heard_s = {link.to_region: link for link in links}, self._port.now_s()
+    def _note_links(self, region: RegionState, links: list[LinkState]) -> None:
+        region.links, region.links_heard_s = {link.to_region: link for link in links}, self._io.now_s()
 
     def _check(self) -> None:
-        view, now_s = self._view, self._port.now_s()
+        cluster_state, now_s = self._cluster_state, self._io.now_s()
         # Silence means nothing if it was this scheduler that stood still.
         was_awake, self._checked_s = now_s - self._checked_s < 3 * _RANK_INTERVAL_S, now_s
-        view.directory.apply()
+        cluster_state.prefix_index.apply()
         if not was_awake:
             return
-        for name, region in view.regions.items():
+        for name, region in cluster_state.regions.items():
             if region.links and now_s - region.links_heard_s > _REGION_SILENT_S:
                 region.links = {}
             if now_s - self._summary_heard_s.get(name, now_s) > _REGION_SILENT_S + region.rtt_s:
@@ -142,69 +147,71 @@ class Gossip:
                 for pod in self._direct[name].values():
                     if now_s - pod.heard_s > _POD_SILENT_S:
                         self.lose(pod)
-                view.rank(region, list(self._direct[name].values()))
+                cluster_state.rank(region, list(self._direct[name].values()))
 
     def _follow(self) -> None:
-        view, now_s = self._view, self._port.now_s()
-        for name, region in view.regions.items():
+        cluster_state, now_s = self._cluster_state, self._io.now_s()
+        for name, region in cluster_state.regions.items():
             informant, since_s = self._informants.get(name, ("", float("-inf")))
-            if region is view.home:
+            if region is cluster_state.local:
                 continue
             if now_s - max(since_s, self._summary_heard_s.get(name, since_s)) > 0.9 + region.rtt_s:
                 schedulers = self._node.names_of("scheduler", name)
                 if not schedulers:
                     continue
-                informant = self._port.rng.choice(
+                informant = self._io.rng.choice(
                     [other for other in schedulers if other != informant] or schedulers
                 )
                 self._informants[name] = informant, now_s
-            self._port.send(informant, Follow())
-        if self._port.rng.random() < 0.05:
-            for pod in [pod for pod in view.pods.values() if now_s - pod.heard_s > _FORGET_POD_S]:
-                view.drop(pod)
+            self._io.send(informant, Follow())
+        if self._io.rng.random() < 0.05:
+            for pod in [pod for pod in cluster_state.pods.values() if now_s - pod.heard_s > _FORGET_POD_S]:
+                cluster_state.drop(pod)
                 self._pod_health.forget(pod.name)
                 self._direct[pod.region.spec.name].pop(pod.name, None)
 
     def _on_follow(self, sender: str, _: Follow) -> None:
-        self._followers[sender] = self._port.now_s() + _FOLLOW_LASTS_S
+        self._followers[sender] = self._io.now_s() + _FOLLOW_LASTS_S
 
     def _send_summaries(self) -> None:
-        home, now_s = self._view.home, self._port.now_s()
-        loads = [pod.load for pod in self._direct[home.spec.name].values() if pod.up]
+        local, now_s = self._cluster_state.local, self._io.now_s()
+        loads = [pod.load for pod in self._direct[local.spec.name].values() if pod.up]
         self._followers = {name: until_s for name, until_s in self._followers.items() if until_s > now_s}
         self._summaries_sent += 1
         self._has_bad_news = False
         for follower in self._followers:
             if member := self._node.members.get(follower):
-                changes = self._to_relay[member.region]
-                if sum([len(each.added) + len(each.removed) for each in changes]) > _MOST_RELAYED_BYTES:
+                changes = self._to_pass_through[member.region]
+                if sum([len(each.added) + len(each.removed) for each in changes]) > _MAX_PASSTHROUGH_BYTES:
                     changes = []
-                self._port.send(
-                    follower, Summary(self._summaries_sent, loads, changes, list(home.links.values()))
+                self._io.send(
+                    follower, Summary(self._summaries_sent, loads, changes, list(local.links.values()))
                 )
-        self._to_relay = defaultdict(list)
+        self._to_pass_through = defaultdict(list)
 
     def _on_summary(self, sender: str, summary: Summary) -> None:
-        view, member, now_s = self._view, self._node.members.get(sender), self._port.now_s()
+        cluster_state, member, now_s = self._cluster_state, self._node.members.get(sender), self._io.now_s()
         if member is None or self._informants.get(member.region, ("",))[0] != sender:
             return
         last_sender, last_number = self._summary_numbers.get(member.region, ("", 0))
         if sender == last_sender and 0 <= last_number - summary.number < 5:  # Far lower is a restart.
             return
         self._summary_numbers[member.region] = sender, summary.number
-        region = view.regions[member.region]
-        pods = [view.report(region, load, now_s) for load in summary.loads]
+        region = cluster_state.regions[member.region]
+        pods = [cluster_state.report(region, load, now_s) for load in summary.loads]
         for pod in pods:
             if pod.load.ejected and pod.load.streams:
                 self._on_ejected(pod)
         for pod in self._summarised.get(member.region, ()):
             if pod.heard_s != now_s:
-                if view.pods.get(pod.name) is pod:
+                if cluster_state.pods.get(pod.name) is pod:
                     self.lose(pod)
                 pod.up = False
         self._summarised[member.region], self._summary_heard_s[member.region] = pods, now_s
-        view.rank(region, pods)
+        cluster_state.rank(region, pods)
         self._note_links(region, summary.links)
         for changes in summary.changes:
-            if holder := view.pods.get(changes.pod):
-                view.directory.note(holder.number + changes.on_host, changes.added, changes.removed)
+            if holder := cluster_state.pods.get(changes.pod):
+                cluster_state.prefix_index.note(
+                    holder.number + changes.on_host, changes.added, changes.removed
+                )

@@ -9,7 +9,7 @@ from lanternfall.scheduler.stream_plan import Plan
 
 
 @dataclass(slots=True, eq=False)
-class Trial:
+class PendingOffer:
     """An offer that has not been answered."""
 
     attempt: int
@@ -26,7 +26,7 @@ class Hedge:
     attempt: int
     pods: tuple[str, ...]
     context_made: int
-    backup: str
+    replica_holder: str
     placement: Placement | None = None  # This and the next are the rival's, and are reported only if it wins.
     cached_tokens: int | None = None
 
@@ -45,11 +45,11 @@ class Stream:
     pods: tuple[str, ...] = ()  # and that attempt's route.
     context_made: int = 0  # How much of the reply that attempt was given rather than made.
     replaced: int = 0  # The attempt that handed over to it. Its last frame may still be on the way.
-    trial: Trial | None = None  # Only while the stream is being moved are there both.
+    pending: PendingOffer | None = None  # Only while the stream is being moved are there both.
     hedge: Hedge | None = None
-    backup: str = ""  # The pod that should have a replica of its KV cache.
+    replica_holder: str = ""  # The pod that should have a replica of its KV cache.
     rewound_s: float = float("-inf")
-    relayed: tuple[int, int] = (0, 0)  # The attempt whose deltas the door has, and how many it has.
+    passthrough_at: tuple[int, int] = (0, 0)  # The attempt whose deltas the door has, and how many it has.
 
     offers: int = 0
     waits: int = 0  # Since it last had a grant.
@@ -61,12 +61,12 @@ class Stream:
     engine_failure: EngineFailure | None = None  # The latest.
     engine_failures: int = 0  # How many there have been while the reply stood at `failed_at_position`.
     failed_at_position: int = 0
-    held_back: bool = False  # Its tenant is over its share.
+    throttled: bool = False  # Its tenant is over its share.
     was_granted: bool = False  # A pod has taken it on, or kept it, for this connection.
     yields_until_s: float = float("-inf")  # A resume asks for no more than a new request would, until then.
-    gave_up_on_good: bool = False
+    missed_slo: bool = False
     avoid: set[str] = field(default_factory=set)
 
     @property
     def waiting(self) -> bool:
-        return self.trial is not None or not self.live
+        return self.pending is not None or not self.live

@@ -4,16 +4,16 @@ from dataclasses import dataclass, field
 from itertools import islice
 from random import Random
 
-from lanternfall.protocol.messages import Leg, Urgency
+from lanternfall.protocol.messages import Hop, Urgency
 from lanternfall.protocol.request import Alternative, Request
-from lanternfall.scheduler.cluster_state import FleetView, PodView, RegionView
+from lanternfall.scheduler.cluster_state import ClusterState, PodState, RegionState
 
 _POOL_DRAWS = 12  # If none of so many servers in a decode pool has room, it should grow.
 LONG_CONTEXT_TOKENS = 6000  # Half a second to compute again.
 
 
 @dataclass(slots=True)
-class Need:
+class RoutingRequest:
     request: Request
     context_tokens: int  # The prompt, and after a failover the reply so far.
     hashes: bytes  # Of the blocks that could come from a cache.
@@ -22,10 +22,10 @@ class Need:
     avoid: set[str]  # Pods that have declined or failed it.
     expected_output_tokens: float  # From recent replies; never from the request's simulated length.
     now_s: float = 0.0
-    room_tokens: dict[RegionView, float] = field(default_factory=dict)  # Only where a road is jammed.
+    room_tokens: dict[RegionState, float] = field(default_factory=dict)  # Only where a road is jammed.
     can_wait: bool = False  # If there is no plan now, it will be asked for again while it still has slack.
 
-    def can_reach(self, region: RegionView, cached_tokens: int) -> bool:
+    def can_reach(self, region: RegionState, cached_tokens: int) -> bool:
         """Whether the road there has room for the rest of the context."""
         room_tokens = self.room_tokens.get(region)
         return room_tokens is None or self.context_tokens - cached_tokens <= room_tokens
@@ -33,49 +33,49 @@ class Need:
 
 @dataclass(slots=True)
 class Plan:
-    route: tuple[Leg, ...]  # From the decode pod on.
+    route: tuple[Hop, ...]  # From the decode pod on.
     first_block: int  # How many blocks it counts on being cached. If fewer are, the pods decline.
-    keeper: str
+    kv_owner: str
     predicted_s: float
     cost_usd: float
     reason: str
     alternatives: tuple[Alternative, ...] = ()
     alternates: tuple[str, ...] = ()  # As in `Offer`.
     prefill_s: float = 0.0  # The lane time that it takes.
-    backup: str = ""  # Set by `Backups`, after planning.
+    replica_holder: str = ""  # Set by `Backups`, after planning.
 
 
 class Planner:
     """Ranks plans from a stale view. Being wrong costs a declined offer, and nothing worse."""
 
-    def __init__(self, view: FleetView, rng: Random) -> None:
-        self.view, self.rng = view, rng
+    def __init__(self, cluster_state: ClusterState, rng: Random) -> None:
+        self.cluster_state, self.rng = cluster_state, rng
 
-    def plan(self, need: Need) -> Plan | None:
+    def plan(self, routing: RoutingRequest) -> Plan | None:
         """The best plan that may meet the need, counted into the view; or `None`."""
         raise NotImplementedError
 
-    def draw_from_pool(self, region: RegionView) -> list[PodView]:
+    def draw_from_pool(self, region: RegionState) -> list[PodState]:
         """A few servers of its decode pool, so that a plan costs no more in a large region."""
         return self.rng.sample(region.decode_pool, min(len(region.decode_pool), _POOL_DRAWS))
 
-    def plan_move(self, need: Need, leaving: PodView, attempt: int) -> Plan | None:
+    def plan_migration(self, routing: RoutingRequest, leaving: PodState, attempt: int) -> Plan | None:
         """Hands a running stream, cache and all, to another pod of its region."""
         region = leaving.region
         pool = region.decoders
         if leaving.is_server:  # The decode pool, or else the next in line, so that streams stay packed.
 
-            def has_room(pod: PodView) -> bool:
-                return pod is not leaving and pod.usable and pod.has_room(need.context_tokens)
+            def has_room(pod: PodState) -> bool:
+                return pod is not leaving and pod.usable and pod.has_room(routing.context_tokens)
 
             drawn = self.draw_from_pool(region)
             pool = list(filter(has_room, drawn)) or list(islice(filter(has_room, pool), 1))
         targets = self.rng.sample(pool, min(len(pool), 4))
         targets = [pod for pod in targets if pod is not leaving and pod.usable and pod.load.transfers]
         if not (targets and leaving.load.transfers):
-            return self.plan(need)
-        target = min(targets, key=lambda pod: pod.decode_usd_per_s * pod.load.pace)
-        target.add_stream(need.context_tokens)
-        route = Leg(target.name, False), Leg(leaving.name, False, takes_over=attempt)
+            return self.plan(routing)
+        target = min(targets, key=lambda pod: pod.decode_usd_per_s * pod.load.slowdown)
+        target.add_stream(routing.context_tokens)
+        route = Hop(target.name, False), Hop(leaving.name, False, takes_over=attempt)
         reason = f"{leaving.name} handed the stream over"
-        return Plan(route, len(need.hashes) // 8, target.name, region.rtt_s + 0.1, 0.0, reason)
+        return Plan(route, len(routing.hashes) // 8, target.name, region.rtt_s + 0.1, 0.0, reason)

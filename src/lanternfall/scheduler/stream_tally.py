@@ -3,12 +3,12 @@
 from collections import Counter
 from dataclasses import dataclass, field
 
-from lanternfall.protocol.messages import Shortage
+from lanternfall.protocol.messages import DeclineReason
 from lanternfall.protocol.request import Placement, Request
 
 
 @dataclass(slots=True)
-class Tally:
+class SchedulerCounters:
     offered: int = 0
     refused: int = 0
     shed: int = 0  # Among those refused.
@@ -20,7 +20,7 @@ class Tally:
     false_alarms: int = 0  # Among those: the first pod answered in time, and kept the stream.
     suspicions: int = 0  # This and the next count pods.
     ejections: int = 0
-    declines: Counter[Shortage] = field(default_factory=Counter)
+    declines: Counter[DeclineReason] = field(default_factory=Counter)
     mean_reply_tokens: float = 300.0
 
     def note_accepted(self, prompt_tokens: int, placement: Placement, is_forwarded: bool) -> None:

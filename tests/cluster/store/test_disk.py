@@ -11,14 +11,14 @@ from pathlib import Path
 import pytest
 
 from lanternfall.cluster.store.disk import (
-    Position,
+    LogPosition,
     Replica,
     is_sealed,
     is_vouched_for,
     seal,
     vouch_if_all_new,
 )
-from lanternfall.cluster.store.rejoin import Standing, examine
+from lanternfall.cluster.store.rejoin import DiskStatus, examine
 from lanternfall.cluster.store.server import StoreSite
 from lanternfall.runtime.store import Table
 from lanternfall_lab.emulation.live_cluster import Cluster
@@ -65,7 +65,9 @@ def copy_of(disk: Path, tmp_path: Path) -> Path:
     return shutil.copytree(disk, tmp_path / str(len(list(tmp_path.iterdir()))))
 
 
-async def examined(disk: Path, stream: str = "vault") -> tuple[Standing, Position | None, Replica | None]:
+async def examined(
+    disk: Path, stream: str = "vault"
+) -> tuple[DiskStatus, LogPosition | None, Replica | None]:
     nowhere = [f"127.0.0.1:{port}" for port in (1, 2, 3)]
     me, replicas = await examine(
         StoreSite("store-0", 0, nowhere, nowhere, "127.0.0.1", 1, 1, disk, b"secret")
@@ -82,8 +84,8 @@ async def test_a_disk_ranks_by_its_logs_and_not_by_its_dates(stopped_disks, tmp_
         for path in disk.rglob("*"):
             os.utime(path, (time_s, time_s))
     (standing, later, replica), (_, earlier, _) = await examined(latest), await examined(snapshot)
-    assert standing == Standing.OLD
-    assert later > earlier > Position(True, 0, 0)
+    assert standing == DiskStatus.OLD
+    assert later > earlier > LogPosition(True, 0, 0)
     assert (replica.count, len(replica.gaps)) == (KEYS, 1)  # A table's numbers begin far above 1.
 
 
@@ -128,7 +130,7 @@ async def test_a_replica_that_has_lost_messages_ranks_below_any_whole_one(
 async def test_a_disk_with_no_seal_or_no_logs_is_blank(stopped_disks, tmp_path, missing):
     disk = copy_of(stopped_disks["latest"], tmp_path)
     (disk / missing).rename(tmp_path / "lost")
-    assert (await examined(disk))[0] == Standing.BLANK
+    assert (await examined(disk))[0] == DiskStatus.BLANK
 
 
 def test_only_disks_that_are_all_new_are_vouched_for_and_only_once(tmp_path):

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from lanternfall.cluster.manifest_roster import NodeEntry, read_roster
+from lanternfall.cluster.manifest_roster import NodeEntry, read_manifest
 from lanternfall.runtime.store import Table
 from lanternfall_lab.emulation.live_cluster import Cluster
 from tests.cluster.live import eventually, named, small_fleet
@@ -17,7 +17,7 @@ from tests.cluster.store.test_store import patiently, strike, table_at
 
 
 def greeting(cluster: Cluster, store: int) -> bytes:
-    host, port = read_roster(cluster.path).stores[store].split(":")
+    host, port = read_manifest(cluster.path).stores[store].split(":")
     with socket.create_connection((host, int(port)), timeout=5) as connection:
         return connection.recv(4096).partition(b" ")[0].strip()
 
@@ -28,7 +28,7 @@ async def test_a_node_restored_from_a_backup_and_a_lagging_one_cannot_outvote_a_
 ):
     cluster = start_cluster(small_fleet(regions=1))
     keeper, restored, lagging = cluster.nodes("store")
-    disk, supervisor = cluster.state / "disks" / restored.name, read_roster(cluster.path).supervisors[0]
+    disk, supervisor = cluster.state / "disks" / restored.name, read_manifest(cluster.path).supervisors[0]
     async with table_at(cluster, 0) as at_keeper, table_at(cluster, 2) as at_lagging:
         await patiently(at_keeper.put, "promise", b"old")
         os.kill(restored.pid, signal.SIGSTOP)
@@ -83,7 +83,7 @@ def stored_at(disk: Path, table: str) -> bytes:
 
 def kill(cluster: Cluster, *stores: NodeEntry) -> None:
     fault = {"act": "kill", "names": [store.name for store in stores], "for_s": 0}
-    cluster._call(read_roster(cluster.path).supervisors[0], "fault", fault)
+    cluster._call(read_manifest(cluster.path).supervisors[0], "fault", fault)
 
 
 @pytest.mark.live

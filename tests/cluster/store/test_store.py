@@ -10,12 +10,12 @@ from types import SimpleNamespace
 
 import pytest
 
-from lanternfall.cluster.manifest_roster import read_roster
+from lanternfall.cluster.manifest_roster import read_manifest
 from lanternfall.protocol.node import Member
 from lanternfall.protocol.node_lease import Lease
 from lanternfall.runtime.process_rest import rest
 from lanternfall.runtime.rpc_timers import Timers
-from lanternfall.runtime.store import Connection, NatsStore, StoreAway, Table
+from lanternfall.runtime.store import NatsStore, StoreAway, StoreConnection, Table
 from lanternfall_lab.emulation.events import Kill, Partition, Wipe
 from lanternfall_lab.emulation.live_cluster import Cluster
 from tests.cluster.live import eventually, health, named, serves_exactly, small_fleet
@@ -25,8 +25,8 @@ pytestmark = pytest.mark.live
 
 @asynccontextmanager
 async def table_at(cluster: Cluster, store: int, secret: bytes | None = None) -> AsyncIterator[Table]:
-    address = read_roster(cluster.path).stores[store]
-    connection = Connection([address], secret or (cluster.state / "secret").read_bytes(), 3)
+    address = read_manifest(cluster.path).stores[store]
+    connection = StoreConnection([address], secret or (cluster.state / "secret").read_bytes(), 3)
     async with connection.kept():
         yield Table(connection, "control")
 
@@ -88,7 +88,7 @@ async def test_a_wiped_node_and_a_lagging_one_cannot_outvote_a_confirmed_write(s
 def strike(cluster: Cluster, act: str, name: str) -> None:
     """Events pick their own victims, so this goes to the supervisor."""
     cluster._call(
-        read_roster(cluster.path).supervisors[0], "fault", {"act": act, "names": [name], "for_s": 0}
+        read_manifest(cluster.path).supervisors[0], "fault", {"act": act, "names": [name], "for_s": 0}
     )
 
 

@@ -13,16 +13,22 @@ from msgspec.structs import replace
 from lanternfall.cluster.layout_ports import FreePorts
 from lanternfall.cluster.layout_setup import LOOPBACK
 from lanternfall.cluster.store import rejoin
-from lanternfall.cluster.store.disk import META_GROUP, Position, is_sealed, note_learning
-from lanternfall.cluster.store.rejoin import Standing, Word, admit, groups_to_join, may_learn_first
+from lanternfall.cluster.store.disk import META_GROUP, LogPosition, is_sealed, note_learning
+from lanternfall.cluster.store.rejoin import DiskStatus, PeerStatus, admit, groups_to_join, may_learn_first
 from lanternfall.cluster.store.server import StoreSite
 
-RUNNING, BLANK, DAMAGED = Word(Standing.RUNNING), Word(Standing.BLANK), Word(Standing.DAMAGED)
-LEARNING = Word(Standing.BLANK, is_learning=True)
+RUNNING, BLANK, DAMAGED = (
+    PeerStatus(DiskStatus.RUNNING),
+    PeerStatus(DiskStatus.BLANK),
+    PeerStatus(DiskStatus.DAMAGED),
+)
+LEARNING = PeerStatus(DiskStatus.BLANK, is_learning=True)
 
 
-def old(index: int, *, term: int = 1, looks_whole: bool = True, rank: int = 0) -> Word:
-    return Word(Standing.OLD, rank, {META_GROUP: Position(looks_whole, term, index)}, has_compared=True)
+def old(index: int, *, term: int = 1, looks_whole: bool = True, rank: int = 0) -> PeerStatus:
+    return PeerStatus(
+        DiskStatus.OLD, rank, {META_GROUP: LogPosition(looks_whole, term, index)}, has_compared=True
+    )
 
 
 MONDAY, TUESDAY, FRIDAY = old(1), old(2), old(5)
@@ -43,7 +49,10 @@ TURNS = {
         [old(9, looks_whole=False), MONDAY, TUESDAY],
         [False, True, True],
     ),
-    "nobody goes before all have compared their tables": ([FRIDAY, Word(Standing.OLD), RUNNING], [False]),
+    "nobody goes before all have compared their tables": (
+        [FRIDAY, PeerStatus(DiskStatus.OLD), RUNNING],
+        [False],
+    ),
     "a peer that has gone first is no longer out": (
         [FRIDAY, replace(TUESDAY, joined={META_GROUP}), RUNNING],
         [False],
@@ -54,8 +63,8 @@ TURNS = {
 }
 
 
-def goes_first(me: Word, peers: list[Word]) -> bool:
-    return may_learn_first(peers) if me.standing == Standing.BLANK else bool(groups_to_join(me, peers))
+def goes_first(me: PeerStatus, peers: list[PeerStatus]) -> bool:
+    return may_learn_first(peers) if me.standing == DiskStatus.BLANK else bool(groups_to_join(me, peers))
 
 
 @pytest.mark.parametrize(("nodes", "expected"), TURNS.values(), ids=TURNS)
@@ -69,11 +78,11 @@ def test_whatever_the_logs_and_whoever_decides_first_each_group_leaves_out_one_n
 ):
     groups, waiting = (META_GROUP, "stream"), range(3 - running)
     logs = [
-        dict(zip(groups, (Position(True, 1, n) for n in ns), strict=True))
+        dict(zip(groups, (LogPosition(True, 1, n) for n in ns), strict=True))
         for ns in product([1, 2, 3], repeat=2)
     ]
     for positions, order in product(product(logs, repeat=len(waiting)), permutations(waiting)):
-        nodes = [Word(Standing.OLD, n, positions[n], has_compared=True) for n in waiting] + [
+        nodes = [PeerStatus(DiskStatus.OLD, n, positions[n], has_compared=True) for n in waiting] + [
             RUNNING
         ] * running
         for n in order * 2:
@@ -84,7 +93,7 @@ def test_whatever_the_logs_and_whoever_decides_first_each_group_leaves_out_one_n
 
 
 @asynccontextmanager
-async def waiting(disk: Path, me: Word, peers: list[Word]) -> AsyncIterator[Callable]:
+async def waiting(disk: Path, me: PeerStatus, peers: list[PeerStatus]) -> AsyncIterator[Callable]:
     """Gives a function that waits until the node has heard its peers several times more, or is admitted."""
     ports, asked = FreePorts(LOOPBACK), [0]
     taken = [ports.take() for _ in range(6)]
@@ -130,10 +139,10 @@ async def test_a_restored_node_is_not_let_in_together_with_one_that_was_down_for
 
 @pytest.mark.live
 async def test_a_blank_node_stops_learning_while_a_peer_is_old(tmp_path):
-    me, peers = Word(Standing.BLANK), [RUNNING, BLANK]
+    me, peers = PeerStatus(DiskStatus.BLANK), [RUNNING, BLANK]
     async with waiting(tmp_path, me, peers) as has_listened:
         await until((tmp_path / "jetstream").exists)
-        assert Word.parse(bytes(me)) == LEARNING
+        assert PeerStatus.parse(bytes(me)) == LEARNING
         peers[1] = MONDAY
         await until(lambda: not me.is_learning)
         await has_listened()
@@ -151,7 +160,7 @@ async def test_a_founder_that_gets_nowhere_sets_aside_only_what_it_was_learning(
     (tmp_path / "jetstream").mkdir()
     (tmp_path / "jetstream/data").touch()
     note_learning(tmp_path)
-    async with waiting(tmp_path, Word(Standing.BLANK), [BLANK, BLANK]) as has_listened:
+    async with waiting(tmp_path, PeerStatus(DiskStatus.BLANK), [BLANK, BLANK]) as has_listened:
         await has_listened()
         await until(lambda: (tmp_path / "jetstream/data").exists() != began_empty)
     assert len(list(tmp_path.glob("half-learned-*/data"))) == began_empty

@@ -2,7 +2,7 @@ import numpy as np
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from lanternfall.engine.simulated.executor_batch import Batch
+from lanternfall.engine.simulated.executor_batch import DecodeBatch
 from lanternfall.protocol import reference
 from lanternfall.protocol.messages import Reply
 from lanternfall.protocol.request_token_rows import (
@@ -41,7 +41,7 @@ def join(batch, prompt, reply, attempt=1):
 @settings(max_examples=40, deadline=None)
 @given(st.lists(replies, min_size=1, max_size=20), st.integers(1, 30))
 def test_streams_stepped_together_each_equal_the_reference(asked, stride):
-    batch, got, running = Batch(ALPHABET), [], {}
+    batch, got, running = DecodeBatch(ALPHABET), [], {}
     for n, reply in enumerate(asked):
         token, end, slot = join(batch, text(n + 1, n), reply, attempt=n)
         got.append([[token], REASONS.get(end)])
@@ -65,7 +65,7 @@ def test_streams_stepped_together_each_equal_the_reference(asked, stride):
 
 
 def test_a_stream_never_grows_beyond_its_room():
-    batch = Batch(ALPHABET)
+    batch = DecodeBatch(ALPHABET)
     _, _, slot = join(batch, text(100), Reply("", b"", 500, True, 0, 60.0, ""))
     batch.set_room(slot, 128)
     for step in range(10, 100, 10):

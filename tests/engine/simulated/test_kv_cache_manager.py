@@ -6,10 +6,10 @@ from hypothesis.stateful import RuleBasedStateMachine, invariant, precondition, 
 
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.loader import load_fleet
-from lanternfall.engine.kv_events import Announcer
+from lanternfall.engine.kv_events import KvEventPublisher
 from lanternfall.engine.simulated import kv_chunks_shares as shares
-from lanternfall.engine.simulated.kv_cache_manager import Memory
-from lanternfall.engine.simulated.prefix_cache_retention import LearnedRetention, Lru
+from lanternfall.engine.simulated.kv_cache_manager import KvCacheManager
+from lanternfall.engine.simulated.prefix_cache_retention import LearnedEviction, Lru
 from lanternfall.protocol.request_blocks import PrefixHasher
 from tests.scheduler.rig import memory_of
 
@@ -20,7 +20,7 @@ HASHER = PrefixHasher(b"")
 
 
 def empty_memory(profile=PROFILE):
-    return Memory(profile, LearnedRetention(profile), Announcer("pod", "us-east", FLEET))
+    return KvCacheManager(profile, LearnedEviction(profile), KvEventPublisher("pod", "us-east", FLEET))
 
 
 def pin(memory, hashes, blocks, now_s):
@@ -38,32 +38,32 @@ class Ledger(RuleBasedStateMachine):
 
     def __init__(self):
         super().__init__()
-        self.memory, self.holds, self.now_s = empty_memory(self.profile), [], 0.0
+        self.memory, self.allocations, self.now_s = empty_memory(self.profile), [], 0.0
 
     @rule(blocks=st.text("ab", min_size=1, max_size=6), ahead=st.integers(0, 2), loads=st.booleans())
     def admit(self, blocks, ahead, loads):
         self.now_s += 1
         hashes, rows = context(blocks)
-        hold = pin(self.memory, hashes, len(blocks), self.now_s)
-        if self.memory.reserve_to(hold, len(blocks) + ahead, self.now_s, load=hashes if loads else b""):
-            self.holds.append((hold, hashes, rows))
+        allocation = pin(self.memory, hashes, len(blocks), self.now_s)
+        if self.memory.reserve_to(allocation, len(blocks) + ahead, self.now_s, load=hashes if loads else b""):
+            self.allocations.append((allocation, hashes, rows))
         else:
-            self.memory.release(hold, self.now_s)
+            self.memory.release(allocation, self.now_s)
 
-    @precondition(lambda self: self.holds)
+    @precondition(lambda self: self.allocations)
     @rule(which=st.integers(0), act=st.sampled_from(["commit", "keep", "catch up", "disown", "release"]))
     def go_on(self, which, act):
-        memory, (hold, hashes, rows) = self.memory, self.holds[which % len(self.holds)]
+        memory, (allocation, hashes, rows) = self.memory, self.allocations[which % len(self.allocations)]
         if act in ("commit", "keep"):
-            memory.commit(hold, hashes, rows)
+            memory.commit(allocation, hashes, rows)
         if act == "keep":
-            memory.keep(hold, 1, self.now_s)
+            memory.keep(allocation, 1, self.now_s)
         elif act == "catch up":
-            memory.catch_up(hold, hashes, len(hashes) // 8)
+            memory.catch_up(allocation, hashes, len(hashes) // 8)
         elif act == "disown":
-            memory.cache.disown(hold.tip)
+            memory.cache.disown(allocation.last_node)
         elif act == "release":
-            memory.release(self.holds.pop(which % len(self.holds))[0], self.now_s)
+            memory.release(self.allocations.pop(which % len(self.allocations))[0], self.now_s)
 
     @rule(blocks=st.integers(1, CAPACITY_BLOCKS))
     def evict(self, blocks):
@@ -72,32 +72,37 @@ class Ledger(RuleBasedStateMachine):
     @invariant()
     def the_books_balance(self):
         memory, cache = self.memory, self.memory.cache
-        pinned = {extent for hold, _, _ in self.holds for extent in hold.tip.path()}
-        assert pinned <= set(cache.extents.values())
-        assert cache.pinned_blocks == sum(extent.end - extent.start for extent in pinned)
-        assert cache.blocks * shares.ROW_BYTES == sum(len(extent.rows) for extent in cache.extents.values())
-        assert memory.reserved_blocks == sum(hold.reserved_blocks for hold, _, _ in self.holds)
+        pinned = {node for allocation, _, _ in self.allocations for node in allocation.last_node.path()}
+        assert pinned <= set(cache.nodes.values())
+        assert cache.pinned_blocks == sum(node.end - node.start for node in pinned)
+        assert cache.blocks * shares.ROW_BYTES == sum(len(node.rows) for node in cache.nodes.values())
+        assert memory.reserved_blocks == sum(
+            allocation.reserved_blocks for allocation, _, _ in self.allocations
+        )
         assert cache.blocks + memory.reserved_blocks <= CAPACITY_BLOCKS
 
     @invariant()
     def host_memory_holds_only_the_ends_of_branches(self):
         cache = self.memory.cache
-        on_host = [extent for extent in cache.extents.values() if extent.on_host]
-        assert cache.host_blocks * shares.ROW_BYTES == sum(len(extent.host_rows) for extent in on_host)
+        on_host = [node for node in cache.nodes.values() if node.on_host]
+        assert cache.host_blocks * shares.ROW_BYTES == sum(len(node.host_rows) for node in on_host)
         assert cache.host_blocks * self.memory.block_bytes <= self.profile.host_memory_bytes
-        assert all(extent.children == extent.host_children and not extent.pins for extent in on_host)
+        assert all(node.children == node.host_children and not node.pins for node in on_host)
 
     @invariant()
     def each_hold_sees_its_own_prefix(self):
-        for hold, _, rows in self.holds:
-            assert self.memory.cache.rows_to(hold.tip) == rows[: hold.tip.end * shares.ROW_BYTES]
+        for allocation, _, rows in self.allocations:
+            assert (
+                self.memory.cache.rows_to(allocation.last_node)
+                == rows[: allocation.last_node.end * shares.ROW_BYTES]
+            )
 
     def teardown(self):
-        for hold, _, _ in self.holds:
-            self.memory.release(hold, self.now_s)
+        for allocation, _, _ in self.allocations:
+            self.memory.release(allocation, self.now_s)
         self.memory.cache.evict(CAPACITY_BLOCKS, self.now_s)
         self.memory.cache.evict_from_host(CAPACITY_BLOCKS, self.now_s)
-        assert (self.memory.cache.extents, self.memory.held_fraction) == ({}, 0)
+        assert (self.memory.cache.nodes, self.memory.held_fraction) == ({}, 0)
 
 
 class TieredLedger(Ledger):
@@ -116,30 +121,30 @@ def test_a_shared_prefix_is_counted_once():
     memory = empty_memory()
     for blocks in ("aaab", "aaac"):
         hashes, rows = context(blocks)
-        hold = pin(memory, hashes, 4, 0.0)
-        assert memory.reserve_to(hold, 4, 0.0)
-        memory.commit(hold, hashes, rows)
+        allocation = pin(memory, hashes, 4, 0.0)
+        assert memory.reserve_to(allocation, 4, 0.0)
+        memory.commit(allocation, hashes, rows)
     assert memory.held_fraction == 5 / CAPACITY_BLOCKS
 
 
 def test_hashes_that_are_no_chain_leave_the_tree_whole():
     memory, (hashes, rows) = empty_memory(), context("abcd")
-    hold = pin(memory, hashes, 4, 0.0)
-    memory.reserve_to(hold, 4, 0.0)
-    memory.commit(hold, hashes, rows)
+    allocation = pin(memory, hashes, 4, 0.0)
+    memory.reserve_to(allocation, 4, 0.0)
+    memory.commit(allocation, hashes, rows)
     pin(memory, hashes[:8] + bytes(8) + hashes[16:], 4, 0.0)
-    assert all(extent.hashes for extent in memory.cache.extents.values())
+    assert all(node.hashes for node in memory.cache.nodes.values())
 
 
 def test_a_server_demotes_only_the_blocks_that_some_request_allowed_it_to():
     profile = Profile(memory_bytes=memory_of(CAPACITY_BLOCKS), host_memory_bytes=memory_of(CAPACITY_BLOCKS))
-    memory = Memory(profile, Lru(profile), Announcer("pod", "us-east", FLEET))
+    memory = KvCacheManager(profile, Lru(profile), KvEventPublisher("pod", "us-east", FLEET))
     for blocks, offloads in (("ab", True), ("abcd", False), ("xyz", False)):
         hashes, rows = context(blocks)
-        hold = pin(memory, hashes, len(blocks), 0.0)
-        hold.offloads = offloads
-        assert memory.reserve_to(hold, len(blocks), 0.0)
-        memory.commit(hold, hashes, rows)
-        memory.release(hold, 0.0)
+        allocation = pin(memory, hashes, len(blocks), 0.0)
+        allocation.offloads = offloads
+        assert memory.reserve_to(allocation, len(blocks), 0.0)
+        memory.commit(allocation, hashes, rows)
+        memory.release(allocation, 0.0)
     assert memory.cache.evict(CAPACITY_BLOCKS, 1.0) == 2
     assert memory.find(context("abcd")[0], 4, 1.0, is_hit=True)[1] == 2

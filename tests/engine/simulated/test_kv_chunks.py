@@ -5,7 +5,7 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from lanternfall.engine.simulated import kv_chunks_shares as shares
-from lanternfall.engine.simulated.kv_chunks import Inbound, cut
+from lanternfall.engine.simulated.kv_chunks import KvReceiver, cut
 from lanternfall.engine.simulated.kv_chunks_shares import ROW_BYTES
 from lanternfall.protocol.reference import state_of
 from lanternfall.protocol.request_blocks import LAYER_GROUPS
@@ -43,12 +43,12 @@ def test_blocks_out_of_place_spoil_the_state_though_their_sum_is_right():
 
 @given(st.permutations(LAYERS))
 def test_layers_may_come_in_any_order_and_twice_but_must_all_come(layers):
-    inbound = Inbound(HASHES, 0, 4)
-    assert all(inbound.take(piece, 0.0) for piece in layers[1:] * 2)
-    assert inbound.rows_if_complete(4) is None
-    assert inbound.whole_rows() == ROWS[: layers[0].first_block * ROW_BYTES]
-    assert inbound.take(layers[0], 0.0)
-    assert inbound.rows_if_complete(4) == ROWS
+    kv_receiver = KvReceiver(HASHES, 0, 4)
+    assert all(kv_receiver.take(kv_chunk, 0.0) for kv_chunk in layers[1:] * 2)
+    assert kv_receiver.rows_if_complete(4) is None
+    assert kv_receiver.whole_rows() == ROWS[: layers[0].first_block * ROW_BYTES]
+    assert kv_receiver.take(layers[0], 0.0)
+    assert kv_receiver.rows_if_complete(4) == ROWS
 
 
 SPOILT = {
@@ -60,6 +60,6 @@ SPOILT = {
 }
 
 
-@pytest.mark.parametrize("piece", SPOILT.values(), ids=SPOILT)
-def test_a_piece_is_refused(piece):
-    assert not Inbound(HASHES, 0, 4).take(piece, 0.0)
+@pytest.mark.parametrize("kv_chunk", SPOILT.values(), ids=SPOILT)
+def test_a_kv_chunk_is_refused(kv_chunk):
+    assert not KvReceiver(HASHES, 0, 4).take(kv_chunk, 0.0)

@@ -8,13 +8,13 @@ from pytest import approx, mark
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet_objectives import Objectives
 from lanternfall.config.loader import load_fleet
-from lanternfall.engine.kv_events import Announcer
+from lanternfall.engine.kv_events import KvEventPublisher
 from lanternfall.engine.simulated import kv_chunks_shares as shares
 from lanternfall.engine.simulated.kinds import simulated_engine
 from lanternfall.pod.prefill_queue import Prefill, PrefillQueue
 from lanternfall.pod.prefill_scheduler import PrefillScheduler
 from lanternfall.protocol.messages import Offer
-from lanternfall.protocol.node import Charter, Member
+from lanternfall.protocol.node import ClusterConfig, Member
 from lanternfall.protocol.reference import STAND_IN_ALPHABET
 from lanternfall.protocol.request_blocks import PrefixHasher, blocks_for
 from lanternfall_lab.native.clock import Clock
@@ -33,14 +33,14 @@ class Engine:
 
     def __init__(self, lanes, kind="rack", **profile):
         self.clock, self.done_s = Clock(), {}
-        self.port = Host(Member("pod", "decode", "here", 1), self.clock, None, Random(0))
-        charter = Charter(FLEET, b"", STAND_IN_ALPHABET)
-        announcer = Announcer("pod", "us-east", FLEET)
+        self.io = Host(Member("pod", "decode", "here", 1), self.clock, None, Random(0))
+        config = ClusterConfig(FLEET, b"", STAND_IN_ALPHABET)
+        kv_publisher = KvEventPublisher("pod", "us-east", FLEET)
         self.engine = simulated_engine(
-            self.port, charter, Profile(lanes=lanes, engine=kind, **profile), announcer
+            self.io, config, Profile(lanes=lanes, engine=kind, **profile), kv_publisher
         )
         self.lanes = self.engine.lanes
-        self.prefills = PrefillScheduler(self.port, self.engine, Objectives(), PrefillQueue())
+        self.prefills = PrefillScheduler(self.io, self.engine, Objectives(), PrefillQueue())
 
     def prefill(self, name, new, cached=0, due_in_s=100.0, urgent=False, waits_s=0.0):
         def on_done():
@@ -53,10 +53,10 @@ class Engine:
             Offer(1, "", (), b"", hashes, length, 0, tokens, 0, 0, 0), prefix_is_used=True
         )
         assert self.engine.reserve(sequence, blocks_for(length), 1.0, receives=False)
-        sequence.hold.settled_s = self.port.now_s() + waits_s
+        sequence.allocation.settled_s = self.io.now_s() + waits_s
         if cached:
             sequence.rows, sequence.computed_tokens = shares.compute(tokens[: 4 * cached], 0, b""), cached
-        task = Prefill(sequence, cached, length, work(new, cached), self.port.now_s() + due_in_s, on_done)
+        task = Prefill(sequence, cached, length, work(new, cached), self.io.now_s() + due_in_s, on_done)
         task.urgent = urgent
         self.prefills.enqueue(task)
         self.prefills.release(task, cached)
@@ -123,21 +123,21 @@ def test_a_slowdown_stretches_what_is_left_and_is_then_measured():
     engine.prefill("caught", 6000)
     engine.clock.run_until(0.2)
     engine.lanes.set_slowdown(3)
-    assert engine.prefills.pace == 1
+    assert engine.prefills.slowdown == 1
     assert engine.run() == approx({"caught": 0.2 + 3 * (A + work(6000) - 0.2)})
-    assert engine.prefills.pace > 1
+    assert engine.prefills.slowdown > 1
 
 
 def test_a_slowdown_does_not_reach_back_to_work_that_ended_during_a_pause():
     """Campaign seed 20272: the pod measured a negative pace, which no scheduler would decode."""
     engine = Engine(18)
     engine.prefill("ended", 1000)
-    engine.port.pause()
+    engine.io.pause()
     engine.clock.run_until(1)
     engine.lanes.set_slowdown(1000)
-    engine.port.wake()
+    engine.io.wake()
     engine.run()
-    assert engine.prefills.pace == approx(1)
+    assert engine.prefills.slowdown == approx(1)
 
 
 def test_a_cancelled_prefill_never_finishes():
@@ -153,29 +153,29 @@ def test_slow_decode_is_measured_from_the_steps_that_are_made():
     engine.decode(50, 200_000)
     for tick in range(1, 41):
         engine.clock.run_until(tick * 0.2)
-        engine.prefills.measure_pace()
+        engine.prefills.measure_slowdown()
         if tick == 10:
-            assert engine.prefills.pace == 1
+            assert engine.prefills.slowdown == 1
             engine.lanes.set_slowdown(1.5)
-    assert engine.prefills.pace == approx(1.5, abs=0.01)
+    assert engine.prefills.slowdown == approx(1.5, abs=0.01)
 
 
-def paces_under_noise(engine, slowdowns):
+def slowdowns_under_noise(engine, slowdowns):
     """One for each 0.2 s, in which the steps take that many times longer, give or take a tenth."""
     for slowdown in slowdowns:
-        engine.lanes.set_slowdown(slowdown * engine.port.rng.gauss(1, 0.1))
+        engine.lanes.set_slowdown(slowdown * engine.io.rng.gauss(1, 0.1))
         engine.clock.run_until(engine.clock.now_s + 0.2)
-        engine.prefills.measure_pace()
-        yield engine.prefills.pace
+        engine.prefills.measure_slowdown()
+        yield engine.prefills.slowdown
 
 
 def test_noise_is_not_taken_for_a_slowdown_and_does_not_hide_one():
     engine = Engine(1, "server")
     engine.decode(50, 200_000)
     # Believing every measurement, it would stray by 0.04, and be at about 1.76 after four of the slower ones.
-    assert pstdev(list(paces_under_noise(engine, [1] * 1000))[100:], mu=1) < 0.01
-    assert list(paces_under_noise(engine, [2] * 4))[-1] > 1.65
-    assert list(paces_under_noise(engine, [1.15] * 100))[-1] == approx(1.15, abs=0.04)
+    assert pstdev(list(slowdowns_under_noise(engine, [1] * 1000))[100:], mu=1) < 0.01
+    assert list(slowdowns_under_noise(engine, [2] * 4))[-1] > 1.65
+    assert list(slowdowns_under_noise(engine, [1.15] * 100))[-1] == approx(1.15, abs=0.04)
 
 
 @mark.parametrize("slowdown", [1, 3])
@@ -183,17 +183,17 @@ def test_a_wait_for_the_host_link_is_not_taken_for_a_slowdown_and_does_not_hide_
     engine = Engine(1, host_memory_bytes=10**12, host_write_bytes_per_s=160e9)
     engine.decode(50, 200_000)
     engine.clock.run_until(1)
-    engine.prefills.measure_pace()
+    engine.prefills.measure_slowdown()
     engine.lanes.set_slowdown(slowdown)
     engine.prefills.note_memory_taken(100_000)
     engine.prefill("behind an offload", 100, waits_s=100_000 * 516_096 / 160e9)
-    paces = []
+    slowdowns = []
     for tick in range(1, 11):
         engine.clock.run_until(1 + tick * 0.2)
-        engine.prefills.measure_pace()
-        paces.append(engine.prefills.pace)
+        engine.prefills.measure_slowdown()
+        slowdowns.append(engine.prefills.slowdown)
     assert engine.done_s["behind an offload"] > 1.3
-    assert max(paces) == 1 if slowdown == 1 else max(paces) > 2.5
+    assert max(slowdowns) == 1 if slowdown == 1 else max(slowdowns) > 2.5
 
 
 def test_short_recoveries_borrow_a_decode_lane_and_go_ahead_of_a_long_one():

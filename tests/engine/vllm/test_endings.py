@@ -5,10 +5,10 @@ from typing import Any
 import pytest
 
 from lanternfall.protocol.messages import TokenFrame
-from lanternfall.protocol.messages_engines import Relayed
+from lanternfall.protocol.messages_engines import PassthroughDeltas
 from tests.api.rig import completion
 from tests.engine.vllm.fake_vllm import WINDOW_TOKENS, ending_after, ending_of, reply_to
-from tests.engine.vllm.test_real_engine_paths import SAMPLED, LoopPort
+from tests.engine.vllm.test_real_engine_paths import SAMPLED, LoopIO
 from tests.engine.vllm.test_real_engine_paths import rig as rig
 
 GREEDY = {"temperature": 0, "ignore_eos": False}
@@ -29,14 +29,14 @@ CASES = {
 
 @pytest.mark.parametrize(("body", "length"), CASES.values(), ids=CASES)
 async def test_a_pod_that_is_lost_after_its_first_tokens_changes_no_ending(rig, monkeypatch, body, length):
-    site, send, lost = await rig.start(), LoopPort.send, []
+    site, send, lost = await rig.start(), LoopIO.send, []
 
-    def send_and_die(port: LoopPort, to: str, message: Any) -> None:
-        send(port, to, message)
-        if isinstance(message, TokenFrame | Relayed) and not lost:
-            lost.append(rig.nodes.pop(port.me.name))
+    def send_and_die(io: LoopIO, to: str, message: Any) -> None:
+        send(io, to, message)
+        if isinstance(message, TokenFrame | PassthroughDeltas) and not lost:
+            lost.append(rig.nodes.pop(io.me.name))
 
-    monkeypatch.setattr(LoopPort, "send", send_and_die)
+    monkeypatch.setattr(LoopIO, "send", send_and_die)
     rig.set_all(token_s=0.005)
     heard, tokens = await site.run(body, x_deadline_ms="8000"), reply_to(body)
     assert (heard.tokens, heard.ending, len(tokens)) == (tokens, ending_of(body, tokens)[0], length)

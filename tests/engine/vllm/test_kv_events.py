@@ -13,10 +13,10 @@ import zmq.asyncio
 
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet_engine_url import endpoints_in
-from lanternfall.engine.kv_events import Announcer
+from lanternfall.engine.kv_events import KvEventPublisher
 from lanternfall.engine.vllm import kv_cache
 from lanternfall.engine.vllm.kv_cache_block_index import BlockIndex
-from lanternfall.engine.vllm.kv_cache_mirror import Mirror
+from lanternfall.engine.vllm.kv_cache_mirror import CacheIndex
 from lanternfall.protocol.request_blocks import BLOCK_BYTES, PrefixHasher
 from tests.api.rig import eventually
 from tests.engine.vllm.rig import wrapping
@@ -50,9 +50,9 @@ def removed(prompt: int, first: int, medium: str = "GPU") -> list[Any]:
 class Rig:
     def __init__(self, folder: str) -> None:
         self.endpoints = endpoints_in(f"http://engine?kv_events=ipc://{folder}/e&kv_replay=ipc://{folder}/r")
-        self.announcer = Announcer("pod", "us-east", wrapping(["http://engine"], Profile()))
-        self.mirror = Mirror(self.announcer, capacity_blocks=1000)
-        self.index = BlockIndex(self.mirror, HASHER, self.announcer.home_bit)
+        self.kv_publisher = KvEventPublisher("pod", "us-east", wrapping(["http://engine"], Profile()))
+        self.cache_index = CacheIndex(self.kv_publisher, capacity_blocks=1000)
+        self.index = BlockIndex(self.cache_index, HASHER, self.kv_publisher.local_bit)
         self.kept, self.number, self.tasks = dict[int, bytes](), 0, [asyncio.create_task(self._replay())]
         self.socket = zmq.asyncio.Context.instance().socket(zmq.XPUB)
         self.socket.bind(self.endpoints.events)
@@ -71,7 +71,7 @@ class Rig:
     async def shows(self, *blocks_of_each_prompt: int) -> None:
         def seen() -> tuple[int, ...]:
             hashes = [HASHER.chain(ROOT, packed(prompt)) for prompt in range(len(blocks_of_each_prompt))]
-            return tuple(len(self.mirror.prefix(each)) // BLOCK_BYTES for each in hashes)
+            return tuple(len(self.cache_index.prefix(each)) // BLOCK_BYTES for each in hashes)
 
         await eventually(lambda: seen() == blocks_of_each_prompt)
 
@@ -103,7 +103,7 @@ async def test_blocks_come_and_go_as_the_engine_says_and_tenants_stay_apart(rig)
     await rig.subscribe()
     await rig.publish(stored(0, 0, 13), stored(1, root=OTHER_ROOT), stored(0, 13))
     await rig.shows(4, 0)
-    assert rig.mirror.prefix(HASHER.chain(OTHER_ROOT, packed(1))) == packed(1)
+    assert rig.cache_index.prefix(HASHER.chain(OTHER_ROOT, packed(1))) == packed(1)
     await rig.publish(removed(0, 0, medium="CPU"), stored(0, 16, 24), removed(0, 15))
     await rig.shows(1, 0)
     await rig.publish(stored(0, 15, 16))  # The third block was stored twice, and removed once.
@@ -144,7 +144,7 @@ async def test_after_a_loss_for_good_nothing_older_is_believed(rig, skipped):
 async def test_blocks_after_a_prefix_from_before_the_events_are_still_followed(rig):
     await rig.subscribe()
     rig.index.note_prompt(ROOT, packed(0))
-    rig.mirror.add(HASHER.chain(ROOT, packed(0)), packed(0), rig.announcer.home_bit)
+    rig.cache_index.add(HASHER.chain(ROOT, packed(0)), packed(0), rig.kv_publisher.local_bit)
     await rig.publish(stored(0, 11), removed(0, 20))
     await rig.shows(2)
 
@@ -153,5 +153,5 @@ async def test_a_key_that_goes_and_comes_back_between_reports_is_not_withdrawn(r
     await rig.subscribe()
     await rig.publish(stored(0), removed(0, 0), stored(0, 0, 24))
     await rig.shows(3)
-    (change,), hashes = rig.announcer.take_changes(), HASHER.chain(ROOT, packed(0))
+    (change,), hashes = rig.kv_publisher.take_changes(), HASHER.chain(ROOT, packed(0))
     assert (len(change.added), change.removed) == (24, hashes[24:])

@@ -3,8 +3,8 @@ from msgspec.structs import replace
 
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.loader import problems
-from lanternfall.engine.kv_events import Announcer
-from lanternfall.engine.vllm.kv_cache_mirror import Mirror
+from lanternfall.engine.kv_events import KvEventPublisher
+from lanternfall.engine.vllm.kv_cache_mirror import CacheIndex
 from lanternfall.protocol.request_blocks import PrefixHasher
 from tests.engine.vllm.rig import wrapping
 
@@ -19,13 +19,15 @@ def blocks(*fillers: bytes) -> tuple[bytes, bytes]:
 def test_a_full_mirror_forgets_a_prompts_end_first_and_tells_those_who_had_heard():
     fleet = wrapping(["http://engine:8000"], Profile())
     regions = tuple(replace(fleet.regions[0], name=name) for name in ("home", "far"))
-    announcer = Announcer("pod", "home", replace(fleet, regions=regions))
-    mirror, (hashes, tokens) = Mirror(announcer, capacity_blocks=3), blocks(b"a", b"b")
-    mirror.add(hashes, tokens, announcer.audience_for("far"))
-    assert {change.audience for change in announcer.take_changes()} == {"home", "far"}
-    mirror.add(*blocks(b"c", b"d"), announcer.home_bit)
-    assert mirror.prefix(hashes) == tokens[:BLOCK_BYTES]
-    changes = {change.audience: (len(change.added), change.removed) for change in announcer.take_changes()}
+    kv_publisher = KvEventPublisher("pod", "home", replace(fleet, regions=regions))
+    cache_index, (hashes, tokens) = CacheIndex(kv_publisher, capacity_blocks=3), blocks(b"a", b"b")
+    cache_index.add(hashes, tokens, kv_publisher.subscribers_for("far"))
+    assert {change.subscribers for change in kv_publisher.take_changes()} == {"home", "far"}
+    cache_index.add(*blocks(b"c", b"d"), kv_publisher.local_bit)
+    assert cache_index.prefix(hashes) == tokens[:BLOCK_BYTES]
+    changes = {
+        change.subscribers: (len(change.added), change.removed) for change in kv_publisher.take_changes()
+    }
     assert changes == {"home": (16, hashes[8:]), "far": (0, hashes[8:])}
 
 

@@ -11,11 +11,11 @@ from lanternfall.api.passthrough_transcript import Transcript
 from lanternfall.engine.vllm import client
 from lanternfall.engine.vllm import client_relay as relay
 from lanternfall.protocol.messages import TokenFrame
-from lanternfall.protocol.messages_engines import Relayed
+from lanternfall.protocol.messages_engines import PassthroughDeltas
 from tests.api.rig import Heard, completion, eventually
 from tests.engine.vllm.agents import HISTORY, TOOLS, added_up
 from tests.engine.vllm.fake_vllm import choice_for, reply_to, whole_choice_for
-from tests.engine.vllm.test_real_engine_paths import RACK, LoopPort
+from tests.engine.vllm.test_real_engine_paths import RACK, LoopIO
 from tests.engine.vllm.test_real_engine_paths import rig as rig
 
 AGENT = {"messages": HISTORY, "tools": TOOLS, "max_tokens": 60, "stream": True, "return_token_ids": True}
@@ -69,9 +69,9 @@ async def test_a_whole_reply_may_take_longer_than_a_scheduler_waits_for_a_token(
     site = await rig.start()
     rig.set_all(token_s=0.04)
     opening = asyncio.create_task(site.open(AGENT | {"stream": False}))
-    await eventually(lambda: site.core.outlet.first_token_s)
+    await eventually(lambda: site.core.sequencer.first_token_s)
     assert not opening.done()  # Its TTFT is not taken from the end of the reply.
-    assert ((await opening).response.status_code, site.core.tally.failovers) == (200, 0)
+    assert ((await opening).response.status_code, site.core.counters.failovers) == (200, 0)
 
 
 @pytest.mark.parametrize("ending", ["abort", "error"])
@@ -131,11 +131,11 @@ async def test_a_tool_call_is_resumed_at_another_scheduler(rig, pod):
     heard = await (await first.open(AGENT)).until(lambda heard: len(heard.tokens) > 8)
     (call,), (events, event_id) = rig.calls, up_to_last_id(heard)
     serving = rig.pods[bool(rig.engines[1].calls)]
-    del rig.nodes[first.core.port.me.name]
+    del rig.nodes[first.core.io.me.name]
     if pod == "finished":
         await eventually(lambda: not serving.streams.by_attempt)
     if pod == "lost":
-        del rig.nodes[serving.port.me.name]
+        del rig.nodes[serving.io.me.name]
         rig.set_all(event_tokens=7)
     resumed = await rig.sites[1].run(AGENT, last_event_id=event_id)
     assert (added_up(events + resumed.events), len(rig.calls)) == ({0: own_answer(call)}, 1 + (pod == "lost"))
@@ -147,19 +147,19 @@ async def test_a_tool_call_is_resumed_at_another_scheduler(rig, pod):
 
 @pytest.mark.parametrize("which", ["first", "middle", "last"])
 async def test_deltas_that_are_lost_on_the_way_leave_no_hole(rig, monkeypatch, which):
-    site, send, lost = await rig.start(), LoopPort.send, []
+    site, send, lost = await rig.start(), LoopIO.send, []
 
-    def lose_one(port: LoopPort, to: str, message: Any) -> None:
+    def lose_one(io: LoopIO, to: str, message: Any) -> None:
         if (
-            isinstance(message, Relayed)
+            isinstance(message, PassthroughDeltas)
             and not lost
             and {"first": True, "middle": message.first, "last": message.end}[which]
         ):
             lost.append(message)
         else:
-            send(port, to, message)
+            send(io, to, message)
 
-    monkeypatch.setattr(LoopPort, "send", lose_one)
+    monkeypatch.setattr(LoopIO, "send", lose_one)
     rig.set_all(token_s=0.005)
     heard = await site.run(AGENT)
     assert lost and added_up(heard.events) == {0: own_answer(rig.calls[0])}
@@ -236,25 +236,25 @@ def test_however_attempts_are_parted_and_cut_off_the_client_gets_the_reply_once(
 async def test_many_tool_calls_stay_whole_while_pods_pause_engines_break_and_messages_are_lost(
     rig, monkeypatch
 ):
-    site, send, rng = await rig.start(), LoopPort.send, Random(0)
+    site, send, rng = await rig.start(), LoopIO.send, Random(0)
     held: dict[str, list[Any]] = {}
 
-    def send_badly(port: LoopPort, to: str, message: Any) -> None:
-        if port.me.name in held:
-            held[port.me.name].append((port, to, message))
-        elif not isinstance(message, Relayed | TokenFrame) or rng.random() > 0.03:
-            send(port, to, message)
+    def send_badly(io: LoopIO, to: str, message: Any) -> None:
+        if io.me.name in held:
+            held[io.me.name].append((io, to, message))
+        elif not isinstance(message, PassthroughDeltas | TokenFrame) or rng.random() > 0.03:
+            send(io, to, message)
 
-    monkeypatch.setattr(LoopPort, "send", send_badly)
+    monkeypatch.setattr(LoopIO, "send", send_badly)
     rig.set_all(token_s=0.02)
     rig.engines[1].event_tokens, rig.engines[1].token_s = 3, 0.06
     bodies = [AGENT | {"seed": seed, "max_tokens": 120} for seed in range(16)]
     streams = [await site.open(body) for body in bodies]
     for pod, engine, pause_s in zip(rig.pods, rig.engines, (0.45, 0.8), strict=True):
         await asyncio.sleep(0.3)
-        held[pod.port.me.name], engine.breaks_after = [], 90
+        held[pod.io.me.name], engine.breaks_after = [], 90
         await asyncio.sleep(pause_s)
-        for each in held.pop(pod.port.me.name):
+        for each in held.pop(pod.io.me.name):
             send(*each)
     calls = {call["seed"]: call for call in rig.calls}
     for body, heard in zip(bodies, streams, strict=True):
@@ -281,7 +281,7 @@ async def test_deltas_that_are_not_being_read_are_charged_to_their_tenant(rig, h
     site = await rig.start()
     rig.set_all(token_s=0.03)
     heard = await (await site.open(AGENT)).until(lambda heard: heard.tokens)
-    (stream,), pool = site.door.streams.open.values(), site.door.quotas.buffered_bytes
+    (stream,), pool = site.api_server.streams.open.values(), site.api_server.quotas.buffered_bytes
     pool.capacity = pool.capacity if has_room else 2000
     stream.connection.pause_writing()
     await eventually(lambda: stream.closed or stream.end)

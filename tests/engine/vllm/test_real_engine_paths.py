@@ -9,7 +9,7 @@ import httpx2
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.api.server import FrontDoor
+from lanternfall.api.server import ApiServer
 from lanternfall.cluster.roles_pod_kinds import vllm_pod
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet_objectives import Objectives
@@ -17,9 +17,9 @@ from lanternfall.engine.vllm import health
 from lanternfall.engine.vllm.engine import VllmEngine
 from lanternfall.engine.vllm.errors_prefill_guard import STEP_TOKENS, PrefillGuard
 from lanternfall.pod.agent import Pod
-from lanternfall.protocol.control_messages_control import NOTICE_MOVES_S, Drain
-from lanternfall.protocol.node import Charter, Member, Node, engine_urls, starting_nodes
-from lanternfall.runtime.store import Connection
+from lanternfall.protocol.control_messages_control import NOTICE_MIGRATIONS_S, Drain
+from lanternfall.protocol.node import ClusterConfig, Member, Node, engine_urls, starting_nodes
+from lanternfall.runtime.store import StoreConnection
 from lanternfall.scheduler import dispatcher
 from lanternfall.scheduler.scheduler import Scheduler
 from tests.api.rig import TENANTS, TOKENIZER, Heard, Site, completion, eventually
@@ -31,7 +31,7 @@ SERVER = Profile(engine="server", lanes=1, prefill_b_ms=0.5)
 SAMPLED = {"temperature": 0.8, "top_p": 0.9, "top_k": 50, "min_p": 0.01, "seed": 7}
 
 
-class LoopPort:
+class LoopIO:
     def __init__(self, me: Member, nodes: dict[str, Node]) -> None:
         self.me, self.rng, self._nodes, self._loop = me, Random(me.name), nodes, asyncio.get_running_loop()
 
@@ -63,32 +63,32 @@ class Rig:
     ) -> Site:
         urls = [await engine.start() + self.url_query for engine in self.engines]
         fleet = replace(wrapping(urls, profile, prefill_pods, hands_off), tenants=TENANTS[:1], **settings)
-        charter = Charter(fleet, b"secret", TOKENIZER.alphabet)
+        config = ClusterConfig(fleet, b"secret", TOKENIZER.alphabet)
         members = {name: Member(name, role, region, 1) for name, role, region in starting_nodes(fleet)}
         for name, me in members.items():
-            port = LoopPort(me, self.nodes)
+            io = LoopIO(me, self.nodes)
             if me.role == "scheduler":
-                node = Scheduler(port, charter)
-                door = FrontDoor(node, Connection([], b"", 1), self._folder / name)
-                self.sites.append(Site(node, door, await door.start("127.0.0.1", 0), self._http))
+                node = Scheduler(io, config)
+                api_server = ApiServer(node, StoreConnection([], b"", 1), self._folder / name)
+                self.sites.append(Site(node, api_server, await api_server.start("127.0.0.1", 0), self._http))
             else:
-                self.pods.append(node := vllm_pod(port, charter, engine_urls(fleet)[name]))
+                self.pods.append(node := vllm_pod(io, config, engine_urls(fleet)[name]))
             self.nodes[name] = node
         for node in self.nodes.values():
             node.on_members(members)
             node.start()
         self._tasks = [asyncio.create_task(pod.engine.watch(pod.reporter.send_status)) for pod in self.pods]
         await eventually(lambda: all("not answered yet" not in pod.engine.fault for pod in self.pods))
-        await eventually(lambda: all(site.core.placer.has_pods() for site in self.sites))
+        await eventually(lambda: all(site.core.dispatcher.has_pods() for site in self.sites))
         return self.sites[0]
 
     async def close(self) -> None:
         self.nodes.clear()
         await self._http.aclose()
         for site in self.sites:
-            site.door._server.close()
-            site.door.streams.ledger.spool.close()
-            self._tasks += site.door._duties
+            site.api_server._server.close()
+            site.api_server.streams.request_log.wal.close()
+            self._tasks += site.api_server._duties
         for task in self._tasks:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
@@ -168,7 +168,7 @@ async def test_the_seed_survives_the_loss_of_both_scheduler_and_pod(rig):
     rig.set_all(token_s=0.01)
     heard = await (await first.open(completion(60))).until(lambda heard: len(heard.tokens) > 2)
     (call,), (event_id, count) = rig.calls, heard.marks[-1]
-    del rig.nodes[first.core.port.me.name], rig.nodes[rig.pods[bool(rig.engines[1].calls)].port.me.name]
+    del rig.nodes[first.core.io.me.name], rig.nodes[rig.pods[bool(rig.engines[1].calls)].io.me.name]
     resumed = await rig.sites[1].run(completion(60), last_event_id=event_id)
     assert (heard.tokens[:count] + resumed.tokens, len(rig.calls)) == (reply_to(call), 2)
     changed = await rig.sites[1].open(completion(60, temperature=0.5), last_event_id=event_id)
@@ -184,7 +184,8 @@ async def test_the_engines_window_is_known_before_any_engine_is_called(rig):
 
     assert await refusal_of(completion(prompt=long)) == (400, "context_length_exceeded", "prompt")
     assert await refusal_of(completion(WINDOW_TOKENS + 1)) == (400, "context_length_exceeded", "max_tokens")
-    site.door._intake._window_tokens = lambda: 128_000  # As if it had not heard from the pods yet.
+    # As if it had not heard from the pods yet.
+    site.api_server._preprocessor._window_tokens = lambda: 128_000
     assert await refusal_of(completion(prompt=long)) == (400, "context_length_exceeded", "prompt")
     models = await site.http.get(f"{site.url}/v1/models", headers={"Authorization": "Bearer ada"})
     assert (models.json()["data"][0]["max_model_len"], rig.calls) == (WINDOW_TOKENS, [])
@@ -246,20 +247,20 @@ async def test_a_cache_hit_is_the_engines_own_figure_or_unknown(rig):
 async def test_engines_with_no_connector_ship_nothing_whatever_the_fleet_file_says(rig):
     site = await rig.start(prefill_pods=1)
     assert "no KV connector" in rig.pods[0].engine.fault
-    assert not any(pod.load.transfers for pod in site.core.view.pods.values())
+    assert not any(pod.load.transfers for pod in site.core.cluster_state.pods.values())
     heard = await site.run(completion(prompt=list(range(1500))))
     assert (heard.ending, (await site.look_up(heard.id)).json()["transport"]) == ("length", "recompute")
 
 
 async def hand_everything_off(site: Site, monkeypatch) -> None:
-    await eventually(lambda: sum(pod.usable for pod in site.core.view.pods.values()) == 2)
-    pricing = site.core.placer.planner.pricing
+    await eventually(lambda: sum(pod.usable for pod in site.core.cluster_state.pods.values()) == 2)
+    pricing = site.core.dispatcher.planner.pricing
     join = pricing.join
     monkeypatch.setattr(
         pricing,
         "join",
-        lambda need, held, prefill, decode: (
-            None if prefill.pod is decode else join(need, held, prefill, decode)
+        lambda routing, held, prefill, decode: (
+            None if prefill.pod is decode else join(routing, held, prefill, decode)
         ),
     )
 
@@ -304,7 +305,7 @@ async def test_a_pod_whose_engine_passes_its_health_check_but_makes_no_token_say
     monkeypatch.setattr(health, "QUIET_S", 0.05)
     monkeypatch.setattr(health, "HUNG_S", 0.2)
     rig.engines[0].is_hung = True
-    seen = site.core.view.pods
+    seen = site.core.cluster_state.pods
     await eventually(
         lambda: "no token" in seen["us-east-pod-0"].load.fault and not seen["us-east-pod-0"].usable
     )
@@ -341,7 +342,7 @@ async def test_only_a_cpu_engine_is_guarded(rig, query, cache_config, is_guarded
     assert (len(greedy_prefills), with_adapter.status_code) == ((1, 502) if is_guarded else (0, 200))
 
 
-async def test_a_short_request_is_sent_between_two_slices_of_a_long_prompt(rig):
+async def test_a_short_request_is_sent_between_two_chunks_of_a_long_prompt(rig):
     del rig.engines[1]
     site, long = await rig.start(profile=SERVER), completion(2, prompt=list(range(4000)))
     rig.set_all(prefill_s=0.1)
@@ -367,7 +368,7 @@ async def test_prompts_enter_a_guarded_engine_in_order_and_fit_one_step_together
     await short
 
 
-async def test_an_engine_with_no_prefix_cache_is_sent_no_slices(rig):
+async def test_an_engine_with_no_prefix_cache_is_sent_no_chunks(rig):
     rig.set_all(caches_prefixes=False)
     site, long = await rig.start(profile=SERVER), completion(2, prompt=list(range(2000)), temperature=0)
     assert ((await site.run(long)).tokens, len(rig.calls)) == (reply_to(long), 1)
@@ -389,24 +390,26 @@ async def test_memory_that_somebody_else_holds_in_the_engine_is_not_offered(rig,
     monkeypatch.setattr(health, "SCRAPE_INTERVAL_S", 0.01)
     site = await rig.start(objectives=Objectives(admission_wait_ms=2500))
     rig.set_all(used=0.99)
-    await eventually(lambda: all(pod.load.memory_fill > 0.98 for pod in site.core.view.pods.values()))
+    await eventually(
+        lambda: all(pod.load.memory_fill > 0.98 for pod in site.core.cluster_state.pods.values())
+    )
     assert ((await site.open(completion())).response.status_code, rig.calls) == (429, [])
     rig.set_all(used=0.0)
-    await eventually(lambda: not any(pod.load.memory_fill for pod in site.core.view.pods.values()))
+    await eventually(lambda: not any(pod.load.memory_fill for pod in site.core.cluster_state.pods.values()))
 
 
 async def test_a_draining_pod_hands_over_its_stream_and_supplies_its_prefix(rig):
     rig.set_all(has_connector=True, token_s=0.005)
     site = await rig.start(hands_off=True)
-    await eventually(lambda: sum(pod.load.transfers for pod in site.core.view.pods.values()) == 2)
+    await eventually(lambda: sum(pod.load.transfers for pod in site.core.cluster_state.pods.values()) == 2)
     kept, moving = (completion(200, prompt=[first] * 1500, temperature=0) for first in (1, 2))
     rig.pods[1].open = False
-    await eventually(lambda: not site.core.view.pods["us-east-pod-1"].usable)
+    await eventually(lambda: not site.core.cluster_state.pods["us-east-pod-1"].usable)
     await site.run(kept | {"max_tokens": 1})
     heard = await (await site.open(moving)).until(lambda heard: heard.tokens)
     rig.pods[1].open = True
-    await eventually(lambda: len(site.core.view.home.decoders) == 2)
-    rig.pods[0].on_message("cloud", Drain(term=0, within_s=NOTICE_MOVES_S))
+    await eventually(lambda: len(site.core.cluster_state.local.decoders) == 2)
+    rig.pods[0].on_message("cloud", Drain(term=0, within_s=NOTICE_MIGRATIONS_S))
     assert (await heard.until()).tokens == reply_to(moving)
     again = await site.run(kept | {"max_tokens": 3})
     assert again.tokens == reply_to(kept)[:3]
@@ -437,7 +440,7 @@ async def test_a_scheduler_that_has_just_started_does_not_yet_blame_the_store(ri
     site = await rig.start()
 
     async def store_writable() -> bool | None:
-        headers = {"Authorization": site.door._operator.decode()}
+        headers = {"Authorization": site.api_server._operator.decode()}
         answer = await site.http.post(f"{site.url}/admin/glance", json={"regions": []}, headers=headers)
         return answer.json()["store_writable"]
 

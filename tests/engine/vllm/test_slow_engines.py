@@ -9,21 +9,21 @@ import pytest
 from lanternfall.pod import decode_owners as owners
 from lanternfall.pod import jobs
 from lanternfall.protocol.messages import Declined, Listening, Replay, TokenFrame
-from lanternfall.protocol.messages_engines import Relayed, Working
+from lanternfall.protocol.messages_engines import PassthroughDeltas, Working
 from lanternfall.scheduler import dispatcher
 from tests.api.rig import Heard, Site, completion, eventually
 from tests.engine.vllm.fake_vllm import FakeVllm
-from tests.engine.vllm.test_real_engine_paths import SAMPLED, LoopPort, Rig
+from tests.engine.vllm.test_real_engine_paths import SAMPLED, LoopIO, Rig
 from tests.engine.vllm.test_real_engine_paths import rig as rig
 
 STREAMED = completion(60, **SAMPLED)
 UNSTREAMED = STREAMED | {"stream": False}
-RELAYED = {"logprobs": 1}
+PASSTHROUGH = {"logprobs": 1}
 
 
 @pytest.fixture(autouse=True)
 def impatient_schedulers(monkeypatch):
-    monkeypatch.setattr(dispatcher, "_PATIENCE_S", 0.5)
+    monkeypatch.setattr(dispatcher, "_TIMEOUT_S", 0.5)
 
 
 async def begin(rig: Rig, body: dict[str, Any]) -> tuple[Site, asyncio.Task[Heard], FakeVllm]:
@@ -31,7 +31,7 @@ async def begin(rig: Rig, body: dict[str, Any]) -> tuple[Site, asyncio.Task[Hear
     site = await rig.start()
     rig.set_all(repeats_itself=False, token_s=0.01)
     running = asyncio.create_task((site.run if body["stream"] else site.open)(body, x_deadline_ms="20000"))
-    await eventually(lambda: site.core.outlet.first_token_s)
+    await eventually(lambda: site.core.sequencer.first_token_s)
     return site, running, next(engine for engine in rig.engines if engine.calls)
 
 
@@ -44,25 +44,25 @@ def outcome(heard: Heard) -> list[int] | str:
 
 
 def lose(monkeypatch, is_lost: Any) -> None:
-    send = LoopPort.send
-    monkeypatch.setattr(LoopPort, "send", lambda port, to, sent: is_lost(port, sent) or send(port, to, sent))
+    send = LoopIO.send
+    monkeypatch.setattr(LoopIO, "send", lambda io, to, sent: is_lost(io, sent) or send(io, to, sent))
 
 
 @pytest.mark.parametrize("engines", [1, 2])
 @pytest.mark.parametrize(
-    "body", [STREAMED, UNSTREAMED, STREAMED | RELAYED], ids=["streamed", "not", "relayed"]
+    "body", [STREAMED, UNSTREAMED, STREAMED | PASSTHROUGH], ids=["streamed", "not", "relayed"]
 )
 async def test_a_paused_engine_finishes_its_own_reply(rig, body, engines):
     del rig.engines[engines:]
     site, running, engine = await begin(rig, body)
     engine.is_paused = True
-    await eventually(lambda: site.core.tally.failovers >= engines)  # With two, a successor has differed.
+    await eventually(lambda: site.core.counters.failovers >= engines)  # With two, a successor has differed.
     engine.is_paused = False
     assert [outcome(await running)] == engine.replies
 
 
 async def test_a_paused_engine_finishes_its_whole_reply_and_the_successor_is_cancelled(rig):
-    _, running, engine = await begin(rig, UNSTREAMED | RELAYED)
+    _, running, engine = await begin(rig, UNSTREAMED | PASSTHROUGH)
     (other,) = set(rig.engines) - {engine}
     engine.is_paused, other.token_s = True, 1.0
     await eventually(lambda: len(other.calls) == 2)
@@ -94,14 +94,14 @@ async def test_a_reply_of_which_nothing_was_sent_starts_afresh(rig, fault, more)
 @pytest.mark.parametrize("sign", ["its engine fails", "word of that is lost", "its connection is refused"])
 async def test_a_stream_stops_waiting_for_a_first_attempt_that_is_gone(rig, monkeypatch, sign):
     site, running, engine = await begin(rig, STREAMED)
-    name = rig.pods[rig.engines.index(engine)].port.me.name
+    name = rig.pods[rig.engines.index(engine)].io.me.name
     if sign == "its connection is refused":
         del rig.nodes[name]
     else:
         engine.is_paused = True
-    await eventually(lambda: site.core.tally.failovers >= 2)
+    await eventually(lambda: site.core.counters.failovers >= 2)
     if sign == "word of that is lost":
-        lose(monkeypatch, lambda port, message: port.me.name == name and isinstance(message, Declined))
+        lose(monkeypatch, lambda io, message: io.me.name == name and isinstance(message, Declined))
     if sign == "its connection is refused":
         site.core.on_peer_down(name)
     else:
@@ -109,12 +109,12 @@ async def test_a_stream_stops_waiting_for_a_first_attempt_that_is_gone(rig, monk
     assert outcome(await running) == "resume_mismatch"
 
 
-@pytest.mark.parametrize("body", [STREAMED, STREAMED | RELAYED], ids=["plain", "relayed"])
+@pytest.mark.parametrize("body", [STREAMED, STREAMED | PASSTHROUGH], ids=["plain", "relayed"])
 async def test_last_tokens_that_are_lost_on_the_way_are_fetched_from_their_pod(rig, monkeypatch, body):
     _, running, engine = await begin(rig, body)
     pod = rig.pods[rig.engines.index(engine)]
     engine.token_s = 0.0
-    lose(monkeypatch, lambda _, message: isinstance(message, TokenFrame | Relayed) and pod.jobs_now)
+    lose(monkeypatch, lambda _, message: isinstance(message, TokenFrame | PassthroughDeltas) and pod.jobs_now)
     assert [outcome(await running)] == engine.replies
 
 
@@ -148,29 +148,31 @@ async def test_a_sampled_reply_outlasts_the_silence_of_its_scheduler(rig, monkey
 async def test_every_kind_of_reply_is_one_engines_own_while_both_pause_and_messages_are_lost(
     rig, monkeypatch, seed
 ):
-    site, rng, send = await rig.start(), Random(seed), LoopPort.send
+    site, rng, send = await rig.start(), Random(seed), LoopIO.send
     held: dict[str, list[Any]] = {}
 
-    def send_badly(port: LoopPort, to: str, message: Any) -> None:
-        if port.me.name in held:
-            held[port.me.name].append((port, to, message))
-        elif not isinstance(message, Relayed | TokenFrame | Working | Replay) or rng.random() > 0.03:
-            send(port, to, message)
+    def send_badly(io: LoopIO, to: str, message: Any) -> None:
+        if io.me.name in held:
+            held[io.me.name].append((io, to, message))
+        elif (
+            not isinstance(message, PassthroughDeltas | TokenFrame | Working | Replay) or rng.random() > 0.03
+        ):
+            send(io, to, message)
 
-    monkeypatch.setattr(LoopPort, "send", send_badly)
+    monkeypatch.setattr(LoopIO, "send", send_badly)
     rig.set_all(repeats_itself=False, token_s=0.02)
-    kinds = [STREAMED, UNSTREAMED, STREAMED | RELAYED, UNSTREAMED | RELAYED]
+    kinds = [STREAMED, UNSTREAMED, STREAMED | PASSTHROUGH, UNSTREAMED | PASSTHROUGH]
     bodies = [body | {"max_tokens": rng.randrange(20, 150)} for body in kinds * 8]
     running = [asyncio.create_task((site.run if body["stream"] else site.open)(body)) for body in bodies]
     await eventually(
         lambda: (
-            site.core.tally.offered == len(bodies)
-            and all(s.accepted for s in site.core.outlet.by_request.values())
+            site.core.counters.offered == len(bodies)
+            and all(s.accepted for s in site.core.sequencer.by_request.values())
         )
     )
     for _ in range(4):
         await asyncio.sleep(rng.uniform(0, 0.4))
-        engine, pod = rng.choice(rig.engines), rng.choice(rig.pods).port.me.name
+        engine, pod = rng.choice(rig.engines), rng.choice(rig.pods).io.me.name
         engine.is_paused, held[pod] = True, []
         await asyncio.sleep(rng.uniform(0.3, 1.5))
         engine.is_paused = False

@@ -3,12 +3,12 @@ from random import Random
 import pytest
 
 from lanternfall.config.loader import load_fleet
-from lanternfall.protocol.control_messages_cloud import Order
+from lanternfall.protocol.control_messages_cloud import LaunchOrder
 from lanternfall_lab.emulation.cloud import Cloud
 from lanternfall_lab.emulation.events import Reclaim, SetPrice
 from lanternfall_lab.emulation.market import market_events
 
-NEW = Order("new", "us-east", "decode", True)
+NEW = LaunchOrder("new", "us-east", "decode", True)
 
 
 class Rig:
@@ -45,7 +45,7 @@ def test_a_pod_is_billed_from_its_order_at_each_moments_price_and_starts_once_bo
     rig.wait(100)
     assert not rig.acts
     rig.cloud.apply(SetPrice(region="us-east", factor=2))
-    rig.cloud.launch(Order("dear", "us-east", "decode", False))
+    rig.cloud.launch(LaunchOrder("dear", "us-east", "decode", False))
     rig.wait(36)
     assert rig.acts == [("start", "new")]
     assert rig.cloud.bill_usd()["us-east"] == pytest.approx(4 * 10 + 4 * 7.2 + 10.25)
@@ -64,7 +64,7 @@ def test_a_name_is_launched_once_even_after_it_has_ended():
 
 def test_a_reclaim_warns_then_ends_only_spot_pods_and_sells_no_more():
     rig = Rig()
-    rig.cloud.launch(Order("safe", "us-east", "decode", False))
+    rig.cloud.launch(LaunchOrder("safe", "us-east", "decode", False))
     rig.cloud.apply(Reclaim(region="us-east", fraction=1, notice_s=30, for_s=60))
     rig.cloud.launch(NEW)
     assert rig.cloud.listing().endings == {"new": "stock-out"}
@@ -76,7 +76,7 @@ def test_a_reclaim_warns_then_ends_only_spot_pods_and_sells_no_more():
 def test_the_quota_holds():
     rig = Rig()
     for n in range(4):
-        rig.cloud.launch(Order(f"new-{n}", "us-east", "decode", True))
+        rig.cloud.launch(LaunchOrder(f"new-{n}", "us-east", "decode", True))
     assert rig.cloud.listing().endings == {"new-3": "quota"}
 
 

@@ -19,15 +19,15 @@ SHRINK = 1000
 class Path:
     """An emulator, and a far end that notes when bytes come and answers `ping`."""
 
-    def __init__(self, gbps, strands=0, **saving):
-        self.strands = strands
+    def __init__(self, gbps, shards=0, **saving):
+        self.shards = shards
         self.emulator = Emulator(two_regions(gbps), "a", "b", **saving)
         self.reads, self.writers = [], []
 
     async def __aenter__(self):
         self.server = await asyncio.start_server(self.sink, HOST, 0)
         self.far_port = self.server.sockets[0].getsockname()[1]
-        self.port = await self.emulator.listen(HOST, 0, self.strands)
+        self.port = await self.emulator.listen(HOST, 0, self.shards)
         return self
 
     async def __aexit__(self, *_):

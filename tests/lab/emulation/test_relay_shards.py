@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.config.loader import load_fleet
-from lanternfall_lab.emulation.relay_shards import strands_for
+from lanternfall_lab.emulation.relay_shards import shards_for
 from tests.lab.emulation.test_link_emulator import SHRINK, Path
 
 pytestmark = pytest.mark.live
@@ -35,16 +35,16 @@ async def open_calls(path, weight=1):
     return calls
 
 
-def test_only_a_large_fleet_has_strands():
+def test_only_a_large_fleet_has_relay_shards():
     full = load_fleet("lanternfall", 1.1)
     crowded = replace(full, regions=tuple(replace(region, schedulers=44) for region in full.regions))
-    assert strands_for(load_fleet("lanternfall", 0.1), "us-east", "eu-west") == 0
-    assert strands_for(crowded, "us-east", "eu-west") == 8
+    assert shards_for(load_fleet("lanternfall", 0.1), "us-east", "eu-west") == 0
+    assert shards_for(crowded, "us-east", "eu-west") == 8
 
 
 @pytest.mark.parametrize("weight", [1, SHRINK])
-async def test_strands_share_the_sockets_and_together_go_no_faster_than_the_link(weight):
-    async with Path(0.1, strands=2) as path:
+async def test_relay_shards_share_the_sockets_and_together_go_no_faster_than_the_link(weight):
+    async with Path(0.1, shards=2) as path:
         calls = await open_calls(path, weight)
         await until(lambda: sum(count.open_sockets for count in path.emulator.counts()) == 2 * CALLS)
         assert [count.open_sockets > 0 for count in path.emulator.counts()] == [False, True, True]
@@ -57,8 +57,8 @@ async def test_strands_share_the_sockets_and_together_go_no_faster_than_the_link
         assert path.emulator.readings()[0].carried_bytes == CALLS * (size_bytes + 4) * weight
 
 
-async def test_a_cut_holds_every_strand_and_one_meter_sees_what_they_read():
-    async with Path(40, strands=2) as path:
+async def test_a_cut_holds_every_relay_shard_and_one_meter_sees_what_they_read():
+    async with Path(40, shards=2) as path:
         calls = await open_calls(path, SHRINK)
         path.emulator.set_cut("a", "b", True)
         for _, writer in calls:
@@ -73,12 +73,12 @@ async def test_a_cut_holds_every_strand_and_one_meter_sees_what_they_read():
         await until(lambda: path.emulator.readings()[0].violations)
 
 
-async def test_a_killed_strand_breaks_only_its_own_calls_and_is_replaced():
-    async with Path(1, strands=2) as path:
+async def test_a_killed_relay_shard_breaks_only_its_own_calls_and_is_replaced():
+    async with Path(1, shards=2) as path:
         calls = await open_calls(path)
         await until(lambda: sum(count.open_sockets for count in path.emulator.counts()) == 2 * CALLS)
-        spared = path.emulator.strands[1].count.open_sockets // 2
-        os.kill(path.emulator.strands[0].pid, signal.SIGKILL)
+        spared = path.emulator.shards[1].count.open_sockets // 2
+        os.kill(path.emulator.shards[0].pid, signal.SIGKILL)
         answers = await asyncio.gather(*(ping(*call) for call in calls), return_exceptions=True)
         assert answers.count(b"pong") == spared
         await open_calls(path)

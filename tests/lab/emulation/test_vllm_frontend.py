@@ -27,16 +27,16 @@ pytestmark = pytest.mark.live
 
 
 @pytest.fixture(scope="module")
-def doors() -> Iterator[Cluster]:
+def frontends() -> Iterator[Cluster]:
     with Cluster.start(replace(one_region(1, 2, Profile()), pod_doors=True)) as running:
         yield running
 
 
 @pytest.fixture
-def wrap(doors, start_cluster, monkeypatch):
+def wrap(frontends, start_cluster, monkeypatch):
     def start(prefill_pods: int) -> Cluster:
-        monkeypatch.setenv(KEY_VARIABLE, doors.api_key)
-        pods = doors.nodes("prefill")[:prefill_pods] + doors.nodes("decode")
+        monkeypatch.setenv(KEY_VARIABLE, frontends.api_key)
+        pods = frontends.nodes("prefill")[:prefill_pods] + frontends.nodes("decode")
         cluster = start_cluster(wrapping([pod.url for pod in pods], Profile(), prefill_pods))
         await_engines(cluster)
         return cluster
@@ -52,22 +52,22 @@ def expected(prompt: list[int], tokens: int) -> list[int]:
     return reference.reply(prompt, load_tokenizer().alphabet, tokens, ignore_eos=True)[0]
 
 
-def test_a_decode_door_fetches_the_cache_that_a_prefill_door_made(doors):
-    prefill, decode, prompt = doors.nodes("prefill")[0], doors.nodes("decode")[0], prompt_from(1000)
+def test_a_decode_door_fetches_the_cache_that_a_prefill_door_made(frontends):
+    prefill, decode, prompt = frontends.nodes("prefill")[0], frontends.nodes("decode")[0], prompt_from(1000)
     body = {"prompt": prompt, "max_tokens": 1, "return_token_ids": True}
-    first = json.loads(fetch(doors, f"{prefill.url}/v1/completions", body))
+    first = json.loads(fetch(frontends, f"{prefill.url}/v1/completions", body))
     assert first["choices"][0]["token_ids"] == expected(prompt, 1)
-    before_s = doors.pod_usage()[decode.name].prefill_lane_s
-    reply = ask(decode.url, doors.api_key, prompt, 20, kv_transfer_params=first["kv_transfer_params"])
+    before_s = frontends.pod_usage()[decode.name].prefill_lane_s
+    reply = ask(decode.url, frontends.api_key, prompt, 20, kv_transfer_params=first["kv_transfer_params"])
     assert (reply.tokens, reply.finish_reason, reply.cached_tokens) == (expected(prompt, 20), "length", 0)
-    assert doors.pod_usage()[decode.name].prefill_lane_s - before_s < Profile().prefill_s(len(prompt)) / 4
-    assert ask(decode.url, doors.api_key, prompt, 2).cached_tokens == 2944
+    assert frontends.pod_usage()[decode.name].prefill_lane_s - before_s < Profile().prefill_s(len(prompt)) / 4
+    assert ask(decode.url, frontends.api_key, prompt, 2).cached_tokens == 2944
 
 
-def test_a_door_wants_a_key_and_a_prefill_pod_does_not_decode(doors):
-    for role, key, status in (("decode", "wrong", 401), ("prefill", doors.api_key, 503)):
+def test_a_door_wants_a_key_and_a_prefill_pod_does_not_decode(frontends):
+    for role, key, status in (("decode", "wrong", 401), ("prefill", frontends.api_key, 503)):
         with pytest.raises(HTTPError) as refusal:
-            ask(doors.nodes(role)[0].url, key, [1, 2, 3], 5)
+            ask(frontends.nodes(role)[0].url, key, [1, 2, 3], 5)
         assert refusal.value.code == status
 
 
@@ -95,7 +95,7 @@ def test_wrapped_engines_hand_cache_over(wrap):
     eventually(handed_over_a_cached_prefix)
 
 
-def test_a_stream_outlives_its_engine_and_then_its_scheduler(doors, wrap):
+def test_a_stream_outlives_its_engine_and_then_its_scheduler(frontends, wrap):
     cluster = wrap(prefill_pods=0)
     (first, second), key, prompt = cluster.nodes("scheduler"), cluster.api_key, prompt_from(9000)
     opening = eventually(lambda: ask(first.url, key, prompt, 4))
@@ -106,7 +106,7 @@ def test_a_stream_outlives_its_engine_and_then_its_scheduler(doors, wrap):
     pod = plan_of(cluster, reply)["decode_pod"]
     assert pod == plan_of(cluster, opening)["decode_pod"]
 
-    os.kill(doors.nodes("decode")[int(pod[-1])].pid, signal.SIGKILL)
+    os.kill(frontends.nodes("decode")[int(pod[-1])].pid, signal.SIGKILL)
     next(tokens for tokens in events if tokens >= 80)
     os.kill(named(cluster, first.name).pid, signal.SIGKILL)
     list(reply.follow(second.url, key, prompt, 200))
@@ -114,15 +114,15 @@ def test_a_stream_outlives_its_engine_and_then_its_scheduler(doors, wrap):
     assert (reply.tokens, reply.finish_reason, reply.cached_tokens) == (expected(prompt, 200), "length", 0)
 
 
-def test_a_pod_added_by_hand_serves_and_gives_up_its_stream_when_stopped(doors, start_cluster, tmp_path):
-    own, added = doors.nodes("decode")
-    eventually(lambda: fetch(doors, f"{own.url}/health") and fetch(doors, f"{added.url}/health"))
+def test_a_pod_added_by_hand_serves_and_gives_up_its_stream_when_stopped(frontends, start_cluster, tmp_path):
+    own, added = frontends.nodes("decode")
+    eventually(lambda: fetch(frontends, f"{own.url}/health") and fetch(frontends, f"{added.url}/health"))
     with pytest.MonkeyPatch.context() as patch:
-        patch.setenv(KEY_VARIABLE, doors.api_key)
+        patch.setenv(KEY_VARIABLE, frontends.api_key)
         cluster = start_cluster(wrapping([own.url], Profile()))
-        roster = json.loads(cluster.path.read_text())
+        manifest = json.loads(cluster.path.read_text())
         command = [sys.executable, "-m", "lanternfall", "node", "decode", "--region=us-east", "--name=added"]
-        command += [f"--store={roster['stores'][0]}", f"--secret-file={cluster.state / 'secret'}"]
+        command += [f"--store={manifest['stores'][0]}", f"--secret-file={cluster.state / 'secret'}"]
         command += [f"--state={tmp_path}"]
         assert "--engine" in subprocess.run(command, capture_output=True, text=True).stderr
         process = subprocess.Popen([*command, f"--engine={added.url}"], stdout=subprocess.DEVNULL)

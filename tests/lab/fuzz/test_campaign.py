@@ -12,8 +12,8 @@ from lanternfall_lab.fuzz.run import run_seed
 RARE_PATHS = (
     "resumes",
     "failovers",
-    "Move",
-    "FarBlocks",
+    "Migrate",
+    "RemoteBlocks",
     "Keep",
     "stream",
     "busy",
@@ -60,7 +60,7 @@ def test_a_planted_bug_is_caught(policy, check):
 
 @pytest.mark.parametrize("for_s", [90, float("inf")])
 def test_replies_that_are_kept_too_long_are_caught(monkeypatch, for_s):
-    monkeypatch.setattr(lingering, "LINGER_S", for_s)
+    monkeypatch.setattr(lingering, "REPLAY_BUFFER_S", for_s)
     assert "keeps replies" in run_seed(0).breaches[0]
 
 
@@ -72,8 +72,8 @@ def test_a_reply_whose_expiry_is_renewed_once_is_caught(monkeypatch):
                 self.keep(request, tokens, end, now_s)
         rightly(self, now_s)
 
-    renewed, rightly = set(), lingering.Lingering.expire
-    monkeypatch.setattr(lingering.Lingering, "expire", expire_at_the_second_time)
+    renewed, rightly = set(), lingering.ReplayBuffer.expire
+    monkeypatch.setattr(lingering.ReplayBuffer, "expire", expire_at_the_second_time)
     assert "keeps replies" in run_seed(0).breaches[0]
 
 
@@ -82,7 +82,7 @@ def test_a_hang_is_caught(monkeypatch):
         while True:
             pass
 
-    monkeypatch.setattr(decode.Streams, "expire", spin)
+    monkeypatch.setattr(decode.DecodeStreams, "expire", spin)
     monkeypatch.setattr(run, "_HUNG_CPU_S", 0.3)
     assert "hung" in run_seed(0).breaches[0]
 

@@ -15,7 +15,7 @@ from lanternfall.api.tokenizer import load_tokenizer
 from lanternfall.config.loader import load_fleet
 from lanternfall_lab.loadgen import run
 from lanternfall_lab.loadgen.clients import Client, Clients
-from lanternfall_lab.loadgen.connection import Connection, Transcript
+from lanternfall_lab.loadgen.connection import ReplyTranscript, SseConnection
 from lanternfall_lab.loadgen.generator import Report
 from lanternfall_lab.loadgen.history import Attempt
 from lanternfall_lab.loadgen.judge import Judge
@@ -93,11 +93,11 @@ async def test_verdict(speech, scripts, verdict):
     clients.send(call, speech.body(call), monotonic())
     judge.judge(await ended.get())
     await runner.cleanup()
-    assert (judge.tally.verdicts, scripts) == ({verdict: 1}, [])
+    assert (judge.counters.verdicts, scripts) == ({verdict: 1}, [])
 
 
 async def test_a_cache_hit_that_the_server_does_not_know_is_not_taken_for_a_garbled_stream():
-    connection, transcript = Connection(), Transcript([Attempt("", 0.0)])
+    connection, transcript = SseConnection(), ReplyTranscript([Attempt("", 0.0)])
     connection._transcript = transcript
     connection._on_data(b'{"choices":[],"usage":{"prompt_tokens_details":{"cached_tokens":null}}}')
     assert transcript.cached_tokens is None
@@ -120,7 +120,7 @@ async def test_a_generator_that_cannot_keep_up_makes_the_run_void(monkeypatch, l
 def test_a_request_that_never_found_a_scheduler_to_try_is_an_error(speech):
     judge = Judge(speech, FLEET.default_profile, 0, None)
     judge.judge(Client(call_for(speech), b"", 0.0, 2.0))
-    assert judge.tally.verdicts == {"error": 1}
+    assert judge.counters.verdicts == {"error": 1}
 
 
 def event(step, speech, call):

@@ -5,9 +5,9 @@ from hypothesis import strategies as st
 
 from lanternfall.protocol.request_token_rows import pack_row, unpack_rows
 from lanternfall_lab.native.checking import check_rows
-from tests.native.fallbacks import twin_of
+from tests.native.fallbacks import fallback_of
 
-slow_check_rows = twin_of(check_rows)
+slow_check_rows = fallback_of(check_rows)
 EXPECTED = np.arange(1000, dtype=np.uint32)
 
 # A stream, how many tokens, which of them is spoiled (if it has so many), and the time since the last row.

@@ -6,9 +6,9 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from lanternfall_lab.native.clock import Clock
-from tests.native.fallbacks import twin_of
+from tests.native.fallbacks import fallback_of
 
-SlowClock = twin_of(Clock)
+SlowClock = fallback_of(Clock)
 
 
 def play(clock, timers):

@@ -9,7 +9,7 @@ from hypothesis import strategies as st
 from lanternfall_lab.loadgen import connection
 from lanternfall_lab.loadgen.history import Attempt
 from lanternfall_lab.native.skimming import skim
-from tests.native.fallbacks import twin_of
+from tests.native.fallbacks import fallback_of
 
 HEAD = b'data: {"id":"req-1","choices":[{"index":0,"delta":{"content":"'
 TAIL = b'],"finish_reason":null}]}\n\n'
@@ -58,7 +58,7 @@ def streams(draw):
 
 
 def seen(reads):
-    transcript, client = connection.Transcript([Attempt("", 0.0)]), connection.Connection()
+    transcript, client = connection.ReplyTranscript([Attempt("", 0.0)]), connection.SseConnection()
     client.connection_made(Mock())
     with patch.object(connection, "monotonic", iter(range(1000)).__next__):
         client.ask(b"", b"", transcript, Mock())
@@ -70,10 +70,10 @@ def seen(reads):
 
 
 @given(streams())
-def test_reads_are_skimmed_as_by_the_twin(reads):
+def test_reads_are_skimmed_as_by_the_fallback(reads):
     timed = [(float(n), data) for n, data in enumerate(reads)]
     for first in range(len(reads) + 1):
-        assert skim(timed, first, HEAD, TAIL) == twin_of(skim)(timed, first, HEAD, TAIL)
+        assert skim(timed, first, HEAD, TAIL) == fallback_of(skim)(timed, first, HEAD, TAIL)
 
 
 @given(streams())

@@ -11,8 +11,8 @@ from lanternfall.protocol.control_messages import Load
 from lanternfall.protocol.messages import Urgency
 from lanternfall.protocol.request import Request
 from lanternfall.protocol.request_blocks import BLOCK_TOKENS, HASH_BYTES
-from lanternfall.scheduler.cluster_state import FleetView
-from lanternfall.scheduler.stream_plan import Need
+from lanternfall.scheduler.cluster_state import ClusterState
+from lanternfall.scheduler.stream_plan import RoutingRequest
 from lanternfall_lab.options import Options, prepare
 from lanternfall_lab.policies import cores_for
 from lanternfall_lab.policies.baselines import rule_of
@@ -71,25 +71,29 @@ class Region:
     """One router's view of two prefill pods and two decode pods, all idle unless their loads say otherwise."""
 
     def __init__(self, policy, **loads):
-        self.view, self.now_s = FleetView(SERVERS, "us-east"), 0.0
+        self.cluster_state, self.now_s = ClusterState(SERVERS, "us-east"), 0.0
         self.router = Router(
-            self.view, Random(0), rule_of(policy, SERVERS.default_profile), lambda: self.now_s
+            self.cluster_state, Random(0), rule_of(policy, SERVERS.default_profile), lambda: self.now_s
         )
         self.pods = {
-            name: self.view.report(
-                self.view.home, replace(IDLE, pod=name, decodes=name[0] == "d", **loads.get(name, {})), 0.0
+            name: self.cluster_state.report(
+                self.cluster_state.local,
+                replace(IDLE, pod=name, decodes=name[0] == "d", **loads.get(name, {})),
+                0.0,
             )
             for name in ("p0", "p1", "d0", "d1")
         }
-        self.view.rank(self.view.home, list(self.pods.values()))
+        self.cluster_state.rank(self.cluster_state.local, list(self.pods.values()))
 
     def cache(self, pod, blocks, *, on_host=False):
-        self.view.directory.note(self.pods[pod].number + on_host, HASHES[: blocks * HASH_BYTES], b"")
+        self.cluster_state.prefix_index.note(
+            self.pods[pod].number + on_host, HASHES[: blocks * HASH_BYTES], b""
+        )
 
     def route(self):
         request = Request("id", "default", b"", b"", HASHES, 100, 0.0, 600.0)
-        need = Need(request, BLOCKS * BLOCK_TOKENS + 1, HASHES, 5.0, Urgency.NEW, set(), 100)
-        return [leg.pod for leg in self.router.plan(need).route]
+        routing = RoutingRequest(request, BLOCKS * BLOCK_TOKENS + 1, HASHES, 5.0, Urgency.NEW, set(), 100)
+        return [hop.pod for hop in self.router.plan(routing).route]
 
 
 @pytest.mark.parametrize(("policy", "weight"), [("dynamo", 0.75), ("llm-d", 0.8)])

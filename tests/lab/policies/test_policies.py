@@ -10,16 +10,16 @@ from lanternfall.config.fleet_errors import InputError
 from lanternfall.config.loader import load_fleet
 from lanternfall.pod.prefill_queue import Prefill
 from lanternfall.protocol.control_messages import Load
-from lanternfall.scheduler.cluster_state import FleetView
+from lanternfall.scheduler.cluster_state import ClusterState
 from lanternfall_lab.options import Options
 from lanternfall_lab.policies import cores_for
-from lanternfall_lab.policies.ablations.features import OMISSIONS
+from lanternfall_lab.policies.ablations.features import ABLATIONS
 from lanternfall_lab.policies.baselines import RULES, rule_of
 from lanternfall_lab.policies.baselines.exact_index import ExactIndex
 from lanternfall_lab.policies.baselines.rules import Candidate
 from lanternfall_lab.policies.baselines.stock_pods import FirstCome
-from lanternfall_lab.policies.rejected.bloom import BloomDirectory, filter_of
-from lanternfall_lab.policies.rejected.prefix_indexes import DIRECTORY_POLICIES
+from lanternfall_lab.policies.rejected.bloom import BloomIndex, filter_of
+from lanternfall_lab.policies.rejected.prefix_indexes import PREFIX_INDEX_POLICIES
 from lanternfall_lab.sim.run import simulate
 
 GENTLE = Options(load=0.1, warmup_s=5, seconds=10, seed=1)
@@ -31,8 +31,8 @@ GENTLE = Options(load=0.1, warmup_s=5, seconds=10, seed=1)
         *RULES,
         "dynamo,prefill_share=0.6,local_tokens=2048",
         "placement-first",
-        *OMISSIONS,
-        *DIRECTORY_POLICIES,
+        *ABLATIONS,
+        *PREFIX_INDEX_POLICIES,
     ],
 )
 def test_a_gentle_load_is_served_exactly_and_with_hits(policy):
@@ -42,7 +42,7 @@ def test_a_gentle_load_is_served_exactly_and_with_hits(policy):
     assert result.prefix_hit_ratio > 0.1
 
 
-def test_a_baseline_sends_a_busy_regions_requests_abroad(tmp_path):
+def test_a_baseline_sends_a_busy_regions_requests_to_another_region(tmp_path):
     trace = tmp_path / "one-region.jsonl"
     line = '{"timestamp": %d, "input_length": 8000, "output_length": 5}\n'
     trace.write_text("".join(line % (n * 7) for n in range(1000)))  # 1.8 times what the region can prefill.
@@ -74,10 +74,10 @@ def test_every_policy_sheds_in_an_overload_but_no_more_than_it_may(policy):
 
 
 def candidates(*hits_and_requests):
-    view = FleetView(load_fleet("laptop"), "us-east")
+    cluster_state = ClusterState(load_fleet("laptop"), "us-east")
     loads = [Load(f"pod-{n}", 1, True, True, 18, 0, 0, 0, 0, 0, 1, 0, 0, 0, 0) for n in range(2)]
     return [
-        Candidate(view.report(view.home, load, 0), hit, requests, 1000 * requests, 0)
+        Candidate(cluster_state.report(cluster_state.local, load, 0), hit, requests, 1000 * requests, 0)
         for load, (hit, requests) in zip(loads, hits_and_requests, strict=True)
     ]
 
@@ -139,12 +139,12 @@ def test_the_exact_index_follows_events_and_sweeps_out_dead_pods():
 
 
 def test_a_new_filter_replaces_a_pods_last():
-    hashes, others, directory = bytes(range(80)), bytes(range(100, 252)), BloomDirectory(living=range(12))
+    hashes, others, prefix_index = bytes(range(80)), bytes(range(100, 252)), BloomIndex(living=range(12))
     for pod in range(1, 12):
-        directory.note(pod, b"", filter_of(others))
-    directory.note(10, b"", filter_of(others + hashes))
-    assert directory.holders(hashes) == {10: 10}
-    directory.note(10, b"", filter_of(others + hashes[:32]))
-    assert directory.holders(hashes) == {10: 4}
-    directory.forget(10, hashes[16:])
-    assert directory.holders(hashes) == {10: 2}
+        prefix_index.note(pod, b"", filter_of(others))
+    prefix_index.note(10, b"", filter_of(others + hashes))
+    assert prefix_index.holders(hashes) == {10: 10}
+    prefix_index.note(10, b"", filter_of(others + hashes[:32]))
+    assert prefix_index.holders(hashes) == {10: 4}
+    prefix_index.forget(10, hashes[16:])
+    assert prefix_index.holders(hashes) == {10: 2}

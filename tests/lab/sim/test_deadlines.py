@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from lanternfall.client_failover import Patience
+from lanternfall.client_failover import ClientTimeouts
 from lanternfall.config.loader import load_fleet
 from lanternfall.protocol.request import Request
 from lanternfall_lab.emulation.events import Kill, Pause
@@ -34,7 +34,7 @@ def test_no_request_is_lost_when_schedulers_freeze_for_longer_than_its_deadline(
 
 def test_a_timeout_of_the_client_is_lost_while_any_scheduler_runs():
     simulation = paused(5, 5)
-    simulation.clients.patience = Patience(silence_s=1.5)
+    simulation.clients.timeouts = ClientTimeouts(silence_s=1.5)
     assert simulation.run().lost
 
 
@@ -42,7 +42,7 @@ def test_a_timeout_of_the_client_is_lost_while_any_scheduler_runs():
 def test_the_margin_covers_a_missed_heartbeat_and_two_of_the_longest_round_trips(deadline_s):
     fleet, request = load_fleet("lanternfall"), Request("", "", b"", b"", b"", 1, 0.0, deadline_s)
     rtt_s = max(fleet.rtt_s(*link) for link in fleet.link_between)
-    assert Patience().between_bytes_s(request.heartbeat_s) + 2 * rtt_s < deadline_s - request.give_up_s
+    assert ClientTimeouts().between_bytes_s(request.heartbeat_s) + 2 * rtt_s < deadline_s - request.give_up_s
 
 
 def test_a_live_run_excuses_a_timeout_only_if_its_events_can_stop_every_scheduler():

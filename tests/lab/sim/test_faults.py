@@ -36,7 +36,7 @@ def test_a_killed_pod_comes_back_in_the_role_that_it_had_changed_to():
     for host, pod in sim.world.pods():
         if (host.me.region, pod.role) == ("us-east", "prefill"):
             host.run(pod.on_message, ("controller", Drain(term=1, within_s=0, then_role="decode")))
-    wait(sim, sim.cluster.charter.fleet.role_change_s + 2)
+    wait(sim, sim.cluster.config.fleet.role_change_s + 2)
     names = sim.faults.apply(Kill(role="decode", region="us-east", fraction=1, for_s=1))
     assert "prefill" in {sim.cluster.hosts[name].me.role for name in names}
     wait(sim, 3)

@@ -5,7 +5,7 @@ from dataclasses import replace
 import msgspec
 import pytest
 
-from lanternfall.client_failover import Patience
+from lanternfall.client_failover import ClientTimeouts
 from lanternfall_lab.emulation.events import Kill, Partition, Pause, Preempt
 from lanternfall_lab.options import Options, prepare
 from lanternfall_lab.sim.run import READY_S, Simulation
@@ -22,7 +22,7 @@ def simulation(*events, options=LIGHT, only_region=None, follows_hints=True):
         return (replace(each, region=only_region or each.region) for each in scenario.arrivals(shard))
 
     made = Simulation(options, scenario=replace(scenario, arrivals=arrivals, events=events))
-    made.clients.patience, made.clients.on_judged = Patience(follows_hints=follows_hints), judged.append
+    made.clients.timeouts, made.clients.on_judged = ClientTimeouts(follows_hints=follows_hints), judged.append
     return made, judged
 
 
@@ -66,8 +66,8 @@ def test_nobody_is_moved_if_every_scheduler_of_the_region_is_as_slow():
 
 def test_a_scheduler_that_is_busy_recovering_a_lost_pods_streams_keeps_them():
     made, _ = simulation()
-    tally = made.cluster.hosts[VICTIM].node.tally
-    made.cluster.clock.call_at(READY_S + 4, lambda: setattr(tally, "failovers", tally.failovers + 1000))
+    counters = made.cluster.hosts[VICTIM].node.counters
+    made.cluster.clock.call_at(READY_S + 4, lambda: setattr(counters, "failovers", counters.failovers + 1000))
     stutter(made, [VICTIM], 4, 6)
     assert made.run().resumes == 0
 

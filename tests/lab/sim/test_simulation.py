@@ -57,15 +57,15 @@ def tampered(tamper):
 
 def test_one_flipped_bit_voids_the_run():
     def tamper(hosts):
-        door = hosts["us-east-scheduler-0"].node.door
+        api_server = hosts["us-east-scheduler-0"].node.api_server
 
         def deliver(rows):
-            del door.deliver
+            del api_server.deliver
             rows = rows.copy()
             rows[0, TOKENS] ^= 1
-            door.deliver(rows)
+            api_server.deliver(rows)
 
-        door.deliver = deliver
+        api_server.deliver = deliver
 
     result = tampered(tamper)
     assert result.wrong == 1 and not result.held
@@ -73,8 +73,8 @@ def test_one_flipped_bit_voids_the_run():
 
 def test_an_ending_that_never_comes_is_lost():
     def tamper(hosts):
-        door = hosts["us-east-scheduler-0"].node.door
-        door.ended = lambda *_: delattr(door, "ended")
+        api_server = hosts["us-east-scheduler-0"].node.api_server
+        api_server.ended = lambda *_: delattr(api_server, "ended")
 
     scenario = prepare(LIGHT)
     hurried = [replace(arrival, deadline_s=20, thread=None) for arrival in scenario.arrivals(Shard())]

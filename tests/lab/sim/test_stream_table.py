@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from lanternfall.protocol.request_token_rows import COUNT, ROW_WORDS, TOKENS
-from lanternfall_lab.sim.stream_table import NO_STREAM, Progress, StreamTable
+from lanternfall_lab.sim.stream_table import NO_STREAM, StreamProgress, StreamTable
 
 REPLY = np.arange(10, 16, dtype=np.uint32)
 
@@ -14,7 +14,7 @@ def deliver(table, stream, tokens, at_s):
 
 
 def seen(*deliveries):
-    gaps, progress = {}, Progress(due_s=1.0)
+    gaps, progress = {}, StreamProgress(due_s=1.0)
     table = StreamTable(gaps)
     stream = table.open(REPLY, progress, delay_s=0, measured=True)
     for at_s, tokens in deliveries:

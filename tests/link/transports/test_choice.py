@@ -22,10 +22,10 @@ def prompt_of(tokens, seed):
     return Random(seed).choices(range(1000, 5000), k=tokens)
 
 
-def await_capacity(cluster, least_gbps, most_gbps):
+def await_capacity(cluster, min_gbps, max_gbps):
     def measured():
         capacities = health(cluster, f"{SENDER}-gate-0")["capacity_bytes_per_s"]
-        return least_gbps < capacities.get(RECEIVER, 0) / 125e6 < most_gbps
+        return min_gbps < capacities.get(RECEIVER, 0) / 125e6 < max_gbps
 
     eventually(measured)
     time.sleep(1.2)  # For the news to reach the far side's scheduler.

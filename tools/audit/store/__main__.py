@@ -20,10 +20,10 @@ from random import Random
 import msgspec
 from msgspec.structs import replace
 
-from lanternfall.cluster.manifest_roster import read_roster
+from lanternfall.cluster.manifest_roster import read_manifest
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.loader import load_fleet
-from lanternfall.runtime.store import Connection
+from lanternfall.runtime.store import StoreConnection
 from lanternfall_lab.emulation.live_cluster import Cluster
 from tools.audit.store.clients import keep_writing
 from tools.audit.store.faults import PLANS, Faults, draw
@@ -42,7 +42,7 @@ def _fleet(regions: int) -> Fleet:
 
 async def _rounds(cluster: Cluster, history: History, plan: str, seed: int, rounds: int) -> Counter[str]:
     secret, random, counts = (cluster.state / "secret").read_bytes(), Random(seed), Counter[str]()
-    connections = [Connection([address], secret, 3) for address in read_roster(cluster.path).stores]
+    connections = [StoreConnection([address], secret, 3) for address in read_manifest(cluster.path).stores]
     faults = Faults(cluster, history)
     async with AsyncExitStack() as stack:
         for connection in connections:

@@ -8,14 +8,14 @@ from contextlib import suppress
 from lanternfall.api.request_log.archive import Archive
 from lanternfall.config.fleet import Fleet
 from lanternfall.runtime.process_rest import rest
-from lanternfall.runtime.store import Connection, StoreAway, Table
+from lanternfall.runtime.store import StoreAway, StoreConnection, Table
 from tools.audit.store.history import History, Write, marks_in
 
 TABLE = "audit"
 _GAP_S = 0.08
 
 
-async def keep_writing(connection: Connection, fleet: Fleet, history: History) -> None:
+async def keep_writing(connection: StoreConnection, fleet: Fleet, history: History) -> None:
     table, archive = Table(connection, TABLE), Archive(connection, fleet)
 
     async def put() -> None:

@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import psutil
 
-from lanternfall.cluster.manifest_roster import read_roster
+from lanternfall.cluster.manifest_roster import read_manifest
 from lanternfall_lab.emulation.events import Partition
 from lanternfall_lab.emulation.live_cluster import Cluster
 from tools.audit.store.history import History
@@ -174,7 +174,7 @@ class Faults:
 
     def _order(self, act: str, node: int, for_s: float) -> None:
         fault = {"act": act, "names": [self._stores[node].name], "for_s": for_s}
-        self._cluster._call(read_roster(self._cluster.path).supervisors[0], "fault", fault)
+        self._cluster._call(read_manifest(self._cluster.path).supervisors[0], "fault", fault)
 
 
 def _is_sealed(disk: Path) -> bool:

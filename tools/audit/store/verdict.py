@@ -10,7 +10,7 @@ from pathlib import Path
 from nats.errors import Error as NatsError
 
 from lanternfall.runtime.process_rest import rest
-from lanternfall.runtime.store import Connection, StoreAway
+from lanternfall.runtime.store import StoreAway, StoreConnection
 from tools.audit.store.clients import TABLE
 from tools.audit.store.history import History, marks_in
 
@@ -19,7 +19,7 @@ _BATCH, _IN_FLIGHT = 500, 30
 
 
 async def until_well(
-    connections: Sequence[Connection], disks: Sequence[Path], history: History, within_s: float
+    connections: Sequence[StoreConnection], disks: Sequence[Path], history: History, within_s: float
 ) -> list[str]:
     """What was still wrong when time ran out. A replica may lag, so nothing is held against it sooner."""
     healed_s, give_up_at_s = time.time(), time.monotonic() + within_s
@@ -32,7 +32,7 @@ async def until_well(
         await rest(1)
 
 
-async def _stuck(connections: Sequence[Connection], history: History, healed_s: float) -> list[str]:
+async def _stuck(connections: Sequence[StoreConnection], history: History, healed_s: float) -> list[str]:
     if absent := [node for node, connection in enumerate(connections) if not connection.is_up]:
         return [f"stuck: nodes {absent} are not admitted"]
     kinds = {write.kind for write in history.writes if write.confirmed_s and write.sent_s > healed_s}
@@ -48,7 +48,7 @@ async def _stuck(connections: Sequence[Connection], history: History, healed_s: 
     return []
 
 
-async def _lost(connections: Sequence[Connection], disks: Sequence[Path], history: History) -> list[str]:
+async def _lost(connections: Sequence[StoreConnection], disks: Sequence[Path], history: History) -> list[str]:
     owed, complaints = history.owed(), []
     await rest(1)
     for node, (connection, disk) in enumerate(zip(connections, disks, strict=True)):
@@ -69,7 +69,7 @@ async def _lost(connections: Sequence[Connection], disks: Sequence[Path], histor
     return complaints
 
 
-async def _read(connection: Connection, stream: str) -> set[int]:
+async def _read(connection: StoreConnection, stream: str) -> set[int]:
     found: set[int] = set()
     through, count = 0, _BATCH
     while count == _BATCH:

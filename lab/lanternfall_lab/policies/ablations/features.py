@@ -3,21 +3,21 @@
 from functools import partial
 
 from lanternfall.pod.agent import Pod
-from lanternfall.protocol.node import Charter, Port
+from lanternfall.protocol.node import ClusterConfig, NodeIO
 from lanternfall.runtime.cores import Cores
-from lanternfall.scheduler.backpressure import Road
-from lanternfall.scheduler.dispatcher import Placer
+from lanternfall.scheduler.backpressure import RegionBackpressure
+from lanternfall.scheduler.dispatcher import Dispatcher
 from lanternfall.scheduler.scheduler import Scheduler
 from lanternfall.scheduler.stream import Stream
 from lanternfall_lab.policies.baselines.stock_pods import recency_engine
 
 
-class _OpenRoad(Road):
+class _NoBackpressure(RegionBackpressure):
     def pause_s(self, now_s: float) -> float:
         return 0.0
 
 
-class _UnthrottledPlacer(Placer):
+class _UnthrottledPlacer(Dispatcher):
     def _is_throttled(self, stream: Stream) -> bool:
         return False
 
@@ -25,23 +25,23 @@ class _UnthrottledPlacer(Placer):
 
 
 class _UnthrottledScheduler(Scheduler):
-    placer_kind = _UnthrottledPlacer
+    dispatcher_kind = _UnthrottledPlacer
 
 
-def _heedless_scheduler(port: Port, charter: Charter) -> Scheduler:
-    scheduler = _UnthrottledScheduler(port, charter)
-    for region in scheduler.view.regions.values():
-        region.road = _OpenRoad()
+def _heedless_scheduler(io: NodeIO, config: ClusterConfig) -> Scheduler:
+    scheduler = _UnthrottledScheduler(io, config)
+    for region in scheduler.cluster_state.regions.values():
+        region.backpressure = _NoBackpressure()
     return scheduler
 
 
-def _pod_without_early_frames(port: Port, charter: Charter) -> Pod:
-    pod = Pod(port, charter)
+def _pod_without_early_frames(io: NodeIO, config: ClusterConfig) -> Pod:
+    pod = Pod(io, config)
     pod.streams.early_frames.add = lambda stream: None  # type: ignore[method-assign]
     return pod
 
 
-OMISSIONS = {
+ABLATIONS = {
     "no-early-frames": Cores(pod=_pod_without_early_frames),
     "lru-eviction": Cores(pod=partial(Pod, build_engine=recency_engine)),
     "no-retry-throttle": Cores(scheduler=_UnthrottledScheduler),

@@ -8,7 +8,7 @@ from random import Random
 from msgspec.structs import replace
 
 from lanternfall.engine.simulated import kv_chunks
-from lanternfall.engine.simulated.engine import Context
+from lanternfall.engine.simulated.engine import SimulatedSequence
 from lanternfall.engine.simulated.kinds_server import ServerEngine
 from lanternfall.engine.simulated.kv_chunks_shares import ROW_BYTES
 from lanternfall.pod.admission import Admission
@@ -18,19 +18,19 @@ from lanternfall.pod.prefill_scheduler import PrefillScheduler
 from lanternfall.pod.state import Job
 from lanternfall.protocol.control_messages import Load
 from lanternfall.protocol.messages import Keep, KeepWanted, Offer, Urgency
-from lanternfall.protocol.node import Charter, Port
+from lanternfall.protocol.node import ClusterConfig, NodeIO
 from lanternfall.protocol.request_blocks import BLOCK_TOKENS
 from lanternfall.runtime.cores import Cores
-from lanternfall.scheduler.cluster_state import FleetView, PodView
-from lanternfall.scheduler.cluster_state_split import Duty
-from lanternfall.scheduler.dispatcher import Placer
+from lanternfall.scheduler.cluster_state import ClusterState, PodState
+from lanternfall.scheduler.cluster_state_split import CurrentRole
+from lanternfall.scheduler.dispatcher import Dispatcher
 from lanternfall.scheduler.planner import JointPlanner
 from lanternfall.scheduler.scheduler import Scheduler
 from lanternfall.scheduler.scoring import Pricing
-from lanternfall.scheduler.scoring_holdings import Holdings
+from lanternfall.scheduler.scoring_holdings import OverlapScores
 from lanternfall.scheduler.scoring_options import Option, PrefillOption
 from lanternfall.scheduler.stream import Stream
-from lanternfall.scheduler.stream_plan import LONG_CONTEXT_TOKENS, Need
+from lanternfall.scheduler.stream_plan import LONG_CONTEXT_TOKENS, RoutingRequest
 from lanternfall_lab.policies.baselines.stock_pods import FirstCome
 
 _FIXED_DECODE_SHARE = 0.27  # The best for `peak`.
@@ -38,28 +38,30 @@ _LONG_AGO_S = 1e6
 _MAX_IN_PLACE_S = 0.1
 
 
-def _all_do_both(loads: list[Load], idle: float) -> dict[str, Duty]:
-    return {load.pod: Duty.BOTH for load in loads}
+def _all_do_both(loads: list[Load], idle: float) -> dict[str, CurrentRole]:
+    return {load.pod: CurrentRole.BOTH for load in loads}
 
 
-def _fixed_duties(loads: list[Load], idle: float) -> dict[str, Duty]:
+def _fixed_roles(loads: list[Load], idle: float) -> dict[str, CurrentRole]:
     names, size = sorted([load.pod for load in loads]), max(round(len(loads) * _FIXED_DECODE_SHARE), 1)
-    return {name: Duty.DECODE if place < size else Duty.PREFILL for place, name in enumerate(names)}
+    return {
+        name: CurrentRole.DECODE if place < size else CurrentRole.PREFILL for place, name in enumerate(names)
+    }
 
 
-def _with_duties(duties: Callable[[list[Load], float], dict[str, Duty]]) -> Cores:
-    def planner(view: FleetView, rng: Random) -> JointPlanner:
-        view.duties = duties
-        return JointPlanner(view, rng)
+def _with_roles(current_roles: Callable[[list[Load], float], dict[str, CurrentRole]]) -> Cores:
+    def planner(cluster_state: ClusterState, rng: Random) -> JointPlanner:
+        cluster_state.current_roles = current_roles
+        return JointPlanner(cluster_state, rng)
 
     return Cores(scheduler=partial(Scheduler, planner=planner))
 
 
 class _NoFetchPricing(Pricing):
     def prefill(
-        self, need: Need, held: Holdings, pod: PodView, source: PodView | None
+        self, routing: RoutingRequest, overlap: OverlapScores, pod: PodState, source: PodState | None
     ) -> PrefillOption | None:
-        return None if source else super().prefill(need, held, pod, None)
+        return None if source else super().prefill(routing, overlap, pod, None)
 
 
 class _NoFetchPlanner(JointPlanner):
@@ -67,22 +69,22 @@ class _NoFetchPlanner(JointPlanner):
 
 
 class _PrefillKeepsPlanner(JointPlanner):
-    def _decode_keeps(self, need: Need, option: Option) -> bool:
+    def _decode_keeps(self, routing: RoutingRequest, option: Option) -> bool:
         return False
 
 
-class _ImpatientPlacer(Placer):
+class _ImpatientPlacer(Dispatcher):
     def _wait_for_holder_s(self, stream: Stream, tokens: int) -> float:
         return 0.0
 
 
 class _ImpatientScheduler(Scheduler):
-    placer_kind = _ImpatientPlacer
+    dispatcher_kind = _ImpatientPlacer
 
 
 class _WholePrompts(PrefillScheduler):
-    def _slice_s(self, lanes: int) -> float:
-        return inf if self.profile.lanes == 1 else super()._slice_s(lanes)
+    def _chunk_s(self, lanes: int) -> float:
+        return inf if self.profile.lanes == 1 else super()._chunk_s(lanes)
 
 
 class _WholePromptsPod(Pod):
@@ -102,20 +104,20 @@ class _EarlyReservationPod(Pod):
     prefill_scheduler_kind = _EarlyReservation
 
 
-def _pod_that_ignores(kind: type, port: Port, charter: Charter) -> Pod:
-    pod = Pod(port, charter)
+def _pod_that_ignores(kind: type, io: NodeIO, config: ClusterConfig) -> Pod:
+    pod = Pod(io, config)
     del pod.handlers[kind]
     return pod
 
 
-def _pod_that_hides_its_end(port: Port, charter: Charter) -> Pod:
-    pod = Pod(port, charter)
-    pod.engine.publish_end = lambda sequence, audience: None  # type: ignore[method-assign]
+def _pod_that_hides_its_end(io: NodeIO, config: ClusterConfig) -> Pod:
+    pod = Pod(io, config)
+    pod.engine.publish_end = lambda sequence, subscribers: None  # type: ignore[method-assign]
     return pod
 
 
-def _pod_that_offloads_everything(port: Port, charter: Charter) -> Pod:
-    pod = Pod(port, charter)
+def _pod_that_offloads_everything(io: NodeIO, config: ClusterConfig) -> Pod:
+    pod = Pod(io, config)
     pod.engine.skip_offload = lambda sequence: None  # type: ignore[method-assign]
     return pod
 
@@ -123,21 +125,21 @@ def _pod_that_offloads_everything(port: Port, charter: Charter) -> Pod:
 class _OneCopyEngine(ServerEngine):
     """Evicts a context first once it has been handed on. No stock engine can be told to."""
 
-    def close(self, sequence: Context, audience: int) -> None:
-        cache, tip = self.memory.cache, sequence.hold.tip
-        super().close(sequence, audience)
-        for own_children, extent in enumerate(tip.path() if sequence.reply is None else ()):
-            if extent.pins or extent.children > min(own_children, 1):
+    def close(self, sequence: SimulatedSequence, subscribers: int) -> None:
+        cache, last_node = self.memory.cache, sequence.allocation.last_node
+        super().close(sequence, subscribers)
+        for own_children, node in enumerate(last_node.path() if sequence.reply is None else ()):
+            if node.pins or node.children > min(own_children, 1):
                 break
-            extent.used_s -= _LONG_AGO_S
-        cache._offer_for_eviction(tip, self.port.now_s())
+            node.used_s -= _LONG_AGO_S
+        cache._offer_for_eviction(last_node, self.io.now_s())
 
-    def stop_decoding(self, sequence: Context, *, finished: bool, export: bool) -> Keep | None:
+    def stop_decoding(self, sequence: SimulatedSequence, *, finished: bool, export: bool) -> Keep | None:
         """Even a reply that completes no block sends one back, so that the keeper asks for the rest."""
         keep = super().stop_decoding(sequence, finished=finished, export=export)
-        if keep or not (export and finished and (blocks := sequence.hold.tip.end)):
+        if keep or not (export and finished and (blocks := sequence.allocation.last_node.end)):
             return keep
-        rows = self.memory.cache.rows_to(sequence.hold.tip)[-ROW_BYTES:]
+        rows = self.memory.cache.rows_to(sequence.allocation.last_node)[-ROW_BYTES:]
         return Keep(sequence.hashes, kv_chunks.cut(rows, sequence.hashes, blocks - 1))
 
 
@@ -154,13 +156,13 @@ class _InPlaceAdmission(Admission):
 
 
 class _InPlaceJobs(Jobs):
-    _keeper = ""  # Of the offer that was opened last.
+    _kv_owner = ""  # Of the offer that was opened last.
 
     def _open(self, downstream: str, offer: Offer) -> Job:
         """A long context that the decode pod prefills unasked still goes back to the keeper that was planned."""
         if offer.reply and offer.context_tokens > LONG_CONTEXT_TOKENS:
-            self._keeper = offer.reply.keeper or self._keeper
-            offer = replace(offer, reply=replace(offer.reply, keeper=self._keeper))
+            self._kv_owner = offer.reply.kv_owner or self._kv_owner
+            offer = replace(offer, reply=replace(offer.reply, kv_owner=self._kv_owner))
         return super()._open(downstream, offer)
 
 
@@ -171,8 +173,8 @@ class _InPlacePod(Pod):
 _PREFILL_KEEPS = partial(Scheduler, planner=_PrefillKeepsPlanner)
 
 SERVER_ABLATIONS = {
-    "no-decode-pool": _with_duties(_all_do_both),
-    "fixed-split": _with_duties(_fixed_duties),
+    "no-decode-pool": _with_roles(_all_do_both),
+    "fixed-split": _with_roles(_fixed_roles),
     "no-fetch": Cores(scheduler=partial(Scheduler, planner=_NoFetchPlanner)),
     "whole-prompts": Cores(pod=_WholePromptsPod),
     "first-come": Cores(pod=_FirstComePod),

@@ -4,24 +4,26 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from lanternfall.link.estimator import Capacity
+from lanternfall.link.estimator import CapacityEstimator
 from lanternfall.link.gate import Gate
 from lanternfall.link.gate_outbound import OutboundLink
 from lanternfall.runtime.cores import Cores
-from lanternfall.scheduler.cluster_state import PodView
+from lanternfall.scheduler.cluster_state import PodState
 from lanternfall.scheduler.planner import JointPlanner
 from lanternfall.scheduler.scheduler import Scheduler
 from lanternfall.scheduler.scoring import Pricing
-from lanternfall.scheduler.scoring_holdings import Holdings
+from lanternfall.scheduler.scoring_holdings import OverlapScores
 from lanternfall.scheduler.scoring_options import Option, PrefillOption
-from lanternfall.scheduler.stream_plan import Need
+from lanternfall.scheduler.stream_plan import RoutingRequest
 
 
 class _ShipOnlyPricing(Pricing):
     """Sees no prefill for a transfer to overlap with, so it never streams."""
 
-    def join(self, need: Need, held: Holdings, prefill: PrefillOption, decode: PodView) -> Option | None:
-        option = super().join(need, held, replace(prefill, work_s=0.0), decode)
+    def join(
+        self, routing: RoutingRequest, overlap: OverlapScores, prefill: PrefillOption, decode: PodState
+    ) -> Option | None:
+        option = super().join(routing, overlap, replace(prefill, work_s=0.0), decode)
         return option and replace(option, prefill=prefill)
 
 
@@ -29,7 +31,7 @@ class _ShipOnlyPlanner(JointPlanner):
     pricing_kind = _ShipOnlyPricing
 
 
-class _BelievedCapacity(Capacity):
+class _BelievedCapacity(CapacityEstimator):
     """Goes on believing the best that it has ever measured, as a figure in a shared table would be."""
 
     _best_bytes_per_s = 0.0

@@ -8,7 +8,7 @@ import dataclasses
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.fleet_errors import InputError
-from lanternfall.protocol.node import Charter, Port
+from lanternfall.protocol.node import ClusterConfig, NodeIO
 from lanternfall.runtime.cores import Cores, read_settings
 from lanternfall.scheduler.scheduler import Scheduler
 from lanternfall_lab.policies.baselines.router import Router, split
@@ -81,11 +81,15 @@ def cores_of(variant: str) -> Cores:
     def rule_for(fleet: Fleet) -> Rule:
         return rule_of(variant, fleet.default_profile)
 
-    def scheduler(port: Port, charter: Charter) -> Scheduler:
-        return Scheduler(port, charter, lambda view, rng: Router(view, rng, rule_for(view.fleet), port.now_s))
+    def scheduler(io: NodeIO, config: ClusterConfig) -> Scheduler:
+        return Scheduler(
+            io,
+            config,
+            lambda cluster_state, rng: Router(cluster_state, rng, rule_for(cluster_state.fleet), io.now_s),
+        )
 
     return Cores(
         scheduler=scheduler,
-        pod=lambda port, charter: stock_pod(rule_for(charter.fleet), charter.fleet.objectives)(port, charter),
+        pod=lambda io, config: stock_pod(rule_for(config.fleet), config.fleet.objectives)(io, config),
         split=lambda fleet: split(rule_for(fleet).prefill_share, fleet),
     )

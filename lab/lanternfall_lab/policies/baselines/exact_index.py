@@ -2,20 +2,20 @@
 
 from collections.abc import Container
 
-from lanternfall.engine.kv_events import Announcer
-from lanternfall.scheduler.cluster_state_directory import Directory
+from lanternfall.engine.kv_events import KvEventPublisher
+from lanternfall.scheduler.cluster_state_directory import PrefixIndex
 
 _APPLIES_BETWEEN_SWEEPS = 1500  # About five minutes.
 
 
-class EveryBlock(Announcer):
+class EveryBlock(KvEventPublisher):
     """Announces all of an extent's blocks, rather than a few keys."""
 
     def keys_in(self, hashes: bytes, start: int) -> bytes:
         return hashes
 
 
-class ExactIndex(Directory):
+class ExactIndex(PrefixIndex):
     def __init__(self, living: Container[int]) -> None:
         """`living` has the numbers of the pods that still exist."""
         super().__init__(0)

@@ -15,11 +15,11 @@ from msgspec.structs import replace
 from lanternfall.config.fleet import Fleet
 from lanternfall.pod.admission import DECODE_LIMIT
 from lanternfall.protocol.control_messages import Load
-from lanternfall.protocol.messages import Leg, Urgency
+from lanternfall.protocol.messages import Hop, Urgency
 from lanternfall.protocol.request_blocks import BLOCK_TOKENS
-from lanternfall.scheduler.cluster_state import FleetView, PodView, RegionView
-from lanternfall.scheduler.scoring_holdings import Holdings
-from lanternfall.scheduler.stream_plan import LONG_CONTEXT_TOKENS, Need, Plan, Planner
+from lanternfall.scheduler.cluster_state import ClusterState, PodState, RegionState
+from lanternfall.scheduler.scoring_holdings import OverlapScores
+from lanternfall.scheduler.stream_plan import LONG_CONTEXT_TOKENS, Plan, Planner, RoutingRequest
 from lanternfall_lab.policies.baselines.exact_index import ExactIndex
 from lanternfall_lab.policies.baselines.rules import Candidate, Rule
 
@@ -44,57 +44,62 @@ class _Sent:
 
 @dataclass(slots=True)
 class _Pools:
-    pods: list[PodView]  # The view's list, which is a new one after each round of reports.
-    prefill: list[PodView]
+    pods: list[PodState]  # The view's list, which is a new one after each round of reports.
+    prefill: list[PodState]
     pressure: float
 
 
 class Router(Planner):
-    def __init__(self, view: FleetView, rng: Random, rule: Rule, now_s: Callable[[], float]) -> None:
-        super().__init__(view, rng)
-        view.directory = ExactIndex(view.by_number)
+    def __init__(
+        self, cluster_state: ClusterState, rng: Random, rule: Rule, now_s: Callable[[], float]
+    ) -> None:
+        super().__init__(cluster_state, rng)
+        cluster_state.prefix_index = ExactIndex(cluster_state.by_number)
         self._rule, self._now_s = rule, now_s
-        self._tokens_per_s = 1000 / view.fleet.default_profile.prefill_b_ms
-        self._replicas = max(view.home.spec.schedulers, 1)  # Each is taken to send what this one does.
+        self._tokens_per_s = 1000 / cluster_state.fleet.default_profile.prefill_b_ms
+        # Each is taken to send what this one does.
+        self._replicas = max(cluster_state.local.spec.schedulers, 1)
         self._sent: dict[int, _Sent] = {}
-        self._pools: dict[RegionView, _Pools] = {}
+        self._pools: dict[RegionState, _Pools] = {}
         self._mean_prefill_tokens = 2000.0
         self._turn = rng.randrange(1000)
 
-    def plan(self, need: Need) -> Plan | None:
-        limit_s = self.view.fleet.ttft_s(need.request.tenant, need.context_tokens)
-        if need.urgency is Urgency.THRIFTY and need.budget_s > limit_s and not need.request.flex:
+    def plan(self, routing: RoutingRequest) -> Plan | None:
+        limit_s = self.cluster_state.fleet.ttft_s(routing.request.tenant, routing.context_tokens)
+        if routing.urgency is Urgency.BEST_EFFORT and routing.budget_s > limit_s and not routing.request.flex:
             # It is being given longer since it cannot be good. Refusing it keeps the rest on time.
             return None
-        held = Holdings(self.view, need.hashes)
+        held = OverlapScores(self.cluster_state, routing.hashes)
         hits = {region: held.deepest_blocks(region) * BLOCK_TOKENS for region in held.by_region}
         self._turn += 1
-        least_hit = max(hits.values(), default=0) - LONG_CONTEXT_TOKENS
-        for region in self._regions(need, hits):
-            if need.can_wait and self._rule.stays and hits.get(region, 0) < least_hit:
+        min_hit = max(hits.values(), default=0) - LONG_CONTEXT_TOKENS
+        for region in self._regions(routing, hits):
+            if routing.can_wait and self._rule.stays and hits.get(region, 0) < min_hit:
                 continue
-            if plan := self._plan_in(region, need, held):
+            if plan := self._plan_in(region, routing, held):
                 return plan
         return None
 
-    def _regions(self, need: Need, hits: dict[RegionView, int]) -> Iterator[RegionView]:
+    def _regions(self, routing: RoutingRequest, hits: dict[RegionState, int]) -> Iterator[RegionState]:
         """The best of home, the prefix's region and one with room; then the rest, nearest first."""
-        rule, home = self._rule, self.view.home
-        pressures = {region: self._pools_of(region).pressure for region in self.view.regions.values()}
+        rule, local = self._rule, self.cluster_state.local
+        pressures = {
+            region: self._pools_of(region).pressure for region in self.cluster_state.regions.values()
+        }
 
-        def cost(region: RegionView) -> float:
+        def cost(region: RegionState) -> float:
             dearness = 1 + rule.overflow_slope * max(pressures[region] - rule.overflow_from, 0.0)
-            work = need.context_tokens - hits.get(region, 0) + _DECODE_TOKENS
+            work = routing.context_tokens - hits.get(region, 0) + _DECODE_TOKENS
             return work * dearness + region.rtt_s * _TOKENS_PER_RTT_S
 
-        first = {home, max(hits, key=hits.__getitem__, default=home)}
-        room = [max(pressures[home] - pressure, 0.0) for pressure in pressures.values()]
-        if pressures[home] > rule.overflow_from and any(room):
+        first = {local, max(hits, key=hits.__getitem__, default=local)}
+        room = [max(pressures[local] - pressure, 0.0) for pressure in pressures.values()]
+        if pressures[local] > rule.overflow_from and any(room):
             first.add(self.rng.choices(list(pressures), room)[0])
         yield from sorted([region for region in pressures if region in first], key=cost)
         yield from sorted([region for region in pressures if region not in first], key=cost)
 
-    def _pools_of(self, region: RegionView) -> _Pools:
+    def _pools_of(self, region: RegionState) -> _Pools:
         old = self._pools.get(region)
         if old and old.pods is region.pods:
             return old
@@ -109,17 +114,17 @@ class Router(Planner):
         pools = self._pools[region] = _Pools(region.pods, prefill, pressure)
         return pools
 
-    def _plan_in(self, region: RegionView, need: Need, held: Holdings) -> Plan | None:
-        rule, tokens, pool = self._rule, need.context_tokens, self._pools_of(region).prefill
-        if not need.can_reach(region, 0):
+    def _plan_in(self, region: RegionState, routing: RoutingRequest, held: OverlapScores) -> Plan | None:
+        rule, tokens, pool = self._rule, routing.context_tokens, self._pools_of(region).prefill
+        if not routing.can_reach(region, 0):
             return None
         holders = held.by_region.get(region, ())
-        holder = next((pod for pod in holders if need.can_wait or pod.name not in need.avoid), None)
+        holder = next((pod for pod in holders if routing.can_wait or pod.name not in routing.avoid), None)
         best_hit = held.blocks[holder] * BLOCK_TOKENS if holder else 0
-        after_s = self.view.fleet.objectives.first_step_s + region.rtt_s
-        after_s += 0.0 if region is self.view.home else rule.abroad_wait_s
+        after_s = self.cluster_state.fleet.objectives.first_step_s + region.rtt_s
+        after_s += 0.0 if region is self.cluster_state.local else rule.abroad_wait_s
 
-        def cached_at(pod: PodView) -> int:
+        def cached_at(pod: PodState) -> int:
             own = held.blocks.get(pod, 0) * BLOCK_TOKENS
             return best_hit if rule.fetches(own, best_hit) else own
 
@@ -128,54 +133,58 @@ class Router(Planner):
             return each.wait_s + each.pod.profile.prefill_s(tokens - cached, cached) + after_s
 
         def is_soon(each: Candidate) -> bool:
-            over_s = 0.0 if self._is_deferred(need) else each.wait_s - rule.most_wait_s
+            over_s = 0.0 if self._is_deferred(routing) else each.wait_s - rule.most_wait_s
             if over_s > 0 and over_s > rule.patience * each.pod.profile.work_s(cached_at(each.pod), 0):
                 return False
-            return takes_s(each) <= need.budget_s
+            return takes_s(each) <= routing.budget_s
 
         def can_prefill(candidates: list[Candidate]) -> list[Candidate]:
-            return candidates if need.urgency <= Urgency.MOVE else list(filter(is_soon, candidates))
+            return candidates if routing.urgency <= Urgency.MIGRATE else list(filter(is_soon, candidates))
 
         decode, prefills = None, []
         if pool is not region.decoders:
-            if not (decoders := self._candidates(region.decoders, need, held)):
+            if not (decoders := self._candidates(region.decoders, routing, held)):
                 return None
             decode = rule.choose_decode(decoders, tokens)
             if tokens - held.blocks.get(decode.pod, 0) * BLOCK_TOKENS < rule.local_tokens:
                 prefills = can_prefill([decode])
-        if not (prefills := prefills or can_prefill(self._candidates(pool, need, held))):
+        if not (prefills := prefills or can_prefill(self._candidates(pool, routing, held))):
             return None
-        if need.can_wait and rule.stays:
+        if routing.can_wait and rule.stays:
             prefills = [each for each in prefills if best_hit - cached_at(each.pod) < LONG_CONTEXT_TOKENS]
             if not prefills:
                 return None
         prefill = rule.choose(prefills, tokens)
         pod, decode_pod, cached = prefill.pod, (decode or prefill).pod, cached_at(prefill.pod)
         own_blocks, is_split = held.blocks.get(pod, 0), decode_pod is not pod
-        route = [Leg(decode_pod.name, False)] if is_split else []
+        route = [Hop(decode_pod.name, False)] if is_split else []
         decode_keeps = is_split and 2 * own_blocks * BLOCK_TOKENS <= tokens and self._draws(rule.decode_keeps)
-        route.append(Leg(pod.name, True, own_blocks, is_split and bool(rule.by_layer), gives_up=decode_keeps))
+        route.append(Hop(pod.name, True, own_blocks, is_split and bool(rule.by_layer), gives_up=decode_keeps))
         if holder and cached > own_blocks * BLOCK_TOKENS:
-            route.append(Leg(holder.name, False, cached // BLOCK_TOKENS))
-        self._count(need, pod, decode_pod, cached)
-        keeper = pod if rule.returns_reply and not decode_keeps else decode_pod
+            route.append(Hop(holder.name, False, cached // BLOCK_TOKENS))
+        self._count(routing, pod, decode_pod, cached)
+        kv_owner = pod if rule.returns_reply and not decode_keeps else decode_pod
         reason = f"the {type(rule).__name__} rule"
         prefill_s = pod.profile.prefill_s(tokens - cached, cached)
-        return Plan(tuple(route), 0, keeper.name, takes_s(prefill), 0.0, reason, prefill_s=prefill_s)
+        return Plan(tuple(route), 0, kv_owner.name, takes_s(prefill), 0.0, reason, prefill_s=prefill_s)
 
     def _draws(self, odds: float) -> bool:
         return odds > 0 and self.rng.random() < odds
 
-    def _candidates(self, pods: list[PodView], need: Need, held: Holdings) -> list[Candidate]:
+    def _candidates(
+        self, pods: list[PodState], routing: RoutingRequest, held: OverlapScores
+    ) -> list[Candidate]:
         """Those with room, in an order that turns, so that ties are shared out."""
-        max_fill = float("inf") if need.urgency is Urgency.RECOVERY else DECODE_LIMIT[Urgency.NEW]
+        max_fill = float("inf") if routing.urgency is Urgency.RECOVERY else DECODE_LIMIT[Urgency.NEW]
         pods = [
-            pod for pod in pods if pod.decode_fill < max_fill and pod.name not in need.avoid and pod.usable
+            pod for pod in pods if pod.decode_fill < max_fill and pod.name not in routing.avoid and pod.usable
         ]
         first, candidates = self._turn % max(len(pods), 1), []
         now_s, replicas, rule = self._now_s(), self._replicas, self._rule
-        new_tokens = need.context_tokens - (held.deepest_blocks(pods[0].region) if pods else 0) * BLOCK_TOKENS
-        is_deferred = self._is_deferred(need)
+        new_tokens = (
+            routing.context_tokens - (held.deepest_blocks(pods[0].region) if pods else 0) * BLOCK_TOKENS
+        )
+        is_deferred = self._is_deferred(routing)
         turns = math.ceil(new_tokens / self._tokens_per_s / rule.chunk_s)
         for pod in pods[first:] + pods[:first]:
             load, sent, hit_blocks = pod.load, self._sent_to(pod), 0.0
@@ -201,24 +210,24 @@ class Router(Planner):
             )
         return candidates
 
-    def _sent_to(self, pod: PodView) -> _Sent:
+    def _sent_to(self, pod: PodState) -> _Sent:
         sent = self._sent.get(pod.number)
         if sent is None or sent.load is not pod.load:
             load = pod.load
-            free_at_s = pod.heard_s + load.next_lane_s + (load.queued_s - load.deferrable_s) * load.pace
-            sent = self._sent[pod.number] = _Sent(load, free_at_s, load.deferrable_s * load.pace)
+            free_at_s = pod.heard_s + load.next_lane_s + (load.queued_s - load.deferrable_s) * load.slowdown
+            sent = self._sent[pod.number] = _Sent(load, free_at_s, load.deferrable_s * load.slowdown)
         return sent
 
-    def _is_deferred(self, need: Need) -> bool:
-        return need.request.flex and bool(self._rule.flex_last)
+    def _is_deferred(self, routing: RoutingRequest) -> bool:
+        return routing.request.flex and bool(self._rule.flex_last)
 
-    def _count(self, need: Need, pod: PodView, decode: PodView, cached_tokens: int) -> None:
-        tokens = need.context_tokens
+    def _count(self, routing: RoutingRequest, pod: PodState, decode: PodState, cached_tokens: int) -> None:
+        tokens = routing.context_tokens
         new_tokens, sent = tokens - cached_tokens, self._sent_to(pod)
         sent.prefills += 1
         sent.prefill_tokens += new_tokens
         prefill_s = pod.profile.prefill_s(new_tokens, cached_tokens)
-        if self._is_deferred(need):
+        if self._is_deferred(routing):
             sent.deferred_s += prefill_s
         else:
             sent.free_at_s = max(sent.free_at_s, self._now_s()) + prefill_s
@@ -228,10 +237,10 @@ class Router(Planner):
         decode.add_stream(tokens)
 
 
-def _occupancy(pod: PodView) -> float:
+def _occupancy(pod: PodState) -> float:
     """Worked out here, so that tuning our own planner's view cannot put a baseline out of tune."""
     load = pod.load
-    queue_s = load.queued_s * load.pace / max(load.prefill_lanes, 1)
+    queue_s = load.queued_s * load.slowdown / max(load.prefill_lanes, 1)
     busy = min(load.decode_fill, 1.5) + load.busy_lanes / pod.profile.lanes
     return min(busy + queue_s / _QUEUE_SCALE_S + _DECLINED_WEIGHT * load.turned_away, 2.0)
 

@@ -7,14 +7,14 @@ for servers. Both are recorded in journal/tuning-the-baselines.md.
 
 from dataclasses import dataclass
 
-from lanternfall.scheduler.cluster_state import PodView
+from lanternfall.scheduler.cluster_state import PodState
 
 
 @dataclass(slots=True)
 class Candidate:
     """One pod as a router sees it for one request. Loads count what replicas have sent since its report."""
 
-    pod: PodView
+    pod: PodState
     hit_tokens: float  # Those in host memory count for `Rule.host_weight` each.
     requests: float  # Prefills waiting or running, and one for each lane that decodes.
     prefill_tokens: float  # In those prefills.

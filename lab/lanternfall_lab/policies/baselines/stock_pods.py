@@ -10,16 +10,16 @@ import math
 from functools import cache, partial
 
 from lanternfall.config.fleet_objectives import Objectives
-from lanternfall.engine.kv_events import Announcer
+from lanternfall.engine.kv_events import KvEventPublisher
 from lanternfall.engine.simulated.kinds import simulated_engine
 from lanternfall.engine.simulated.kinds_rack import RackEngine
-from lanternfall.engine.simulated.prefix_cache_retention import Retention
+from lanternfall.engine.simulated.prefix_cache_retention import EvictionPolicy
 from lanternfall.pod.admission import Admission
 from lanternfall.pod.agent import Pod
 from lanternfall.pod.prefill_queue import Prefill, PrefillQueue
 from lanternfall.pod.prefill_scheduler import PrefillScheduler
 from lanternfall.pod.state import Job
-from lanternfall.protocol.node import Charter, Port
+from lanternfall.protocol.node import ClusterConfig, NodeIO
 from lanternfall_lab.policies.baselines.exact_index import EveryBlock
 from lanternfall_lab.policies.baselines.rules import Rule
 
@@ -52,7 +52,7 @@ class TakingTurns(FirstCome):
 
 
 class _RecencyRack(RackEngine):
-    retention_kind = Retention
+    eviction_kind = EvictionPolicy
 
 
 recency_engine = partial(simulated_engine, rack=_RecencyRack)
@@ -87,16 +87,16 @@ def stock_pod(rule: Rule, objectives: Objectives) -> type[Pod]:
             return bool(job.task.urgent or can_wait) or wait_s <= rule.refuse_wait_s + rule.patience * saved_s
 
     class FixedChunks(PrefillScheduler):
-        def _slice_s(self, lanes: int) -> float:
+        def _chunk_s(self, lanes: int) -> float:
             is_prefill_server = self.profile.lanes == 1 and not self.promised_s
-            return rule.chunk_s if is_prefill_server else super()._slice_s(lanes)
+            return rule.chunk_s if is_prefill_server else super()._chunk_s(lanes)
 
     class StockPod(Pod):
         admission_kind, prefill_scheduler_kind = QueueBound, FixedChunks
         queue_kind = TakingTurns if rule.takes_turns else FirstCome
-        announcer_kind = EveryBlock if rule.every_block else Announcer
+        kv_publisher_kind = EveryBlock if rule.every_block else KvEventPublisher
 
-        def __init__(self, port: Port, charter: Charter) -> None:
-            super().__init__(port, charter, recency_engine)
+        def __init__(self, io: NodeIO, config: ClusterConfig) -> None:
+            super().__init__(io, config, recency_engine)
 
     return StockPod

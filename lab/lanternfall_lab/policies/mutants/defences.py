@@ -2,17 +2,17 @@
 
 from lanternfall.pod.agent import Pod
 from lanternfall.pod.jobs import Jobs
-from lanternfall.protocol.messages import Move
-from lanternfall.protocol.node import Charter, Port
+from lanternfall.protocol.messages import Migrate
+from lanternfall.protocol.node import ClusterConfig, NodeIO
 from lanternfall.protocol.request import Ending
 from lanternfall.runtime.cores import Cores
-from lanternfall.scheduler.dispatcher import Placer
+from lanternfall.scheduler.dispatcher import Dispatcher
 from lanternfall.scheduler.scheduler import Scheduler
-from lanternfall.scheduler.sequencer import Outlet
+from lanternfall.scheduler.sequencer import TokenSequencer
 from lanternfall.scheduler.stream import Stream
 
 
-class _GivingUp(Placer):
+class _GivingUp(Dispatcher):
     """A stream ends in an error when its pod does, as with any router that only proxies."""
 
     def fail_over(self, stream: Stream, blame: str | None) -> None:
@@ -20,15 +20,15 @@ class _GivingUp(Placer):
             super().fail_over(stream, blame)
             return
         self.abandon(stream)
-        self._outlet.remove(stream)
-        self._outlet.door.ended(stream.request, Ending.DEADLINE)
+        self._sequencer.remove(stream)
+        self._sequencer.api_server.ended(stream.request, Ending.DEADLINE)
 
-    def _on_move(self, sender: str, move: Move) -> None:
+    def _on_migrate(self, sender: str, migrate: Migrate) -> None:
         pass
 
 
 class _NoFailover(Scheduler):
-    placer_kind = _GivingUp
+    dispatcher_kind = _GivingUp
 
 
 class _NoDeadlines(Scheduler):
@@ -36,7 +36,7 @@ class _NoDeadlines(Scheduler):
         pass
 
 
-class _Trusting(Outlet):
+class _Trusting(TokenSequencer):
     """Takes a late or early run of tokens for the next one."""
 
     def take(self, stream: Stream, position: int, tokens: bytes, end: int, now_s: float) -> bool:
@@ -44,7 +44,7 @@ class _Trusting(Outlet):
 
 
 class _NoPositions(Scheduler):
-    outlet_kind = _Trusting
+    sequencer_kind = _Trusting
 
 
 class _Patient(Jobs):
@@ -56,19 +56,19 @@ class _NoExpiry(Pod):
     jobs_kind = _Patient
 
 
-def _overbooked_pod(port: Port, charter: Charter) -> Pod:
-    pod = Pod(port, charter)
+def _overbooked_pod(io: NodeIO, config: ClusterConfig) -> Pod:
+    pod = Pod(io, config)
     pod.hardware.memory.capacity_blocks += pod.hardware.memory.capacity_blocks // 4
     return pod
 
 
-def _overbooked_host_pod(port: Port, charter: Charter) -> Pod:
-    pod = Pod(port, charter)
+def _overbooked_host_pod(io: NodeIO, config: ClusterConfig) -> Pod:
+    pod = Pod(io, config)
     pod.hardware.memory.cache.host_capacity_blocks += pod.hardware.memory.cache.host_capacity_blocks // 4
     return pod
 
 
-BREAKAGES = {
+MUTANTS = {
     "no-failover": Cores(scheduler=_NoFailover),
     "no-deadlines": Cores(scheduler=_NoDeadlines),
     "no-positions": Cores(scheduler=_NoPositions),

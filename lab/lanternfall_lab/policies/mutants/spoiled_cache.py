@@ -6,14 +6,14 @@ import numpy as np
 from msgspec.structs import replace
 
 from lanternfall.engine.interface import ALL_LAYERS
-from lanternfall.engine.simulated.kv_chunks import Inbound, blocks_in
+from lanternfall.engine.simulated.kv_chunks import KvReceiver, blocks_in
 from lanternfall.native.mixing import Words
 from lanternfall.pod.agent import Pod
 from lanternfall.pod.jobs import Jobs
-from lanternfall.pod.kv_transfer_outbound import Outbound
+from lanternfall.pod.kv_transfer_outbound import KvSender
 from lanternfall.pod.state import Job
-from lanternfall.protocol.messages import Piece
-from lanternfall.protocol.node import Charter, Port
+from lanternfall.protocol.messages import KvChunk
+from lanternfall.protocol.node import ClusterConfig, NodeIO
 from lanternfall.runtime.cores import Cores
 
 
@@ -26,42 +26,42 @@ def _misplace_blocks(table: Words, layer_group: int) -> None:
     table[:2] = table[:2][::-1].copy()
 
 
-class _Unverified(Inbound):
-    def passes(self, piece: Piece) -> bool:
+class _Unverified(KvReceiver):
+    def passes(self, kv_chunk: KvChunk) -> bool:
         return True
 
 
-def _faulty_pods(spoil: Callable[[Words, int], None], inbound: type[Inbound]) -> Cores:
-    class FaultyOutbound(Outbound):
+def _faulty_pods(spoil: Callable[[Words, int], None], kv_receiver: type[KvReceiver]) -> Cores:
+    class FaultyOutbound(KvSender):
         """Spoils every other transfer after sealing it, so that a second attempt can succeed."""
 
         _transfers, _attempt = 0, 0
 
-        def send_piece(self, job: Job, piece: Piece, size_bytes: int) -> None:
+        def send_kv_chunk(self, job: Job, kv_chunk: KvChunk, size_bytes: int) -> None:
             self._transfers += job.offer.attempt != self._attempt
             self._attempt = job.offer.attempt
             if self._transfers % 2:
-                table = np.frombuffer(piece.data, np.uint64).copy()
-                spoil(table.reshape(blocks_in(piece.layer_group, piece.data), -1), piece.layer_group)
-                piece = replace(piece, data=table.tobytes())
-            super().send_piece(job, piece, size_bytes)
+                table = np.frombuffer(kv_chunk.data, np.uint64).copy()
+                spoil(table.reshape(blocks_in(kv_chunk.layer_group, kv_chunk.data), -1), kv_chunk.layer_group)
+                kv_chunk = replace(kv_chunk, data=table.tobytes())
+            super().send_kv_chunk(job, kv_chunk, size_bytes)
 
     class FaultyJobs(Jobs):
-        outbound_kind = FaultyOutbound
+        kv_sender_kind = FaultyOutbound
 
     class FaultyPod(Pod):
         jobs_kind = FaultyJobs
 
-        def __init__(self, port: Port, charter: Charter) -> None:
-            super().__init__(port, charter)
-            self.hardware.inbound_kind = inbound
+        def __init__(self, io: NodeIO, config: ClusterConfig) -> None:
+            super().__init__(io, config)
+            self.hardware.kv_receiver_kind = kv_receiver
 
     return Cores(pod=FaultyPod)
 
 
 SPOILED_CACHE_POLICIES = {
-    "dropped-layer": _faulty_pods(_blank_a_layer, Inbound),
+    "dropped-layer": _faulty_pods(_blank_a_layer, KvReceiver),
     "dropped-layer-unverified": _faulty_pods(_blank_a_layer, _Unverified),
-    "wrong-block": _faulty_pods(_misplace_blocks, Inbound),
+    "wrong-block": _faulty_pods(_misplace_blocks, KvReceiver),
     "wrong-block-unverified": _faulty_pods(_misplace_blocks, _Unverified),
 }

@@ -9,14 +9,14 @@ from collections.abc import Container
 import numpy as np
 from numpy.typing import NDArray
 
-from lanternfall.engine.kv_events import Announcer
+from lanternfall.engine.kv_events import KvEventPublisher
 from lanternfall.engine.simulated.prefix_cache import PrefixCache
 from lanternfall.pod.agent import Pod
 from lanternfall.protocol.control_messages import KeyChanges
-from lanternfall.protocol.node import Charter, Port
-from lanternfall.scheduler.cluster_state_directory import Directory
+from lanternfall.protocol.node import ClusterConfig, NodeIO
+from lanternfall.scheduler.cluster_state_directory import PrefixIndex
 
-_MOST_BITS = 2**20  # 15 for each block of a full pod. A smaller filter is repeated to fill its column.
+_MAX_BITS = 2**20  # 15 for each block of a full pod. A smaller filter is repeated to fill its column.
 _BITS_PER_KEY = 12
 _PROBES = np.arange(4, dtype=np.uint32)
 _STATUSES_PER_FILTER = 10  # Two seconds.
@@ -28,12 +28,12 @@ def _places(hashes: bytes, bits: int) -> NDArray[np.uint32]:
 
 
 def filter_of(hashes: bytes) -> bytes:
-    bits = np.zeros(min(1 << (len(hashes) // 8 * _BITS_PER_KEY + 64).bit_length(), _MOST_BITS), np.bool_)
+    bits = np.zeros(min(1 << (len(hashes) // 8 * _BITS_PER_KEY + 64).bit_length(), _MAX_BITS), np.bool_)
     bits[_places(hashes, len(bits))] = True
     return np.packbits(bits).tobytes()
 
 
-class _FilterAnnouncer(Announcer):
+class _FilterPublisher(KvEventPublisher):
     cache: PrefixCache
     statuses = 0
 
@@ -43,53 +43,53 @@ class _FilterAnnouncer(Announcer):
         self.statuses += 1
         if self.statuses % _STATUSES_PER_FILTER:
             return []
-        extents = self.cache.extents.values()
+        nodes = self.cache.nodes.values()
         return [
             KeyChanges(
-                self._pod, region, b"", filter_of(b"".join([e.hashes for e in extents if e.audience & bit]))
+                self._pod, region, b"", filter_of(b"".join([e.hashes for e in nodes if e.subscribers & bit]))
             )
             for region, bit in self._bit.items()
         ]
 
 
 class FilterPod(Pod):
-    announcer_kind = _FilterAnnouncer
+    kv_publisher_kind = _FilterPublisher
 
-    def __init__(self, port: Port, charter: Charter) -> None:
-        super().__init__(port, charter)
-        assert isinstance(self.announcer, _FilterAnnouncer)
-        self.announcer.cache = self.hardware.memory.cache
-        self.announcer.statuses = port.rng.randrange(_STATUSES_PER_FILTER)  # So that pods take turns.
+    def __init__(self, io: NodeIO, config: ClusterConfig) -> None:
+        super().__init__(io, config)
+        assert isinstance(self.kv_publisher, _FilterPublisher)
+        self.kv_publisher.cache = self.hardware.memory.cache
+        self.kv_publisher.statuses = io.rng.randrange(_STATUSES_PER_FILTER)  # So that pods take turns.
 
 
-class BloomDirectory(Directory):
+class BloomIndex(PrefixIndex):
     def __init__(self, living: Container[int]) -> None:
         super().__init__(0)
         self._living = living
-        self._slices = np.zeros((_MOST_BITS, 0), np.uint8)
+        self._chunks = np.zeros((_MAX_BITS, 0), np.uint8)
         self._pods: list[int] = []  # For each column,
         self._filters: list[NDArray[np.uint8]] = []  # and what it holds, so that only changes are written.
 
     def note(self, pod: int, added: bytes, removed: bytes) -> None:
-        if not removed or _MOST_BITS // 8 % len(removed):
+        if not removed or _MAX_BITS // 8 % len(removed):
             return
         column = self._column_of(pod)
-        new = np.tile(np.frombuffer(removed, np.uint8), _MOST_BITS // 8 // len(removed))
+        new = np.tile(np.frombuffer(removed, np.uint8), _MAX_BITS // 8 // len(removed))
         changes, self._filters[column] = new ^ self._filters[column], new
         changed = np.flatnonzero(changes != 0)
         bits = np.flatnonzero(np.unpackbits(changes[changed]).view(np.bool_))
-        self._slices[changed[bits >> 3] * 8 + (bits & 7), column // 8] ^= np.uint8(128 >> column % 8)
+        self._chunks[changed[bits >> 3] * 8 + (bits & 7), column // 8] ^= np.uint8(128 >> column % 8)
 
     def forget(self, pod: int, keys: bytes) -> None:
         """Clears one bit of the first key, until the pod's next filter."""
         if pod in self._pods:
-            column, place = self._pods.index(pod), int(_places(keys[:8], _MOST_BITS)[0, 0])
-            self._slices[place, column // 8] &= np.uint8(255 - (128 >> column % 8))
+            column, place = self._pods.index(pod), int(_places(keys[:8], _MAX_BITS)[0, 0])
+            self._chunks[place, column // 8] &= np.uint8(255 - (128 >> column % 8))
             self._filters[column][place // 8] &= np.uint8(255 - (128 >> place % 8))
 
     def holders(self, hashes: bytes) -> dict[int, int]:
         """A false positive can only lengthen an unbroken run, so it seldom matters."""
-        has_block = np.bitwise_and.reduce(self._slices.take(_places(hashes, _MOST_BITS), axis=0), axis=1)
+        has_block = np.bitwise_and.reduce(self._chunks.take(_places(hashes, _MAX_BITS), axis=0), axis=1)
         blocks = np.unpackbits(np.bitwise_and.accumulate(has_block), axis=1).sum(axis=0)
         return {self._pods[column]: int(blocks[column]) for column in np.flatnonzero(blocks).tolist()}
 
@@ -100,7 +100,7 @@ class BloomDirectory(Directory):
                 self._pods[free] = pod
                 return free
             if len(self._pods) % 8 == 0:
-                self._slices = np.pad(self._slices, ((0, 0), (0, 1)))
+                self._chunks = np.pad(self._chunks, ((0, 0), (0, 1)))
             self._pods.append(pod)
-            self._filters.append(np.zeros(_MOST_BITS // 8, np.uint8))
+            self._filters.append(np.zeros(_MAX_BITS // 8, np.uint8))
         return self._pods.index(pod)

@@ -11,20 +11,20 @@ from zlib import crc32
 
 from msgspec.structs import replace
 
-from lanternfall.engine.kv_events import Announcer
+from lanternfall.engine.kv_events import KvEventPublisher
 from lanternfall.pod.agent import Pod
 from lanternfall.protocol.control_messages import KeyChanges
 from lanternfall.protocol.reference import mix
-from lanternfall.scheduler.cluster_state import FleetView
-from lanternfall.scheduler.cluster_state_directory import Directory
+from lanternfall.scheduler.cluster_state import ClusterState
+from lanternfall.scheduler.cluster_state_directory import PrefixIndex
 from lanternfall.scheduler.planner import JointPlanner
-from lanternfall.scheduler.stream_plan import Need, Plan
+from lanternfall.scheduler.stream_plan import Plan, RoutingRequest
 
 _HOT_SHARE = 0.5  # Of one pod's fair share of requests.
 _HALVE_AFTER = 20_000  # Requests.
 
 
-class _Mute(Announcer):
+class _Mute(KvEventPublisher):
     def take_changes(self) -> list[KeyChanges]:
         self._added.clear()
         self._removed.clear()
@@ -32,26 +32,26 @@ class _Mute(Announcer):
 
 
 class MutePod(Pod):
-    announcer_kind = _Mute
+    kv_publisher_kind = _Mute
 
 
-class Homes(Directory):
-    def __init__(self, view: FleetView) -> None:
+class Homes(PrefixIndex):
+    def __init__(self, cluster_state: ClusterState) -> None:
         super().__init__(0)
-        self._view = view
+        self._cluster_state = cluster_state
         self._uses: Counter[int] = Counter()
         self._requests = 0
 
     def holders(self, hashes: bytes) -> dict[int, int]:
-        keys, home = memoryview(hashes).cast("Q"), self._view.home
+        keys, local = memoryview(hashes).cast("Q"), self._cluster_state.local
         hot_blocks = self._count(keys)
         key, found = keys[min(hot_blocks, len(keys) - 1)], {}
-        for region in self._view.regions.values():
+        for region in self._cluster_state.regions.values():
             if region.pods:
                 pod = max(region.pods, key=lambda pod: mix(key ^ crc32(pod.name.encode())))
                 cold_blocks = len(keys) - hot_blocks
                 found[pod.number] = hot_blocks + (
-                    -(-cold_blocks // 2) if region is home else min(cold_blocks, 1)
+                    -(-cold_blocks // 2) if region is local else min(cold_blocks, 1)
                 )
         return found
 
@@ -61,7 +61,7 @@ class Homes(Directory):
         if self._requests > _HALVE_AFTER:
             self._requests //= 2
             self._uses = Counter({key: uses // 2 for key, uses in self._uses.items() if uses > 1})
-        hot_uses = max(self._requests * _HOT_SHARE / max(len(self._view.home.pods), 1), 10)
+        hot_uses = max(self._requests * _HOT_SHARE / max(len(self._cluster_state.local.pods), 1), 10)
         for blocks, key in enumerate(keys):
             self._uses[key] += 1
             if self._uses[key] < hot_uses:
@@ -70,13 +70,13 @@ class Homes(Directory):
 
 
 class HomePlanner(JointPlanner):
-    def __init__(self, view: FleetView, rng: Random) -> None:
-        super().__init__(view, rng)
-        view.directory = Homes(view)
+    def __init__(self, cluster_state: ClusterState, rng: Random) -> None:
+        super().__init__(cluster_state, rng)
+        cluster_state.prefix_index = Homes(cluster_state)
 
-    def plan(self, need: Need) -> Plan | None:
+    def plan(self, routing: RoutingRequest) -> Plan | None:
         """A home never gives a conversation up, since nobody would know where it had gone."""
-        plan = super().plan(need)
+        plan = super().plan(routing)
         return plan and dataclasses.replace(
-            plan, route=tuple(replace(leg, gives_up=False) for leg in plan.route), first_block=0
+            plan, route=tuple(replace(hop, gives_up=False) for hop in plan.route), first_block=0
         )

@@ -10,17 +10,17 @@ from operator import attrgetter
 from lanternfall.protocol.messages import Granted, Urgency
 from lanternfall.protocol.node import Node
 from lanternfall.runtime.cores import Cores
-from lanternfall.scheduler.cluster_state import PodView
-from lanternfall.scheduler.cluster_state_split import Duty
-from lanternfall.scheduler.dispatcher import Placer
+from lanternfall.scheduler.cluster_state import PodState
+from lanternfall.scheduler.cluster_state_split import CurrentRole
+from lanternfall.scheduler.dispatcher import Dispatcher
 from lanternfall.scheduler.planner import JointPlanner
 from lanternfall.scheduler.scheduler import Scheduler
-from lanternfall.scheduler.scoring_holdings import Holdings
+from lanternfall.scheduler.scoring_holdings import OverlapScores
 from lanternfall.scheduler.scoring_options import Option
-from lanternfall.scheduler.sequencer import Outlet
+from lanternfall.scheduler.sequencer import TokenSequencer
 from lanternfall.scheduler.stream import Stream
-from lanternfall.scheduler.stream_plan import Need, Plan, Planner
-from lanternfall.scheduler.stream_tally import Tally
+from lanternfall.scheduler.stream_plan import Plan, Planner, RoutingRequest
+from lanternfall.scheduler.stream_tally import SchedulerCounters
 
 _NEARLY_FREE_S = 0.3  # A server with no more work than this is about to be free.
 _MAX_HELD_S = 0.4  # A client that waits much longer for its `200` tries another scheduler.
@@ -31,10 +31,14 @@ _STEAL_INTERVAL_S = 0.1
 class _SharedQueuePlanner(JointPlanner):
     """Holds a long prefill at the scheduler, which plans it again and again, until some server is nearly free."""
 
-    def _choose(self, need: Need, held: Holdings, options: list[Option]) -> Plan | None:
+    def _choose(self, routing: RoutingRequest, overlap: OverlapScores, options: list[Option]) -> Plan | None:
         best = min(options, key=attrgetter("cost_usd"), default=None)
-        if best and need.urgency is Urgency.NEW and need.now_s - need.request.arrived_s < _MAX_HELD_S:
-            pod, has_slack = best.prefill.pod, need.budget_s - best.predicted_s > _MAX_HELD_S
+        if (
+            best
+            and routing.urgency is Urgency.NEW
+            and routing.now_s - routing.request.arrived_s < _MAX_HELD_S
+        ):
+            pod, has_slack = best.prefill.pod, routing.budget_s - best.predicted_s > _MAX_HELD_S
             if (
                 pod.is_server
                 and has_slack
@@ -42,63 +46,69 @@ class _SharedQueuePlanner(JointPlanner):
                 and pod.wait_s > _NEARLY_FREE_S
             ):
                 return None
-        return super()._choose(need, held, options)
+        return super()._choose(routing, overlap, options)
 
 
-class _StealingPlacer(Placer):
+class _StealingDispatcher(Dispatcher):
     """Offers a prefill that has not started to a server that has run out of work. The first grant then goes."""
 
-    def __init__(self, node: Node, planner: Planner, outlet: Outlet, tally: Tally) -> None:
-        super().__init__(node, planner, outlet, tally)
+    def __init__(
+        self, node: Node, planner: Planner, sequencer: TokenSequencer, counters: SchedulerCounters
+    ) -> None:
+        super().__init__(node, planner, sequencer, counters)
         self._queued: dict[Stream, tuple[float, float]] = {}  # When each should start, and when it is due.
-        self._thief: PodView | None = None
+        self._thief: PodState | None = None
         node.every(_STEAL_INTERVAL_S, self._steal)
 
     def _on_granted(self, sender: str, granted: Granted) -> None:
-        stream, pod = self._outlet.find(granted.attempt), self._view.pods.get(sender)
-        trial = stream and stream.trial
-        if stream and trial and trial.attempt == granted.attempt and not stream.accepted:
+        stream, pod = self._sequencer.find(granted.attempt), self._cluster_state.pods.get(sender)
+        pending = stream and stream.pending
+        if stream and pending and pending.attempt == granted.attempt and not stream.accepted:
             starts_s, work_s = (
-                self._port.now_s() + granted.ready_in_s - trial.plan.prefill_s,
-                trial.plan.prefill_s,
+                self._io.now_s() + granted.ready_in_s - pending.plan.prefill_s,
+                pending.plan.prefill_s,
             )
             if (
                 pod
-                and pod.region is self._view.home
+                and pod.region is self._cluster_state.local
                 and work_s > _WORTH_MOVING_S
-                and trial.urgency is Urgency.NEW
+                and pending.urgency is Urgency.NEW
             ):
-                self._queued[stream] = starts_s, trial.due_s
+                self._queued[stream] = starts_s, pending.due_s
         super()._on_granted(sender, granted)
 
     def _steal(self) -> None:
-        now_s = self._port.now_s()
+        now_s = self._io.now_s()
         self._queued = {s: terms for s, terms in self._queued.items() if terms[0] > now_s + _NEARLY_FREE_S}
-        idle = [pod for pod in self._view.home.light_pods if pod.duty is Duty.PREFILL and not pod.wait_s]
-        self._port.rng.shuffle(idle)
+        idle = [
+            pod
+            for pod in self._cluster_state.local.light_pods
+            if pod.current_role is CurrentRole.PREFILL and not pod.wait_s
+        ]
+        self._io.rng.shuffle(idle)
         latest_first = sorted(self._queued, key=lambda stream: -self._queued[stream][0])
         for pod, stream in zip(idle, latest_first, strict=False):
             self._thief = pod
             _, due_s = self._queued.pop(stream)
             if (
-                self._outlet.holds(stream)
+                self._sequencer.holds(stream)
                 and stream.live
-                and not stream.trial
-                and not self._outlet.position(stream)
+                and not stream.pending
+                and not self._sequencer.position(stream)
             ):
                 stream.avoid = set(stream.pods[1:2])  # Its blocks are announced, but have not been computed.
                 self._offer(stream, Urgency.NEW, due_s, now_s)
         self._thief = None
 
-    def _plan(self, stream: Stream, need: Need) -> Plan | None:
+    def _plan(self, stream: Stream, routing: RoutingRequest) -> Plan | None:
         if self._thief is None:
-            return super()._plan(stream, need)
+            return super()._plan(stream, routing)
         assert isinstance(self.planner, JointPlanner)
-        return self.planner.plan_on(need, [self._thief])
+        return self.planner.plan_on(routing, [self._thief])
 
 
 class _StealingScheduler(Scheduler):
-    placer_kind = _StealingPlacer
+    dispatcher_kind = _StealingDispatcher
 
 
 LATE_BINDING_POLICIES = {

@@ -5,49 +5,51 @@ from msgspec.structs import replace
 from lanternfall.pod.agent import Pod
 from lanternfall.pod.kv_replication_cache_handover import CacheHandover
 from lanternfall.protocol.control_messages import Load
-from lanternfall.protocol.messages import Leg
+from lanternfall.protocol.messages import Hop
 from lanternfall.runtime.cores import Cores
-from lanternfall.scheduler.dispatcher import Placer
+from lanternfall.scheduler.dispatcher import Dispatcher
 from lanternfall.scheduler.failover import PodHealth
-from lanternfall.scheduler.planner_backups import Backups
+from lanternfall.scheduler.planner_backups import ReplicaHolders
 from lanternfall.scheduler.scheduler import Scheduler
 from lanternfall.scheduler.stream_plan import Plan
 
 
-class NoBackups(Backups):
+class NoReplicaHolders(ReplicaHolders):
     def protect(self, plan: Plan, context_tokens: int) -> None:
         pass
 
 
-class PrefillCopy(Backups):
+class PrefillCopy(ReplicaHolders):
     """A context is never decoded where it was prefilled, so the prefill pod's copy outlives the decode pod."""
 
     def protect(self, plan: Plan, context_tokens: int) -> None:
         first = plan.route[0]
-        pod = self._view.pods[first.pod]
+        pod = self._cluster_state.pods[first.pod]
         others = [other for other in pod.region.light_decoders if other is not pod and other.usable]
         if first.computes and others and context_tokens >= self.min_tokens:
             decode = self._rng.choice(others)
             decode.add_stream(context_tokens)
-            plan.route = (Leg(decode.name, False), replace(first, layered=True), *plan.route[1:])
+            plan.route = (Hop(decode.name, False), replace(first, layered=True), *plan.route[1:])
 
 
-class _Trusting(PodHealth):
+class _TrustingScheduler(PodHealth):
     """Only a whole second of silence counts against a pod."""
 
     def on_status(self, load: Load) -> Load:
         return load
 
 
-def _scheduler(backups: type[Backups], min_tokens: int = 0, health: type[PodHealth] = PodHealth) -> Cores:
-    class OwnPlacer(Placer):
-        backups_kind = backups
+def _scheduler(
+    replica_holders: type[ReplicaHolders], min_tokens: int = 0, health: type[PodHealth] = PodHealth
+) -> Cores:
+    class OwnPlacer(Dispatcher):
+        replica_holders_kind = replica_holders
 
     class OwnScheduler(Scheduler):
-        placer_kind, pod_health_kind = OwnPlacer, health
+        dispatcher_kind, pod_health_kind = OwnPlacer, health
 
         def start(self) -> None:
-            self.placer.backups.min_tokens = min_tokens
+            self.dispatcher.replica_holders.min_tokens = min_tokens
             super().start()
 
     return Cores(scheduler=OwnScheduler)
@@ -64,10 +66,10 @@ class _ForgetfulPod(Pod):
 
 RECOVERY_POLICIES = {
     "no-cache-handover": Cores(pod=_ForgetfulPod),
-    "trusting": _scheduler(NoBackups, health=_Trusting),
-    "no-replicas": _scheduler(NoBackups),
-    "replicas-from-2k": _scheduler(Backups, 2000),
-    "replicas-from-8k": _scheduler(Backups, 8000),
+    "trusting": _scheduler(NoReplicaHolders, health=_TrustingScheduler),
+    "no-replicas": _scheduler(NoReplicaHolders),
+    "replicas-from-2k": _scheduler(ReplicaHolders, 2000),
+    "replicas-from-8k": _scheduler(ReplicaHolders, 8000),
     "prefill-copy": _scheduler(PrefillCopy),
     "prefill-copy-from-8k": _scheduler(PrefillCopy, 8000),
 }

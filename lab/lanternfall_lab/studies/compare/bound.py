@@ -19,7 +19,7 @@ from lanternfall_lab.options import Options, prepare
 from lanternfall_lab.score import BANDS, band_of
 from lanternfall_lab.studies.compare.ideal import Reuse, ideal_requests
 
-_MOST_ROUNDS = 4
+_MAX_ROUNDS = 4
 _CLOSE_ENOUGH = 0.03
 
 
@@ -36,7 +36,7 @@ class Bound(Struct, frozen=True):
 
 def goodput_bound(options: Options) -> Bound:
     """Hits depend on the load, so it is worked out again at the load that it gives, until that settles."""
-    for _ in range(_MOST_ROUNDS):
+    for _ in range(_MAX_ROUNDS):
         bound = bound_at(options)
         if abs(bound.pooled.load / options.load - 1) < _CLOSE_ENOUGH:
             break

@@ -8,13 +8,13 @@ from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 from matplotlib.ticker import PercentFormatter
 
-from lanternfall_lab.studies.compare.table import LANE_USES, Table
+from lanternfall_lab.studies.compare.table import LANE_USES, RaceTable
 
 _OURS, _BEST, _OTHER = "#d9480f", "#1971c2", "#adb5bd"
 _LANE_COLOURS = ("#2f9e44", "#f08c00", "#4263eb", "#e9ecef")
 
 
-def draw(table: Table) -> str:
+def draw(table: RaceTable) -> str:
     style = {"svg.fonttype": "none", "font.size": 9, "axes.spines.top": False, "axes.spines.right": False}
     with rc_context(style):  # type: ignore[arg-type]
         figure = Figure(figsize=(13, 1.2 + 0.32 * len(table.rows)), layout="constrained")
@@ -30,7 +30,7 @@ def draw(table: Table) -> str:
     return text.getvalue()[text.getvalue().index("<svg") :]
 
 
-def _draw_goodput(axes: Axes, table: Table) -> None:
+def _draw_goodput(axes: Axes, table: RaceTable) -> None:
     _bars(
         axes,
         table,
@@ -46,7 +46,7 @@ def _draw_goodput(axes: Axes, table: Table) -> None:
     axes.set_xlim(0, 1.05 * table.infinite_bound)
 
 
-def _draw_lanes(axes: Axes, table: Table) -> None:
+def _draw_lanes(axes: Axes, table: RaceTable) -> None:
     left = [0.0] * len(table.rows)
     for use, colour in zip(LANE_USES, _LANE_COLOURS, strict=True):
         shares = [row.lane_time[use] for row in table.rows]
@@ -59,7 +59,7 @@ def _draw_lanes(axes: Axes, table: Table) -> None:
     axes.xaxis.set_major_formatter(PercentFormatter(1))
 
 
-def _bars(axes: Axes, table: Table, values: Sequence[float | None], title: str) -> None:
+def _bars(axes: Axes, table: RaceTable, values: Sequence[float | None], title: str) -> None:
     colours = [
         _BEST if row.policy == table.best_baseline else _OTHER if row.is_baseline else _OURS
         for row in table.rows

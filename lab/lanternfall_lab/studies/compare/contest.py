@@ -18,10 +18,10 @@ from lanternfall_lab.options import Options
 from lanternfall_lab.policies import is_baseline
 from lanternfall_lab.report import write_file
 from lanternfall_lab.studies.compare.bound import Bound, goodput_bound
-from lanternfall_lab.studies.compare.probe import Probe, probe
+from lanternfall_lab.studies.compare.probe import LoadProbe, probe
 from lanternfall_lab.studies.compare.search import search
 
-Kept = TypeVar("Kept", Bound, Probe)
+Kept = TypeVar("Kept", Bound, LoadProbe)
 
 _FIRST_SHARE_OF_BOUND = 0.63
 
@@ -30,11 +30,11 @@ class Entry(Struct):
     """One policy on one case."""
 
     policy: str
-    searches: list[list[Probe]]  # For each seed.
-    at_best_baseline: list[Probe] = []
+    searches: list[list[LoadProbe]]  # For each seed.
+    at_best_baseline: list[LoadProbe] = []
 
     @property
-    def best_runs(self) -> list[Probe | None]:
+    def best_runs(self) -> list[LoadProbe | None]:
         """For each seed, the highest load held."""
         return [_highest_held(probes) for probes in self.searches]
 
@@ -66,7 +66,7 @@ class Contest:
         self,
         folder: Path,
         jobs: int,
-        on_run: Callable[[Probe], None],
+        on_run: Callable[[LoadProbe], None],
         rungs: int = 1,
         first_load: float | None = None,
     ) -> None:
@@ -92,8 +92,8 @@ class Contest:
         bounds = _side_by_side(partial(self._kept, pool, Bound, "bounds", goodput_bound), seeded)
 
         def enter(policy: str) -> Entry:
-            def find(first_load: float, options: Options) -> list[Probe]:
-                def run(load: float) -> Probe:
+            def find(first_load: float, options: Options) -> list[LoadProbe]:
+                def run(load: float) -> LoadProbe:
                     return self._probe(pool, replace(options, policy=policy, load=load))
 
                 return search(partial(_side_by_side, run), first_load, self._rungs)
@@ -113,18 +113,18 @@ class Contest:
             _side_by_side(meet, [e for e in race.entries if e is best or not is_baseline(e.policy)])
         return race
 
-    def _probe(self, pool: Executor, options: Options) -> Probe:
-        run = self._kept(pool, Probe, f"runs/{options.policy}", probe, options)
+    def _probe(self, pool: Executor, options: Options) -> LoadProbe:
+        run = self._kept(pool, LoadProbe, f"runs/{options.policy}", probe, options)
         self._on_run(run)
         return run
 
-    def _whole_probe(self, pool: Executor, options: Options) -> Probe:
+    def _whole_probe(self, pool: Executor, options: Options) -> LoadProbe:
         """Runs to the end even if the load is not held."""
         run = self._probe(pool, options)
         if run.result:
             return run
         return self._kept(
-            pool, Probe, f"runs/{options.policy}/whole", partial(probe, may_stop=False), options
+            pool, LoadProbe, f"runs/{options.policy}/whole", partial(probe, may_stop=False), options
         )
 
     def _kept(
@@ -158,5 +158,5 @@ def _side_by_side(call: Callable[[Item], Answer], items: Sequence[Item]) -> list
         threads.shutdown(wait=False)
 
 
-def _highest_held(probes: list[Probe]) -> Probe | None:
+def _highest_held(probes: list[LoadProbe]) -> LoadProbe | None:
     return max([run for run in probes if run.held], key=lambda run: run.options.load, default=None)

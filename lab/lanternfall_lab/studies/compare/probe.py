@@ -7,16 +7,16 @@ from msgspec import Struct
 
 from lanternfall_lab.limits import HELD_OVERALL
 from lanternfall_lab.options import Options, prepare
-from lanternfall_lab.score import Histogram, Result, Tally, Verdict, percentile, record
+from lanternfall_lab.score import Histogram, Result, ScoreCounters, Verdict, percentile, record
 from lanternfall_lab.sim.run import Simulation
 from lanternfall_lab.studies.compare.ideal import ideal_requests
 
 # Caches are cold at first, so only the last third of the warm-up can condemn a run, and only by this much.
 _HOPELESS_SHARE = 0.25
-_LEAST_EVIDENCE = 500  # Requests.
+_MIN_EVIDENCE = 500  # Requests.
 
 
-class Probe(Struct, frozen=True):
+class LoadProbe(Struct, frozen=True):
     options: Options
     missed_share: float  # Not good. For a run that was stopped, among the requests just before.
     cpu_s: float
@@ -29,7 +29,7 @@ class Probe(Struct, frozen=True):
         return self.result is not None and self.result.held
 
 
-class _Timing(Tally):
+class _Timing(ScoreCounters):
     ideal_s: dict[tuple[float, str], float] = {}  # noqa: RUF012 (a Struct copies its defaults)
     extra_ms: Histogram = {}  # noqa: RUF012
     missed: int = 0  # After the warm-up,
@@ -52,35 +52,35 @@ class _Hopeless(Exception):
         self.missed_share = missed_share
 
 
-def probe(options: Options, *, may_stop: bool = True) -> Probe:
+def probe(options: Options, *, may_stop: bool = True) -> LoadProbe:
     started_s, scenario, from_s = time.process_time(), prepare(options), options.measure_from_s
-    profile, tally, times_s, needed_s = scenario.fleet.default_profile, _Timing(from_s), [], 0.0
+    profile, counters, times_s, needed_s = scenario.fleet.default_profile, _Timing(from_s), [], 0.0
     for arrival, tokens, hit, _ in ideal_requests(scenario):
         times_s.append(arrival.at_s)
         if arrival.at_s >= from_s:
-            tally.ideal_s[arrival.at_s, arrival.region] = profile.prefill_s(tokens - hit, hit)
+            counters.ideal_s[arrival.at_s, arrival.region] = profile.prefill_s(tokens - hit, hit)
             needed_s += profile.work_s(tokens - hit, hit)
 
-    def watch(now_s: float, _: Tally) -> None:
+    def watch(now_s: float, _: ScoreCounters) -> None:
         def sent_since(since_s: float) -> int:
             return bisect(times_s, now_s) - bisect_left(times_s, since_s)
 
-        if tally.missed > (1 - HELD_OVERALL) * (len(times_s) - bisect_left(times_s, from_s)) + 1:
-            raise _Hopeless(tally.missed / max(sent_since(from_s), 1))
+        if counters.missed > (1 - HELD_OVERALL) * (len(times_s) - bisect_left(times_s, from_s)) + 1:
+            raise _Hopeless(counters.missed / max(sent_since(from_s), 1))
         sent = sent_since(from_s * 2 / 3)
-        if now_s < from_s and sent > _LEAST_EVIDENCE and tally.missed_warming > _HOPELESS_SHARE * sent:
-            raise _Hopeless(tally.missed_warming / sent)
+        if now_s < from_s and sent > _MIN_EVIDENCE and counters.missed_warming > _HOPELESS_SHARE * sent:
+            raise _Hopeless(counters.missed_warming / sent)
 
     try:
-        result = Simulation(options, scenario=scenario, tally=tally).run(watch if may_stop else None)
+        result = Simulation(options, scenario=scenario, counters=counters).run(watch if may_stop else None)
     except _Hopeless as stop:
-        return Probe(options, stop.missed_share, time.process_time() - started_s)
+        return LoadProbe(options, stop.missed_share, time.process_time() - started_s)
     lane_s = sum(region.pods for region in scenario.fleet.regions) * profile.lanes * result.seconds
-    return Probe(
+    return LoadProbe(
         options,
         1 - result.good / max(result.offered, 1),
         time.process_time() - started_s,
         result,
-        percentile(tally.extra_ms, 0.99),
+        percentile(counters.extra_ms, 0.99),
         needed_s / lane_s,
     )

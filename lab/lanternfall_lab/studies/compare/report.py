@@ -9,7 +9,7 @@ from jinja2 import Template
 from lanternfall_lab.report import write_file
 from lanternfall_lab.studies.compare.charts import draw
 from lanternfall_lab.studies.compare.contest import Race
-from lanternfall_lab.studies.compare.table import Table, table_of
+from lanternfall_lab.studies.compare.table import RaceTable, table_of
 
 _NOTES = (
     "All figures are simulated. The baselines are tuned re-implementations of published rules, on the same "
@@ -33,7 +33,7 @@ def write_report(races: Sequence[Race], folder: Path) -> str:
     return markdown
 
 
-def _markdown(table: Table) -> str:
+def _markdown(table: RaceTable) -> str:
     headings, *rows = table.cells()
     lines = [f"| {' | '.join(cells)} |" for cells in (headings, ["---"] + ["--:"] * len(headings[1:]), *rows)]
     return "\n".join([f"## {table.title}", "", f"{table.setting} {table.bounds}", "", *lines])

@@ -8,7 +8,7 @@ failed one.
 import math
 from collections.abc import Callable
 
-from lanternfall_lab.studies.compare.probe import Probe
+from lanternfall_lab.studies.compare.probe import LoadProbe
 
 _RUNG = 1.02
 _FULLEST = 0.93  # About the most lane time that a policy can use and still hold.
@@ -24,9 +24,11 @@ def rung_of(load: float) -> int:
     return round(math.log(load, _RUNG))
 
 
-def search(run: Callable[[list[float]], list[Probe]], first_load: float, width: int = 1) -> list[Probe]:
+def search(
+    run: Callable[[list[float]], list[LoadProbe]], first_load: float, width: int = 1
+) -> list[LoadProbe]:
     """Every run that it took, in order. Each round asks for up to `width` loads, to be run side by side."""
-    probes: dict[int, Probe] = {}
+    probes: dict[int, LoadProbe] = {}
     rungs = _around(rung_of(first_load), width)
     for rounds in range(_MAX_ROUNDS):
         rungs = [rung for rung in rungs if rung not in probes and load_of(rung) > _LOWEST * first_load]
@@ -53,7 +55,7 @@ def _around(rung: int, width: int) -> list[int]:
     return [rung + 2 * (n - width // 2) for n in range(width)]
 
 
-def _change(last: Probe) -> float:
+def _change(last: LoadProbe) -> float:
     """A guess at goodput, as a multiple of the last load."""
     if last.result and last.held:
         busy = max(1 - last.result.lane_time.get("idle", 0.0), 0.3)

@@ -38,7 +38,7 @@ _COLUMNS: list[tuple[str, Callable[[Row], float | None], str]] = [
 ]
 
 
-class Table(Struct, kw_only=True):
+class RaceTable(Struct, kw_only=True):
     title: str
     setting: str
     infinite_bound: float
@@ -66,14 +66,14 @@ class Table(Struct, kw_only=True):
         ]
 
 
-def table_of(race: Race) -> Table:
+def table_of(race: Race) -> RaceTable:
     case, best = race.case, race.best_baseline
     pooled = median(bound.pooled.requests_per_s for bound in race.bounds)
     rows = [_row(entry, best, pooled) for entry in race.entries]
     span = f"{case.seconds:g} s" if case.seconds else "the whole trace, sped up,"
     events = f"With the events of {Path(case.events).name}, which the bound ignores. " if case.events else ""
     shedding = f"Every policy may shed up to {100 * case.shed:g}% of requests. " if case.shed else ""
-    return Table(
+    return RaceTable(
         title=f"{Path(case.trace).name if case.trace else case.workload} on {case.fleet}",
         setting=f"Simulated at scale {case.scale:g}, for {span} after {case.measure_from_s:g} s of warm-up. "
         f"{events}{shedding}Seeds {', '.join(map(str, race.seeds))}.",

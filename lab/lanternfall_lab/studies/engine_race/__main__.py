@@ -109,7 +109,7 @@ def _take_turn(
         gc.enable()
         spent_s = _cpu_s(part_of_pid, engine_pids) - before_s
     _report(contender, stairs.scored(climb.tallies))
-    requests = sum(sum(tally.verdicts.values()) for tally in climb.tallies)
+    requests = sum(sum(counters.verdicts.values()) for counters in climb.tallies)
     print("  CPU ms/request:", ", ".join(f"{part} {1000 * s / requests:.1f}" for part, s in spent_s.items()))
     return climb
 

@@ -16,7 +16,7 @@ import aiohttp
 from lanternfall.config.fleet import Fleet
 from lanternfall_lab.limits import TPOT_LIMIT_S, ttft_limit_s
 from lanternfall_lab.loadgen.speech import Speech, template_frames
-from lanternfall_lab.score import Tally, Verdict, judge_timing, record
+from lanternfall_lab.score import ScoreCounters, Verdict, judge_timing, record
 from lanternfall_lab.studies.engine_race.traffic import Stairs, arrivals
 from lanternfall_lab.workloads.compose import Call
 
@@ -26,7 +26,7 @@ _HOPELESS_SHARE = 0.15  # Once this much of a step is not good, higher ones are 
 
 class Climb:
     def __init__(self, stairs: Stairs, fleet: Fleet, url: str, key: str) -> None:
-        self.tallies = [Tally(0.0) for _ in stairs.rates_per_s]
+        self.tallies = [ScoreCounters(0.0) for _ in stairs.rates_per_s]
         self.replies: dict[int, int] = {}  # A checksum of each that completed, by its request's number.
         self.worst_send_lag_s = 0.0
         self._stairs, self._fleet, self._url, self._key = stairs, fleet, url, key
@@ -60,7 +60,7 @@ class Climb:
     async def _ask(self, session: aiohttp.ClientSession, number: int, call: Call, due_s: float) -> None:
         simulated = b'"max_tokens":%d,"sim_output_tokens":%d' % (call.max_tokens, len(call.reply))
         real = b'"max_tokens":%d,"ignore_eos":true,"temperature":0' % len(call.reply)
-        body, tally = (
+        body, counters = (
             self._speech.body(call).replace(simulated, real),
             self.tallies[self._stairs.step_at(call.arrival.at_s)],
         )
@@ -84,19 +84,19 @@ class Climb:
                         cached_tokens = (usage.get("prompt_tokens_details") or {}).get("cached_tokens")
                         transport = response.headers.get("X-Lanternfall-Transport")
                         known_tokens = 0 if cached_tokens is None else call.prompt_tokens
-                        tally.count_plan(0.0, transport, None, known_tokens, cached_tokens or 0)
+                        counters.count_plan(0.0, transport, None, known_tokens, cached_tokens or 0)
         if len(tokens) == len(call.reply):
             self.replies[number] = crc32(repr(tokens).encode())
             limit_s = due_s + ttft_limit_s(self._fleet.default_profile, call.prompt_tokens)
-            verdict = _judge(deliveries, limit_s, tally)
+            verdict = _judge(deliveries, limit_s, counters)
         ttft_s = deliveries[0][0] - due_s if deliveries else None
-        tally.count(verdict, 0.0, call.arrival.region, call.prompt_tokens, ttft_s)
+        counters.count(verdict, 0.0, call.arrival.region, call.prompt_tokens, ttft_s)
 
 
-def _judge(deliveries: list[tuple[float, int]], limit_s: float, tally: Tally) -> Verdict:
+def _judge(deliveries: list[tuple[float, int]], limit_s: float, counters: ScoreCounters) -> Verdict:
     gaps_s = [later[0] - earlier[0] for earlier, later in pairwise(deliveries)]
     for gap_s in gaps_s:
-        record(tally.gap_ms, gap_s)
+        record(counters.gap_ms, gap_s)
     lates_s = [at_s - limit_s - position * TPOT_LIMIT_S for at_s, position in deliveries]
     return judge_timing(
         flex=False, first_late_s=lates_s[0], worst_late_s=max(lates_s), longest_gap_s=max(gaps_s, default=0.0)

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from lanternfall.config.fleet import Fleet
 from lanternfall_lab.limits import HELD_GAP_P99_MS, HELD_OVERALL
 from lanternfall_lab.options import Options, setting_of
-from lanternfall_lab.score import Books, Result, Tally, Verdict, score
+from lanternfall_lab.score import Books, Result, ScoreCounters, Verdict, score
 from lanternfall_lab.sim.run import Simulation
 from lanternfall_lab.workloads.chat import Mix, conversations
 from lanternfall_lab.workloads.peak import MEAN_REPLY_TOKENS, chat_mix
@@ -67,8 +67,10 @@ class Stairs(NamedTuple):
     def seconds(self) -> float:
         return self.step_s * len(self.rates_per_s)
 
-    def scored(self, tallies: list[Tally]) -> list[Result]:
-        return [score(tally, Books(), "live", self.step_s, 0) for tally in tallies[1:] if tally.cells]
+    def scored(self, tallies: list[ScoreCounters]) -> list[Result]:
+        return [
+            score(counters, Books(), "live", self.step_s, 0) for counters in tallies[1:] if counters.cells
+        ]
 
 
 def arrivals(stairs: Stairs, fleet: Fleet) -> Iterator[Arrival]:
@@ -118,9 +120,9 @@ def goodput_per_s(steps: list[Result]) -> float:
 
 def predict(stairs: Stairs, fleet: Fleet, policy: str = "lanternfall+noise") -> list[Result]:
     """With simulated servers of the same profile in place of the engines."""
-    tallies = [Tally(0.0) for _ in stairs.rates_per_s]
+    tallies = [ScoreCounters(0.0) for _ in stairs.rates_per_s]
 
-    class ByStep(Tally):
+    class ByStep(ScoreCounters):
         def count(
             self, verdict: Verdict, at_s: float, region: str, prompt_tokens: int, ttft_s: float | None
         ) -> None:
@@ -135,7 +137,7 @@ def predict(stairs: Stairs, fleet: Fleet, policy: str = "lanternfall+noise") -> 
     simulated = replace(fleet, regions=(region,), objectives=objectives)
     scenario = Scenario(simulated, stairs.seconds, lambda _: arrivals(stairs, fleet), tenants=(TENANT,))
     options = Options(warmup_s=0, seed=stairs.seed, policy=policy, shed=0)
-    Simulation(options, scenario=scenario, tally=ByStep(0.0)).run()
+    Simulation(options, scenario=scenario, counters=ByStep(0.0)).run()
     return stairs.scored(tallies)
 
 

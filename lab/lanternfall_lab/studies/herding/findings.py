@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from msgspec import Struct
 
 from lanternfall.config.fleet import BYTES_PER_S_PER_GBPS
-from lanternfall.protocol.control_messages_links import MOST_BACKLOG_S
+from lanternfall.protocol.control_messages_links import MAX_BACKLOG_S
 from lanternfall_lab.workloads.herding import FAST_GBPS, SENDER, SLOW_GBPS
 from lanternfall_lab.workloads.scenario import Scenario
 
@@ -29,7 +29,7 @@ class Story:
         self.plans.append((at_s, moved_tokens if crosses else 0))
 
 
-class Findings(Struct, kw_only=True):
+class HerdingFindings(Struct, kw_only=True):
     """`None` is never."""
 
     longest_wait_s: float | None
@@ -59,11 +59,11 @@ class Findings(Struct, kw_only=True):
         return [demand for demand, met in demands.items() if not met]
 
 
-def judge(scenario: Scenario, estimates: list[tuple[float, float]], stories: list[Story]) -> Findings:
+def judge(scenario: Scenario, estimates: list[tuple[float, float]], stories: list[Story]) -> HerdingFindings:
     """`estimates` are the gate's, in bytes a second, each with its time."""
     fall_s, recovery_s = (event.at_s for event in scenario.events[:2])
     token_bytes = scenario.fleet.default_profile.kv_bytes_per_token
-    slow_tokens = MOST_BACKLOG_S * SLOW_GBPS * BYTES_PER_S_PER_GBPS / token_bytes
+    slow_tokens = MAX_BACKLOG_S * SLOW_GBPS * BYTES_PER_S_PER_GBPS / token_bytes
     gbps = [(at_s, estimate / BYTES_PER_S_PER_GBPS) for at_s, estimate in estimates]
     large_at_s = [at_s for story in stories for at_s, tokens in story.plans if tokens > slow_tokens]
 
@@ -76,7 +76,7 @@ def judge(scenario: Scenario, estimates: list[tuple[float, float]], stories: lis
     accepted = [story for story in stories if story.plans]
     caught = [s for s in accepted if s.plans[0][1] and s.arrived_s < fall_s + 1 and s.first_token_s > fall_s]
     later = [story for story in stories if fall_s + 1 <= story.arrived_s < recovery_s]
-    return Findings(
+    return HerdingFindings(
         longest_wait_s=_finite(max(story.first_token_s - story.arrived_s for story in accepted)),
         gate_followed_s=first_after(fall_s, [at_s for at_s, rate in gbps if rate < _FOLLOWED_GBPS]),
         granted_on_old_estimate=sum(fall_s + 1 < at_s < recovery_s for at_s in large_at_s),

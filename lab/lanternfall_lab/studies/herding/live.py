@@ -16,18 +16,18 @@ from lanternfall_lab.loadgen.run import LiveRun
 from lanternfall_lab.loadgen.target import Target, own_cluster
 from lanternfall_lab.options import Options
 from lanternfall_lab.score import Result
-from lanternfall_lab.studies.herding.findings import SAMPLE_S, Findings, Story, judge
+from lanternfall_lab.studies.herding.findings import SAMPLE_S, HerdingFindings, Story, judge
 from lanternfall_lab.workloads.herding import FLEX_TENANT, RECEIVER, SENDER
 
 _GENERATOR_READY_S = 20.0
 
 
-def watch_live(options: Options) -> tuple[Result, Findings]:
+def watch_live(options: Options) -> tuple[Result, HerdingFindings]:
     with own_cluster(options) as target, TemporaryDirectory(prefix="lanternfall-herding-") as scratch:
         return asyncio.run(_watch(options, target, Path(scratch) / "history.jsonl"))
 
 
-async def _watch(options: Options, target: Target, history: Path) -> tuple[Result, Findings]:
+async def _watch(options: Options, target: Target, history: Path) -> tuple[Result, HerdingFindings]:
     start_s = time.time() + _GENERATOR_READY_S
     estimates: list[tuple[float, float]] = []
 

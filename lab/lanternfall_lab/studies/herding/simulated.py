@@ -3,13 +3,13 @@
 from lanternfall.link.gate import Gate
 from lanternfall_lab.options import Options
 from lanternfall_lab.score import COMPLETED, Result
-from lanternfall_lab.sim.api_server import Client
+from lanternfall_lab.sim.api_server import VirtualClient
 from lanternfall_lab.sim.run import READY_S, Simulation
-from lanternfall_lab.studies.herding.findings import SAMPLE_S, Findings, Story, judge
+from lanternfall_lab.studies.herding.findings import SAMPLE_S, HerdingFindings, Story, judge
 from lanternfall_lab.workloads.herding import SENDER
 
 
-def watch_simulated(options: Options) -> tuple[Result, Findings]:
+def watch_simulated(options: Options) -> tuple[Result, HerdingFindings]:
     simulation = Simulation(options)
     clock = simulation.cluster.clock
     estimates: list[tuple[float, float]] = []
@@ -21,7 +21,7 @@ def watch_simulated(options: Options) -> tuple[Result, Findings]:
             if isinstance(host.node, Gate) and host.me.region == SENDER:
                 estimates.extend((clock.now_s - READY_S, s.capacity_bytes_per_s) for s in host.node.states())
 
-    def on_judged(client: Client) -> None:
+    def on_judged(client: VirtualClient) -> None:
         verdict = client.verdict()
         story = Story(client.call.arrival.at_s, completed=verdict in COMPLETED, good=verdict == "good")
         for at_s, plan in client.plans:

@@ -14,7 +14,7 @@ import uvloop
 
 BUSY_SHARE = 0.7
 SETTLE_S, MEASURE_S = 50, 25
-_FIRST_PER_S, _MOST_PER_S = 200.0, 1000.0
+_FIRST_PER_S, _MAX_PER_S = 200.0, 1000.0
 _GAIN = 0.15  # Low, since half of a request's cost comes over the next 14 s.
 
 
@@ -54,7 +54,7 @@ async def _send(url: str, process: psutil.Process, requests: list[bytes]) -> dic
                 connections += 1
             idle.pop().write(next(turns))
         seconds.append((count, share := process.cpu_percent() / 100))
-        per_s = min(per_s * (BUSY_SHARE / max(share, 0.1)) ** _GAIN, _MOST_PER_S)
+        per_s = min(per_s * (BUSY_SHARE / max(share, 0.1)) ** _GAIN, _MAX_PER_S)
     sent, cpu_s = map(sum, zip(*seconds[SETTLE_S:], strict=True))
     return {
         "busy_share": cpu_s / MEASURE_S,

@@ -10,7 +10,7 @@ from bisect import bisect
 from random import Random
 from time import monotonic
 
-from lanternfall.client_failover import Patience
+from lanternfall.client_failover import ClientTimeouts
 from lanternfall.config.fleet import Fleet
 from lanternfall_lab.limits import HELD_OVERALL
 from lanternfall_lab.loadgen.clients import Client, Clients
@@ -28,7 +28,7 @@ from lanternfall_lab.workloads.shapes import LogNormal
 # Follow-ups lag behind new conversations, so a step's real rate is less than its load would give.
 STEPS = ((12, 0.3), (15, 0.3), *((10, load) for load in (0.5, 0.7, 0.9, 1.1, 1.25, 1.4, 1.55, 1.7)))
 _ENDS_S = [sum(seconds for seconds, _ in STEPS[: number + 1]) for number in range(len(STEPS))]
-_PATIENCE_S = 30.0  # Only our schedulers send keep-alives, so silence must not count against the others.
+_TIMEOUT_S = 30.0  # Only our schedulers send keep-alives, so silence must not count against the others.
 
 
 async def climb(stand: Stand, fleet: Fleet, seed: int) -> dict[str, float]:
@@ -56,7 +56,7 @@ async def climb(stand: Stand, fleet: Fleet, seed: int) -> dict[str, float]:
         None,
         Random(seed),
         ended.append,
-        Patience(_PATIENCE_S, _PATIENCE_S),
+        ClientTimeouts(_TIMEOUT_S, _TIMEOUT_S),
     )
     start_s, lag_s = monotonic(), 0.0
     meter = asyncio.create_task(_meter(stand))
@@ -69,7 +69,9 @@ async def climb(stand: Stand, fleet: Fleet, seed: int) -> dict[str, float]:
         await asyncio.sleep(0.1)
     for client in ended:
         judges[_step_at(client.call.arrival.at_s)].judge(client)
-    results = [score(j.tally, Books(), "live", step[0], 0) for j, step in zip(judges, STEPS, strict=True)][1:]
+    results = [score(j.counters, Books(), "live", step[0], 0) for j, step in zip(judges, STEPS, strict=True)][
+        1:
+    ]
     (cpu_s, rss_mb), effort, steady = await meter, judges[1].effort, results[0]
     return {
         "goodput": _highest_held(results),

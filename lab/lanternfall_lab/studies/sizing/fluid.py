@@ -17,9 +17,9 @@ from lanternfall.controller.forecast_capacity import pod_speed
 from lanternfall.protocol.control_messages_cloud import CLOUD_NODE, PodRole
 from lanternfall.protocol.control_messages_control import Demand, Drain, Prices, Usage, prefills_for_s
 from lanternfall.protocol.messages_base import Message
-from lanternfall.protocol.node import Charter, Node, Port, starting_nodes
+from lanternfall.protocol.node import ClusterConfig, Node, NodeIO, starting_nodes
 from lanternfall_lab.emulation.cloud import Cloud
-from lanternfall_lab.emulation.cloud_cloud_desk import CloudDesk
+from lanternfall_lab.emulation.cloud_cloud_desk import CloudApi
 from lanternfall_lab.sim.cluster import Build, VirtualCluster
 from lanternfall_lab.workloads.chat import Rates
 from lanternfall_lab.workloads.compose import STAND_IN
@@ -42,7 +42,7 @@ class Serving:
     usable: float = 0.99  # The share of lanes in use at which requests begin to miss,
     softness: float = 0.01  # and how gradually.
     forwarding_cost: float = 0.05  # Forwarding a share `s` adds this times `s**2 / 2` to a region's work.
-    least_forwarded: float = 0.06  # Requests follow their cache abroad, however much room they have at home.
+    min_forwarded: float = 0.06  # Requests follow their cache abroad, however much room they have at home.
     forwarding_misses: float = 0.0  # The share of the other forwarded requests that miss.
 
 
@@ -67,14 +67,14 @@ class Second:
 class _Reporter(Node):
     def report(self, message: Message) -> None:
         if self.members:
-            self.port.broadcast([f"controller-{n}" for n in range(self.charter.fleet.controllers)], message)
+            self.io.broadcast([f"controller-{n}" for n in range(self.config.fleet.controllers)], message)
 
 
 class FluidPod(_Reporter):
-    def __init__(self, port: Port, charter: Charter) -> None:
-        super().__init__(port, charter)
+    def __init__(self, io: NodeIO, config: ClusterConfig) -> None:
+        super().__init__(io, config)
         self.handlers = {Drain: self._on_drain}
-        self.role: PodRole = "prefill" if port.me.role == "prefill" else "decode"
+        self.role: PodRole = "prefill" if io.me.role == "prefill" else "decode"
         self.age_s = self._prefill_s = self._decode_s = 0.0
         self.draining_s: float | None = None
         self._next_role: PodRole | None = None
@@ -86,7 +86,7 @@ class FluidPod(_Reporter):
     def step(self, busy: float, decode_share: float) -> None:
         self.age_s += STEP_S
         if self.draining_s is None:
-            busy_s = STEP_S * busy * self.charter.fleet.profile_of(self.port.me.region, self.role).lanes
+            busy_s = STEP_S * busy * self.config.fleet.profile_of(self.io.me.region, self.role).lanes
             self._prefill_s += busy_s * (1 - decode_share)
             self._decode_s += busy_s * decode_share
         elif self._next_role and self.draining_s >= _DRAINING_S:
@@ -95,7 +95,7 @@ class FluidPod(_Reporter):
             self.draining_s += STEP_S
         draining, jobs = self.draining_s is not None, int((self.draining_s or 0) < _DRAINING_S)
         lane_s = self._prefill_s, self._decode_s
-        self.report(Usage(self.port.me.incarnation, self.role, draining, self.age_s, *lane_s, 0, jobs, 0, 0))
+        self.report(Usage(self.io.me.incarnation, self.role, draining, self.age_s, *lane_s, 0, jobs, 0, 0))
 
 
 @dataclass
@@ -109,8 +109,8 @@ class _Counts:
 
 
 class FluidScheduler(_Reporter):
-    def __init__(self, port: Port, charter: Charter) -> None:
-        super().__init__(port, charter)
+    def __init__(self, io: NodeIO, config: ClusterConfig) -> None:
+        super().__init__(io, config)
         self.handlers = {Prices: self._on_prices}
         self.prices = Prices(0, {})
         self._counts = _Counts()
@@ -128,7 +128,7 @@ class FluidScheduler(_Reporter):
         counts.prompt_tokens += offered * (1 - missed) * _PROMPT_TOKENS
         counts.cached_tokens += offered * (1 - missed) * _PROMPT_TOKENS * (1 - uncached)
         demand = Demand(
-            incarnation=self.port.me.incarnation,
+            incarnation=self.io.me.incarnation,
             uptime_s=counts.seconds,
             offered=int(counts.offered),
             refused=int(counts.refused),
@@ -155,7 +155,7 @@ class FluidFleet:
     launches: Counter[str] = field(default_factory=Counter)
 
     def __post_init__(self) -> None:
-        self.cluster = VirtualCluster(Charter(self.fleet, b"fluid", STAND_IN.alphabet), self.seed)
+        self.cluster = VirtualCluster(ClusterConfig(self.fleet, b"fluid", STAND_IN.alphabet), self.seed)
         self.cloud = Cloud(self.fleet, self, lambda: self.cluster.clock.now_s, Random(self.seed))
         self.pods: dict[str, FluidPod] = {}
         self._coldness = 1.0  # The share of the useful cache that is missing.
@@ -168,9 +168,7 @@ class FluidFleet:
             for r in self.fleet.regions
         }
         home = self.fleet.regions[0].name
-        self.cluster.add(
-            CLOUD_NODE, "world", home, lambda port, charter: CloudDesk(port, charter, self.cloud)
-        )
+        self.cluster.add(CLOUD_NODE, "world", home, lambda io, config: CloudApi(io, config, self.cloud))
         for name, role, region in starting_nodes(self.fleet):
             if role == "controller":
                 self.cluster.add(name, role, region, self.controller)
@@ -207,7 +205,7 @@ class FluidFleet:
         pods: dict[str, float] = dict.fromkeys(self._schedulers, 0.0)  # That serve, in standard pods.
         for pod in self.pods.values():
             if pod.draining_s is None:
-                pods[pod.port.me.region] += self._speeds[pod.port.me.region]
+                pods[pod.io.me.region] += self._speeds[pod.io.me.region]
         self._coldness *= math.exp(-STEP_S / model.warming_s)
         offered = {region: self.rates(region, clock.now_s) for region in self._schedulers}
         offered_per_s, usable_pods = sum(offered.values()), max(model.usable * sum(pods.values()), 1e-9)
@@ -231,15 +229,13 @@ class FluidFleet:
         scale = busy_pods / max(sum(loads.values()), 1e-9)
         busy = {r: min(scale * loads[r] / pods[r], 1.0) if pods[r] else 0.0 for r in pods}
         for pod in self.pods.values():
-            pod.step(busy[pod.port.me.region], model.decode_share)
+            pod.step(busy[pod.io.me.region], model.decode_share)
         good_per_s = 0.0
         for region, scheduler in self._schedulers.items():
             extra_prefill = (waste[region] + model.cold_work * self._coldness) / (1 - model.decode_share)
             uncached = min((1 - model.hit_ratio) * (1 + extra_prefill), 1.0)
             own_missed = missed + (1 - missed) * model.forwarding_misses * forwarded[region]
-            scheduler.step(
-                offered[region], own_missed, max(forwarded[region], model.least_forwarded), uncached
-            )
+            scheduler.step(offered[region], own_missed, max(forwarded[region], model.min_forwarded), uncached)
             good_per_s += offered[region] * (1 - own_missed)
         self.seconds += [Second(offered_per_s, good_per_s, busy_pods)] * STEP_S
 

@@ -8,13 +8,13 @@ from msgspec.structs import replace
 
 from lanternfall.config.fleet import Fleet
 from lanternfall.controller.controller import Controller
-from lanternfall.protocol.node import Charter, Port
+from lanternfall.protocol.node import ClusterConfig, NodeIO
 from lanternfall.runtime.cores import controller_for, parse_sizer, tuned
 from lanternfall_lab.emulation.cloud import Cloud
 from lanternfall_lab.emulation.events import MarketEvent
 from lanternfall_lab.limits import HELD_IN_EACH_PART, HELD_OVERALL
 from lanternfall_lab.options import Options, prepare, setting_of
-from lanternfall_lab.score import Result, Tally
+from lanternfall_lab.score import Result, ScoreCounters
 from lanternfall_lab.sim.cluster import Build
 from lanternfall_lab.sim.run import READY_S, Simulation
 from lanternfall_lab.sizers.foresight import SETTINGS, Foresight
@@ -67,11 +67,11 @@ def _controller(variant: str, options: Options, starts_s: float) -> Build:
     scenario, settings = prepare(options), SETTINGS | settings_of(variant)
     rates = _arriving(DEMAND_SHAPES[options.workload or "day"], setting_of(options, scenario.fleet))
 
-    def build(port: Port, charter: Charter) -> Controller:
-        fleet, tuning = tuned(charter.fleet, settings)
-        zero_s = port.now_s() + starts_s  # Each node's clock has an origin of its own.
-        sizer = Foresight(fleet, tuning, rates, scenario.events, lambda: max(port.now_s() - zero_s, 0.0))
-        return Controller(port, charter, sizer)
+    def build(io: NodeIO, config: ClusterConfig) -> Controller:
+        fleet, tuning = tuned(config.fleet, settings)
+        zero_s = io.now_s() + starts_s  # Each node's clock has an origin of its own.
+        sizer = Foresight(fleet, tuning, rates, scenario.events, lambda: max(io.now_s() - zero_s, 0.0))
+        return Controller(io, config, sizer)
 
     return build
 
@@ -82,7 +82,7 @@ def simulated_trial(variant: str, options: Options) -> Trial:
     samples: list[Sample] = []
     busy_s = 0.0
 
-    def sample(at_s: float, tally: Tally) -> None:
+    def sample(at_s: float, counters: ScoreCounters) -> None:
         nonlocal busy_s
         measured_s = int(at_s - options.measure_from_s)
         if measured_s % SAMPLE_S or at_s > simulation.scenario.duration_s:
@@ -92,7 +92,7 @@ def simulated_trial(variant: str, options: Options) -> Trial:
         now = Sample(
             _rented(fleet, world.cloud), (busy_s - before_s) / SAMPLE_S / fleet.default_profile.lanes
         )
-        _log.info("%s at %d s: %s, %s", variant, at_s, now, tally.verdicts)
+        _log.info("%s at %d s: %s, %s", variant, at_s, now, counters.verdicts)
         if measured_s > 0:
             samples.append(now)
 

@@ -21,7 +21,7 @@ from nats.errors import Error as NatsError
 
 from lanternfall.api.request_log.records import Record, find
 from lanternfall.config.fleet import Fleet
-from lanternfall.runtime.store import Connection, StoreAway
+from lanternfall.runtime.store import StoreAway, StoreConnection
 
 log = logging.getLogger(__name__)
 
@@ -69,7 +69,7 @@ class Confirmed(NamedTuple):
 
 
 class Archive:
-    def __init__(self, connection: Connection, fleet: Fleet) -> None:
+    def __init__(self, connection: StoreConnection, fleet: Fleet) -> None:
         self.connection, self._shards = connection, fleet.stores
         self._shard_bytes = RETAINED_BYTES_PER_POD * _pods(fleet) // fleet.stores
         self._reserved_shard_bytes = reserved_bytes(fleet) // fleet.stores

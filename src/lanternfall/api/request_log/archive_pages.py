@@ -41,7 +41,7 @@ class _Series:
 
 
 @dataclass(slots=True)
-class _Share:
+class _TenantShare:
     """One tenant's part of the reserve at this scheduler. What it has used drains away as its records expire."""
 
     size_bytes: float = 0.0
@@ -62,7 +62,7 @@ class Pages:
     def __init__(self, fleet: Fleet, archive: Archive | None = None) -> None:
         self._archive = archive
         self._common, self._reserved = _Series(range(RESERVED_PAGES.stop, 2**64)), _Series(RESERVED_PAGES)
-        self._shares: dict[str, _Share] = {}
+        self._shares: dict[str, _TenantShare] = {}
         self.reconfigure(fleet)
 
     @property
@@ -73,7 +73,7 @@ class Pages:
         schedulers = max(sum(region.schedulers for region in fleet.regions), 1)
         bytes_per_weight = reserved_bytes(fleet) / schedulers / sum(each.weight for each in fleet.tenants)
         self._burst_fraction = 1 / (8 * schedulers)
-        self._shares = {each.name: self._shares.get(each.name, _Share()) for each in fleet.tenants}
+        self._shares = {each.name: self._shares.get(each.name, _TenantShare()) for each in fleet.tenants}
         for tenant in fleet.tenants:
             self._shares[tenant.name].size_bytes = tenant.weight * bytes_per_weight
 

@@ -19,22 +19,22 @@ from typing import Any
 import msgspec
 
 from lanternfall.api.errors import ApiError
-from lanternfall.api.ids import Ticket
+from lanternfall.api.ids import RequestId
 from lanternfall.api.ids_clock import FleetClock
-from lanternfall.api.output import Streams
+from lanternfall.api.output import OutputProcessor
 from lanternfall.api.request_log.archive import RETENTION_S, Archive
 from lanternfall.api.request_log.records import (
     Record,
     all_have_ended,
     decisive,
     final_prefix,
+    final_record_for,
     pack,
     summarize,
     timeline,
     unpack,
-    verdict_on,
 )
-from lanternfall.api.request_log.writer_coverage import Census
+from lanternfall.api.request_log.writer_coverage import WatermarkReader
 from lanternfall.api.stream_shapes import usage
 from lanternfall.protocol.messages_outcomes import AskOutcome, TellOutcome
 from lanternfall.protocol.node import Node
@@ -74,7 +74,12 @@ class Question:
 
 class Reader:
     def __init__(
-        self, node: Node, archive: Archive, census: Census, streams: Streams, clock: FleetClock
+        self,
+        node: Node,
+        archive: Archive,
+        census: WatermarkReader,
+        streams: OutputProcessor,
+        clock: FleetClock,
     ) -> None:
         self._node, self._archive, self._census = node, archive, census
         self._streams, self._clock = streams, clock
@@ -82,94 +87,98 @@ class Reader:
         self._answering: set[asyncio.Task[None]] = set()
         node.handlers |= {AskOutcome: self._on_ask, TellOutcome: self._on_tell}
 
-    async def describe(self, ticket: Ticket, max_records: float = USUAL_RECORDS) -> dict[str, Any]:
+    async def describe(self, parsed_id: RequestId, max_records: float = USUAL_RECORDS) -> dict[str, Any]:
         """Raises `LongHistory`, having done little, if the answer needs more of the store's records than that."""
-        if self._clock.now_s() - ticket.arrived_ms / 1000 > RETENTION_S - 3600:
+        if self._clock.now_s() - parsed_id.arrived_ms / 1000 > RETENTION_S - 3600:
             raise replace(NOT_FOUND)
-        if _has_acceptance(prefix := final_prefix(self._archive.known(ticket.page, ticket.id, max_records))):
-            return _view(ticket, prefix, is_final=True)
+        if _has_acceptance(
+            prefix := final_prefix(self._archive.known(parsed_id.page, parsed_id.id, max_records))
+        ):
+            return _view(parsed_id, prefix, is_final=True)
         try:
             async with asyncio.timeout(2 * ASK_S + STORE_S):
-                return await self._settle(ticket, max_records)
+                return await self._settle(parsed_id, max_records)
         except (StoreAway, TimeoutError):
-            return await self._without_store(ticket)
+            return await self._without_store(parsed_id)
 
-    async def _settle(self, ticket: Ticket, max_records: float) -> dict[str, Any]:
-        stored = await self._archive.read(ticket.page, ticket.id, max_records=max_records)
+    async def _settle(self, parsed_id: RequestId, max_records: float) -> dict[str, Any]:
+        stored = await self._archive.read(parsed_id.page, parsed_id.id, max_records=max_records)
         prefix = final_prefix(stored)
         # A full store drops the oldest records first. What is left might add up to another answer than was given.
         is_headless = decisive(stored) and not _has_acceptance(prefix or stored)
-        if is_headless and await self._archive.may_have_discarded(ticket.page, ticket.arrived_ms / 1000):
+        if is_headless and await self._archive.may_have_discarded(
+            parsed_id.page, parsed_id.arrived_ms / 1000
+        ):
             raise replace(NOT_FOUND)
         if prefix:
-            return _view(ticket, prefix, is_final=True)
-        question = await self._ask(ticket)
+            return _view(parsed_id, prefix, is_final=True)
+        question = await self._ask(parsed_id)
         if question.silent and not question.records and not decisive(stored) and not all_have_ended(stored):
-            question = await self._ask(ticket)  # Its scheduler may just be slow.
+            question = await self._ask(parsed_id)  # Its scheduler may just be slow.
         told = question.records
         if outcome := decisive(stored + told):
-            return await self._finalize(ticket, told, outcome)
+            return await self._finalize(parsed_id, told, outcome)
         if _is_open(told):
-            return _view(ticket, stored + told)
+            return _view(parsed_id, stored + told)
         unaccounted_for, may_have_discarded = await asyncio.gather(
-            self._census.unaccounted_for(*_lifetime_ms(ticket)),
-            self._archive.may_have_discarded(ticket.page, ticket.arrived_ms / 1000),
+            self._census.unaccounted_for(*_lifetime_ms(parsed_id)),
+            self._archive.may_have_discarded(parsed_id.page, parsed_id.arrived_ms / 1000),
         )
         if may_have_discarded:
             if not stored and not told:
                 raise replace(NOT_FOUND)
-            return _unknown(ticket, stored + told, unaccounted_for - question.complete)
+            return _unknown(parsed_id, stored + told, unaccounted_for - question.complete)
         if not unaccounted_for:
             # The page is read again, since only what was stored before the coverage was read is sure to be there.
-            stored = await self._archive.read(ticket.page, ticket.id)
+            stored = await self._archive.read(parsed_id.page, parsed_id.id)
             if outcome := decisive(stored):
-                return await self._finalize(ticket, [], outcome)
+                return await self._finalize(parsed_id, [], outcome)
         doubted = unaccounted_for - question.complete
         if not doubted:  # Their word is only as good as the store's copy of what they wrote.
-            doubted = await self._census.with_lost_records(ticket.page, ticket.arrived_ms)
+            doubted = await self._census.with_lost_records(parsed_id.page, parsed_id.arrived_ms)
         if not (doubted or unaccounted_for) and all_have_ended(stored) and (outcome := summarize(stored)):
-            return await self._finalize(ticket, [], outcome)
+            return await self._finalize(parsed_id, [], outcome)
         if doubted or not all_have_ended(stored + told):
-            return _unknown(ticket, stored + told, doubted)
-        return _view(ticket, stored + told)
+            return _unknown(parsed_id, stored + told, doubted)
+        return _view(parsed_id, stored + told)
 
-    async def _finalize(self, ticket: Ticket, told: list[Record], outcome: Record) -> dict[str, Any]:
+    async def _finalize(self, parsed_id: RequestId, told: list[Record], outcome: Record) -> dict[str, Any]:
         news = [record for record in told if record.event != "progress"]
         news.sort(key=lambda record: decisive([record]) is not None)  # Nothing after the outcome would count.
-        packed = b"".join(map(pack, [*news, verdict_on(outcome)]))
-        sequence = await self._archive.append(ticket.page, packed)
-        if prefix := final_prefix(await self._archive.read(ticket.page, ticket.id, sequence)):
-            return _view(ticket, prefix, is_final=True)
+        packed = b"".join(map(pack, [*news, final_record_for(outcome)]))
+        sequence = await self._archive.append(parsed_id.page, packed)
+        if prefix := final_prefix(await self._archive.read(parsed_id.page, parsed_id.id, sequence)):
+            return _view(parsed_id, prefix, is_final=True)
         raise StoreAway  # It has lost the write already.
 
-    async def _without_store(self, ticket: Ticket) -> dict[str, Any]:
-        stored = self._archive.known(ticket.page, ticket.id)
+    async def _without_store(self, parsed_id: RequestId) -> dict[str, Any]:
+        stored = self._archive.known(parsed_id.page, parsed_id.id)
         if prefix := final_prefix(stored):
-            return _view(ticket, prefix, is_final=_has_acceptance(prefix))
-        question = await self._ask(ticket)
-        records = stored + (await self._ask(ticket, from_disks_of=question.knowing)).records
+            return _view(parsed_id, prefix, is_final=_has_acceptance(prefix))
+        question = await self._ask(parsed_id)
+        records = stored + (await self._ask(parsed_id, from_disks_of=question.knowing)).records
         if decisive(records) or _is_open(records):
-            return _view(ticket, records)
+            return _view(parsed_id, records)
         raise replace(
             _UNKNOWN
         )  # The store may hold a verdict, or a completion that schedulers have forgotten.
 
-    async def _ask(self, ticket: Ticket, from_disks_of: set[str] | None = None) -> Question:
+    async def _ask(self, parsed_id: RequestId, from_disks_of: set[str] | None = None) -> Question:
         """What the schedulers know of the request.
 
         With `from_disks_of`, only what this one and those have synced.
         """
-        port, number, from_disk = self._node.port, random.getrandbits(63), from_disks_of is not None
+        io, number, from_disk = self._node.io, random.getrandbits(63), from_disks_of is not None
         others = set(self._node.names_of("scheduler") if from_disks_of is None else from_disks_of)
-        others.discard(port.me.name)
-        ask = AskOutcome(number, ticket.id, from_disk, *_lifetime_ms(ticket))
+        others.discard(io.me.name)
+        ask = AskOutcome(number, parsed_id.id, from_disk, *_lifetime_ms(parsed_id))
         question = Question(set(others), [])
-        question.hear(port.me.name, await self._answer(ask))
+        question.hear(io.me.name, await self._answer(ask))
         if question.settled.is_set():
             return question
         self._questions[number] = question
         try:
-            port.broadcast(sorted(others), ask)
+            io.broadcast(sorted(others), ask)
             with suppress(TimeoutError):
                 await asyncio.wait_for(question.settled.wait(), SYNC_S if from_disk else ASK_S)
         finally:
@@ -177,19 +186,21 @@ class Reader:
         return question
 
     async def _answer(self, ask: AskOutcome) -> TellOutcome:
-        ledger = self._streams.ledger
-        packed = ledger.recall(ask.request_id) + b"".join(map(pack, self._streams.progress(ask.request_id)))
-        is_complete = ledger.recalls_all_unstored(ask.from_ms, ask.until_ms)
+        request_log = self._streams.request_log
+        packed = request_log.recall(ask.request_id) + b"".join(
+            map(pack, self._streams.progress(ask.request_id))
+        )
+        is_complete = request_log.recalls_all_unstored(ask.from_ms, ask.until_ms)
         if packed and ask.from_disk:
             try:
-                await ledger.spool.sync()
+                await request_log.wal.sync()
             except OSError:
                 return TellOutcome(ask.question, b"")
         return TellOutcome(ask.question, packed, is_complete=is_complete)
 
     def _on_ask(self, sender: str, ask: AskOutcome) -> None:
         async def answer() -> None:
-            self._node.port.send(sender, await self._answer(ask))
+            self._node.io.send(sender, await self._answer(ask))
 
         if len(self._answering) < 4096:
             task = asyncio.create_task(answer())
@@ -202,9 +213,9 @@ class Reader:
                 question.hear(sender, tell)
 
 
-def _lifetime_ms(ticket: Ticket) -> tuple[int, int]:
+def _lifetime_ms(parsed_id: RequestId) -> tuple[int, int]:
     """The time in which a scheduler might deliver any of the reply."""
-    return ticket.arrived_ms, ticket.deadline_ms + int(1000 * GRACE_S)
+    return parsed_id.arrived_ms, parsed_id.deadline_ms + int(1000 * GRACE_S)
 
 
 def _has_acceptance(records: list[Record]) -> bool:
@@ -215,9 +226,9 @@ def _is_open(records: list[Record]) -> bool:
     return any(record.event == "progress" for record in records)
 
 
-def _unknown(ticket: Ticket, records: list[Record], unaccounted_for: set[str]) -> dict[str, Any]:
+def _unknown(parsed_id: RequestId, records: list[Record], unaccounted_for: set[str]) -> dict[str, Any]:
     """What the records that were found say is shown apart, since it is only a lower bound."""
-    view = _view(ticket, records)
+    view = _view(parsed_id, records)
     last_known = {name: view[name] for name in ("status", "error", "usage")} if records else None
     doubts = {"last_known": last_known, "unaccounted_for": sorted(unaccounted_for)}
     return view | {"status": "unknown", "error": None, "usage": None} | doubts
@@ -236,9 +247,9 @@ def _plans(in_order: list[Record]) -> list[Placement]:
     return plans
 
 
-def _view(ticket: Ticket, records: list[Record], is_final: bool = False) -> dict[str, Any]:
-    outcome = summarize(records) or Record(ticket.id, ticket.page, "accepted", ticket.arrived_ms)
-    in_order = sorted(dict.fromkeys(records), key=lambda record: (record.leg, record.at_ms))
+def _view(parsed_id: RequestId, records: list[Record], is_final: bool = False) -> dict[str, Any]:
+    outcome = summarize(records) or Record(parsed_id.id, parsed_id.page, "accepted", parsed_id.arrived_ms)
+    in_order = sorted(dict.fromkeys(records), key=lambda record: (record.connection_number, record.at_ms))
     plans = _plans(in_order)
     plan = plans[-1] if plans else None
     hit_tokens = outcome.cached_tokens if len(plans) == 1 and _has_acceptance(records) else None
@@ -248,14 +259,14 @@ def _view(ticket: Ticket, records: list[Record], is_final: bool = False) -> dict
         plan = msgspec.structs.replace(plan, transport="unknown")
     outline = plan or next((record.inherited for record in reversed(in_order) if record.inherited), None)
     return {
-        "id": ticket.id,
+        "id": parsed_id.id,
         "object": "request",
         "status": outcome.status,
         "final": is_final,
         "finish_reason": outcome.reason if outcome.status == "completed" else None,
         "error": outcome.reason if outcome.status in ("failed", "cancelled") else None,
-        "created": ticket.arrived_ms // 1000,
-        "deadline": ticket.deadline_ms / 1000 if ticket.has_deadline else None,
+        "created": parsed_id.arrived_ms // 1000,
+        "deadline": parsed_id.deadline_ms / 1000 if parsed_id.has_deadline else None,
         "usage": usage(outcome.prompt_tokens, outcome.cached_tokens, outcome.completion_tokens),
         **{
             name: outline and getattr(outline, name)
@@ -263,5 +274,5 @@ def _view(ticket: Ticket, records: list[Record], is_final: bool = False) -> dict
         },
         "plan": plan,
         "earlier_plans": plans[:-1],
-        "timeline": [{"event": "arrived", "at": ticket.arrived_ms / 1000}, *timeline(records)],
+        "timeline": [{"event": "arrived", "at": parsed_id.arrived_ms / 1000}, *timeline(records)],
     }

@@ -40,7 +40,7 @@ class Record(Struct, frozen=True, array_like=True, gc=False):
     event: Event  # `progress` describes an open stream to a reader, and is never stored.
     at_ms: int
     scheduler: str = ""
-    leg: int = 0
+    connection_number: int = 0
     prompt_tokens: int = 0
     cached_tokens: int | None = None
     completion_tokens: int = 0  # From the start of the reply, so a resume counts nothing twice.
@@ -82,7 +82,7 @@ def all_have_ended(records: list[Record]) -> bool:
     """Whether the first connection, and every other that these records mention, has its ending among them."""
     endings = [record for record in records if record.event in ENDINGS]
     ended = {(record.scheduler, record.connection) for record in endings}
-    has_first = any(record.leg == 0 for record in endings)
+    has_first = any(record.connection_number == 0 for record in endings)
     return has_first and all((record.scheduler, record.connection) in ended for record in records)
 
 
@@ -100,13 +100,19 @@ def summarize(records: list[Record]) -> Record | None:
 
     def rank(record: Record) -> tuple[bool, bool, bool, int, int]:
         is_open = (record.scheduler, record.connection) not in ended
-        return is_open, record.event == "failed", record.event in ENDINGS, record.leg, record.at_ms
+        return (
+            is_open,
+            record.event == "failed",
+            record.event in ENDINGS,
+            record.connection_number,
+            record.at_ms,
+        )
 
     furthest = max(record.completion_tokens for record in records)
     return replace(max(records, key=rank), completion_tokens=furthest)
 
 
-def verdict_on(outcome: Record) -> Record:
+def final_record_for(outcome: Record) -> Record:
     return replace(outcome, event="verdict", verdict=outcome.status, placement=None)
 
 
@@ -165,12 +171,14 @@ def timeline(records: list[Record]) -> list[dict[str, Any]]:
         why = {"reason": record.reason} if record.reason and event != "first_token" else {}
         return {"event": event, "at": at_ms / 1000, "scheduler": record.scheduler, **pod, **why}
 
-    in_order = sorted(dict.fromkeys(records), key=lambda record: (record.leg, record.at_ms))
+    in_order = sorted(dict.fromkeys(records), key=lambda record: (record.connection_number, record.at_ms))
     shown = [r for r in in_order if r.event not in ("measured", "progress", "verdict")]
     steps = [step(record.event, record.at_ms, record) for record in shown]
     if first := next((record for record in in_order if record.first_token_ms), None):
         before = sum(
-            (r.leg, r.at_ms) <= (first.leg, first.first_token_ms) and not r.first_token_ms for r in shown
+            (r.connection_number, r.at_ms) <= (first.connection_number, first.first_token_ms)
+            and not r.first_token_ms
+            for r in shown
         )
         steps.insert(before, step("first_token", first.first_token_ms, replace(first, placement=None)))
     return steps

@@ -18,7 +18,7 @@ from lanternfall.api.request_log import writer_spool as spool
 from lanternfall.api.request_log.archive import Archive
 from lanternfall.api.request_log.archive_pages import Pages
 from lanternfall.api.request_log.records import Record, pack, split, unpack
-from lanternfall.api.request_log.writer_coverage import Reporter
+from lanternfall.api.request_log.writer_coverage import WatermarkReporter
 from lanternfall.protocol.node import Node
 from lanternfall.runtime.process_rest import rest
 from lanternfall.runtime.store import StoreAway
@@ -31,7 +31,7 @@ KEPT_REQUESTS = 100  # However old, for the dashboard's list.
 RECENT_S = 90.0  # Once the store has them, records are kept only in case it is about to go away.
 _MESSAGE_RECORDS = 1000
 _SEGMENT_BYTES = 1024 * 1024
-_MAX_UNSPOOLED = 100_000  # A minute's worth at full load.
+_MAX_UNLOGGED = 100_000  # A minute's worth at full load.
 _NOTHING = (0.0, b"")
 
 
@@ -39,37 +39,37 @@ class Writer:
     def __init__(
         self, node: Node, archive: Archive, clock: FleetClock, folder: Path, metrics: Metrics
     ) -> None:
-        self.spool = spool.Spool(folder)
-        self.pages = Pages(node.charter.fleet, archive)
+        self.wal = spool.WriteAheadLog(folder)
+        self.pages = Pages(node.config.fleet, archive)
         self._recent: OrderedDict[str, tuple[float, bytes]] = OrderedDict()  # By when last written.
         self._archive, self._metrics = archive, metrics
-        self._unspooled: list[bytes] = []  # What a full disk would not take.
+        self._unlogged: list[bytes] = []  # What a full disk would not take.
         self._caught_up_s = time.monotonic()  # The store has all that this process wrote before then.
         self._is_shipping = True  # The latest attempt did not fail.
         self._forgotten_s = 0.0  # When the newest record that `_recent` had no room for was written.
-        self.coverage = Reporter(node, archive, clock, lambda: self._caught_up_s)
-        archive.on_lost_writes = self.coverage.note_loss_at_any_time
+        self.watermark = WatermarkReporter(node, archive, clock, lambda: self._caught_up_s)
+        archive.on_lost_writes = self.watermark.note_loss_at_any_time
         metrics.store_writable = lambda: self.store_is_writable
-        metrics.unspooled_records = lambda: len(self._unspooled)
-        metrics.spooled_bytes = lambda: self.spool.size_bytes
-        for segment in list(self.spool.closed)[-32:]:
+        metrics.unspooled_records = lambda: len(self._unlogged)
+        metrics.wal_bytes = lambda: self.wal.size_bytes
+        for segment in list(self.wal.closed)[-32:]:
             for record in unpack(spool.read(segment)):
                 self._remember(record.id, pack(record))
 
     @property
     def store_is_writable(self) -> bool:
         """Coverage is written even when there is nothing to ship, but to another stream than the records."""
-        return self._archive.is_connected and self.coverage.is_reporting and self._is_shipping
+        return self._archive.is_connected and self.watermark.is_reporting and self._is_shipping
 
     def write(self, record: Record) -> None:
         packed = pack(record)
         self._remember(record.id, packed)
-        if not self.spool.append(packed):
-            if len(self._unspooled) < _MAX_UNSPOOLED:
-                self._unspooled.append(packed)
+        if not self.wal.append(packed):
+            if len(self._unlogged) < _MAX_UNLOGGED:
+                self._unlogged.append(packed)
             else:
                 self._metrics.dropped_records += 1
-                self.coverage.note_loss(since_s=time.monotonic())
+                self.watermark.note_loss(since_s=time.monotonic())
 
     def recall(self, request_id: str) -> bytes:
         """A recent request's records, for readers who ask before the store knows."""
@@ -77,7 +77,7 @@ class Writer:
 
     def recalls_all_unstored(self, from_ms: int, until_ms: int) -> bool:
         """Whether each record written between those times is in the store, or can be recalled."""
-        return self._forgotten_s < self._caught_up_s and not self.coverage.may_have_lost(from_ms, until_ms)
+        return self._forgotten_s < self._caught_up_s and not self.watermark.may_have_lost(from_ms, until_ms)
 
     def newest(self, requests: int) -> list[bytes]:
         return [packed for _, packed in islice(reversed(self._recent.values()), requests)]
@@ -97,7 +97,7 @@ class Writer:
             except StoreAway:
                 self._is_shipping = False
                 with suppress(OSError):
-                    await self._spool_again()
+                    await self._log_again()
             except OSError as error:
                 log.error("the ledger's spool cannot be used: %s", error)
             await rest(SHIP_S)
@@ -107,27 +107,27 @@ class Writer:
             await asyncio.sleep(SHIP_S)
             if time.monotonic() - self._caught_up_s > 1.5 * SHIP_S:
                 with suppress(OSError):  # Shipping reports it.
-                    if self.spool.current.size_bytes > _SEGMENT_BYTES:
-                        await self.spool.roll()
-                    await self.spool.sync()
+                    if self.wal.current.size_bytes > _SEGMENT_BYTES:
+                        await self.wal.roll()
+                    await self.wal.sync()
 
     async def close(self, within_s: float) -> None:
         with suppress(StoreAway, OSError):  # A timeout is one of those.
             async with asyncio.timeout(within_s):
                 await self._ship()
-                await self.coverage.report_stop()
+                await self.watermark.report_stop()
         with suppress(OSError):
-            await self.spool.sync()
-        self.spool.close()
+            await self.wal.sync()
+        self.wal.close()
 
     async def _ship(self) -> None:
         started_s = time.monotonic()
         await self._archive.verify()
-        if count := len(self._unspooled):
-            await self._publish(b"".join(self._unspooled))
-            del self._unspooled[:count]
+        if count := len(self._unlogged):
+            await self._publish(b"".join(self._unlogged))
+            del self._unlogged[:count]
         await self._ship_closed()  # First, so that an outage does not leave a file for each attempt.
-        await self.spool.roll()
+        await self.wal.roll()
         await self._ship_closed()
         self._caught_up_s = started_s
         while (
@@ -135,23 +135,23 @@ class Writer:
         ):
             self._recent.popitem(last=False)
 
-    async def _spool_again(self) -> None:
+    async def _log_again(self) -> None:
         """Moves records out of memory, if the disk has room again while the store is still away."""
-        if self.spool.is_torn:
-            await self.spool.roll()
-        spooled = sum(1 for _ in takewhile(self.spool.append, self._unspooled))
-        del self._unspooled[:spooled]
+        if self.wal.is_torn:
+            await self.wal.roll()
+        logged = sum(1 for _ in takewhile(self.wal.append, self._unlogged))
+        del self._unlogged[:logged]
 
     async def _ship_closed(self) -> None:
-        while self.spool.closed:
+        while self.wal.closed:
             if not self._archive.is_connected:  # Spares reading the file twice a second for a whole outage.
                 raise StoreAway
-            segment = self.spool.closed[0]
+            segment = self.wal.closed[0]
             packed = await asyncio.to_thread(spool.read, segment)
             if len(packed) < segment.size_bytes:  # The disk was wiped or replaced under this process.
-                self.coverage.note_loss(since_s=self._caught_up_s)
+                self.watermark.note_loss(since_s=self._caught_up_s)
             await self._publish(packed)
-            await self.spool.drop_oldest()
+            await self.wal.drop_oldest()
 
     async def _publish(self, packed: bytes) -> None:
         pages: dict[int, list[bytes]] = {}

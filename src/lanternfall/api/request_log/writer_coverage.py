@@ -25,7 +25,7 @@ from lanternfall.api.ids_clock import FleetClock
 from lanternfall.api.request_log.archive import RETENTION_S, Archive, Confirmed
 from lanternfall.protocol.node import Node, starting_nodes
 from lanternfall.runtime.process_rest import rest
-from lanternfall.runtime.store import Connection, StoreAway, Table
+from lanternfall.runtime.store import StoreAway, StoreConnection, Table
 
 REPORT_S = 2.0
 CACHED_S = 1.0  # An old entry is safe to use, since it only vouches for less.
@@ -33,7 +33,7 @@ _CLOCK_ERROR_MS = 250
 _MAX_GAPS = 64
 
 
-class Coverage(Struct, frozen=True, array_like=True):
+class Watermark(Struct, frozen=True, array_like=True):
     """Times are on the fleet's clock."""
 
     through_ms: int = 0
@@ -44,7 +44,7 @@ class Coverage(Struct, frozen=True, array_like=True):
     def has_gap(self, from_ms: int, until_ms: int) -> bool:
         return any(start <= until_ms and from_ms <= end + _CLOCK_ERROR_MS for start, end in self.gaps_ms)
 
-    def with_gap(self, from_ms: int, until_ms: int) -> "Coverage":
+    def with_gap(self, from_ms: int, until_ms: int) -> "Watermark":
         gaps: list[tuple[int, int]] = []
         for start, end in sorted([*self.gaps_ms, (from_ms, until_ms)]):
             if gaps and start <= gaps[-1][1]:
@@ -56,29 +56,29 @@ class Coverage(Struct, frozen=True, array_like=True):
         return replace(self, gaps_ms=tuple(gaps))
 
 
-_decode = msgspec.msgpack.Decoder(Coverage).decode
+_decode = msgspec.msgpack.Decoder(Watermark).decode
 
 
-def _table(connection: Connection) -> Table:
+def _table(connection: StoreConnection) -> Table:
     return Table(connection, "coverage")
 
 
 def fleet_schedulers(node: Node) -> set[str]:
     """Those that the fleet file names. They may start, and serve, while the store is away."""
-    return {name for name, role, _ in starting_nodes(node.charter.fleet) if role == "scheduler"}
+    return {name for name, role, _ in starting_nodes(node.config.fleet) if role == "scheduler"}
 
 
-class Reporter:
+class WatermarkReporter:
     """Keeps this scheduler's entry. Its own times are monotonic, until the moment that they are reported."""
 
     def __init__(
         self, node: Node, archive: Archive, clock: FleetClock, shipped_through_s: Callable[[], float]
     ) -> None:
-        self._name, self._table, self._clock = node.port.me.name, _table(archive.connection), clock
+        self._name, self._table, self._clock = node.io.me.name, _table(archive.connection), clock
         self._archive, self._shipped_through_s = archive, shipped_through_s
         self._is_added = self._name not in fleet_schedulers(node)
         self._started_s = time.monotonic()
-        self._reported: Coverage | None = None
+        self._reported: Watermark | None = None
         self._losses_s: list[tuple[float, float]] = []  # Not yet reported.
         self.is_reporting = False  # The store took the latest report.
 
@@ -92,7 +92,7 @@ class Reporter:
         self.note_loss(since_s=time.monotonic() - RETENTION_S)
 
     def may_have_lost(self, from_ms: int, until_ms: int) -> bool:
-        known = self._reported or Coverage().with_gap(0, self._fleet_ms(self._started_s))
+        known = self._reported or Watermark().with_gap(0, self._fleet_ms(self._started_s))
         return self._with_losses(known).has_gap(from_ms, until_ms)
 
     async def register(self) -> None:
@@ -125,48 +125,48 @@ class Reporter:
             await self._archive.inherit(stored.last_confirmed)
         losses_s = list(self._losses_s)
         if is_dated:
-            coverage = self._with_losses(self._continued(stored))
+            watermark = self._with_losses(self._continued(stored))
             last_confirmed = self._archive.last_confirmed
-            coverage = Coverage(self._fleet_ms(through_s), coverage.gaps_ms, has_stopped, last_confirmed)
+            watermark = Watermark(self._fleet_ms(through_s), watermark.gaps_ms, has_stopped, last_confirmed)
         else:  # A clock that nobody has checked must not vouch for any time.
-            coverage = replace(stored or Coverage(), has_stopped=False)
-        packed = msgspec.msgpack.encode(coverage)
+            watermark = replace(stored or Watermark(), has_stopped=False)
+        packed = msgspec.msgpack.encode(watermark)
         if not await self._table.put(self._name, packed, revision=entry.revision, keep_s=RETENTION_S):
             raise StoreAway  # An earlier report, which had timed out, has just arrived.
         self.is_reporting = True
         if is_dated:
-            self._reported = coverage
+            self._reported = watermark
             self._losses_s = [loss for loss in self._losses_s if loss not in losses_s]
 
-    def _continued(self, stored: Coverage | None) -> Coverage:
+    def _continued(self, stored: Watermark | None) -> Watermark:
         """The stored entry, with a gap for any time since that this process cannot vouch for."""
         if self._reported is None:
             if self._is_added and (stored is None or stored.has_stopped):
-                return stored or Coverage()  # It cannot have served since, or it would have registered.
-            stored = stored or Coverage()
+                return stored or Watermark()  # It cannot have served since, or it would have registered.
+            stored = stored or Watermark()
             return stored.with_gap(stored.through_ms, self._fleet_ms(self._started_s))
         if stored is None or stored.through_ms < self._reported.through_ms - _CLOCK_ERROR_MS:
             # The store has lost its disks, or was restored from a backup.
-            stored = stored or Coverage()
+            stored = stored or Watermark()
             return stored.with_gap(stored.through_ms, self._fleet_ms(time.monotonic()))
         return stored
 
-    def _with_losses(self, coverage: Coverage) -> Coverage:
+    def _with_losses(self, watermark: Watermark) -> Watermark:
         for from_s, until_s in self._losses_s:
-            coverage = coverage.with_gap(self._fleet_ms(from_s), self._fleet_ms(until_s))
-        return coverage
+            watermark = watermark.with_gap(self._fleet_ms(from_s), self._fleet_ms(until_s))
+        return watermark
 
     def _fleet_ms(self, monotonic_s: float) -> int:
         return int(1000 * (self._clock.now_s() - (time.monotonic() - monotonic_s)))
 
 
-class Census:
+class WatermarkReader:
     """Reads every scheduler's entry."""
 
     def __init__(self, node: Node, archive: Archive) -> None:
         self._node, self._archive, self._in_fleet = node, archive, fleet_schedulers(node)
         self._table = _table(archive.connection)
-        self._entries: dict[str, Coverage] = {}
+        self._entries: dict[str, Watermark] = {}
         self._unbacked: dict[int, set[str]] = {}  # By shard: whose entry names a message that is gone.
         self._read_s, self._reading = float("-inf"), asyncio.Lock()
 
@@ -175,7 +175,7 @@ class Census:
         await self._refresh()
 
         def vouches(name: str) -> bool:
-            entry = self._entries.get(name, Coverage())
+            entry = self._entries.get(name, Watermark())
             is_gone = entry.has_stopped and name not in self._in_fleet
             return (is_gone or entry.through_ms > until_ms) and not entry.has_gap(from_ms, until_ms)
 

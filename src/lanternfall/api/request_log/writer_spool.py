@@ -14,7 +14,7 @@ from pathlib import Path
 
 log = logging.getLogger(__name__)
 
-MAX_SPOOL_BYTES = 1024 * 1024 * 1024
+MAX_WAL_BYTES = 1024 * 1024 * 1024
 
 
 @dataclass(eq=False)
@@ -24,7 +24,7 @@ class Segment:
     synced_bytes: int = 0
 
 
-class Spool:
+class WriteAheadLog:
     def __init__(self, folder: Path) -> None:
         left_over = sorted(folder.glob("*.records"))
         self.closed = deque(Segment(path, path.stat().st_size) for path in left_over)  # Oldest first.
@@ -37,7 +37,7 @@ class Spool:
 
     def append(self, record: bytes) -> bool:
         """False if the disk, or the spool, is full."""
-        if self.is_torn or self.size_bytes > MAX_SPOOL_BYTES:
+        if self.is_torn or self.size_bytes > MAX_WAL_BYTES:
             return False
         try:
             self.is_torn = os.write(self._descriptor, record) < len(record)

@@ -35,7 +35,7 @@ _SNAPSHOT = struct.Struct("<QQI")  # Its term, its index, and the length of the 
 _STREAM_STATE = b"\x2a\x01"  # Then varints: the count of messages, their bytes, the first and the last.
 
 
-class Position(NamedTuple):
+class LogPosition(NamedTuple):
     """Of one replica in its Raft group. A greater one has everything confirmed that a lesser one has."""
 
     looks_whole: bool = False
@@ -69,7 +69,7 @@ def read_replicas(disk: Path) -> dict[str, Replica]:
     return {folder.name: _read_replica(folder) for folder in (disk / _STREAMS).glob("[!.]*")}
 
 
-def read_positions(disk: Path, replicas: dict[str, Replica]) -> dict[str, Position]:
+def read_positions(disk: Path, replicas: dict[str, Replica]) -> dict[str, LogPosition]:
     positions = {}
     for folder in (disk / _GROUPS).glob("*"):
         term, index, state = _read_snapshot(folder)
@@ -79,7 +79,7 @@ def read_positions(disk: Path, replicas: dict[str, Replica]) -> dict[str, Positi
         looks_whole = folder.name == META_GROUP
         if stream := _stream_of(folder):
             looks_whole = _looks_whole(replicas.get(stream, Replica()), state)
-        positions[folder.name] = Position(looks_whole, term, index) if index else Position()
+        positions[folder.name] = LogPosition(looks_whole, term, index) if index else LogPosition()
     return positions
 
 

@@ -29,7 +29,7 @@ from msgspec import Struct
 from nats.errors import Error as NatsError
 
 from lanternfall.cluster.store import disk
-from lanternfall.cluster.store.disk import META_GROUP, Position, Replica
+from lanternfall.cluster.store.disk import META_GROUP, LogPosition, Replica
 from lanternfall.cluster.store.disk_space import wait_for_room
 from lanternfall.cluster.store.rejoin_quorum import commit_to_all, others_have_any, read_lasting_keys
 from lanternfall.cluster.store.server import (
@@ -41,7 +41,7 @@ from lanternfall.cluster.store.server import (
 )
 from lanternfall.cluster.store.watchdog import watch_this_process
 from lanternfall.runtime.process_rest import rest
-from lanternfall.runtime.store import TIMEOUT_S, Connection, StoreAway
+from lanternfall.runtime.store import TIMEOUT_S, StoreAway, StoreConnection
 
 log = logging.getLogger(__name__)
 
@@ -51,19 +51,19 @@ _COMPARING_S = 15.0  # To read a peer's tables across a slow link.
 _FOUNDING_S = 45.0  # Ample for three nodes to share whatever streams are whole.
 
 
-class Standing(StrEnum):
+class DiskStatus(StrEnum):
     RUNNING = "running"
     OLD = "old"  # Or so it may be. Every disk with data starts as this.
     DAMAGED = "damaged"  # It lacks a message that the others have, or NATS cannot read it.
     BLANK = "blank"  # Or it was, and has not finished catching up.
 
 
-class Word(Struct):
+class PeerStatus(Struct):
     """What a node says of itself."""
 
-    standing: Standing
+    standing: DiskStatus
     rank: int = 0
-    positions: dict[str, Position] = {}  # By Raft group, as they were when it started.
+    positions: dict[str, LogPosition] = {}  # By Raft group, as they were when it started.
     has_compared: bool = False  # Its tables with its peers'. Until then its positions may fall.
     joined: set[str] = set()  # The groups in which it may already be voting.
     is_learning: bool = False  # A blank node, while its apprentice runs and so may vote.
@@ -72,34 +72,42 @@ class Word(Struct):
         return b"%s %s\r\n" % (self.standing.encode(), msgspec.json.encode(self))
 
     @staticmethod
-    def parse(line: bytes) -> "Word":
+    def parse(line: bytes) -> "PeerStatus":
         first, _, details = line.partition(b" ")
-        return Word(Standing.RUNNING) if first == b"INFO" else msgspec.json.decode(details, type=Word)
+        return (
+            PeerStatus(DiskStatus.RUNNING)
+            if first == b"INFO"
+            else msgspec.json.decode(details, type=PeerStatus)
+        )
 
     def doubt(self, groups: set[str]) -> None:
         for group in groups & self.positions.keys():
             self.positions[group] = self.positions[group]._replace(looks_whole=False)
 
-    def order_in(self, group: str) -> tuple[Position, Position, int]:
+    def order_in(self, group: str) -> tuple[LogPosition, LogPosition, int]:
         """Of two that have never seen a stream, the one that goes must be the one that can hear of it."""
-        return self.positions.get(group, Position()), self.positions.get(META_GROUP, Position()), self.rank
+        return (
+            self.positions.get(group, LogPosition()),
+            self.positions.get(META_GROUP, LogPosition()),
+            self.rank,
+        )
 
 
-def known_groups(*words: Word) -> set[str]:
+def known_groups(*words: PeerStatus) -> set[str]:
     return {group for word in words for group in word.positions}
 
 
-def groups_to_join(me: Word, peers: Sequence[Word]) -> set[str]:
+def groups_to_join(me: PeerStatus, peers: Sequence[PeerStatus]) -> set[str]:
     """Those in which the others cannot commit without this old node, and it leaves no later log outside."""
 
-    def is_out_and_behind(peer: Word, group: str) -> bool:
-        if peer.standing == Standing.OLD:
+    def is_out_and_behind(peer: PeerStatus, group: str) -> bool:
+        if peer.standing == DiskStatus.OLD:
             return group not in peer.joined and peer.order_in(group) < me.order_in(group)
-        return peer.standing != Standing.RUNNING
+        return peer.standing != DiskStatus.RUNNING
 
     if any(peer.is_learning for peer in peers):  # That one votes, and these two could elect each other.
         return set()
-    if not all(word.has_compared for word in (me, *peers) if word.standing == Standing.OLD):
+    if not all(word.has_compared for word in (me, *peers) if word.standing == DiskStatus.OLD):
         return set()
     return {
         group
@@ -108,14 +116,14 @@ def groups_to_join(me: Word, peers: Sequence[Word]) -> set[str]:
     }
 
 
-def may_learn_first(peers: Sequence[Word]) -> bool:
+def may_learn_first(peers: Sequence[PeerStatus]) -> bool:
     """Whether the others need this blank node before they can commit. Any disk with data goes before it."""
-    running = sum(peer.standing == Standing.RUNNING for peer in peers)
+    running = sum(peer.standing == DiskStatus.RUNNING for peer in peers)
     return 2 * running <= len(peers) and not _any_waits_with_data(peers)
 
 
-def _any_waits_with_data(peers: Sequence[Word]) -> bool:
-    return any(peer.standing in (Standing.OLD, Standing.DAMAGED) for peer in peers)
+def _any_waits_with_data(peers: Sequence[PeerStatus]) -> bool:
+    return any(peer.standing in (DiskStatus.OLD, DiskStatus.DAMAGED) for peer in peers)
 
 
 def become_store(site: StoreSite) -> NoReturn:
@@ -130,22 +138,22 @@ def become_store(site: StoreSite) -> NoReturn:
     become_server(site)
 
 
-async def examine(site: StoreSite) -> tuple[Word, dict[str, Replica]]:
+async def examine(site: StoreSite) -> tuple[PeerStatus, dict[str, Replica]]:
     if disk.is_sealed(site.disk):
         if disk.damage_note(site.disk).exists():
-            return Word(Standing.DAMAGED), {}
+            return PeerStatus(DiskStatus.DAMAGED), {}
         sizes = disk.closed_block_sizes(site.disk)
         disk.drop_indexes(site.disk)
         await verify_checksums(site)
         replicas = disk.read_replicas(site.disk)
-        me = Word(Standing.OLD, site.rank, disk.read_positions(site.disk, replicas))
+        me = PeerStatus(DiskStatus.OLD, site.rank, disk.read_positions(site.disk, replicas))
         me.doubt(disk.groups_of(site.disk, disk.streams_cut_short(sizes)))
-        if me.positions.get(META_GROUP, Position()).last_index:
+        if me.positions.get(META_GROUP, LogPosition()).last_index:
             return me, replicas
-    return Word(Standing.BLANK), {}
+    return PeerStatus(DiskStatus.BLANK), {}
 
 
-async def admit(site: StoreSite, me: Word, replicas: dict[str, Replica]) -> None:
+async def admit(site: StoreSite, me: PeerStatus, replicas: dict[str, Replica]) -> None:
     async def greet(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         # Python 3.11 logs an exception for each handler that is cancelled, as these are on admission.
         with closing(writer), suppress(OSError, asyncio.CancelledError):
@@ -155,12 +163,12 @@ async def admit(site: StoreSite, me: Word, replicas: dict[str, Replica]) -> None
                     writer.write(msgspec.json.encode({name: r.lasting_keys for name, r in replicas.items()}))
 
     async def earn() -> None:
-        if me.standing == Standing.OLD and not await _rejoin(site, me, replicas):
-            me.standing = Standing.DAMAGED
-        if me.standing == Standing.DAMAGED:
+        if me.standing == DiskStatus.OLD and not await _rejoin(site, me, replicas):
+            me.standing = DiskStatus.DAMAGED
+        if me.standing == DiskStatus.DAMAGED:
             await _discard(site)
-            me.standing = Standing.BLANK
-        while me.standing == Standing.BLANK:
+            me.standing = DiskStatus.BLANK
+        while me.standing == DiskStatus.BLANK:
             await _first_of(_commit_through_peers(site), until_needed())
             if await _catch_up(site, me):  # Until then, peers must not count on it for a majority.
                 return
@@ -179,7 +187,7 @@ async def admit(site: StoreSite, me: Word, replicas: dict[str, Replica]) -> None
     log.info("admitted")
 
 
-async def _rejoin(site: StoreSite, me: Word, replicas: dict[str, Replica]) -> bool:
+async def _rejoin(site: StoreSite, me: PeerStatus, replicas: dict[str, Replica]) -> bool:
     """Returns once the node may vote in every group, or with False if it turns out to have lost messages."""
     groups, is_whole = known_groups(me), True
     # NATS counts the vote of an empty log only when all agree, so it is harmless, and may be needed.
@@ -189,7 +197,7 @@ async def _rejoin(site: StoreSite, me: Word, replicas: dict[str, Replica]) -> bo
         while True:
             peers = await _ask_peers(site)
             all_answered = len(peers) == len(site.peers)
-            if all_answered and not me.has_compared and any(p.standing != Standing.RUNNING for p in peers):
+            if all_answered and not me.has_compared and any(p.standing != DiskStatus.RUNNING for p in peers):
                 await _compare_tables(site, me, replicas, peers)
             elif all_answered and (more := groups_to_join(me, peers) - me.joined):
                 groups.update(known_groups(*peers))
@@ -198,7 +206,7 @@ async def _rejoin(site: StoreSite, me: Word, replicas: dict[str, Replica]) -> bo
                 return
             await rest(_POLL_S)
 
-    async def commit_and_compare(connection: Connection) -> None:
+    async def commit_and_compare(connection: StoreConnection) -> None:
         nonlocal is_whole
         async with connection.kept():
             streams = await commit_to_all(connection)
@@ -217,12 +225,14 @@ async def _rejoin(site: StoreSite, me: Word, replicas: dict[str, Replica]) -> bo
     return is_whole
 
 
-async def _compare_tables(site: StoreSite, me: Word, replicas: dict[str, Replica], peers: list[Word]) -> None:
+async def _compare_tables(
+    site: StoreSite, me: PeerStatus, replicas: dict[str, Replica], peers: list[PeerStatus]
+) -> None:
     """A node that goes first has no leader to ask about its gaps, and in a table they prove nothing."""
     tables = {name: replica for name, replica in replicas.items() if replica.is_table}
 
     async def keys_of_running(address: str) -> dict[str, dict[str, int]]:
-        connection = Connection([address], site.secret, len(site.client_addresses), site.tls)
+        connection = StoreConnection([address], site.secret, len(site.client_addresses), site.tls)
         async with connection.kept():
             while not connection.is_up:
                 await rest(_POLL_S)
@@ -237,9 +247,9 @@ async def _compare_tables(site: StoreSite, me: Word, replicas: dict[str, Replica
 
     with suppress(OSError, NatsError, StoreAway, msgspec.DecodeError):
         for address, peer in zip(site.peers, peers, strict=True):
-            if tables and peer.standing in (Standing.RUNNING, Standing.OLD):
+            if tables and peer.standing in (DiskStatus.RUNNING, DiskStatus.OLD):
                 async with asyncio.timeout(_COMPARING_S):
-                    keys = await (keys_of_waiting if peer.standing == Standing.OLD else keys_of_running)(
+                    keys = await (keys_of_waiting if peer.standing == DiskStatus.OLD else keys_of_running)(
                         address
                     )
                 lacking = {name for name, table in tables.items() if table.lacks_any(keys.get(name, {}))}
@@ -252,16 +262,16 @@ async def _discard(site: StoreSite) -> None:
     log.error("this disk is damaged; it will be replaced by a copy of the others")
     while True:
         await _commit_through_peers(site)
-        if [peer.standing for peer in await _ask_peers(site)] == [Standing.RUNNING] * len(site.peers):
+        if [peer.standing for peer in await _ask_peers(site)] == [DiskStatus.RUNNING] * len(site.peers):
             return disk.set_aside(site.disk, "damaged")
         await rest(_POLL_S)
 
 
-async def _catch_up(site: StoreSite, me: Word) -> bool:
+async def _catch_up(site: StoreSite, me: PeerStatus) -> bool:
     """False if it had to stop, and must start again."""
 
-    def all_are_blank(peers: list[Word]) -> bool:
-        return [peer.standing for peer in peers] == [Standing.BLANK] * len(site.peers)
+    def all_are_blank(peers: list[PeerStatus]) -> bool:
+        return [peer.standing for peer in peers] == [DiskStatus.BLANK] * len(site.peers)
 
     async def learn(server: Apprentice) -> None:
         if not founds:
@@ -296,8 +306,8 @@ async def _catch_up(site: StoreSite, me: Word) -> bool:
     return ending == 0
 
 
-def _connection_to_peers(site: StoreSite) -> Connection:
-    return Connection(site.peers, site.secret, len(site.client_addresses), site.tls)
+def _connection_to_peers(site: StoreSite) -> StoreConnection:
+    return StoreConnection(site.peers, site.secret, len(site.client_addresses), site.tls)
 
 
 async def _commit_through_peers(site: StoreSite) -> None:
@@ -306,16 +316,16 @@ async def _commit_through_peers(site: StoreSite) -> None:
         await commit_to_all(connection)
 
 
-async def _ask_peers(site: StoreSite) -> list[Word]:
+async def _ask_peers(site: StoreSite) -> list[PeerStatus]:
     """Leaves out each that is down, frozen or cut off."""
 
-    async def ask(address: str) -> Word | None:
+    async def ask(address: str) -> PeerStatus | None:
         host, _, port = address.rpartition(":")
         with suppress(OSError, ValueError, msgspec.DecodeError):
             async with asyncio.timeout(TIMEOUT_S):
                 reader, writer = await asyncio.open_connection(host, port)
                 try:
-                    return Word.parse(await reader.readline())
+                    return PeerStatus.parse(await reader.readline())
                 finally:
                     writer.close()
         return None

@@ -15,7 +15,7 @@ from nats.errors import Error as NatsError
 
 from lanternfall.cluster.store.disk import key_digest
 from lanternfall.runtime.process_rest import rest
-from lanternfall.runtime.store import NO_MESSAGE, TIMEOUT_S, Connection, StoreAway
+from lanternfall.runtime.store import NO_MESSAGE, TIMEOUT_S, StoreAway, StoreConnection
 
 log = logging.getLogger(__name__)
 
@@ -25,7 +25,7 @@ _MAX_KEYS = 10_000  # Our largest table has one for each node.
 _PURGE_NOTHING = b'{"filter": "nothing", "seq": 2}'
 
 
-async def commit_to_all(connection: Connection) -> set[str]:
+async def commit_to_all(connection: StoreConnection) -> set[str]:
     """Returns the names of the streams, once each has confirmed a write that was sent during this call."""
     committed: set[str] = set()
 
@@ -42,7 +42,7 @@ async def commit_to_all(connection: Connection) -> set[str]:
         await asyncio.gather(*map(commit, left))
 
 
-async def others_have_any(connection: Connection, stream: str, gap: range) -> bool:
+async def others_have_any(connection: StoreConnection, stream: str, gap: range) -> bool:
     """Deletions are final, so a message that a node ahead of this one still has cannot have been deleted here."""
     query = msgspec.json.encode({"seq": gap.start, "next_by_subj": ">"})
     while True:
@@ -58,7 +58,7 @@ async def others_have_any(connection: Connection, stream: str, gap: range) -> bo
         await rest(_RETRY_S)
 
 
-async def read_lasting_keys(connection: Connection, table: str) -> dict[str, int]:
+async def read_lasting_keys(connection: StoreConnection, table: str) -> dict[str, int]:
     """As `Replica.lasting_keys`, from a server with no majority. One that has never had a leader gives none."""
     keys, query = {}, {"seq": 1, "next_by_subj": ">", "batch": _MAX_KEYS}
     async with connection.ask_for_batch(f"$JS.API.DIRECT.GET.{table}", query, TIMEOUT_S) as next_reply:
@@ -68,7 +68,7 @@ async def read_lasting_keys(connection: Connection, table: str) -> dict[str, int
     return keys
 
 
-async def _ask_leader(connection: Connection, subject: str, body: bytes) -> dict[str, Any]:
+async def _ask_leader(connection: StoreConnection, subject: str, body: bytes) -> dict[str, Any]:
     """Until it succeeds. Each server also publishes its answer as an advisory, and all of those are delivered."""
     answers = asyncio.Queue[dict[str, Any]]()
 

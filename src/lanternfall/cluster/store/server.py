@@ -21,7 +21,7 @@ from lanternfall.cluster.layout_setup import LOOPBACK
 from lanternfall.cluster.supervisor_children import die_with
 from lanternfall.config.fleet_errors import InputError
 from lanternfall.runtime.process_files import write_atomically
-from lanternfall.runtime.store import Connection
+from lanternfall.runtime.store import StoreConnection
 from lanternfall.runtime.tls import Tls
 from lanternfall.runtime.tls_keys import key_for
 
@@ -65,10 +65,10 @@ class Apprentice:
     address: str
     monitor_address: str
 
-    def connection(self) -> Connection:
+    def connection(self) -> StoreConnection:
         if tls := self.site.tls and Tls(self.site.tls.directory):
             tls.dialling.check_hostname = False  # The certificate need not name the loopback address.
-        return Connection([self.address], self.site.secret, len(self.site.client_addresses), tls)
+        return StoreConnection([self.address], self.site.secret, len(self.site.client_addresses), tls)
 
     async def until_caught_up(self) -> None:
         await self.until_healthy({})

@@ -9,14 +9,14 @@ from time import monotonic
 
 from prometheus_client import CollectorRegistry, Gauge, ProcessCollector
 
-from lanternfall.cluster.admin import AdminDoor
+from lanternfall.cluster.admin import AdminServer
 from lanternfall.cluster.layout import Spec
 from lanternfall.cluster.layout_setup import LOOPBACK, Setup
 from lanternfall.cluster.store.disk_space import MIN_FREE_BYTES
 from lanternfall.cluster.store.server import StoreSite
 from lanternfall.runtime.node import CONTROL_TABLE
 from lanternfall.runtime.process_rest import rest
-from lanternfall.runtime.store import Connection, StoreAway, Table
+from lanternfall.runtime.store import StoreAway, StoreConnection, Table
 from lanternfall.runtime.tls import Tls
 
 _PROBE_S, _REUSE_S = 3.0, 1.0
@@ -39,13 +39,13 @@ def store_site(setup: Setup, spec: Spec) -> StoreSite:
     )
 
 
-def store_door(setup: Setup, spec: Spec, pid: Callable[[], int]) -> AdminDoor:
+def store_admin(setup: Setup, spec: Spec, pid: Callable[[], int]) -> AdminServer:
     """The supervisor answers for a store: NATS's own monitor has no lock, and tells a great deal."""
     probe, registry = WriteProbe(setup, spec), CollectorRegistry()
     ProcessCollector(pid=pid, registry=registry)
     free = Gauge("lanternfall_store_disk_free_bytes", "On this store node's disk.", registry=registry)
     free.set_function(probe.free_bytes)
-    return AdminDoor(setup, probe.health, registry)
+    return AdminServer(setup, probe.health, registry)
 
 
 class WriteProbe:
@@ -59,7 +59,9 @@ class WriteProbe:
             tls.dialling.check_hostname = False  # The certificate need not name the loopback address.
         # An address, not a name: looking one up would start a thread, and the supervisor forks.
         host = LOOPBACK if setup.bind_host == "0.0.0.0" else setup.bind_host
-        self._connection = Connection([f"{host}:{spec.port}"], setup.secret, len(setup.layout.stores), tls)
+        self._connection = StoreConnection(
+            [f"{host}:{spec.port}"], setup.secret, len(setup.layout.stores), tls
+        )
         self._keeping: asyncio.Task[None] | None = None
 
     def free_bytes(self) -> int:

@@ -10,10 +10,10 @@ const TRANSPORTS = {
   stream: "The cache was moved while it was being computed",
 };
 
-export function drawFigures({ figures, history, ...picture }) {
+export function drawFigures({ figures, history, ...snapshot }) {
   const seconds = (ms) => duration(ms == null ? null : ms / 1000);
   const idle = !figures.offered_per_s && "No request in the last ten seconds";
-  const tiered = picture.regions.some((region) => region.pods.some((pod) => pod.host_fraction != null));
+  const tiered = snapshot.regions.some((region) => region.pods.some((pod) => pod.host_fraction != null));
   const tone = (figures.good_fraction ?? 1) < 0.99 ? "warn" : "good";
   draw("figures", [
     card("Goodput", number(figures.good_per_s), "requests/s",
@@ -24,15 +24,15 @@ export function drawFigures({ figures, history, ...picture }) {
       spark(history, "--blue", "ttft_p50_ms", "ttft_p99_ms")),
     card("Inter-token latency", seconds(figures.itl_p50_ms), "median",
       figures.itl_p50_ms == null ? "No reply ended in the last ten seconds"
-        : `p99 about ${seconds(figures.itl_p99_ms)} · objective ${seconds(picture.tpot_objective_ms)}`,
+        : `p99 about ${seconds(figures.itl_p99_ms)} · objective ${seconds(snapshot.tpot_objective_ms)}`,
       spark(history, "--blue", "itl_p50_ms", "itl_p99_ms")),
     card("Cache hit ratio", percent(figures.hit_ratio), "of prompt tokens",
       idle || html`${tiered && `${percent(figures.host_hit_ratio)} from host memory · `}
         ${percent(figures.forwarded_fraction)} of requests go to another region`,
       spark(history, "--violet", "hit_ratio", tiered && "host_hit_ratio")),
-    card("Cost", dollars(picture.usd_per_hour), "an hour",
-      html`${picture.usd_per_million_good != null && `${dollars(picture.usd_per_million_good)} per million good · `}
-        ${dollars(picture.spent_usd)} so far`,
+    card("Cost", dollars(snapshot.usd_per_hour), "an hour",
+      html`${snapshot.usd_per_million_good != null && `${dollars(snapshot.usd_per_million_good)} per million good · `}
+        ${dollars(snapshot.spent_usd)} so far`,
       spark(history, "--amber", "usd_per_hour")),
     mix(figures),
   ]);

@@ -1,4 +1,4 @@
-// Polls the picture, keeps what the operator has picked, and turns clicks into orders.
+// Polls the snapshot, keeps what the operator has picked, and turns clicks into orders.
 
 import { get, order, setKey, takeKeyFromLink, toast } from "./api.js";
 import { chat, converse, drawChat, markFault } from "./chat.js";
@@ -15,60 +15,60 @@ const MOST_NAMED_DOWN = 3;
 const LEAST_GOOD = 0.95;
 
 const picked = { pod: null, link: null, request: null };
-let picture = null;
-let switchedAtMs = -Infinity; // A picture asked for before then must not flip the traffic switch back.
+let snapshot = null;
+let switchedAtMs = -Infinity; // A snapshot asked for before then must not flip the traffic switch back.
 let settled = null; // The request whose story has been drawn, and can no longer change.
 
 function redraw() {
   drawChat();
-  if (!picture) return;
-  const { regions, figures, unlocked } = picture;
+  if (!snapshot) return;
+  const { regions, figures, unlocked } = snapshot;
   const pods = regions.flatMap((region) => region.pods);
-  draw("fleet", `${picture.fleet} fleet · ${count(regions.length, "region")} · ${count(pods.length, "pod")} ·
+  draw("fleet", `${snapshot.fleet} fleet · ${count(regions.length, "region")} · ${count(pods.length, "pod")} ·
     ${count(sum(regions.map((region) => region.schedulers)), "scheduler")}`);
-  drawHealth(picture, pods);
-  document.body.classList.toggle("real-links", !picture.is_emulated);
-  document.body.classList.toggle("real-engines", picture.has_real_engines);
-  byId("links-card").hidden = !picture.links.length;
+  drawHealth(snapshot, pods);
+  document.body.classList.toggle("real-links", !snapshot.is_emulated);
+  document.body.classList.toggle("real-engines", snapshot.has_real_engines);
+  byId("links-card").hidden = !snapshot.links.length;
   draw("origin", regions.map(({ name }) => html`<option value="${name}">from ${name}</option>`));
   for (const fieldset of document.querySelectorAll(".keyed")) fieldset.disabled = !unlocked;
   byId("unlock").hidden = unlocked;
-  byId("quiet").hidden = Boolean(picture.traffic || figures.offered_per_s || figures.streams || chat.id || !unlocked);
-  if (performance.now() > switchedAtMs + 3 * POLL_MS) byId("traffic").checked = picture.traffic;
-  drawFigures(picture);
-  drawPools(picture, picked.pod, chat.pod);
-  drawEngines(picture, picked.pod);
-  drawTenants(picture);
-  drawLinks(picture, picked.link);
-  drawController(picture);
+  byId("quiet").hidden = Boolean(snapshot.traffic || figures.offered_per_s || figures.streams || chat.id || !unlocked);
+  if (performance.now() > switchedAtMs + 3 * POLL_MS) byId("traffic").checked = snapshot.traffic;
+  drawFigures(snapshot);
+  drawPools(snapshot, picked.pod, chat.pod);
+  drawEngines(snapshot, picked.pod);
+  drawTenants(snapshot);
+  drawLinks(snapshot, picked.link);
+  drawController(snapshot);
   // The list holds still under the pointer, or nobody could hit a row of it.
-  if (!byId("requests").querySelector("tbody:hover")) drawRequests(picture, picked.request);
+  if (!byId("requests").querySelector("tbody:hover")) drawRequests(snapshot, picked.request);
 }
 
-function drawHealth(picture, pods) {
-  const down = [...new Set([...picture.down, ...pods.filter((pod) => pod.state === "silent").map((pod) => pod.name)])];
-  const cut = picture.links.filter((link) => link.estimated_gbps === 0).length;
+function drawHealth(snapshot, pods) {
+  const down = [...new Set([...snapshot.down, ...pods.filter((pod) => pod.state === "silent").map((pod) => pod.name)])];
+  const cut = snapshot.links.filter((link) => link.estimated_gbps === 0).length;
   const who = down.length > MOST_NAMED_DOWN ? count(down.length, "node") : down.join(", ");
   const failing = pods.filter((pod) => pod.state === "failing");
   const troubles = [
     down.length && `Not answering: ${who}`,
     failing.length && `Cannot serve: ${failing.length > MOST_NAMED_DOWN ? count(failing.length, "pod") : failing.map((pod) => pod.name).join(", ")}`,
     !pods.some(isServing) && "No pod is serving",
-    ...picture.storage_troubles,
-    ...picture.settings_troubles.slice(0, 1),
-    ...picture.provider_troubles,
+    ...snapshot.storage_troubles,
+    ...snapshot.settings_troubles.slice(0, 1),
+    ...snapshot.provider_troubles,
     cut && `${count(cut, "link")} cut`,
-    (picture.figures.good_fraction ?? 1) < LEAST_GOOD && "Requests are refused, late or unfinished",
+    (snapshot.figures.good_fraction ?? 1) < LEAST_GOOD && "Requests are refused, late or unfinished",
   ].filter(Boolean);
   draw("health", html`<span class="pill ${troubles.length ? "bad" : "good"}" title="${[...down, ...failing.map((pod) => `${pod.name}: ${pod.fault}`)].join("\n")}">
     ● ${troubles.join(" · ") || "Healthy"}</span>
-    ${picture.needs_restart.length > 0 && html`<span class="pill warn" title="${picture.needs_restart.join("\n")}">
-      ${count(picture.needs_restart.length, "node")} to restart for the published fleet</span>`}`);
+    ${snapshot.needs_restart.length > 0 && html`<span class="pill warn" title="${snapshot.needs_restart.join("\n")}">
+      ${count(snapshot.needs_restart.length, "node")} to restart for the published fleet</span>`}`);
 }
 
 async function refreshPicture() {
   try {
-    picture = await get("picture");
+    snapshot = await get("picture");
   } catch (error) {
     document.body.classList.add("stale");
     draw("health", html`<span class="pill ${error.status === 503 ? "warn" : "bad"}">● ${error.status ? error.message : "No answer from the dashboard's process"}</span>`);
@@ -145,7 +145,7 @@ const SUBMITS = {
     setKey(byId("key").value);
     byId("key").value = "";
     await refreshPicture();
-    if (!picture?.unlocked) toast("That is not this cluster's operator key.", "bad");
+    if (!snapshot?.unlocked) toast("That is not this cluster's operator key.", "bad");
   },
 };
 

@@ -10,7 +10,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from lanternfall.config.cost_model import Profile
-from lanternfall.protocol.node import Port
+from lanternfall.protocol.node import NodeIO
 
 
 @dataclass(slots=True, eq=False)
@@ -20,8 +20,8 @@ class Iteration:
 
 
 class Lanes:
-    def __init__(self, port: Port, profile: Profile) -> None:
-        self.port, self.profile = port, profile
+    def __init__(self, io: NodeIO, profile: Profile) -> None:
+        self.io, self.profile = io, profile
         self.streams = 0
         self.context_tokens = 0
         self.slowdown = 1.0
@@ -30,10 +30,10 @@ class Lanes:
         self._mixed: Iteration | None = None
         self._mixed_s = 0.0  # What the mixed prefill adds to each step that it spans.
         self._steps = 0.0
-        self._steps_at_s = self._stalled_until_s = port.now_s()
+        self._steps_at_s = self._stalled_until_s = io.now_s()
 
     def steps(self) -> float:
-        now_s, since_s = self.port.now_s(), max(self._steps_at_s, self._stalled_until_s)
+        now_s, since_s = self.io.now_s(), max(self._steps_at_s, self._stalled_until_s)
         if now_s > since_s:
             self._steps += (now_s - since_s) / self.step_s
         self._steps_at_s = now_s
@@ -71,17 +71,17 @@ class Lanes:
             self._mixed = iteration
         else:
             self._alone.append(iteration)
-        self.port.call_at(iteration.ends_s, self._finish, iteration, iteration.ends_s)
+        self.io.call_at(iteration.ends_s, self._finish, iteration, iteration.ends_s)
         self._retime()
         return iteration.ends_s
 
     def set_slowdown(self, factor: float) -> None:
         self.steps()
-        now_s = self.port.now_s()
+        now_s = self.io.now_s()
         for iteration in [*self._alone, self._mixed]:
             if iteration and iteration.ends_s > now_s:  # The others ended during a pause.
                 iteration.ends_s = now_s + (iteration.ends_s - now_s) * factor / self.slowdown
-                self.port.call_at(iteration.ends_s, self._finish, iteration, iteration.ends_s)
+                self.io.call_at(iteration.ends_s, self._finish, iteration, iteration.ends_s)
         self.slowdown = factor
         self._retime()
 

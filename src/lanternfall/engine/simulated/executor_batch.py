@@ -14,7 +14,7 @@ from lanternfall.protocol.request_arrays import grown
 from lanternfall.protocol.request_token_rows import AT_LENGTH, GOES_ON, STOPPED
 
 
-class Batch:
+class DecodeBatch:
     def __init__(self, alphabet: Tokens) -> None:
         self._alphabet = np.ascontiguousarray(alphabet, np.uint32)
         self._table = np.zeros((0, decoding.COLUMNS), np.int64)

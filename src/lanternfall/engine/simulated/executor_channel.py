@@ -9,7 +9,7 @@ from operator import attrgetter
 
 
 @dataclass(slots=True)
-class Channel:
+class CopyChannel:
     bytes_per_s: float
     free_s: float = 0.0
 
@@ -20,23 +20,23 @@ class Channel:
 
 
 @dataclass(slots=True)
-class Transfer:
+class Copy:
     ends_s: float  # It moves later whenever another transfer joins.
 
 
 @dataclass(slots=True)
-class SharedChannel:
+class SharedCopyChannel:
     bytes_per_s: float
-    transfers: list[Transfer] = field(default_factory=list)  # Soonest to end first.
+    transfers: list[Copy] = field(default_factory=list)  # Soonest to end first.
     busy_s: float = 0.0  # In all.
 
-    def carry(self, size_bytes: float, now_s: float) -> Transfer:
+    def carry(self, size_bytes: float, now_s: float) -> Copy:
         """Two transfers share the channel until the shorter is done, so each delays the other by that much."""
         own_s, others = (
             size_bytes / self.bytes_per_s,
             [each for each in self.transfers if each.ends_s > now_s],
         )
-        transfer, left_s, since_s = Transfer(now_s + own_s), 0.0, now_s
+        transfer, left_s, since_s = Copy(now_s + own_s), 0.0, now_s
         for index, other in enumerate(others):
             left_s += (other.ends_s - since_s) / (len(others) - index)
             since_s = other.ends_s

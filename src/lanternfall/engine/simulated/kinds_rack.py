@@ -6,26 +6,28 @@ learned. No stock engine can do these things, so nothing that the agent relies o
 
 from lanternfall.config.cost_model import Profile
 from lanternfall.engine.interface import Capabilities
-from lanternfall.engine.kv_events import Announcer
-from lanternfall.engine.simulated.engine import Context, SimulatedEngine
+from lanternfall.engine.kv_events import KvEventPublisher
+from lanternfall.engine.simulated.engine import SimulatedEngine, SimulatedSequence
 from lanternfall.engine.simulated.kinds_replicas import HostReplicas
-from lanternfall.engine.simulated.prefix_cache_retention import LearnedRetention, Lru
-from lanternfall.protocol.node import Charter, Port
+from lanternfall.engine.simulated.prefix_cache_retention import LearnedEviction, Lru
+from lanternfall.protocol.node import ClusterConfig, NodeIO
 
 
 class RackEngine(SimulatedEngine):
     capabilities = Capabilities(transfers=True, by_layer=True, exports_at_once=True)
-    retention_kind: type[Lru] = LearnedRetention
+    eviction_kind: type[Lru] = LearnedEviction
 
-    def __init__(self, port: Port, charter: Charter, profile: Profile, announcer: Announcer) -> None:
-        super().__init__(port, charter, profile, announcer)
+    def __init__(
+        self, io: NodeIO, config: ClusterConfig, profile: Profile, kv_publisher: KvEventPublisher
+    ) -> None:
+        super().__init__(io, config, profile, kv_publisher)
         self._replicas = self.replication = HostReplicas(self)
 
     def refit(self, profile: Profile) -> None:
         """The other role may have less host memory. A stream that runs on sends its replica again."""
-        for key in list(self._replicas.tips):
+        for key in list(self._replicas.last_nodes):
             self._replicas.release(key)
         super().refit(profile)
 
-    def disown(self, sequence: Context) -> None:
-        self.memory.cache.disown(sequence.hold.tip)
+    def disown(self, sequence: SimulatedSequence) -> None:
+        self.memory.cache.disown(sequence.allocation.last_node)

@@ -8,19 +8,19 @@ first. Making room may offload blocks to host memory, and the room cannot be fil
 from dataclasses import dataclass
 
 from lanternfall.config.cost_model import Profile
-from lanternfall.engine.kv_events import Announcer
-from lanternfall.engine.simulated.executor_channel import Channel
+from lanternfall.engine.kv_events import KvEventPublisher
+from lanternfall.engine.simulated.executor_channel import CopyChannel
 from lanternfall.engine.simulated.prefix_cache import PrefixCache
-from lanternfall.engine.simulated.prefix_cache_extent import Extent
+from lanternfall.engine.simulated.prefix_cache_extent import RadixNode
 from lanternfall.engine.simulated.prefix_cache_retention import Lru
 from lanternfall.protocol.request_blocks import BLOCK_TOKENS, HASH_BYTES, LAYER_GROUPS
 
 
 @dataclass(slots=True)
-class Hold:
+class Allocation:
     """One job's memory: a pinned prefix of the cache, and private blocks after it."""
 
-    tip: Extent
+    last_node: RadixNode
     reserved_blocks: int = 0
     first_layer_s: float = 0.0  # When the host link has loaded the first layer of the prefix,
     settled_s: float = 0.0  # and when it is done with all of this memory.
@@ -28,15 +28,15 @@ class Hold:
 
     @property
     def end_block(self) -> int:
-        return self.tip.end + self.reserved_blocks
+        return self.last_node.end + self.reserved_blocks
 
 
-class Memory:
-    def __init__(self, profile: Profile, retention: Lru, announcer: Announcer) -> None:
+class KvCacheManager:
+    def __init__(self, profile: Profile, eviction: Lru, kv_publisher: KvEventPublisher) -> None:
         self.block_bytes = profile.kv_bytes_per_token * BLOCK_TOKENS
         self.reserved_blocks = 0
-        self.cache = PrefixCache(retention, announcer)
-        self._retention, self._announcer = retention, announcer
+        self.cache = PrefixCache(eviction, kv_publisher)
+        self._eviction, self._kv_publisher = eviction, kv_publisher
         self._loading_until_s = 0.0
         self.refit(profile, 0.0)
 
@@ -44,92 +44,102 @@ class Memory:
     def held_fraction(self) -> float:
         return (self.cache.pinned_blocks + self.reserved_blocks) / max(self.capacity_blocks, 1)
 
-    def find(self, hashes: bytes, limit_blocks: int, now_s: float, *, is_hit: bool) -> tuple[Extent, int]:
+    def find(self, hashes: bytes, limit_blocks: int, now_s: float, *, is_hit: bool) -> tuple[RadixNode, int]:
         """Where the prefix ends in GPU memory, and for a hit, how many more blocks are in host memory."""
-        gpu_tip = tip = self.cache.match(hashes, limit_blocks, host=is_hit)
+        gpu_last_node = last_node = self.cache.match(hashes, limit_blocks, host=is_hit)
         if is_hit:
-            self._retention.on_hit(tip, now_s)
-        while gpu_tip.on_host and gpu_tip.parent:
-            gpu_tip = gpu_tip.parent
-        return gpu_tip, tip.end - gpu_tip.end
+            self._eviction.on_hit(last_node, now_s)
+        while gpu_last_node.on_host and gpu_last_node.parent:
+            gpu_last_node = gpu_last_node.parent
+        return gpu_last_node, last_node.end - gpu_last_node.end
 
-    def pin(self, tip: Extent, now_s: float) -> Hold:
+    def pin(self, last_node: RadixNode, now_s: float) -> Allocation:
         """Holds a prefix that is in GPU memory. It takes no new memory, so it cannot fail."""
-        self.cache.pin(tip)
-        hold = Hold(tip)
+        self.cache.pin(last_node)
+        allocation = Allocation(last_node)
         if now_s < self._loading_until_s:
-            hold.first_layer_s = hold.settled_s = max([each.loaded_s for each in tip.path()], default=0.0)
-        return hold
+            allocation.first_layer_s = allocation.settled_s = max(
+                [each.loaded_s for each in last_node.path()], default=0.0
+            )
+        return allocation
 
     def reserve_to(
-        self, hold: Hold, end_block: int, now_s: float, max_fraction: float = 1.0, load: bytes = b""
+        self,
+        allocation: Allocation,
+        end_block: int,
+        now_s: float,
+        max_fraction: float = 1.0,
+        load: bytes = b"",
     ) -> bool:
         """Grows a hold to that length, unless more than `max_fraction` of memory would then be held.
 
         `load` has the hashes of a prefix within that length, whose end is to come from host memory.
         """
-        cache, blocks = self.cache, end_block - hold.end_block
+        cache, blocks = self.cache, end_block - allocation.end_block
         if blocks <= 0:
             return True
         if cache.pinned_blocks + self.reserved_blocks + blocks > self.capacity_blocks * max_fraction:
             return False
         self.reserved_blocks += blocks
-        hold.reserved_blocks += blocks
+        allocation.reserved_blocks += blocks
         if load:  # Before making room, which could push those very blocks out of host memory.
-            self._load(hold, load, now_s)
+            self._load(allocation, load, now_s)
         if offloaded_blocks := cache.evict(cache.blocks + self.reserved_blocks - self.capacity_blocks, now_s):
             written_s = self.host_write.carry(offloaded_blocks * self.block_bytes, now_s)
-            hold.settled_s = max(hold.settled_s, written_s)
+            allocation.settled_s = max(allocation.settled_s, written_s)
         assert cache.blocks + self.reserved_blocks <= self.capacity_blocks
         return True
 
-    def commit(self, hold: Hold, hashes: bytes, rows: bytes, rows_from: int = 0) -> None:
+    def commit(self, allocation: Allocation, hashes: bytes, rows: bytes, rows_from: int = 0) -> None:
         """Turns reserved blocks into shared cache. The hold stays as long as it was."""
-        tip = self.cache.extend(hold.tip, hashes, rows, rows_from)
-        assert tip.end <= hold.end_block, "blocks were made without being reserved"
-        self._advance(hold, tip)
+        last_node = self.cache.extend(allocation.last_node, hashes, rows, rows_from)
+        assert last_node.end <= allocation.end_block, "blocks were made without being reserved"
+        self._advance(allocation, last_node)
 
-    def catch_up(self, hold: Hold, hashes: bytes, limit_blocks: int) -> None:
+    def catch_up(self, allocation: Allocation, hashes: bytes, limit_blocks: int) -> None:
         """Takes in blocks that other jobs have cached since the hold was made."""
-        self._advance(hold, self.cache.advance(hold.tip, hashes, limit_blocks, host=False))
+        self._advance(allocation, self.cache.advance(allocation.last_node, hashes, limit_blocks, host=False))
 
-    def keep(self, hold: Hold, audience: int, now_s: float) -> None:
+    def keep(self, allocation: Allocation, subscribers: int, now_s: float) -> None:
         """Makes this pod the place to find the hold's prefix."""
-        for extent in reversed(hold.tip.path()):
-            if not extent.kept:
-                extent.kept = True
-                self._retention.on_kept(extent)
-            self._announcer.announce(extent, audience, now_s)
+        for node in reversed(allocation.last_node.path()):
+            if not node.kept:
+                node.kept = True
+                self._eviction.on_kept(node)
+            self._kv_publisher.announce(node, subscribers, now_s)
 
-    def release(self, hold: Hold, now_s: float) -> None:
-        self.reserved_blocks -= hold.reserved_blocks
-        self.cache.unpin(hold.tip, now_s, offloads=hold.offloads)
-        hold.tip, hold.reserved_blocks = self.cache.root, 0
+    def release(self, allocation: Allocation, now_s: float) -> None:
+        self.reserved_blocks -= allocation.reserved_blocks
+        self.cache.unpin(allocation.last_node, now_s, offloads=allocation.offloads)
+        allocation.last_node, allocation.reserved_blocks = self.cache.root, 0
 
     def refit(self, profile: Profile, now_s: float) -> None:
         """For a pod that holds nothing but cache."""
         cache = self.cache
         self.capacity_blocks = profile.memory_bytes // self.block_bytes
         cache.host_capacity_blocks = profile.host_memory_bytes // self.block_bytes
-        self._host_read = Channel(profile.host_read_bytes_per_s)
-        self.host_write = Channel(profile.host_write_bytes_per_s)
+        self._host_read = CopyChannel(profile.host_read_bytes_per_s)
+        self.host_write = CopyChannel(profile.host_write_bytes_per_s)
         self._host_load_s = profile.host_load_ms / 1000
         cache.evict(cache.blocks - self.capacity_blocks, now_s)
         cache.evict_from_host(cache.host_blocks - cache.host_capacity_blocks, now_s)
 
-    def _load(self, hold: Hold, hashes: bytes, now_s: float) -> None:
-        first = hold.tip
-        self._advance(hold, self.cache.advance(first, hashes, len(hashes) // HASH_BYTES, host=True))
-        size_bytes = (hold.tip.end - first.end) * self.block_bytes
+    def _load(self, allocation: Allocation, hashes: bytes, now_s: float) -> None:
+        first = allocation.last_node
+        self._advance(allocation, self.cache.advance(first, hashes, len(hashes) // HASH_BYTES, host=True))
+        size_bytes = (allocation.last_node.end - first.end) * self.block_bytes
         loaded_s = self._loading_until_s = self._host_read.carry(size_bytes, now_s) + self._host_load_s
         later_layers_s = size_bytes / self._host_read.bytes_per_s * (1 - 1 / LAYER_GROUPS)
-        hold.first_layer_s = max(hold.first_layer_s, loaded_s - later_layers_s)
-        hold.settled_s = max(hold.settled_s, loaded_s)
-        extent = hold.tip
-        while extent is not first and extent.parent:
-            extent.loaded_s, extent = loaded_s, extent.parent
+        allocation.first_layer_s = max(allocation.first_layer_s, loaded_s - later_layers_s)
+        allocation.settled_s = max(allocation.settled_s, loaded_s)
+        node = allocation.last_node
+        while node is not first and node.parent:
+            node.loaded_s, node = loaded_s, node.parent
 
-    def _advance(self, hold: Hold, tip: Extent) -> None:
-        freed_blocks = min(tip.end - hold.tip.end, hold.reserved_blocks)
+    def _advance(self, allocation: Allocation, last_node: RadixNode) -> None:
+        freed_blocks = min(last_node.end - allocation.last_node.end, allocation.reserved_blocks)
         self.reserved_blocks -= freed_blocks
-        hold.tip, hold.reserved_blocks = tip, hold.reserved_blocks - freed_blocks
+        allocation.last_node, allocation.reserved_blocks = (
+            last_node,
+            allocation.reserved_blocks - freed_blocks,
+        )

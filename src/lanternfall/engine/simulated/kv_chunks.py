@@ -9,51 +9,53 @@ from zlib import crc32
 import numpy as np
 
 from lanternfall.engine.interface import ALL_LAYERS
-from lanternfall.engine.simulated.executor_channel import Transfer
+from lanternfall.engine.simulated.executor_channel import Copy
 from lanternfall.engine.simulated.kv_chunks_shares import ROW_BYTES, ROW_WORDS, as_table
-from lanternfall.protocol.messages import Piece
+from lanternfall.protocol.messages import KvChunk
 from lanternfall.protocol.request_blocks import HASH_BYTES, LAYER_GROUPS
 
 _LAYER_BYTES = 16  # A piece of one layer group holds, for each block, the state before it and one share.
 
 
-def cut(rows: bytes, hashes: bytes, first_block: int, layer_group: int = ALL_LAYERS) -> Piece:
+def cut(rows: bytes, hashes: bytes, first_block: int, layer_group: int = ALL_LAYERS) -> KvChunk:
     """`rows` are those of the blocks from `first_block` on."""
     data = rows if layer_group == ALL_LAYERS else as_table(rows)[:, [0, 1 + layer_group]].tobytes()
-    return Piece(first_block, layer_group, data, _seal(hashes, first_block, layer_group, data))
+    return KvChunk(first_block, layer_group, data, _checksum(hashes, first_block, layer_group, data))
 
 
 def blocks_in(layer_group: int, data: bytes) -> int:
     return len(data) // (ROW_BYTES if layer_group == ALL_LAYERS else _LAYER_BYTES)
 
 
-def share_of_blocks(piece: Piece) -> float:
+def share_of_blocks(kv_chunk: KvChunk) -> float:
     """How many blocks' worth of memory it stands for."""
-    return blocks_in(piece.layer_group, piece.data) / (1 if piece.layer_group == ALL_LAYERS else LAYER_GROUPS)
-
-
-def is_sound(piece: Piece, hashes: bytes) -> bool:
-    return (
-        ALL_LAYERS <= piece.layer_group < LAYER_GROUPS
-        and len(piece.data) % (ROW_BYTES if piece.layer_group == ALL_LAYERS else _LAYER_BYTES) == 0
-        and piece.seal == _seal(hashes, piece.first_block, piece.layer_group, piece.data)
+    return blocks_in(kv_chunk.layer_group, kv_chunk.data) / (
+        1 if kv_chunk.layer_group == ALL_LAYERS else LAYER_GROUPS
     )
 
 
-def _seal(hashes: bytes, first_block: int, layer_group: int, data: bytes) -> int:
+def is_sound(kv_chunk: KvChunk, hashes: bytes) -> bool:
+    return (
+        ALL_LAYERS <= kv_chunk.layer_group < LAYER_GROUPS
+        and len(kv_chunk.data) % (ROW_BYTES if kv_chunk.layer_group == ALL_LAYERS else _LAYER_BYTES) == 0
+        and kv_chunk.checksum == _checksum(hashes, kv_chunk.first_block, kv_chunk.layer_group, kv_chunk.data)
+    )
+
+
+def _checksum(hashes: bytes, first_block: int, layer_group: int, data: bytes) -> int:
     named = hashes[: (first_block + blocks_in(layer_group, data)) * HASH_BYTES]
     return crc32(data, crc32(named, first_block * 8 + layer_group + 1))
 
 
-class Inbound:
+class KvReceiver:
     """The blocks from `first_block` on, as they arrive: in any order, and perhaps twice."""
 
-    def __init__(self, hashes: bytes, first_block: int, most_blocks: int) -> None:
+    def __init__(self, hashes: bytes, first_block: int, max_blocks: int) -> None:
         self.first_block = first_block
-        self._transfers: list[Transfer] = []
+        self._transfers: list[Copy] = []
         self._earliest_s = 0.0
-        self._hashes, self._most_blocks = hashes, most_blocks
-        self._pieces: dict[tuple[int, int], Piece] = {}
+        self._hashes, self._max_blocks = hashes, max_blocks
+        self._kv_chunks: dict[tuple[int, int], KvChunk] = {}
         self.arrived_blocks = 0.0
         self.is_by_layer = False
 
@@ -62,23 +64,23 @@ class Inbound:
         """When the last piece so far will be in memory, unless other transfers join."""
         return max([self._earliest_s, *[transfer.ends_s for transfer in self._transfers]])
 
-    def take(self, piece: Piece, earliest_s: float, transfer: Transfer | None = None) -> bool:
+    def take(self, kv_chunk: KvChunk, earliest_s: float, transfer: Copy | None = None) -> bool:
         """False if the piece fails its check."""
-        end_block = piece.first_block + blocks_in(piece.layer_group, piece.data)
+        end_block = kv_chunk.first_block + blocks_in(kv_chunk.layer_group, kv_chunk.data)
         if not (
-            self.first_block <= piece.first_block < end_block <= self._most_blocks and self.passes(piece)
+            self.first_block <= kv_chunk.first_block < end_block <= self._max_blocks and self.passes(kv_chunk)
         ):
             return False
-        if (piece.first_block, piece.layer_group) not in self._pieces:
-            self._pieces[piece.first_block, piece.layer_group] = piece
-            self.arrived_blocks += share_of_blocks(piece)
+        if (kv_chunk.first_block, kv_chunk.layer_group) not in self._kv_chunks:
+            self._kv_chunks[kv_chunk.first_block, kv_chunk.layer_group] = kv_chunk
+            self.arrived_blocks += share_of_blocks(kv_chunk)
             self._earliest_s = max(self._earliest_s, earliest_s)
             self._transfers += [transfer] if transfer else []
-            self.is_by_layer |= piece.layer_group != ALL_LAYERS
+            self.is_by_layer |= kv_chunk.layer_group != ALL_LAYERS
         return True
 
-    def passes(self, piece: Piece) -> bool:
-        return is_sound(piece, self._hashes)
+    def passes(self, kv_chunk: KvChunk) -> bool:
+        return is_sound(kv_chunk, self._hashes)
 
     def rows_if_complete(self, end_block: int) -> bytes | None:
         if self.first_block + self.arrived_blocks < end_block:
@@ -88,16 +90,20 @@ class Inbound:
 
     def whole_rows(self) -> bytes:
         """The leading blocks that have every layer."""
-        if len(self._pieces) == 1 and (piece := self._pieces.get((self.first_block, ALL_LAYERS))):
-            return piece.data
-        table = np.zeros((self._most_blocks + 1, ROW_WORDS), np.uint64)
+        if len(self._kv_chunks) == 1 and (kv_chunk := self._kv_chunks.get((self.first_block, ALL_LAYERS))):
+            return kv_chunk.data
+        table = np.zeros((self._max_blocks + 1, ROW_WORDS), np.uint64)
         landed = np.zeros(table.shape, np.bool_)
-        for piece in self._pieces.values():
-            blocks = slice(piece.first_block, piece.first_block + blocks_in(piece.layer_group, piece.data))
-            columns = (
-                list(range(ROW_WORDS)) if piece.layer_group == ALL_LAYERS else [0, 1 + piece.layer_group]
+        for kv_chunk in self._kv_chunks.values():
+            blocks = slice(
+                kv_chunk.first_block, kv_chunk.first_block + blocks_in(kv_chunk.layer_group, kv_chunk.data)
             )
-            table[blocks, columns] = np.frombuffer(piece.data, np.uint64).reshape(-1, len(columns))
+            columns = (
+                list(range(ROW_WORDS))
+                if kv_chunk.layer_group == ALL_LAYERS
+                else [0, 1 + kv_chunk.layer_group]
+            )
+            table[blocks, columns] = np.frombuffer(kv_chunk.data, np.uint64).reshape(-1, len(columns))
             landed[blocks, columns] = True
         whole_blocks = int(landed[self.first_block :].all(axis=1).argmin())
         return table[self.first_block : self.first_block + whole_blocks].tobytes()

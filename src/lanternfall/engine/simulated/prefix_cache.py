@@ -10,9 +10,9 @@ ends of branches, so along any branch the blocks in GPU memory come first. Pinni
 
 from heapq import heapify, heappop, heappush
 
-from lanternfall.engine.kv_events import Announcer
+from lanternfall.engine.kv_events import KvEventPublisher
 from lanternfall.engine.simulated.kv_chunks_shares import ROW_BYTES
-from lanternfall.engine.simulated.prefix_cache_extent import Extent
+from lanternfall.engine.simulated.prefix_cache_extent import RadixNode
 from lanternfall.engine.simulated.prefix_cache_retention import Lru
 from lanternfall.protocol.request_blocks import HASH_BYTES, shared_blocks
 
@@ -20,114 +20,123 @@ from lanternfall.protocol.request_blocks import HASH_BYTES, shared_blocks
 _REVIEW_AFTER = 0.07
 _PINNED_WEIGHT = 0.9  # Under 1, or a cache that is nearly all pinned would be reviewed at every eviction.
 
-_Heap = list[tuple[float, int, Extent]]  # Entries go stale rather than move.
+_Heap = list[tuple[float, int, RadixNode]]  # Entries go stale rather than move.
 
 
 class PrefixCache:
-    def __init__(self, retention: Lru, announcer: Announcer) -> None:
-        self.root = Extent(b"", b"", 0, None)
-        self.extents: dict[bytes, Extent] = {}  # By first hash.
+    def __init__(self, eviction: Lru, kv_publisher: KvEventPublisher) -> None:
+        self.root = RadixNode(b"", b"", 0, None)
+        self.nodes: dict[bytes, RadixNode] = {}  # By first hash.
         self.blocks = self.pinned_blocks = 0  # In GPU memory.
         self.host_blocks = self.host_capacity_blocks = 0
-        self._retention, self._announcer = retention, announcer
+        self._eviction, self._kv_publisher = eviction, kv_publisher
         self._gpu_leaves: _Heap = []
         self._host_leaves: _Heap = []
         self._pushes = 0
         self._review_in_blocks = 0.0
 
-    def match(self, hashes: bytes, limit_blocks: int, tip: Extent | None = None, *, host: bool) -> Extent:
+    def match(
+        self, hashes: bytes, limit_blocks: int, last_node: RadixNode | None = None, *, host: bool
+    ) -> RadixNode:
         """The extent at whose end the cached part of this prefix ends. `host` looks in host memory too."""
-        tip = tip or self.root
-        while tip.end < limit_blocks:
-            at = tip.end * HASH_BYTES
-            extent = self.extents.get(hashes[at : at + HASH_BYTES])
-            if extent is None or extent.parent is not tip or (extent.on_host and not host):
+        last_node = last_node or self.root
+        while last_node.end < limit_blocks:
+            at = last_node.end * HASH_BYTES
+            node = self.nodes.get(hashes[at : at + HASH_BYTES])
+            if node is None or node.parent is not last_node or (node.on_host and not host):
                 break
-            if extent.end > limit_blocks or not hashes.startswith(extent.hashes, at):
-                shared = shared_blocks(extent.hashes, hashes[at : limit_blocks * HASH_BYTES])
+            if node.end > limit_blocks or not hashes.startswith(node.hashes, at):
+                shared = shared_blocks(node.hashes, hashes[at : limit_blocks * HASH_BYTES])
                 # Hashes that are no chain can mislead the bisection, and must not leave an empty extent.
-                return self._split(extent, shared) if 0 < shared < extent.end - extent.start else tip
-            tip = extent
-        return tip
+                return self._split(node, shared) if 0 < shared < node.end - node.start else last_node
+            last_node = node
+        return last_node
 
-    def rows_to(self, tip: Extent) -> bytes:
-        return b"".join([extent.rows for extent in reversed(tip.path())])
+    def rows_to(self, last_node: RadixNode) -> bytes:
+        return b"".join([node.rows for node in reversed(last_node.path())])
 
-    def pin(self, tip: Extent, below: Extent | None = None) -> None:
+    def pin(self, last_node: RadixNode, below: RadixNode | None = None) -> None:
         """Protects `tip` and what is above it, stopping at `below`, which the caller has pinned already.
 
         The caller has reserved GPU memory for any of them that are in host memory.
         """
-        while tip.parent is not None and tip is not below:
-            if not tip.pins:
-                self.pinned_blocks += tip.end - tip.start
-                if tip.on_host:
-                    self._change_tier(tip)
-            tip.pins += 1
-            tip = tip.parent
+        while last_node.parent is not None and last_node is not below:
+            if not last_node.pins:
+                self.pinned_blocks += last_node.end - last_node.start
+                if last_node.on_host:
+                    self._change_tier(last_node)
+            last_node.pins += 1
+            last_node = last_node.parent
 
-    def advance(self, tip: Extent, hashes: bytes, limit_blocks: int, *, host: bool) -> Extent:
+    def advance(self, last_node: RadixNode, hashes: bytes, limit_blocks: int, *, host: bool) -> RadixNode:
         """Moves the pin on `tip` as far down this prefix as is cached."""
-        new_tip = self.match(hashes, limit_blocks, tip, host=host)
-        self.pin(new_tip, below=tip)
-        return new_tip
+        new_last_node = self.match(hashes, limit_blocks, last_node, host=host)
+        self.pin(new_last_node, below=last_node)
+        return new_last_node
 
-    def extend(self, tip: Extent, hashes: bytes, rows: bytes, rows_from: int = 0) -> Extent:
+    def extend(self, last_node: RadixNode, hashes: bytes, rows: bytes, rows_from: int = 0) -> RadixNode:
         """Adds the blocks that follow a pinned `tip`, and moves the pin to their end.
 
         The caller has made room. Blocks that are here already, in either memory, are not stored twice.
         """
         end = min(len(hashes) // HASH_BYTES, rows_from + len(rows) // ROW_BYTES)
-        tip = self.advance(tip, hashes, end, host=True)
-        own_hashes = hashes[tip.end * HASH_BYTES : end * HASH_BYTES]
-        if not own_hashes or own_hashes[:HASH_BYTES] in self.extents:
-            return tip
-        own_rows = rows[(tip.end - rows_from) * ROW_BYTES : (end - rows_from) * ROW_BYTES]
-        added = self.extents[own_hashes[:HASH_BYTES]] = Extent(own_hashes, own_rows, tip.end, tip)
-        tip.children += 1
-        self.blocks += end - tip.end
-        self.pin(added, below=tip)
+        last_node = self.advance(last_node, hashes, end, host=True)
+        own_hashes = hashes[last_node.end * HASH_BYTES : end * HASH_BYTES]
+        if not own_hashes or own_hashes[:HASH_BYTES] in self.nodes:
+            return last_node
+        own_rows = rows[(last_node.end - rows_from) * ROW_BYTES : (end - rows_from) * ROW_BYTES]
+        added = self.nodes[own_hashes[:HASH_BYTES]] = RadixNode(
+            own_hashes, own_rows, last_node.end, last_node
+        )
+        last_node.children += 1
+        self.blocks += end - last_node.end
+        self.pin(added, below=last_node)
         return added
 
-    def extend_on_host(self, tip: Extent, hashes: bytes, rows: bytes) -> Extent:
+    def extend_on_host(self, last_node: RadixNode, hashes: bytes, rows: bytes) -> RadixNode:
         """Adds the blocks that follow `tip` straight to host memory."""
-        own_hashes = hashes[tip.end * HASH_BYTES :][: len(rows) // ROW_BYTES * HASH_BYTES]
-        if own_hashes[:HASH_BYTES] in self.extents:
-            return tip
-        added = self.extents[own_hashes[:HASH_BYTES]] = Extent(own_hashes, b"", tip.end, tip)
+        own_hashes = hashes[last_node.end * HASH_BYTES :][: len(rows) // ROW_BYTES * HASH_BYTES]
+        if own_hashes[:HASH_BYTES] in self.nodes:
+            return last_node
+        added = self.nodes[own_hashes[:HASH_BYTES]] = RadixNode(own_hashes, b"", last_node.end, last_node)
         added.host_rows, added.on_host = rows, True
-        tip.children += 1
-        tip.host_children += 1
+        last_node.children += 1
+        last_node.host_children += 1
         self.host_blocks += added.end - added.start
         return added
 
-    def release_replica(self, tip: Extent, now_s: float) -> None:
+    def release_replica(self, last_node: RadixNode, now_s: float) -> None:
         """Drops the blocks that were in host memory only for its sake."""
-        tip.replicas -= 1
-        while tip.parent is not None and tip.on_host and not tip.kept and _is_evictable(tip):
-            self._drop(tip, now_s)
-            tip.push = 0
-            tip = tip.parent
-        self._offer_for_eviction(tip, now_s)
+        last_node.replicas -= 1
+        while (
+            last_node.parent is not None
+            and last_node.on_host
+            and not last_node.kept
+            and _is_evictable(last_node)
+        ):
+            self._drop(last_node, now_s)
+            last_node.push = 0
+            last_node = last_node.parent
+        self._offer_for_eviction(last_node, now_s)
 
-    def unpin(self, tip: Extent, now_s: float, *, offloads: bool) -> None:
-        extent = tip
-        while extent.parent is not None:
-            extent.pins -= 1
-            extent.offloads |= offloads
-            if not extent.pins:
-                self.pinned_blocks -= extent.end - extent.start
-                extent.used_s = now_s
-            extent = extent.parent
-        self._offer_for_eviction(tip, now_s)
+    def unpin(self, last_node: RadixNode, now_s: float, *, offloads: bool) -> None:
+        node = last_node
+        while node.parent is not None:
+            node.pins -= 1
+            node.offloads |= offloads
+            if not node.pins:
+                self.pinned_blocks -= node.end - node.start
+                node.used_s = now_s
+            node = node.parent
+        self._offer_for_eviction(last_node, now_s)
 
-    def disown(self, tip: Extent) -> None:
+    def disown(self, last_node: RadixNode) -> None:
         """Another pod keeps this conversation from now on. What others share with it stays kept."""
         own_children = 0
-        while tip.parent is not None and tip.children == own_children and tip.pins <= 1:
-            tip.kept = False
-            self._announcer.withdraw(tip)
-            tip, own_children = tip.parent, 1
+        while last_node.parent is not None and last_node.children == own_children and last_node.pins <= 1:
+            last_node.kept = False
+            self._kv_publisher.withdraw(last_node)
+            last_node, own_children = last_node.parent, 1
 
     def evict(self, blocks: int, now_s: float, *, offload: bool = True) -> int:
         """Frees at least that many in GPU memory, if that many are unpinned. Returns how many were offloaded."""
@@ -138,92 +147,88 @@ class PrefixCache:
             self._review(now_s)
         offloaded_blocks, offload = 0, offload and self.host_capacity_blocks > 0
         while blocks > 0 and self._gpu_leaves:
-            _, push, extent = heappop(self._gpu_leaves)
-            if extent.push != push or extent.on_host or not _is_evictable(extent):
+            _, push, node = heappop(self._gpu_leaves)
+            if node.push != push or node.on_host or not _is_evictable(node):
                 continue
-            assert extent.parent is not None
-            blocks -= extent.end - extent.start
-            if (
-                extent.children
-                or extent.replicas
-                or (offload and self._retention.is_worth_offloading(extent))
-            ):
-                offloaded_blocks += extent.end - extent.start
-                self._change_tier(extent)
-                self._offer_for_eviction(extent, now_s)
+            assert node.parent is not None
+            blocks -= node.end - node.start
+            if node.children or node.replicas or (offload and self._eviction.is_worth_offloading(node)):
+                offloaded_blocks += node.end - node.start
+                self._change_tier(node)
+                self._offer_for_eviction(node, now_s)
             else:
-                self._drop(extent, now_s)
-            self._offer_for_eviction(extent.parent, now_s)
+                self._drop(node, now_s)
+            self._offer_for_eviction(node.parent, now_s)
         self.evict_from_host(self.host_blocks - self.host_capacity_blocks, now_s)
         return offloaded_blocks
 
     def evict_from_host(self, blocks: int, now_s: float) -> None:
         while blocks > 0 and self._host_leaves:
-            _, push, extent = heappop(self._host_leaves)
-            if extent.push == push and extent.on_host and _is_evictable(extent):
-                assert extent.parent is not None
-                blocks -= extent.end - extent.start
-                self._drop(extent, now_s)
-                if extent.parent.on_host:
-                    self._offer_for_eviction(extent.parent, now_s)
+            _, push, node = heappop(self._host_leaves)
+            if node.push == push and node.on_host and _is_evictable(node):
+                assert node.parent is not None
+                blocks -= node.end - node.start
+                self._drop(node, now_s)
+                if node.parent.on_host:
+                    self._offer_for_eviction(node.parent, now_s)
 
-    def _change_tier(self, extent: Extent) -> None:
-        assert extent.parent is not None
-        audience, to_host = extent.audience, -1 if extent.on_host else 1
-        self._announcer.withdraw(extent)
-        extent.rows, extent.host_rows, extent.on_host = extent.host_rows, extent.rows, not extent.on_host
-        extent.parent.host_children += to_host
-        self.host_blocks += to_host * (extent.end - extent.start)
-        self.blocks -= to_host * (extent.end - extent.start)
-        if audience:
-            self._announcer.announce(extent, audience, extent.announced_s)
+    def _change_tier(self, node: RadixNode) -> None:
+        assert node.parent is not None
+        subscribers, to_host = node.subscribers, -1 if node.on_host else 1
+        self._kv_publisher.withdraw(node)
+        node.rows, node.host_rows, node.on_host = node.host_rows, node.rows, not node.on_host
+        node.parent.host_children += to_host
+        self.host_blocks += to_host * (node.end - node.start)
+        self.blocks -= to_host * (node.end - node.start)
+        if subscribers:
+            self._kv_publisher.announce(node, subscribers, node.announced_s)
 
-    def _drop(self, extent: Extent, now_s: float) -> None:
-        assert extent.parent is not None
-        del self.extents[extent.hashes[:HASH_BYTES]]
-        extent.parent.children -= 1
-        if extent.on_host:
-            extent.parent.host_children -= 1
-            self.host_blocks -= extent.end - extent.start
+    def _drop(self, node: RadixNode, now_s: float) -> None:
+        assert node.parent is not None
+        del self.nodes[node.hashes[:HASH_BYTES]]
+        node.parent.children -= 1
+        if node.on_host:
+            node.parent.host_children -= 1
+            self.host_blocks -= node.end - node.start
         else:
-            self.blocks -= extent.end - extent.start
-        self._retention.on_evicted(extent, now_s)
-        self._announcer.withdraw(extent)
+            self.blocks -= node.end - node.start
+        self._eviction.on_evicted(node, now_s)
+        self._kv_publisher.withdraw(node)
 
     def _review(self, now_s: float) -> None:
         """Ranks the leaves again, since what an extent is worth changes as it rests."""
         evictable_blocks = self.blocks + self.host_blocks - _PINNED_WEIGHT * self.pinned_blocks
         self._review_in_blocks = _REVIEW_AFTER * evictable_blocks
-        if self._retention.review(self.extents.values(), now_s):
-            self._gpu_leaves, self._host_leaves, rank = [], [], self._retention.rank
-            for leaf in filter(_is_evictable, self.extents.values()):
+        if self._eviction.review(self.nodes.values(), now_s):
+            self._gpu_leaves, self._host_leaves, rank = [], [], self._eviction.rank
+            for leaf in filter(_is_evictable, self.nodes.values()):
                 leaf.push = self._pushes = self._pushes + 1
                 heap = self._host_leaves if leaf.on_host else self._gpu_leaves
                 heap.append((rank(leaf, now_s), leaf.push, leaf))
             heapify(self._gpu_leaves)
             heapify(self._host_leaves)
 
-    def _offer_for_eviction(self, extent: Extent, now_s: float) -> None:
-        if extent.parent is None or not _is_evictable(extent):
+    def _offer_for_eviction(self, node: RadixNode, now_s: float) -> None:
+        if node.parent is None or not _is_evictable(node):
             return
-        heap = self._host_leaves if extent.on_host else self._gpu_leaves
-        extent.push = self._pushes = self._pushes + 1
-        heappush(heap, (self._retention.rank(extent, now_s), extent.push, extent))
-        if len(heap) > 2 * len(self.extents) + 100:
+        heap = self._host_leaves if node.on_host else self._gpu_leaves
+        node.push = self._pushes = self._pushes + 1
+        heappush(heap, (self._eviction.rank(node, now_s), node.push, node))
+        if len(heap) > 2 * len(self.nodes) + 100:
             heap[:] = [entry for entry in heap if entry[2].push == entry[1]]
             heapify(heap)
 
-    def _split(self, lower: Extent, blocks: int) -> Extent:
+    def _split(self, lower: RadixNode, blocks: int) -> RadixNode:
         """The old object stays as the lower half, since pins and the heaps refer to where it ends."""
         upper = lower.cut_off_start(blocks)
-        self.extents[upper.hashes[:HASH_BYTES]] = upper
-        self.extents[lower.hashes[:HASH_BYTES]] = lower
-        self._announcer.on_split(upper, lower)
+        self.nodes[upper.hashes[:HASH_BYTES]] = upper
+        self.nodes[lower.hashes[:HASH_BYTES]] = lower
+        self._kv_publisher.on_split(upper, lower)
         return upper
 
 
-def _is_evictable(extent: Extent) -> bool:
+def _is_evictable(node: RadixNode) -> bool:
     """Whether it is unpinned, and nothing in its own memory follows it."""
-    if extent.on_host:
-        return not (extent.children or extent.replicas)
-    return not extent.pins and extent.children == extent.host_children
+    if node.on_host:
+        return not (node.children or node.replicas)
+    return not node.pins and node.children == node.host_children

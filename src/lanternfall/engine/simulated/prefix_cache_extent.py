@@ -4,10 +4,9 @@ from lanternfall.engine.simulated.kv_chunks_shares import ROW_BYTES
 from lanternfall.protocol.request_blocks import HASH_BYTES
 
 
-class Extent:
+class RadixNode:
     __slots__ = (
         "announced_s",
-        "audience",
         "children",
         "end",
         "forks",
@@ -25,12 +24,13 @@ class Extent:
         "replicas",
         "rows",
         "start",
+        "subscribers",
         "turn",
         "used_s",
         "uses",
     )
 
-    def __init__(self, hashes: bytes, rows: bytes, start: int, parent: "Extent | None") -> None:
+    def __init__(self, hashes: bytes, rows: bytes, start: int, parent: "RadixNode | None") -> None:
         self.hashes, self.parent = hashes, parent
         # The KV cache is in one of these two, so what is in host memory cannot be computed on by mistake.
         self.rows, self.host_rows, self.on_host = rows, b"", False
@@ -50,24 +50,24 @@ class Extent:
         self.turn = 0  # How many turns of its conversation came before it, as far as can be told.
         self.kind = 0  # What `Retention` makes of those.
         self.push = 0  # Which of its entries in the eviction heaps is current.
-        self.audience = 0  # A bit for each region whose schedulers have been told of it.
+        self.subscribers = 0  # A bit for each region whose schedulers have been told of it.
         self.announced_s = 0.0
 
-    def path(self) -> list["Extent"]:
+    def path(self) -> list["RadixNode"]:
         """From here up, leaving out the root."""
-        path, extent = [], self
-        while extent.parent is not None:
-            path.append(extent)
-            extent = extent.parent
+        path, node = [], self
+        while node.parent is not None:
+            path.append(node)
+            node = node.parent
         return path
 
-    def cut_off_start(self, blocks: int) -> "Extent":
+    def cut_off_start(self, blocks: int) -> "RadixNode":
         """Makes the first blocks a new parent."""
         hash_bytes, row_bytes = blocks * HASH_BYTES, blocks * ROW_BYTES
-        upper = Extent(self.hashes[:hash_bytes], self.rows[:row_bytes], self.start, self.parent)
+        upper = RadixNode(self.hashes[:hash_bytes], self.rows[:row_bytes], self.start, self.parent)
         upper.children, upper.pins, upper.kept, upper.loaded_s = 1, self.pins, self.kept, self.loaded_s
         upper.uses, upper.forks, upper.turn, upper.kind = self.uses, self.forks, self.turn, self.kind
-        upper.used_s, upper.audience, upper.announced_s = self.used_s, self.audience, self.announced_s
+        upper.used_s, upper.subscribers, upper.announced_s = self.used_s, self.subscribers, self.announced_s
         upper.offloads = self.offloads
         if self.on_host:
             upper.on_host, upper.host_children = True, 1

@@ -25,7 +25,7 @@ from lanternfall.engine.vllm.client_relay import (
     TOO_LARGE,
     check_prompt,
     delta_of,
-    relayed_body,
+    passthrough_body,
     whole_choice_of,
     whole_deltas,
 )
@@ -33,7 +33,7 @@ from lanternfall.engine.vllm.errors import EngineAway, EngineError, error_from
 from lanternfall.engine.vllm.errors_adapter_guard import adapter_slots, check_spare_slot
 from lanternfall.engine.vllm.errors_prefill_guard import STEP_TOKENS, PrefillGuard, looks_like_cpu
 from lanternfall.protocol.request_blocks import TOKEN_BYTES
-from lanternfall.protocol.request_generation import Delta, Relay, Sampling
+from lanternfall.protocol.request_generation import Delta, Passthrough, Sampling
 from lanternfall.protocol.request_token_rows import AT_LENGTH, GOES_ON, STOPPED
 
 T = TypeVar("T")
@@ -82,7 +82,7 @@ class Output(NamedTuple):
     ends_prefill: bool = False  # Of a whole reply, which has no first token to show that.
 
 
-class Prefill(NamedTuple):
+class PrefillResult(NamedTuple):
     transfer_params: bytes | None  # An engine with no KV connector gives none.
     cached_tokens: int | None
 
@@ -237,7 +237,7 @@ class VllmClient:
         fetch: bytes = b"",
         adapter: str = "",
         offloads: bool = True,
-    ) -> Prefill:
+    ) -> PrefillResult:
         """Leaves the prompt's KV cache in the engine. `fetch` is what another's `export` of it gave."""
         params = Raw(fetch) if fetch else _ASK_FOR_HANDOFF if export else None
         async with self._turn(1 if fetch else len(prompt) // TOKEN_BYTES):
@@ -277,11 +277,11 @@ class VllmClient:
     async def _answer_whole(
         self, generation: Generation, model: dict[str, Any], end_turn: Callable[[], None]
     ) -> tuple[_Answer, bytes]:
-        prompt, relay = generation.prompt, generation.sampling.relay
+        prompt, passthrough = generation.prompt, generation.sampling.passthrough
 
         async def ask() -> bytes:
             async with self._complete(
-                prompt, generation.salt, _options_for(generation) | model, relay
+                prompt, generation.salt, _options_for(generation) | model, passthrough
             ) as body:
                 return bytes(await body.read())
 
@@ -297,7 +297,7 @@ class VllmClient:
             asked.cancel()
         if len(answer.choices) != 1 or not answer.choices[0].finish_reason:
             raise EngineError("a reply has no finish_reason")
-        if relay and relay.chat:
+        if passthrough and passthrough.chat:
             check_prompt(answer.prompt_token_ids, prompt)
         self.last_token_s = time.monotonic()
         return answer, data
@@ -323,10 +323,10 @@ class VllmClient:
         yield endings[-1]._replace(cached_tokens=endings[0].cached_tokens, delta=delta)
 
     async def _generate_choice(self, generation: Generation, index: int) -> AsyncGenerator[Output, None]:
-        prompt, salt, relay = generation.prompt, generation.salt, generation.sampling.relay
+        prompt, salt, passthrough = generation.prompt, generation.salt, generation.sampling.passthrough
         model, is_prompt_checked = (
             await self._model_for(generation.adapter, generation.offloads),
-            not (relay and relay.chat),
+            not (passthrough and passthrough.chat),
         )
         # With a hand-off the engine computes only the prompt's last token.
         cold_tokens = 1 if generation.transfer_params else len(prompt) // TOKEN_BYTES
@@ -335,7 +335,7 @@ class VllmClient:
             if self._guard and cold_tokens > STEP_TOKENS and generation.sampling.temperature != 0:
                 warmed = await self._one_token(prompt, salt, model)
             ending, last = None, _Answer()
-            async with self._complete(prompt, salt, _options_for(generation) | model, relay) as events:
+            async with self._complete(prompt, salt, _options_for(generation) | model, passthrough) as events:
                 yield Output([])
                 async for last, data in _answers(events):
                     if not is_prompt_checked:
@@ -344,7 +344,7 @@ class VllmClient:
                     for choice in last.choices if ending is None else ():
                         end_turn()
                         self.last_token_s = time.monotonic()
-                        delta = delta_of(data, index) if relay else None
+                        delta = delta_of(data, index) if passthrough else None
                         output = Output(choice.token_ids or [], _ENDS[choice.finish_reason], delta=delta)
                         if output.end == GOES_ON:
                             yield output
@@ -372,20 +372,20 @@ class VllmClient:
         finally:
             end_turn()
 
-    async def _one_token(self, prompt: bytes, salt: bytes, options: dict[str, Any]) -> Prefill:
+    async def _one_token(self, prompt: bytes, salt: bytes, options: dict[str, Any]) -> PrefillResult:
         async with self._complete(prompt, salt, _ONE_GREEDY_TOKEN | options) as response:
             answer = msgspec.json.decode(await response.read(), type=_Answer)
         if not answer.choices:
             raise EngineError(f"{_COMPLETIONS} answered with no choice")
         self.last_token_s, params = time.monotonic(), bytes(answer.kv_transfer_params)
-        return Prefill(None if params in (b"null", b"{}") else params, answer.cached_tokens)
+        return PrefillResult(None if params in (b"null", b"{}") else params, answer.cached_tokens)
 
     async def _get(self, path: str) -> bytes:
         async with self._call("GET", path, timeout=aiohttp.ClientTimeout(total=_CHECK_S)) as response:
             return await response.read()
 
     def _complete(
-        self, prompt: bytes, salt: bytes, options: dict[str, Any], relay: Relay | None = None
+        self, prompt: bytes, salt: bytes, options: dict[str, Any], passthrough: Passthrough | None = None
     ) -> Any:
         ids = memoryview(prompt).cast("I").tolist()
         body = {"model": self.model, "prompt": ids, "cache_salt": salt.hex()} | options
@@ -394,8 +394,8 @@ class VllmClient:
             limit = {_OFFLOAD_LIMIT: body.pop(_OFFLOAD_LIMIT)}
             body["kv_transfer_params"] = Raw(msgspec.json.encode(handoff | limit))
         headers = {"Content-Type": "application/json"}
-        path = CHAT_COMPLETIONS if relay and relay.chat else _COMPLETIONS
-        data = msgspec.json.encode(relayed_body(relay, body) if relay else body)
+        path = CHAT_COMPLETIONS if passthrough and passthrough.chat else _COMPLETIONS
+        data = msgspec.json.encode(passthrough_body(passthrough, body) if passthrough else body)
         return self._call("POST", path, data=data, headers=headers)
 
     @asynccontextmanager
@@ -422,7 +422,7 @@ def _options_for(generation: Generation) -> dict[str, Any]:
     options = {
         name: value
         for name, value in msgspec.structs.asdict(generation.sampling).items()
-        if value is not None and name != "relay"
+        if value is not None and name != "passthrough"
     }
     options |= {"max_tokens": generation.max_tokens, "ignore_eos": generation.ignore_eos}
     if generation.transfer_params:

@@ -11,7 +11,7 @@ from typing import Any
 import msgspec
 
 from lanternfall.engine.vllm.errors import EngineError
-from lanternfall.protocol.request_generation import Delta, EngineFailure, Relay
+from lanternfall.protocol.request_generation import Delta, EngineFailure, Passthrough
 
 CHAT_COMPLETIONS = "/v1/chat/completions"
 # A whole reply's deltas may have to be sent at once, and must fit the queue to a scheduler.
@@ -22,13 +22,13 @@ TOO_LARGE = EngineFailure(
 )
 _WHOLE_KEYS = ("message", "text", "logprobs", "finish_reason", "stop_reason", "token_ids")
 _PIECE_BYTES = 2**15  # A message carries a few hundred deltas, and must fit one frame.
-_RELAYED_KEYS = ("delta", "text", "logprobs", "finish_reason", "stop_reason")
+_PASSTHROUGH_KEYS = ("delta", "text", "logprobs", "finish_reason", "stop_reason")
 
 
-def relayed_body(relay: Relay, ours: dict[str, Any]) -> dict[str, Any]:
+def passthrough_body(passthrough: Passthrough, ours: dict[str, Any]) -> dict[str, Any]:
     """`ours` is a request to the completions route. None of the client's fields can replace one of its own."""
-    body = msgspec.json.decode(relay.fields, type=dict[str, Any]) | ours
-    if relay.chat:
+    body = msgspec.json.decode(passthrough.fields, type=dict[str, Any]) | ours
+    if passthrough.chat:
         params = body.get("kv_transfer_params")
         handoff = msgspec.json.decode(params) if params else {}
         body["kv_transfer_params"] = handoff | {"prompt_token_ids": body.pop("prompt")}
@@ -60,7 +60,7 @@ def whole_deltas(lines: bytes, tokens: list[int], reasoning_tokens: int | None) 
 
 def delta_of(event: bytes, index: int) -> Delta:
     (choice,) = msgspec.json.decode(event)["choices"]
-    said = {key: choice[key] for key in _RELAYED_KEYS if choice.get(key) is not None}
+    said = {key: choice[key] for key in _PASSTHROUGH_KEYS if choice.get(key) is not None}
     return Delta(
         array("I", choice.get("token_ids") or ()).tobytes(), msgspec.json.encode(said | {"index": index})
     )

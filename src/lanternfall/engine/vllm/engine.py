@@ -20,8 +20,8 @@ from msgspec.structs import replace
 
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet_engine_url import endpoints_in
-from lanternfall.engine.interface import Capabilities, Engine, Occupancy, Progress, Slice
-from lanternfall.engine.kv_events import Announcer
+from lanternfall.engine.interface import Capabilities, Engine, Occupancy, PrefillChunk, Progress
+from lanternfall.engine.kv_events import KvEventPublisher
 from lanternfall.engine.vllm.client import Output, VllmClient
 from lanternfall.engine.vllm.errors import EngineError
 from lanternfall.engine.vllm.health import EngineHealth
@@ -29,9 +29,9 @@ from lanternfall.engine.vllm.health_metrics import CacheMetrics
 from lanternfall.engine.vllm.kv_cache import EventSubscriber
 from lanternfall.engine.vllm.kv_cache_block_index import BlockIndex
 from lanternfall.engine.vllm.kv_cache_memory import MemoryLedger
-from lanternfall.engine.vllm.kv_cache_mirror import Mirror
+from lanternfall.engine.vllm.kv_cache_mirror import CacheIndex
 from lanternfall.engine.vllm.renderer import Renderer
-from lanternfall.engine.vllm.sequence import Context, Export
+from lanternfall.engine.vllm.sequence import Export, VllmSequence
 from lanternfall.engine.vllm.sequence_continuation import (
     Continuation,
     given_in_context,
@@ -39,9 +39,9 @@ from lanternfall.engine.vllm.sequence_continuation import (
     window_failure,
 )
 from lanternfall.engine.vllm.sequence_steps import StepCounter
-from lanternfall.protocol.messages import Keep, Offer, Piece, Shortage
-from lanternfall.protocol.messages_engines import CacheHit, Relayed, Working
-from lanternfall.protocol.node import Charter, Port
+from lanternfall.protocol.messages import DeclineReason, Keep, KvChunk, Offer
+from lanternfall.protocol.messages_engines import CacheHit, PassthroughDeltas, Working
+from lanternfall.protocol.node import ClusterConfig, NodeIO
 from lanternfall.protocol.request_blocks import (
     BLOCK_BYTES,
     BLOCK_TOKENS,
@@ -69,33 +69,33 @@ class OutOfMemory(Exception):
 
 def _capabilities(*, has_connector: bool) -> Capabilities:
     return Capabilities(
-        transfers=has_connector, by_layer=False, exports_at_once=False, crosses_links=False, is_opaque=True
+        transfers=has_connector, by_layer=False, exports_at_once=False, crosses_links=False, is_external=True
     )
 
 
-class VllmEngine(Engine[Context]):
+class VllmEngine(Engine[VllmSequence]):
     def __init__(
-        self, url: str, port: Port, charter: Charter, profile: Profile, announcer: Announcer
+        self, url: str, io: NodeIO, config: ClusterConfig, profile: Profile, kv_publisher: KvEventPublisher
     ) -> None:
         self.profile, self.capabilities = profile, _capabilities(has_connector=False)
-        self._port, self._home_bit, self._hasher = port, announcer.home_bit, PrefixHasher(charter.secret)
-        self._client, self._steps = VllmClient(url), StepCounter(port.now_s(), profile.step_s(1, 0))
+        self._io, self._local_bit, self._hasher = io, kv_publisher.local_bit, PrefixHasher(config.secret)
+        self._client, self._steps = VllmClient(url), StepCounter(io.now_s(), profile.step_s(1, 0))
         self._memory = MemoryLedger(profile)
-        self._mirror = Mirror(announcer, self._memory.engine_blocks)
-        self._index = BlockIndex(self._mirror, self._hasher, self._home_bit)
+        self._cache_index = CacheIndex(kv_publisher, self._memory.engine_blocks)
+        self._index = BlockIndex(self._cache_index, self._hasher, self._local_bit)
         self._events = EventSubscriber(endpoints_in(url), self._index.apply)
-        self.renderer = Renderer(self._client, port)
+        self.renderer = Renderer(self._client, io)
         self._health = EngineHealth(
             self._client,
-            expects_handoff=charter.fleet.region_named[port.me.region].engines_hand_off,
-            only_prefills=port.me.role == "prefill",
+            expects_handoff=config.fleet.region_named[io.me.region].engines_hand_off,
+            only_prefills=io.me.role == "prefill",
             queued_s=lambda: sum(self._batches_s.values()),
             on_restart=self._on_restart,
             on_metrics=self._on_metrics,
         )
         self.fault = self._health.fault
-        self._contexts: dict[Context, None] = {}  # Those that are open.
-        self._decoding: dict[Context, None] = {}
+        self._contexts: dict[VllmSequence, None] = {}  # Those that are open.
+        self._decoding: dict[VllmSequence, None] = {}
         self._batches_s: dict[object, float] = {}  # The modelled time of each batch that is in the engine.
 
     async def watch(self, on_change: Callable[[], None]) -> None:
@@ -126,23 +126,23 @@ class VllmEngine(Engine[Context]):
     def _on_metrics(self, metrics: CacheMetrics) -> None:
         self._memory.note_metrics(metrics)
         self._client.caches_prefixes = metrics.caches_prefixes
-        self._mirror.capacity_blocks = self._memory.engine_blocks if metrics.caches_prefixes else 0
+        self._cache_index.capacity_blocks = self._memory.engine_blocks if metrics.caches_prefixes else 0
 
     # Memory.
 
-    def open(self, offer: Offer, *, prefix_is_used: bool) -> Context:
-        context = Context(offer.attempt, 0, offer=offer, prefix=b"", audience=self._home_bit)
+    def open(self, offer: Offer, *, prefix_is_used: bool) -> VllmSequence:
+        context = VllmSequence(offer.attempt, 0, offer=offer, prefix=b"", subscribers=self._local_bit)
         self._contexts[context] = None
         self.catch_up(context)
         if error := window_failure(offer.context_tokens, self.window_tokens):
-            context.failure, context.error = Shortage.BROKEN, error
+            context.failure, context.error = DeclineReason.BROKEN, error
         return context
 
-    def skip_offload(self, sequence: Context) -> None:
+    def skip_offload(self, sequence: VllmSequence) -> None:
         """An engine with no host memory may have no connector either, and would log a warning for each request."""
         sequence.offloads = not self.profile.host_memory_bytes
 
-    def reserve(self, sequence: Context, end_block: int, max_fraction: float, *, receives: bool) -> bool:
+    def reserve(self, sequence: VllmSequence, end_block: int, max_fraction: float, *, receives: bool) -> bool:
         offer = sequence.offer
         # The engine finds a block that another request is computing, but not one that another is fetching.
         shared_blocks = sequence.cached_blocks if receives else reusable_blocks(offer.context_tokens)
@@ -150,10 +150,10 @@ class VllmEngine(Engine[Context]):
             end_block += blocks_for(
                 (len(offer.reply.so_far) - len(given_in_context(offer.reply))) // TOKEN_BYTES
             )
-        relay = sampling_of(offer.reply).relay if offer.reply else None
-        if relay and relay.is_whole and not self._engine_may_preempt:
+        passthrough = sampling_of(offer.reply).passthrough if offer.reply else None
+        if passthrough and passthrough.is_whole and not self._engine_may_preempt:
             end_block += blocks_for(
-                relay.max_tokens
+                passthrough.max_tokens
             )  # It cannot be seen to grow, and so cannot be stopped in time.
         shared = offer.hashes[: shared_blocks * HASH_BYTES] if self._client.caches_prefixes else b""
         end_block = min(end_block, blocks_for(self.window_tokens))
@@ -162,26 +162,26 @@ class VllmEngine(Engine[Context]):
         sequence.reservation = reservation
         return True
 
-    def catch_up(self, sequence: Context) -> None:
+    def catch_up(self, sequence: VllmSequence) -> None:
         offer = sequence.offer
-        found = self._mirror.prefix(offer.hashes[: reusable_blocks(offer.context_tokens) * HASH_BYTES])
+        found = self._cache_index.prefix(offer.hashes[: reusable_blocks(offer.context_tokens) * HASH_BYTES])
         sequence.prefix, sequence.cached_blocks = (
             max(sequence.prefix, found, key=len),
             len(found) // BLOCK_BYTES,
         )
 
-    def publish(self, sequence: Context, audience: int) -> None:
-        sequence.audience |= audience
+    def publish(self, sequence: VllmSequence, subscribers: int) -> None:
+        sequence.subscribers |= subscribers
         self._remember(sequence, self._computed_by(sequence))
 
-    def disown(self, sequence: Context) -> None:
+    def disown(self, sequence: VllmSequence) -> None:
         """It cannot be told what to evict."""
 
-    def close(self, sequence: Context, audience: int) -> None:
+    def close(self, sequence: VllmSequence, subscribers: int) -> None:
         sequence.abort()
         del self._contexts[sequence]
         if sequence.outbound:
-            self._port.call_at(self._port.now_s() + _FETCH_S, self._memory.release, sequence.reservation)
+            self._io.call_at(self._io.now_s() + _FETCH_S, self._memory.release, sequence.reservation)
         else:
             self._memory.release(sequence.reservation)
 
@@ -190,7 +190,7 @@ class VllmEngine(Engine[Context]):
         """Whether the declared memory can be left to the engine to keep. A CPU engine may die if it preempts."""
         return self._memory.engine_keeps_limit and not self._client.is_cpu
 
-    def _grow(self, context: Context, length: int) -> None:
+    def _grow(self, context: VllmSequence, length: int) -> None:
         """A request cannot be paused, so one that has no room to go on is stopped, and fails over.
 
         One that would have to be made again might never be, so if possible it is left for the engine to preempt.
@@ -202,34 +202,36 @@ class VllmEngine(Engine[Context]):
         ):
             raise OutOfMemory
 
-    def _computed_by(self, context: Context) -> bytes:
+    def _computed_by(self, context: VllmSequence) -> bytes:
         """The tokens whose KV cache the sequence has left in the engine. A reply's last token has none."""
         reply = context.offer.reply
         if reply is None or not context.outputs or sampling_of(reply).choices > 1:
             return context.tokens[: context.cached_blocks * BLOCK_BYTES]
         return context.tokens + context.sent[len(given_in_context(reply)) : -TOKEN_BYTES]
 
-    def _remember(self, context: Context, tokens: bytes) -> None:
+    def _remember(self, context: VllmSequence, tokens: bytes) -> None:
         hashes = context.offer.hashes[: len(tokens) // BLOCK_BYTES * HASH_BYTES]
-        self._mirror.add(self._hasher.extend(context.offer.root, hashes, tokens), tokens, context.audience)
+        self._cache_index.add(
+            self._hasher.extend(context.offer.root, hashes, tokens), tokens, context.subscribers
+        )
         context.cached_blocks = len(hashes) // HASH_BYTES
 
     # Transfers.
 
     def export(
-        self, sequence: Context, first_block: int, end_block: int, layer_group: int
-    ) -> tuple[Piece, int]:
+        self, sequence: VllmSequence, first_block: int, end_block: int, layer_group: int
+    ) -> tuple[KvChunk, int]:
         assert sequence.outbound is not None
         size_bytes = (end_block - first_block) * BLOCK_TOKENS * self.profile.kv_bytes_per_token
-        return Piece(first_block, layer_group, msgspec.msgpack.encode(sequence.outbound), 0), size_bytes
+        return KvChunk(first_block, layer_group, msgspec.msgpack.encode(sequence.outbound), 0), size_bytes
 
-    def send_on_fabric(self, sequence: Context, size_bytes: int) -> float:
+    def send_on_fabric(self, sequence: VllmSequence, size_bytes: int) -> float:
         """The other engine fetches the blocks, and this one keeps them until then without being asked."""
-        return self._port.now_s()
+        return self._io.now_s()
 
-    def receive(self, sequence: Context, piece: Piece, fabric_s: float | None) -> bool:
+    def receive(self, sequence: VllmSequence, kv_chunk: KvChunk, fabric_s: float | None) -> bool:
         try:
-            export = msgspec.msgpack.decode(piece.data, type=Export)
+            export = msgspec.msgpack.decode(kv_chunk.data, type=Export)
         except ValueError:
             return False
         offer = sequence.offer
@@ -242,17 +244,17 @@ class VllmEngine(Engine[Context]):
         sequence.inbound, sequence.prefix = export, export.omitted
         return True
 
-    def has_received(self, sequence: Context, end_block: int) -> bool:
+    def has_received(self, sequence: VllmSequence, end_block: int) -> bool:
         if sequence.inbound and blocks_for(sequence.inbound.end_tokens) >= end_block:
             sequence.cached_blocks = sequence.inbound.end_tokens // BLOCK_TOKENS
             return True
         return sequence.cached_blocks >= end_block
 
-    def store(self, reply: Keep, audience: int) -> int:
+    def store(self, reply: Keep, subscribers: int) -> int:
         """No real engine sends one: a reply's KV cache stays where it was made, and is announced from there."""
         return 0
 
-    async def _fetch(self, context: Context) -> None:
+    async def _fetch(self, context: VllmSequence) -> None:
         if export := context.inbound:
             context.inbound, tokens = None, context.tokens[: export.end_tokens * TOKEN_BYTES]
             answer = await self._client.prefill(
@@ -270,31 +272,33 @@ class VllmEngine(Engine[Context]):
 
     # Prefill.
 
-    def when_accepted(self, sequence: Context, grant: Callable[[], None]) -> None:
+    def when_accepted(self, sequence: VllmSequence, grant: Callable[[], None]) -> None:
         sequence.on_accepted = grant
-        self._port.call_at(self._port.now_s() + _AWAIT_ACCEPTANCE_S, sequence.accept)
+        self._io.call_at(self._io.now_s() + _AWAIT_ACCEPTANCE_S, sequence.accept)
 
-    def prefill(self, slices: list[Slice[Context]], on_done: Callable[[], None], *, mixed: bool) -> None:
-        profile, waiting = self.profile, {each.sequence for each in slices}
+    def prefill(
+        self, chunks: list[PrefillChunk[VllmSequence]], on_done: Callable[[], None], *, mixed: bool
+    ) -> None:
+        profile, waiting = self.profile, {each.sequence for each in chunks}
         modelled_s = profile.prefill_a_ms / 1000
-        for part in slices:
+        for part in chunks:
             cached_tokens = min(part.sequence.cached_blocks * BLOCK_TOKENS, part.end_tokens - 1)
             modelled_s += profile.work_s(part.end_tokens - cached_tokens, cached_tokens)
 
-        def on_slice_done(context: Context) -> None:
+        def on_chunk_done(context: VllmSequence) -> None:
             waiting.remove(context)
             if not waiting:
                 del self._batches_s[on_done]
                 on_done()
 
         self._batches_s[on_done] = modelled_s
-        for part in slices:
+        for part in chunks:
             context = part.sequence
             decodes = part.is_last and context.offer.reply
             work = self._generate(context, b"") if decodes else self._compute(part)
-            self._submit(context, work, partial(on_slice_done, context))
+            self._submit(context, work, partial(on_chunk_done, context))
 
-    async def _compute(self, part: Slice[Context]) -> None:
+    async def _compute(self, part: PrefillChunk[VllmSequence]) -> None:
         context, offer = part.sequence, part.sequence.offer
         if not (part.is_last or self._client.caches_prefixes):
             return  # The next slice would compute it all again.
@@ -315,21 +319,21 @@ class VllmEngine(Engine[Context]):
             context.outbound = Export(answer.transfer_params, part.end_tokens, omitted, hit_tokens)
 
     def _submit(
-        self, context: Context, work: Coroutine[None, None, None], on_output: Callable[[], None]
+        self, context: VllmSequence, work: Coroutine[None, None, None], on_output: Callable[[], None]
     ) -> None:
         self._index.note_prompt(context.offer.root, context.tokens)
         context.task, context.on_output = asyncio.create_task(work), on_output
         context.task.add_done_callback(partial(self._on_request_ended, context))
 
-    def _on_request_ended(self, context: Context, task: asyncio.Task[None]) -> None:
+    def _on_request_ended(self, context: VllmSequence, task: asyncio.Task[None]) -> None:
         raised = None if task.cancelled() else task.exception()
         if isinstance(raised, OutOfMemory):
-            context.give_up(Shortage.MEMORY, None)
+            context.give_up(DeclineReason.MEMORY, None)
         elif raised:
             is_bug = not isinstance(raised, EngineError)
             log.warning("the engine failed a request: %s", raised, exc_info=raised if is_bug else None)
             error = raised if isinstance(raised, EngineError) else EngineError(repr(raised))
-            context.give_up(Shortage.BROKEN, error.failure)
+            context.give_up(DeclineReason.BROKEN, error.failure)
             if not error.failure.is_permanent:
                 self._health.note_failure(error)
         context.wake()
@@ -338,12 +342,12 @@ class VllmEngine(Engine[Context]):
 
     def decode(
         self,
-        sequence: Context,
+        sequence: VllmSequence,
         owner: int,
         ahead: bytes,
         ahead_kv: bytes,
-        on_first_token: Callable[[Context, bytes, int], None],
-    ) -> Shortage | None:
+        on_first_token: Callable[[VllmSequence, bytes, int], None],
+    ) -> DeclineReason | None:
         def send_first() -> None:
             if sequence in self._decoding:
                 # A last token must not leave without its ending, or a failover would carry on past it. So it waits
@@ -353,14 +357,14 @@ class VllmEngine(Engine[Context]):
 
         sequence.owner, self._decoding[sequence] = owner, None
         if sequence.outputs:
-            self._port.call_at(self._port.now_s(), send_first)
+            self._io.call_at(self._io.now_s(), send_first)
         else:
             assert sequence.offer.reply is not None
             sequence.sent = sequence.offer.reply.so_far + ahead
             self._submit(sequence, self._generate(sequence, ahead), send_first)
         return None
 
-    async def _generate(self, context: Context, ahead: bytes) -> None:
+    async def _generate(self, context: VllmSequence, ahead: bytes) -> None:
         offer, export = context.offer, context.inbound
         assert offer.reply is not None
         if export is None or ahead or export.end_tokens < offer.context_tokens:
@@ -398,24 +402,24 @@ class VllmEngine(Engine[Context]):
                         length = prompt_tokens if output.ends_choice else length + len(output.tokens)
                         self._grow(context, length)
         finally:
-            self._steps.add_streams(-(context.outputs > 0 and not context.is_whole), self._port.now_s())
+            self._steps.add_streams(-(context.outputs > 0 and not context.is_whole), self._io.now_s())
 
-    def _take(self, context: Context, new_tokens: bytes, output: Output) -> None:
+    def _take(self, context: VllmSequence, new_tokens: bytes, output: Output) -> None:
         context.unsent, context.end = context.unsent + new_tokens, output.end
         context.outputs += 1
         if output.delta:
             context.deltas.append(output.delta)
         if context.outputs == 1:
-            self._steps.add_streams(not context.is_whole, self._port.now_s())
+            self._steps.add_streams(not context.is_whole, self._io.now_s())
             self._remember(context, context.prompt)
         elif not context.is_whole:
             self._steps.note_tokens(len(output.tokens))
         context.wake()
 
-    def poll(self, only: list[Context] | None = None) -> Progress[Context]:
+    def poll(self, only: list[VllmSequence] | None = None) -> Progress[VllmSequence]:
         rows = defaultdict[int, list[bytes]](list)
-        ended: list[tuple[Context, int]] = []
-        news: list[tuple[Context, CacheHit | Working | Relayed]] = []
+        ended: list[tuple[VllmSequence, int]] = []
+        news: list[tuple[VllmSequence, CacheHit | Working | PassthroughDeltas]] = []
         for context in only or self._decoding:
             if context.end != GOES_ON or context.has_given_up:
                 ended.append((context, context.end))
@@ -427,22 +431,22 @@ class VllmEngine(Engine[Context]):
             elif context.outputs > context.polled_outputs and not context.unsent:
                 news.append((context, Working(context.attempt)))
             context.polled_outputs = context.outputs
-            news += [(context, message) for message in context.take_relayed()]
+            news += [(context, message) for message in context.take_passthrough()]
             # Rows also show schedulers how a pod is doing, so a relayed reply has them too, but for its ending.
             if (packed := context.take_rows(context.end)) and not (context.deltas and context.end != GOES_ON):
                 rows[context.owner].append(packed)
         return Progress([(owner, b"".join(own)) for owner, own in rows.items()], [], ended, news)
 
-    def reply_of(self, sequence: Context) -> bytes:
+    def reply_of(self, sequence: VllmSequence) -> bytes:
         return sequence.sent
 
-    def deltas_of(self, sequence: Context) -> list[Delta] | None:
+    def deltas_of(self, sequence: VllmSequence) -> list[Delta] | None:
         return sequence.deltas[: sequence.sent_deltas] if sequence.deltas else None
 
-    def reassign(self, sequence: Context, attempt: int, owner: int) -> None:
+    def reassign(self, sequence: VllmSequence, attempt: int, owner: int) -> None:
         sequence.attempt, sequence.owner = attempt, owner
 
-    def hand_over(self, running: Context, successor: Context) -> tuple[bytes, bytes] | None:
+    def hand_over(self, running: VllmSequence, successor: VllmSequence) -> tuple[bytes, bytes] | None:
         reply, end_byte = running.offer.reply, successor.offer.context_tokens * TOKEN_BYTES
         assert reply is not None
         tokens = running.tokens + running.sent[len(reply.so_far) :]
@@ -457,7 +461,7 @@ class VllmEngine(Engine[Context]):
         )
         return tokens[end_byte:], b""
 
-    def stop_decoding(self, sequence: Context, *, finished: bool, export: bool) -> Keep | None:
+    def stop_decoding(self, sequence: VllmSequence, *, finished: bool, export: bool) -> Keep | None:
         sequence.abort()
         del self._decoding[sequence]
         if sequence.outputs:
@@ -472,14 +476,14 @@ class VllmEngine(Engine[Context]):
         return batch
 
     def steps(self) -> float:
-        return self._steps.steps(self._port.now_s())
+        return self._steps.steps(self._io.now_s())
 
     def occupancy(self) -> Occupancy:
-        held, cached = self._memory.held_fraction, len(self._mirror) / self._memory.capacity_blocks
+        held, cached = self._memory.held_fraction, len(self._cache_index) / self._memory.capacity_blocks
         return Occupancy(held, max(min(cached, 1.0) - held, 0.0), 0.0)
 
     def published_keys(self) -> tuple[bytes, bytes]:
-        return self._mirror.keys(), b""
+        return self._cache_index.keys(), b""
 
     def refit(self, profile: Profile) -> None:
         self.profile = profile

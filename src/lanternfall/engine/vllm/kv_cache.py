@@ -15,7 +15,7 @@ import zmq
 import zmq.asyncio
 from msgspec import Struct
 
-from lanternfall.config.fleet_engine_url import Endpoints
+from lanternfall.config.fleet_engine_url import EngineEndpoints
 
 log = logging.getLogger(__name__)
 
@@ -65,7 +65,7 @@ def events_in(payload: bytes) -> list[Event]:
 
 
 class EventSubscriber:
-    def __init__(self, endpoints: Endpoints, on_event: Callable[[Event], None]) -> None:
+    def __init__(self, endpoints: EngineEndpoints, on_event: Callable[[Event], None]) -> None:
         self._endpoints, self._on_event = endpoints, on_event
         self._next_number = 0
         self._last_published = -1  # A lower number than this shows that the engine has restarted.

@@ -14,13 +14,13 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from lanternfall.engine.vllm.kv_cache import BlockHash, BlockRemoved, BlockStored, Event
-from lanternfall.engine.vllm.kv_cache_mirror import Mirror
+from lanternfall.engine.vllm.kv_cache_mirror import CacheIndex
 from lanternfall.protocol.request_blocks import BLOCK_BYTES, HASH_BYTES, TOKEN_BYTES, PrefixHasher
 
 _RECENT_PROMPTS = 64
 
 
-class Position(NamedTuple):
+class BlockPosition(NamedTuple):
     """A place in a prompt."""
 
     previous: bytes  # Our hash of the last whole block before it, or the root.
@@ -29,14 +29,14 @@ class Position(NamedTuple):
 
 @dataclass(slots=True)
 class EngineBlock:
-    end: Position
+    end: BlockPosition
     hashes: bytes  # Of our blocks that end in it.
     copies: int = 1  # vLLM stores a block again whenever it has computed it again.
 
 
 class BlockIndex:
-    def __init__(self, mirror: Mirror, hasher: PrefixHasher, audience: int) -> None:
-        self._mirror, self._hasher, self._audience = mirror, hasher, audience
+    def __init__(self, cache_index: CacheIndex, hasher: PrefixHasher, subscribers: int) -> None:
+        self._cache_index, self._hasher, self._subscribers = cache_index, hasher, subscribers
         self._blocks: dict[BlockHash, EngineBlock] = {}
         self._recent: deque[tuple[bytes, bytes]] = deque(maxlen=_RECENT_PROMPTS)
 
@@ -46,7 +46,7 @@ class BlockIndex:
     def apply(self, event: Event) -> None:
         if not isinstance(event, BlockStored | BlockRemoved):
             self._blocks.clear()
-            self._mirror.clear()
+            self._cache_index.clear()
         elif event.medium not in (None, "GPU") or event.group_idx:
             return  # An offloaded copy, or a second group of layers. The CPU build says "GPU" too.
         elif isinstance(event, BlockStored):
@@ -64,30 +64,32 @@ class BlockIndex:
         for index, block_hash in enumerate(event.block_hashes):
             run = at.tail + tokens[index * size_bytes : (index + 1) * size_bytes]
             hashes = self._hasher.chain(at.previous, run)
-            at = Position(hashes[-HASH_BYTES:] or at.previous, run[len(hashes) // HASH_BYTES * BLOCK_BYTES :])
+            at = BlockPosition(
+                hashes[-HASH_BYTES:] or at.previous, run[len(hashes) // HASH_BYTES * BLOCK_BYTES :]
+            )
             if block := self._blocks.get(block_hash):
                 block.copies += 1
             else:
                 self._blocks[block_hash] = EngineBlock(at, hashes)
             all_hashes.append(hashes)
-        self._mirror.add(b"".join(all_hashes), all_tokens, self._audience, is_tracked=True)
+        self._cache_index.add(b"".join(all_hashes), all_tokens, self._subscribers, is_tracked=True)
 
-    def _start_of(self, event: BlockStored, tokens: bytes) -> Position | None:
+    def _start_of(self, event: BlockStored, tokens: bytes) -> BlockPosition | None:
         if event.parent_block_hash is None:
             root = _root_in(event)
         elif parent := self._blocks.get(event.parent_block_hash):
             return parent.end
         else:
             root = None
-        return Position(root, b"") if root else self._find(tokens, event)
+        return BlockPosition(root, b"") if root else self._find(tokens, event)
 
-    def _find(self, tokens: bytes, event: BlockStored) -> Position | None:
+    def _find(self, tokens: bytes, event: BlockStored) -> BlockPosition | None:
         for root, prompt in self._recent:
             start = prompt.find(tokens)
             is_first = event.parent_block_hash is None
             if start >= 0 and start % (event.block_size * TOKEN_BYTES) == 0 and is_first == (start == 0):
                 previous = self._hasher.chain(root, prompt[:start])[-HASH_BYTES:] or root
-                return Position(previous, prompt[start - start % BLOCK_BYTES : start])
+                return BlockPosition(previous, prompt[start - start % BLOCK_BYTES : start])
         return None
 
     def _remove(self, block_hash: BlockHash) -> None:
@@ -95,7 +97,7 @@ class BlockIndex:
             block.copies -= 1
             if not block.copies:
                 del self._blocks[block_hash]
-                self._mirror.remove(block.hashes)
+                self._cache_index.remove(block.hashes)
 
 
 def _root_in(event: BlockStored) -> bytes | None:

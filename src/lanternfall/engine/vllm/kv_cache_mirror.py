@@ -10,15 +10,15 @@ whole prompt.
 
 from collections import OrderedDict
 
-from lanternfall.engine.kv_events import Announcer
+from lanternfall.engine.kv_events import KvEventPublisher
 from lanternfall.protocol.request_blocks import BLOCK_BYTES, HASH_BYTES
 
 _MAX_BLOCKS = 500_000  # About 350 MB.
 
 
-class Mirror:
-    def __init__(self, announcer: Announcer, capacity_blocks: int) -> None:
-        self._announcer, self.capacity_blocks = announcer, capacity_blocks
+class CacheIndex:
+    def __init__(self, kv_publisher: KvEventPublisher, capacity_blocks: int) -> None:
+        self._kv_publisher, self.capacity_blocks = kv_publisher, capacity_blocks
         self._blocks: dict[bytes, tuple[bytes, int]] = {}  # By hash: the tokens, and the audience told.
         self._guesses: OrderedDict[bytes, None] = OrderedDict()  # Least recently used first.
 
@@ -34,7 +34,7 @@ class Mirror:
             found.append(block[0])
         return b"".join(found)
 
-    def add(self, hashes: bytes, tokens: bytes, audience: int, *, is_tracked: bool = False) -> None:
+    def add(self, hashes: bytes, tokens: bytes, subscribers: int, *, is_tracked: bool = False) -> None:
         # Last block first, so that a prefix outlives what follows it, as in vLLM.
         for index, key in reversed(list(enumerate(_each(hashes)))):
             if is_tracked:
@@ -46,9 +46,9 @@ class Mirror:
                 tokens[index * BLOCK_BYTES : (index + 1) * BLOCK_BYTES],
                 0,
             )
-            self._blocks[key] = block, told | audience
-            if audience & ~told:
-                self._announcer.set_key(key, audience & ~told, is_here=True)
+            self._blocks[key] = block, told | subscribers
+            if subscribers & ~told:
+                self._kv_publisher.set_key(key, subscribers & ~told, is_here=True)
         # A request can end just before its events come, so the latest guesses stay even if the cache is full.
         awaited_blocks = (len(self._blocks) - len(self._guesses)) // 8
         while len(self._guesses) > awaited_blocks and len(self._blocks) > min(
@@ -60,7 +60,7 @@ class Mirror:
         for key in _each(hashes):
             self._guesses.pop(key, None)
             if block := self._blocks.pop(key, None):
-                self._announcer.set_key(key, block[1], is_here=False)
+                self._kv_publisher.set_key(key, block[1], is_here=False)
 
     def clear(self) -> None:
         self.remove(self.keys())

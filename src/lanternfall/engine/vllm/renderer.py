@@ -20,7 +20,7 @@ from lanternfall.engine.vllm.client import VllmClient
 from lanternfall.engine.vllm.client_relay import CHAT_COMPLETIONS
 from lanternfall.engine.vllm.errors import EngineError
 from lanternfall.protocol.messages_engines import Render, Rendered
-from lanternfall.protocol.node import Port
+from lanternfall.protocol.node import NodeIO
 from lanternfall.protocol.request_generation import EngineFailure, RenderedPrompt
 
 log = logging.getLogger(__name__)
@@ -60,8 +60,8 @@ class _ChatAnswer(Struct):
 
 
 class Renderer:
-    def __init__(self, client: VllmClient, port: Port) -> None:
-        self._client, self._port = client, port
+    def __init__(self, client: VllmClient, io: NodeIO) -> None:
+        self._client, self._io = client, io
         self._tasks: set[asyncio.Task[None]] = set()
         self._probing = asyncio.Lock()
         self.forget()
@@ -91,7 +91,7 @@ class Renderer:
             elif "maximum context length" in failure.message:
                 failure = msgspec.structs.replace(failure, code=_TOO_LONG.code)
             answer = Rendered(ask.id, None, failure)
-        self._port.send(sender, answer)
+        self._io.send(sender, answer)
 
     async def _render(self, ask: Render) -> RenderedPrompt:
         body = {name: value for name, value in msgspec.json.decode(ask.body).items() if value is not None}

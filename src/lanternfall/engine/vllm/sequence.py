@@ -8,8 +8,8 @@ from msgspec import Struct
 
 from lanternfall.engine.interface import Sequence
 from lanternfall.engine.vllm.kv_cache_memory import Reservation
-from lanternfall.protocol.messages import Offer, Shortage
-from lanternfall.protocol.messages_engines import Relayed, relayed
+from lanternfall.protocol.messages import DeclineReason, Offer
+from lanternfall.protocol.messages_engines import PassthroughDeltas, passthrough_messages
 from lanternfall.protocol.request_blocks import BLOCK_BYTES, TOKEN_BYTES
 from lanternfall.protocol.request_generation import Delta, EngineFailure
 from lanternfall.protocol.request_token_rows import GOES_ON, ROW_TOKENS, pack_row
@@ -27,10 +27,10 @@ class Export(Struct, frozen=True, array_like=True):
 
 
 @dataclass(slots=True, eq=False, kw_only=True)
-class Context(Sequence):
+class VllmSequence(Sequence):
     offer: Offer
     prefix: bytes  # The tokens before the offer's, as far as they are known.
-    audience: int
+    subscribers: int
     offloads: bool = True
     reservation: Reservation = field(default_factory=Reservation)
     # Summed over its requests, by the engines' own figures. It is `None` once one of them has given none.
@@ -96,18 +96,18 @@ class Context(Sequence):
             for start in range(0, len(tokens), _RUN_BYTES) or [0] * (end != GOES_ON)
         )
 
-    def take_relayed(self) -> list[Relayed]:
+    def take_passthrough(self) -> list[PassthroughDeltas]:
         """Before `take_rows`. A reply that is being made again has none until it has caught up."""
         if not self.deltas or not (self.unsent or self.end != GOES_ON):
             return []
         first, self.sent_deltas = self.sent_deltas, len(self.deltas)
         position = len(self.sent) // TOKEN_BYTES if first else 0
-        return list(relayed(self.attempt, self.deltas[first:], self.end, first, position))
+        return list(passthrough_messages(self.attempt, self.deltas[first:], self.end, first, position))
 
-    def give_up(self, shortage: Shortage, error: EngineFailure | None) -> None:
+    def give_up(self, decline_reason: DeclineReason, error: EngineFailure | None) -> None:
         """A `failure` would end its job at once, so there is none if it has tokens that must be sent first."""
         self.has_given_up, self.error = True, error
-        self.failure = None if self.outputs else shortage
+        self.failure = None if self.outputs else decline_reason
 
     def accept(self) -> None:
         on_accepted, self.on_accepted = self.on_accepted, None

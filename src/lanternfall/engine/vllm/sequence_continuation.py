@@ -50,12 +50,12 @@ class Continuation:
             max_tokens,
             EngineError("it made more tokens than it was asked for"),
         )
-        if (relay := sampling.relay) and relay.choices > 1:
+        if (passthrough := sampling.passthrough) and passthrough.choices > 1:
             self._left_tokens, self._overrun = (
                 reply.max_tokens,
                 EngineError("its choices are too long", _TOO_LONG),
             )
-            max_tokens = min(max_tokens, relay.max_tokens)
+            max_tokens = min(max_tokens, passthrough.max_tokens)
         sampling = replace(sampling, min_tokens=min(max(sampling.min_tokens - given_tokens, 0), max_tokens))
         self.generation = Generation(context, salt, max_tokens, reply.ignore_eos, sampling)
 
