@@ -1,4 +1,4 @@
-"""Compiles `native/NAME.c` as `lanternfall.native._NAME`. Where that fails, the Python twins run instead."""
+"""Compiles `native/NAME.c` as `lanternfall.native._NAME`. Where that fails, the Python fallbacks run instead."""
 
 from pathlib import Path
 

@@ -1,6 +1,6 @@
 """Judges each request, and then the load.
 
-A `Tally` holds only counts, so the tallies of many processes and machines add up exactly.
+A `ScoreCounters` holds only counts, so the tallies of many processes and machines add up exactly.
 """
 
 from bisect import bisect

@@ -3,9 +3,9 @@
     client = lanternfall.client.connect(["http://10.0.0.1:8000", "http://10.0.0.2:8000"], api_key)
 
 The SDK is handed only whole events, and only up to one with an id, so it cannot tell where one connection
-ended and the next began. `Journey` decides everything, by the rules in `failover`; the two transports only wait in
-their own ways. A request has one deadline, however many schedulers and SDK retries it takes, and the SDK raises
-when that passes even if no scheduler is left to say so.
+ended and the next began. `Journey` decides everything, by the rules in `client_failover`; the two transports
+only wait in their own ways. A request has one deadline, however many schedulers and SDK retries it takes, and
+the SDK raises when that passes even if no scheduler is left to say so.
 
 Any exception from the layers below counts as a broken connection. They promise `TransportError`, but a peer that
 dies at the wrong moment gets others through: under uvloop, an `AttributeError` if it is just after connecting.

@@ -1,4 +1,4 @@
-"""Sends a front door mutated requests, and fails on any crash, hang, 500 or leak.
+"""Sends an API server mutated requests, and fails on any crash, hang, 500 or leak.
 
     .venv/bin/python -m tests.api.fuzz --requests 1000000 --seed 1
 

@@ -1,4 +1,4 @@
-"""Real front doors on real sockets, in front of a core that does exactly what a test tells it."""
+"""Real API servers on real sockets, in front of a core that does exactly what a test tells it."""
 
 import asyncio
 import json
@@ -23,7 +23,7 @@ from lanternfall.protocol.request import Alternative, Ending, Placement, Refusal
 from lanternfall.protocol.request_token_rows import AT_LENGTH, COUNT, END, ROW_WORDS, SLOT, STOPPED, TOKENS
 from lanternfall.runtime.store import StoreConnection
 
-TOKENIZER = load_tokenizer(None)  # As a door asks for it, or the cache would hold two.
+TOKENIZER = load_tokenizer(None)  # As an API server asks for it, or the cache would hold two.
 PLACEMENT = Placement(
     None, "pod-0", "pod-1", "ship", 2, 0, 3, 0, 0.1, 0.001, "cheapest", 1,
     (Alternative("pod-1", "pod-1", "recompute", 0.2, 0.002),),
@@ -66,7 +66,7 @@ class ScriptedCore(Node):
     """Replies with reference tokens: all at once, or as `emit` is called if `stepping`."""
 
     def __init__(self, name: str, config: ClusterConfig, peers: dict[str, "ScriptedCore"]) -> None:
-        super().__init__(self, config)  # It is its own port, as far as a door needs one.
+        super().__init__(self, config)  # It is its own port, as far as an API server needs one.
         self.me, self._peers = Member(name, "scheduler", "us-east", 1), peers
         self.jobs: dict[Request, Job] = {}
         self.last: Request | None = None

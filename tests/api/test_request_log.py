@@ -394,7 +394,7 @@ async def test_records_that_the_store_confirmed_and_then_lost_are_missed(
     second.api_server.streams.request_log._recent.clear()
     await store.kill()
     shutil.rmtree(stream)
-    shutil.copytree(tmp_path / "backup", stream)  # The coverage, in another stream, is as it was.
+    shutil.copytree(tmp_path / "backup", stream)  # The watermark, in another stream, is as it was.
     await store.start()
     await vouched(time.time(), first, second)
     await let_deadlines_pass(monkeypatch, first, second)

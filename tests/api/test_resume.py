@@ -79,7 +79,7 @@ async def test_a_slow_clock_does_not_extend_the_deadline_and_a_late_resume_is_an
 
 
 async def test_a_resume_adds_nothing_once_the_reply_may_have_been_given_up(site, monkeypatch):
-    """The core gives up over a second early, and the ledger calls that failure final."""
+    """The core gives up over a second early, and the request log calls that failure final."""
     event_id = (await site.run(completion(), x_deadline_ms="9000")).marks[1][0]
     now = time.time()
     monkeypatch.setattr(time, "time", lambda: now + 8.05)

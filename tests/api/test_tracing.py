@@ -1,4 +1,4 @@
-"""Traces and request logs, from a real front door to a collector that speaks OTLP."""
+"""Traces and request logs, from a real API server to a collector that speaks OTLP."""
 
 import asyncio
 import logging

@@ -55,7 +55,7 @@ def storm(seed, reserved_gbps, seconds=90, cache_only=False):
         assert len(rig.owners()) <= 1
     if not cache_only:
         salvo(rig, reserved_gbps)
-        rig.network.mischief = None  # One lost slice blunts a salvo, so the last loses none.
+        rig.network.mischief = None  # One lost send credit blunts a salvo, so the last loses none.
         salvo(rig, reserved_gbps)
     return rig.link.reading()
 

@@ -10,7 +10,7 @@ TOKENS, REGULAR_DELIVERIES = 200, 52
 
 
 class Story:
-    """A pod whose steps are at the TPOT objective, so that a stream keeps the slack that it starts with."""
+    """A pod whose steps are at the TPOT SLO, so that a stream keeps the slack that it starts with."""
 
     def __init__(self):
         self.rig = Rig(decode=1, decode_d_ms=49, decode_e_ms=0.001)

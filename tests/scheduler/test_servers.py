@@ -143,7 +143,7 @@ def test_an_evicted_prefix_is_loaded_from_host_memory_instead_of_computed(kind):
 
     (tiered, tiered_s), (plain, plain_s) = second_turn(400), second_turn(0)
     assert tiered.host_tokens == tiered.cached_tokens > 11_000
-    assert tiered.expected_tokens > 11_000  # The directory knew of it.
+    assert tiered.expected_tokens > 11_000  # The prefix index knew of it.
     assert 0.025 + 11_000 * 516_096 / 2e11 < tiered_s < 0.3
     assert (plain.cached_tokens, plain_s > 1) == (0, True)
 

@@ -1,4 +1,4 @@
-"""What is promised of the ledger, held against what each client saw for itself."""
+"""What is promised of the request log, held against what each client saw for itself."""
 
 from collections.abc import Iterator
 from math import ceil, inf

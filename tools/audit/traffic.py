@@ -1,4 +1,7 @@
-"""Open-loop clients, well and badly behaved. Each follows its request to the end, then asks the ledger about it."""
+"""Open-loop clients, well and badly behaved.
+
+Each follows its request to the end, then asks the request log about it.
+"""
 
 import asyncio
 import json

@@ -54,7 +54,7 @@ class LiveFaults:
     def __init__(self, setup: Setup, cloud: Cloud, client: AdminClient) -> None:
         self._setup, self._cloud, self._client = setup, cloud, client
         self._deliveries: set[asyncio.Task[None]] = set()
-        self._preempted: set[str] = set()  # The roster lists them for a moment longer.
+        self._preempted: set[str] = set()  # The cluster manifest lists them for a moment longer.
         self.rng = Random(0)
 
     def nodes(self) -> list[NodeEntry]:

@@ -1,7 +1,7 @@
 """Shapes the real bytes between two regions, in both directions.
 
-It owns the two links: their rates, queues and meters. The sockets belong to an `Exchange`, in this process or,
-where there would be too many, in several strands. A cut or full link stalls a connection and never resets it.
+It owns the two links: their rates, queues and meters. The sockets belong to an `CallExchange`, in this process or,
+where there would be too many, in several relay shards. A cut or full link stalls a connection and never resets it.
 """
 
 import asyncio

@@ -49,7 +49,8 @@ def _measure_machine(setup: Setup, supervisor: Supervisor) -> MachineUsage:
         if child.line:
             with suppress(psutil.Error):
                 process = psutil.Process(child.pid)
-                family = [process, *(process.children() if child.spec.far_region else ())]  # Its strands.
+                # Its relay shards.
+                family = [process, *(process.children() if child.spec.far_region else ())]
                 usage.cpu_s[name] = supervisor.spent_cpu_s[name] + sum(sum(p.cpu_times()[:4]) for p in family)
                 usage.rss_bytes[name] = sum(p.memory_info().rss for p in family)
     usage.tallies = {path.name: read_counters(path) for path in setup.directory("tallies").glob("[!.]*")}

@@ -1,9 +1,9 @@
 """A process that holds some of an emulator's sockets, and none of its decisions.
 
-Bytes stay here. Once a millisecond the strand reports how many it has read and when, and the emulator meters
+Bytes stay here. Once a millisecond the relay shard reports how many it has read and when, and the emulator meters
 them, queues them on the one link and answers with the time that each parcel arrives. That exchange is hidden in
 the link's delay, and both read the same clock. So rate, cuts and share are those of a single process, while the
-emulator's own work depends on the number of strands and not on the number of messages.
+emulator's own work depends on the number of relay shards and not on the number of messages.
 """
 
 import asyncio
@@ -60,7 +60,7 @@ Arrival = tuple[str, bool, float]  # Of the oldest unanswered parcel from that s
 
 
 class Pipe(asyncio.Protocol, Generic[T]):
-    """Either end of the connection between an emulator and a strand."""
+    """Either end of the connection between an emulator and a relay shard."""
 
     def __init__(self, hears: type[T], on_message: Callable[[T], None]) -> None:
         self._decode, self._on_message = msgspec.msgpack.Decoder(hears).decode, on_message
@@ -83,7 +83,7 @@ class Pipe(asyncio.Protocol, Generic[T]):
 
 
 class _FarLink:
-    """Stands for one of the emulator's links, and holds this strand's part of its queues."""
+    """Stands for one of the emulator's links, and holds this relay shard's part of its queues."""
 
     def __init__(self, orders: Orders, on_news: Callable[[], None]) -> None:
         self._on_news = on_news

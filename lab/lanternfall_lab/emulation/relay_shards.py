@@ -1,6 +1,6 @@
-"""The emulator's side of its strands: how many it needs, keeping each alive, and shaping what they report.
+"""The emulator's side of its relay shards: how many it needs, keeping each alive, and shaping what they report.
 
-Any scheduler may talk to any far pod, on one connection each way, and each connection takes two sockets here.
+Any scheduler may talk to any remote pod, on one connection each way, and each connection takes two sockets here.
 So sockets grow with the square of the fleet, and at full size are more than one process may open.
 """
 
@@ -90,7 +90,8 @@ class Strand:
         for source, traffic in report.traffic.items():
             link = self._links[source]
             for since_s, size_bytes in traffic.bytes_since_s.items():
-                link.meter.add(size_bytes, since_s, now_s)  # Strands' own times would reach it out of order.
+                # Relay shards' own times would reach it out of order.
+                link.meter.add(size_bytes, since_s, now_s)
             for parcel in traffic.parcels:
                 item = self._answer, self._pipe, source, parcel.bulk
                 link.enter(parcel.entered_at_s, parcel.size_bytes, parcel.bulk, item)

@@ -1,8 +1,8 @@
 """Clients that read every token as it comes and compare it with the reference, the slow and obvious way.
 
-They stand where the HTTP door would, and so also hold a scheduler to the `Door` protocol. A client whose
-scheduler dies or freezes resumes at another, after the shipped client's wait. It is owed an ending by its deadline
-if any scheduler is running.
+They stand where the HTTP server would, and so also hold a scheduler to the `StrictApiServer` protocol. A client
+whose scheduler dies or freezes resumes at another, after the shipped client's wait. It is owed an ending by its
+deadline if any scheduler is running.
 """
 
 from collections import Counter

@@ -1,4 +1,4 @@
-"""Draws faults and sets them loose. Every one of them has ended by the end of the storm.
+"""Draws faults and sets them loose. Every one of them has ended by the end of the schedule.
 
 Faults come in clumps, a few hundred milliseconds apart, so that the second strikes while the first is being
 recovered from.
@@ -61,7 +61,7 @@ class FaultSchedule:
         self.log.append(f"throughout  stalls of {' '.join(names)}")
 
     def heal(self) -> None:
-        """Call again and again after the storm: a pod that was told to leave may be the last that decodes."""
+        """Call again and again after the last fault: a pod that was told to leave may be the last that decodes."""
         stage = self._stage
         stage.network.mischief = None
         if not any(pod.open and pod.role == "decode" for _, pod in stage.world.pods()):
@@ -125,7 +125,7 @@ class FaultSchedule:
         return f"{drain} {host.me.name}"
 
     def _garble(self, _: float) -> str:
-        """Until the next of its kind, or the end of the storm."""
+        """Until the next of its kind, or the end of the schedule."""
         rng = self._rng
         lost, late, repeated = (rng.choice((0, 0.02, 0.2)) for _ in range(3))
         max_late_s = rng.choice((0.01, 0.3, MAX_LATE_S))

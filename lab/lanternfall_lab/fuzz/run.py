@@ -1,4 +1,4 @@
-"""Runs one seed: storm, healing, verdict."""
+"""Runs one seed: fault schedule, healing, verdict."""
 
 import signal
 import traceback

@@ -1,4 +1,4 @@
-"""A virtual cluster with strict clients at its doors: what a campaign, and a test of the cores, acts on."""
+"""A virtual cluster with strict clients at its API servers: what a campaign, and a test of the cores, acts on."""
 
 import operator
 from collections import Counter

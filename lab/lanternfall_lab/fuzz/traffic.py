@@ -11,7 +11,7 @@ from lanternfall.protocol.reference import STAND_IN_ALPHABET, Tokens
 from lanternfall.protocol.request_blocks import BLOCK_TOKENS
 from lanternfall_lab.fuzz.fleets import min_tokens_of_memory
 
-GENEROUS_DEADLINE_S = 300.0  # Far beyond the storm, and all the work that a seed can draw.
+GENEROUS_DEADLINE_S = 300.0  # Far beyond the fault schedule, and all the work that a seed can draw.
 
 _NO_TOKENS: Tokens = np.zeros(0, np.uint32)
 _LONG_REPLY_TOKENS = 560  # Spills over a page of the token log.

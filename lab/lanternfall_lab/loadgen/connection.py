@@ -89,7 +89,7 @@ class SseConnection(asyncio.Protocol):
     def __init__(self) -> None:
         self.open = False
         self.heard_s = 0.0  # Or when it was last asked, if that is later.
-        # Its client leaves after `wait_s` of silence, which `patience` sets anew at the 200, or at the deadline.
+        # Its client leaves after `wait_s` of silence, which `timeouts` sets anew at the 200, or at the deadline.
         self.wait_s = self.deadline_s = 0.0
         self.timeouts = _DEFAULT_TIMEOUTS
         self.on_hint: Callable[[SseConnection, str], None] | None = None

@@ -1,6 +1,6 @@
 """Weighs a pod's whole cache for the memory audit, which does so four times a second.
 
-By then every extent has left the processor's cache. The C asks for many at once instead of waiting for each.
+By then every radix node has left the processor's cache. The C asks for many at once instead of waiting for each.
 """
 
 from collections.abc import Mapping

@@ -1,10 +1,10 @@
 """Policies by name. Each is a set of cores, made by subclassing ours, so none needs a switch in them.
 
 published routers   `baselines` names them: a rule from `rules`, inside a `router`, on `stock_pods`
-other directories   `directories` names them: `exact_index`, `bloom`, `homes`, and those of `staleness`
-one idea left out   `omissions`, `placement_first`, `recovery`, `server_ablations` and `transfers`
+other prefix indexes   `prefix_indexes` names them: `exact_index`, `bloom`, `homes`, and those of `staleness`
+one idea left out   `features`, `placement_first`, `recovery`, `servers` and `transfers`
 other designs       `late_binding`
-planted bugs        `breakages` and `spoiled_cache`, which show that the checkers can fail
+planted bugs        `defences` and `spoiled_cache`, which show that the checkers can fail
 stagings            `crowding` and `staleness` add to any policy what one workload needs, and `noise` engines
                     that stray from the cost model
 """

@@ -40,7 +40,7 @@ class _Late(PrefixIndex):
 
 
 def with_lag(cores: Cores) -> Cores:
-    """Holds back the updates of any policy's directory, except the yardstick's."""
+    """Holds back the updates of any policy's prefix index, except the yardstick's."""
 
     def build(io: NodeIO, config: ClusterConfig) -> Scheduler:
         scheduler = cores.scheduler(io, config)

@@ -1,4 +1,4 @@
-"""Stands where the HTTP door would on a simulated scheduler, with the clients' connections to it."""
+"""Stands where the HTTP server would on a simulated scheduler, with the clients' connections to it."""
 
 from collections.abc import Callable
 from dataclasses import dataclass

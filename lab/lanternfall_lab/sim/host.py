@@ -1,4 +1,4 @@
-"""One incarnation of one node: the simulator's `Port`."""
+"""One incarnation of one node: the simulator's `NodeIO`."""
 
 from collections.abc import Callable, Iterable
 from random import Random
@@ -23,7 +23,7 @@ class Host:
         self.running = True  # Alive and not paused.
         # No two clocks agree, so that code which compares them fails here first.
         self.skew_s = float(rng.randrange(1000))
-        self.pacers: dict[str, Pacer] = {}  # By far region.
+        self.pacers: dict[str, Pacer] = {}  # By remote region.
         self._clock = clock
         self._carry = carry
         self._missed: list[tuple[Callable[..., None], tuple[Any, ...]]] = []

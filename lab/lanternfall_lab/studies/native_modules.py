@@ -1,4 +1,4 @@
-"""What each of the product's C modules saves, alone, against its Python twin.
+"""What each of the product's C modules saves, alone, against its Python fallback.
 
     python -m lanternfall_lab.studies.native_modules
 

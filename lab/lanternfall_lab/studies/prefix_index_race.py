@@ -1,4 +1,4 @@
-"""One simulated run that also weighs the policy's directory: its CPU time, and its memory at the end.
+"""One simulated run that also weighs the policy's prefix index: its CPU time, and its memory at the end.
 
 python -m lanternfall_lab.studies.prefix_index_race POLICY [WORKLOAD [SCALE [LOAD [SEED]]]]
 """
@@ -56,7 +56,7 @@ def _time(owner: object, method: str, spent_ns: Counter[str], use: str) -> None:
 
 
 def _size_bytes(value: object) -> int:
-    """Of arrays and of containers of numbers. It follows no reference out of the directory."""
+    """Of arrays and of containers of numbers. It follows no reference out of the prefix index."""
     if isinstance(value, PrefixIndex):
         return sum(map(_size_bytes, vars(value).values()))
     if isinstance(value, np.ndarray):

@@ -1,6 +1,6 @@
 """Asks the real planner which transport it would use, over a grid of conditions, and draws the answers.
 
-The client's region has an idle prefill pod and nowhere to decode, so the request must end up on the far
+The client's region has an idle prefill pod and nowhere to decode, so the request must end up on the remote
 region's decode pod. The question is only how its cache gets there.
 """
 

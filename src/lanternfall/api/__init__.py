@@ -1,1 +1,1 @@
-"""The front door: OpenAI's HTTP API, tokenising and resuming."""
+"""The API server: OpenAI's HTTP API, tokenising and resuming."""

@@ -6,7 +6,7 @@ No text can then pose as a control token, and the rendering depends only on the 
 remembering. That memory can be timed, like the encoder's, so each cache domain has a template of its own.
 Tool definitions are a first system message, and calls follow their message's text, both as JSON.
 
-Any other template gets Hugging Face's prompt from a `ModelTemplate`. Real engines make their own: see `rendering`.
+Any other template gets Hugging Face's prompt from a `ModelTemplate`. Real engines make their own: see `task_pool`.
 """
 
 import re

@@ -5,8 +5,8 @@ Everything that a client can make grow has a bound here, and one sweep enforces 
 
 A request is routed as soon as its headers are in, which names the quota that pays for it (`quotas.py`). The body
 of one that is refused then is read and thrown away. A connection belongs to the quota of its latest request, and
-to the strangers' before it has had one. While that quota is out of CPU time, the connection is neither served
-nor read beyond a request's headers.
+to the unauthenticated callers' before it has had one. While that quota is out of CPU time, the connection is
+neither served nor read beyond a request's headers.
 """
 
 import asyncio
@@ -107,7 +107,7 @@ class Responder(Protocol):
     """Whoever owes the current response, if it is not given at once."""
 
     def on_flow(self) -> None:
-        """`Connection.congested` has changed. Called from inside a write when it becomes true."""
+        """`HttpConnection.congested` has changed. Called from inside a write when it becomes true."""
 
     def on_disconnect(self) -> None: ...
 
@@ -295,7 +295,10 @@ class HttpConnection(asyncio.Protocol):
             self.quota.cpu.charge(time.monotonic(), _CALL_S)
 
     def _change_hands(self, request: HttpRequest, routed: Routed) -> None:
-        """Charges the connection to the request's quota. If that has no room, both go to the strangers'."""
+        """Charges the connection to the request's quota.
+
+        If that has no room, both go to the unauthenticated callers'.
+        """
         self._leave_quota()
         self._read_on()
         if (held := routed.quota.connections) and not held.has_room():
@@ -451,7 +454,8 @@ class HttpConnection(asyncio.Protocol):
         routed = self._routed = self._listener.route(request)
         if self.busy or self._waiting:
             return
-        if routed.quota is not self.quota or not self.quota.connections:  # A stranger goes to the back.
+        # An unauthenticated caller goes to the back.
+        if routed.quota is not self.quota or not self.quota.connections:
             self._change_hands(request, routed)
         if request.headers.get(b"expect", b"").lower() == b"100-continue":
             if isinstance(routed.serve, ApiError):

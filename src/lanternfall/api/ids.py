@@ -1,10 +1,10 @@
 """The two signed names that let any scheduler speak for a request that it has never seen.
 
 A request id proves that this tenant's request was accepted, and says when it is due and on which page of the
-ledger it is written. An event id says how much of the reply the client has, and outlines the plan, which only
+request log it is written. An event id says how much of the reply the client has, and outlines the plan, which only
 a dead or frozen scheduler might otherwise know. Its key is derived from the tenant and from everything that
 decides the reply, so it is worthless with any other request. Neither needs the store. What changes from one
-event to the next is written and signed by `native.events.Pen`.
+event to the next is written and signed by `native.events.SseEncoder`.
 """
 
 import os
@@ -60,7 +60,7 @@ class ResumeToken:
     digest: int  # Of the tokens before `position`.
     left_ms: int  # Until the deadline, when the event was sent. It bounds what a slow clock can add.
     end: int  # As in `token_rows.END`.
-    transcript: str = ""  # How much of a relayed reply's text the client has: see `Transcript.mark`.
+    transcript: str = ""  # How much of a passthrough reply's text the client has: see `Transcript.mark`.
 
     def allowed_ms(self, now_ms: int) -> int:
         """The time that a resume has."""
@@ -139,7 +139,7 @@ class IdSigner:
         raise _foreign_event_id()
 
     def check_owner(self, tenant: str, event_id: bytes) -> None:
-        """As much of `read_bookmark`'s check as needs no body: the id names one of this tenant's requests."""
+        """As much of `read_resume_token`'s check as needs no body: the id names one of this tenant's requests."""
         if not self.read_request_id(tenant, event_id.decode(errors="replace").strip().partition(".")[0]):
             raise _foreign_event_id()
 

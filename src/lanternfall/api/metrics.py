@@ -1,4 +1,4 @@
-"""What the front door shows at `/metrics`. Where vLLM has a name for something, that name is used.
+"""What the API server shows at `/metrics`. Where vLLM has a name for something, that name is used.
 
 The instruments are plain numbers, and become Prometheus's only at a scrape. prometheus_client's own take a lock
 and look up labels at each use, which a single thread does not need and which was over 2% of a scheduler's CPU.

@@ -1,6 +1,6 @@
 """What a request's body may say.
 
-Every option of OpenAI's and vLLM's requests is in one of three places here. `Options` has those that are
+Every option of OpenAI's and vLLM's requests is in one of three places here. `RequestOptions` has those that are
 honoured here, `_LABELS` those that ask for nothing, and `_UNSUPPORTED` the rest. Of those, `_PASSED_ON` go to a
 real engine, and the others are refused by name. A test holds this against vLLM's own schema.
 

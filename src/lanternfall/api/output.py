@@ -1,8 +1,8 @@
 """The `Door`: every open stream of one scheduler.
 
 `deliver` is the hottest loop in the system, so it is one native call for a whole table of tokens, and only
-unusual rows come back to their `Stream`. Keep-alives and deadlines are a sweep over all streams, so that none
-needs a timer.
+unusual rows come back to their `ResponseStream`. Keep-alives and deadlines are a sweep over all streams, so that
+none needs a timer.
 """
 
 import logging
@@ -68,7 +68,7 @@ class OutputProcessor:
         self.tokenizer, self.id_signer, self.request_log = tokenizer, id_signer, request_log
         self.health_headers = b""  # For every 200, while this scheduler is degraded.
         self._texts = spell(tokenizer.detokenizer)
-        # By pen, which is all that a sweep need read of most.
+        # By SSE encoder, which is all that a sweep need read of most.
         self.open: dict[SseEncoder, ResponseStream] = {}
         self._nearly_quiet: list[SseEncoder] = []
         self._scan_at_s = 0.0
@@ -155,7 +155,8 @@ class OutputProcessor:
     def sweep(self, now_s: float) -> None:
         """A stream past its deadline has no tokens coming, so it is soon among the quiet ones."""
         quiet_since_s = now_s - QUIET_S
-        if now_s >= self._scan_at_s:  # Reading every pen is most of a sweep's cost, so only every other does.
+        # Reading every SSE encoder is most of a sweep's cost, so only every other does.
+        if now_s >= self._scan_at_s:
             self._scan_at_s, soon_s = now_s + _SCAN_S, quiet_since_s + _SCAN_S
             self._nearly_quiet = [sse_encoder for sse_encoder in self.open if sse_encoder.written_s < soon_s]
         quiet = [

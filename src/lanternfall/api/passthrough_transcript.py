@@ -1,4 +1,4 @@
-"""What a client has been told of a relayed reply, so that another attempt can carry on from exactly there.
+"""What a client has been told of a passthrough reply, so that another attempt can carry on from exactly there.
 
 An engine parts the same reply into different deltas each time, depending on its load, and gives tool calls new
 ids. So deltas are never compared. Each field that a client adds up (content, reasoning, tool names, arguments,

@@ -201,7 +201,7 @@ class Preprocessor:
         wishes = options.stream, options.return_token_ids, with_usage, with_running_usage
         traceparent = http.headers.get(b"traceparent", b"")
         is_resumable = (_asks_for_ids(http) or resume_token is not None) and options.stream
-        stops = [] if passthrough else options.stops  # The engine matches those of a relayed reply.
+        stops = [] if passthrough else options.stops  # The engine matches those of a passthrough reply.
         caller = account, http.headers.get(b"authorization", b"")
         return ParsedRequest(
             request,

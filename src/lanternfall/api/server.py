@@ -1,4 +1,4 @@
-"""The front door of one scheduler: its routes, and its life from listening to drained."""
+"""The API server of one scheduler: its routes, and its life from listening to drained."""
 
 import asyncio
 import hmac
@@ -52,7 +52,8 @@ if TYPE_CHECKING:
 
 log = logging.getLogger(__name__)
 
-_SPARE_DESCRIPTORS = 1536  # For pods, peers, the spool, and the 1,024 strangers that the peer port allows.
+# For pods, peers, the write-ahead log, and the 1,024 unauthenticated callers that the peer port allows.
+_SPARE_DESCRIPTORS = 1536
 _GREETING_S, _FAREWELL_S = 1.5, 2.0
 
 _LOOKUP_CPU_S = 0.0005  # About what a look-up costs in later turns of the loop, here and at its peers.
@@ -61,7 +62,8 @@ _OTHER_APIS = (b"/v1/responses", b"/v1/messages")
 
 
 class Access(Enum):
-    PROBE = auto()  # Anyone, and apart from other strangers, so that those cannot make a scheduler look dead.
+    # Anyone, and apart from other unauthenticated callers, so that those cannot make a scheduler look dead.
+    PROBE = auto()
     ANYONE = auto()
     TENANT = auto()
     TENANT_OR_OPERATOR = auto()
@@ -368,7 +370,7 @@ def _refuse_method(allowed: bytes, connection: HttpConnection, http: HttpRequest
 
 
 async def _for_ever(current_role: Callable[[], Coroutine[None, None, None]]) -> None:
-    """A bug in one round must not silently end keep-alives or the ledger for good."""
+    """A bug in one round must not silently end keep-alives or the request log for good."""
     while True:
         try:
             await current_role()

@@ -2,8 +2,8 @@
 
 A stream's keep-alives begin with its `200`, and admission can take seconds. Until then a client cannot tell a
 patient scheduler from a frozen one. So a client may ask for `102 Processing` lines meanwhile. It asks with the
-token `heartbeat` in its `Connection` header, because that header stops at a proxy, and some proxies take a `102`
-for the final answer.
+token `heartbeat` in its `HttpConnection` header, because that header stops at a proxy, and some proxies take a
+`102` for the final answer.
 
 The kernel goes on accepting requests for a frozen process. By the time it wakes, their clients have gone elsewhere.
 To serve them would waste prefill, and a stale resume would take its stream away from the scheduler that now has it.

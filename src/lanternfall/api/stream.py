@@ -1,8 +1,9 @@
 """One reply on one connection, from submission to its last byte.
 
-Most tokens never pass through here: while its pen may write, `Streams.deliver` has that send them. All the rest
-(the first, an ending, stop strings, part of a character, a reply that is not streamed, a slow reader) goes by
-way of a backlog of bare ids, four bytes each. So a slow reader holds up no pod, and still gets its whole reply.
+Most tokens never pass through here: while its SSE encoder may write, `OutputProcessor.deliver` has that send
+them. All the rest (the first, an ending, stop strings, part of a character, a reply that is not streamed, a slow
+reader) goes by way of a backlog of bare ids, four bytes each. So a slow reader holds up no pod, and still gets
+its whole reply.
 """
 
 import logging
@@ -42,7 +43,7 @@ _connection_numbers = numbers(1)
 
 
 class StreamOwner(Protocol):
-    """What a stream needs of the `Streams` that holds it."""
+    """What a stream needs of the `OutputProcessor` that holds it."""
 
     name: str
     model: str

@@ -63,7 +63,7 @@ class ResponseFormatter:
         self._token_ids = b',"token_ids":[%b]' if parsed.with_token_ids else b"%.0b"
 
     def event_pattern(self, stem: bytes, *, with_role: bool = False) -> bytes:
-        """For a `Pen`. With no stem, events have no id."""
+        """For a `SseEncoder`. With no stem, events have no id."""
         role = b'"role":"assistant",' * with_role
         said = b'"delta":{%b"content":"%b"}' % (role, HOLE) if self._chat else b'"text":"%b"' % HOLE
         pattern = b'%bdata: %b,"choices":[{"index":0,%b%b,"finish_reason":null}]}\n\n'
@@ -77,7 +77,7 @@ class ResponseFormatter:
         return b'data: %b,"choices":[],"usage":%b}\n\n' % (self._head, to_json(used))
 
     def of(self, choices: list[dict[str, Any]]) -> bytes:
-        """For a relayed reply, whose choices have whatever the engine put in them."""
+        """For a passthrough reply, whose choices have whatever the engine put in them."""
         return b'%b,"choices":%b}' % (self._head, to_json(choices))
 
     def whole(

@@ -91,7 +91,7 @@ class TaskPool:
                 await asyncio.sleep((clock() - started_s) * (1 / _COSTLY_CPU_SHARE - 1))
 
     async def work(self, connection: HttpConnection, size_bytes: int, work: Callable[[], T]) -> T:
-        """As `read`, for an errand that has already started."""
+        """As `read`, for a task that has already started."""
         quota, started_s = connection.quota, time.monotonic()
         if size_bytes > INLINE_BODY_BYTES:
             return await self._workers[quota].run(connection, quota, work)

@@ -2,7 +2,7 @@
 
 vLLM reshapes a conversation before its template sees it, by rules that depend on its version, its flags and even
 the words of a message. No copy of those rules stays right, so a scheduler asks any pod, which asks its engine.
-The answer is then routed, sliced and handed off as token ids, like any other prompt.
+The answer is then routed, chunked and handed off as token ids, like any other prompt.
 """
 
 import asyncio

@@ -136,7 +136,8 @@ class CpuBudget:
 class Quota:
     cpu: CpuBudget
     buffered_bytes: PoolUsage  # Bodies not yet dealt with, and whole responses not yet read.
-    connections: PoolUsage | None  # None for strangers, whose oldest connection makes way for a new one.
+    # None for unauthenticated callers, whose oldest connection makes way for a new one.
+    connections: PoolUsage | None
     prompt_bytes: PoolUsage  # Of open streams.
     lookups: PoolUsage
     renders: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(MAX_RENDERS), init=False)

@@ -97,7 +97,10 @@ class Keyring:
 
 
 def cache_domains(fleet: Fleet) -> list[str]:
-    """The one whose tenants weigh most comes first, since it will probably send most. The strangers' is last."""
+    """The one whose tenants weigh most comes first, since it will probably send most.
+
+    The unauthenticated callers' is last.
+    """
     weights = defaultdict[str, float](float)
     for tenant in fleet.tenants:
         weights[_cache_domain(tenant)] += tenant.weight

@@ -65,7 +65,7 @@ class Tokenizer:
 
     @property
     def encoder(self) -> Encoder:
-        """For a process that reads only its own text. A door reads others', and uses `encoders_for`."""
+        """For a process that reads only its own text. An API server reads others', and uses `encoders_for`."""
         return self._first_encoders(1)[0]
 
     def encoders_for(self, fleet: Fleet) -> dict[str, Encoder]:
@@ -78,7 +78,7 @@ class Tokenizer:
         return self._build(range(1, 1 + count))
 
     def warm(self, fleet: Fleet) -> None:
-        """Builds all that a door needs, so that those forked later share it."""
+        """Builds all that an API server needs, so that those forked later share it."""
         self.decode([])
         self.encoders_for(fleet)
 

@@ -1,4 +1,4 @@
-"""A visit as OpenTelemetry spans, under the GenAI conventions' names where those have one.
+"""A trace as OpenTelemetry spans, under the GenAI conventions' names where those have one.
 
     chat MODEL   |--------------------------------------------------|
       admission  |----|

@@ -1,4 +1,4 @@
-"""The small HTTP door of every process that is not a scheduler.
+"""The small HTTP server of every process that is not a scheduler.
 
 `/health`, `/live` and `/metrics` are open. Everything under `/admin/` takes and returns JSON, by POST, and
 needs the operator's key. Connections here take descriptors that the node needs for its peers, so only so many may

@@ -1,8 +1,8 @@
 """Writes a fleet file to the store, if the cluster that is running can take it, and sees who has taken it up.
 
-There are two writes. The invitation has the whole fleet, for nodes that start later. The live settings are small,
-and every running node follows them. Both carry one serial number, and a node keeps the highest that it has seen.
-So a publication that is cut short, or races another, leaves no node on older settings than it had.
+There are two writes. The bootstrap config has the whole fleet, for nodes that start later. The live settings are
+small, and every running node follows them. Both carry one serial number, and a node keeps the highest that it
+has seen. So a publication that is cut short, or races another, leaves no node on older settings than it had.
 """
 
 import asyncio

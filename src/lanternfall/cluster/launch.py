@@ -161,7 +161,7 @@ def node(
 
 
 def _is_dynamic(layout: Layout, name: str, role: Role, region: str, rented: bool) -> bool:
-    """Whether it needs a seat. The links' shares have a part for each of the fleet's own names already."""
+    """Whether it needs a quota lease. The links' shares have a part for each of the fleet's own names already."""
     fleet = layout.fleet
     if region not in fleet.region_named:
         raise InputError(f"--region must be one of {', '.join(fleet.region_named)}, not {region}")

@@ -21,7 +21,7 @@ from lanternfall.runtime.tls_keys import key_for
 
 log = logging.getLogger(__name__)
 
-AWAIT_OTHERS_S = 30.0  # Then the roster is written without the machines that are missing.
+AWAIT_OTHERS_S = 30.0  # Then the cluster manifest is written without the machines that are missing.
 _REPORT_S, _LOST_S = 1.0, 5.0
 
 
@@ -37,7 +37,7 @@ class ManifestWriter:
         own_nodes: Callable[[], list[NodeEntry]],
         on_serving: Callable[[ClusterManifest], None],
     ) -> None:
-        """`on_serving` is given the first roster that is written."""
+        """`on_serving` is given the first cluster manifest that is written."""
         self.serving = False  # From `run` until the machine starts to stop. The file is written only then.
         self._setup, self._own_nodes = setup, own_nodes
         self._on_serving: Callable[[ClusterManifest], None] | None = on_serving

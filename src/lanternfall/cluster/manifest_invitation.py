@@ -40,7 +40,7 @@ async def keep_published(table: Table, bootstrap: BootstrapConfig) -> None:
         try:
             if not written or (await table.get(BOOTSTRAP_KEY)).revision != written:
                 written = await table.put(BOOTSTRAP_KEY, content)
-            await rest(_CHECK_S)  # The store may lose every disk, and the invitation with them.
+            await rest(_CHECK_S)  # The store may lose every disk, and the bootstrap config with them.
         except StoreAway:
             await rest(_RETRY_S)
 

@@ -24,7 +24,7 @@ Duty = Coroutine[None, None, None]  # It runs beside a node's core, until it is 
 
 
 class Emulation(Protocol):
-    """Each method is called in the process that it is about, and may add operations to that process's `door`."""
+    """Each method is called in the process that it is about, and may add operations to that process's `admin`."""
 
     def run_links(self, setup: Setup, spec: Spec, admin: AdminServer) -> AbstractAsyncContextManager[None]:
         """Carries the traffic between two regions, while it is entered."""

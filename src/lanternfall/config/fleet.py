@@ -26,7 +26,8 @@ class Region(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     decode_pods: Size
     schedulers: Size = 2
     gates: Count = 2  # One owns the region's outbound links; the rest stand by.
-    guests: Annotated[int, Meta(ge=0, le=16)] = 0  # Seats in the links' shares, for nodes started by hand.
+    # Quota leases in the links' shares, for nodes started by hand.
+    guests: Annotated[int, Meta(ge=0, le=16)] = 0
     min_prefill_pods: Size = 0
     min_decode_pods: Size = 0
     max_pods: Count | None = None  # The cloud's quota; twice the starting size if not given.

@@ -1,7 +1,7 @@
 """The latency objectives (SLOs) that an operator sets in the fleet file, and how much load may be shed.
 
-Schedulers refuse a request that cannot meet its TTFT objective, and pods pack decode batches up to the TPOT
-objective. TTFT, waiting and shedding concern one request, so a tenant may have its own. TPOT and the
+Schedulers refuse a request that cannot meet its TTFT SLO, and pods pack decode batches up to the TPOT
+SLO. TTFT, waiting and shedding concern one request, so a tenant may have its own. TPOT and the
 delivery interval belong to a batch that tenants share, so the whole fleet has one of each.
 """
 
@@ -17,7 +17,7 @@ Wait = Annotated[float, Meta(ge=0, le=600_000)]
 Factor = Annotated[float, Meta(ge=1, le=1000)]
 Share = Annotated[float, Meta(ge=0, le=1)]
 
-# Decode steps aim a little below the TPOT objective, so that a stream which was held up catches up again.
+# Decode steps aim a little below the TPOT SLO, so that a stream which was held up catches up again.
 _STEP_SHARE_OF_TPOT = 0.99
 
 

@@ -1,8 +1,8 @@
 """How a link's reserved share is divided, by the fleet file alone.
 
 A fixed part goes to everything that could ever send from the link's region, each sender getting its own
-allowance. That needs no lease, so prompts and tokens flow with every gate and the store gone. The rest is
-the gate's to lease out for cache. The parts add up to the share, so whoever keeps to theirs keeps the link
+sender quota. That needs no lease, so prompts and tokens flow with every gate and the store gone. The rest is
+the gate's to lease out for KV cache. The parts add up to the share, so whoever keeps to theirs keeps the link
 within it.
 """
 
@@ -14,7 +14,7 @@ _USUAL_FIXED_FRACTION = 0.15
 # Beyond every sender's least. Without it, a large region's schedulers have too little to report on its pods.
 _MIN_SPARE_FRACTION = 0.05
 _MAX_FIXED_FRACTION = 0.75
-# The least allowance is this many of the sender's largest messages: two for bursts, one for the steady rate.
+# The least sender quota is this many of the sender's largest messages: two for bursts, one for the steady rate.
 _MIN_MESSAGES = 3
 
 
@@ -28,7 +28,8 @@ _KINDS = {
     "scheduler": _SenderKind(600_000, 45),  # The longest prompt is 512 KB.
     "pod": _SenderKind(128_000, 40),
     "control": _SenderKind(32_000, 2),  # Gates, controllers and the cloud.
-    "guest": _SenderKind(600_000, 10),  # Started by hand, in any role. It sends only while it holds a seat.
+    # Started by hand, in any role. It sends only while it holds a quota lease.
+    "guest": _SenderKind(600_000, 10),
     "store": _SenderKind(300_000, 13),  # The store and its clients. Set aside, since we cannot pace it.
 }
 _KIND_OF_ROLE = {"scheduler": "scheduler", "prefill": "pod", "decode": "pod", "guest": "guest"}

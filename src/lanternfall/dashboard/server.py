@@ -93,7 +93,7 @@ def _run(setup: Setup, where: Where, port: int, line: Line) -> None:
 
 
 class Dashboard:
-    _poller: Poller  # These two exist once there is a picture.
+    _poller: Poller  # These two exist once there is a snapshot.
     _traffic: BackgroundTraffic
 
     def __init__(self, setup: Setup, where: Where, app: web.Application) -> None:
@@ -124,7 +124,7 @@ class Dashboard:
             group.create_task(self._traffic.run())
             while True:
                 started_s = time.monotonic()
-                with suppress(InputError):  # The roster goes just before this process does.
+                with suppress(InputError):  # The cluster manifest goes just before this process does.
                     self._keep(await self._poller.snapshot())
                 while time.monotonic() < started_s + self._poll_s():
                     await asyncio.sleep(0.1)

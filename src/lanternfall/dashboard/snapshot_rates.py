@@ -60,7 +60,7 @@ class TenantFigures(Struct, frozen=True):
 
 @dataclass
 class RateWindow:
-    """One scheduler's glances, from just before the window to now."""
+    """One scheduler's stats snapshots, from just before the window to now."""
 
     snapshots: deque[StatsSnapshot] = field(default_factory=deque)
 

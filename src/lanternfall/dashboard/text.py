@@ -1,4 +1,4 @@
-"""The page's picture and a request's story, for a terminal."""
+"""The page's snapshot and a request's story, for a terminal."""
 
 from collections import Counter
 from itertools import groupby

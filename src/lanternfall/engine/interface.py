@@ -1,6 +1,6 @@
 """What a pod's agent may ask of its engine.
 
-The agent decides and the engine carries out. Admission, the order of prefills, how they are sliced and batched,
+The agent decides and the engine carries out. Admission, the order of prefills, how they are chunked and batched,
 where KV cache goes, draining and reports are the agent's, so a gain on one engine is a gain on all. The engine
 holds KV cache, takes time, and makes tokens. It declares its `Capabilities`, and is asked for nothing more.
 
@@ -48,7 +48,7 @@ class Sequence:
     host_blocks: int = 0  # Those of them that were found in host memory.
     ready_s: float = 0.0  # A prefill cannot start sooner, since KV cache is still being loaded or received.
     prefilled_tokens: int = 0  # How many the engine has really had to compute.
-    failure: DeclineReason | None = None  # Why its last slice could not be computed.
+    failure: DeclineReason | None = None  # Why its last chunk could not be computed.
     error: EngineFailure | None = None  # What to tell the client, if a real engine rejected or failed it.
 
 
@@ -148,7 +148,7 @@ class Engine(ABC, Generic[S]):
 
     @abstractmethod
     def close(self, sequence: S, subscribers: int) -> None:
-        """Aborts whatever is left. KV cache that had arrived whole is published to `audience`."""
+        """Aborts whatever is left. KV cache that had arrived whole is published to `subscribers`."""
 
     # Transfers.
 
@@ -162,7 +162,7 @@ class Engine(ABC, Generic[S]):
 
     @abstractmethod
     def receive(self, sequence: S, kv_chunk: KvChunk, fabric_s: float | None) -> bool:
-        """False if the piece fails its check. `fabric_s` is the sender's time, or `None` after a link."""
+        """False if the KV chunk fails its check. `fabric_s` is the sender's time, or `None` after a link."""
 
     @abstractmethod
     def has_received(self, sequence: S, end_block: int) -> bool:
@@ -183,7 +183,7 @@ class Engine(ABC, Generic[S]):
 
     @abstractmethod
     def prefill(self, chunks: list[PrefillChunk[S]], on_done: Callable[[], None], *, mixed: bool) -> None:
-        """Runs the slices as one iteration: alone on a free lane, or `mixed` into a decode step."""
+        """Runs the chunks as one iteration: alone on a free lane, or `mixed` into a decode step."""
 
     # Decode.
 
@@ -211,7 +211,7 @@ class Engine(ABC, Generic[S]):
         """Its tokens so far, those of earlier attempts included."""
 
     def deltas_of(self, sequence: S) -> list[Delta] | None:
-        """For a relayed reply, those that `poll` has given, from its start."""
+        """For a passthrough reply, those that `poll` has given, from its start."""
         return None
 
     @abstractmethod

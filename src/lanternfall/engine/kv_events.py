@@ -1,13 +1,13 @@
 """Tells schedulers which prefixes this pod keeps.
 
 A fleet turns over hundreds of thousands of blocks a second, far more than a scheduler can follow, so only a
-few *keys* of each extent are announced: its first block, its last, and every eighth by position. The deepest
+few *keys* of each radix node are announced: its first block, its last, and every eighth by position. The deepest
 key that a prompt shares with a pod then understates the hit by little, and never overstates it.
 
 Another region hears all that of what its own clients used. Of the rest it hears one block in 32, which
 is enough to find a long document that would cost seconds to compute again.
 
-A key is announced with its tier, so moving an extent to host memory withdraws it and announces it again.
+A key is announced with its tier, so moving a radix node to host memory withdraws it and announces it again.
 """
 
 from collections import defaultdict
@@ -20,13 +20,13 @@ from lanternfall.protocol.request_blocks import HASH_BYTES
 KEY_SPACING_BLOCKS = 8
 _REMOTE_SPACING_BLOCKS = 32
 _REMOTE_SPACING_PODS = 1000  # A larger fleet spaces them wider, so that no scheduler hears more.
-# A directory has room for only a few holders of one key, so those that use it say so again.
+# A prefix index has room for only a few holders of one key, so those that use it say so again.
 _REPEAT_AFTER_S = 5.0
 _ON_HOST = 1 << 32  # Added to an audience's bits. A fleet has at most 32 regions.
 
 
 class PublishedNode(Protocol):
-    """A run of cached blocks. `audience` and `announced_s` are the announcer's to write."""
+    """A run of cached blocks. `subscribers` and `announced_s` are the KV event publisher's to write."""
 
     hashes: bytes
     start: int

@@ -1,7 +1,7 @@
 """The link core: owns and measures a region's outbound links.
 
-A link's share has two parts. The *leased* part carries cache: the `gate` keeps an `outbound` link for each far
-region, which queues transfers in a `backlog`, grants them slices at a `slice_pace`, and learns its `capacity` from
-receipts and `probing`. The *fixed* part carries all else: every node keeps to its allowance with a `pacer`, and
-one that was started by hand first takes a `seat`.
+A link's share has two parts. The *leased* part carries KV cache: the `gate` keeps an `gate` link for each remote
+region, which queues transfers in a `backlog`, grants them send credits at a `pacer`, and learns its `estimator`
+from acks and `estimator`. The *fixed* part carries all else: every node keeps to its sender quota with a
+`pacer`, and one that was started by hand first takes a `pacer`.
 """

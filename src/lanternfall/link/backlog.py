@@ -28,7 +28,7 @@ class Transfer:
     # The plan was chosen for the wait that was promised. With a far longer one it is better made again.
     timeout_s: float = MAX_BACKLOG_S
     late_since_s: float = math.inf
-    sent_bytes: int = 0  # Counting the last slice as spent, until the sender says otherwise.
+    sent_bytes: int = 0  # Counting the last send credit as spent, until the sender says otherwise.
     last_credit: int = -1  # Its number.
     ask_number: int = -1
     asked_bytes: int = 0  # 0 once that ask is answered.
@@ -39,7 +39,7 @@ class Backlog:
         self._transfers: list[Transfer] = []
 
     def admit(self, new: Transfer, now_s: float, bytes_per_s: float, lead_s: float) -> float | None:
-        """In how long its last byte will arrive, or `None`. Any byte takes `lead_s` once it has a slice."""
+        """In how long its last byte will arrive, or `None`. Any byte takes `lead_s` once it has a send credit."""
         if not bytes_per_s or len(self._transfers) >= _MAX_TRANSFERS:
             return None
         place = bisect_right(self._transfers, new.due_at_s, key=lambda transfer: transfer.due_at_s)
@@ -71,7 +71,7 @@ class Backlog:
     def hopeless(self, now_s: float, bytes_per_s: float, lead_s: float) -> list[Transfer]:
         """Those whose senders have gone silent, and those that can no longer arrive in time.
 
-        One that is all sent counts too: its last slices may be stranded in the link's queue.
+        One that is all sent counts too: its last send credits may be stranded in the link's queue.
         """
         found, ahead_s = [], 0.0
         for transfer in self._transfers:

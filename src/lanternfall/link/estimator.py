@@ -1,10 +1,10 @@
-"""Estimates what a link can really carry, from nothing but the receipts for what was sent over it.
+"""Estimates what a link can really carry, from nothing but the acks for what was sent over it.
 
-A parcel (a slice or a probe) is written in one burst, so it crosses at the link's full speed however slowly
-parcels are paced. Its time on the wire ends at its receipt, and starts a round trip after it was sent or at
-the receipt before it, whichever is later. Recent bytes over recent time on the wire is the capacity.
+A parcel (a send credit or a probe) is written in one burst, so it crosses at the link's full speed however slowly
+parcels are paced. Its time on the wire ends at its ack, and starts a round trip after it was sent or at
+the ack before it, whichever is later. Recent bytes over recent time on the wire is the capacity.
 
-After a fall no receipt comes for a long while, so silence counts too: a link that has not finished a parcel
+After a fall no ack comes for a long while, so silence counts too: a link that has not finished a parcel
 in some time is slower than that parcel over that time.
 
 A parcel too small to be timed still says something if it is late: it gives a *suspected* rate. That changes no
@@ -18,11 +18,11 @@ from dataclasses import dataclass
 from enum import Enum, auto
 
 CREDIT_S = 0.025  # Long enough to time on a busy machine, and still under a second after a 25-fold fall.
-CONFIRMED_S = 0.03  # A gap this long between the receipts of a pair is taken for the link's doing.
+CONFIRMED_S = 0.03  # A gap this long between the acks of a pair is taken for the link's doing.
 _MIN_CREDIT_BYTES = 40_000  # An emulated link charges about this much for the framing alone.
 _NARROW_BYTES_PER_S = _MIN_CREDIT_BYTES / CREDIT_S
 _MEMORY_S = 0.12  # Older evidence fades by a factor of e in this time.
-_MAX_GROWTH = 4.0  # For one receipt, since a parcel that crossed in no time says little about how fast.
+_MAX_GROWTH = 4.0  # For one ack, since a parcel that crossed in no time says little about how fast.
 _MOVED = 1.25
 _MIN_NOISE_S = 0.0005
 _OVERDUE_S = 0.15
@@ -36,8 +36,8 @@ _FORGET_S = 10.0
 class ParcelKind(Enum):
     CREDIT = auto()  # Of cache, or a full probe in its place.
     TINY = auto()  # Gauges the round trip, and is late after a deep fall.
-    MARKER = auto()  # Only its place among the receipts matters.
-    CONFIRMING = auto()  # Timed from the receipt of the marker just ahead of it.
+    MARKER = auto()  # Only its place among the acks matters.
+    CONFIRMING = auto()  # Timed from the ack of the marker just ahead of it.
 
 
 @dataclass(slots=True)
@@ -66,18 +66,18 @@ class CapacityEstimator:
 
     @property
     def credit_bytes(self) -> int:
-        """Where receipts are noisy, slices must be longer to be timed. The pace counts on the ceiling."""
+        """Where acks are noisy, send credits must be longer to be timed. The pace counts on the ceiling."""
         wire_s = min(max(CREDIT_S, 4 * self._jitter_s), 4 * CREDIT_S)
         return int(min(self.sizing_bytes_per_s * wire_s, self._ceiling_bytes_per_s * CREDIT_S))
 
     @property
     def sizing_bytes_per_s(self) -> float:
-        """Slices shrink no further on a narrow link, or they could never show that it has widened."""
+        """Send credits shrink no further on a narrow link, or they could never show that it has widened."""
         return max(self.measured_bytes_per_s, _NARROW_BYTES_PER_S)
 
     @property
     def noise_s(self) -> float:
-        """How late a receipt may be without the link being to blame."""
+        """How late an ack may be without the link being to blame."""
         return _MIN_NOISE_S + 2 * self._jitter_s
 
     @property
@@ -146,7 +146,7 @@ class CapacityEstimator:
             return False
         overtook = False
         while (first := next(iter(self._flying))) != key:
-            self.forget(first)  # Its sender, receiver or receipt failed, which says nothing about the link.
+            self.forget(first)  # Its sender, receiver or ack failed, which says nothing about the link.
             overtook = True
         self.forget(key)
         self.suspected_bytes_per_s = None
@@ -174,7 +174,7 @@ class CapacityEstimator:
         self._falling = self._lateness_s(parcel, now_s) > _OVERDUE_S  # Then the past is no guide at all.
         fade = 0.0 if self._falling else math.exp((self._faded_at_s - now_s) / _MEMORY_S)
         wire_s = max(now_s - self._start_s(parcel), 1e-6)
-        # The length of a cut counts for this receipt alone. It would swamp those from the mended link.
+        # The length of a cut counts for this ack alone. It would swamp those from the mended link.
         self._faded_at_s = now_s if wire_s < _CUT_S else -math.inf
         self._recent_bytes = self._recent_bytes * fade + parcel.size_bytes
         self._recent_wire_s = self._recent_wire_s * fade + wire_s

@@ -2,15 +2,15 @@
 
 Bytes in the network cannot be recalled. A probe that takes a millisecond at 10 Gb/s takes five seconds once the
 link has fallen to 2 Mb/s, and prompts must share the link with it. So the only probe that is sent without fresh
-evidence is a tiny one, and any other goes just after a receipt, sized for the rate that this receipt suggests.
+evidence is a tiny one, and any other goes just after an ack, sized for the rate that this ack suggests.
 
 - A *tiny* probe goes often. It is just large enough to be noticeably late after a tenfold fall.
 - A *pair* follows a late one: a marker, and behind it what the suspected rate would carry in 60 ms. The gap between
-  their receipts confirms the fall. A busy process delays both alike, and so cannot fake one.
-- A *full* probe, the size of a slice, gives the capacity. It goes rarely, or when there is cause for doubt.
+  their acks confirms the fall. A busy process delays both alike, and so cannot fake one.
+- A *full* probe, the size of a send credit, gives the capacity. It goes rarely, or when there is cause for doubt.
 
-Probes cost egress. Together they take under 1% of an idle link, and under 1.5% however noisy the receipts are.
-A link so narrow that even the smallest slice takes it a long time gives up more.
+Probes cost egress. Together they take under 1% of an idle link, and under 1.5% however noisy the acks are.
+A link so narrow that even the smallest send credit takes it a long time gives up more.
 """
 
 import math
@@ -22,10 +22,10 @@ _NARROW_TINY_EVERY_S = 1.0  # On a narrow link even a probe's framing is worth s
 _NOTICED_FALL = 10
 _MAX_TINY_WIRE_S = 0.0008
 _MARKER_BYTES = 100
-_FRESH_S = 0.11  # A receipt is still fresh at the gate's next tick, in case the pace allows nothing sooner.
+_FRESH_S = 0.11  # An ack is still fresh at the gate's next tick, in case the pace allows nothing sooner.
 _FULL_EVERY_S = 5.0
 _MIN_FULL_INTERVAL_S = 2.5  # On average. A pair counts as its share of a full probe.
-_FULL_IN_A_ROW = 8  # Enough to climb from the smallest slice to the largest.
+_FULL_IN_A_ROW = 8  # Enough to climb from the smallest send credit to the largest.
 
 Probes = tuple[tuple[ParcelKind, int], ...]  # Each with its size in bytes.
 

@@ -2,7 +2,7 @@
 
 Thirty schedulers may believe the same stale figure; their pods all ask here, and here the figure is fresh.
 Ownership is a lease, and the other gates of the region stand by. A gate keeps nothing on disk: a new owner
-waits until the old one's slices have left every one-second window, starts with no transfers, and measures
+waits until the old one's send credits have left every one-second window, starts with no transfers, and measures
 again. Senders learn that theirs is gone from the refusal of their next ask.
 """
 
@@ -38,7 +38,7 @@ class Gate(Node):
     def __init__(self, io: NodeIO, config: ClusterConfig) -> None:
         super().__init__(io, config)
         self.lease = Lease(io, f"gate.{io.me.region}", TERM_S, handover_s=SPAN_S)
-        self.links: dict[str, OutboundLink] = {}  # By far region. Empty on a standby.
+        self.links: dict[str, OutboundLink] = {}  # By remote region. Empty on a standby.
         self._transfers: dict[tuple[str, int], tuple[OutboundLink, Transfer]] = {}
         self._listeners: list[str] = []
         self._remote_gates: dict[str, list[str]] = {}

@@ -1,4 +1,4 @@
-"""One link, for as long as one gate owns it: admits transfers, deals out slices and keeps measuring."""
+"""One link, for as long as one gate owns it: admits transfers, deals out send credits and keeps measuring."""
 
 import math
 from collections.abc import Callable, Sequence
@@ -45,7 +45,7 @@ class OutboundLink:
     def on_credit_ask(self, transfer: Transfer, ask: CreditAsk) -> None:
         if ask.number <= transfer.ask_number:
             return
-        if ask.sent_bytes < transfer.sent_bytes:  # The last slice expired, so no receipt will come for it.
+        if ask.sent_bytes < transfer.sent_bytes:  # The last send credit expired, so no ack will come for it.
             self.capacity.forget((transfer.sender, transfer.id, transfer.ask_number))
         transfer.ask_number, transfer.heard_at_s = ask.number, self._io.now_s()
         transfer.sent_bytes = min(ask.sent_bytes, transfer.size_bytes)
@@ -55,7 +55,7 @@ class OutboundLink:
         self.serve()
 
     def serve(self) -> None:
-        """Grants what the pace allows. Slices do not wait for receipts until a round trip's worth is out."""
+        """Grants what the pace allows. Send credits do not wait for acks until a round trip's worth is out."""
         now_s = self._io.now_s()
         while (transfer := self.backlog.next_to_serve(now_s)) and self.capacity.has_room(now_s):
             if now_s < self._credit_pacer.free_at_s:
@@ -82,7 +82,7 @@ class OutboundLink:
             self._remote_gate += self.capacity.overdue(now_s)  # It may be that gate, not the link.
             self._credit_pacer.take(sum(size for _, size in probes), self.capacity.sizing_bytes_per_s, now_s)
         for kind, size_bytes in probes:
-            number = self._io.rng.getrandbits(48)  # So that no receipt for an earlier owner's probe fits.
+            number = self._io.rng.getrandbits(48)  # So that no ack for an earlier owner's probe fits.
             self.capacity.sent(number, size_bytes, now_s, kind)
             self._io.send(remote_gates[self._remote_gate % len(remote_gates)], Probe(size_bytes, number))
 
@@ -106,7 +106,7 @@ class OutboundLink:
         )
 
     def _outlook(self) -> tuple[float, float, float]:
-        """The time, the rate for cache, and how long a byte that is granted now will take to arrive."""
+        """The time, the rate for KV cache, and how long a byte that is granted now will take to arrive."""
         now_s = self._io.now_s()
         capacity_bytes_per_s = self.capacity.bytes_per_s(now_s)
         if not capacity_bytes_per_s or self.capacity.measured_at_s == -math.inf:

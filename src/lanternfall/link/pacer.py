@@ -1,8 +1,8 @@
-"""Keeps one sender within its fixed allowance on one link.
+"""Keeps one sender within its fixed sender quota on one link.
 
 It is a token bucket. In any second a bucket lets through its burst and a second of its rate. A sender may
 also be frozen between passing the bucket and writing to its socket, and then write that burst along with a
-fresh one. So the rate is the allowance less *two* bursts. The bucket starts empty, so restarting earns
+fresh one. So the rate is the sender quota less *two* bursts. The bucket starts empty, so restarting earns
 nothing.
 """
 
@@ -30,7 +30,7 @@ class Pacer:
         transmit: Callable[..., None],
         quota_lease: QuotaLease | None = None,
     ) -> None:
-        """A guest has a `seat`, and sends nothing while that is not held."""
+        """A dynamic node has a `quota_lease`, and sends nothing while that is not held."""
         shares = LinkQuotas(fleet, fleet.link_between[io.me.region, to_region])
         sender_quota = shares.sender_quota("guest" if quota_lease else io.me.role)
         self.burst_bytes = sender_quota.burst_bytes

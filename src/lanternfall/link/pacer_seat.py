@@ -1,7 +1,7 @@
-"""A guest's right to send over its region's links.
+"""A dynamic node's right to send over its region's links.
 
 A link's fixed part is divided among the nodes that the fleet file names, and `guests` more. Anyone may start a
-node by hand, so those last parts are leases: however many guests there are, no more than that many send.
+node by hand, so those last parts are leases: however many dynamic nodes there are, no more than that many send.
 """
 
 from functools import partial
@@ -12,7 +12,7 @@ from lanternfall.protocol.node import NodeIO
 from lanternfall.protocol.node_lease import Lease
 
 TERM_S = 12.0  # As a gate's: it outlasts an election in the store.
-_STAGGER_S = 1.0  # So that a guest has usually won one seat before it would try the next.
+_STAGGER_S = 1.0  # So that a dynamic node has usually won one quota lease before it would try the next.
 
 
 class QuotaLease:
@@ -31,5 +31,5 @@ class QuotaLease:
         return any(lease.held for lease in self._leases)
 
     def _wants(self, quota_lease: int) -> bool:
-        """A guest that has won two lets the later one lapse."""
+        """A dynamic node that has won two lets the later one lapse."""
         return next((n for n, lease in enumerate(self._leases) if lease.held), quota_lease) == quota_lease

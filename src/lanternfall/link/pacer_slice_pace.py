@@ -1,6 +1,6 @@
-"""Spaces a gate's slices and probes, so that the leased part of the share holds in every second.
+"""Spaces a gate's send credits and probes, so that the leased part of the share holds in every second.
 
-A slice is spent within `SLICE_VALID_S` of its grant or not at all. So what enters the link in one second was
+A send credit is spent within `CREDIT_VALID_S` of its grant or not at all. So what enters the link in one second was
 granted within one second and that much more, and the pace lets no more than the leased bytes be granted in
 such a span. This holds whatever the estimate of capacity says.
 """
@@ -14,7 +14,7 @@ SPAN_S = 1.0 + CREDIT_VALID_S
 _FILL = 0.9  # Of the true capacity. The rest keeps the link's queue short for prompts and tokens.
 _CATCH_UP_S = 0.01  # A timer that fires this late costs no throughput.
 _FRAMING_REAL_BYTES = 200  # For each parcel. The link charges them as if they were shrunk cache.
-# The parcel that ends a span, and two whose senders were frozen between checking a slice and writing it.
+# The parcel that ends a span, and two whose senders were frozen between checking a send credit and writing it.
 _SPARE_CREDITS = 3
 
 

@@ -1,6 +1,6 @@
 """The few measured hot spots that are written twice: `NAME.py` says what each does, `NAME.c` does it faster.
 
-The C is optional. Without a compiler, or with `LANTERNFALL_PURE=1`, the Python twins run, and give the same
+The C is optional. Without a compiler, or with `LANTERNFALL_PURE=1`, the Python fallbacks run, and give the same
 answers. `LANTERNFALL_PURE=NAME,...` does that for some modules alone. Nothing here decides anything.
 """
 

@@ -1,4 +1,4 @@
-"""The directory's table: buckets of four words, each a key's fingerprint and a pod's number.
+"""The prefix index's table: buckets of four words, each a key's fingerprint and a pod's number.
 
 A key's first half picks its bucket and its second half gives its fingerprint. See `scheduler.directory`.
 """

@@ -1,6 +1,6 @@
 """Spells, signs and writes the events of streams, some seventy for each request.
 
-Bytes go out only through `Pen.write`, which is a transport's own method. So nothing here knows of sockets,
+Bytes go out only through `SseEncoder.write`, which is a transport's own method. So nothing here knows of sockets,
 and closing, TLS and back-pressure are the event loop's business as ever.
 
 An event id covers the tokens delivered so far with a digest: a polynomial in a secret key, as in Poly1305. It can
@@ -78,10 +78,10 @@ class SseEncoder:
 def write_rows(
     sse_encoders: dict[int, SseEncoder], rows: NDArray[np.uint32], texts: list[bytes | None], now_s: float
 ) -> tuple[int, list[int]]:
-    """Writes each row of `token_rows` as one HTTP chunk, with the pen in its slot.
+    """Writes each row of `token_rows` as one HTTP chunk, with the SSE encoder in its slot.
 
-    Returns how many tokens the rows hold, and the indexes of those left unwritten: last rows, rows whose pen
-    may not write, and rows with a token that has no text of its own.
+    Returns how many tokens the rows hold, and the indexes of those left unwritten: last rows, rows whose SSE
+    encoder may not write, and rows with a token that has no text of its own.
     """
     total, left = 0, []
     for index, (slot, _, _, count, end, *columns) in enumerate(rows.tolist()):

@@ -48,7 +48,7 @@ class InFlightPrefixes:
             self._kv_publisher.publish_pending(job.pending_blocks, job.subscribers)
 
     def advance(self, job: Job) -> None:
-        """A stock engine caches each slice, so later requests will find more, and look for a leader there."""
+        """A stock engine caches each chunk, so later requests will find more, and look for a leader there."""
         if job.leads_from and (next_hash := _next_hash(job)) and next_hash not in self._leaders:
             self._leaders[next_hash], job.leads_from = self._leaders.pop(job.leads_from), next_hash
 

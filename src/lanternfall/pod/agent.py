@@ -1,4 +1,4 @@
-"""A pod: one agent, around any engine. `Jobs` bring contexts into it, and `Streams` decode them."""
+"""A pod: one agent, around any engine. `Jobs` bring contexts into it, and `DecodeStreams` decode them."""
 
 from collections.abc import Mapping
 

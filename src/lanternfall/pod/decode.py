@@ -1,10 +1,10 @@
 """Runs a pod's streams, and sends their tokens: the first at once, the rest as one frame a scheduler and tick.
 
 A reply's tokens stay here for a while after it stops, for whatever reason, so that a client which lost its
-scheduler can have them through another. Its KV cache goes to the *keeper*, the pod that holds its prompt, which is
-where the conversation's next turn will look. Decode pods' memory is mostly live streams, so the keeper is usually
-the prefill pod, and only the reply's few blocks have to go back. If a long reply has outlasted the keeper's copy of
-its prompt, the keeper asks for that too.
+scheduler can have them through another. Its KV cache goes to the *KV owner*, the pod that holds its prompt,
+which is where the conversation's next turn will look. Decode pods' memory is mostly live streams, so the KV
+owner is usually the prefill pod, and only the reply's few blocks have to go back. If a long reply has outlasted
+the KV owner's copy of its prompt, the KV owner asks for that too.
 """
 
 from collections import defaultdict

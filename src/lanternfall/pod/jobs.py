@@ -285,7 +285,7 @@ class Jobs:
         self._receive(sender, blocks.attempt, [blocks.kv_chunk], blocks.lands_in_s)
 
     def _on_remote_blocks(self, sender: str, blocks: RemoteBlocks) -> None:
-        """The gate measures its link by receipts, so even bytes that nobody wants any more get one."""
+        """The gate measures its link by acks, so even bytes that nobody wants any more get one."""
         ack = Ack(sender, blocks.attempt, blocks.number, blocks.charged_bytes, self._io.now_s())
         self._io.send(blocks.gate, ack)
         self._receive(sender, blocks.attempt, blocks.kv_chunks, None)
@@ -299,7 +299,7 @@ class Jobs:
             self._fail(job, DeclineReason.BROKEN, blame=sender)
 
     def _check_received(self, job: Job) -> None:
-        """Pieces may pass the grant that says how many there will be, so either can be the last to come."""
+        """KV chunks may pass the grant that says how many there will be, so either can be the last to come."""
         if job.phase is not Phase.RECEIVING:
             return
         if self._engine.has_received(job.sequence, job.upstream_blocks):

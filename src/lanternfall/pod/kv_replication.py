@@ -1,10 +1,10 @@
 """Keeps a second copy of each running context in a neighbour's host memory, so that a lost pod costs little.
 
 One context cannot be prefilled in parallel, and a full rack's contexts are hundreds of lane seconds of work. So
-when a stream starts, its pod names the context to the *backup* that the scheduler chose. The backup holds what it
-already has and asks for the rest. Each block of the reply follows as it is completed, so a failover computes less
-than a block and a frame. Nothing waits for any of this. A lost message leaves a gap, which the next block shows,
-and a replica that is not renewed expires.
+when a stream starts, its pod names the context to the *replica holder* that the scheduler chose. The replica
+holder holds what it already has and asks for the rest. Each block of the reply follows as it is completed, so a
+failover computes less than a block and a frame. Nothing waits for any of this. A lost message leaves a gap,
+which the next block shows, and a replica that is not renewed expires.
 """
 
 from dataclasses import dataclass
@@ -27,7 +27,7 @@ class Source:
 
 
 class Replicas:
-    """Both ends: this pod's streams that have a backup, and the replicas that it holds for others."""
+    """Both ends: this pod's streams that have a replica holder, and the replicas that it holds for others."""
 
     def __init__(self, pod: PodNode, replication: Replication[Any]) -> None:
         self._io, self._engine, self._replication = pod.io, pod.engine, replication
@@ -79,7 +79,7 @@ class Replicas:
         if (source := self._sources.get(wanted.replica)) and wanted.first_block < source.sent_blocks:
             self._send(source, wanted.first_block)
 
-    # As the backup.
+    # As the replica holder.
 
     def expire(self) -> None:
         now_s = self._io.now_s()

@@ -1,4 +1,4 @@
-"""Hands cached contexts to other pods: to a keeper that has evicted one, and to neighbours before a preemption.
+"""Hands cached contexts to other pods: to a KV owner that has evicted one, and to neighbours before a preemption.
 
 A preemption notice is used to save the pod's warmest KV cache before it vanishes with the pod.
 The neighbours' memories are full too, so each context that they take pushes out their coldest. That is a gain only

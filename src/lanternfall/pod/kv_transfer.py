@@ -1,8 +1,9 @@
-"""Sends cache to another region, never faster than the link's gate allows.
+"""Sends KV cache to another region, never faster than the link's gate allows.
 
-Not a byte leaves without a slice, and a slice is spent at once or not at all. A transfer asks for its next
-slice as soon as it has spent the last, so its rate does not depend on the link's round trip. It stays open
-until the gate has seen it arrive, so that it can still be revoked if its last slices are stranded.
+Not a byte leaves without a send credit, and a send credit is spent at once or not at all. A transfer asks for
+its next send credit as soon as it has spent the last, so its rate does not depend on the link's round trip. It
+stays open until the gate has seen it arrive, so that it can still be revoked if its last send credits are
+stranded.
 """
 
 from lanternfall.pod.state_far_transfer import RemoteTransfer
@@ -64,7 +65,8 @@ class RemoteKvSender:
         if transfer.granted and transfer.asked_s is None:
             transfer.number += 1
             transfer.asked_s = self._io.now_s()
-            if not self._io.ready_for_bulk(transfer.receiver):  # A slice would lapse before it could leave.
+            # A send credit would lapse before it could leave.
+            if not self._io.ready_for_bulk(transfer.receiver):
                 again_s = transfer.asked_s + _CONNECTING_POLL_S
                 self._io.call_at(again_s, self._ask_again, transfer, transfer.number)
                 return

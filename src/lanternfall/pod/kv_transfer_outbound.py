@@ -27,7 +27,7 @@ class KvSender:
         return self._fabric_free_s
 
     def send_layer(self, job: Job, end_tokens: int, layer_group: int) -> None:
-        """The engine has made one layer group of the slice that ends at that token."""
+        """The engine has made one layer group of the chunk that ends at that token."""
         is_last = end_tokens == job.offer.context_tokens
         end_block = job.answer.supplies_blocks if is_last else end_tokens // BLOCK_TOKENS
         if job.phase is Phase.PREFILLING and end_block > job.sent_blocks:

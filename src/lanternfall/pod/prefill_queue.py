@@ -20,12 +20,12 @@ _rank = attrgetter("rank_s")
 @dataclass(slots=True, eq=False)
 class Prefill:
     sequence: Sequence
-    done_tokens: int  # Cached, or in a slice that has started.
+    done_tokens: int  # Cached, or in a chunk that has started.
     end_tokens: int
     work_s: float  # What is left after `done_tokens`, by the cost model.
     due_s: float
     on_done: Callable[[], None]  # Also after a failure, which the sequence then shows.
-    on_chunk: Callable[[], None] | None = None  # After each slice but the last.
+    on_chunk: Callable[[], None] | None = None  # After each chunk but the last.
     on_layer: Callable[[int, int], None] | None = None  # As in `Slice`.
     urgent: bool = False  # Ahead of everything that is not.
     exports: bool = False  # It is only a one-token request, too small to be held back for the sake of decode.
@@ -42,7 +42,7 @@ class PrefillQueue:
     def work_s(self, lanes: int, after_s: float = float("-inf")) -> float:
         """The work that a newcomer could wait behind. With `after_s`, only what need not start until then.
 
-        With another lane to use, that leaves out the later slices of running prefills.
+        With another lane to use, that leaves out the later chunks of running prefills.
         """
         later = self.tasks[bisect_right(self.tasks, after_s, key=_rank) :]
         return sum([task.work_s for task in later if lanes <= 1 or not task.running])

@@ -1,16 +1,16 @@
 """Decides what an engine prefills next, and how many of its lanes that may take from decode.
 
 An engine serves requests in its own order and cannot pause one. So the agent holds prefills back in its own queue,
-and submits only what it wants run now: one batch for each free lane, with long prompts cut into slices. A request
-with little slack then waits for one slice, and not for a whole prompt. Each iteration has a fixed cost, so batches
+and submits only what it wants run now: one batch for each free lane, with long prompts cut into chunks. A request
+with little slack then waits for one chunk, and not for a whole prompt. Each iteration has a fixed cost, so batches
 are made as long as the slack of what is in them allows.
 
 A lane that decodes pays a fixed cost at every step too. So prefill takes every lane that the streams can spare,
 and runs there alone at full speed. Only when the streams need every lane, as any stream does on a server, are small
-slices mixed into decode steps, at a rate that keeps the streams within their TPOT.
+chunks mixed into decode steps, at a rate that keeps the streams within their TPOT.
 
 Where servers are too few to be parted, all prefill is mixed, and that rate would make first tokens late while the
-streams were seconds ahead of their SLO. There they lend their lead, and slices are longer and follow at once.
+streams were seconds ahead of their SLO. There they lend their lead, and chunks are longer and follow at once.
 """
 
 import math
@@ -27,16 +27,17 @@ from lanternfall.protocol.node import NodeIO
 from lanternfall.protocol.request_blocks import BLOCK_TOKENS
 
 _MIN_SPARE_S = 0.002  # A mixed prefill gets at least this much of each step, so that it ends.
-_MIXED_STEPS = 2  # A slice waits for the step under way, and so has the spare time of two.
+_MIXED_STEPS = 2  # A chunk waits for the step under way, and so has the spare time of two.
 _SMALL_BATCH_S = 0.15
 _LEND_OVER_S, _KEPT_SLACK_S = 0.5, 0.1  # The streams' lead is spent over about this long, but for a margin.
-_MAX_LENT_SHARE = 0.6  # Of a server's time. Each slice also waits for one step, and shares the next.
-_MIN_CHUNK_REQUESTS = 3  # A slice has at least as much work as this many requests cost.
+_MAX_LENT_SHARE = 0.6  # Of a server's time. Each chunk also waits for one step, and shares the next.
+_MIN_CHUNK_REQUESTS = 3  # A chunk has at least as much work as this many requests cost.
 _LENT_SLACK_SHARE, _SHORT_TASK_S = 0.3, 0.2
 _MIN_BATCH_S = 0.05
-# With many servers, an urgent request can always find one whose slice is about to end.
+# With many servers, an urgent request can always find one whose chunk is about to end.
 _ONE_LANE_BATCH_S, _CHUNK_S_A_SERVER = 0.7, 0.03
-# A running slice cannot be aborted, and the streams of a lost pod stand still at their backup until one ends.
+# A running chunk cannot be aborted, and the streams of a lost pod stand still at their replica holder until one
+# ends.
 _MAX_CHUNK_S, _MAX_BACKUP_CHUNK_S = 1.5, 0.7
 _OVERRUN = 1.3  # A batch may be this much longer than usual to finish a prompt, and save it an iteration.
 _MAX_LEAD_S, _MAX_LAG_S = 0.01, 0.5  # A stream that joins later has no share in the lead.
@@ -261,8 +262,8 @@ class PrefillScheduler:
         return max(self._room_s - self._expected_load_s() / self.profile.lanes, _MIN_SPARE_S)
 
     def _chunk_s(self, lanes: int) -> float:
-        """Long slices pay the fixed cost less often, but with few lanes they keep urgent work waiting."""
-        if self.profile.lanes == 1:  # A stream that is on its way must wait for the slice too.
+        """Long chunks pay the fixed cost less often, but with few lanes they keep urgent work waiting."""
+        if self.profile.lanes == 1:  # A stream that is on its way must wait for the chunk too.
             shared_s = min(_CHUNK_S_A_SERVER * self.servers_in_region, _ONE_LANE_BATCH_S)
             return _SMALL_BATCH_S if self.promised_s else max(shared_s, _SMALL_BATCH_S)
         return min(max(0.1 * lanes, 0.2), _MAX_BACKUP_CHUNK_S if self.engine.replicates else _MAX_CHUNK_S)
@@ -297,7 +298,7 @@ class PrefillScheduler:
             self.enqueue(task)
 
     def cancel(self, task: Prefill) -> None:
-        """A slice that has started runs to its end, unused."""
+        """A chunk that has started runs to its end, unused."""
         task.cancelled = True
         if task in self.queue.tasks:
             self.queue.remove(task)
@@ -359,7 +360,7 @@ class PrefillScheduler:
         return shares
 
     def _next_recoveries(self) -> dict[Prefill, float]:
-        """Short ones, for a lane that is borrowed from decode. Stalled streams should not wait out long slices."""
+        """Short ones, for a lane that is borrowed from decode. Stalled streams should not wait out long chunks."""
         shares: dict[Prefill, float] = {}
         left_s = _SMALL_BATCH_S
         for task in self.queue.tasks:
@@ -371,7 +372,7 @@ class PrefillScheduler:
         return shares
 
     def _fill_the_only_lane(self, usual_s: float) -> dict[Prefill, float]:
-        """Takes tasks in order, and a slice of the first that does not fit. None may end after it is due."""
+        """Takes tasks in order, and a chunk of the first that does not fit. None may end after it is due."""
         fixed_s = self.profile.prefill_a_ms / 1000
         shares = self._short_ones_first(usual_s)
         work_s, passed_s = sum(shares.values()), 0.0
@@ -451,7 +452,7 @@ class PrefillScheduler:
 
     @staticmethod
     def _end_of_chunk(task: Prefill, share_s: float) -> int:
-        """A slice ends with a block, since only whole blocks are cached for the next."""
+        """A chunk ends with a block, since only whole blocks are cached for the next."""
         if task.work_s <= share_s * 1.001:
             return task.end_tokens
         blocks = (task.end_tokens - task.done_tokens) * share_s / task.work_s / BLOCK_TOKENS

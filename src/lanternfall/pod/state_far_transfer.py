@@ -20,4 +20,4 @@ class RemoteTransfer:
     ready_bytes: int = 0
     sent_bytes: int = 0
     number: int = 0
-    asked_s: float | None = None  # While a slice is awaited.
+    asked_s: float | None = None  # While a send credit is awaited.

@@ -1,4 +1,4 @@
-"""The conversations that a pod has lately been made the keeper of. Its engine may have evicted any of them."""
+"""The conversations that a pod has lately been made the KV owner of. Its engine may have evicted any of them."""
 
 from collections import deque
 

@@ -14,13 +14,13 @@ class DecodeStream:
     subscribers: int
     context_tokens: int  # As offered.
     deadline_s: float
-    slo_s: float  # Token `i` meets the SLO if it leaves by this time, plus `i` times the TPOT objective.
+    slo_s: float  # Token `i` meets the SLO if it leaves by this time, plus `i` times the TPOT SLO.
     corrected_hit_tokens: int | None = None  # A client may resume from an event id that was made before it.
     rank_s: float = 0.0  # Its place among `EarlyFrames`.
     polled_early_s: float = float("-inf")
     asked_to_migrate_s: float = float("-inf")
     replica_holder: str = ""
-    replica: int = 0  # What its backup calls it.
+    replica: int = 0  # What its replica holder calls it.
 
     @property
     def attempt(self) -> int:

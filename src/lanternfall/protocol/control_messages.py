@@ -94,7 +94,7 @@ class TenantUsage(Message):
 
 
 class Ping(Message):
-    """From one scheduler to another in a far region, to learn whether that region can be reached."""
+    """From one scheduler to another in a remote region, to learn whether that region can be reached."""
 
 
 class Pong(Message):

@@ -1,16 +1,16 @@
-"""Between a link gate and those who send cache over its links.
+"""Between a link gate and those who send KV cache over its links.
 
 pod ─ LinkAsk ─▶ gate ─ LinkGrant or LinkRefusal ─▶ pod
-pod ─ SliceAsk ─▶ gate ─ Slice ─▶ pod ═ Cache ═▶ far pod ─ Receipt ─▶ gate      (until `LinkDone`)
-gate ═ Probe ═▶ far gate ─ ProbeReceipt ─▶ gate                                 (while no cache flows)
+pod ─ CreditAsk ─▶ gate ─ SendCredit ─▶ pod ═ Cache ═▶ remote pod ─ Ack ─▶ gate      (until `LinkDone`)
+gate ═ Probe ═▶ remote gate ─ ProbeAck ─▶ gate                                 (while no KV cache flows)
 """
 
 from msgspec import Struct
 
 from lanternfall.protocol.messages_base import Amount, Bulk, Id, Message, Quantity, Seconds
 
-# A slice may be spent only this long after it was *asked* for, by the sender's own clock. So a sender that
-# was paused cannot wake and spend old slices, and no two clocks need agree.
+# A send credit may be spent only this long after it was *asked* for, by the sender's own clock. So a sender that
+# was paused cannot wake and spend old send credits, and no two clocks need agree.
 CREDIT_VALID_S = 0.2
 MAX_BACKLOG_S = 15.0  # However distant its deadline, no transfer is promised a later arrival than this.
 URGENT_S = 2.0
@@ -30,18 +30,18 @@ class LinkGrant(Message):
 
 
 class LinkRefusal(Message):
-    """Refuses an ask, revokes a grant, or answers a `SliceAsk` for a transfer that the gate does not know."""
+    """Refuses an ask, revokes a grant, or answers a `CreditAsk` for a transfer that the gate does not know."""
 
     transfer: Id
 
 
 class CreditAsk(Message, tag="SliceAsk"):
-    """Sent again, with the next number, if no slice comes within `SLICE_VALID_S`."""
+    """Sent again, with the next number, if no send credit comes within `CREDIT_VALID_S`."""
 
     transfer: Id
     number: Id
     ready_bytes: Amount  # What could be sent now.
-    sent_bytes: Amount  # So far. Less than the gate has granted, if a slice expired.
+    sent_bytes: Amount  # So far. Less than the gate has granted, if a send credit expired.
 
 
 class SendCredit(Message, tag="Slice"):
@@ -51,13 +51,13 @@ class SendCredit(Message, tag="Slice"):
 
 
 class Ack(Message, tag="Receipt"):
-    """From the receiver of a slice to the gate that granted it."""
+    """From the receiver of a send credit to the gate that granted it."""
 
     sender: str
     transfer: Id
     number: Id
     size_bytes: Amount
-    at_s: float  # On the receiver's clock: only differences between one receiver's receipts mean anything.
+    at_s: float  # On the receiver's clock: only differences between one receiver's acks mean anything.
 
 
 class LinkDone(Message):
@@ -67,7 +67,7 @@ class LinkDone(Message):
 
 
 class Probe(Bulk):
-    """Filler, sent to any gate of the far region to see how long the link takes to carry it."""
+    """Filler, sent to any gate of the remote region to see how long the link takes to carry it."""
 
     number: Id
 
@@ -80,7 +80,7 @@ class LinkState(Struct, frozen=True, array_like=True, gc=False):
     to_region: str
     capacity_bytes_per_s: Quantity  # As measured, and never above the reserved share. 0 if cut off.
     leased_bytes_per_s: Quantity  # The rate at which the gate would pace cache now.
-    backlog_s: Quantity  # How long a transfer granted now would wait for its first slice.
+    backlog_s: Quantity  # How long a transfer granted now would wait for its first send credit.
     used_bytes_per_s: Quantity
     urgent_backlog_s: Quantity = 0.0  # The same wait, for a transfer that is due within `URGENT_S`.
 

@@ -2,7 +2,7 @@
 
 An offer travels along its route, which starts at the decode pod. Each pod takes what it needs, tells the
 next how much it has already, and answers only after the next has. So one `Granted` means that every owner
-on the route has set its part aside, and cache flows back the way the offer came:
+on the route has set its part aside, and KV cache flows back the way the offer came:
 
     scheduler ─ Offer ─▶ decode ─ Offer ─▶ prefill ─ Offer ─▶ source
     scheduler ◀ Granted ─ decode ◀ Granted ─ prefill ◀ Granted ─ source
@@ -134,7 +134,7 @@ class Blocks(Message):
 
 
 class RemoteBlocks(Bulk, tag="FarBlocks"):
-    """One slice of cache crossing a link, with the pieces that it completes."""
+    """One slice of cache crossing a link, with the KV chunks that it completes."""
 
     attempt: Id
     kv_chunks: list[KvChunk]
@@ -150,7 +150,7 @@ class Keep(Message):
 
 
 class KeepWanted(Message):
-    """The keeper evicted some of the prompt while the reply ran, and has it only up to this block."""
+    """The KV owner evicted some of the prompt while the reply ran, and has it only up to this block."""
 
     hashes: bytes
     first_block: TokenCount
@@ -167,7 +167,7 @@ class CacheTargets(Message):
 
 
 class Replicate(Message):
-    """Names a running context to its backup, with its newest blocks, if any."""
+    """Names a running context to its replica holder, with its newest blocks, if any."""
 
     replica: Id
     blocks: Keep
@@ -175,14 +175,14 @@ class Replicate(Message):
 
 
 class ReplicaWanted(Message):
-    """The backup has that context only up to this block."""
+    """The replica holder has that context only up to this block."""
 
     replica: Id
     first_block: TokenCount
 
 
 class ChangeReplicaHolder(Message, tag="ChangeBackup"):
-    """From a stream's scheduler to its decode pod, when its backup has been lost."""
+    """From a stream's scheduler to its decode pod, when its replica holder has been lost."""
 
     attempt: Id
     replica_holder: str

@@ -41,7 +41,10 @@ class CacheHit(Message):
 
 
 class PassthroughDeltas(Message, tag="Relayed"):
-    """The next deltas of a relayed reply. Only this can end one, so no reply ends with some of its text missing."""
+    """The next deltas of a passthrough reply.
+
+    Only this can end one, so no reply ends with some of its text missing.
+    """
 
     attempt: Id
     first: Amount  # How many deltas of this attempt came before these,

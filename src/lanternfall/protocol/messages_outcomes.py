@@ -1,4 +1,4 @@
-"""Between front doors: what has become of a request, before the store knows or while it is away; and the time."""
+"""Between API servers: what has become of a request, before the store knows or while it is away; and the time."""
 
 from typing import Annotated
 

@@ -1,7 +1,7 @@
 """How a core meets the world.
 
 A core (scheduler, pod, gate or controller) has no sockets, clock or global randomness. It is handed a
-`Port`, and a runtime calls it with one event at a time. The socket runtime makes each core a process; the
+`NodeIO`, and a runtime calls it with one event at a time. The socket runtime makes each core a process; the
 simulator runs the same code in virtual time.
 
 The network promises little. A message may be lost, late, repeated or passed by a later one, and may reach a

@@ -1,4 +1,4 @@
-"""What the front door and the scheduler core say to each other, inside one process."""
+"""What the API server and the scheduler core say to each other, inside one process."""
 
 from dataclasses import dataclass
 from enum import Enum
@@ -93,7 +93,7 @@ class Request:
     sim_output_tokens: int = 0  # Passed to the simulated engine, and read by nothing else. 0 is none.
     flex: bool = False
     resume: Resume | None = None
-    client: Any = None  # The door's own.
+    client: Any = None  # The API server's own.
     sampling: Sampling | None = None  # Only where the engines are real.
     follows_hints: bool = False  # Its client would rather be sent to another region at once than wait here.
     adapter: str = ""  # The LoRA adapter that it names, if any. Its `root` then depends on that.
@@ -210,7 +210,7 @@ class ApiServerInterface(Protocol):
     def deliver(self, rows: Rows) -> None:
         """The next tokens of many streams: in order, never repeated, and at most one row for each.
 
-        The door may keep the table.
+        The API server may keep the table.
         """
 
     def ended(self, request: Request, ending: Ending) -> None: ...
@@ -231,10 +231,13 @@ class ApiServerInterface(Protocol):
 
     def measured(self, request: Request, cached_tokens: int) -> None:
         """How much of the context was really cached, if its placement did not know or was wrong."""
-        return  # A door that needs none of this and those below inherits them.
+        return  # An API server that needs none of this and those below inherits them.
 
     def pass_through(self, request: Request, deltas: list[Delta], *, from_start: bool) -> None:
-        """The next deltas of a relayed reply, or the first of another attempt. `deliver` brings their tokens."""
+        """The next deltas of a passthrough reply, or the first of another attempt.
+
+        `deliver` brings their tokens.
+        """
         return
 
     def has_sent_tokens(self, request: Request) -> bool:
@@ -251,7 +254,10 @@ class ApiServerInterface(Protocol):
 
 
 class SchedulerInterface(Protocol):
-    """The scheduler core, as a door sees it. Both calls are safe from inside a `Door` callback."""
+    """The scheduler core, as an API server sees it.
+
+    Both calls are safe from inside a `ApiServerInterface` callback.
+    """
 
     def submit(self, request: Request) -> None: ...
 

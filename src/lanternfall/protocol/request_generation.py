@@ -27,7 +27,7 @@ class Passthrough(Struct, frozen=True, array_like=True, gc=False):
 
 
 class Delta(Struct, frozen=True, array_like=True, gc=False):
-    """One event of a relayed reply. The deltas of a whole reply join into one line of JSON for each choice."""
+    """One event of a passthrough reply. The deltas of a whole reply join into one line of JSON for each choice."""
 
     tokens: bytes
     choice: bytes  # The JSON of its one choice.
@@ -61,7 +61,8 @@ class Sampling(Struct, frozen=True, array_like=True, gc=False):
         """Whether an engine that is given the prompt and part of the reply would make the rest of that reply.
 
         An engine seeds its random numbers once for each request, so a sampled reply can only be made again
-        from its start. So can a relayed one: grammars, parsers and penalties all tell the reply from the prompt.
+        from its start. So can a passthrough one: grammars, parsers and penalties all tell the reply from the
+        prompt.
         """
         return self.temperature == 0 and self.passthrough is None
 

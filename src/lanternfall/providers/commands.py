@@ -1,7 +1,9 @@
-"""The controller's `Provider` for real engines: it keeps the `Book`, and runs the commands that the book asks for.
+"""The controller's `Provider` for real engines: it keeps the `DesiredEngines`, and runs the commands that the
+desired state asks for.
 
-Each round reads the book, adds what has happened since, writes it, and only then runs commands. A deposed leader's
-write fails, so it begins no new one. Commands run beside the rounds, so a slow one holds up nothing else.
+Each round reads the desired state, adds what has happened since, writes it, and only then runs commands. A
+deposed leader's write fails, so it begins no new one. Commands run beside the rounds, so a slow one holds up
+nothing else.
 """
 
 import asyncio
@@ -67,7 +69,7 @@ class CommandProvider:
         self._launches: dict[str, LaunchOrder] = {}
         self._terminations: set[str] = set()
         self._running: dict[str, asyncio.Task[None]] = {}  # At most one command for each pod.
-        # These two are kept until the book has them, so that no outcome is lost with a write.
+        # These two are kept until the desired state has them, so that no outcome is lost with a write.
         self._starts: dict[str, Ending | None] = {}
         self._stopped: set[str] = set()
         self._troubles: dict[

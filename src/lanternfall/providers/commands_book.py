@@ -1,7 +1,8 @@
 """Which engines should exist, what each still needs done, and the newest term that has ordered any.
 
-A shell command cannot be fenced, and says nothing afterwards about what it started. So the book is kept in the
-store, is written by compare-and-set with the term in it, and no command runs before the book asks for it:
+A shell command cannot be fenced, and says nothing afterwards about what it started. So the desired state is kept
+in the store, is written by compare-and-set with the term in it, and no command runs before the desired state
+asks for it:
 
     ORDERED ─▶ STARTING ─▶ BOOTING ─▶ RUNNING ─▶ STOPPING ─▶ gone
                (start runs) (until its pod       (stop runs until it succeeds;
@@ -9,7 +10,8 @@ store, is written by compare-and-set with the term in it, and no command runs be
 
 `start` is run at most once for a name, and `stop` at least once. A leader that dies during a `start` leaves its
 successor unsure, so that waits for the pod, and stops it if it does not come. Whether a pod exists is judged by the
-cluster's own membership, which also finds those that the book has lost or never stopped. Nothing here does I/O.
+cluster's own membership, which also finds those that the desired state has lost or never stopped. Nothing here
+does I/O.
 """
 
 import re
@@ -57,7 +59,7 @@ class Timeouts:
 
 @dataclass
 class EngineFindings:
-    """What one controller has seen since the book was last written."""
+    """What one controller has seen since the desired state was last written."""
 
     members: Mapping[str, Member]
     healthy: Collection[str] = ()

@@ -1,10 +1,10 @@
-"""Makes one region's pods match its book.
+"""Makes one region's pods match its desired state.
 
-A round lists the pods, *then* reads the book, writes it if anything changed, and only then makes and deletes
-pods. That order is what makes a deposed leader's unfinished round harmless:
+A round lists the pods, *then* reads the desired state, writes it if anything changed, and only then makes and
+deletes pods. That order is what makes a deposed leader's unfinished round harmless:
 
-- A pod is made only once it is in the book. So one that was listed, and is not in the book that was read
-  afterwards, has been ended, and deleting it is right whoever leads by then.
+- A pod is made only once it is in the desired state. So one that was listed, and is not in the desired state
+  that was read afterwards, has been ended, and deleting it is right whoever leads by then.
 - A pod that is made late, after a new leader has ended it, is just such a stray, and goes in the next round.
 
 They are bare pods rather than a Deployment's, because the controller chooses which one goes, and drains it first.
@@ -30,7 +30,7 @@ _MAX_CALLS = 20  # In one round, so that a large order does not hold up the list
 
 class RegionPool:
     def __init__(self, api: Api, place: Place, fleet: Fleet, region: Region) -> None:
-        self.term = 0  # These three are as of the last round that reached the book.
+        self.term = 0  # These three are as of the last round that reached the desired state.
         self.instances: list[Instance] = []
         self.endings: dict[str, Ending] = {}
         self._api, self._place, self._region, self._boot_s = api, place, region, fleet.boot_s

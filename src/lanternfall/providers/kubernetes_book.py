@@ -1,8 +1,8 @@
-"""One region's order book: which pods should exist, which have ended, and the newest term that it has seen.
+"""One region's desired state: which pods should exist, which have ended, and the newest term that it has seen.
 
 Kubernetes cannot make creating a pod conditional on anything else, so orders are not acted on directly. They
-go into this book, which is one ConfigMap and is written by compare-and-set. The term and the orders therefore
-change together or not at all, and pods are then made to match. Nothing here does I/O.
+go into this desired state, which is one ConfigMap and is written by compare-and-set. The term and the orders
+therefore change together or not at all, and pods are then made to match. Nothing here does I/O.
 """
 
 from collections.abc import Iterable, Mapping

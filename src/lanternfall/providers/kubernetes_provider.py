@@ -1,7 +1,7 @@
-"""The controller's `Provider`, over every region's `Pool`.
+"""The controller's `Provider`, over every region's `RegionPool`.
 
 Each region has at most one round in flight, and never waits for another region's. A listing is put together
-from their latest. In a new term it waits until every region's book carries that term, which is the fence.
+from their latest. In a new term it waits until every region's desired state carries that term, which is the fence.
 
 The exception is a region whose API server stays away. Waiting for it would leave the rest unable to grow just
 when they must carry its traffic. So after a while listings go on without it, with its pods as last seen. An
@@ -81,7 +81,8 @@ class KubernetesProvider:
             self._failing.discard(region)
             if term == self._term:
                 self._fenced.add(region)
-        except (ApiFailure, KeyError, ValueError) as error:  # The last two: the book was edited by hand.
+        # The last two: the desired state was edited by hand.
+        except (ApiFailure, KeyError, ValueError) as error:
             if region not in self._failing:
                 log.warning("cannot manage pods: %r", error, extra={"region": region})
             self._failing.add(region)

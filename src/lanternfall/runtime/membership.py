@@ -1,8 +1,8 @@
-"""Keeps a node's `Roll` in step with the store, at a cost to each node that does not grow with the fleet.
+"""Keeps a node's `MemberList` in step with the store, at a cost to each node that does not grow with the fleet.
 
 The `members` table is written only when someone joins or goes. Each node asks any replica, once a
 second, for whatever follows the last sequence that it saw; so there is no consumer to lose and no gap to
-miss. Heartbeats are unstored publishes, which only the few wardens hear.
+miss. Heartbeats are unstored publishes, which only the few failure detectors hear.
 """
 
 import asyncio
@@ -28,7 +28,7 @@ log = logging.getLogger(__name__)
 _POLL_S = 1.0
 _EAGER_POLL_S, _EAGER_FOR_S = 0.3, 10.0  # A node that has just started is seldom the only one.
 _BEAT_S = 2.0
-_SILENCE_S = 10.0  # With the roll's doubt, a member is gone some 15 s after its last heartbeat.
+_SILENCE_S = 10.0  # With the member list's doubt, a member is gone some 15 s after its last heartbeat.
 _REREAD_S = 600.0  # Well within the time that departures are kept.
 # Every node rereads every record, so beyond this many they do it less often. At worst, the dead stay listed longer.
 _REREAD_MEMBERS = 1000
@@ -120,7 +120,7 @@ class Membership:
             await self._write(self._me, "left", self._joined_revision)
 
     async def keep_watch(self, proof: Table) -> None:
-        """Expires the silent. Silence counts only while this warden's own writes reach a majority."""
+        """Expires the silent. Silence counts only while this failure detector's own writes reach a majority."""
         heard_at_s: dict[str, float] = {}
         listening_on, proven_at_s = 0, 0.0
 

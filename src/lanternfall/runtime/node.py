@@ -1,6 +1,6 @@
 """Puts one core on the air: its sockets, its store and its place in the membership.
 
-A station waits for none of them to answer. It starts its core on the members that it knew when it last ran,
+A node runtime waits for none of them to answer. It starts its core on the members that it knew when it last ran,
 so a node that restarts while the store is away still serves.
 """
 
@@ -72,7 +72,10 @@ class NodeRuntime:
         self.membership = Membership(me, members, self.io.member_list, self.io.spread_news)
 
     async def take_quota_lease(self) -> None:
-        """A guest waits here for its seat. Joining without one would draw work that it could not answer."""
+        """A dynamic node waits here for its quota lease.
+
+        Joining without one would draw work that it could not answer.
+        """
         if (quota_lease := self.io.quota_lease) is None:
             return
         log.info("waiting for a guest's seat")

@@ -1,4 +1,4 @@
-"""The `Port` of a real process: messages over TCP, and timers on the event loop.
+"""The `NodeIO` of a real process: messages over TCP, and timers on the event loop.
 
 This is the hot path. A send is one encode and a list append; each peer then gets one write for each turn of
 the loop, however many messages that turn produced. A core's exception is logged and counted, since one bad

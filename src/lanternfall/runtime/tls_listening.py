@@ -3,8 +3,8 @@
 uvloop accepts one connection in each turn of the loop. A busy scheduler's turns are long, so new connections queue
 in the kernel, where they get no heartbeat. Their clients then give up and connect again, and the queue never ends.
 
-It also shows a TLS connection to nobody until its handshake is done, so strangers who connect and say nothing could
-take every descriptor. Here the oldest unfinished handshake makes way for a new one.
+It also shows a TLS connection to nobody until its handshake is done, so unauthenticated callers who connect and
+say nothing could take every descriptor. Here the oldest unfinished handshake makes way for a new one.
 """
 
 import asyncio

@@ -1,8 +1,8 @@
-"""The way to one far region, and how much of a prompt may be sent along it now.
+"""The way to one remote region, and how much of a prompt may be sent along it now.
 
 A link's share says what we may send, and not what it can carry. When it carries less, prompts queue there, and
 the tokens behind them stall. That feeds itself: stalled streams fail over and send their prompts again, and the
-far pods, which get no work, report that they are idle and so draw more.
+remote pods, which get no work, report that they are idle and so draw more.
 
 So each scheduler times the answers to its own offers. When they are late it leaves a pause before each prompt,
 in proportion to the lateness and to the prompt's size. The longer the queue, the less everyone adds to it, so it

@@ -25,7 +25,7 @@ from lanternfall.scheduler.cluster_state_directory import PrefixIndex
 from lanternfall.scheduler.cluster_state_split import FULL_MEMORY, CurrentRole, current_roles
 
 _FREE_OCCUPANCY = 0.55  # Below this nobody waits, so there is nothing to price.
-_FREE_REGION_OCCUPANCY = 0.7  # Higher, or noise alone would send requests abroad.
+_FREE_REGION_OCCUPANCY = 0.7  # Higher, or noise alone would send requests to another region.
 _REGION_SLOPE = 2.0
 _POD_SLOPE = 0.7  # Steeper, a pod's passing queue outbids the cache that it holds.
 _QUEUE_SCALE_S = 0.5  # A queue this long on every lane weighs as much as every lane being busy.
@@ -39,7 +39,8 @@ _SERVER_QUEUE_SCALE_S, _SERVER_MAX_OCCUPANCY = 1.0, 5.0
 _MAX_FABRIC_FILL = 0.8
 # Of a context. The rest is likely to be a prefix that the pod holds for other streams.
 _OWN_MEMORY_SHARE = 0.75
-_SERVER_REGION_SLOPE = 0.8  # Their queues swing more, and a steeper price sends requests abroad for nothing.
+# Their queues swing more, and a steeper price sends requests to another region for nothing.
+_SERVER_REGION_SLOPE = 0.8
 _MIN_PREFILL_SERVERS = 4  # With fewer, long prompts need the standby and the decode pool too.
 _KEYS_PER_BLOCK = 0.6  # Of one region, with what it hears of the others.
 
@@ -69,7 +70,8 @@ class RegionState:
 @dataclass(slots=True, eq=False)
 class PodState:
     name: str
-    number: int  # In the directory, and even: its host memory is the next. A new incarnation gets a new one.
+    # In the prefix index, and even: its host memory is the next. A new incarnation gets a new one.
+    number: int
     region: RegionState
     load: Load
     heard_s: float
@@ -225,18 +227,18 @@ class ClusterState:
         return min([MAX_CONTEXT_TOKENS, *[tokens for tokens, pods in windows if tokens and pods]])
 
     def room_tokens(self, urgency: Urgency, now_s: float) -> dict[RegionState, float]:
-        """The most that an offer may carry to each region whose road is jammed."""
+        """The most that an offer may carry to each region whose road is congested."""
         rooms = {region: region.backpressure.room_tokens(urgency, now_s) for region in self.regions.values()}
         return {region: tokens for region, tokens in rooms.items() if tokens < MAX_CONTEXT_TOKENS}
 
     def answer_s(self, route: list[PodState]) -> float:
-        """How long an offer's answer should take, if no link is jammed."""
+        """How long an offer's answer should take, if no link is congested."""
         regions = [self.local.spec.name, *[pod.region.spec.name for pod in route]]
         dialling_s = 0.0 if route[0].has_answered else _DIALLING_ROUND_TRIPS * route[0].region.rtt_s
         return dialling_s + sum([self.fleet.rtt_s(*hop) for hop in pairwise(regions)])
 
     def drop(self, pod: PodState) -> None:
-        """Its directory entries die with its number."""
+        """Its prefix index entries die with its number."""
         pod.up = False
         self._pods_by_window[pod.load.window_tokens] -= 1
         del self.pods[pod.name], self.by_number[pod.number], self.by_number[pod.number + 1]

@@ -1,6 +1,6 @@
 """Judges the pods of this scheduler's region by what they deliver, whatever they say of themselves.
 
-A pod promises a status at a fixed interval, and tokens at the TPOT objective. It fails in three ways:
+A pod promises a status at a fixed interval, and tokens at the TPOT SLO. It fails in three ways:
 
 - It is *silent* when a status is overdue. Its streams are then hedged, which is cheap if the alarm is false.
 - It *stutters* when its statuses keep coming late, as they do from a process that is stopped or starved of CPU.
@@ -143,7 +143,7 @@ class PodHealth:
         self._io.call_at(self._tick_due_s, self._tick)
 
     def _suspect_the_silent(self, now_s: float) -> float:
-        """Returns how soon the next pod could be overdue. Those over the limit are left to `Gossip`."""
+        """Returns how soon the next pod could be overdue. Those over the limit are left to `StateSync`."""
         while self._awaited:
             name, record = next(iter(self._awaited.items()))
             overdue_s = now_s - record.heard_s - MAX_STATUS_GAP_S

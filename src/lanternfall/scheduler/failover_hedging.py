@@ -69,7 +69,9 @@ class Hedging:
             self._give_up_first(stream, hedge)
 
     def on_declined(self, stream: Stream, hedge: Hedge, declined: Declined) -> None:
-        """Called before the placer hears of it, which would end the request if a successor had failed for good."""
+        """Called before the dispatcher hears of it, which would end the request if a successor had
+        failed for good.
+        """
         if declined.attempt == hedge.attempt:
             self._give_up_first(stream, hedge)
         elif declined.failure and declined.attempt == (

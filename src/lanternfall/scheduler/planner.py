@@ -1,9 +1,9 @@
 """Chooses prefix source, prefill pod, decode pod and transport together: the cheapest by `Pricing`.
 
-Candidates are few whatever the fleet's size: the prefix's holders, two lightly loaded pods at home, and two in
-one cheaper region. Only when none of those will do does it look at every region, and at moving cache between
-them; it does that sooner where links are so cheap that cache beats recomputing. A long context that a server holds
-is not computed again for want of room while the request can still wait.
+Candidates are few whatever the fleet's size: the prefix's holders, two lightly loaded pods in the local region,
+and two in one cheaper region. Only when none of those will do does it look at every region, and at moving KV
+cache between them; it does that sooner where links are so cheap that cache beats recomputing. A long context
+that a server holds is not computed again for want of room while the request can still wait.
 """
 
 from bisect import bisect
@@ -96,7 +96,7 @@ class JointPlanner(Planner):
         return self.rng.random() < pool_share * min(profile.host_memory_bytes / profile.memory_bytes, 1.0)
 
     def _alternates(self, routing: RoutingRequest, option: Option) -> tuple[str, ...]:
-        """Other servers of a far region that would do nearly as well, if little of the prompt is cached."""
+        """Other servers of a remote region that would do nearly as well, if little of the prompt is cached."""
         pod, region = option.prefill.pod, option.decode.region
         is_handed_on = pod.is_server and pod is not option.decode and pod.region is region
         if not is_handed_on or region is self.cluster_state.local or routing.urgency is not Urgency.NEW:

@@ -2,8 +2,8 @@
 
 Replicas are not announced. That would double what every scheduler must follow, and draw other requests to copies
 that are about to go. Only the stream's own scheduler knows of one, and enters it in its prefix index when the
-stream loses its pod. From then on the planner treats the backup as it does any pod that holds a prefix in host
-memory.
+stream loses its pod. From then on the planner treats the replica holder as it does any pod that holds a prefix
+in host memory.
 """
 
 from collections.abc import Iterable
@@ -28,7 +28,7 @@ class ReplicaHolders:
             plan.replica_holder = self._draw(self._cluster_state.pods[plan.route[0].pod])
 
     def replace(self, streams: Iterable[Stream], lost: str) -> None:
-        """Finds those streams that relied on a lost pod another backup."""
+        """Finds those streams that relied on a lost pod another replica holder."""
         for stream in streams:
             if (
                 stream.replica_holder == lost
@@ -47,7 +47,9 @@ class ReplicaHolders:
         return ""
 
     def recall(self, stream: Stream) -> None:
-        """If the replica is not there after all, the backup says so, and the key is forgotten like any other."""
+        """If the replica is not there after all, the replica holder says so, and the key is forgotten like any
+        other.
+        """
         if pod := self._cluster_state.pods.get(stream.replica_holder):
             blocks = reusable_blocks(len(stream.request.tokens) // TOKEN_BYTES)
             key = stream.request.hashes[: blocks * HASH_BYTES][-HASH_BYTES:]

@@ -34,7 +34,7 @@ _LOCAL_ANSWER_S = 0.02
 
 @dataclass(slots=True, eq=False)
 class _Contact:
-    """What has lately been heard from one far region."""
+    """What has lately been heard from one remote region."""
 
     region: RegionState
     heard_s: float = -inf

@@ -1,4 +1,5 @@
-"""A scheduler: `Gossip` keeps its view, `Placer` finds each request pods, and `Outlet` releases the tokens.
+"""A scheduler: `StateSync` keeps its view, `Dispatcher` finds each request pods, and `TokenSequencer` releases
+the tokens.
 
 Every stream is always waiting for something by some time: an answer, a first token, the next frame. One
 watch over all of them turns any lost message, frozen pod or cut link into a failover, and the deadline into an

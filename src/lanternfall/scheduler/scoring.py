@@ -1,10 +1,10 @@
 """What a plan costs: its prefill first, and then that joined to a decode pod.
 
     lane seconds x their congestion price  +  egress  +  rent on duplicated memory  +  delay x its price
-    +  a toll, if it leaves the client's region
+    +  a cross-region penalty, if it leaves the client's region
 
 Either half is `None` if it cannot be on time, needs a transfer that its pods or links cannot make, or would
-send more of the prompt than a jammed road has room for.
+send more of the prompt than a congested link has room for.
 """
 
 from lanternfall.protocol.control_messages_links import URGENT_S
@@ -27,7 +27,8 @@ _DELAY_PRICE = 0.15  # Lane seconds, for each second that the first token takes.
 # requests should travel. In a small one they share frames, and cost a link next to nothing.
 _CROSS_REGION_PENALTY_S = 0.3  # Lane seconds.
 # News of a far server's one lane is stale, so requests that travel are often declined, and a small one has no time
-# to ask again. For the others the toll is low, so that conversations leave a busy region at their start.
+# to ask again. For the others the cross-region penalty is low, so that conversations leave a busy region at
+# their start.
 _SERVER_CROSS_REGION_PENALTY_S, _HURRIED_SERVER_CROSS_REGION_PENALTY_S = 0.1, 0.5
 _HURRIED_S = 0.75
 _CROSS_REGION_PENALTY_FROM_PODS, _WHOLE_CROSS_REGION_PENALTY_PODS = 100, 400

@@ -31,7 +31,10 @@ class OverlapScores:
         return self.blocks[self.by_region[region][0]] if region in self.by_region else 0
 
     def best_from(self, local: RegionState) -> list[PodState]:
-        """The deepest holders. One abroad counts only if it has clearly more than any at home."""
+        """The deepest holders.
+
+        One in another region counts only if it has clearly more than any in the local region.
+        """
         min_blocks = self.deepest_blocks(local) + WORTH_FETCHING_BLOCKS
         worth_it = [pod for pod, blocks in self.blocks.items() if pod.region is local or blocks >= min_blocks]
         return worth_it[:_MAX_HOLDERS]

@@ -1,4 +1,4 @@
-"""The parts of a plan, and what it takes to move cache between two pods.
+"""The parts of a plan, and what it takes to move KV cache between two pods.
 
 A context splits into blocks that are *already at* the decode pod, blocks *moved* there and blocks *computed*
 there. Reuse, ship, stream and recompute are the corners of that split, and no rule picks among them: each way

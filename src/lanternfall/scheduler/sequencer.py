@@ -3,8 +3,8 @@
 Once its client has a token, a stream's next position only ever rises, and a token is released only if it
 stands exactly there. So a token that comes twice, late, or from an attempt that was given up can never repeat,
 skip or change what a client has.
-Rows that simply continue their stream, which is nearly all of them, are checked together by `sift`; the rest
-take `take`, one at a time.
+Rows that simply continue their stream, which is nearly all of them, are checked together by `accept_in_order`;
+the rest take `take`, one at a time.
 """
 
 from collections import deque

@@ -20,7 +20,7 @@ _MAX_WAIT_S = 0.15
 
 class FrameBatcher:
     def __init__(self, io: NodeIO, release: Callable[[Table], None]) -> None:
-        self.table_rows = 512  # A door whose rows take real time asks for fewer.
+        self.table_rows = 512  # An API server whose rows take real time asks for fewer.
         self._io, self._release = io, release
         self._tables: deque[tuple[float, Table]] = deque()  # Each with the time that it was begun.
         self._room_bytes = 0  # In the last.

@@ -1,7 +1,7 @@
 """Keeps a scheduler's view fresh, from its own region's pods and from one scheduler in each other region.
 
 A pod is believed alive only on direct evidence, never because the store lists it, so serving goes on without
-the store. A scheduler picks its own informant abroad, and picks another when that one goes quiet.
+the store. A scheduler picks its own informant in another region, and picks another when that one goes quiet.
 """
 
 from collections import defaultdict
@@ -78,7 +78,7 @@ class StateSync:
                 self._io.call_at(self._io.now_s() + _BAD_NEWS_S, self._send_summaries)
 
     def forget_summary(self, region: str) -> None:
-        """Plans no more work in a far region, until its next summary."""
+        """Plans no more work in a remote region, until its next summary."""
         if self._summary_heard_s.pop(region, None) is not None:
             for pod in self._summarised.pop(region):
                 pod.up = False  # Its streams may be fine; each is watched on its own.

@@ -49,7 +49,8 @@ class Stream:
     hedge: Hedge | None = None
     replica_holder: str = ""  # The pod that should have a replica of its KV cache.
     rewound_s: float = float("-inf")
-    passthrough_at: tuple[int, int] = (0, 0)  # The attempt whose deltas the door has, and how many it has.
+    # The attempt whose deltas the API server has, and how many it has.
+    passthrough_at: tuple[int, int] = (0, 0)
 
     offers: int = 0
     waits: int = 0  # Since it last had a grant.

@@ -22,7 +22,7 @@ class RoutingRequest:
     avoid: set[str]  # Pods that have declined or failed it.
     expected_output_tokens: float  # From recent replies; never from the request's simulated length.
     now_s: float = 0.0
-    room_tokens: dict[RegionState, float] = field(default_factory=dict)  # Only where a road is jammed.
+    room_tokens: dict[RegionState, float] = field(default_factory=dict)  # Only where a road is congested.
     can_wait: bool = False  # If there is no plan now, it will be asked for again while it still has slack.
 
     def can_reach(self, region: RegionState, cached_tokens: int) -> bool:
@@ -42,7 +42,7 @@ class Plan:
     alternatives: tuple[Alternative, ...] = ()
     alternates: tuple[str, ...] = ()  # As in `Offer`.
     prefill_s: float = 0.0  # The lane time that it takes.
-    replica_holder: str = ""  # Set by `Backups`, after planning.
+    replica_holder: str = ""  # Set by `ReplicaHolders`, after planning.
 
 
 class Planner:

@@ -14,7 +14,7 @@ from tests.lab.emulation.test_link_emulator import SHRINK, Path
 
 pytestmark = pytest.mark.live
 
-CALLS = 48  # The chance that one of two strands gets none is 2 ** -47.
+CALLS = 48  # The chance that one of two relay shards gets none is 2 ** -47.
 
 
 async def until(condition):

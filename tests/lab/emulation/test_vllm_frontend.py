@@ -1,4 +1,4 @@
-"""Each half of vLLM's dialect tests the other: one cluster's pod doors are another cluster's engines."""
+"""Each half of vLLM's dialect tests the other: one cluster's vLLM frontends are another cluster's engines."""
 
 import json
 import os

@@ -1,4 +1,4 @@
-"""The baselines and rival directories: each serves exactly, and each rule decides as its authors describe."""
+"""The baselines and rival prefix indexes: each serves exactly, and each rule decides as its authors describe."""
 
 import os
 

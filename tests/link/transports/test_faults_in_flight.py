@@ -1,4 +1,4 @@
-"""Real pods send cache over a falling link while gates, pods and the store fail and messages go astray."""
+"""Real pods send KV cache over a falling link while gates, pods and the store fail and messages go astray."""
 
 from dataclasses import replace
 from random import Random

@@ -1,4 +1,4 @@
-"""The load: at each store node, clients that put new keys, fight over one key, and append to the ledger."""
+"""The load: at each store node, clients that put new keys, fight over one key, and append to the request log."""
 
 import asyncio
 import time

@@ -23,7 +23,7 @@ class PlacementFirst(JointPlanner):
     ) -> list[Option]:
         unmoved = super()._options(routing, overlap, pods, across=False)
         placed = min(unmoved, key=attrgetter("cost_usd"), default=None)
-        if placed is None:  # Only moving cache can make it on time, and refusing it would be unkind.
+        if placed is None:  # Only moving KV cache can make it on time, and refusing it would be unkind.
             return super()._options(routing, overlap, pods, across=True)
         pod, pricing = placed.prefill.pod, self.pricing
         sources = [*overlap.by_region.get(pod.region, ())[:1], *list(overlap.blocks)[:across]]

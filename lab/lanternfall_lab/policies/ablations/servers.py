@@ -135,7 +135,7 @@ class _OneCopyEngine(ServerEngine):
         cache._offer_for_eviction(last_node, self.io.now_s())
 
     def stop_decoding(self, sequence: SimulatedSequence, *, finished: bool, export: bool) -> Keep | None:
-        """Even a reply that completes no block sends one back, so that the keeper asks for the rest."""
+        """Even a reply that completes no block sends one back, so that the KV owner asks for the rest."""
         keep = super().stop_decoding(sequence, finished=finished, export=export)
         if keep or not (export and finished and (blocks := sequence.allocation.last_node.end)):
             return keep
@@ -159,7 +159,7 @@ class _InPlaceJobs(Jobs):
     _kv_owner = ""  # Of the offer that was opened last.
 
     def _open(self, downstream: str, offer: Offer) -> Job:
-        """A long context that the decode pod prefills unasked still goes back to the keeper that was planned."""
+        """A long context that the decode pod prefills unasked still goes back to the KV owner that was planned."""
         if offer.reply and offer.context_tokens > LONG_CONTEXT_TOKENS:
             self._kv_owner = offer.reply.kv_owner or self._kv_owner
             offer = replace(offer, reply=replace(offer.reply, kv_owner=self._kv_owner))

@@ -1,4 +1,4 @@
-"""Worse ways to move cache, to measure what streaming by layer and measuring a link are each worth."""
+"""Worse ways to move KV cache, to measure what streaming by layer and measuring a link are each worth."""
 
 from functools import partial
 

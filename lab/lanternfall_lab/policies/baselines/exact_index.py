@@ -1,4 +1,4 @@
-"""The directory of Dynamo and llm-d: every block event, applied to a map that forgets nothing."""
+"""The prefix index of Dynamo and llm-d: every block event, applied to a map that forgets nothing."""
 
 from collections.abc import Container
 
@@ -9,7 +9,7 @@ _APPLIES_BETWEEN_SWEEPS = 1500  # About five minutes.
 
 
 class EveryBlock(KvEventPublisher):
-    """Announces all of an extent's blocks, rather than a few keys."""
+    """Announces all of a radix node's blocks, rather than a few keys."""
 
     def keys_in(self, hashes: bytes, start: int) -> bytes:
         return hashes

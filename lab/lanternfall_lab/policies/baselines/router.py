@@ -27,7 +27,7 @@ _EASY_DECODE_FILL = 0.75
 _QUEUE_SCALE_S, _DECLINED_WEIGHT = 0.5, 10.0
 _SMOOTHING = 0.2
 _DECODE_TOKENS = 1000  # A reply's lane time, as prefill tokens.
-_TOKENS_PER_RTT_S = 2000  # What a saving abroad must be, for each second of round trip.
+_TOKENS_PER_RTT_S = 2000  # What a saving in another region must be, for each second of round trip.
 
 
 @dataclass(slots=True)

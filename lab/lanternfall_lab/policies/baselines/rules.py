@@ -50,7 +50,7 @@ class Rule:
     decode_keeps: float = 0.0  # The share of new conversations that rest in a decode pod's host memory.
     host_weight: float = 1.0  # What a hit in host memory counts for, where one in GPU memory counts for 1.
     decode_overlap_weight: float = 0.0  # How much a decode pod's hit counts against its load.
-    every_block: float = 1.0  # 0 indexes only our few keys of each extent, in much less memory.
+    every_block: float = 1.0  # 0 indexes only our few keys of each radix node, in much less memory.
 
     def choose(self, candidates: list[Candidate], tokens: int) -> Candidate:
         """The pod to prefill on."""

@@ -1,4 +1,4 @@
-"""A rival directory: each pod sends a Bloom filter of all its blocks, and no events.
+"""A rival prefix index: each pod sends a Bloom filter of all its blocks, and no events.
 
 A scheduler keeps the filters bit-sliced, one column for each pod, so that one gather tests a prompt against
 the whole fleet. A filter travels as `KeyChanges.removed`, since it says that everything outside it is gone.

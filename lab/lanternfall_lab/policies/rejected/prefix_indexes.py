@@ -1,4 +1,4 @@
-"""Our planner and pods with other directories. `bench.studies.directory_race` measures them."""
+"""Our planner and pods with other prefix indexes. `bench.studies.directory_race` measures them."""
 
 from collections.abc import Callable, Container
 from functools import partial

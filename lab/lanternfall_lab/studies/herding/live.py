@@ -1,4 +1,4 @@
-"""Watches `herding` on real processes: polls the gates, then asks the ledger about each request."""
+"""Watches `herding` on real processes: polls the gates, then asks the request log about each request."""
 
 import asyncio
 import time

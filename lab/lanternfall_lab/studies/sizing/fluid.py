@@ -42,7 +42,8 @@ class Serving:
     usable: float = 0.99  # The share of lanes in use at which requests begin to miss,
     softness: float = 0.01  # and how gradually.
     forwarding_cost: float = 0.05  # Forwarding a share `s` adds this times `s**2 / 2` to a region's work.
-    min_forwarded: float = 0.06  # Requests follow their cache abroad, however much room they have at home.
+    # Requests follow their cache in another region, however much room they have at home.
+    min_forwarded: float = 0.06
     forwarding_misses: float = 0.0  # The share of the other forwarded requests that miss.
 
 

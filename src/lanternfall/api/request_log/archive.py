@@ -1,4 +1,4 @@
-"""The ledger's pages in JetStream: one subject for each page, spread over one stream for each store node.
+"""The request log's pages in JetStream: one subject for each page, spread over one stream for each store node.
 
 Any replica may be read, since what it has is always a beginning of the page. The stream's leader is asked
 only how far that page goes. A fleet with several tenants has as many streams again for the reserve (`pages.py`).

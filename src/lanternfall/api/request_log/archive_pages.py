@@ -1,4 +1,4 @@
-"""Chooses each request's page of the ledger, and with it the part of the store's room that its records take.
+"""Chooses each request's page of the request log, and with it the part of the store's room that its records take.
 
 A full store drops its oldest records, so in one common room a busy tenant would erase a quiet one's. Where there
 are several tenants, more room is therefore reserved, and divided by weight and among the schedulers. A tenant's

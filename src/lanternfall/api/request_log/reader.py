@@ -6,7 +6,7 @@ with each other, or with a scheduler's late return, agree.
 
 A completion, or an open stream, needs only one witness. `failed` and `cancelled` need every scheduler, since any
 might have taken a resume. While one is silent, or may have lost records, the answer is `unknown`. Those two become
-final when no resume can add anything, and every scheduler's coverage shows that the store has all that it wrote.
+final when no resume can add anything, and every scheduler's watermark shows that the store has all that it wrote.
 The first reader to find that writes the verdict, so nothing has to watch for it.
 """
 
@@ -129,7 +129,7 @@ class Reader:
                 raise replace(NOT_FOUND)
             return _unknown(parsed_id, stored + told, unaccounted_for - question.complete)
         if not unaccounted_for:
-            # The page is read again, since only what was stored before the coverage was read is sure to be there.
+            # The page is read again, since only what was stored before the watermark was read is sure to be there.
             stored = await self._archive.read(parsed_id.page, parsed_id.id)
             if outcome := decisive(stored):
                 return await self._finalize(parsed_id, [], outcome)

@@ -1,7 +1,8 @@
 """Gets this scheduler's records to the store, without ever making a request wait.
 
-Shipping always reads from the spool, so a restart, an outage and an ordinary half second are the same code.
-The spool is synced only while shipping is behind: otherwise the store's disks are about to have it anyway.
+Shipping always reads from the write-ahead log, so a restart, an outage and an ordinary half second are the same
+code. The write-ahead log is synced only while shipping is behind: otherwise the store's disks are about to have
+it anyway.
 """
 
 import asyncio
@@ -58,7 +59,7 @@ class Writer:
 
     @property
     def store_is_writable(self) -> bool:
-        """Coverage is written even when there is nothing to ship, but to another stream than the records."""
+        """The watermark is written even when there is nothing to ship, but to another stream than the records."""
         return self._archive.is_connected and self.watermark.is_reporting and self._is_shipping
 
     def write(self, record: Record) -> None:

@@ -36,7 +36,7 @@ class WriteAheadLog:
         self.is_torn = self._descriptor < 0  # The current file takes no more.
 
     def append(self, record: bytes) -> bool:
-        """False if the disk, or the spool, is full."""
+        """False if the disk, or the write-ahead log, is full."""
         if self.is_torn or self.size_bytes > MAX_WAL_BYTES:
             return False
         try:

@@ -1,7 +1,7 @@
 """Reads what is on a store node's disk: how far each Raft log goes, and which messages each stream has.
 
 Nothing on a disk can prove that it is the latest, since a snapshot of it is just as consistent. So this only
-describes the disk, for `admission` to compare with the other nodes, and never looks at a date. NATS has no
+describes the disk, for `rejoin` to compare with the other nodes, and never looks at a date. NATS has no
 way to ask a stopped node, so its files are parsed here. `tests/cluster/test_store_disk.py` holds that to what
 the installed server writes.
 

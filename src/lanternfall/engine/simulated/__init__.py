@@ -1,1 +1,1 @@
-"""Engines that follow the cost model: a `rack`, whose lanes share memory, and a stock `server`."""
+"""Engines that follow the cost model: a `kinds`, whose lanes share memory, and a stock `kinds`."""

@@ -189,7 +189,7 @@ class SimulatedEngine(Engine[SimulatedSequence]):
         return missing_blocks
 
     def add_to_host(self, last_node: RadixNode, hashes: bytes, rows: bytes) -> RadixNode:
-        """Takes the blocks that follow `tip` from the fabric. The caller then evicts to make up for them."""
+        """Takes the blocks that follow `last_node` from the fabric. The caller then evicts to make up for them."""
         size_bytes = len(rows) // ROW_BYTES * self.memory.block_bytes
         self.memory.host_write.carry(size_bytes, self.io.now_s())
         self._fabric_in.carry(size_bytes, self.io.now_s())
@@ -214,7 +214,7 @@ class SimulatedEngine(Engine[SimulatedSequence]):
         self._run(chunks, sum([self._compute(each) for each in chunks]), on_done, mixed=mixed)
 
     def _compute(self, part: PrefillChunk[SimulatedSequence]) -> float:
-        """Makes the slice's KV cache, which nothing may use until its iteration ends. Returns the work."""
+        """Makes the chunk's KV cache, which nothing may use until its iteration ends. Returns the work."""
         context = part.sequence
         if not context.rows:
             context.rows = self.memory.cache.rows_to(context.allocation.last_node)
@@ -295,7 +295,7 @@ class SimulatedEngine(Engine[SimulatedSequence]):
         return None
 
     def _step_after_landing(self, context: SimulatedSequence) -> float:
-        """A step can take each layer as it lands, but can begin on a whole piece only once that has landed."""
+        """A step can take each layer as it lands, but can begin on a whole KV chunk only once that has landed."""
         if not (kv_receiver := context.kv_receiver):
             return 0.0
         return kv_receiver.lands_s + self.lanes.step_s / (LAYER_GROUPS if kv_receiver.is_by_layer else 1)

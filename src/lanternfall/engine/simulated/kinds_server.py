@@ -2,7 +2,7 @@
 
 Everything that it does is a request, and costs what a request costs:
 
-- A slice is a one-token request on the start of a prompt. Its blocks are held while it runs, and are then left to
+- A chunk is a one-token request on the start of a prompt. Its blocks are held while it runs, and are then left to
   the prefix cache, which evicts the least recently used and takes no advice.
 - What it evicts is demoted to host memory, unless every request that used it asked otherwise.
 - A prefix is held only by a request that is running on it, or waiting for its KV cache to be loaded, received or

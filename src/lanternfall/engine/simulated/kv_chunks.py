@@ -1,7 +1,7 @@
-"""Cuts cache into pieces to send, and puts arriving pieces back together.
+"""Cuts KV cache into KV chunks to send, and puts arriving KV chunks back together.
 
-A block is usable only when every layer of it has arrived and passed its check. The seal covers the blocks'
-hashes as well as the data, and the receiver uses its own hashes, so a piece of another prefix fails too.
+A block is usable only when every layer of it has arrived and passed its check. The checksum covers the blocks'
+hashes as well as the data, and the receiver uses its own hashes, so a KV chunk of another prefix fails too.
 """
 
 from zlib import crc32
@@ -14,7 +14,7 @@ from lanternfall.engine.simulated.kv_chunks_shares import ROW_BYTES, ROW_WORDS, 
 from lanternfall.protocol.messages import KvChunk
 from lanternfall.protocol.request_blocks import HASH_BYTES, LAYER_GROUPS
 
-_LAYER_BYTES = 16  # A piece of one layer group holds, for each block, the state before it and one share.
+_LAYER_BYTES = 16  # A KV chunk of one layer group holds, for each block, the state before it and one share.
 
 
 def cut(rows: bytes, hashes: bytes, first_block: int, layer_group: int = ALL_LAYERS) -> KvChunk:
@@ -61,11 +61,11 @@ class KvReceiver:
 
     @property
     def lands_s(self) -> float:
-        """When the last piece so far will be in memory, unless other transfers join."""
+        """When the last KV chunk so far will be in memory, unless other transfers join."""
         return max([self._earliest_s, *[transfer.ends_s for transfer in self._transfers]])
 
     def take(self, kv_chunk: KvChunk, earliest_s: float, transfer: Copy | None = None) -> bool:
-        """False if the piece fails its check."""
+        """False if the KV chunk fails its check."""
         end_block = kv_chunk.first_block + blocks_in(kv_chunk.layer_group, kv_chunk.data)
         if not (
             self.first_block <= kv_chunk.first_block < end_block <= self._max_blocks and self.passes(kv_chunk)

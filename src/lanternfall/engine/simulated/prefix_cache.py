@@ -1,11 +1,11 @@
-"""The prefix cache: a tree of extents, each a run of blocks that have always been used together.
+"""The prefix cache: a tree of radix nodes, each a run of blocks that have always been used together.
 
-Working by extent makes a request cost a few steps rather than one for each block. A hash names its whole
+Working by radix node makes a request cost a few steps rather than one for each block. A hash names its whole
 prefix, so one dictionary from first hashes serves for every branch of the tree.
 
 The tree spans both memories, and no block is in both: writing through to host memory would spend most of it on
 copies. What GPU memory evicts is offloaded to host memory, and what that evicts is dropped. Both evict from the
-ends of branches, so along any branch the blocks in GPU memory come first. Pinning an extent loads it back.
+ends of branches, so along any branch the blocks in GPU memory come first. Pinning a radix node loads it back.
 """
 
 from heapq import heapify, heappop, heappush
@@ -38,7 +38,7 @@ class PrefixCache:
     def match(
         self, hashes: bytes, limit_blocks: int, last_node: RadixNode | None = None, *, host: bool
     ) -> RadixNode:
-        """The extent at whose end the cached part of this prefix ends. `host` looks in host memory too."""
+        """The radix node at whose end the cached part of this prefix ends. `host` looks in host memory too."""
         last_node = last_node or self.root
         while last_node.end < limit_blocks:
             at = last_node.end * HASH_BYTES
@@ -47,7 +47,7 @@ class PrefixCache:
                 break
             if node.end > limit_blocks or not hashes.startswith(node.hashes, at):
                 shared = shared_blocks(node.hashes, hashes[at : limit_blocks * HASH_BYTES])
-                # Hashes that are no chain can mislead the bisection, and must not leave an empty extent.
+                # Hashes that are no chain can mislead the bisection, and must not leave an empty radix node.
                 return self._split(node, shared) if 0 < shared < node.end - node.start else last_node
             last_node = node
         return last_node
@@ -56,7 +56,7 @@ class PrefixCache:
         return b"".join([node.rows for node in reversed(last_node.path())])
 
     def pin(self, last_node: RadixNode, below: RadixNode | None = None) -> None:
-        """Protects `tip` and what is above it, stopping at `below`, which the caller has pinned already.
+        """Protects `last_node` and what is above it, stopping at `below`, which the caller has pinned already.
 
         The caller has reserved GPU memory for any of them that are in host memory.
         """
@@ -69,13 +69,13 @@ class PrefixCache:
             last_node = last_node.parent
 
     def advance(self, last_node: RadixNode, hashes: bytes, limit_blocks: int, *, host: bool) -> RadixNode:
-        """Moves the pin on `tip` as far down this prefix as is cached."""
+        """Moves the pin on `last_node` as far down this prefix as is cached."""
         new_last_node = self.match(hashes, limit_blocks, last_node, host=host)
         self.pin(new_last_node, below=last_node)
         return new_last_node
 
     def extend(self, last_node: RadixNode, hashes: bytes, rows: bytes, rows_from: int = 0) -> RadixNode:
-        """Adds the blocks that follow a pinned `tip`, and moves the pin to their end.
+        """Adds the blocks that follow a pinned `last_node`, and moves the pin to their end.
 
         The caller has made room. Blocks that are here already, in either memory, are not stored twice.
         """
@@ -94,7 +94,7 @@ class PrefixCache:
         return added
 
     def extend_on_host(self, last_node: RadixNode, hashes: bytes, rows: bytes) -> RadixNode:
-        """Adds the blocks that follow `tip` straight to host memory."""
+        """Adds the blocks that follow `last_node` straight to host memory."""
         own_hashes = hashes[last_node.end * HASH_BYTES :][: len(rows) // ROW_BYTES * HASH_BYTES]
         if own_hashes[:HASH_BYTES] in self.nodes:
             return last_node
@@ -196,7 +196,7 @@ class PrefixCache:
         self._kv_publisher.withdraw(node)
 
     def _review(self, now_s: float) -> None:
-        """Ranks the leaves again, since what an extent is worth changes as it rests."""
+        """Ranks the leaves again, since what a radix node is worth changes as it rests."""
         evictable_blocks = self.blocks + self.host_blocks - _PINNED_WEIGHT * self.pinned_blocks
         self._review_in_blocks = _REVIEW_AFTER * evictable_blocks
         if self._eviction.review(self.nodes.values(), now_s):

@@ -48,7 +48,7 @@ class RadixNode:
         self.uses = 0  # Requests that found it here.
         self.forks = 0  # Those of them that began a branch of their own at its end.
         self.turn = 0  # How many turns of its conversation came before it, as far as can be told.
-        self.kind = 0  # What `Retention` makes of those.
+        self.kind = 0  # What `EvictionPolicy` makes of those.
         self.push = 0  # Which of its entries in the eviction heaps is current.
         self.subscribers = 0  # A bit for each region whose schedulers have been told of it.
         self.announced_s = 0.0

@@ -1,4 +1,4 @@
-"""Which extent to evict next.
+"""Which radix node to evict next.
 
 On a rack, a copy is either *kept* or *spare*. A conversation passes through several pods, but only one keeps it;
 the others' copies go first when room is needed. That is what makes a region's memory one cache.
@@ -30,7 +30,7 @@ class Lru:
         self.profile = profile
 
     def on_hit(self, last_node: RadixNode, now_s: float) -> None:
-        """A request found its prefix here, up to the end of `tip`. Called before it is pinned."""
+        """A request found its prefix here, up to the end of `last_node`. Called before it is pinned."""
 
     def on_kept(self, node: RadixNode) -> None:
         """It is new, or was spare until now."""
@@ -51,7 +51,7 @@ class Lru:
 
 
 class EvictionPolicy(Lru):
-    """Spare copies first, and then the least recently used."""
+    """Duplicates first, and then the least recently used."""
 
     def rank(self, node: RadixNode, now_s: float) -> float:
         return node.used_s if node.kept else _DUPLICATE_RANK + node.used_s
@@ -63,7 +63,7 @@ class EvictionPolicy(Lru):
 class LearnedEviction(EvictionPolicy):
     """Evicts what is likely to save the least lane time for each second that it holds its memory.
 
-    Extents are sorted into kinds by how many conversations have branched from them, how many turns theirs has
+    Radix nodes are sorted into kinds by how many conversations have branched from them, how many turns theirs has
     had, and their size. The pod learns each kind's odds from its own hits, so no workload has to be named.
     Tokens deep in a prompt cost more to recompute, and count for more.
     """

@@ -1,7 +1,7 @@
 """The few calls that a pod makes to a vLLM server. Every way in which one can fail is an `EngineError`.
 
-Prompts go as token ids to `/v1/completions`, once some engine has made them: see `renderer`. A relayed chat
-goes as token ids too: see `relay`. The cache salt keeps tenants' prefixes apart inside the engine.
+Prompts go as token ids to `/v1/completions`, once some engine has made them: see `renderer`. A passthrough chat
+goes as token ids too: see `passthrough`. The cache salt keeps tenants' prefixes apart inside the engine.
 """
 
 import asyncio

@@ -1,7 +1,7 @@
-"""The request for a relayed reply, and the deltas that the engine answers with.
+"""The request for a passthrough reply, and the deltas that the engine answers with.
 
 vLLM's chat route takes a prompt that is already tokenised, in `kv_transfer_params`. So the prompt is still the one
-that was routed, sliced and handed off, while the grammar and the parsers are the engine's. An engine too old for
+that was routed, chunked and handed off, while the grammar and the parsers are the engine's. An engine too old for
 that would answer the placeholder messages instead, so the prompt that it reports is checked.
 """
 

@@ -1,8 +1,8 @@
 """Carries out what the agent decides, using nothing but requests to a stock vLLM server.
 
-- A slice is a one-token request on the start of the prompt, which leaves its blocks in the prefix cache.
-- The last slice of a prompt that decodes here is the request for its reply, and ends with the first token.
-- The last slice of any other asks for `kv_transfer_params`. With those, the next pod's engine fetches the blocks.
+- A chunk is a one-token request on the start of the prompt, which leaves its blocks in the prefix cache.
+- The last chunk of a prompt that decodes here is the request for its reply, and ends with the first token.
+- The last chunk of any other asks for `kv_transfer_params`. With those, the next pod's engine fetches the blocks.
 - NIXL fetches a whole prompt. So a prefix is fetched by a one-token request on just that prefix.
 
 A sequence has one request at a time, and `close` hangs up on it.
@@ -301,7 +301,7 @@ class VllmEngine(Engine[VllmSequence]):
     async def _compute(self, part: PrefillChunk[VllmSequence]) -> None:
         context, offer = part.sequence, part.sequence.offer
         if not (part.is_last or self._client.caches_prefixes):
-            return  # The next slice would compute it all again.
+            return  # The next chunk would compute it all again.
         await self._fetch(context)
         tokens = context.tokens[: part.end_tokens * TOKEN_BYTES]
         answer = await self._client.prefill(
@@ -432,7 +432,7 @@ class VllmEngine(Engine[VllmSequence]):
                 news.append((context, Working(context.attempt)))
             context.polled_outputs = context.outputs
             news += [(context, message) for message in context.take_passthrough()]
-            # Rows also show schedulers how a pod is doing, so a relayed reply has them too, but for its ending.
+            # Rows also show schedulers how a pod is doing, so a passthrough reply has them too, but for its ending.
             if (packed := context.take_rows(context.end)) and not (context.deltas and context.end != GOES_ON):
                 rows[context.owner].append(packed)
         return Progress([(owner, b"".join(own)) for owner, own in rows.items()], [], ended, news)

@@ -1,4 +1,4 @@
-"""Translates a vLLM server's KV events into changes to the pod's `Mirror`.
+"""Translates a vLLM server's KV events into changes to the pod's `CacheIndex`.
 
 The engine has hashes and a block size of its own. An event gives each stored block's tokens and its parent, and the
 first block of a prompt carries the cache salt, which is our root. That is enough to follow each chain in our own

@@ -18,7 +18,7 @@ _RUN_BYTES = ROW_TOKENS * TOKEN_BYTES
 
 
 class Export(Struct, frozen=True, array_like=True):
-    """What a `Piece` carries between real engines, which move the KV cache themselves."""
+    """What a `KvChunk` carries between real engines, which move the KV cache themselves."""
 
     transfer_params: bytes  # JSON from one engine to the other. No pod reads it.
     end_tokens: int
@@ -49,7 +49,7 @@ class VllmSequence(Sequence):
     outputs: int = 0  # How many times the engine has given it tokens,
     polled_outputs: int = 0  # and how many of those the agent has heard of.
     on_output: Callable[[], None] | None = None  # Called once: at the next output, or when the request ends.
-    deltas: list[Delta] = field(default_factory=list)  # Of a relayed reply, from its start.
+    deltas: list[Delta] = field(default_factory=list)  # Of a passthrough reply, from its start.
     sent_deltas: int = 0
 
     @property
@@ -73,7 +73,7 @@ class VllmSequence(Sequence):
         return self.offer.context_tokens + max(made_bytes, 0) // TOKEN_BYTES
 
     def note_request(self, prompt_tokens: int, cached_tokens: int | None) -> None:
-        """A slice hits on the slices before it, which saved nothing. So what counts is what each computed."""
+        """A chunk hits on the chunks before it, which saved nothing. So what counts is what each computed."""
         if self.computed_tokens is not None:
             self.computed_tokens = (
                 None if cached_tokens is None else self.computed_tokens + prompt_tokens - cached_tokens
