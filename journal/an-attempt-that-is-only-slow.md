@@ -12,7 +12,7 @@ Live, on a six-layer model in bfloat16, 3 of 3 replies changed when the same req
 | Hold an unstreamed reply at its pod, so that every attempt is a fresh one | Not built. Schedulers match stop strings, and time pods by their tokens |
 | **Start afresh on a mismatch, if the client has nothing** | Built. If the first attempt is still alive it gets about four seconds first, since it is usually far ahead |
 
-**Result** (live, one engine, six sampled requests, four pauses of 1.6 s): all 24 complete. `tests/engines/test_slow_engines.py` has the stories on a fake that never
+**Result** (live, one engine, six sampled requests, four pauses of 1.6 s): all 24 complete. `tests/engine/vllm/test_slow_engines.py` has the stories on a fake that never
 repeats itself, with one engine and with two. Of its first 19 cases, 18 fail on the code before.
 
 **The cause had relatives,** each another way to stop an attempt that the engine would have finished:

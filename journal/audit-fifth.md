@@ -74,14 +74,14 @@ Items 1, 2, 4 and 5 have since been dealt with in [keeping-final-answers-true](k
 | Test | As strict? | Was the old one wrong? |
 |---|---|---|
 | `tools/audit/outcomes.py`, and its wiped-disk test | Stricter. But it still let `completed` pass for a client whose resume got an error, so it could not see finding 1. Now it can, and it shows open item 1 as a limit | Yes: it excused false failures |
-| `tests/api/test_ledger.py` | Stricter. Its fixture sets `has_heard_most` and empties the fleet's schedulers, so only live runs reach those branches | Yes: it required a false `failed` to stand |
+| `tests/api/test_request_log.py` | Stricter. Its fixture sets `has_heard_most` and empties the fleet's schedulers, so only live runs reach those branches | Yes: it required a false `failed` to stand |
 | `tools/audit/store/faults.py` | Yes. It only stops taking the new watchdog for an apprentice | It would have crashed |
 | `test_a_stream_outlives_its_engine_and_then_its_scheduler` | Yes for tokens. An expected hit of 0 shows less than 2,944 did | Yes: 2,944 was the pod's guess |
 | `test_a_file_that_fastokens_rejects...` | Yes for the tokenizer. It no longer goes through a template | Yes: its prompt was not Hugging Face's |
 | `test_a_resume_never_gets_429...` | Yes, with three pools for two | No: what it set is gone |
 | `tests/link/test_share.py` | The check for violations sees all that it did, and a second salvo. The check that the storm pressed hard is easier: one seed gave 0.746 against 0.75, and now gives 0.757 | It hung on one lost slice, and no promise had failed. The margin is still thin |
-| `tests/pod/test_memory.py`, `test_a_pod_that_holds_too_much_is_caught` | Stricter: host memory, and a real recount for a stub | No: ported |
-| `tests/pod/test_lanes.py` | Ported, **but one limit was loosened** afterwards, in 14a9202: the wait behind a cancelled prefill, from 0.5 s to 0.597 s. It takes 0.531 s | No. Batches on one lane were made longer on purpose. That short request's own limit is 0.556 s |
+| `tests/engine/simulated/test_kv_cache_manager.py`, `test_a_pod_that_holds_too_much_is_caught` | Stricter: host memory, and a real recount for a stub | No: ported |
+| `tests/engine/simulated/test_lanes.py` | Ported, **but one limit was loosened** afterwards, in 14a9202: the wait behind a cancelled prefill, from 0.5 s to 0.597 s. It takes 0.531 s | No. Batches on one lane were made longer on purpose. That short request's own limit is 0.556 s |
 | The campaign's fleets | Yes: more kinds, and the other draws unchanged | No |
 | The campaign's unseen deadlines | Stricter about `lost`. Its clients' probes take no time, and a resume no longer lands on a frozen scheduler, so only live runs cover that | Yes |
 

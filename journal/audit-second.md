@@ -6,7 +6,7 @@ whose load average was 30 to 50 from other work.
 
 ## What the first left open
 
-All three are fixed in `735427f`, with tests in `tests/api/test_ledger.py`.
+All three are fixed in `735427f`, with tests in `tests/api/test_request_log.py`.
 
 **Late verdicts.** All 13 late look-ups went to a scheduler that had restarted in the last 10 s. A verdict waits until
 the store has been steady for 10 s, so that spools can reach it, and a new process counted from its own birth. Dropping

@@ -60,7 +60,7 @@ That holds with a second of its deadline left, and at the very scheduler that co
 | `test_recovery.py`, the ejected server | Yes. It leaves 20 of 38 streams when restarts are taken out | Its first client's pod now has 32 streams, under its own floor of 35. That pod is emptied too |
 | `test_resume.py`, `test_quotas.py` | Yes: only the code's name | They required the false words |
 | `test_live_clients.py`, `tests/api/test_hints.py` | Yes: additions, beyond what the fifth audit judged | No |
-| `tests/bench/test_hints.py` | Stricter on hints, looser on the baseline, which now has 79 stalls and 46 that fall behind | It required over 100 stalls of the baseline, which no promise does |
+| `tests/lab/sim/test_hints.py` | Stricter on hints, looser on the baseline, which now has 79 stalls and 46 that fall behind | It required over 100 stalls of the baseline, which no promise does |
 | `test_sized_engines.py` | **No**: its first three actions would hide a launch after the lull. The exact list held in 10 of 10 runs, and is now required | Not shown |
 | `test_replicas.py`'s expected failure | It was an honest miss (1.17 s against 1 s). The system was fixed in 9bdc355, and the test is otherwise unchanged | No |
 | `test_lanes.py` | The bound of 0.5 s is back, and holds | No |

@@ -45,7 +45,7 @@ Four fifths of the time is now the interpreter, spread over about 1,300 calls a 
 | `PYTHONMALLOC=malloc` with glibc's huge pages | 21% | It must be set before the process starts. `native/heap.c` does the like from inside. |
 
 The first `heap.c` crashed. It reused freed arenas as if all had one size, but the interpreter also takes its 16 KB stacks from
-that allocator. `tests/native/test_heap.py` fails on that version. The eleven other modules of that time passed their tests and 20 campaign seeds under
+that allocator. `tests/lab/native/test_heap.py` fails on that version. The eleven other modules of that time passed their tests and 20 campaign seeds under
 the address and undefined-behaviour sanitizers, once, by hand.
 
 ## Memory at 1,920 pods

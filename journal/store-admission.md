@@ -18,7 +18,7 @@ Looking for its relatives found two worse ones:
 |---|---|---|
 | One wiped, one lagging: the write is lost | 3 of 160 | 0 of 160 |
 | Two wiped, one with everything: the write is lost all the same | 16 of 36 | 0 of 36 |
-| One restored from a copy, one lagging: they take writes without the third | the one time tried | never; `tests/cluster/test_store_admission.py` |
+| One restored from a copy, one lagging: they take writes without the third | the one time tried | never; `tests/cluster/store/test_rejoin.py` |
 
 The first row alone proves little, since 0 of 160 would happen by luck one time in twenty. The argument below is the reason to
 believe it, and the tests check its premise directly: a blank node runs no server while a peer is away.

@@ -58,7 +58,7 @@ Someone who had written none of them compared each with its old self.
 
 | Change | As strict? | Now |
 |---|---|---|
-| `tests/sim/test_faults.py` ran without a controller | No. One test needed that, since a controller rightly ends a drained pod early, but all five lost it | Four have it back. A new one has the pod gone by its notice, and replaced once, under a controller |
+| `tests/lab/sim/test_faults.py` ran without a controller | No. One test needed that, since a controller rightly ends a drained pod early, but all five lost it | Four have it back. A new one has the pod gone by its notice, and replaced once, under a controller |
 | Leaks are judged once late messages have landed | Nearly. The wait is right, but it also moved the 60 s limit up to 3 s later | The limit counts from the last client's end again |
 | Only the replies kept at that moment had to go | No. A reply that was kept later, or whose expiry was renewed, escaped | No reply may remain. That passed 600 seeds, but an offer on a nearly dead link can start a reply during the check, so such a reply gets one term of its own. Checked again: a reply kept for 90 s is caught |
 | With forgeries, a refused message is dropped | No. Calling it a crash was wrong, but every decoding error was excused, and the runtime drops the whole connection, not one message | Only a number out of range is excused, and its sender hears that the peer is down. In 40 seeds that was 69 messages, 63 of them from a controller that had been told a term of 2^63 - 1 |
@@ -76,7 +76,7 @@ Again by someone who had written none of the changes.
 | Change | As strict? | Now |
 |---|---|---|
 | A gate that paces to the whole share had to show in two of four storms | No. The 1 Gbps storm had lost it, and at 0.4 Gbps 1 seed of 6 showed it: such a gate fills only 90%, and hides in what others leave | The storms also run with cache alone, judged against the leased part, and all four must catch it. Over 20 seeds of each, the real gate peaked at 0.53 to 0.82 of that part, and the planted one at 1.09 to 1.67 |
-| `tests/sim/test_faults.py` and the live leader test, as tightened above | Yes. Every old case is back, with its old limits | Unchanged |
+| `tests/lab/sim/test_faults.py` and the live leader test, as tightened above | Yes. Every old case is back, with its old limits | Unchanged |
 | The leak check | Stricter than at first. But its second term also excuses a reply whose expiry is renewed just once, which "no reply may remain" did not | A second term is now given only if every kept reply was asked for by an offer that was seen to arrive after the jump. A planted renewal passed the old check and fails this one. 2,000 seeds pass, and none needed a second term |
 | With forgeries, only a number out of range is excused | Stricter than excusing every error. Looser than the first version, on purpose | Unchanged |
 | The shards test tries again if a shard was late | Nearly. One shard's lateness excused the other's death by a signal, or its other input error | Every shard that failed must have been late |

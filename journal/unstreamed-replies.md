@@ -21,4 +21,4 @@ Replies that need no parser are still streamed from the engine, whatever the cli
 
 **A last token without its ending.** A reply's first frame was sent at once and always said that the reply went on. If that token was also the last, and the pod was lost in the
 25 ms before the next frame, the next attempt carried on past EOS. A last token now waits for that frame. No test could have shown it, since the fake vLLM ended every reply with `length`.
-It now has EOS, stop tokens, stop strings, the window, repetition, `abort` and `error`, and `tests/engines/test_endings.py` loses a pod around each.
+It now has EOS, stop tokens, stop strings, the window, repetition, `abort` and `error`, and `tests/engine/vllm/test_endings.py` loses a pod around each.

@@ -76,7 +76,7 @@ def source_paths() -> list[str]:
 
 
 def missing_source(page: Path) -> Iterator[str]:
-    """A path may leave out its leading folders, as `scheduler/core.py` does."""
+    """A path may leave out its leading folders, as `scheduler/scheduler.py` does."""
     for name in (token.content for token in tokens_of(page) if token.type == "code_inline"):
         if _SOURCE_PATH.fullmatch(name):
             path = name.rstrip("/")

@@ -1,6 +1,8 @@
-"""Everything that measures the system. Nothing below `cli` imports it.
+"""Lanternfall's lab: everything that measures, emulates or breaks the product, and that no deployment needs.
 
-A run is described by `options`, draws its traffic from `workloads`, is sent by `live` or `simulated`, judged by
-`score` and shown by `report`. `policies` and `sizers` hold the rivals. `compare`, `peers`, `campaign` and
-`studies` each make many runs, or watch one closely.
+`sim` runs the product's cores in virtual time, and `loadgen` loads a live cluster. Both take their traffic from
+`workloads`, and `score` judges both. `policies` and `sizers` are what ours are compared with, `fuzz` looks for
+broken promises, `studies` each answer one question, and `emulation` stands in for links and the cloud.
+
+The lab imports the product. The product never imports the lab, and finds it only by entry points.
 """

@@ -4,8 +4,7 @@ from collections.abc import Sequence
 
 import msgspec
 
-from lanternfall_lab.emulation.events import Event
-from lanternfall_lab.emulation.events_targets import had_no_effect
+from lanternfall_lab.emulation.events import Event, had_no_effect
 from lanternfall_lab.workloads.scenario import Scenario
 
 

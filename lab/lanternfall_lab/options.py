@@ -7,10 +7,8 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
-from lanternfall.config.fleet import Fleet, Tenant
-from lanternfall.config.fleet_errors import InputError
-from lanternfall.config.loader import load_fleet, with_shed
-from lanternfall.config.loader_derived import DERIVED
+from lanternfall.config.fleet import Fleet, InputError, Tenant
+from lanternfall.config.loader import DERIVED, load_fleet, with_shed
 from lanternfall_lab.emulation.market import MEDIAN_PREEMPTIONS_PER_POD_HOUR
 from lanternfall_lab.workloads import WORKLOADS
 from lanternfall_lab.workloads.peak import REUSABLE_RANGE

@@ -19,8 +19,20 @@ from lanternfall.config.fleet import Tenant
 from lanternfall.config.loader import load_fleet
 from lanternfall.protocol import reference
 from lanternfall.protocol.node import ClusterConfig, Member, Node
-from lanternfall.protocol.request import Alternative, Ending, Placement, Refusal, Request
-from lanternfall.protocol.request_token_rows import AT_LENGTH, COUNT, END, ROW_WORDS, SLOT, STOPPED, TOKENS
+from lanternfall.protocol.request import (
+    AT_LENGTH,
+    COUNT,
+    END,
+    ROW_WORDS,
+    SLOT,
+    STOPPED,
+    TOKENS,
+    Alternative,
+    Ending,
+    Placement,
+    Refusal,
+    Request,
+)
 from lanternfall.runtime.store import StoreConnection
 
 TOKENIZER = load_tokenizer(None)  # As an API server asks for it, or the cache would hold two.

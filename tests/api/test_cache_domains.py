@@ -5,8 +5,8 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from lanternfall.api.tenants_keys import UNAUTHENTICATED
-from lanternfall.api.tokenizer_encoders import Fastokens, HuggingFace
+from lanternfall.api.tenants import UNAUTHENTICATED
+from lanternfall.api.tokenizer import Fastokens, HuggingFace
 from tests.api.rig import FLEET, TOKENIZER
 
 TEXT = " zyzzyva qoph"

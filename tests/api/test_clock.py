@@ -5,8 +5,8 @@ import time
 
 import pytest
 
-from lanternfall.api import ids_clock as clock
-from lanternfall.protocol.messages_outcomes import TellTime
+from lanternfall.api import ids
+from lanternfall.protocol.messages import TellTime
 from tests.api.rig import completion, eventually
 
 
@@ -15,7 +15,7 @@ async def test_a_resume_at_a_scheduler_with_a_wrong_clock_keeps_its_deadline(rig
     first, _ = await rig.start("a"), await rig.start("b")
     event_id = (await first.run(completion(), x_deadline_ms="30000")).marks[1][0]
     await asyncio.sleep(0.5)  # Which the event id cannot know about.
-    monkeypatch.setattr(clock, "_own_epoch_s", lambda: time.time() + skew_s - time.monotonic())
+    monkeypatch.setattr(ids, "_own_epoch_s", lambda: time.time() + skew_s - time.monotonic())
     skewed = await rig.start("c")
     await eventually(lambda: skewed.api_server._clock.has_heard_most)
     assert (await skewed.run(completion(), last_event_id=event_id)).ending == "length"

@@ -6,7 +6,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from lanternfall.api.tokenizer_characters import IncrementalDetokenizer
+from lanternfall.api.tokenizer import IncrementalDetokenizer
 from lanternfall.protocol.request import Ending
 from tests.api.rig import TOKENIZER, completion, eventually
 from tests.engine.vllm.agents import added_up

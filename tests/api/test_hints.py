@@ -7,8 +7,7 @@ from time import monotonic
 import pytest
 
 from lanternfall.client import ClientTimeouts, connect, connect_async
-from lanternfall.protocol.request import Refusal
-from lanternfall.protocol.request_blocks import TOKEN_BYTES
+from lanternfall.protocol.request import TOKEN_BYTES, Refusal
 from lanternfall_lab.loadgen.clients import Clients
 from lanternfall_lab.loadgen.speech import Speech, template_frames
 from lanternfall_lab.workloads.scenario import Arrival

@@ -8,19 +8,17 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.api.chat_template import ModelTemplate
-from lanternfall.api.chat_template_template import DEFAULT_TEMPLATE, ChatTemplate, template_for
+from lanternfall.api.chat_template import DEFAULT_TEMPLATE, ChatTemplate, ModelTemplate, template_for
 from lanternfall.api.errors import ApiError
 from lanternfall.api.http import HttpRequest
 from lanternfall.api.ids import IdSigner, event_stem
 from lanternfall.api.openai import ChatMessage
 from lanternfall.api.preprocessor import Preprocessor
 from lanternfall.api.request_log.records import Outline
-from lanternfall.api.stream_shapes import ResponseFormatter
-from lanternfall.api.tenants import Quotas
-from lanternfall.api.tenants_keys import Keyring
+from lanternfall.api.stream import ResponseFormatter
+from lanternfall.api.tenants import Keyring, Quotas
 from lanternfall.api.tokenizer import load_tokenizer
-from lanternfall.config.fleet_errors import InputError
+from lanternfall.config.fleet import InputError
 from lanternfall.native.events import SseEncoder
 from lanternfall.protocol.node import ClusterConfig
 from tests.api.rig import FLEET, TENANTS, TOKENIZER

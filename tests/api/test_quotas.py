@@ -15,8 +15,8 @@ from lanternfall.api import http, tenants
 from lanternfall.api import output as streams
 from lanternfall.api.task_pool import INLINE_BODY_BYTES
 from lanternfall.api.tenants import CpuBudget
-from lanternfall.cluster.launch_certificates import tls_from
-from lanternfall.runtime.tls_listening import Acceptor
+from lanternfall.cluster.launch import tls_from
+from lanternfall.runtime.tls import Acceptor
 from tests.api.rig import completion, eventually, expected
 
 BODY = json.dumps(completion()).encode()

@@ -16,16 +16,14 @@ import pytest
 from msgspec.structs import replace
 from nats.aio.subscription import Subscription
 
-from lanternfall.api.ids_clock import FleetClock
+from lanternfall.api.ids import FleetClock
 from lanternfall.api.request_log import archive, reader, writer
-from lanternfall.api.request_log import archive_pages as pages
-from lanternfall.api.request_log import writer_coverage as coverage
-from lanternfall.api.request_log import writer_spool as spool
+from lanternfall.api.request_log import archive as pages
 from lanternfall.api.request_log.records import Record, pack, unpack
-from lanternfall.cluster.layout_ports import FreePorts
+from lanternfall.cluster.layout import FreePorts
 from lanternfall.protocol.request import Ending
 from lanternfall.runtime.store import StoreAway, StoreConnection
-from lanternfall.runtime.tls_keys import key_for
+from lanternfall.runtime.tls import key_for
 from tests.api.rig import FLEET, PLACEMENT, completion, eventually, tenant
 
 pytestmark = pytest.mark.live
@@ -51,9 +49,9 @@ class Store:
 
 @pytest.fixture(autouse=True)
 async def store(rig, tmp_path, monkeypatch, request):
-    monkeypatch.setattr(coverage, "fleet_schedulers", lambda node: set())  # The rig's have other names.
-    monkeypatch.setattr(coverage, "REPORT_S", 0.05)
-    monkeypatch.setattr(coverage, "CACHED_S", 0)
+    monkeypatch.setattr(writer, "fleet_schedulers", lambda node: set())  # The rig's have other names.
+    monkeypatch.setattr(writer, "REPORT_S", 0.05)
+    monkeypatch.setattr(writer, "CACHED_S", 0)
     monkeypatch.setattr(FleetClock, "has_heard_most", True)
     monkeypatch.setattr(FleetClock, "ahead_s", 0, raising=False)
     monkeypatch.setattr(FleetClock, "now_s", lambda self: time.time() + self.ahead_s)
@@ -325,7 +323,7 @@ async def test_a_completion_that_is_lost_with_a_disk_leaves_the_outcome_unknown(
     far.core.stepping = False
     with monkeypatch.context() as full_disk:
         if loss == "overflowed":
-            full_disk.setattr(spool.WriteAheadLog, "append", lambda self, record: False)
+            full_disk.setattr(writer.WriteAheadLog, "append", lambda self, record: False)
             full_disk.setattr(writer, "_MAX_UNLOGGED", 0)
         await far.run(completion(), last_event_id=heard.marks[-1][0])
     far.api_server.streams.request_log._recent.clear()
@@ -570,7 +568,7 @@ async def test_records_that_a_full_disk_refused_reach_it_once_it_has_room(rig, s
 
     await store.kill()
     with monkeypatch.context() as full_disk:
-        full_disk.setattr(spool, "os", SimpleNamespace(**vars(os) | {"open": no_room}))
+        full_disk.setattr(writer, "os", SimpleNamespace(**vars(os) | {"open": no_room}))
         owner = await rig.start("a")
         heard = await owner.run(completion())
         metrics = (await rig.http.get(f"{owner.url}/metrics")).text
@@ -609,20 +607,20 @@ async def test_records_wait_on_disk_through_an_outage_and_a_crash(rig, store, tm
 async def test_with_the_store_away_a_look_up_waits_for_a_slow_disk(rig, store, monkeypatch):
     await store.kill()
     owner, other = await rig.start("a"), await rig.start("b")
-    sync = spool.WriteAheadLog.sync
+    sync = writer.WriteAheadLog.sync
 
     async def slowly(self) -> None:
         await asyncio.sleep(2 * reader.ASK_S)
         await sync(self)
 
-    monkeypatch.setattr(spool.WriteAheadLog, "sync", slowly)
+    monkeypatch.setattr(writer.WriteAheadLog, "sync", slowly)
     assert await outcome(other, await owner.run(completion())) == ("completed", False, 20)
 
 
 async def test_a_full_disk_loses_nothing_while_the_store_is_there(rig, monkeypatch):
     owner, other = await rig.start("a"), await rig.start("b")
     with monkeypatch.context() as full_disk:
-        full_disk.setattr(spool.os, "write", lambda descriptor, data: 0)
+        full_disk.setattr(writer.os, "write", lambda descriptor, data: 0)
         heard = await owner.run(completion())
     assert owner.api_server.streams.request_log._unlogged
     await eventually(lambda: not owner.api_server.streams.request_log._unlogged)

@@ -8,11 +8,10 @@ import tokenizers
 from hypothesis import given
 from hypothesis import strategies as st
 
-from lanternfall.api.chat_template_template import ChatTemplate
-from lanternfall.api.stream_stops import StopMatcher
-from lanternfall.api.tokenizer import Tokenizer
-from lanternfall.api.tokenizer_characters import IncrementalDetokenizer
-from lanternfall.config.fleet_errors import InputError
+from lanternfall.api.chat_template import ChatTemplate
+from lanternfall.api.stream import StopMatcher
+from lanternfall.api.tokenizer import IncrementalDetokenizer, Tokenizer
+from lanternfall.config.fleet import InputError
 from tests.api.rig import TOKENIZER, expected
 
 SAMPLES = [

@@ -11,11 +11,10 @@ from aiohttp.test_utils import TestServer as Server
 from msgspec.structs import replace
 from opentelemetry.proto.collector.trace.v1.trace_service_pb2 import ExportTraceServiceRequest
 
-from lanternfall.api import tracing_collector as posting
+from lanternfall.api import tracing as posting
 from lanternfall.api.metrics import Durations
-from lanternfall.api.tracing import MAX_LINES, MAX_TRACES
-from lanternfall.api.tracing_context import is_sampled
-from lanternfall.config.fleet_errors import InputError
+from lanternfall.api.tracing import MAX_LINES, MAX_TRACES, is_sampled
+from lanternfall.config.fleet import InputError
 from lanternfall.protocol.request import Ending, Refusal
 from tests.api.rig import PLACEMENT, completion, eventually, expected
 

@@ -9,11 +9,10 @@ import pytest
 from msgspec.structs import replace
 from typer.testing import CliRunner
 
-from lanternfall.calibration.fit import as_toml, fit_phases
-from lanternfall.calibration.fit_points import DecodePoint, Points, PrefillPoint, read_points
+from lanternfall.calibration.fit import DecodePoint, Points, PrefillPoint, as_toml, fit_phases, read_points
 from lanternfall.cli.main import app
 from lanternfall.config.cost_model import Profile
-from lanternfall.config.fleet_errors import InputError
+from lanternfall.config.fleet import InputError
 from lanternfall.config.loader import BUILT_IN, load_fleet
 
 PUBLISHED = Path(__file__).parents[3] / "shared/data/calibration"

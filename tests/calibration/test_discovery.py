@@ -3,10 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.calibration import probe_discovery as discovery
-from lanternfall.calibration.fit_hardware import describe
-from lanternfall.calibration.fit_points import Points
-from lanternfall.config.fleet_errors import InputError
+from lanternfall.calibration import probe
+from lanternfall.calibration.fit import Points, describe
+from lanternfall.config.fleet import InputError
 from lanternfall.config.loader import load_fleet
 from tests.api.rig import TOKENIZER
 from tests.calibration.test_calibrate import timings
@@ -22,7 +21,7 @@ async def engines(tmp_path, monkeypatch):
         points.decode[:] = [replace(point, step_ms=10 * point.step_ms) for point in points.decode]
         return points
 
-    monkeypatch.setattr(discovery, "measure", measure)
+    monkeypatch.setattr(probe, "measure", measure)
     monkeypatch.setenv("HF_HUB_CACHE", str(tmp_path))
     for folder in ("refs", "snapshots/abc"):
         (tmp_path / "models--maker--model" / folder).mkdir(parents=True)
@@ -39,7 +38,7 @@ async def engines(tmp_path, monkeypatch):
 async def test_the_file_names_what_the_engines_serve_and_has_objectives_that_they_can_meet(engines, tmp_path):
     first, second = engines
     path = tmp_path / "fleet.toml"
-    path.write_text(await discovery.fleet_file_for([f"{first}/v1/", f"{second}?device=gpu"], None, print))
+    path.write_text(await probe.fleet_file_for([f"{first}/v1/", f"{second}?device=gpu"], None, print))
     fleet = load_fleet(str(path))
     assert (fleet.model, fleet.adapters) == ("base", ("adapter",))
     assert fleet.regions[0].engines == (first, f"{second}?device=gpu")
@@ -62,7 +61,7 @@ async def test_an_engine_that_would_not_work_is_refused_by_name(engines, change,
     second = list(engines)[1]
     vars(engines[second]).update(change)
     with pytest.raises(InputError, match=complaint.replace("URL", second)):
-        await discovery.fleet_file_for(list(engines), None, print)
+        await probe.fleet_file_for(list(engines), None, print)
 
 
 async def test_a_request_costs_as_long_as_it_holds_up_a_running_stream(engines):

@@ -17,10 +17,10 @@ import msgspec
 
 from lanternfall.api.tokenizer import load_tokenizer
 from lanternfall.client import connect
-from lanternfall.cluster.layout_ports import FreePorts
+from lanternfall.cluster.layout import FreePorts
 from lanternfall.config.fleet import Fleet
 from lanternfall.protocol import reference
-from lanternfall.runtime.tls_keys import key_for
+from lanternfall.runtime.tls import key_for
 from tests.cluster.live import eventually
 
 SECRET = b"a secret for a cluster without up"

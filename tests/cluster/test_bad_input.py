@@ -11,8 +11,8 @@ import psutil
 import pytest
 
 from lanternfall.api.http import MAX_BODY_BYTES
-from lanternfall.cluster.manifest_roster import MANIFEST_FILE, read_users_manifest
-from lanternfall.runtime.process_memory import MIN_ALLOWANCE_BYTES, GrowthWatch
+from lanternfall.cluster.manifest import MANIFEST_FILE, read_users_manifest
+from lanternfall.runtime.process import MIN_ALLOWANCE_BYTES, GrowthWatch
 from tests.cluster.live import eventually, serves_exactly, small_fleet
 
 MIB = 2**20

@@ -10,9 +10,9 @@ from urllib.error import HTTPError
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.cluster.store import disk_space as space
+from lanternfall.cluster.store import disk
 from lanternfall.cluster.store.watchdog import is_write_failure
-from lanternfall.config.fleet_errors import InputError
+from lanternfall.config.fleet import InputError
 from lanternfall.runtime import process
 from lanternfall_lab.emulation.accounts import NodeCounters
 from tests.cluster.live import eventually, fetch, health, named, serves_exactly, small_fleet
@@ -59,9 +59,9 @@ def test_only_the_servers_own_storage_errors_end_it():
 def test_a_disk_that_is_too_small_is_refused_but_what_is_stored_counts_as_room(tmp_path, monkeypatch):
     monkeypatch.setattr(shutil, "disk_usage", lambda path: SimpleNamespace(free=40 * 2**20))
     with pytest.raises(InputError, match="too small for the store: 42 MiB must be free, and 40 MiB is"):
-        space.require_capacity(tmp_path / "new" / "store-0", 10 * 2**20)
+        disk.require_capacity(tmp_path / "new" / "store-0", 10 * 2**20)
     (tmp_path / "1.blk").write_bytes(bytes(2 * 2**20))
-    space.require_capacity(tmp_path, 10 * 2**20)
+    disk.require_capacity(tmp_path, 10 * 2**20)
 
 
 def test_a_node_starts_logs_and_counts_on_a_disk_that_takes_nothing(tmp_path, capsys):

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from lanternfall.cluster.launch import _is_dynamic
 from lanternfall.cluster.layout import Layout, lay_out
-from lanternfall.config.fleet_errors import InputError
+from lanternfall.config.fleet import InputError
 from lanternfall.config.loader import load_fleet
 
 FLEET = load_fleet("lanternfall")

@@ -9,8 +9,8 @@ from urllib.error import URLError
 
 import pytest
 
-from lanternfall.cluster.launch_certificates import tls_from
-from lanternfall.cluster.manifest_roster import read_manifest
+from lanternfall.cluster.launch import tls_from
+from lanternfall.cluster.manifest import read_manifest
 from lanternfall_lab.emulation.events import Kill
 from tests.cluster.live import eventually, fetch, named, serves_exactly, small_fleet
 

@@ -5,8 +5,8 @@ from contextlib import closing
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.config.fleet_objectives import Objectives
-from lanternfall.runtime.tls_keys import key_for
+from lanternfall.config.fleet import Objectives
+from lanternfall.runtime.tls import key_for
 from tests.api.rig import tenant
 from tests.cluster.bare import SECRET, BareCluster, streaming
 from tests.cluster.live import eventually, small_fleet

@@ -2,7 +2,7 @@ import json
 
 import pytest
 
-from lanternfall.config.fleet_errors import InputError
+from lanternfall.config.fleet import InputError
 from lanternfall.config.loader import BUILT_IN, load_fleet, with_shed
 
 LAPTOP = BUILT_IN["laptop"].read_text()

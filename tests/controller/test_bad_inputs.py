@@ -3,7 +3,7 @@ import math
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.protocol.control_messages_cloud import Quote
+from lanternfall.protocol.control_messages import Quote
 from tests.controller.rig import Rig
 
 

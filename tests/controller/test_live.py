@@ -17,7 +17,7 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.api.tokenizer import load_tokenizer
-from lanternfall.cluster.manifest_roster import read_manifest
+from lanternfall.cluster.manifest import read_manifest
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import Fleet, Link, Region, Sizing
 from lanternfall.protocol.reference import reply

@@ -3,11 +3,10 @@
 from msgspec.structs import replace
 
 from lanternfall.api.stats import PodStats, RegionStats, StatsSnapshot
-from lanternfall.cluster.manifest_roster import NodeEntry
+from lanternfall.cluster.manifest import NodeEntry
 from lanternfall.config.fleet import Fleet
 from lanternfall.dashboard.snapshot import Answers
-from lanternfall.protocol.control_messages_cloud import Instance, LaunchOrder, Listing, Quote
-from lanternfall.protocol.control_messages_links import LinkState
+from lanternfall.protocol.control_messages import Instance, LaunchOrder, LinkState, Listing, Quote
 from lanternfall.protocol.node import POD_ROLES, starting_nodes
 
 

@@ -8,9 +8,9 @@ import pytest
 from msgspec.structs import asdict, replace
 from playwright.sync_api import expect, sync_playwright
 
-from lanternfall.cluster.manifest_roster import read_manifest
+from lanternfall.cluster.manifest import read_manifest
 from lanternfall.config.loader import load_fleet
-from lanternfall.controller.policy_state import Decision, Snapshot
+from lanternfall.controller.policy import Decision, Snapshot
 from lanternfall.dashboard.server import history_point
 from lanternfall.dashboard.snapshot import SnapshotBuilder
 from tests.cluster.live import eventually, fetch

@@ -15,7 +15,7 @@ import kmock
 import kubernetes_validate
 from aiohttp import web
 
-from lanternfall.providers.kubernetes_api import Place
+from lanternfall.providers.kubernetes import Place
 from tests.deploy.manifests import OLDEST_KUBERNETES, manifest
 
 PODS, TEMPLATES = (kmock.resource("", "v1", kind) for kind in ("pods", "podtemplates"))

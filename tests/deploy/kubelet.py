@@ -21,8 +21,8 @@ from tests.deploy.manifests import REGIONS, rendered
 # The program, as a release that speaks the given version of the wire protocol.
 _RELEASE = """
 from lanternfall.cli.main import main
-from lanternfall.runtime import connection_handshake as handshake
-handshake.VERSION += {}
+from lanternfall.runtime import connection
+connection.VERSION += {}
 main()
 """
 

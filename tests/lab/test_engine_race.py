@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from lanternfall.config.cost_model import Profile
-from lanternfall.config.fleet_objectives import Objectives, pays_to_split
+from lanternfall.config.fleet import Objectives, pays_to_split
 from lanternfall.pod.prefill_scheduler import PrefillScheduler
 from lanternfall_lab.score import Result
 from lanternfall_lab.studies.engine_race.traffic import Stairs, arrivals, predict

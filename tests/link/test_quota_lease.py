@@ -1,7 +1,6 @@
 from msgspec.structs import replace
 
-from lanternfall.link.pacer import Pacer
-from lanternfall.link.pacer_seat import TERM_S, QuotaLease
+from lanternfall.link.pacer import TERM_S, Pacer, QuotaLease
 from lanternfall.protocol.node import Node
 from tests.link.rig import Rig, two_regions
 

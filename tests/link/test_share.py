@@ -4,13 +4,11 @@ from random import Random
 
 import pytest
 
-from lanternfall.config.fleet_errors import InputError
-from lanternfall.config.fleet_shares import LinkQuotas
+from lanternfall.config.fleet import InputError, LinkQuotas
 from lanternfall.config.loader import BUILT_IN, load_fleet
 from lanternfall.link.gate import Gate
-from lanternfall.link.pacer import Pacer
-from lanternfall.link.pacer_slice_pace import CreditPacer
-from lanternfall.protocol.control_messages_links import LinkAsk
+from lanternfall.link.pacer import CreditPacer, Pacer
+from lanternfall.protocol.control_messages import LinkAsk
 from lanternfall.protocol.node import Node
 from lanternfall_lab.sim.network import Mischief
 from tests.link.rig import GB, Rig, two_regions

@@ -3,8 +3,7 @@ from random import Random
 import pytest
 
 from lanternfall.config.loader import load_fleet
-from lanternfall.protocol.node import ClusterConfig, Node
-from lanternfall.protocol.node_lease import Lease
+from lanternfall.protocol.node import ClusterConfig, Lease, Node
 from lanternfall.protocol.reference import STAND_IN_ALPHABET
 from lanternfall_lab.sim.cluster import VirtualCluster
 

@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.config.loader import load_fleet, problems
-from lanternfall.protocol.control_messages_cloud import LaunchOrder
+from lanternfall.protocol.control_messages import LaunchOrder
 from lanternfall.protocol.node import Member, StoreEntry
 from lanternfall.providers import commands
 from lanternfall.providers.commands import CommandProvider, Commands

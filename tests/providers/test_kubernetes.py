@@ -6,9 +6,9 @@ from types import SimpleNamespace
 
 import pytest
 
-from lanternfall.protocol.control_messages_cloud import LaunchOrder, Listing
+from lanternfall.protocol.control_messages import LaunchOrder, Listing
 from lanternfall.providers import kubernetes
-from lanternfall.providers.kubernetes_provider import AWAIT_FENCE_S, KubernetesProvider
+from lanternfall.providers.kubernetes import AWAIT_FENCE_S, KubernetesProvider
 from tests.api.rig import eventually
 from tests.cluster.live import small_fleet
 from tests.deploy.api_server import api_server

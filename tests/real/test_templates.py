@@ -11,7 +11,7 @@ import pytest
 from jinja2 import TemplateError
 from msgspec.structs import replace
 
-from lanternfall.api.chat_template_template import template_for
+from lanternfall.api.chat_template import template_for
 from lanternfall.api.openai import KNOWN_FIELDS, ChatMessage
 from lanternfall.api.tokenizer import load_tokenizer
 from lanternfall.config.loader import load_fleet

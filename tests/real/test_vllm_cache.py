@@ -16,9 +16,9 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.cluster.layout_setup import own_secret
+from lanternfall.cluster.layout import own_secret
 from lanternfall.config.cost_model import Profile
-from lanternfall.protocol.request_blocks import PrefixHasher
+from lanternfall.protocol.request import PrefixHasher
 from lanternfall_lab.emulation.live_cluster import Cluster
 from tests.cluster.live import eventually
 from tests.engine.vllm.rig import Reply, ask, await_engines, counted, plan_of, wrapping

@@ -5,7 +5,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from lanternfall.runtime.connection_frames import FrameReader, ProtocolError, frame, padded
+from lanternfall.runtime.connection import FrameReader, ProtocolError, frame, padded
 
 
 def read(reader: FrameReader, pieces: list[bytes]) -> list[bytes]:

@@ -1,9 +1,8 @@
 import pytest
 
 from lanternfall.protocol.node import Member
-from lanternfall.runtime import connection_handshake as handshake
-from lanternfall.runtime.connection_frames import FrameReader, ProtocolError
-from lanternfall.runtime.connection_handshake import Handshake
+from lanternfall.runtime import connection
+from lanternfall.runtime.connection import FrameReader, Handshake, ProtocolError
 
 ANN, BOB = Member("ann", "scheduler", "east", 1), Member("bob", "decode", "east", 2)
 
@@ -51,8 +50,8 @@ def test_a_node_that_has_taken_over_an_address_is_not_taken_for_the_old_one():
 
 def test_another_version_is_named(monkeypatch):
     hello = Handshake(b"the key", ANN, "bob").opening()
-    monkeypatch.setattr(handshake, "VERSION", handshake.VERSION + 1)
-    monkeypatch.setattr(handshake, "OLDEST_VERSION", handshake.VERSION)
+    monkeypatch.setattr(connection, "VERSION", connection.VERSION + 1)
+    monkeypatch.setattr(connection, "OLDEST_VERSION", connection.VERSION)
     with pytest.raises(ProtocolError, match="version"):
         tell(Handshake(b"the key", BOB), hello)
     too_new = Handshake(b"the key", ANN, "bob").opening()
@@ -62,7 +61,7 @@ def test_another_version_is_named(monkeypatch):
 
 
 def test_a_release_that_still_speaks_the_old_version_is_let_in(monkeypatch):
-    monkeypatch.setattr(handshake, "VERSION", handshake.VERSION + 1)
+    monkeypatch.setattr(connection, "VERSION", connection.VERSION + 1)
     newer = Handshake(b"the key", ANN, "bob")
     hello = newer.opening()
     monkeypatch.undo()
@@ -74,7 +73,7 @@ def test_a_release_that_still_speaks_the_old_version_is_let_in(monkeypatch):
 def test_a_release_that_still_speaks_the_old_version_lets_the_old_one_in(monkeypatch):
     older = Handshake(b"the key", ANN, "bob")
     hello = older.opening()
-    monkeypatch.setattr(handshake, "VERSION", handshake.VERSION + 1)
+    monkeypatch.setattr(connection, "VERSION", connection.VERSION + 1)
     newer = Handshake(b"the key", BOB)
     tell(newer, tell(older, tell(newer, hello)))
     assert (older.peer, newer.peer) == (BOB, ANN)

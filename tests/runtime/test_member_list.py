@@ -1,7 +1,7 @@
 from msgspec.structs import replace
 
 from lanternfall.protocol.node import Member
-from lanternfall.runtime.membership_roll import DOUBT_S, MemberList
+from lanternfall.runtime.membership import DOUBT_S, MemberList
 
 ME, POD = Member("me", "scheduler", "east", 1), Member("pod", "decode", "east", 5)
 

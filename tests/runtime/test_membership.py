@@ -5,7 +5,7 @@ from unittest.mock import AsyncMock
 
 from lanternfall.protocol.node import Member
 from lanternfall.runtime import membership
-from lanternfall.runtime.membership_roll import DOUBT_S, MemberList
+from lanternfall.runtime.membership import DOUBT_S, MemberList
 from lanternfall.runtime.store import StoreAway
 
 ME, POD = Member("me", "scheduler", "east", 1), Member("pod", "decode", "east", 5)

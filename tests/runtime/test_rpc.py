@@ -10,17 +10,14 @@ import msgspec
 import uvloop
 from msgspec.structs import replace
 
-from lanternfall.cluster.launch_certificates import tls_from
-from lanternfall.cluster.layout_ports import FreePorts
+from lanternfall.cluster.launch import tls_from
+from lanternfall.cluster.layout import FreePorts
 from lanternfall.config.loader import load_fleet
-from lanternfall.protocol.control_messages_control import Drain, Prices
-from lanternfall.protocol.control_messages_links import Probe
-from lanternfall.protocol.control_messages_messages import all_kinds
+from lanternfall.protocol.control_messages import Drain, Prices, Probe, all_kinds
 from lanternfall.protocol.node import ClusterConfig, Member, Node
 from lanternfall.protocol.reference import STAND_IN_ALPHABET
-from lanternfall.runtime.connection_frames import frame
-from lanternfall.runtime.rpc import SocketIO
-from lanternfall.runtime.rpc_outbox import MAX_QUEUED_BYTES
+from lanternfall.runtime.connection import frame
+from lanternfall.runtime.rpc import MAX_QUEUED_BYTES, SocketIO
 from lanternfall_lab.emulation.link_emulator import Emulator
 
 FLEET = load_fleet("laptop")

@@ -5,7 +5,7 @@ from random import Random
 
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import Fleet, Link, Region, Tenant
-from lanternfall.protocol.request_blocks import BLOCK_TOKENS
+from lanternfall.protocol.request import BLOCK_TOKENS
 from lanternfall.runtime.cores import Cores
 from lanternfall_lab.fuzz.leftovers import leftovers
 from lanternfall_lab.fuzz.stage import Stage

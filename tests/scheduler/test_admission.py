@@ -2,12 +2,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.config.fleet_objectives import Objectives
+from lanternfall.config.fleet import Objectives
 from lanternfall.controller.observation import Telemetry
-from lanternfall.protocol.control_messages import Status
-from lanternfall.protocol.control_messages_control import Demand
-from lanternfall.protocol.messages import Attach, Offer, Urgency
-from lanternfall.protocol.messages_engines import CacheHit
+from lanternfall.protocol.control_messages import Demand, Status
+from lanternfall.protocol.messages import Attach, CacheHit, Offer, Urgency
 from lanternfall_lab.emulation.events import Evict, Kill, Preempt
 from tests.scheduler.rig import Rig, memory_of, pod_of, text
 

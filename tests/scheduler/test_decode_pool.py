@@ -4,8 +4,7 @@ import pytest
 
 from lanternfall.config.cost_model import Profile
 from lanternfall.protocol.control_messages import Load
-from lanternfall.scheduler.cluster_state import ClusterState
-from lanternfall.scheduler.cluster_state_split import CurrentRole
+from lanternfall.scheduler.cluster_state import ClusterState, CurrentRole
 from lanternfall_lab.studies.peers.stands import REGION, one_region
 
 CASES = {

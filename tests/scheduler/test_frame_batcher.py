@@ -1,5 +1,5 @@
-from lanternfall.protocol.request_token_rows import GOES_ON, pack_row
-from lanternfall.scheduler.sequencer_inflow import FrameBatcher
+from lanternfall.protocol.request import GOES_ON, pack_row
+from lanternfall.scheduler.sequencer import FrameBatcher
 
 
 class Stage:

@@ -11,10 +11,9 @@ from lanternfall.protocol.control_messages import Load, Summary
 from lanternfall.protocol.messages import Urgency
 from lanternfall.protocol.node import Member
 from lanternfall.protocol.request import Request
-from lanternfall.scheduler.cluster_state import ClusterState, PodState
-from lanternfall.scheduler.cluster_state_split import CurrentRole
+from lanternfall.scheduler.cluster_state import ClusterState, CurrentRole, PodState
 from lanternfall.scheduler.planner import JointPlanner
-from lanternfall.scheduler.stream_plan import RoutingRequest
+from lanternfall.scheduler.stream import RoutingRequest
 from lanternfall_lab.native.clock import Clock
 from lanternfall_lab.sim.host import Host
 

@@ -5,8 +5,7 @@ from functools import cache
 
 import pytest
 
-from lanternfall.config.fleet import Fleet, Region
-from lanternfall.config.fleet_objectives import Objectives
+from lanternfall.config.fleet import Fleet, Objectives, Region
 from lanternfall_lab.options import Options, prepare
 from lanternfall_lab.sim.run import Simulation
 from tests.scheduler.rig import Rig

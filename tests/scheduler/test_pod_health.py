@@ -1,7 +1,7 @@
 """Pods that go quiet, stutter or crawl, as their schedulers see them."""
 
 from lanternfall.pod.slowdown import SlowdownMeter
-from lanternfall.protocol.control_messages_control import Demand
+from lanternfall.protocol.control_messages import Demand
 from lanternfall.protocol.messages import Attach
 from tests.scheduler.rig import Rig, pod_of, stall_s
 

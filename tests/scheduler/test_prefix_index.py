@@ -1,6 +1,6 @@
 from random import Random
 
-from lanternfall.scheduler.cluster_state_directory import PrefixIndex
+from lanternfall.scheduler.cluster_state import PrefixIndex
 
 HASHES = Random(0).randbytes(8 * 20)
 

@@ -2,8 +2,17 @@ import numpy as np
 import pytest
 
 from lanternfall.native.events import digest_of
-from lanternfall.protocol.request import Ending, Request, Resume
-from lanternfall.protocol.request_token_rows import COUNT, GOES_ON, STOPPED, TOKENS, pack_row, unpack_rows
+from lanternfall.protocol.request import (
+    COUNT,
+    GOES_ON,
+    STOPPED,
+    TOKENS,
+    Ending,
+    Request,
+    Resume,
+    pack_row,
+    unpack_rows,
+)
 from lanternfall.scheduler.sequencer import TokenSequencer
 from lanternfall.scheduler.stream import Stream
 

@@ -6,14 +6,12 @@ from random import Random
 import pytest
 
 from lanternfall.config.cost_model import Profile
-from lanternfall.config.fleet import Fleet, Region, Tenant
-from lanternfall.config.fleet_objectives import Objectives, TenantObjectives
-from lanternfall.protocol.request import Request
-from lanternfall.protocol.request_blocks import TOKEN_BYTES
-from lanternfall.scheduler import admission_shedding as shedding
-from lanternfall.scheduler.admission_shedding import LoadShedder
+from lanternfall.config.fleet import Fleet, Objectives, Region, Tenant, TenantObjectives
+from lanternfall.protocol.request import TOKEN_BYTES, Request
+from lanternfall.scheduler import admission
+from lanternfall.scheduler.admission import LoadShedder
 from lanternfall.scheduler.cluster_state import ClusterState
-from lanternfall.scheduler.stream_tally import SchedulerCounters
+from lanternfall.scheduler.stream import SchedulerCounters
 
 PROFILE = Profile()
 PROMPTS = {tokens: bytes(tokens * TOKEN_BYTES) for tokens in (500, 1000, 3000, 8000, 30_000)}
@@ -97,7 +95,7 @@ def test_a_long_prompt_that_is_cached_is_not_shed_while_cold_ones_can_be(monkeyp
 
     monkeypatch.setattr(lanes._shedder, "sheds", sheds_by_cache)
     monkeypatch.setattr(
-        shedding,
+        admission,
         "cached_tokens_of",
         lambda _, request: is_cached * (len(request.tokens) // TOKEN_BYTES - 128),
     )

@@ -18,7 +18,7 @@ from aiohttp import web
 from tools.audit.record import Json
 from tools.audit.site import Site, running
 
-LAPTOP = Path(__file__).parents[2] / "src/lanternfall/model/fleets/laptop.toml"
+LAPTOP = Path(__file__).parents[2] / "src/lanternfall/config/fleets/laptop.toml"
 SHARED = 'cache_domain = "ada"'  # Named after a tenant, whose cache it must not join.
 TENANTS = {
     "ada": "",

@@ -1,17 +1,46 @@
-"""`lanternfall bench`, and `lanternfall merge` for one that ran on many machines."""
+"""The commands that measure and check one system, live or in the simulator."""
 
+import logging
 import re
+import time
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
-from lanternfall.config.fleet_errors import InputError
+from lanternfall.config.fleet import InputError
 from lanternfall_lab.cli import options as o
 
 if TYPE_CHECKING:
     from lanternfall_lab.loadgen.result import Part
     from lanternfall_lab.options import Options
+
+
+def demo() -> None:
+    """Watch a small cluster serve chats while a link degrades and processes are killed. Takes a minute."""
+    from lanternfall_lab.loadgen import demo as show
+
+    raise typer.Exit(0 if show.demo() else 1)
+
+
+@o.takes_run_options
+def sim(options: "Options", json: o.Json = None) -> None:
+    """Run a workload against the same code in virtual time, and score it. A seed repeats a run exactly."""
+    from lanternfall_lab.report import progress, show_result, write_result
+    from lanternfall_lab.sim.run import Simulation
+
+    simulation = Simulation(options)
+    with progress(simulation.scenario.duration_s, options.measure_from_s) as show:
+        started_s = time.process_time()
+        result = simulation.run(lambda at_s, counters: show(at_s, counters.verdicts))
+    speed = sum(simulation.counters.verdicts.values()) / (time.process_time() - started_s)
+    show_result(result, {"requests a CPU-second": speed})
+    if json:
+        write_result(json, result, {"options": options})
+    raise typer.Exit(0 if result.kept_promises else 1)
 
 
 def _live(text: str) -> Any:
@@ -80,3 +109,61 @@ def _conclude(parts: list["Part"], json: Path | None, more: dict[str, Any]) -> N
         cpu_s = min(parts, key=lambda part: part.shard).footprint.cpu_s
         write_result(json, result, figures | {"cpu_s_by_role": cpu_s, "options": parts[0].options} | more)
     raise typer.Exit(0 if result.kept_promises else 1)
+
+
+_SHOWN_BREACHES_OF_A_PROMISE = 5
+
+
+def check(file: Annotated[Path, typer.Argument(help="A history from `bench --history`.")]) -> None:
+    """Judge what clients sent and got against each promise. The exit status is 1 if any was broken."""
+    from lanternfall_lab.loadgen import check as checker
+
+    findings = checker.check(file)
+    print(f"{findings.requests:,} requests, of which {findings.resumed:,} resumed")
+    for promise, breaches in findings.breaches.items():
+        unknown = promise == 5 and not findings.limits_recorded
+        verdict = f"BROKEN {len(breaches):,} times" if breaches else "not recorded" if unknown else "kept"
+        print(f"{promise}. {checker.PROMISES[promise]}: {verdict}")
+        for breach in breaches[:_SHOWN_BREACHES_OF_A_PROMISE]:
+            print(f"     {breach}")
+    raise typer.Exit(1 if any(findings.breaches.values()) else 0)
+
+
+_SHOWN_FAILURES = 20
+_SHOWN_BREACHES_OF_A_SEED = 3
+
+
+def campaign(
+    seeds: Annotated[int, typer.Option(min=1, help="How many seeds to run.")] = 100,
+    seed: Annotated[int, typer.Option(min=0, help="The first. Alone, its faults are listed too.")] = 0,
+    policy: o.Policy = "lanternfall",
+    hostile: Annotated[bool, typer.Option(help="Forge messages too, and look only for crashes.")] = False,
+    processes: Annotated[int | None, typer.Option(min=1, help="By default, one for each core.")] = None,
+) -> None:
+    """Run small simulated fleets through random faults, heal them, and check every promise."""
+    from rich.console import Console
+    from rich.progress import track
+
+    from lanternfall_lab.fuzz.run import run_seed
+    from lanternfall_lab.policies import cores_for
+
+    cores_for(policy)
+    logging.disable(logging.WARNING)  # Nodes rightly complain all through a storm.
+    failures, seen = 0, Counter[str]()
+    options = f" --policy {policy}" * (policy != "lanternfall") + " --hostile" * hostile
+    with ProcessPoolExecutor(1 if seeds == 1 else processes) as pool:
+        reports = pool.map(partial(run_seed, policy=policy, hostile=hostile), range(seed, seed + seeds))
+        console = Console(stderr=True)
+        for report in track(reports, "seeds", seeds, console=console, disable=not console.is_terminal):
+            seen += report.seen
+            failures += bool(report.breaches)
+            if seeds == 1:
+                print(*report.faults, sep="\n")
+            if report.breaches and failures <= _SHOWN_FAILURES:
+                print(f"FAILED: lanternfall campaign --seeds 1 --seed {report.seed}{options}")
+                print(*report.breaches[:_SHOWN_BREACHES_OF_A_SEED], sep="\n", flush=True)
+    print(", ".join(f"{what} {count:,}" for what, count in sorted(seen.items(), reverse=True)))
+    if hostile:
+        print("Forgeries can spoil replies, so only a crash or a hang fails a seed.")
+    print(f"{seeds - failures:,} of {seeds:,} seeds passed")
+    raise typer.Exit(1 if failures else 0)

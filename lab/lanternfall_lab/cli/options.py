@@ -1,4 +1,4 @@
-"""The options that `sim` and `bench` share. They are named as the fields of `bench.options.Options`."""
+"""The options that `sim` and `bench` share. They are named as the fields of `lanternfall_lab.options.Options`."""
 
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -8,8 +8,8 @@ from typing import Annotated, Any
 
 import typer
 
-from lanternfall.cli.options_node_options import Fleet as Fleet
-from lanternfall.cli.options_node_options import Shed as Shed
+from lanternfall.cli.options import Fleet as Fleet
+from lanternfall.cli.options import Shed as Shed
 
 
 def _traffic(text: str, *names: str) -> Any:

@@ -1,11 +1,16 @@
-"""`lanternfall compare`."""
+"""The commands that compare policies, sizers and other people's routers, or that study one behaviour."""
 
 import os
+import sys
+from collections.abc import Collection
 from pathlib import Path
+from statistics import fmean
 from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
+from typer import Option
 
+from lanternfall.config.fleet import InputError
 from lanternfall_lab.cli import options as o
 
 if TYPE_CHECKING:
@@ -119,3 +124,157 @@ def _show(run: "LoadProbe") -> None:
         f"load {options.load:g}: {verdict}, {run.missed_share:.1%} missed{extra} ({run.cpu_s:.0f} CPU-s)",
         err=True,
     )
+
+
+Names = Annotated[str | None, Option(metavar="NAME,...", help="By default, all.")]
+
+
+def peers(
+    contenders: Names = None,
+    modes: Names = None,
+    trials: Names = None,
+    runs: Annotated[int, Option(min=1, help="Of each, with a new seed each time.")] = 3,
+    at_once: Annotated[int, Option(min=1, help="Runs at a time. Each takes up to two cores.")] = 1,
+    tools: Annotated[Path, Option(metavar="DIR", help="Where `make peers` put them.")] = Path(".peers"),
+    json: Annotated[Path | None, Option(metavar="FILE", help="Write every run's figures here.")] = None,
+) -> None:
+    """Compare vllm-router, smg and Dynamo with our scheduler: goodput, CPU, latency and survival."""
+    import msgspec
+
+    from lanternfall_lab.report import write_file
+    from lanternfall_lab.studies.peers import contest
+    from lanternfall_lab.studies.peers.processes import program
+    from lanternfall_lab.studies.peers.stands import CONTENDERS
+
+    planned = contest.plan(
+        _chosen("trials", trials, contest.TRIALS),
+        _chosen("modes", modes, contest.MODES),
+        _chosen("contenders", contenders, CONTENDERS),
+        runs,
+    )
+    for router in filter(None, {CONTENDERS[run.contender].router for run in planned}):
+        program(tools, "dynamo" if router == "dynamo" else "routers")
+    done: list[contest.Run] = []
+
+    def note(run: contest.Run) -> None:
+        done.append(run)
+        print(f"{len(done)}/{len(planned)} {run.trial}, {run.mode}, {run.contender}", file=sys.stderr)
+        if json:
+            write_file(json, msgspec.json.format(msgspec.json.encode(done)))
+
+    contest.run_all(planned, tools, at_once, note)
+    print(contest.as_markdown(done))
+
+
+def _chosen(option: str, names: str | None, known: Collection[str]) -> list[str]:
+    chosen = names.split(",") if names else list(known)
+    if unknown := set(chosen) - set(known):
+        raise InputError(f"--{option} has no {min(unknown)}; choose from {', '.join(known)}")
+    return chosen
+
+
+_USUAL = ["fixed", "threshold", "forecast", "dpp,v=0.3", "dpp,v=1", "dpp,v=3"]
+
+
+def frontier(
+    sizers: Annotated[
+        list[str] | None,
+        typer.Argument(help="Each with its settings, such as dpp,v=2 or threshold,target=0.7."),
+    ] = None,
+    out: Annotated[
+        Path, typer.Option(help="Keeps each run, and the chart. Runs found here are reused.")
+    ] = Path("frontier"),
+    fleet: o.Fleet = "lanternfall",
+    scale: o.Scale = 0.1,
+    workload: Annotated[str, typer.Option(help="day, office-hours, launch, spikes or drift.")] = "day",
+    seconds: o.Seconds = 3600,
+    warmup_s: o.Warmup = 300,
+    preemptions_per_pod_hour: Annotated[
+        float, typer.Option("--preemptions", help="Losses for each spot pod and hour.")
+    ] = 0.44,
+    seed: o.Seed = 0,
+    seeds: Annotated[int, typer.Option(min=1, help="Days for each sizer, from --seed on.")] = 1,
+    hindsight: Annotated[bool, typer.Option(help="Solve each day with hindsight: up to two minutes.")] = True,
+    fluid: Annotated[
+        bool, typer.Option(help="Use the fluid model: seconds, not an hour. For tuning.")
+    ] = False,
+    jobs: Annotated[int, typer.Option(min=1, help="Runs at once.")] = 2,
+) -> None:
+    """Run sizers through the same days, and chart cost against service beside the hindsight optimum."""
+    from rich.console import Console
+    from rich.table import Table
+
+    from lanternfall_lab.options import Options
+    from lanternfall_lab.studies.sizing.chart import draw
+    from lanternfall_lab.studies.sizing.frontier import mean_bounds, reversals, run_trials
+
+    options = Options(
+        fleet=fleet,
+        scale=scale,
+        workload=workload,
+        seconds=seconds,
+        warmup_s=warmup_s,
+        preemptions_per_pod_hour=preemptions_per_pod_hour,
+        seed=seed,
+        shed=0,  # A day is held, or not, without it.
+    )
+    points = run_trials(sizers or _USUAL, options, seeds, out, fluid, jobs)
+    table = Table(
+        "sizer", "$ / M good", "days held", "good", "worst minute", "p99 TTFT", "hits", "reversals", box=None
+    )
+    for point in points:
+        results = [trial.result for trial in point.trials if trial.result]
+        table.add_row(
+            point.variant,
+            f"{point.usd_per_million_good:,.0f}",
+            f"{point.days_held} of {seeds}",
+            f"{point.good_share:.2%}",
+            f"{min(trial.worst_minute_share for trial in point.trials):.1%}",
+            f"{max(result.ttft_p99_ms for result in results):,.0f} ms" if results else "",
+            f"{fmean(result.prefix_hit_ratio for result in results):.1%}" if results else "",
+            f"{fmean(reversals(trial) for trial in point.trials):.0f}",
+        )
+    bounds = mean_bounds(points, jobs) if hindsight else None
+    if bounds:
+        table.add_row("hindsight", f"{bounds.clairvoyant:,.0f}")
+        table.add_row("hindsight, with a reserve", f"{bounds.with_reserve:,.0f}")
+    Console(width=140).print(table)
+    draw(points, bounds, out / "frontier.png")
+    print(f"{'Fluid model' if fluid else 'Simulated'}. Chart: {out / 'frontier.png'}")
+
+
+def herding(
+    live: Annotated[bool, typer.Option(help="On real processes: about 50, for two minutes.")] = False,
+    policy: o.Policy = "lanternfall",
+    load: o.Load = 1.0,
+    seed: o.Seed = 0,
+    json: o.Json = None,
+) -> None:
+    """Time the response to the `herding` workload's failing link. Undefended: --policy blind-gate."""
+    from msgspec.structs import asdict
+
+    from lanternfall_lab.options import Options
+    from lanternfall_lab.report import show_result, write_result
+    from lanternfall_lab.studies.herding.live import watch_live
+    from lanternfall_lab.studies.herding.simulated import watch_simulated
+
+    options = Options(workload="herding", policy=policy, load=load, seed=seed)
+    result, findings = watch_live(options) if live else watch_simulated(options)
+    show_result(result, {})
+    for name, value in asdict(findings).items():
+        print(f"{name:32}{'never' if value is None else round(value, 2)}")
+    for failing in findings.failings():
+        print(f"NOT MET: {failing}")
+    if json:
+        write_result(json, result, {"herding": findings, "options": options})
+    raise typer.Exit(0 if result.kept_promises and not findings.failings() else 1)
+
+
+def transports(
+    out: Annotated[Path, typer.Option(help="Where to write the chart.")] = Path("docs/transports.png"),
+) -> None:
+    """Chart which transport the planner picks, against link speed, cached share and the far side's load."""
+    from lanternfall_lab.studies.transport_chart import draw
+
+    draw(out)
+    print(f"Chart: {out}")

@@ -5,7 +5,7 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
-from lanternfall.runtime.process_files import read_if_present, write_if_room
+from lanternfall.runtime.process import read_if_present, write_if_room
 
 
 class NodeCounters(Struct):

@@ -1,11 +1,6 @@
-"""The emulated cloud: rents pods, takes them back, and keeps a bill of its own.
+"""The emulated cloud: rents pods, takes them back, and keeps a bill.
 
-Nothing here moves unless an event says so; `market.py` draws a market's events from a seed. So every sizer
-meets the same market, and a trace meets none.
-
-All that the cloud knows is in its `_Books`, which are saved before any machine is touched. A cloud that
-restarts from them repeats its last acts, which are harmless to repeat, and so neither loses a pod nor starts
-one twice.
+The bill is its own and not the controller's, so a sizer cannot flatter its cost.
 """
 
 from collections.abc import Callable, Iterable
@@ -16,8 +11,18 @@ import msgspec
 from msgspec import Struct, field
 
 from lanternfall.config.fleet import Fleet
-from lanternfall.protocol.control_messages_cloud import Ending, Instance, LaunchOrder, Listing, PodRole, Quote
-from lanternfall.protocol.node import starting_nodes
+from lanternfall.protocol.control_messages import (
+    AskListing,
+    Ending,
+    Instance,
+    Launch,
+    LaunchOrder,
+    Listing,
+    PodRole,
+    Quote,
+    Terminate,
+)
+from lanternfall.protocol.node import ClusterConfig, Node, NodeIO, starting_nodes
 from lanternfall_lab.emulation.events import MarketEvent, Reclaim, SetBootFailures, SetPrice
 
 _REMEMBERED_ENDINGS = 4096  # An order that is repeated after this many others have ended is taken for new.
@@ -63,6 +68,16 @@ class _Books(Struct):
 
 
 class Cloud:
+    """The emulated cloud: rents pods, takes them back, and keeps a bill of its own.
+
+    Nothing here moves unless an event says so; `market.py` draws a market's events from a seed. So every sizer
+    meets the same market, and a trace meets none.
+
+    All that the cloud knows is in its `_Books`, which are saved before any machine is touched. A cloud that
+    restarts from them repeats its last acts, which are harmless to repeat, and so neither loses a pod nor starts
+    one twice.
+    """
+
     def __init__(
         self,
         fleet: Fleet,
@@ -211,3 +226,27 @@ class Cloud:
     def _commit(self) -> None:
         if self._save:
             self._save(msgspec.json.encode(self._books))
+
+
+class CloudApi(Node):
+    """The emulated cloud's API: the node that controllers send their orders to.
+
+    Must be named `CLOUD_NODE`.
+    """
+
+    def __init__(self, io: NodeIO, config: ClusterConfig, cloud: Cloud) -> None:
+        super().__init__(io, config)
+        self._cloud = cloud
+        self.handlers = {AskListing: self._on_ask, Launch: self._on_launch, Terminate: self._on_terminate}
+
+    def _on_ask(self, sender: str, ask: AskListing) -> None:
+        self._cloud.admit(ask.term)
+        self.io.send(sender, self._cloud.listing(ask.number))
+
+    def _on_launch(self, sender: str, launch: Launch) -> None:
+        if self._cloud.admit(launch.term):
+            self._cloud.launch(launch.order)
+
+    def _on_terminate(self, sender: str, terminate: Terminate) -> None:
+        if self._cloud.admit(terminate.term):
+            self._cloud.terminate(terminate.name)

@@ -1,4 +1,4 @@
-"""The `world` process: the emulated cloud, and the door through which an operator makes things happen.
+"""The `world` process: the emulated cloud, and the admin server through which an operator makes things happen.
 
 It tells each machine, every second, the whole list of pods that it should be running. So a lost call, or a
 restart at either end, is put right by the next.
@@ -10,14 +10,11 @@ from contextlib import aclosing, suppress
 from random import Random
 
 from lanternfall.cluster.admin import AdminClient, AdminServer, Unreachable
-from lanternfall.cluster.layout import PodOrder
-from lanternfall.cluster.layout_setup import Setup
-from lanternfall.protocol.control_messages_cloud import PodRole
-from lanternfall.protocol.control_messages_control import Drain
+from lanternfall.cluster.layout import PodOrder, Setup
+from lanternfall.protocol.control_messages import Drain, PodRole
 from lanternfall.runtime.node import NodeRuntime
-from lanternfall.runtime.process_files import read_if_present, write_if_room
-from lanternfall_lab.emulation.cloud import Cloud
-from lanternfall_lab.emulation.cloud_cloud_desk import CloudApi
+from lanternfall.runtime.process import read_if_present, write_if_room
+from lanternfall_lab.emulation.cloud import Cloud, CloudApi
 from lanternfall_lab.emulation.events import Event
 from lanternfall_lab.emulation.faults import LiveFaults, Notice
 

@@ -18,7 +18,7 @@ from time import monotonic
 from msgspec import Struct
 
 from lanternfall.runtime.connection import is_own_shortage, notice_silence
-from lanternfall.runtime.tls_keys import signed_line
+from lanternfall.runtime.tls import signed_line
 from lanternfall_lab.emulation.relay import Direction, End, Sockets
 
 _TICK_S = 0.01

@@ -14,12 +14,12 @@ from time import monotonic
 from msgspec import Struct
 
 from lanternfall.cluster.admin import AdminClient, Unreachable
-from lanternfall.cluster.layout_setup import Setup
-from lanternfall.cluster.manifest_roster import MANIFEST_FILE, NodeEntry, read_manifest
+from lanternfall.cluster.layout import Setup
+from lanternfall.cluster.manifest import MANIFEST_FILE, NodeEntry, read_manifest
 from lanternfall.cluster.supervisor import Fault
 from lanternfall.config.cost_model import NotNegative
-from lanternfall.config.fleet_errors import InputError
-from lanternfall.protocol.control_messages_cloud import CLOUD_NODE
+from lanternfall.config.fleet import InputError
+from lanternfall.protocol.control_messages import CLOUD_NODE
 from lanternfall.protocol.node import POD_ROLES
 from lanternfall_lab.emulation.cloud import Cloud
 from lanternfall_lab.emulation.events import (
@@ -33,8 +33,11 @@ from lanternfall_lab.emulation.events import (
     SetLink,
     Slow,
     Wipe,
+    candidates,
+    does_both_jobs,
+    first_few,
+    links_cut_by,
 )
-from lanternfall_lab.emulation.events_targets import candidates, does_both_jobs, first_few, links_cut_by
 
 log = logging.getLogger(__name__)
 

@@ -14,14 +14,12 @@ from prometheus_client.core import GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
 from lanternfall.cluster.admin import AdminServer
-from lanternfall.cluster.layout import Spec
-from lanternfall.cluster.layout_setup import Setup
-from lanternfall.protocol.control_messages_cloud import Reading
-from lanternfall.runtime.process_files import read_if_present, write_if_room
-from lanternfall.runtime.rpc_outbox import split_address
+from lanternfall.cluster.layout import Setup, Spec
+from lanternfall.protocol.control_messages import Reading
+from lanternfall.runtime.process import read_if_present, write_if_room
+from lanternfall.runtime.rpc import split_address
 from lanternfall_lab.emulation.accounts import NodeCounters
-from lanternfall_lab.emulation.events import Partition, SetLink
-from lanternfall_lab.emulation.events_targets import links_cut_by
+from lanternfall_lab.emulation.events import Partition, SetLink, links_cut_by
 from lanternfall_lab.emulation.link_emulator import Emulator
 from lanternfall_lab.emulation.relay_shards import shards_for
 

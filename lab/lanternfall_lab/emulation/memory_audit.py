@@ -1,8 +1,8 @@
 """Checks from outside that a simulated engine keeps within its memory."""
 
 from lanternfall.engine.simulated.engine import SimulatedEngine
-from lanternfall.engine.simulated.kv_chunks_shares import ROW_BYTES
-from lanternfall.engine.simulated.prefix_cache_extent import RadixNode
+from lanternfall.engine.simulated.kv_chunks import ROW_BYTES
+from lanternfall.engine.simulated.prefix_cache import RadixNode
 from lanternfall_lab.native.weighing import total_length
 
 

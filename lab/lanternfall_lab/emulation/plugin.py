@@ -1,16 +1,14 @@
-"""The lab's side of `cluster.emulation`, which the product finds by an entry point."""
+"""The lab's side of `cluster.roles`, which the product finds by an entry point."""
 
 from contextlib import AbstractAsyncContextManager, suppress
 
 import psutil
 
 from lanternfall.cluster.admin import AdminServer
-from lanternfall.cluster.config_sync_settings import Reconfigure
-from lanternfall.cluster.layout import Spec
-from lanternfall.cluster.layout_setup import Setup
-from lanternfall.cluster.roles_emulation import Duty, Emulation
-from lanternfall.cluster.supervisor import Supervisor
-from lanternfall.cluster.supervisor_children import Line
+from lanternfall.cluster.config_sync import Reconfigure
+from lanternfall.cluster.layout import Setup, Spec
+from lanternfall.cluster.roles import Duty, Emulation
+from lanternfall.cluster.supervisor import Line, Supervisor
 from lanternfall.pod.agent import Pod
 from lanternfall.protocol.node import Node, NodeIO
 from lanternfall.runtime.node import NodeRuntime
@@ -18,8 +16,7 @@ from lanternfall_lab.emulation.accounts import MachineUsage, read_counters
 from lanternfall_lab.emulation.cloud_process import CloudProcess
 from lanternfall_lab.emulation.link_process import LinkProcess
 from lanternfall_lab.emulation.pod_auditor import PodAuditor
-from lanternfall_lab.emulation.vllm_frontend import VllmFrontend
-from lanternfall_lab.emulation.vllm_frontend_local_desk import LocalScheduler
+from lanternfall_lab.emulation.vllm_frontend import LocalScheduler, VllmFrontend
 
 
 class LabEmulation(Emulation):

@@ -5,8 +5,8 @@ import logging
 from time import monotonic
 
 from lanternfall.cluster.admin import AdminServer
-from lanternfall.cluster.layout_setup import Setup
-from lanternfall.cluster.supervisor_children import Line
+from lanternfall.cluster.layout import Setup
+from lanternfall.cluster.supervisor import Line
 from lanternfall.pod.agent import Pod
 from lanternfall_lab.emulation.accounts import read_counters
 from lanternfall_lab.emulation.events import Evict, Slow

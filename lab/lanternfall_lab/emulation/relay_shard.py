@@ -17,8 +17,8 @@ import msgspec
 import uvloop
 from msgspec import Struct
 
-from lanternfall.runtime.connection_frames import FrameReader, frame
-from lanternfall.runtime.process_memory import quieten_collector
+from lanternfall.runtime.connection import FrameReader, frame
+from lanternfall.runtime.process import quieten_collector
 from lanternfall_lab.emulation.exchange import CallExchange, Count
 from lanternfall_lab.emulation.link import QUEUE_REAL_BYTES
 from lanternfall_lab.emulation.relay import Direction, hand_back

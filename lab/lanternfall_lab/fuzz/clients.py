@@ -16,9 +16,17 @@ from lanternfall.client_failover import MIN_DEADLINE_S, ClientTimeouts, last_try
 from lanternfall.native.events import digest_of
 from lanternfall.protocol import request as request_model
 from lanternfall.protocol.node import ClusterConfig, Node, NodeIO
-from lanternfall.protocol.request import Ending, Placement, Refusal, Request, Resume
-from lanternfall.protocol.request_blocks import PrefixHasher
-from lanternfall.protocol.request_token_rows import GOES_ON, TOKENS, Rows
+from lanternfall.protocol.request import (
+    GOES_ON,
+    TOKENS,
+    Ending,
+    Placement,
+    PrefixHasher,
+    Refusal,
+    Request,
+    Resume,
+    Rows,
+)
 from lanternfall.scheduler.scheduler import Scheduler
 from lanternfall_lab.fuzz.traffic import GENEROUS_DEADLINE_S, Ask
 from lanternfall_lab.sim.cluster import Build, VirtualCluster

@@ -7,8 +7,7 @@ recovered from.
 from collections.abc import Callable
 from random import Random
 
-from lanternfall.protocol.control_messages_cloud import CLOUD_NODE
-from lanternfall.protocol.control_messages_control import Drain
+from lanternfall.protocol.control_messages import CLOUD_NODE, Drain
 from lanternfall.protocol.node import Role
 from lanternfall_lab.emulation.events import (
     Evict,

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import DEFAULT_PROFILE, Fleet, Link, Region, Sizing, Tenant
-from lanternfall.protocol.request_blocks import BLOCK_TOKENS
+from lanternfall.protocol.request import BLOCK_TOKENS
 
 _ODD_PROFILE = "odd"
 

@@ -15,9 +15,8 @@ from lanternfall.engine.simulated.kv_cache_manager import Allocation
 from lanternfall.link.backlog import Transfer
 from lanternfall.pod.agent import Pod
 from lanternfall.pod.prefill_queue import Prefill
-from lanternfall.pod.state import Job
-from lanternfall.pod.state_far_transfer import RemoteTransfer
-from lanternfall.pod.state_stream import DecodeStream as PodStream
+from lanternfall.pod.state import DecodeStream as PodStream
+from lanternfall.pod.state import Job, RemoteTransfer
 from lanternfall.protocol.node import Node
 from lanternfall.scheduler.stream import Stream
 

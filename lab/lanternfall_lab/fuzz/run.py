@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 from functools import partial
 from random import Random
 
-from lanternfall.pod.agent_reporter import USAGE_INTERVAL_S
+from lanternfall.pod.agent import USAGE_INTERVAL_S
 from lanternfall.protocol.messages import Offer
 from lanternfall_lab.fuzz.fault_schedule import MAX_LATE_S, FaultSchedule
 from lanternfall_lab.fuzz.fleets import draw_fleet

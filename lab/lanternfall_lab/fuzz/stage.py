@@ -10,8 +10,8 @@ import msgspec
 
 from lanternfall.config.fleet import Fleet
 from lanternfall.pod.agent import Pod
-from lanternfall.protocol.control_messages_messages import all_kinds
-from lanternfall.protocol.messages_base import Message
+from lanternfall.protocol.control_messages import all_kinds
+from lanternfall.protocol.messages import Message
 from lanternfall.protocol.node import ClusterConfig, Role
 from lanternfall.protocol.reference import STAND_IN_ALPHABET
 from lanternfall.runtime.cores import Cores

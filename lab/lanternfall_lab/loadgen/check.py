@@ -11,7 +11,7 @@ from pathlib import Path
 
 import numpy as np
 
-from lanternfall.config.fleet_errors import InputError
+from lanternfall.config.fleet import InputError
 from lanternfall.protocol.reference import MASK, Tokens, continuation
 from lanternfall_lab.loadgen.history import Alphabet, Exchange, Limits, read_history
 

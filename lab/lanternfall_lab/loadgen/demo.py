@@ -15,7 +15,7 @@ from rich.live import Live
 from rich.panel import Panel
 from rich.text import Text
 
-from lanternfall.api.chat_template_template import ChatTemplate
+from lanternfall.api.chat_template import ChatTemplate
 from lanternfall.api.tokenizer import load_tokenizer
 from lanternfall.client import connect_async
 from lanternfall.config.fleet import BYTES_PER_S_PER_GBPS

@@ -24,7 +24,7 @@ import uvloop
 from msgspec import Struct
 
 from lanternfall.config.fleet import Fleet
-from lanternfall.runtime.process_open_files import allow_many_files
+from lanternfall.runtime.process import allow_many_files
 from lanternfall_lab.loadgen.clients import Client, Clients
 from lanternfall_lab.loadgen.judge import Effort, Judge
 from lanternfall_lab.loadgen.speech import Speech

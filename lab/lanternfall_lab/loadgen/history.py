@@ -7,7 +7,7 @@ import msgspec
 from msgspec import Struct
 
 from lanternfall.config.cost_model import Count
-from lanternfall.config.fleet_errors import InputError
+from lanternfall.config.fleet import InputError
 
 FINISH_REASONS = ("stop", "length")
 

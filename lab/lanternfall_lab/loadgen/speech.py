@@ -11,11 +11,10 @@ from typing import Any
 import numpy as np
 from numpy.typing import ArrayLike
 
-from lanternfall.api.chat_template_template import template_for
+from lanternfall.api.chat_template import template_for
 from lanternfall.api.openai import ChatMessage
 from lanternfall.api.tokenizer import load_tokenizer
-from lanternfall.config.fleet import Fleet
-from lanternfall.config.fleet_errors import InputError
+from lanternfall.config.fleet import Fleet, InputError
 from lanternfall_lab.workloads.compose import Call, Composer, Dialect, cut
 
 _WORD_BYTES = 4

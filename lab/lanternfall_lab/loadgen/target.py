@@ -9,8 +9,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from lanternfall.config.fleet import Fleet
-from lanternfall.config.fleet_errors import InputError
+from lanternfall.config.fleet import Fleet, InputError
 from lanternfall.config.loader import load_fleet, with_shed
 from lanternfall_lab.emulation.live_cluster import Cluster, ClusterError
 from lanternfall_lab.options import Options, prepare

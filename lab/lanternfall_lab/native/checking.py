@@ -1,6 +1,6 @@
-"""Compares `model.token_rows` with the replies that were expected, and times them.
+"""Compares `protocol.request` with the replies that were expected, and times them.
 
-See `bench.simulated.stream_table`.
+See `lanternfall_lab.sim.stream_table`.
 """
 
 import numpy as np

@@ -1,17 +1,13 @@
-"""Policies by name. Each is a set of cores, made by subclassing ours, so none needs a switch in them.
+"""Policies by name. Each is a set of cores that subclass ours, so the product needs no switch for any of them.
 
-published routers   `baselines` names them: a rule from `rules`, inside a `router`, on `stock_pods`
-other prefix indexes   `prefix_indexes` names them: `exact_index`, `bloom`, `homes`, and those of `staleness`
-one idea left out   `features`, `placement_first`, `recovery`, `servers` and `transfers`
-other designs       `late_binding`
-planted bugs        `defences` and `spoiled_cache`, which show that the checkers can fail
-stagings            `crowding` and `staleness` add to any policy what one workload needs, and `noise` engines
-                    that stray from the cost model
+`baselines` are published routers, re-implemented. `ablations` are ours with one mechanism left out, `rejected` are
+designs that lost to ours, and `mutants` have a planted bug. `crowding` and `staleness` add to any policy what one
+workload needs, and `noise` adds engines that stray from the cost model.
 """
 
 from functools import partial
 
-from lanternfall.config.fleet_errors import InputError
+from lanternfall.config.fleet import InputError
 from lanternfall.runtime.cores import Cores
 from lanternfall.scheduler.scheduler import Scheduler
 from lanternfall_lab.policies.ablations.features import ABLATIONS

@@ -7,11 +7,11 @@ from dataclasses import replace
 
 from lanternfall.protocol.messages import Hop
 from lanternfall.protocol.node import ClusterConfig, NodeIO
-from lanternfall.protocol.request_blocks import HASH_BYTES
+from lanternfall.protocol.request import HASH_BYTES
 from lanternfall.runtime.cores import Cores
 from lanternfall.scheduler.cluster_state import PodState
 from lanternfall.scheduler.scheduler import Scheduler
-from lanternfall.scheduler.stream_plan import Plan, Planner, RoutingRequest
+from lanternfall.scheduler.stream import Plan, Planner, RoutingRequest
 from lanternfall_lab.workloads.preemption import CROWD, CROWD_STREAMS, crowd_share
 
 

@@ -10,13 +10,12 @@ from lanternfall.pod.agent import Pod
 from lanternfall.pod.state import Job
 from lanternfall.protocol.control_messages import KeyChanges
 from lanternfall.protocol.node import ClusterConfig, NodeIO
-from lanternfall.protocol.request_blocks import BLOCK_TOKENS
+from lanternfall.protocol.request import BLOCK_TOKENS
 from lanternfall.runtime.cores import Cores
-from lanternfall.scheduler.cluster_state import ClusterState
-from lanternfall.scheduler.cluster_state_directory import PrefixIndex
+from lanternfall.scheduler.cluster_state import ClusterState, PrefixIndex
 from lanternfall.scheduler.planner import JointPlanner
 from lanternfall.scheduler.scheduler import Scheduler
-from lanternfall.scheduler.stream_plan import Plan, RoutingRequest
+from lanternfall.scheduler.stream import Plan, RoutingRequest
 from lanternfall_lab.policies.baselines.exact_index import ExactIndex
 from lanternfall_lab.workloads.stale_directory import LAG_S
 

@@ -8,14 +8,15 @@ import numpy as np
 
 from lanternfall.client_failover import Endpoint, last_try_s
 from lanternfall.protocol.request import (
+    SLOT,
     ApiServerInterface,
     Ending,
     Placement,
     Refusal,
     Request,
+    Rows,
     SchedulerInterface,
 )
-from lanternfall.protocol.request_token_rows import SLOT, Rows
 from lanternfall_lab.native.clock import Clock
 from lanternfall_lab.score import ScoreCounters, Verdict, judge_timing
 from lanternfall_lab.sim.host import Host

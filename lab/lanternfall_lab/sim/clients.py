@@ -1,8 +1,8 @@
 """The simulator's clients.
 
-They wait, eject and probe by the shipped client's own rules, from `lanternfall.client_failover`. Those of one region share
-what they learn, as the requests of one process do. Clients reach schedulers over the internet, so a partition of
-our own links does not cut them off. Connections cost no round trips to set up.
+They wait, eject and probe by the shipped client's own rules, from `lanternfall.client_failover`. Those of one
+region share what they learn, as the requests of one process do. Clients reach schedulers over the internet, so a
+partition of our own links does not cut them off. Connections cost no round trips to set up.
 """
 
 from bisect import bisect
@@ -26,11 +26,11 @@ from lanternfall.protocol.request import (
     FAST_HEARTBEAT_S,
     FAST_QUIET_S,
     QUIET_S,
+    PrefixHasher,
     Request,
     Resume,
     SchedulerInterface,
 )
-from lanternfall.protocol.request_blocks import PrefixHasher
 from lanternfall_lab.limits import ttft_limit_s
 from lanternfall_lab.options import CACHE_DOMAIN
 from lanternfall_lab.schedulers import REACH_S, tiers_from

@@ -5,11 +5,9 @@ from random import Random
 from typing import cast
 
 from lanternfall.pod.agent import Pod
-from lanternfall.protocol.control_messages_cloud import CLOUD_NODE, PodRole
-from lanternfall.protocol.control_messages_control import Drain
+from lanternfall.protocol.control_messages import CLOUD_NODE, Drain, PodRole
 from lanternfall.protocol.node import POD_ROLES, Role, starting_nodes
-from lanternfall_lab.emulation.cloud import Cloud
-from lanternfall_lab.emulation.cloud_cloud_desk import CloudApi
+from lanternfall_lab.emulation.cloud import Cloud, CloudApi
 from lanternfall_lab.emulation.memory_audit import is_over_its_memory
 from lanternfall_lab.sim.cluster import Build, VirtualCluster
 from lanternfall_lab.sim.host import Host

@@ -21,8 +21,11 @@ from lanternfall_lab.emulation.events import (
     SetLink,
     Slow,
     Wipe,
+    candidates,
+    does_both_jobs,
+    first_few,
+    links_cut_by,
 )
-from lanternfall_lab.emulation.events_targets import candidates, does_both_jobs, first_few, links_cut_by
 from lanternfall_lab.sim.emulation import VirtualEmulation
 from lanternfall_lab.sim.host import Host
 

@@ -13,8 +13,7 @@ import msgspec
 from msgspec import Struct, field
 
 from lanternfall.config.fleet import Fleet
-from lanternfall.controller.forecast_capacity import pod_speed
-from lanternfall.controller.forecast_outlook import DemandForecast
+from lanternfall.controller.forecast import DemandForecast, pod_speed
 from lanternfall.controller.policy import (
     Observation,
     RegionObservation,
@@ -23,7 +22,7 @@ from lanternfall.controller.policy import (
     lane_factor,
     recall,
 )
-from lanternfall.protocol.control_messages_control import Prices
+from lanternfall.protocol.control_messages import Prices
 
 
 class _Recommendations(Struct):

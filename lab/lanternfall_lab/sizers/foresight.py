@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from lanternfall.config.fleet import Fleet
 from lanternfall.controller.dpp import DriftPlusPenalty, Tuning
-from lanternfall.controller.forecast_outlook import DemandForecast
+from lanternfall.controller.forecast import DemandForecast
 from lanternfall.controller.policy import Observation, SizingPlan
 from lanternfall_lab.emulation.events import Event
 from lanternfall_lab.sizers.hindsight import mean_price_factor

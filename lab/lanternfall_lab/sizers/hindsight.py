@@ -11,7 +11,7 @@ from collections.abc import Sequence
 import highspy
 
 from lanternfall.config.fleet import Fleet
-from lanternfall.controller.forecast_capacity import pod_speed
+from lanternfall.controller.forecast import pod_speed
 from lanternfall_lab.emulation.events import Event, Reclaim, SetPrice
 
 _GAP = 0.003

@@ -26,7 +26,7 @@ from lanternfall.native.events import HOLE, KEY_BYTES, SseEncoder, digest_of, wr
 from lanternfall.native.narrowing import narrow
 from lanternfall.native.sieve import accept_in_order
 from lanternfall.protocol.node import ClusterConfig, NodeIO
-from lanternfall.protocol.request_token_rows import ROW_WORDS
+from lanternfall.protocol.request import ROW_WORDS
 from lanternfall.runtime.cores import Cores
 from lanternfall.scheduler.scheduler import Scheduler
 from lanternfall_lab.options import Options

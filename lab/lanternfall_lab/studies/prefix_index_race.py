@@ -12,7 +12,7 @@ from typing import Any
 import numpy as np
 
 from lanternfall.protocol.messages import DeclineReason
-from lanternfall.scheduler.cluster_state_directory import PrefixIndex
+from lanternfall.scheduler.cluster_state import PrefixIndex
 from lanternfall.scheduler.scheduler import Scheduler
 from lanternfall_lab.options import Options
 from lanternfall_lab.sim.run import Simulation

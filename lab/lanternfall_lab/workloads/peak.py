@@ -14,7 +14,8 @@ MEAN_PROMPT_TOKENS = 6000
 MEAN_REPLY_TOKENS = 300
 REUSABLE_RANGE = (0.4, 0.8)
 
-# Traffic with less to reuse has fewer follow-ups and longer private messages. Fitted with `bench.studies.census`.
+# Traffic with less to reuse has fewer follow-ups and longer private messages. Fitted with
+# `lanternfall_lab.studies.census`.
 _REUSABLE = (0.4, 0.5, 0.6, 0.7, 0.8)
 _FOLLOW_UP_ODDS = (0.3, 0.37, 0.44, 0.5, 0.5)
 _MESSAGE_TOKENS = (3190, 2540, 1900, 1310, 780)

@@ -1,9 +1,9 @@
 """`preemption`: `peak` at 80%, and a decode pod with 3,000 live streams is taken away.
 
-No planner would put so many on one pod, so the scenario does: see `bench.policies.crowding`. They gather in
-the busiest region, share thirty prefixes, and write long replies. A few more are still arriving when the pod
-goes, so that some caches are only partly there. The result's stall figures are theirs.
-A server has an eighteenth of a rack's lanes, and so gets an eighteenth of the crowd.
+No planner would put so many on one pod, so the scenario does: see `lanternfall_lab.policies.crowding`. They
+gather in the busiest region, share thirty prefixes, and write long replies. A few more are still arriving when
+the pod goes, so that some caches are only partly there. The result's stall figures are theirs. A server has an
+eighteenth of a rack's lanes, and so gets an eighteenth of the crowd.
 """
 
 from collections.abc import Iterator

@@ -1,7 +1,7 @@
 """What a workload is: requests in outline, with no tokens yet, and the world that they arrive in.
 
 An outline is a few integers, so a run can keep millions of conversations waiting for their next turn.
-`bench.workloads.compose` turns outlines into tokens just before they are sent.
+`lanternfall_lab.workloads.compose` turns outlines into tokens just before they are sent.
 """
 
 from collections.abc import Callable, Iterator, Sequence

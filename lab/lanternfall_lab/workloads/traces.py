@@ -13,8 +13,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS, Count, NotNegative, Positive
-from lanternfall.config.fleet import Fleet
-from lanternfall.config.fleet_errors import InputError
+from lanternfall.config.fleet import Fleet, InputError
 from lanternfall.protocol.reference import MASK, mix
 from lanternfall_lab.emulation.events import Event, Partition, SetBootFailures, SetLink
 from lanternfall_lab.workloads.scenario import (

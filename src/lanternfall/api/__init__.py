@@ -1,1 +1,3 @@
-"""The API server: OpenAI's HTTP API, tokenising and resuming."""
+"""The API server: OpenAI's HTTP API in front of a scheduler, with tokenising, tenants' limits and resumable
+streams.
+"""

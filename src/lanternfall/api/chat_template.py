@@ -1,18 +1,18 @@
-"""Turns a conversation into exactly the prompt that Hugging Face's `apply_chat_template` gives.
+"""Chat templates: from a conversation to a prompt's token ids, for simulated engines.
 
-A model's own template may trim, inspect or reject a message, and a token may span the edge of one. So it is
-rendered on the real text, and the result is tokenised whole. As in Hugging Face and vLLM, a message that spells
-out a control token therefore gets that token.
-
-Templates are written for one of two kinds of content, a string or a list of parts, and given the other they drop
-the text or print a Python list. Each is asked once which kinds it can take for each role, and a message is
-converted only if it is of a kind that the template cannot take.
+Prefix caching needs every scheduler to make exactly the same prompt from the same conversation. The built-in
+template has a fast path, and a model's own template is applied just as Hugging Face applies it. Real engines
+render their own prompts: see `EngineRendering`.
 """
 
 import json
+import re
+from collections.abc import Callable
+from dataclasses import dataclass, field
 from datetime import datetime
-from functools import lru_cache
-from typing import Any, ClassVar, NoReturn
+from functools import lru_cache, partial
+from pathlib import Path
+from typing import Any, ClassVar, NoReturn, Protocol
 
 import msgspec
 from jinja2 import Template, TemplateError, nodes
@@ -20,9 +20,83 @@ from jinja2.ext import Extension, loopcontrols
 from jinja2.parser import Parser
 from jinja2.sandbox import ImmutableSandboxedEnvironment
 
-from lanternfall.api.chat_template_conversation import NO_INPUTS, TemplateInputs, call_as_dict
-from lanternfall.api.openai import ChatMessage, TextPart
-from lanternfall.api.tokenizer_encoders import Encoder
+from lanternfall.api.errors import invalid
+from lanternfall.api.openai import ChatMessage, RequestOptions, TextPart, Tool, ToolCall, convert
+from lanternfall.api.tokenizer import Encoder, ModelFiles, load_tokenizer, read_template
+from lanternfall.config.fleet import Fleet, InputError
+
+# These are arguments of Hugging Face's `apply_chat_template`, or come from other fields of the request.
+_RESERVED = {
+    "messages",
+    "conversation",
+    "tools",
+    "documents",
+    "chat_template",
+    "tokenize",
+    "tokenizer_kwargs",
+}
+_RESERVED |= {"continue_final_message", "padding", "truncation", "max_length"}
+_RESERVED |= {"return_tensors", "return_dict", "return_assistant_tokens_mask"}
+
+
+@dataclass(slots=True, frozen=True)
+class TemplateInputs:
+    """A chat request as its template sees it. Tools and their history take the shapes that vLLM gives them.
+
+    All that a template is given besides the messages.
+    """
+
+    tools: list[dict[str, Any]] | None = None
+    variables: dict[str, Any] = field(default_factory=dict)
+    continues_last: bool = (
+        False  # The prompt ends inside the last message, for the reply to go on from there.
+    )
+
+
+NO_INPUTS = TemplateInputs()
+
+
+def template_inputs(options: RequestOptions) -> TemplateInputs:
+    if not options.chat_field:
+        return NO_INPUTS
+    if options.continue_final_message and options.add_generation_prompt:
+        raise invalid("continue_final_message", "needs `add_generation_prompt` to be false")
+    variables = dict(options.chat_template_kwargs)
+    if reserved := variables.keys() & _RESERVED:
+        raise invalid(f"chat_template_kwargs.{min(reserved)}", "is not supported", "unsupported_parameter")
+    if options.documents:
+        variables["documents"] = options.documents
+    if effort := options.reasoning_effort:
+        variables = {"enable_thinking": effort != "none"} | variables | {"reasoning_effort": effort}
+    tools = [_tool_as_dict(tool) for tool in convert(options.tools, list[Tool], "tools")]
+    return TemplateInputs(tools or None, variables, options.continue_final_message)
+
+
+def call_as_dict(call: ToolCall) -> dict[str, Any]:
+    """Templates want the arguments as an object. As in vLLM, any that are not one become an empty one."""
+    arguments = call.function.arguments
+    if isinstance(arguments, str):
+        try:
+            arguments = msgspec.json.decode(arguments, type=dict[str, Any])
+        except (ValueError, RecursionError):
+            arguments = None
+    function = {"arguments": arguments or {}, "name": call.function.name}
+    return {"id": call.id, "function": function, "type": call.type}
+
+
+def _tool_as_dict(tool: Tool) -> dict[str, Any]:
+    """Templates print this as JSON, so the order of its keys and which of them are null are part of the prompt."""
+    function = msgspec.structs.asdict(tool.function)
+    if function["defer_loading"] is None:
+        function["defer_loading"] = tool.defer_loading
+    function = {
+        name: value
+        for name, value in function.items()
+        if value is not None or name in ("description", "parameters")
+    }
+    deferred = {} if tool.defer_loading is None else {"defer_loading": tool.defer_loading}
+    return {"type": tool.type, "function": function} | deferred
+
 
 Message = dict[str, Any]
 
@@ -37,6 +111,17 @@ _PROBED_ROLES = {
 
 
 class ModelTemplate:
+    """Turns a conversation into exactly the prompt that Hugging Face's `apply_chat_template` gives.
+
+    A model's own template may trim, inspect or reject a message, and a token may span the edge of one. So it is
+    rendered on the real text, and the result is tokenised whole. As in Hugging Face and vLLM, a message that spells
+    out a control token therefore gets that token.
+
+    Templates are written for one of two kinds of content, a string or a list of parts, and given the other they
+    drop the text or print a Python list. Each is asked once which kinds it can take for each role, and a message
+    is converted only if it is of a kind that the template cannot take.
+    """
+
     def __init__(self, encoder: Encoder, source: str, special_tokens: dict[str, str]) -> None:
         """Raises `TemplateError` if the source does not compile."""
         self._encoder, self._template, self._special_tokens = encoder, _compile(source), special_tokens
@@ -168,3 +253,99 @@ def _to_json(value: Any, ensure_ascii: bool = False, **options: Any) -> str:
 
 def _raise_exception(message: str) -> NoReturn:
     raise TemplateError(message)
+
+
+DEFAULT_TEMPLATE = Path(__file__).with_name("chat_template.jinja")
+_MARKER = re.compile("\0([0-9]+)\0")
+_REMEMBERED_LAYOUTS = 256
+_NO_TEMPLATE = "{{ raise_exception('the model has none, and the fleet file names none') }}"
+
+
+class ChatEncoder(Protocol):
+    def encode_chat(
+        self,
+        messages: list[ChatMessage],
+        add_generation_prompt: bool,
+        add_special_tokens: bool,
+        now_s: float,
+        inputs: TemplateInputs = NO_INPUTS,
+    ) -> bytes: ...
+
+
+def template_for(fleet: Fleet, encoder: Encoder) -> ChatEncoder:
+    """The fleet file's template, or else the one in the tokenizer's folder, or else the built-in one."""
+    files = ModelFiles(load_tokenizer(fleet.tokenizer).path)
+    source = read_template(Path(fleet.chat_template)) if fleet.chat_template else files.template_source
+    if source is None:
+        if not fleet.has_real_engines:
+            return ChatTemplate(encoder)
+        source = _NO_TEMPLATE if fleet.tokenizer else read_template(DEFAULT_TEMPLATE)
+    files.check_that_it_suits(source)
+    try:
+        return ModelTemplate(encoder, source, files.special_tokens)
+    except TemplateError as error:
+        raise InputError(f"chat template {fleet.chat_template or 'of the tokenizer'}: {error}") from None
+
+
+class ChatTemplate:
+    """Chooses a fleet's chat template, and holds the quick way to apply the built-in one.
+
+    The built-in template never looks at what anyone wrote, and puts a control token on each side of it. So it is
+    rendered with a marker in place of each message, and the messages are tokenised apart from it and from each
+    other. No text can then pose as a control token, and the rendering depends only on the roles, which makes it
+    worth remembering. That memory can be timed, like the encoder's, so each cache domain has a template of its
+    own. Tool definitions are a first system message, and calls follow their message's text, both as JSON.
+
+    Any other template gets Hugging Face's prompt from a `ModelTemplate`. Real engines make their own: see
+    `task_pool`.
+
+    The built-in template.
+    """
+
+    def __init__(self, encoder: Encoder) -> None:
+        self._encoder = encoder
+        template = Template(read_template(DEFAULT_TEMPLATE), trim_blocks=True, lstrip_blocks=True)
+        remembered = lru_cache(_REMEMBERED_LAYOUTS)
+        # Not a method, whose cache would be a reference cycle, and keep the encoder after its tenant has gone.
+        self._layout = remembered(partial(_lay_out, template, remembered(encoder.encode)))
+
+    def encode_chat(
+        self,
+        messages: list[ChatMessage],
+        add_generation_prompt: bool,
+        add_special_tokens: bool,
+        now_s: float,
+        inputs: TemplateInputs = NO_INPUTS,
+    ) -> bytes:
+        if add_special_tokens and self._encoder.encode("", add_special_tokens=True):
+            raise TemplateError(
+                "the built-in one adds its own special tokens, so `add_special_tokens` must be false"
+            )
+        if inputs.continues_last:
+            raise TemplateError("the built-in one cannot `continue_final_message`")
+        roles = tuple(["system" if message.role == "developer" else message.role for message in messages])
+        contents = [_with_calls(message) if message.tool_calls else message.text for message in messages]
+        if inputs.tools:
+            roles, contents = ("system", *roles), [msgspec.json.encode(inputs.tools).decode(), *contents]
+        return self.encode(roles, contents, add_generation_prompt)
+
+    def encode(
+        self, roles: tuple[str, ...], contents: list[str], add_generation_prompt: bool = True
+    ) -> bytes:
+        """Packed ids."""
+        said = self._encoder.encode_untrusted(contents)
+        layout = self._layout(roles, add_generation_prompt)
+        return b"".join([said[part] if isinstance(part, int) else part for part in layout])
+
+
+def _lay_out(
+    template: Template, encode: Callable[[str], bytes], roles: tuple[str, ...], add_generation_prompt: bool
+) -> list[bytes | int]:
+    """The template's own ids, and between them the number of the message that goes there."""
+    messages = [{"role": role, "content": f"\0{number}\0"} for number, role in enumerate(roles)]
+    text = template.render(messages=messages, add_generation_prompt=add_generation_prompt)
+    return [int(p) if n % 2 else encode(p) for n, p in enumerate(_MARKER.split(text))]
+
+
+def _with_calls(message: ChatMessage) -> str:
+    return message.text + msgspec.json.encode([call.function for call in message.tool_calls or ()]).decode()

@@ -3,7 +3,7 @@
 A stream is a transport that others write to: there is no task, future or timer for a connection or a request.
 Everything that a client can make grow has a bound here, and one sweep enforces all the time limits.
 
-A request is routed as soon as its headers are in, which names the quota that pays for it (`quotas.py`). The body
+A request is routed as soon as its headers are in, which names the quota that pays for it (see `Quotas`). The body
 of one that is refused then is read and thrown away. A connection belongs to the quota of its latest request, and
 to the unauthenticated callers' before it has had one. While that quota is out of CPU time, the connection is
 neither served nor read beyond a request's headers.

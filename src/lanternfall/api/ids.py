@@ -1,4 +1,4 @@
-"""The two signed names that let any scheduler speak for a request that it has never seen.
+"""Signed request ids and event ids, with which any scheduler can resume a stream that it has never seen.
 
 A request id proves that this tenant's request was accepted, and says when it is due and on which page of the
 request log it is written. An event id says how much of the reply the client has, and outlines the plan, which only
@@ -7,17 +7,22 @@ decides the reply, so it is worthless with any other request. Neither needs the 
 event to the next is written and signed by `native.events.SseEncoder`.
 """
 
+import asyncio
 import os
 import re
 import struct
+import time
 from base64 import urlsafe_b64decode, urlsafe_b64encode
 from dataclasses import dataclass
 from hashlib import blake2s
 from hmac import compare_digest
+from statistics import median_low
 
 from lanternfall.api.errors import ApiError, invalid
 from lanternfall.api.request_log.records import Outline
 from lanternfall.native.events import unseal
+from lanternfall.protocol.messages import AskTime, TellTime
+from lanternfall.protocol.node import Node
 
 _REQUEST_ID_FIELDS = struct.Struct("<QIQI")  # Page, nonce, arrival, time allowed.
 _ARRIVAL_BITS = 48  # The rest of its word has the high bits of the time allowed.
@@ -59,7 +64,7 @@ class ResumeToken:
     position: int
     digest: int  # Of the tokens before `position`.
     left_ms: int  # Until the deadline, when the event was sent. It bounds what a slow clock can add.
-    end: int  # As in `token_rows.END`.
+    end: int  # As in a row's `END`.
     transcript: str = ""  # How much of a passthrough reply's text the client has: see `Transcript.mark`.
 
     def allowed_ms(self, now_ms: int) -> int:
@@ -151,3 +156,69 @@ class IdSigner:
 
 def _foreign_event_id() -> ApiError:
     return invalid("Last-Event-ID", "is not from a stream of this request and key", "invalid_event_id")
+
+
+ASK_EVERY_S = 5.0
+_LONGEST_TRIP_S = 1.0  # An answer that took longer says too little.
+_STEP_S = 0.01  # A change that shows that our own clock has been set.
+_REMEMBERED = 256  # Departed schedulers still count, so that losing some does not move the median.
+
+
+class FleetClock:
+    """The time that deadlines are written in: the median of the schedulers' wall clocks.
+
+    A deadline travels in a request's id, and is read by whichever scheduler resumes the stream or gives the
+    verdict. By its own clock, one that ran fast would fail a stream with time to spare, and one that ran slow
+    would end it late. They need only agree, so each asks the others, and all take the middle answer.
+    """
+
+    def __init__(self, node: Node) -> None:
+        self._node = node
+        self._epochs_s: dict[str, float] = {}  # What each other clock read when our monotonic one read 0.
+        self._choose()
+        node.handlers |= {AskTime: self._on_ask, TellTime: self._on_tell}
+
+    def now_s(self) -> float:
+        if abs(_own_epoch_s() - self._own_epoch_s) > _STEP_S:
+            self._choose()
+        return self._epoch_s + time.monotonic()
+
+    @property
+    def has_heard_most(self) -> bool:
+        others = len(self._others())
+        if not others:  # It may just not have read the membership yet.
+            return sum(region.schedulers for region in self._node.config.fleet.regions) <= 1
+        return 2 * len(self._epochs_s) > others
+
+    def ask(self) -> None:
+        self._node.io.broadcast(self._others(), AskTime(time.monotonic()))
+
+    async def keep_asking(self) -> None:
+        while True:
+            self.ask()
+            await asyncio.sleep(ASK_EVERY_S)
+
+    def _others(self) -> list[str]:
+        return [name for name in self._node.names_of("scheduler") if name != self._node.io.me.name]
+
+    def _on_ask(self, sender: str, ask: AskTime) -> None:
+        self._node.io.send(sender, TellTime(ask.asked_s, time.time()))
+
+    def _on_tell(self, sender: str, tell: TellTime) -> None:
+        trip_s, own_s = time.monotonic() - tell.asked_s, _own_epoch_s()
+        if not 0 <= trip_s <= _LONGEST_TRIP_S:
+            return
+        epoch_s = tell.wall_s - (tell.asked_s + trip_s / 2)
+        self._epochs_s.pop(sender, None)
+        self._epochs_s[sender] = own_s if abs(epoch_s - own_s) <= trip_s / 2 else epoch_s  # If it may agree.
+        if len(self._epochs_s) > _REMEMBERED:
+            del self._epochs_s[next(iter(self._epochs_s))]
+        self._choose()
+
+    def _choose(self) -> None:
+        self._own_epoch_s = _own_epoch_s()
+        self._epoch_s = median_low([self._own_epoch_s, *self._epochs_s.values()])
+
+
+def _own_epoch_s() -> float:
+    return time.time() - time.monotonic()

@@ -1,15 +1,18 @@
-"""What a request's body may say.
+"""The body of an OpenAI or vLLM request, and the sampling parameters that follow from it.
 
-Every option of OpenAI's and vLLM's requests is in one of three places here. `RequestOptions` has those that are
-honoured here, `_LABELS` those that ask for nothing, and `_UNSUPPORTED` the rest. Of those, `_PASSED_ON` go to a
-real engine, and the others are refused by name. A test holds this against vLLM's own schema.
+An option is honoured, passed on to a real engine, or refused by name. One that would change the reply is never
+silently ignored.
 
-A field that is in none of them means nothing to a simulated engine, and SDKs and routers add many, so there it
-is let through. A real engine may be newer than these lists, and may act on it, so there it is passed on.
+Sampling is fixed at admission. A request with no seed gets one that is derived from its id. The id is random and
+comes back with every resume, so any scheduler can have the same reply made again, and nothing has to be stored.
+
+Most replies need only their tokens, and schedulers write their text. One that asks for more, such as tool calls
+or logprobs, is a *passthrough*: the engine gets the client's fields as they came, and its deltas are passed back.
 """
 
 import re
 from collections.abc import Collection
+from hashlib import blake2s
 from typing import Annotated, Any, Literal, TypeVar
 
 import msgspec
@@ -17,6 +20,7 @@ from msgspec import Meta, Struct
 
 from lanternfall.api.errors import ApiError, invalid
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
+from lanternfall.protocol.request import Passthrough, Sampling
 
 T = TypeVar("T")
 
@@ -135,6 +139,16 @@ class StreamOptions(Struct, frozen=True):
 
 
 class RequestOptions(Struct):
+    """What a request's body may say.
+
+    Every option of OpenAI's and vLLM's requests is in one of three places here. `RequestOptions` has those that are
+    honoured here, `_LABELS` those that ask for nothing, and `_UNSUPPORTED` the rest. Of those, `_PASSED_ON` go to a
+    real engine, and the others are refused by name. A test holds this against vLLM's own schema.
+
+    A field that is in none of them means nothing to a simulated engine, and SDKs and routers add many, so there it
+    is let through. A real engine may be newer than these lists, and may act on it, so there it is passed on.
+    """
+
     model: str | None = None
     messages: Annotated[list[ChatMessage], Meta(min_length=1, max_length=MAX_MESSAGES)] | None = None
     prompt: Any = None
@@ -252,3 +266,54 @@ def convert(value: Any, kind: type[T], field: str = "") -> T:
         if missing := re.fullmatch(r"Object missing required field `(\w+)`", problem):
             raise invalid(f"{param}.{missing[1]}", "is required", "missing_parameter") from None
         raise invalid(param, f"is not valid: {(problem or path)[:200]}") from None
+
+
+_NO_SEED = -1  # vLLM takes this for none.
+_MAX_PASSTHROUGH_BYTES = 2**20  # They are kept while the reply runs, and go with every offer.
+_A_CALL = {"id": "earlier", "type": "function", "function": {"name": "earlier", "arguments": "{}"}}
+
+
+def passthrough_for(
+    options: RequestOptions, max_tokens: int, *, chat: bool, parses_reasoning: bool
+) -> Passthrough | None:
+    # Schedulers match stop strings from the first token on, and the engine only from `min_tokens`.
+    if not (options.needs_relay or (chat and parses_reasoning) or (options.min_tokens and options.stops)):
+        return None
+    if options.n > 1 and options.temperature == 0:
+        raise invalid("n", "must be 1 when `temperature` is 0")
+    fields = options.passed_on
+    if chat:
+        # The prompt goes as tokens. Of the messages, some parsers count the earlier calls, to number the next.
+        calls = [call for message in options.messages or () for call in message.tool_calls or ()]
+        history = (
+            [{"role": "assistant", "content": "", "tool_calls": [_A_CALL] * len(calls)}] if calls else []
+        )
+        fields = fields | {"messages": [*history, {"role": "assistant", "content": ""}]}
+    if len(packed := msgspec.json.encode(fields)) > _MAX_PASSTHROUGH_BYTES:
+        largest = max(fields, key=lambda name: len(msgspec.json.encode(fields[name])))
+        raise invalid(largest[:100], "is too large: the fields for the engine may have 1 MiB together")
+    return Passthrough(chat, packed, options.n, max_tokens, is_whole=not options.stream)
+
+
+def sampling_for(
+    options: RequestOptions, max_tokens: int, request_id: str, passthrough: Passthrough | None
+) -> Sampling:
+    if options.sim_output_tokens:
+        raise invalid("sim_output_tokens", "needs simulated engines", "unsupported_parameter")
+    if options.min_tokens > max_tokens:
+        raise invalid("min_tokens", f"must not be above the token limit, which is {max_tokens}")
+    seed = options.seed
+    if seed is None or seed == _NO_SEED:
+        seed = int.from_bytes(blake2s(request_id.encode(), digest_size=7).digest())
+    return Sampling(
+        seed=seed,
+        temperature=options.temperature,
+        top_p=options.top_p,
+        top_k=options.top_k,
+        min_p=options.min_p,
+        repetition_penalty=options.repetition_penalty,
+        presence_penalty=options.presence_penalty,
+        frequency_penalty=options.frequency_penalty,
+        min_tokens=options.min_tokens,
+        passthrough=passthrough,
+    )

@@ -1,45 +1,108 @@
-"""The `Door`: every open stream of one scheduler.
+"""All the open streams of one API server: where the scheduler core's tokens become writes to clients.
 
-`deliver` is the hottest loop in the system, so it is one native call for a whole table of tokens, and only
-unusual rows come back to their `ResponseStream`. Keep-alives and deadlines are a sweep over all streams, so that
-none needs a timer.
+This is the API server as the core sees it. It runs once for every delivery to every stream, so it keeps no task
+or timer for a stream, and it holds each tenant to a limit on how many are open.
 """
 
+import asyncio
 import logging
 import time
+from collections import defaultdict
 from dataclasses import replace
+from math import inf
 from random import random
 
 from lanternfall.api import errors
 from lanternfall.api.http import HttpConnection
 from lanternfall.api.ids import IdSigner
 from lanternfall.api.metrics import Metrics
-from lanternfall.api.output_stream_limits import StreamLimits
 from lanternfall.api.passthrough import PassthroughStream
 from lanternfall.api.preprocessor import ParsedRequest
 from lanternfall.api.request_log.records import Event, Record
 from lanternfall.api.request_log.writer import Writer
-from lanternfall.api.stream import ResponseStream
-from lanternfall.api.stream_shapes import spell
+from lanternfall.api.stream import ResponseStream, spell
+from lanternfall.api.tenants import Account
 from lanternfall.api.tokenizer import Tokenizer
 from lanternfall.api.tracing import Tracer
 from lanternfall.native.events import SseEncoder, write_rows
 from lanternfall.protocol.request import (
     ANY_OTHER,
+    AT_LENGTH,
     FAST_HEARTBEAT_S,
     FAST_QUIET_S,
     QUIET_S,
+    SLOT,
+    STOPPED,
+    Delta,
     Ending,
+    EngineFailure,
     PackedPrompt,
     Placement,
     Refusal,
     Request,
+    Rows,
     SchedulerInterface,
 )
-from lanternfall.protocol.request_generation import Delta, EngineFailure
-from lanternfall.protocol.request_token_rows import AT_LENGTH, SLOT, STOPPED, Rows
 
 log = logging.getLogger(__name__)
+
+
+class StreamLimits:
+    """Holds each tenant to its `max_streams`, and to its part of the memory that open streams' prompts take.
+
+    A new request beyond either is refused. A resume is owed an ending, so beyond `max_streams` it gets its `200`
+    and keep-alives, and waits for one of its tenant's streams to end. The scheduler core hears nothing of it
+    until then, so hanging up and resuming buys no more work than the limit allows.
+    """
+
+    def __init__(self, scheduler: SchedulerInterface) -> None:
+        self._scheduler = scheduler
+        # Resumes in order of arrival, each with the timer that ends it before its deadline.
+        self._waiting: defaultdict[Account, dict[ResponseStream, asyncio.TimerHandle]] = defaultdict(dict)
+
+    def open(self, parsed: ParsedRequest) -> None:
+        """Counts a stream until `close`, or raises its refusal."""
+        account, size_bytes = parsed.account, len(parsed.request.tokens)
+        if not parsed.resume_token:
+            account.check_streams()  # Again, since others may have opened while it was being tokenised.
+        if not account.quota.prompt_bytes.has_room(size_bytes):
+            raise replace(errors.CROWDED if parsed.resume_token else errors.OVER_QUOTA)
+        account.quota.prompt_bytes.add(size_bytes)
+        account.open_streams += 1
+
+    def submit(self, stream: ResponseStream) -> None:
+        account, request = stream.parsed.account, stream.parsed.request
+        limit = account.tenant.max_streams
+        if not limit or account.open_streams - len(self._waiting[account]) <= limit:
+            self._scheduler.submit(request)
+            return
+        left_s = request.give_up_s - time.monotonic()
+        timer = asyncio.get_running_loop().call_later(left_s, stream.fail, errors.DEADLINE)
+        self._waiting[account][stream] = timer
+        stream.accept()
+
+    def close(self, stream: ResponseStream) -> None:
+        account = stream.parsed.account
+        account.quota.prompt_bytes.add(-len(stream.parsed.request.tokens))
+        account.open_streams -= 1
+        if waiting := self._waiting.get(account):
+            if timer := waiting.pop(stream, None):
+                timer.cancel()
+            # Not at once: the caller may be in the middle of a delivery.
+            asyncio.get_running_loop().call_soon(self._start_next, account)
+
+    def review(self) -> None:
+        """After limits have changed."""
+        for account in list(self._waiting):
+            self._start_next(account)
+
+    def _start_next(self, account: Account) -> None:
+        waiting = self._waiting[account]
+        while waiting and account.open_streams - len(waiting) < (account.tenant.max_streams or inf):
+            stream = next(iter(waiting))
+            waiting.pop(stream).cancel()
+            self._scheduler.submit(stream.parsed.request)
+
 
 ROWS_AT_ONCE = 128  # Two milliseconds of writes. A first token may wait that long at each of its hops.
 SWEEP_S = 0.05
@@ -53,6 +116,13 @@ _REFUSAL_ERRORS = {Refusal.BUSY: errors.BUSY, Refusal.SHED: errors.SHED, Refusal
 
 
 class OutputProcessor:
+    """Every open stream of one scheduler.
+
+    `deliver` is the hottest loop in the system, so it is one native call for a whole table of tokens, and only
+    unusual rows come back to their `ResponseStream`. Keep-alives and deadlines are a sweep over all streams, so
+    that none needs a timer.
+    """
+
     def __init__(
         self,
         scheduler: SchedulerInterface,

@@ -14,23 +14,35 @@ import msgspec
 from jinja2 import TemplateError
 from msgspec import Meta
 
-from lanternfall.api.chat_template_conversation import template_inputs
-from lanternfall.api.chat_template_template import template_for
+from lanternfall.api.chat_template import template_for, template_inputs
 from lanternfall.api.errors import ApiError, invalid
 from lanternfall.api.http import HttpRequest
 from lanternfall.api.ids import IdSigner, RequestId, ResumeToken
-from lanternfall.api.openai import ChatMessage, RequestOptions, convert, read_options
-from lanternfall.api.openai_sampling import passthrough_for, sampling_for
-from lanternfall.api.request_log.archive_pages import Pages
-from lanternfall.api.tenants_keys import BAD_KEY, Account, cache_domains
+from lanternfall.api.openai import (
+    ChatMessage,
+    RequestOptions,
+    convert,
+    passthrough_for,
+    read_options,
+    sampling_for,
+)
+from lanternfall.api.request_log.archive import Pages
+from lanternfall.api.tenants import BAD_KEY, Account, cache_domains
 from lanternfall.api.tokenizer import Tokenizer
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS, MAX_TOKENIZED_TOKENS
 from lanternfall.config.fleet import Fleet
 from lanternfall.protocol.node import ClusterConfig
-from lanternfall.protocol.request import Request, Resume, deadline_margin_s
-from lanternfall.protocol.request_blocks import BLOCK_TOKENS, HASH_BYTES, TOKEN_BYTES, PrefixHasher
-from lanternfall.protocol.request_generation import RenderedPrompt
-from lanternfall.runtime.process_memory import return_free_memory
+from lanternfall.protocol.request import (
+    BLOCK_TOKENS,
+    HASH_BYTES,
+    TOKEN_BYTES,
+    PrefixHasher,
+    RenderedPrompt,
+    Request,
+    Resume,
+    deadline_margin_s,
+)
+from lanternfall.runtime.process import return_free_memory
 
 T = TypeVar("T")
 

@@ -1,4 +1,9 @@
-"""The API server of one scheduler: its routes, and its life from listening to drained."""
+"""The API server of one scheduler: its routes, and its life from listening to drained.
+
+Each request is authenticated and charged to a quota from its headers, before its body is kept. The `Preprocessor`
+then parses it, and the `OutputProcessor` submits it to the scheduler core and streams the reply. This module
+only wires those parts together, and answers the routes that need no engine.
+"""
 
 import asyncio
 import hmac
@@ -19,38 +24,82 @@ from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
 from lanternfall.api import errors
 from lanternfall.api.errors import ApiError
 from lanternfall.api.http import HttpConnection, HttpRequest, Listener, Routed
-from lanternfall.api.ids import IdSigner, read_unverified
-from lanternfall.api.ids_clock import FleetClock
+from lanternfall.api.ids import FleetClock, IdSigner, read_unverified
 from lanternfall.api.metrics import Metrics
 from lanternfall.api.output import SWEEP_S, OutputProcessor
 from lanternfall.api.preprocessor import ParsedRequest, Preprocessor
 from lanternfall.api.request_log.archive import Archive
 from lanternfall.api.request_log.reader import NOT_FOUND, Reader
 from lanternfall.api.request_log.records import LongHistory
-from lanternfall.api.request_log.writer import Writer
-from lanternfall.api.request_log.writer_coverage import WatermarkReader
-from lanternfall.api.server_heartbeats import EarlyHeartbeats, asks_for_heartbeats
+from lanternfall.api.request_log.writer import WatermarkReader, Writer
 from lanternfall.api.stats import StatsQuery, stats
-from lanternfall.api.stream_shapes import to_json
-from lanternfall.api.task_pool import TaskPool
-from lanternfall.api.task_pool_rendering import EngineRendering
-from lanternfall.api.tenants import Quotas
-from lanternfall.api.tenants_keys import BAD_KEY, UNAUTHENTICATED, Account, Keyring
+from lanternfall.api.stream import to_json
+from lanternfall.api.task_pool import EngineRendering, TaskPool
+from lanternfall.api.tenants import BAD_KEY, UNAUTHENTICATED, Account, Keyring, Quotas
 from lanternfall.api.tokenizer import load_tokenizer
-from lanternfall.api.tracing import Tracer
-from lanternfall.api.tracing_collector import collector_from
+from lanternfall.api.tracing import Tracer, collector_from
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
 from lanternfall.config.fleet import Fleet
-from lanternfall.protocol.request import ANY_OTHER
+from lanternfall.protocol.request import ANY_OTHER, QUIET_S
 from lanternfall.runtime import store
-from lanternfall.runtime.process_open_files import allow_many_files
-from lanternfall.runtime.tls_keys import key_for
-from lanternfall.runtime.tls_listening import listen
+from lanternfall.runtime.process import allow_many_files
+from lanternfall.runtime.tls import key_for, listen
 
 if TYPE_CHECKING:
     from lanternfall.scheduler.scheduler import Scheduler
 
+
 log = logging.getLogger(__name__)
+
+_PROCESSING = b"HTTP/1.1 102 Processing\r\n\r\n"
+_STALL_S = 0.25  # No client leaves sooner than this.
+_BACKLOG_S = 5.0  # After a stall, for the requests that queued up during it to be read.
+
+
+def asks_for_heartbeats(http: HttpRequest) -> bool:
+    return http.chunked and b"heartbeat" in http.headers.get(b"connection", b"")
+
+
+class EarlyHeartbeats:
+    """Signs of life for clients that are still waiting for a status line, and what to do on waking from a freeze.
+
+    A stream's keep-alives begin with its `200`, and admission can take seconds. Until then a client cannot tell a
+    patient scheduler from a frozen one. So a client may ask for `102 Processing` lines meanwhile. It asks with the
+    token `heartbeat` in its `HttpConnection` header, because that header stops at a proxy, and some proxies take a
+    `102` for the final answer.
+
+    The kernel goes on accepting requests for a frozen process. By the time it wakes, their clients have gone
+    elsewhere. To serve them would waste prefill, and a stale resume would take its stream away from the
+    scheduler that now has it.
+    """
+
+    def __init__(self, now_s: float) -> None:
+        self.swept_s = now_s
+        self._stalled_s = float("-inf")
+        # For each connection, how many responses it had begun, and when it last had a sign of life.
+        self._waiting: dict[HttpConnection, tuple[int, float]] = {}
+
+    def watch(self, connection: HttpConnection, http: HttpRequest) -> None:
+        if asks_for_heartbeats(http):
+            responses, _ = self._waiting.get(connection, (None, 0.0))
+            if responses != connection.responses:
+                self._waiting[connection] = connection.responses, http.arrived_s
+
+    def sweep(self, now_s: float) -> None:
+        if now_s - self.swept_s > _STALL_S:
+            self._stalled_s = now_s
+        self.swept_s = now_s
+        for connection, (responses, heard_s) in list(self._waiting.items()):
+            if connection.responses != responses or connection.closing:
+                del self._waiting[connection]
+            elif now_s - heard_s > QUIET_S and not connection.congested:
+                self._waiting[connection] = responses, now_s
+                connection.transport.write(_PROCESSING)
+
+    def is_abandoned(self, connection: HttpConnection, now_s: float) -> bool:
+        """Whether the client has already hung up. That costs a system call, so it is asked only after a stall."""
+        return now_s - self._stalled_s <= _BACKLOG_S and connection.has_hung_up()
+
 
 # For pods, peers, the write-ahead log, and the 1,024 unauthenticated callers that the peer port allows.
 _SPARE_DESCRIPTORS = 1536

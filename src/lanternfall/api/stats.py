@@ -8,8 +8,8 @@ from msgspec import Struct
 from lanternfall.api.metrics import Metrics
 from lanternfall.api.request_log.records import Status, summarize, unpack
 from lanternfall.api.request_log.writer import Writer
-from lanternfall.api.tenants_keys import Account, Keyring, TenantTotals
-from lanternfall.protocol.control_messages_links import LinkState
+from lanternfall.api.tenants import Account, Keyring, TenantTotals
+from lanternfall.protocol.control_messages import LinkState
 from lanternfall.protocol.request import ReportedTransport
 from lanternfall.scheduler.cluster_state import PodState
 

@@ -1,17 +1,18 @@
-"""One reply on one connection, from submission to its last byte.
+"""One reply on one connection: its stop strings, its JSON, and its server-sent events.
 
-Most tokens never pass through here: while its SSE encoder may write, `OutputProcessor.deliver` has that send
-them. All the rest (the first, an ending, stop strings, part of a character, a reply that is not streamed, a slow
-reader) goes by way of a backlog of bare ids, four bytes each. So a slow reader holds up no pod, and still gets
-its whole reply.
+Nothing that a client has been sent is ever taken back, and the text does not depend on how the tokens were
+batched. So a stream can be cut after any event, and resumed by a scheduler that has no memory of it.
 """
 
 import logging
 import time
 from array import array
+from bisect import bisect_left, bisect_right
+from itertools import accumulate
 from itertools import count as numbers
-from typing import Protocol
+from typing import Any, Protocol
 
+import msgspec
 from msgspec.structs import replace
 
 from lanternfall.api.errors import BUG, DEADLINE, HUNG_UP, ApiError
@@ -20,23 +21,140 @@ from lanternfall.api.ids import IdSigner, event_stem
 from lanternfall.api.preprocessor import ParsedRequest
 from lanternfall.api.request_log.records import Event, Outline, Record
 from lanternfall.api.request_log.writer import Writer
-from lanternfall.api.stream_shapes import (
-    DONE,
-    END_OF_COMMENT,
-    KEEP_ALIVE,
-    ResponseFormatter,
-    StopReason,
-    to_json,
-    usage,
-)
-from lanternfall.api.stream_stops import StopMatcher
-from lanternfall.api.tokenizer import Tokenizer
-from lanternfall.native.events import SseEncoder
-from lanternfall.protocol.request import Placement
-from lanternfall.protocol.request_blocks import TOKEN_BYTES
-from lanternfall.protocol.request_token_rows import FINISH_REASON_OF, GOES_ON, STOPPED
+from lanternfall.api.tokenizer import IncrementalDetokenizer, Tokenizer
+from lanternfall.native.events import HOLE, SseEncoder
+from lanternfall.protocol.request import FINISH_REASON_OF, GOES_ON, STOPPED, TOKEN_BYTES, Placement
 
 log = logging.getLogger(__name__)
+
+DONE = b"data: [DONE]\n\n"
+# No blank line follows: after any `id:`, openai-python would take that for an event and fail to parse it.
+KEEP_ALIVE = b": keep-alive\n"
+# vLLM's benchmark strips the line ends from each read, and so would take all that follows a comment for a part of
+# it. So where there are no ids, the next event is written together with this, which ends the comment.
+END_OF_COMMENT = b":\n\n"
+
+StopReason = str | int | None  # As in vLLM: the stop string or token, unless it was the tokenizer's own EOS.
+
+to_json = msgspec.json.encode
+
+
+def spell(detokenizer: IncrementalDetokenizer) -> list[bytes | None]:
+    """Each token's text as a piece of JSON, or `None` if it holds only part of a character."""
+    fragments = detokenizer.fragments
+    return [
+        None if token in fragments else to_json(text)[1:-1] for token, text in enumerate(detokenizer.texts)
+    ]
+
+
+def id_line(stem: bytes) -> bytes:
+    return stem and b"id: %b%b\n" % (stem, HOLE)
+
+
+def usage(prompt_tokens: int, cached_tokens: int | None, completion_tokens: int) -> dict[str, Any]:
+    return {
+        "prompt_tokens": prompt_tokens,
+        "completion_tokens": completion_tokens,
+        "total_tokens": prompt_tokens + completion_tokens,
+        "prompt_tokens_details": {"cached_tokens": cached_tokens},
+    }
+
+
+class ResponseFormatter:
+    """The JSON of OpenAI's replies.
+
+    A stream's events differ only in their id and their tokens, so the rest is rendered once, as a pattern with
+    holes, and each token's JSON is rendered once for the whole process.
+
+    How one reply is written. Text is passed already escaped, and ids already joined.
+    """
+
+    __slots__ = ("_chat", "_head", "_token_ids")
+
+    def __init__(self, parsed: ParsedRequest, model: str) -> None:
+        chat_kind = "chat.completion.chunk" if parsed.streamed else "chat.completion"
+        head = {
+            "id": parsed.parsed_id.id,
+            "object": chat_kind if parsed.chat else "text_completion",
+            "created": parsed.parsed_id.arrived_ms // 1000,
+            "model": parsed.request.adapter or model,
+        }
+        self._head, self._chat = to_json(head)[:-1], parsed.chat
+        # `%.0b` takes the ids, and omits them.
+        self._token_ids = b',"token_ids":[%b]' if parsed.with_token_ids else b"%.0b"
+
+    def event_pattern(self, stem: bytes, *, with_role: bool = False) -> bytes:
+        """For a `SseEncoder`. With no stem, events have no id."""
+        role = b'"role":"assistant",' * with_role
+        said = b'"delta":{%b"content":"%b"}' % (role, HOLE) if self._chat else b'"text":"%b"' % HOLE
+        pattern = b'%bdata: %b,"choices":[{"index":0,%b%b,"finish_reason":null}]}\n\n'
+        return pattern % (id_line(stem), self._head, said, self._token_ids % HOLE)
+
+    def finish_event(self, reason: str, stop_reason: StopReason = None) -> bytes:
+        said = b'"delta":{}' if self._chat else b'"text":""'
+        return b"data: %b,%b}\n\n" % (self._head, self._choices(said, b"", reason, stop_reason))
+
+    def usage_event(self, used: dict[str, Any]) -> bytes:
+        return b'data: %b,"choices":[],"usage":%b}\n\n' % (self._head, to_json(used))
+
+    def of(self, choices: list[dict[str, Any]]) -> bytes:
+        """For a passthrough reply, whose choices have whatever the engine put in them."""
+        return b'%b,"choices":%b}' % (self._head, to_json(choices))
+
+    def whole(
+        self, text: bytes, token_ids: bytes, reason: str, stop_reason: StopReason, used: dict[str, Any]
+    ) -> bytes:
+        said = (b'"message":{"role":"assistant","content":"%b"}' if self._chat else b'"text":"%b"') % text
+        return b'%b,%b,"usage":%b}' % (
+            self._head,
+            self._choices(said, token_ids, reason, stop_reason),
+            to_json(used),
+        )
+
+    def _choices(self, said: bytes, token_ids: bytes, reason: str, stop_reason: StopReason) -> bytes:
+        pattern = b'"choices":[{"index":0,%b%b,"logprobs":null,"finish_reason":"%b"%b}]'
+        stopped_by = b"" if stop_reason is None else b',"stop_reason":%b' % to_json(stop_reason)
+        return pattern % (said, self._token_ids % token_ids, reason.encode(), stopped_by)
+
+
+class StopMatcher:
+    """Stop strings.
+
+    A token is held back, whole, for as long as any of its text could be the start of a stop string. So nothing
+    delivered is ever taken back, and a resumed stream needs no memory of what the matcher had seen. The result
+    is the same however the tokens are batched.
+    """
+
+    def __init__(self, stops: list[str], detokenizer: IncrementalDetokenizer) -> None:
+        self._stops, self._detokenizer = stops, detokenizer
+        self._held: list[int] = []
+        self.matched: str | None = None
+        self.cut_characters = 0  # Once a stop has matched: how much of the released text is not to be shown.
+
+    def release(self, tokens: list[int], last: bool) -> list[int]:
+        """The tokens that can now be sent. After a match, they run to the one that completed it."""
+        held = self._held + tokens
+        pieces = self._detokenizer.pieces(held)
+        text, ends = "".join(pieces), list(accumulate(map(len, pieces)))
+        if found := {stop: at + len(stop) for stop in self._stops if (at := text.find(stop)) >= 0}:
+            # As in vLLM, the one that is completed first wins, and then the one that was listed first.
+            self.matched = stop = min(found, key=found.__getitem__)
+            final = bisect_left(ends, found[stop])
+            self.cut_characters = ends[final] - found[stop] + len(stop)
+            return held[: final + 1]
+        clear = bisect_right(ends, min(_opening(text, stop) for stop in self._stops))
+        clear = len(held) if last else self._detokenizer.whole(held[:clear])
+        self._held = held[clear:]
+        return held[:clear]
+
+
+def _opening(text: str, stop: str) -> int:
+    """Where the longest end of `text` that begins `stop` starts."""
+    at = text.find(stop[0], max(0, len(text) - len(stop)))
+    while at >= 0 and not stop.startswith(text[at:]):
+        at = text.find(stop[0], at + 1)
+    return len(text) if at < 0 else at
+
 
 _EVENT_TOKENS = 512  # More than a stop string can span, so its text is all in the last event.
 _connection_numbers = numbers(1)
@@ -57,6 +175,14 @@ class StreamOwner(Protocol):
 
 
 class ResponseStream:
+    """One reply on one connection, from submission to its last byte.
+
+    Most tokens never pass through here: while its SSE encoder may write, `OutputProcessor.deliver` has that send
+    them. All the rest (the first, an ending, stop strings, part of a character, a reply that is not streamed, a
+    slow reader) goes by way of a backlog of bare ids, four bytes each. So a slow reader holds up no pod, and
+    still gets its whole reply.
+    """
+
     def __init__(self, owner: StreamOwner, connection: HttpConnection, parsed: ParsedRequest) -> None:
         self.parsed, self.connection = parsed, connection
         self.slot: int | None = None

@@ -1,21 +1,235 @@
-"""The vocabulary of any `tokenizer.json`: how ids are spelled, and the encoders that turn text into them."""
+"""Text to token ids and back, for any `tokenizer.json`.
 
+An encoder is faster on words that it has seen, which would let one tenant time another's prompts, so each cache
+domain has its own. Detokenising is incremental, and gives the same text however a reply's tokens are batched, so
+a stream can be resumed at any event.
+"""
+
+import codecs
+import os
 import re
-from functools import cache, cached_property
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from functools import cache, cached_property, partial
 from importlib.util import find_spec
+from itertools import pairwise
 from pathlib import Path
+from threading import Lock
 from typing import Any
 
 import msgspec
 import numpy as np
 
-from lanternfall.api.tenants_keys import cache_domains
-from lanternfall.api.tokenizer_characters import IncrementalDetokenizer
-from lanternfall.api.tokenizer_encoders import Encoder, build_encoders
-from lanternfall.api.tokenizer_model_files import ModelFiles
-from lanternfall.config.fleet import Fleet
-from lanternfall.config.fleet_errors import InputError
+from lanternfall.api.tenants import cache_domains
+from lanternfall.config.fleet import Fleet, InputError
 from lanternfall.protocol.reference import Tokens
+from lanternfall.protocol.request import TOKEN_BYTES
+from lanternfall.runtime.process import return_free_memory
+
+# A scheduler is one core's worth of work. Thread pools only add spinning.
+_ONE_THREAD = {"RAYON_NUM_THREADS": "1", "FASTOKENS_BPE_THREADS": "1"}
+_BUILDERS = 4
+
+
+class Encoder(ABC):
+    """Text to token ids, by engines that share no memory of what they have read.
+
+    Both libraries remember the words that they have met, read those several times faster, and cannot be told not
+    to. Whoever shares an engine can therefore time what the others have sent, so each cache domain has its own.
+
+    fastokens is the faster, but each of its engines takes 100 MB, and a thread that takes turns with five of them
+    spends 3 ms on every turn. So only the first engine is of that kind, and the rest are Hugging Face's.
+
+    Ids stay packed as little-endian uint32 from here to the pod: a list of 6,000 Python ints costs as much as
+    the tokenising does.
+    """
+
+    engine: Any
+
+    def encode(self, text: str, *, add_special_tokens: bool = False) -> bytes:
+        """Packed ids. Control tokens spelled out in the text become control tokens.
+
+        `add_special_tokens` adds those that the tokenizer's file puts around any text, such as BOS.
+        """
+        return self._encode([text], False, add_special_tokens)[0]
+
+    def encode_untrusted(self, texts: list[str]) -> list[bytes]:
+        """Packed ids for each text alone. Nothing in them can become a control token."""
+        return self._encode(texts, True, False)
+
+    @abstractmethod
+    def _encode(self, texts: list[str], untrusted: bool, add_special_tokens: bool) -> list[bytes]: ...
+
+
+class Fastokens(Encoder):
+    def __init__(self, source: str) -> None:
+        import fastokens
+
+        self.engine = fastokens.Tokenizer.from_json_str(source)
+
+    def _encode(self, texts: list[str], untrusted: bool, add_special_tokens: bool) -> list[bytes]:
+        ids, offsets = self.engine.encode_batch_flat(texts, add_special_tokens, untrusted)
+        return [ids[a * TOKEN_BYTES : b * TOKEN_BYTES] for a, b in pairwise(memoryview(offsets).cast("Q"))]
+
+
+class HuggingFace(Encoder):
+    def __init__(self, parsed: Any) -> None:
+        self.engine = parsed.compile()  # Those from one parse share 45 MB of vocabulary, and add 10 each.
+
+    def _encode(self, texts: list[str], untrusted: bool, add_special_tokens: bool) -> list[bytes]:
+        encode = self.engine.encode
+        coded = (
+            encode(text, add_special_tokens=add_special_tokens, encode_special_tokens=untrusted)
+            for text in texts
+        )
+        return [np.from_dlpack(encoding.ids_dlpack).astype(np.uint32).tobytes() for encoding in coded]
+
+
+def build_encoders(source: str, numbers: range) -> list[Encoder]:
+    """From the text of a `tokenizer.json`. Raises `ValueError` if neither library takes it."""
+    for name, value in _ONE_THREAD.items():
+        os.environ.setdefault(name, value)
+    fast = partial(Fastokens, source)
+    # Hugging Face builds without the GIL. The pool's threads are gone before anything is forked.
+    with ThreadPoolExecutor(_BUILDERS) as builders:
+        small = _hugging_face_builder(source)
+        later = [builders.submit(_either, small, fast) for number in numbers if number]
+        encoders = [_either(fast, small)] if 0 in numbers else []
+        encoders += [built.result() for built in later]
+    for encoder in encoders:
+        encoder.encode("A first few words.")  # fastokens does 0.1 s of its own building at its first word.
+    return_free_memory()  # Each thread used 60 MB for building.
+    return encoders
+
+
+def _hugging_face_builder(source: str) -> Callable[[], Encoder]:
+    """Parses the file once, and only if asked to build."""
+    parse, lock = cache(_parse), Lock()
+
+    def build() -> Encoder:
+        with lock:
+            parsed = parse(source)
+        return HuggingFace(parsed)
+
+    return build
+
+
+def _parse(source: str) -> Any:
+    import tokenizers
+
+    tokenizers.set_max_threads(1)
+    return tokenizers.Tokenizer.from_str(source)
+
+
+def _either(preferred: Callable[[], Encoder], other: Callable[[], Encoder]) -> Encoder:
+    try:
+        return preferred()
+    except ValueError:
+        return other()
+
+
+_decoder = codecs.getincrementaldecoder("utf-8")
+
+
+class IncrementalDetokenizer:
+    """The text of a reply, when tokens need not hold whole characters.
+
+    A real model may spell one character with several tokens. Those are held back until the character is whole,
+    so every event is valid text by itself, and a resumed stream needs no memory of a half-read character. The
+    text is that of decoding the whole reply at once, however its tokens are batched. As in vLLM, text that ends in
+    U+FFFD counts as unfinished, and is left out if the reply ends there.
+    """
+
+    def __init__(self, texts: Sequence[str], fragments: Mapping[int, bytes]) -> None:
+        """`fragments` are the bytes of the tokens that are not valid UTF-8 alone."""
+        self.texts, self.fragments = texts, fragments
+
+    def are_plain(self, tokens: Sequence[int]) -> bool:
+        return self.fragments.keys().isdisjoint(tokens)
+
+    def text(self, tokens: Sequence[int]) -> str:
+        if self.are_plain(tokens):
+            return "".join(map(self.texts.__getitem__, tokens))
+        return b"".join(map(self._bytes_of, tokens)).decode(errors="replace")
+
+    def pieces(self, tokens: Sequence[int]) -> list[str]:
+        """For each token, the characters that it completes."""
+        if self.are_plain(tokens):
+            return [self.texts[token] for token in tokens]
+        decode = _decoder("replace").decode
+        return [decode(self._bytes_of(token)) for token in tokens]
+
+    def whole(self, tokens: Sequence[int]) -> int:
+        """How many of the first tokens can be sent without parting a character."""
+        if self.are_plain(tokens):
+            return len(tokens)
+        decoder, count, last = _decoder("replace"), 0, ""
+        for index, spelled in enumerate(map(self._bytes_of, tokens)):
+            last = decoder.decode(spelled)[-1:] or last
+            if last != "\ufffd" and not decoder.getstate()[0]:
+                count = index + 1
+        return count
+
+    def _bytes_of(self, token: int) -> bytes:
+        return self.fragments.get(token) or self.texts[token].encode()
+
+
+class ModelFiles:
+    """What a model's folder says about chat, beside its `tokenizer.json`."""
+
+    def __init__(self, tokenizer_path: Path) -> None:
+        self._folder = tokenizer_path.parent
+        self._config = self._read("special_tokens_map.json") | self._read("tokenizer_config.json")
+
+    @property
+    def special_tokens(self) -> dict[str, str]:
+        """`bos_token` and the like, which a template is given as variables."""
+        named = {name: token for name, token in self._config.items() if name.endswith("_token")}
+        if isinstance(extra := self._config.get("extra_special_tokens"), dict):
+            named |= extra
+        texts = {
+            name: token.get("content") if isinstance(token, dict) else token for name, token in named.items()
+        }
+        return {name: text for name, text in texts.items() if isinstance(text, str)}
+
+    @property
+    def eos_token_ids(self) -> list[int]:
+        config = self._read("generation_config.json") or self._read("config.json")
+        ids = config.get("eos_token_id")
+        return [each for each in (ids if isinstance(ids, list) else [ids]) if isinstance(each, int)]
+
+    @property
+    def template_source(self) -> str | None:
+        if (path := self._folder / "chat_template.jinja").exists():
+            return read_template(path)
+        source = self._config.get("chat_template")
+        if isinstance(source, list):
+            source = next((each.get("template") for each in source if each.get("name") == "default"), None)
+        return source if isinstance(source, str) else None
+
+    def check_that_it_suits(self, source: str) -> None:
+        """Jinja prints nothing for a variable that is missing, and a prompt without its BOS token looks fine."""
+        if not self._config and ("bos_token" in source or "eos_token" in source):
+            raise InputError(
+                f"the chat template names special tokens, so {self._folder} needs a tokenizer_config.json"
+            )
+
+    def _read(self, name: str) -> dict[str, Any]:
+        try:
+            return msgspec.json.decode((self._folder / name).read_bytes(), type=dict[str, Any])
+        except FileNotFoundError:
+            return {}
+        except (OSError, ValueError) as error:
+            raise InputError(f"{self._folder / name}: {error}") from None
+
+
+def read_template(path: Path) -> str:
+    try:
+        return path.read_text(encoding="utf-8")
+    except (OSError, UnicodeDecodeError) as error:
+        raise InputError(f"chat template {path}: {error}") from None
+
 
 _ALPHABET_PIECE = re.compile("[Ġ▁ ][a-z]{3,}")  # Vocabularies spell a space in one of these ways.
 
@@ -23,7 +237,10 @@ _LONE_BYTE = re.compile("<0x([0-9A-F]{2})>")
 
 
 class Tokenizer:
-    """Each part is built when first used, since most processes want only the alphabet."""
+    """The vocabulary of any `tokenizer.json`: how ids are spelled, and the encoders that turn text into them.
+
+    Each part is built when first used, since most processes want only the alphabet.
+    """
 
     def __init__(self, path: Path) -> None:
         self.path = path

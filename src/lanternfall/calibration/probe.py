@@ -1,22 +1,32 @@
-"""Times a running engine from outside, through `/v1/completions`. It should be one lane, and otherwise idle.
+"""Measures running vLLM servers from outside, and writes a fleet file for them.
 
-Prompts are random token ids, so that their length is exact and no cache has seen them. What a client sees
-includes HTTP and the network, which end up in the prefill's constant term.
+A router's predictions are only as good as its cost model, so the model comes from the engines that it will drive.
+They are asked for all that they can tell, and engines that could not stand in for one another are refused.
 """
 
 import asyncio
 import json
+import math
+import os
 import statistics
 import time
 from collections.abc import AsyncIterator, Callable
+from contextlib import aclosing, suppress
 from dataclasses import dataclass, field
+from http import HTTPStatus
+from pathlib import Path
 from random import Random
-from typing import Any
+from typing import Any, NamedTuple
 
 import aiohttp
+import msgspec
+from msgspec import Struct
 
-from lanternfall.calibration.fit_points import DecodePoint, Points, PrefillPoint
-from lanternfall.config.fleet_errors import InputError
+from lanternfall.api.tokenizer import load_tokenizer
+from lanternfall.calibration.fit import DecodePoint, Fit, Points, PrefillPoint, as_toml, describe, fit_phases
+from lanternfall.config.fleet import InputError, Objectives, endpoints_in
+from lanternfall.engine.vllm.client import KEY_VARIABLE, VllmClient
+from lanternfall.engine.vllm.errors import EngineError
 
 _TOKEN_IDS = range(100, 1000)  # Ordinary tokens, in any vocabulary.
 # New tokens, and the cached prefix before them, in 32nds of the longest context.
@@ -44,6 +54,12 @@ class _Stream:
 
 
 class ProbedEngine:
+    """Times a running engine from outside, through `/v1/completions`. It should be one lane, and otherwise idle.
+
+    Prompts are random token ids, so that their length is exact and no cache has seen them. What a client sees
+    includes HTTP and the network, which end up in the prefill's constant term.
+    """
+
     def __init__(
         self, session: aiohttp.ClientSession, url: str, model: str, temperature: float | None
     ) -> None:
@@ -189,3 +205,130 @@ def _tokens_in(chunk: dict[str, Any]) -> int:
     """An engine that does not list ids is taken to send one token a chunk."""
     choice = (chunk.get("choices") or [{}])[0]
     return len(choice.get("token_ids") or ()) or bool(choice.get("text"))
+
+
+# Less than `calibrate` times by default, since somebody is waiting for a first reply.
+_MAX_CONTEXT_TOKENS, _MAX_BATCH = 4096, 16
+_SPELLED_TOKENS = 200
+_FLEET = """# `lanternfall up --engine` writes this anew each time. To change it, copy it and use --fleet.
+name = "engines"
+model = {model}
+adapters = {adapters}
+tokenizer = {tokenizer}
+controllers = 0  # These engines are fixed.
+stores = 1  # More would all be on this machine's disk.
+
+[objectives]
+tpot_ms = {tpot_ms}
+ttft_base_ms = {ttft_base_ms}
+
+[[regions]]
+name = "local"
+cloud = "own"
+prefill_pods = 0
+decode_pods = {pods}
+engines = {engines}
+engines_hand_off = {hands_off}
+
+"""
+
+
+class _Engine(NamedTuple):
+    url: str
+    model: str
+    adapters: list[str]
+    tokenizer: Path
+    hands_off: bool
+
+
+class _Detokenized(Struct):
+    prompt: str
+
+
+async def fleet_file_for(urls: list[str], tokenizer: Path | None, tell: Callable[[str], None]) -> str:
+    """In TOML. The first engine is timed, and should be idle."""
+    urls, key = [_without_v1(url) for url in urls], os.environ.get(KEY_VARIABLE)
+    engines = [await _examine(url, tokenizer) for url in urls]
+    _check_alike(engines)
+    first, hands_off = engines[0], len(engines) > 1 and all(engine.hands_off for engine in engines)
+    tell(f"Timing {first.model} at {first.url}. That can take a minute.")
+    peer = urls[1] if hands_off else None
+    settings = await describe(urls[0], peer, key, _MAX_CONTEXT_TOKENS, None, None)
+    if not settings:
+        raise InputError(
+            f"--engine {first.url} does not report the size of its KV cache in /metrics, as vLLM does"
+        )
+    fits = fit_phases(
+        await measure(urls[0], key, first.model, _MAX_CONTEXT_TOKENS, _MAX_BATCH, lambda _: None)
+    )
+    values = {"model": first.model, "adapters": first.adapters, "tokenizer": str(first.tokenizer)}
+    facts = values | {"pods": len(urls), "engines": urls, "hands_off": hands_off} | _objectives_for(fits)
+    spelled = {name: msgspec.json.encode(value).decode() for name, value in facts.items()}
+    return _FLEET.format(**spelled) + as_toml("default", fits, settings) + "\n"
+
+
+def _without_v1(url: str) -> str:
+    """People know an engine by the address that they give to OpenAI's SDK."""
+    if not url.startswith(("http://", "https://")):
+        raise InputError(f"--engine must start with http:// or https://, not {url}")
+    endpoints_in(url)
+    base, mark, query = url.partition("?")
+    return base.rstrip("/").removesuffix("/v1") + mark + query
+
+
+async def _examine(url: str, tokenizer: Path | None) -> _Engine:
+    async with aclosing(VllmClient(url)) as client:
+        try:
+            await client.check()
+            # It is not resolved: in Hugging Face's cache it is a link, away from the files that belong with it.
+            tokenizer = (tokenizer or _find_tokenizer(client.model_source)).absolute()
+            await _check_spelling(client, tokenizer)
+            hands_off = await client.probe(ask_for_handoff=True)
+        except EngineError as error:
+            hint = f". Set ${KEY_VARIABLE} to its key" if error.status == HTTPStatus.UNAUTHORIZED else ""
+            raise InputError(f"--engine {url}: {error}{hint}") from None
+    return _Engine(client.url, client.model, client.adapters, tokenizer, hands_off)
+
+
+def _check_alike(engines: list[_Engine]) -> None:
+    first = engines[0]
+    if len({engine.url for engine in engines}) < len(engines):
+        raise InputError("--engine names one server twice")
+    for engine in engines[1:]:
+        ours, theirs = ([each.model, *sorted(each.adapters)] for each in (first, engine))
+        if ours != theirs:
+            served = f"{first.url} serves {', '.join(ours)}, and {engine.url} {', '.join(theirs)}"
+            raise InputError(f"a fleet has one base model and one set of adapters, but {served}")
+
+
+def _find_tokenizer(source: str) -> Path:
+    """`source` is what the engine was started with: a folder, or a name on Hugging Face."""
+    folders = [Path(source)]
+    home = Path(os.environ.get("HF_HOME") or Path.home() / ".cache/huggingface")
+    cached = Path(os.environ.get("HF_HUB_CACHE") or home / "hub") / f"models--{source.replace('/', '--')}"
+    with suppress(OSError):
+        folders.append(cached / "snapshots" / (cached / "refs/main").read_text().strip())
+    for folder in folders:
+        if (folder / "tokenizer.json").is_file():
+            return folder / "tokenizer.json"
+    raise InputError(
+        f"the engines run {source}, whose tokenizer.json is not on this machine. "
+        "Copy the .json files of that model here, and name it with --tokenizer"
+    )
+
+
+async def _check_spelling(engine: VllmClient, path: Path) -> None:
+    """Schedulers spell the replies, so with another model's tokenizer every one would be nonsense."""
+    tokenizer = load_tokenizer(str(path))
+    tokens = Random(0).choices(tokenizer.alphabet.tolist(), k=_SPELLED_TOKENS)
+    answer = await engine.post("/detokenize", {"tokens": tokens}, _Detokenized)
+    if answer.prompt.split() != tokenizer.decode(tokens).split():
+        raise InputError(f"{path} is not the tokenizer of {engine.url}. Name the right one with --tokenizer")
+
+
+def _objectives_for(fits: dict[str, Fit]) -> dict[str, int]:
+    """The defaults, unless this engine is too slow for them to leave room for a batch."""
+    usual, decode = Objectives(), fits["decode"].coefficients
+    step_ms = decode["decode_d_ms"] + _MAX_BATCH * (decode["decode_e_ms"] + 1000 * decode["decode_f_ms"])
+    tpot_ms = math.ceil(max(usual.tpot_ms, step_ms, 2 * decode["decode_d_ms"]))
+    return {"tpot_ms": tpot_ms, "ttft_base_ms": math.ceil(usual.ttft_base_ms + 3 * (tpot_ms - usual.tpot_ms))}

@@ -1,1 +1,1 @@
-"""Thin commands, a module each. `main` lists them."""
+"""The `lanternfall` command. `main` lists the subcommands, and each imports what it needs only when it runs."""

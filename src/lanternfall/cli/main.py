@@ -9,15 +9,8 @@ from typing import Annotated
 import typer
 
 from lanternfall.cli import operate, serve
-from lanternfall.cli import operate_chat as chat
-from lanternfall.cli import operate_drain as drain
-from lanternfall.cli import operate_explain as explain
-from lanternfall.cli import operate_reference as reference
-from lanternfall.cli import operate_status as status
-from lanternfall.cli import serve_deploy as deploy
-from lanternfall.cli import serve_node as node
 from lanternfall.config import plugins
-from lanternfall.config.fleet_errors import InputError
+from lanternfall.config.fleet import InputError
 
 app = typer.Typer(
     help="A scheduler for disaggregated LLM serving across regions.",
@@ -28,16 +21,16 @@ app = typer.Typer(
 
 # A command that is given by its name is the lab's.
 _COMMANDS: dict[str, list[Callable[..., None] | str]] = {
-    "Run a cluster": ["demo", serve.up, node.node, deploy.keys, deploy.store, deploy.publish],
+    "Run a cluster": ["demo", serve.up, serve.node, serve.keys, serve.store, serve.publish],
     "Operate one": [
-        status.status,
-        deploy.dashboard,
-        chat.chat,
-        explain.explain,
-        drain.drain,
+        operate.status,
+        serve.dashboard,
+        operate.chat,
+        operate.explain,
+        operate.drain,
         operate.calibrate,
     ],
-    "Measure and check": ["sim", "bench", "merge", "check", "campaign", reference.reference],
+    "Measure and check": ["sim", "bench", "merge", "check", "campaign", operate.reference],
     "Compare and study": ["compare", "peers", "frontier", "herding", "transports"],
 }
 

@@ -1,15 +1,157 @@
-"""`lanternfall calibrate`."""
+"""The commands that an operator runs against a cluster or an engine, and `reference`, which checks a reply."""
 
+import json
 import os
 import re
 import sys
+import time
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
+import msgspec
+import typer
 from typer import Argument, Option
 
-from lanternfall.cli.options import Json, print_json
-from lanternfall.config.fleet_errors import InputError
+from lanternfall.cli.options import (
+    DEFAULT_STATE,
+    ClusterSecret,
+    Fleet,
+    Json,
+    RunningState,
+    Store,
+    TlsDirectory,
+    failure,
+    find_cluster,
+    print_json,
+    watching,
+)
+from lanternfall.config.fleet import InputError
+from lanternfall.protocol.node import POD_ROLES
+
+if TYPE_CHECKING:
+    from lanternfall.dashboard.poller import Poller
+    from lanternfall.dashboard.server import ChatRequest
+    from lanternfall.dashboard.snapshot import ClusterSnapshot
+
+
+def status(
+    state: RunningState = DEFAULT_STATE,
+    seconds: Annotated[float, Option(min=0.1, max=600, help="Rates are measured over this long.")] = 2.0,
+    store: Store = None,
+    secret_file: ClusterSecret = None,
+    tls: TlsDirectory = None,
+    as_json: Json = False,
+) -> None:
+    """Show a running cluster: traffic, pools, links and the controller."""
+    import asyncio
+
+    from lanternfall.dashboard.text import print_status
+
+    async def look_twice(poller: "Poller") -> "ClusterSnapshot":
+        await poller.snapshot()
+        await asyncio.sleep(seconds)
+        return await poller.snapshot()
+
+    snapshot = watching(find_cluster(state, store, secret_file, tls), look_twice)
+    (print_json if as_json else print_status)(snapshot)
+    if not any(region.schedulers for region in snapshot.regions):
+        raise failure("no scheduler answers")
+
+
+def explain(
+    request_id: Annotated[str, Argument(help="A response's X-Request-Id.")],
+    state: RunningState = DEFAULT_STATE,
+    store: Store = None,
+    secret_file: ClusterSecret = None,
+    tls: TlsDirectory = None,
+    as_json: Json = False,
+) -> None:
+    """Show what happened to a request, the plan that won, and those that lost."""
+    from lanternfall.dashboard.text import print_story
+
+    story = watching(find_cluster(state, store, secret_file, tls), lambda poller: poller.look_up(request_id))
+    (print_json if as_json else print_story)(story)
+
+
+def drain(
+    name: Annotated[str, Argument(metavar="NODE", help="A pod, scheduler, gate or controller.")],
+    within: Annotated[float, Option(min=0, max=3600, help="The seconds that a pod is given.")] = 30.0,
+    force: Annotated[bool, Option("--force", help="Even the last decode pod or scheduler.")] = False,
+    state: RunningState = DEFAULT_STATE,
+    store: Store = None,
+    secret_file: ClusterSecret = None,
+    tls: TlsDirectory = None,
+    as_json: Json = False,
+) -> None:
+    """Take a node out without losing a stream, and wait. Under `serve`, any node but a pod then restarts."""
+    from lanternfall.dashboard.poller import check_drain, drain_node
+
+    async def run(poller: "Poller") -> dict[str, object]:
+        node, started_s = await check_drain(poller, name, force), time.monotonic()
+        is_pod = node.role in POD_ROLES
+        print(f"Draining {name}" + (f", for {within:g} s." if is_pod else "."), file=sys.stderr)
+        outcome = await drain_node(poller, node, within)
+        took_s = round(time.monotonic() - started_s, 1)
+        return {"node": name, "role": node.role, "outcome": outcome, "took_s": took_s}
+
+    done = watching(find_cluster(state, store, secret_file, tls), run)
+    if as_json:
+        print_json(done)
+    else:
+        print(f"{name} drained and {done['outcome']} in {done['took_s']} s.")
+
+
+def chat(
+    message: Annotated[str | None, Argument(help="Without one, a conversation: a message a line.")] = None,
+    region: Annotated[str | None, Option(help="Start at this region's schedulers.")] = None,
+    max_tokens: Annotated[int, Option(min=1, max=128_000)] = 256,
+    ignore_eos: Annotated[bool, Option("--ignore-eos", help="Never stop before the limit.")] = False,
+    state: RunningState = DEFAULT_STATE,
+    store: Store = None,
+    secret_file: ClusterSecret = None,
+    tls: TlsDirectory = None,
+    as_json: Json = False,
+) -> None:
+    """Talk to a running cluster. A reply carries on if its pod or its scheduler dies."""
+    from functools import partial
+
+    from lanternfall.dashboard.server import ChatRequest, Said
+
+    def prompted() -> str | None:
+        print("> " if sys.stdin.isatty() else "", end="", file=sys.stderr, flush=True)
+        return sys.stdin.readline() or None
+
+    where = find_cluster(state, store, secret_file, tls)
+    said: list[Said] = []
+    for line in iter(prompted, None) if message is None else [message]:
+        if line.strip():
+            said.append(Said("user", line.removesuffix("\n")))
+            reply = partial(_print_reply, ChatRequest(said, region, max_tokens, ignore_eos), as_json)
+            said.append(Said("assistant", watching(where, reply)))
+
+
+async def _print_reply(ask: "ChatRequest", as_json: bool, poller: "Poller") -> str:
+    from lanternfall.dashboard.server import Began, Ended, Failed, Text, converse
+
+    request_id = text = ""
+    async for part in converse(poller, ask):
+        match part:
+            case Began():
+                request_id = part.id
+            case Text():
+                text += part.text
+                print("" if as_json else part.text, end="", flush=True)
+            case Ended() if as_json:
+                facts = {"id": request_id, "text": text, "tokens": part.tokens}
+                waits = {"first_token_s": part.first_token_s, "longest_gap_s": part.longest_gap_s}
+                print(msgspec.json.encode(facts | waits).decode(), flush=True)
+            case Ended():
+                print(flush=True)
+                first = f"the first after {1000 * part.first_token_s:.0f} ms"
+                print(f"[{part.tokens} tokens, {first}: lanternfall explain {request_id}]", file=sys.stderr)
+            case Failed():
+                raise failure(part.error)
+    return text
 
 
 def calibrate(
@@ -39,9 +181,14 @@ def calibrate(
     """Fit a pod profile to timings, and print it for a fleet file, with its held-out error."""
     import asyncio
 
-    from lanternfall.calibration.fit import as_toml, cautions, fit_phases
-    from lanternfall.calibration.fit_hardware import ProfileSetting, describe
-    from lanternfall.calibration.fit_points import read_points
+    from lanternfall.calibration.fit import (
+        ProfileSetting,
+        as_toml,
+        cautions,
+        describe,
+        fit_phases,
+        read_points,
+    )
     from lanternfall.calibration.probe import measure
 
     if bool(files) == bool(engine):
@@ -78,3 +225,40 @@ def calibrate(
         print_json({"profile": profile, **fits, "cautions": cautions(fits)})
     else:
         print(as_toml(name, fits, settings))
+
+
+def reference(
+    alphabet: Annotated[
+        bool, typer.Option("--alphabet", help="Print the ids that replies are made of.")
+    ] = False,
+    prompt: Annotated[str | None, typer.Option(help="Print the reply to this text.")] = None,
+    chat: Annotated[bool, typer.Option("--chat", help="Take the prompt as a user's chat message.")] = False,
+    max_tokens: Annotated[int, typer.Option(min=1, max=128_000)] = 16,
+    ignore_eos: Annotated[bool, typer.Option("--ignore-eos", help="Never stop before the limit.")] = False,
+    fleet: Fleet = "laptop",
+) -> None:
+    """Print, as JSON, what one machine with no faults would reply."""
+    import numpy as np
+
+    from lanternfall.api.chat_template import template_for
+    from lanternfall.api.openai import ChatMessage
+    from lanternfall.api.tokenizer import load_tokenizer
+    from lanternfall.config.loader import load_fleet
+    from lanternfall.protocol.reference import reply
+
+    if alphabet == bool(prompt):
+        raise InputError("give either --alphabet or a --prompt")
+    chosen = load_fleet(fleet)
+    tokenizer = load_tokenizer(chosen.tokenizer)
+    if not prompt:
+        print(json.dumps(tokenizer.alphabet.tolist()))
+        return
+    if chat:
+        template = template_for(chosen, tokenizer.encoder)
+        packed = template.encode_chat([ChatMessage("user", prompt)], True, False, time.time())
+    else:
+        packed = tokenizer.encoder.encode(prompt, add_special_tokens=True)
+    ids = np.frombuffer(packed, np.uint32)
+    tokens, finish_reason = reply(ids, tokenizer.alphabet, max_tokens, ignore_eos=ignore_eos)
+    answer = {"text": tokenizer.decode(tokens), "token_ids": tokens, "finish_reason": finish_reason}
+    print(json.dumps(answer | {"prompt_token_ids": ids.tolist()}))

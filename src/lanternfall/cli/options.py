@@ -1,5 +1,6 @@
-"""What the commands for a running cluster share: finding it, asking it, and printing the answer."""
+"""The options that several commands share, and how a command finds a running cluster and prints its answer."""
 
+import re
 import sys
 from collections.abc import Awaitable, Callable
 from pathlib import Path
@@ -8,11 +9,40 @@ from typing import TYPE_CHECKING, Annotated, TypeVar
 import msgspec
 from typer import Exit, Option
 
-from lanternfall.cli.options_node_options import store_addresses
-from lanternfall.config.fleet_errors import InputError
+from lanternfall.config.fleet import InputError
 
 if TYPE_CHECKING:
     from lanternfall.dashboard.poller import Poller, Where
+
+
+Fleet = Annotated[str, Option(help="A fleet file, or a built-in fleet (docs/fleet-file.md).")]
+Shed = Annotated[
+    float | None,
+    Option(help="The largest share of requests that may be shed. By default the fleet file's, or 1."),
+]
+State = Annotated[Path, Option(metavar="DIR", help="Where disks, logs and cluster.json go.")]
+Sizer = Annotated[str, Option(help="How pools are sized, with any settings: dpp,v=2.")]
+Stores = Annotated[
+    str,
+    Option(
+        metavar="HOST:PORT,...",
+        envvar="LANTERNFALL_STORE",
+        help="Your store nodes, nearest first, or `stores` from cluster.json.",
+    ),
+]
+TlsDirectory = Annotated[
+    Path | None,
+    Option(metavar="DIR", help="Use TLS on every hop, with DIR's ca.pem, cert.pem and key.pem."),
+]
+
+DEFAULT_STATE = Path(".lanternfall")
+
+
+def store_addresses(option: str) -> list[str]:
+    if not all(re.fullmatch(r"[\w.-]+:\d{1,5}", address) for address in option.split(",")):
+        raise InputError(f"--store must be HOST:PORT, or several with commas between, not {option}")
+    return option.split(",")
+
 
 T = TypeVar("T")
 
@@ -39,7 +69,7 @@ def print_json(value: object) -> None:
 
 def find_cluster(state: Path, store: str | None, secret_file: Path | None, tls: Path | None) -> "Where":
     """Its store, if one is named, and otherwise its `cluster.json`."""
-    from lanternfall.cluster.layout_setup import read_secret
+    from lanternfall.cluster.layout import read_secret
     from lanternfall.cluster.manifest import StoreAccess
     from lanternfall.runtime.tls import Tls
 

@@ -1,18 +1,42 @@
-"""`lanternfall up`."""
+"""The commands that run a cluster.
+
+`up` starts and supervises a whole fleet. Where something else starts the nodes, as Kubernetes does, `keys`,
+`store`, `publish`, `node` and `dashboard` each do one part of that.
+"""
 
 import re
+import socket
 import sys
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
-from typer import Option
+from typer import Argument, Option
 
-from lanternfall.cli.options_node_options import DEFAULT_STATE, Shed, Sizer, State, TlsDirectory
-from lanternfall.config.fleet_errors import InputError
+from lanternfall.cli.options import (
+    DEFAULT_STATE,
+    ClusterSecret,
+    RunningState,
+    Shed,
+    Sizer,
+    State,
+    Store,
+    Stores,
+    TlsDirectory,
+    failure,
+    find_cluster,
+    store_addresses,
+)
+from lanternfall.config.fleet import InputError
 
 if TYPE_CHECKING:
-    from lanternfall.cluster.manifest_roster import ClusterManifest
+    from collections.abc import Callable
+
+    from lanternfall.cluster.manifest import ClusterManifest
     from lanternfall.config.fleet import Fleet
+    from lanternfall.controller.reconciler import Provider
+    from lanternfall.protocol.node import Node, Role
+
 
 _DEFAULT_BASE_PORT = 10_000
 
@@ -49,8 +73,8 @@ def up(
     from msgspec.structs import replace
 
     from lanternfall.cluster import launch
-    from lanternfall.cluster.launch_certificates import tls_from
-    from lanternfall.cluster.layout_setup import make_state_directory, read_secret
+    from lanternfall.cluster.launch import tls_from
+    from lanternfall.cluster.layout import make_state_directory, read_secret
     from lanternfall.config.loader import load_fleet, with_shed
     from lanternfall.dashboard.server import run_dashboard
     from lanternfall.runtime.cores import chosen_cores
@@ -112,7 +136,7 @@ def _write_fleet_file(urls: list[str], tokenizer: Path | None, state: Path) -> P
     import asyncio
     from functools import partial
 
-    from lanternfall.calibration.probe_discovery import fleet_file_for
+    from lanternfall.calibration.probe import fleet_file_for
 
     path = state / "engines.toml"
     path.write_text(
@@ -131,3 +155,192 @@ def _with_schedulers(fleet: "Fleet", option: str) -> "Fleet":
         raise InputError(f"--schedulers must be one number under 100, or one for each region, not {option}")
     regions = (replace(region, schedulers=int(n)) for region, n in zip(fleet.regions, counts, strict=True))
     return checked(replace(fleet, regions=tuple(regions)), f"--schedulers {option}")
+
+
+def node(
+    role: Annotated[str, Argument(help="scheduler, prefill, decode, link or controller.")],
+    store: Stores,
+    region: Annotated[str, Option(help="Where this node stands.")],
+    secret_file: Annotated[
+        Path, Option(metavar="FILE", envvar="LANTERNFALL_SECRET_FILE", help="The cluster's.")
+    ] = DEFAULT_STATE / "secret",
+    name: Annotated[str | None, Option(help="By default REGION-ROLE-HOSTNAME.")] = None,
+    host: Annotated[str, Option(help="How other nodes reach this machine.")] = "127.0.0.1",
+    port: Annotated[int, Option(min=0, max=65535, help="For other nodes. 0 is any.")] = 0,
+    http_port: Annotated[int, Option(min=0, max=65535, help="For HTTP. 0 is any.")] = 0,
+    state: State = DEFAULT_STATE,
+    sizer: Sizer = "dpp",
+    tls: TlsDirectory = None,
+    kubernetes: Annotated[
+        Path | None, Option(metavar="FILE", help="For a controller: where each region's pods are rented.")
+    ] = None,
+    commands: Annotated[
+        Path | None, Option(metavar="FILE", help="For a controller: the commands that start and stop a pod.")
+    ] = None,
+    rented: Annotated[
+        bool, Option("--rented", help="For a pod that such a controller made, within its quota.")
+    ] = False,
+    log_to_stdout: Annotated[bool, Option("--log-to-stdout", help="As well as to its file.")] = False,
+    engine: Annotated[str | None, Option(metavar="URL", help="The vLLM server that a pod wraps.")] = None,
+) -> None:
+    """Add one node to a running cluster, until interrupted."""
+    from lanternfall.cluster import launch
+    from lanternfall.cluster.layout import make_state_directory, read_secret
+    from lanternfall.controller.reconciler import EmulatedProvider
+    from lanternfall.providers.commands import CommandProvider, read_commands
+    from lanternfall.runtime.cores import Cores, controller_for
+    from lanternfall.runtime.tls import Tls
+
+    roles: dict[str, Role] = {each: each for each in launch.ROLES_STARTED_ALONE}
+    if role not in roles:
+        raise InputError(
+            f"ROLE must be one of {', '.join(roles)}; `up --machines` places stores and the world"
+        )
+    if (kubernetes or commands) and (role != "controller" or (kubernetes and commands)):
+        raise InputError("--kubernetes and --commands are for a controller, which takes one of them")
+    provider: Callable[[Node], Provider] = EmulatedProvider
+    if kubernetes:
+        from lanternfall.providers.kubernetes import KubernetesProvider, read_places
+
+        provider = partial(KubernetesProvider, read_places(kubernetes))
+    elif commands:
+        env = {"LANTERNFALL_STORE": store, "LANTERNFALL_SECRET_FILE": str(secret_file.resolve())}
+        folder, certificates = commands.resolve().parent, Tls(tls) if tls else None
+        provider = partial(CommandProvider, read_commands(commands), folder, env, certificates)
+
+    def announce(url: str) -> None:
+        if not log_to_stdout:
+            print(f"{name} is at {url}. Ctrl-C stops.", flush=True)
+
+    name = name or f"{region}-{role}-{socket.gethostname().partition('.')[0].lower()}"
+    if not re.fullmatch(r"\w[\w-]{0,99}", name):
+        raise InputError(f"--name may have letters, digits and hyphens, not {name}")
+    launch.node(
+        roles[role],
+        name,
+        region,
+        Cores(controller=controller_for(sizer, provider=provider)),
+        make_state_directory(state),
+        stores=store_addresses(store),
+        secret=read_secret(secret_file),
+        host=host,
+        port=port,
+        http_port=http_port,
+        tls=Tls(tls) if tls else None,
+        engine=engine,
+        starts_engines=bool(commands),
+        rented=rented,
+        log_to_stdout=log_to_stdout,
+        on_starting=announce,
+    )
+
+
+SecretFile = Annotated[
+    Path, Option(metavar="FILE", envvar="LANTERNFALL_SECRET_FILE", help="The cluster's secret.")
+]
+
+
+def keys(secret_file: SecretFile) -> None:
+    """Print the credentials that follow from a secret, as NAME=VALUE lines."""
+    from lanternfall.cluster.layout import read_secret
+    from lanternfall.runtime.tls import key_for
+
+    secret = read_secret(secret_file)
+    print(f"API_KEY={key_for('api', secret)}")
+    print(f"OPERATOR_KEY={key_for('operator', secret)}")
+    print(f"STORE_CLIENT_PASSWORD={key_for('store-client', secret)}")
+
+
+def store(
+    store: Annotated[
+        str,
+        Option(metavar="HOST:PORT,...", help="Every store node, this one first. All must spell them alike."),
+    ],
+    name: Annotated[str, Option(help="This node's own, for good: its successor on a new disk takes it too.")],
+    secret_file: SecretFile,
+    state: Annotated[Path, Option(metavar="DIR", help="Its disk.")],
+    monitor_port: Annotated[
+        int | None,
+        Option(min=1, max=65535, help="For NATS's monitor and its /healthz, which ask for no key."),
+    ] = None,
+    tls: TlsDirectory = None,
+) -> None:
+    """Run one node of the store. Store nodes talk to each other 2,000 ports above their clients' port."""
+    from lanternfall.cluster.layout import make_state_directory, read_secret
+    from lanternfall.cluster.store.rejoin import run_alone
+    from lanternfall.runtime.tls import Tls
+
+    secret, disk = read_secret(secret_file), make_state_directory(state)
+    run_alone(name, store_addresses(store), disk, secret, Tls(tls) if tls else None, monitor_port)
+
+
+def publish(
+    fleet: Annotated[str, Option(metavar="NAME|FILE", help="A built-in fleet, or a fleet file.")],
+    state: RunningState = DEFAULT_STATE,
+    store: Store = None,
+    secret_file: ClusterSecret = None,
+    tls: TlsDirectory = None,
+    scale: Annotated[float, Option(help="As `up` was given it.")] = 1.0,
+    check: Annotated[bool, Option("--check", help="Only say what would happen.")] = False,
+    force: Annotated[
+        bool, Option("--force", help="The nodes that the store lists have all stopped.")
+    ] = False,
+) -> None:
+    """Write a fleet to the store. Running nodes take up its tenants, keys, limits and objectives at once."""
+    from lanternfall.cluster import config_sync
+    from lanternfall.cluster.layout import read_secret
+    from lanternfall.cluster.manifest import StoreAccess, read_users_manifest
+    from lanternfall.config.loader import load_fleet
+    from lanternfall.dashboard.text import in_runs
+
+    chosen, access = load_fleet(fleet, scale), find_cluster(state, store, secret_file, tls)
+    if isinstance(access, Path):
+        manifest = read_users_manifest(access)
+        access = StoreAccess(
+            manifest.stores, read_secret(secret_file or access.with_name("secret")), manifest.tls
+        )
+    done = config_sync.publish(chosen, access, force=force, check=check)
+    changes = f", which changes {', '.join(done.changed_keys)}" if done.changed_keys else ""
+    print(f"{'Would publish' if check else 'Published'} {chosen.name}{changes}.")
+    if done.members and not check:
+        count = len(done.members) + len(done.out_of_touch)
+        confirmed = len(done.members) - len(done.unconfirmed) - len(done.refusals)
+        print(f"Its tenants and objectives are in force on {confirmed} of {count} nodes.")
+    if done.unconfirmed:
+        print(
+            f"Not confirmed by {in_runs(sorted(done.unconfirmed))}. Each takes them up once it reaches the store."
+        )
+    if done.out_of_touch:
+        print(
+            f"The store does not hear from {in_runs(done.out_of_touch)}. "
+            "If one is running, it takes the old keys until it reaches the store."
+        )
+    if done.needs_restart:
+        print(f"The rest needs a restart of {in_runs(done.needs_restart)}.")
+    if done.refusals:
+        why = next(iter(done.refusals.values()))
+        raise failure(f"{in_runs(sorted(done.refusals))} kept the old settings: {why}")
+
+
+def dashboard(
+    store: Stores,
+    secret_file: SecretFile,
+    host: Annotated[str, Option(help="The name or address that browsers use.")] = "127.0.0.1",
+    port: Annotated[int, Option(min=0, max=65535, help="0 is any.")] = 0,
+    state: Annotated[Path, Option(metavar="DIR", help="Where its log goes.")] = DEFAULT_STATE,
+    tls: TlsDirectory = None,
+) -> None:
+    """Serve the dashboard of a cluster that `up` does not run, until interrupted."""
+    import sys
+
+    from lanternfall.cluster.layout import make_state_directory, read_secret
+    from lanternfall.cluster.manifest import StoreAccess
+    from lanternfall.dashboard.server import run_alone
+    from lanternfall.runtime.tls import Tls
+
+    def announce(link: str) -> None:
+        """The key stays out of log files."""
+        print(f"The dashboard is at {link if sys.stdout.isatty() else link.partition('#')[0]}", flush=True)
+
+    access = StoreAccess(store_addresses(store), read_secret(secret_file), Tls(tls) if tls else None)
+    run_alone(access, host, port, make_state_directory(state), announce)

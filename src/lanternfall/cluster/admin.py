@@ -25,10 +25,9 @@ from aiohttp.typedefs import Handler
 from prometheus_client import CONTENT_TYPE_LATEST, REGISTRY, CollectorRegistry, generate_latest
 
 from lanternfall.api.tenants import PROBES_CPU_SHARE, CpuBudget
-from lanternfall.cluster.layout_setup import Setup
-from lanternfall.config.fleet_errors import InputError
-from lanternfall.runtime.tls import Tls
-from lanternfall.runtime.tls_listening import listen
+from lanternfall.cluster.layout import Setup
+from lanternfall.config.fleet import InputError
+from lanternfall.runtime.tls import Tls, listen
 
 _IDLE_S = 30.0
 _CALL_S = 2.0

@@ -1,44 +1,118 @@
-"""Writes a fleet file to the store, if the cluster that is running can take it, and sees who has taken it up.
+"""Changes tenants and SLOs on a running cluster: `publish` writes them to the store, and every node follows it.
 
-There are two writes. The bootstrap config has the whole fleet, for nodes that start later. The live settings are
-small, and every running node follows them. Both carry one serial number, and a node keeps the highest that it
-has seen. So a publication that is cut short, or races another, leaves no node on older settings than it had.
+A revoked key must stay revoked, so settings carry a serial number and no node ever goes back to older ones, even
+through a restart while the store is away.
 """
 
 import asyncio
+import logging
 import time
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import aclosing, suppress
 from dataclasses import dataclass, field
+from random import random
 
 import msgspec
 
 from lanternfall.api.tokenizer import load_tokenizer
 from lanternfall.cluster.admin import AdminClient, Unreachable
-from lanternfall.cluster.config_sync_settings import SETTINGS_KEY
-from lanternfall.cluster.layout import Layout
-from lanternfall.cluster.manifest import StoreAccess
-from lanternfall.cluster.manifest_invitation import BOOTSTRAP_KEY, BootstrapConfig, decode_bootstrap, insist
-from lanternfall.config.fleet import Fleet
-from lanternfall.config.fleet_errors import InputError
-from lanternfall.config.loader_settings import (
+from lanternfall.cluster.layout import Layout, Setup
+from lanternfall.cluster.manifest import BOOTSTRAP_KEY, BootstrapConfig, StoreAccess, decode_bootstrap, insist
+from lanternfall.config.fleet import Fleet, InputError
+from lanternfall.config.loader import (
     LIVE_KEYS,
     Settings,
     SettingsStatus,
     changed_keys,
     incompatibilities,
+    problems,
     startup_digest,
 )
-from lanternfall.protocol.node import Member, starting_nodes
+from lanternfall.protocol.node import Member, Node, starting_nodes
 from lanternfall.runtime.membership import MemberRecord, read_members
 from lanternfall.runtime.node import MEMBERS_TABLE
-from lanternfall.runtime.store import Table
+from lanternfall.runtime.process import read_if_present, rest, write_if_room
+from lanternfall.runtime.store import StoreAway, Table
+
+log = logging.getLogger(__name__)
+
+SETTINGS_KEY = "settings"
+_POLL_S = 1.5
+
+# It may raise `InputError`, but only before it has changed anything.
+Reconfigure = Callable[[Fleet], Awaitable[None]]
+
+
+class SettingsFollower:
+    """Keeps one node's tenants and objectives as they were last published.
+
+    The node asks any store replica whether there is anything newer, which costs the store almost nothing. It checks
+    what it finds against its own fleet, and keeps the old settings if they do not fit. A copy goes to its disk,
+    so a key that was revoked stays revoked through a restart while the store is away.
+    """
+
+    def __init__(self, setup: Setup, core: Node, table: Table, reconfigure_api: Reconfigure | None) -> None:
+        self._setup, self._core, self._table, self._reconfigure_api = setup, core, table, reconfigure_api
+        self._copy = setup.directory("settings") / core.io.me.name
+        self._status = SettingsStatus(setup.settings_serial)
+        self._seen_revision = 0
+
+    def status(self) -> SettingsStatus:
+        return self._status
+
+    async def load_copy(self) -> None:
+        if saved := read_if_present(self._copy):
+            await self._take(saved)
+
+    async def catch_up(self) -> None:
+        with suppress(StoreAway):
+            if entry := await self._table.get_newer(SETTINGS_KEY, self._seen_revision):
+                self._seen_revision = entry.revision
+                if await self._take(entry.value):
+                    await asyncio.to_thread(write_if_room, self._copy, entry.value, durably=True)
+
+    async def follow(self) -> None:
+        while True:
+            await self.catch_up()
+            await rest(_POLL_S * (0.5 + random()))
+
+    async def _take(self, content: bytes) -> bool:
+        """Whether these are in force now, and were not before."""
+        serial = 0
+        try:
+            settings = msgspec.msgpack.decode(content, type=Settings)
+            serial = settings.serial
+            if settings.basis != self._setup.layout.settings_basis or serial <= self._status.serial:
+                return False
+            fleet = settings.over(self._setup.layout.fleet)
+            if problem := next(problems(fleet), None):
+                raise InputError(problem)
+            fleet = self._setup.with_api_key(fleet)
+            if self._reconfigure_api:
+                await self._reconfigure_api(fleet)
+        except (msgspec.DecodeError, InputError) as error:
+            log.error("refused the published settings, and kept the old ones: %s", error)
+            self._status = SettingsStatus(self._status.serial, serial, str(error))
+            return False
+        self._core.reconfigure(fleet)
+        log.info("new settings are in force", extra={"serial": serial})
+        self._status = SettingsStatus(serial)
+        return True
+
 
 _AWAIT_ELECTION_S, _AWAIT_NODES_S = 60.0, 15.0
 
 
 @dataclass
 class Publication:
+    """Writes a fleet file to the store, if the cluster that is running can take it, and sees who has taken it up.
+
+    There are two writes. The bootstrap config has the whole fleet, for nodes that start later. The live settings
+    are small, and every running node follows them. Both carry one serial number, and a node keeps the highest
+    that it has seen. So a publication that is cut short, or races another, leaves no node on older settings than
+    it had.
+    """
+
     serial: int
     changed_keys: list[str]  # Against what was published before.
     members: list[Member]  # Those that were running.

@@ -1,45 +1,334 @@
-"""Turns what the user asked for into a `Setup`, and runs it: a machine's share of a fleet, or one node."""
+"""The bodies of `lanternfall up` and `lanternfall node`: runs one machine's part of a fleet, or a single node.
+
+A command's options become one `Setup`, which every process is given. `up` then forks the machine's nodes, and
+keeps `cluster.json` current until the last has exited. With `--tls` and nothing prepared, it makes a throwaway
+certificate authority.
+"""
 
 import asyncio
 import dataclasses
 import logging
+import math
+import os
 import shutil
+import signal
 import socket
 import sys
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
+from contextlib import AsyncExitStack, aclosing, suppress
 from functools import partial
 from pathlib import Path
+from time import monotonic
 
 import msgspec
 import numpy as np
+import trustme
+from msgspec import Struct
 from msgspec.structs import replace
 
 from lanternfall.api.request_log.archive import retained_bytes
 from lanternfall.api.tokenizer import load_tokenizer
-from lanternfall.api.tracing_collector import collector_from
-from lanternfall.cluster.launch_machine import Machine, RunDashboard
-from lanternfall.cluster.layout import Layout, Spec, lay_out
-from lanternfall.cluster.layout_ports import CountedPorts, FreePorts
-from lanternfall.cluster.layout_setup import Setup, bind_host_for, lock, lock_for_up, own_secret
-from lanternfall.cluster.manifest_invitation import fetch
-from lanternfall.cluster.manifest_roster import MANIFEST_FILE, ClusterManifest
-from lanternfall.cluster.roles import run_core
-from lanternfall.cluster.roles_emulation import check_up_can_run
-from lanternfall.cluster.roles_pod_kinds import vllm_pod
-from lanternfall.cluster.store.disk_space import require_capacity
-from lanternfall.cluster.supervisor_children import Line
-from lanternfall.config.fleet import Fleet
-from lanternfall.config.fleet_errors import InputError
+from lanternfall.api.tracing import collector_from
+from lanternfall.cluster.admin import AdminClient, AdminServer, Unreachable
+from lanternfall.cluster.layout import (
+    DASHBOARD_NODE,
+    CountedPorts,
+    FreePorts,
+    Layout,
+    PodOrder,
+    Setup,
+    Spec,
+    bind_host_for,
+    lay_out,
+    lock,
+    lock_for_up,
+    own_secret,
+)
+from lanternfall.cluster.manifest import MANIFEST_FILE, ClusterManifest, NodeEntry, fetch
+from lanternfall.cluster.roles import check_up_can_run, find_emulation, run_core, run_node, vllm_pod
+from lanternfall.cluster.store.disk import require_capacity, vouch_if_all_new
+from lanternfall.cluster.store.server import store_admin
+from lanternfall.cluster.supervisor import Fault, Line, Supervisor
+from lanternfall.config.fleet import Fleet, InputError
 from lanternfall.native import describe_missing
 from lanternfall.protocol.node import POD_ROLES, Role, engine_urls, starting_nodes
-from lanternfall.providers.commands_book import is_rented_name
+from lanternfall.providers.commands import is_rented_name
 from lanternfall.runtime.cores import Cores
-from lanternfall.runtime.process import log_to
-from lanternfall.runtime.process_files import read_if_present, write_atomically
-from lanternfall.runtime.process_open_files import allow_many_files
-from lanternfall.runtime.tls import Tls
+from lanternfall.runtime.process import (
+    allow_many_files,
+    log_to,
+    quieten_collector,
+    read_if_present,
+    write_atomically,
+)
+from lanternfall.runtime.tls import Tls, key_for
 
 log = logging.getLogger(__name__)
+
+
+def tls_from(directory: Path, hosts: Iterable[str]) -> Tls:
+    """Fills the directory if it is empty or missing. The authority's key is not kept, so it signs no more."""
+    tls = Tls(directory.resolve())
+    try:
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        if not any(directory.iterdir()):
+            authority = trustme.CA(organization_name="Lanternfall")
+            leaf = authority.issue_cert(*{"localhost", "127.0.0.1", *hosts}, organization_name="Lanternfall")
+            write_atomically(tls.key_file, leaf.private_key_pem.bytes())
+            write_atomically(tls.cert_file, leaf.cert_chain_pems[0].bytes())
+            write_atomically(tls.ca_file, authority.cert_pem.bytes())
+    except OSError as error:
+        raise InputError(f"--tls {directory}: {error.strerror}") from None
+    _ = tls.dialling  # Bad files are reported now, and once.
+    return tls
+
+
+AWAIT_OTHERS_S = 30.0  # Then the cluster manifest is written without the machines that are missing.
+_REPORT_S, _LOST_S = 1.0, 5.0
+
+
+class MachineReport(Struct):
+    machine: int
+    nodes: list[NodeEntry]
+
+
+class ManifestWriter:
+    """Keeps this machine's `cluster.json` current.
+
+    Each machine reports its nodes to the first, which answers with everyone's. So every machine's file lists the
+    whole cluster, and nothing but the world's events depends on the first being up.
+    """
+
+    def __init__(
+        self,
+        setup: Setup,
+        own_nodes: Callable[[], list[NodeEntry]],
+        on_serving: Callable[[ClusterManifest], None],
+    ) -> None:
+        """`on_serving` is given the first cluster manifest that is written."""
+        self.serving = False  # From `run` until the machine starts to stop. The file is written only then.
+        self._setup, self._own_nodes = setup, own_nodes
+        self._on_serving: Callable[[ClusterManifest], None] | None = on_serving
+        self._elsewhere: dict[int, list[NodeEntry]] = {}  # By machine, as is the next.
+        self._reported_at_s: dict[int, float] = {}
+        self._await_others_until_s = 0.0
+        self._is_due = False
+
+    async def run(self) -> None:
+        """From when this machine's nodes all serve, until it is cancelled."""
+        self.serving, self._await_others_until_s = True, monotonic() + AWAIT_OTHERS_S
+        self._write()
+        asyncio.get_running_loop().call_later(AWAIT_OTHERS_S + 0.1, self.write_soon)
+        await (self._keep_reporting() if self._setup.machine else self._notice_lost_machines())
+
+    def write_soon(self) -> None:
+        """Changes that come together make one write."""
+        if not self._is_due:
+            self._is_due = True
+            asyncio.get_running_loop().call_soon(self._write_until_written)
+
+    def on_report(self, report: MachineReport) -> dict[int, list[NodeEntry]]:
+        """At the first machine."""
+        self._reported_at_s[report.machine] = monotonic()
+        if self._elsewhere.get(report.machine) != report.nodes:
+            self._elsewhere[report.machine] = report.nodes
+            self.write_soon()
+        return self._elsewhere | ({0: self._own_nodes()} if self.serving else {})
+
+    async def _notice_lost_machines(self) -> None:
+        while True:
+            await asyncio.sleep(_REPORT_S)
+            for machine, nodes in self._elsewhere.items():
+                if monotonic() > self._reported_at_s[machine] + _LOST_S and any(n.running for n in nodes):
+                    self._elsewhere[machine] = [replace(node, running=False) for node in nodes]
+                    self.write_soon()
+
+    async def _keep_reporting(self) -> None:
+        setup, reply_type = self._setup, dict[int, list[NodeEntry]]
+        async with aclosing(AdminClient(setup, may_use_threads=False)) as client:
+            while True:
+                with suppress(Unreachable):
+                    report = MachineReport(setup.machine, self._own_nodes())
+                    everyone = await client.call(setup.supervisor_urls[0], "nodes", report, reply_type)
+                    del everyone[setup.machine]
+                    if (known := self._elsewhere | everyone) != self._elsewhere:
+                        self._elsewhere = known
+                        self.write_soon()
+                await asyncio.sleep(_REPORT_S)
+
+    def _write_until_written(self) -> None:
+        """A disk that is full for a while must neither stop the machine nor leave the file stale for good."""
+        try:
+            self._write()
+            self._is_due = False
+        except OSError as error:
+            log.error("could not write the roster: %s", error)
+            asyncio.get_running_loop().call_later(_REPORT_S, self._write_until_written)
+
+    def _write(self) -> None:
+        setup, layout = self._setup, self._setup.layout
+        by_machine = self._elsewhere | {setup.machine: self._own_nodes()}
+        is_waiting = len(by_machine) < len(layout.hosts) and monotonic() < self._await_others_until_s
+        if is_waiting or not self.serving:
+            return
+        manifest = ClusterManifest(
+            api_key=key_for("api", setup.secret),
+            dashboard=f"{setup.url_of(layout.dashboard)}/#key={key_for('dashboard', setup.secret)}",
+            nodes=[node for _, nodes in sorted(by_machine.items()) for node in nodes],
+            operator_key=setup.operator_key,
+            world=setup.url_of(layout.world) if find_emulation() else "",
+            supervisors=setup.supervisor_urls,
+            stores=[layout.address(store) for store in layout.stores],
+            ca_file=str(setup.tls.ca_file) if setup.tls else None,
+            fleet=layout.fleet,
+        )
+        manifest.write(setup.state)
+        on_serving, self._on_serving = self._on_serving, None
+        if on_serving:
+            on_serving(manifest)
+
+
+_DRAIN_S = 6.0
+_EXIT_S = 1.5
+_SETTLE_S = 0.5  # Once all know of each other, for pods to introduce themselves to schedulers.
+
+RunDashboard = Callable[[Setup, Line], None]  # Passed down, since the dashboard is built on this package.
+
+
+class Machine:
+    """One machine's share of a cluster, from the first fork to the last exit: the body of `lanternfall up`."""
+
+    def __init__(
+        self,
+        setup: Setup,
+        ports: FreePorts | CountedPorts,
+        run_dashboard: RunDashboard,
+        on_serving: Callable[[ClusterManifest], None],
+    ) -> None:
+        def run(setup: Setup, spec: Spec, line: Line) -> None:
+            if spec.name == DASHBOARD_NODE:
+                run_dashboard(setup, line)
+            else:
+                run_node(setup, spec, line)
+
+        self._setup, self._ports = setup, ports
+        self._manifest = ManifestWriter(setup, lambda: self._supervisor.entries(), on_serving)
+        self._supervisor: Supervisor = Supervisor(setup, run, self._manifest.write_soon)
+
+    async def run(self, until_stdin_closes: bool) -> None:
+        setup, loop, stop = self._setup, asyncio.get_running_loop(), asyncio.Event()
+        for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+            if number != signal.SIGHUP or signal.getsignal(number) != signal.SIG_IGN:  # As under nohup.
+                loop.add_signal_handler(number, stop.set)
+        if until_stdin_closes:
+            loop.add_reader(sys.stdin, _read_stdin, stop)
+        async with AsyncExitStack() as admin_servers:
+            await self._open_admin_servers(admin_servers)
+            working, stopped = asyncio.create_task(self._work()), asyncio.create_task(stop.wait())
+            try:
+                await asyncio.wait([working, stopped], return_when=asyncio.FIRST_COMPLETED)
+                if working.done():
+                    working.result()
+            finally:
+                working.cancel()
+                await self._stop()
+                (setup.state / MANIFEST_FILE).unlink(missing_ok=True)
+
+    async def _open_admin_servers(self, admin_servers: AsyncExitStack) -> None:
+        setup, supervisor = self._setup, self._supervisor
+        admin = AdminServer(setup)
+        admin.offer("fault", supervisor.inflict, Fault)
+        admin.offer("retire", supervisor.retire, str)
+        admin.offer("pods", self._run_only, list[PodOrder])
+        admin.offer("nodes", self._manifest.on_report, MachineReport)
+        if emulation := find_emulation():
+            emulation.meter_machine(setup, supervisor, admin)
+        try:
+            await admin_servers.enter_async_context(admin.open(setup.layout.supervisor_ports[setup.machine]))
+            for store in setup.layout.stores:
+                if store.machine == setup.machine:
+                    admin = store_admin(setup, store, partial(self._pid_of, store.name))
+                    await admin_servers.enter_async_context(admin.open(store.http_port))
+        except OSError as error:
+            raise InputError(f"cannot listen: {error.strerror}") from None
+        quieten_collector()
+
+    async def _work(self) -> None:
+        setup, supervisor = self._setup, self._supervisor
+        mine = [spec for spec in setup.layout.nodes if spec.machine == setup.machine]
+        for spec in mine:
+            if spec.far_region:
+                supervisor.start(spec)
+        await self._until_ready()  # A store that finds its wire closed waits a second to try again.
+        if len(setup.layout.hosts) == 1:
+            vouch_if_all_new([setup.directory("disks", store.name) for store in setup.layout.stores])
+        for spec in reversed(mine):  # Each store dials those after it.
+            if spec.role == "store":
+                supervisor.start(spec)
+        if any(spec.role == "scheduler" for spec in mine):
+            # Built while the store holds its election, and then shared by every scheduler that is forked.
+            load_tokenizer(setup.layout.fleet.tokenizer).warm(setup.layout.fleet)
+        for spec in mine:
+            if spec.name not in supervisor.children:
+                supervisor.start(spec)
+        await self._until_ready()
+        await asyncio.sleep(_SETTLE_S)
+        await self._manifest.run()
+
+    async def _until_ready(self) -> None:
+        """Stores do not report: the nodes that join through them are the proof."""
+        children, logs = self._supervisor.children, self._setup.state / "logs"
+        complain_at_s = monotonic() + AWAIT_OTHERS_S
+        needed = {n: c for n, c in children.items() if n != DASHBOARD_NODE}  # Serving never waits for a page.
+        while not all(child.ready or child.spec.role == "store" for child in needed.values()):
+            for name, child in needed.items():
+                if child.failure:
+                    raise InputError(f"{name} could not start: {child.failure} (see {logs})")
+            if monotonic() > complain_at_s:
+                complain_at_s = math.inf
+                print(
+                    f"Still waiting for most of the store's nodes to be reachable; see {logs}",
+                    file=sys.stderr,
+                )
+            await asyncio.sleep(0.02)
+
+    async def _stop(self) -> None:
+        """Schedulers drain while pods still serve, and all say goodbye while the store still listens."""
+        self._manifest.serving = False
+        children = list(self._supervisor.children.values())
+        for child in children:
+            child.wanted = False
+            child.signal(signal.SIGCONT)
+        await self._supervisor.stop((c for c in children if c.spec.role == "scheduler"), _DRAIN_S)
+        await self._supervisor.stop(
+            (c for c in children if c.spec.role != "store" and not c.spec.far_region), _EXIT_S
+        )
+        await self._supervisor.stop(children, _EXIT_S)
+
+    def _run_only(self, orders: list[PodOrder]) -> None:
+        """Starts and ends pods, to match the whole list that the world sends each second."""
+        if not self._manifest.serving:
+            return
+        supervisor, wanted = self._supervisor, {order.name for order in orders}
+        for name, child in list(supervisor.children.items()):
+            if child.spec.role in POD_ROLES and name not in wanted:
+                supervisor.end(name)
+                self._ports.give_back(child.spec.port)
+                self._ports.give_back(child.spec.http_port)
+        for order in orders:
+            if order.name not in supervisor.children:
+                ports = self._ports.take(), self._ports.take()
+                supervisor.start(Spec(order.name, order.role, order.region, self._setup.machine, *ports))
+
+    def _pid_of(self, name: str) -> int:
+        return self._supervisor.children[name].pid
+
+
+def _read_stdin(closed: asyncio.Event) -> None:
+    if not os.read(sys.stdin.fileno(), 1024):
+        asyncio.get_running_loop().remove_reader(sys.stdin)
+        closed.set()
+
 
 ROLES_STARTED_ALONE: tuple[Role, ...] = ("scheduler", "prefill", "decode", "link", "controller")
 

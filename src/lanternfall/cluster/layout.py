@@ -1,22 +1,88 @@
-"""Where everything in a cluster stands: each node's machine and ports, and the way between any two regions.
+"""Where everything in a cluster is: each node's machine, ports and files, and the route between any two regions.
 
 A layout follows from the fleet, the machines and the first port alone. So every machine works out the same
 one for itself, and none has to be up for another to start.
+
+A node keeps its ports across restarts, so clients can keep its URL.
 """
 
+import fcntl
+import hashlib
+import ipaddress
+import os
+import secrets
+import socket
+import sys
 import zlib
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
 from functools import cached_property
 from itertools import combinations
 from math import comb
+from pathlib import Path
 
 from msgspec import Struct
+from msgspec.structs import replace
 
-from lanternfall.config.fleet import Fleet
-from lanternfall.config.loader_settings import digest
-from lanternfall.protocol.control_messages_cloud import CLOUD_NODE, PodRole
-from lanternfall.protocol.node import Role, starting_nodes, store_regions
+from lanternfall.config.fleet import Fleet, InputError
+from lanternfall.config.loader import digest
+from lanternfall.protocol.control_messages import CLOUD_NODE, PodRole
+from lanternfall.protocol.node import ClusterConfig, Role, starting_nodes, store_regions
+from lanternfall.protocol.reference import Tokens
+from lanternfall.runtime.cores import Cores
+from lanternfall.runtime.node import Site
+from lanternfall.runtime.process import write_atomically
+from lanternfall.runtime.tls import Tls, key_for
+
+
+class FreePorts:
+    """Ports that the system picks.
+
+    On Linux each stays bound here without listening. Its node can still listen on it, callers are refused
+    while the node is down, and no outgoing connection can take it meanwhile.
+    """
+
+    def __init__(self, host: str) -> None:
+        self._host = host
+        self._held: dict[int, socket.socket] = {}
+
+    def take(self) -> int:
+        while True:
+            sock = socket.socket()
+            sock.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            sock.bind((self._host, 0))
+            port: int = sock.getsockname()[1]
+            if port in self._held or sys.platform != "linux":
+                sock.close()
+            if port not in self._held:
+                self._held[port] = sock
+                return port
+
+    def give_back(self, port: int) -> None:
+        self._held.pop(port).close()
+
+
+class CountedPorts:
+    """Ports counted up from a base, which every machine can work out and a firewall can be told of."""
+
+    def __init__(self, base: int) -> None:
+        self._ports: Iterator[int] = iter(range(base, 65536))
+        self._returned: list[int] = []
+
+    def take(self) -> int:
+        port = self._returned.pop(0) if self._returned else next(self._ports, None)
+        if port is None:
+            raise InputError("--base-port leaves too few ports for this fleet")
+        return port
+
+    def give_back(self, port: int) -> None:
+        self._returned.append(port)
+
+    def keep_share(self, machine: int, machines: int) -> None:
+        """From now on each machine counts different ports, in case two of them are one host."""
+        self._ports = iter(range(self.take() + machine, 65536, machines))
+
 
 DASHBOARD_NODE = "dashboard"
 
@@ -169,3 +235,136 @@ def _machines_of(region: str, fleet: Fleet, machines: int) -> list[int]:
     while len(owners) < machines:
         owners.append(max(fleet.regions, key=lambda each: each.schedulers / (owners.count(each) + 1)))
     return [machine for machine, owner in enumerate(owners) if owner.name == region]
+
+
+LOOPBACK = "127.0.0.1"
+_MIN_SECRET_BYTES = 16
+
+
+@dataclass(frozen=True)
+class Setup:
+    """What every process on one machine is told, and where it keeps its files.
+
+    STATE/cluster.json    who is running, for clients and operators
+    STATE/targets.json    the same, for Prometheus
+    STATE/secret          what all keys are derived from
+    STATE/disks/NAME/     each node's own disk, which a `wipe` erases
+    STATE/logs/NAME.log
+    STATE/settings/NAME   the tenants and objectives that a node last took up
+    STATE/tallies/NAME    what was counted about a node, out of reach of its faults
+    STATE/world/          the state of the emulated world, which is new at each `up` that does not follow a crash
+    """
+
+    layout: Layout
+    secret: bytes
+    alphabet: Tokens
+    cores: Cores
+    state: Path
+    machine: int
+    tls: Tls | None = None
+    outside_stores: Sequence[str] = ()  # For a layout that has none of its own.
+    is_dynamic: bool = False
+    settings_serial: int = 0  # Of the live settings in the layout's fleet.
+
+    @cached_property
+    def config(self) -> ClusterConfig:
+        return ClusterConfig(self.with_api_key(self.layout.fleet), self.secret, self.alphabet)
+
+    def with_api_key(self, fleet: Fleet) -> Fleet:
+        """The key that follows from the secret belongs to the first tenant."""
+        first, *others = fleet.tenants
+        digest = hashlib.sha256(key_for("api", self.secret).encode()).hexdigest()
+        return replace(fleet, tenants=(replace(first, key_sha256=(*first.key_sha256, digest)), *others))
+
+    @property
+    def operator_key(self) -> str:
+        return key_for("operator", self.secret)
+
+    @property
+    def bind_host(self) -> str:
+        return bind_host_for(self.layout.hosts[self.machine])
+
+    def url(self, machine: int, port: int) -> str:
+        return f"{'https' if self.tls else 'http'}://{self.layout.hosts[machine]}:{port}"
+
+    def url_of(self, spec: Spec) -> str:
+        return self.url(spec.machine, spec.http_port)
+
+    @property
+    def supervisor_urls(self) -> list[str]:
+        return [self.url(machine, port) for machine, port in enumerate(self.layout.supervisor_ports)]
+
+    def directory(self, *names: str) -> Path:
+        path = self.state.joinpath(*names)
+        path.mkdir(parents=True, exist_ok=True)
+        return path
+
+    def site(self, spec: Spec) -> Site:
+        layout, region = self.layout, spec.region
+        return Site(
+            spec.name,
+            spec.role,
+            region,
+            layout.address(spec),
+            self.bind_host,
+            spec.http_port,
+            self.directory("disks", spec.name),
+            layout.stores_from(region) or self.outside_stores,
+            layout.via(region),
+            self.tls,
+            self.is_dynamic,
+            self.url_of(spec),
+        )
+
+
+def bind_host_for(host: str) -> str:
+    """Only a machine that is known to others by a real name or address listens beyond loopback."""
+    try:
+        return host if ipaddress.ip_address(host).is_loopback else "0.0.0.0"
+    except ValueError:
+        return LOOPBACK if host == "localhost" else "0.0.0.0"
+
+
+def make_state_directory(state: Path) -> Path:
+    try:
+        state.mkdir(mode=0o700, parents=True, exist_ok=True)
+    except OSError as error:
+        raise InputError(f"--state {state}: {error.strerror}") from None
+    return state.resolve()
+
+
+def lock(path: Path, if_taken: str) -> int:
+    """Held until this process ends, or closes the descriptor that is returned."""
+    try:
+        descriptor = os.open(path, os.O_WRONLY | os.O_CREAT, 0o600)
+    except OSError as error:
+        raise InputError(f"--state {path.parent}: {error.strerror}") from None
+    try:
+        fcntl.lockf(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except OSError as error:
+        os.close(descriptor)
+        is_taken = isinstance(error, BlockingIOError)
+        raise InputError(if_taken if is_taken else f"--state {path.parent}: {error.strerror}") from None
+    return descriptor
+
+
+def lock_for_up(state: Path) -> int:
+    return lock(state / "up.lock", f"another cluster is running in {state}; choose another --state")
+
+
+def read_secret(path: Path) -> bytes:
+    try:
+        secret = path.read_bytes().strip()
+    except OSError as error:
+        raise InputError(f"--secret-file {path}: {error.strerror}") from None
+    if len(secret) < _MIN_SECRET_BYTES:
+        raise InputError(f"--secret-file {path} must hold at least {_MIN_SECRET_BYTES} characters")
+    return secret
+
+
+def own_secret(state: Path) -> bytes:
+    """Made once for each state directory, so keys and resume ids outlast a restart."""
+    path = state / "secret"
+    if not path.exists():
+        write_atomically(path, secrets.token_hex(32).encode(), durably=True)
+    return read_secret(path)

@@ -1,26 +1,176 @@
-"""Finds a cluster's nodes through its store, where no `up` is writing a `cluster.json`.
+"""How clients, operators and new nodes find a cluster.
 
-Both the fleet and the members are read from any replica, so an operator can still look while the store has no
-majority. A node that the fleet file names and the store does not list is given as not running.
+Under `up`, the manifest is the file `cluster.json`. Elsewhere it is built from the store's member list. A node that
+starts alone needs only the store's address and the secret, and reads the rest from its bootstrap config.
 """
 
 import asyncio
 import time
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
+from pathlib import Path
+from typing import TypeVar
 
-from lanternfall.cluster.manifest_invitation import BOOTSTRAP_KEY, decode_bootstrap
-from lanternfall.cluster.manifest_roster import ClusterManifest, NodeEntry
-from lanternfall.config.fleet import Fleet
-from lanternfall.config.fleet_errors import InputError
-from lanternfall.config.loader_settings import startup_digest
-from lanternfall.protocol.node import POD_ROLES, starting_nodes
+import msgspec
+from msgspec import Struct
+
+from lanternfall.cluster.layout import Layout
+from lanternfall.config.fleet import Fleet, InputError
+from lanternfall.config.loader import startup_digest
+from lanternfall.protocol.node import POD_ROLES, Role, starting_nodes
 from lanternfall.runtime.membership import MemberRecord, read_members
 from lanternfall.runtime.node import CONTROL_TABLE, MEMBERS_TABLE
-from lanternfall.runtime.process_rest import rest
+from lanternfall.runtime.process import read_if_present, rest, write_atomically, write_if_room
 from lanternfall.runtime.store import StoreAway, StoreConnection, Table
-from lanternfall.runtime.tls import Tls
-from lanternfall.runtime.tls_keys import key_for
+from lanternfall.runtime.tls import Tls, key_for
+
+MANIFEST_FILE = "cluster.json"
+TARGETS_FILE = "targets.json"  # For Prometheus's `file_sd_configs`.
+
+
+class NodeEntry(Struct, frozen=True):
+    """One process."""
+
+    name: str
+    role: Role
+    region: str
+    pid: int  # On its own machine.
+    url: str
+    machine: int = 0
+    # False while a fault holds it down, or its machine is silent; `pid` is then its last.
+    running: bool = True
+    # These two are known only of a node that was found through the store, whose `pid` is not.
+    incarnation: int = 0
+    needs_restart: bool = False  # It started before a change that nodes read only as they start.
+
+    def as_target(self) -> dict[str, object]:
+        """A pod's role is left to its own metrics, so that a change does not start new series."""
+        scheme, _, address = self.url.partition("://")
+        role = "pod" if self.role in POD_ROLES else self.role
+        labels = {"__scheme__": scheme, "instance": self.name, "role": role, "region": self.region}
+        return {"targets": [address], "labels": labels}
+
+    @property
+    def is_wire(self) -> bool:
+        return self.role == "world" and self.name.startswith("wire-")
+
+
+class ClusterManifest(Struct, frozen=True):
+    """`cluster.json`: who is running, where, and the keys to reach them."""
+
+    api_key: str
+    dashboard: str
+    nodes: list[NodeEntry]
+    operator_key: str
+    world: str  # The URL that takes events. Empty if nothing is emulated.
+    supervisors: list[str]  # A URL for each machine.
+    stores: list[str]  # Addresses, for `lanternfall node`.
+    ca_file: str | None
+    fleet: Fleet
+
+    @property
+    def is_emulated(self) -> bool:
+        return bool(self.world)
+
+    @property
+    def is_supervised(self) -> bool:
+        """Whether `up` runs it."""
+        return bool(self.supervisors)
+
+    @property
+    def tls(self) -> Tls | None:
+        return Tls(Path(self.ca_file).parent) if self.ca_file else None
+
+    def write(self, state: Path) -> None:
+        write_atomically(state / TARGETS_FILE, msgspec.json.encode([node.as_target() for node in self.nodes]))
+        write_atomically(state / MANIFEST_FILE, msgspec.json.format(msgspec.json.encode(self)) + b"\n")
+
+
+def read_manifest(path: Path) -> ClusterManifest:
+    return msgspec.json.decode(path.read_bytes(), type=ClusterManifest)
+
+
+def read_users_manifest(path: Path) -> ClusterManifest:
+    """From a path that the user gave, so whatever is wrong with it is an `InputError`."""
+    try:
+        return read_manifest(path)
+    except FileNotFoundError:
+        raise InputError(
+            f"no cluster is running: there is no {path}. Start one with `lanternfall up`"
+        ) from None
+    except (OSError, msgspec.DecodeError) as error:
+        raise InputError(f"cluster {path}: {getattr(error, 'strerror', error)}") from None
+
+
+T = TypeVar("T")
+
+BOOTSTRAP_KEY = "invitation"
+_AWAIT_BOOTSTRAP_S, _AWAIT_NEWER_S = 20.0, 10.0
+_CHECK_S, _RETRY_S = 30.0, 0.25
+
+
+class BootstrapConfig(Struct):
+    """What the store tells a node that starts alone: all that it needs, besides the secret.
+
+    Under `up` the world writes it, with the places of the emulated links. With a store that someone else runs,
+    `publish` does, and the layout is bare: nodes dial each other directly.
+    """
+
+    layout: Layout
+    alphabet: bytes
+    serial: int = 0  # Of the live settings in its fleet.
+
+
+async def keep_published(table: Table, bootstrap: BootstrapConfig) -> None:
+    content, written = msgspec.msgpack.encode(bootstrap), 0
+    while True:
+        try:
+            if not written or (await table.get(BOOTSTRAP_KEY)).revision != written:
+                written = await table.put(BOOTSTRAP_KEY, content)
+            await rest(_CHECK_S)  # The store may lose every disk, and the bootstrap config with them.
+        except StoreAway:
+            await rest(_RETRY_S)
+
+
+def fetch(stores: Sequence[str], secret: bytes, tls: Tls | None, copy: Path) -> BootstrapConfig:
+    """From the store, which gets time for an election; or else as it was last time."""
+
+    async def read(table: Table) -> bytes:
+        return (await table.get(BOOTSTRAP_KEY)).value
+
+    saved = read_if_present(copy)
+    within_s = _AWAIT_NEWER_S if saved else _AWAIT_BOOTSTRAP_S
+    content = asyncio.run(insist(StoreConnection(stores, secret, 1, tls), read, within_s)) or saved
+    if not content:
+        raise InputError(
+            f"--store {','.join(stores)}: no store there answers to this secret, or no fleet is published in it"
+        )
+    write_if_room(copy, content, durably=True)
+    return decode_bootstrap(content)
+
+
+async def insist(
+    connection: StoreConnection, act: Callable[[Table], Awaitable[T | None]], within_s: float
+) -> T | None:
+    """Repeats `act` on the control table until it gives something true, or the time is up."""
+    try:
+        async with connection.kept(), asyncio.timeout(within_s):
+            while True:
+                with suppress(StoreAway):
+                    if answer := await act(Table(connection, CONTROL_TABLE)):
+                        return answer
+                await rest(0.1)
+    except TimeoutError:
+        return None
+
+
+def decode_bootstrap(content: bytes) -> BootstrapConfig:
+    try:
+        return msgspec.msgpack.decode(content, type=BootstrapConfig)
+    except msgspec.DecodeError as error:
+        raise InputError(f"the published fleet is from another release: {error}") from None
+
 
 _AWAIT_STORE_S = 5.0
 
@@ -43,6 +193,12 @@ class StoreAccess:
 
 
 class Discovery:
+    """Finds a cluster's nodes through its store, where no `up` is writing a `cluster.json`.
+
+    Both the fleet and the members are read from any replica, so an operator can still look while the store has no
+    majority. A node that the fleet file names and the store does not list is given as not running.
+    """
+
     def __init__(self, access: StoreAccess, connection: StoreConnection) -> None:
         self._access = access
         self._control, self._members = Table(connection, CONTROL_TABLE), Table(connection, MEMBERS_TABLE)

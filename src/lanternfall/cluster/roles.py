@@ -1,12 +1,18 @@
-"""What each kind of process does, from its start to its SIGTERM."""
+"""What each kind of process does, from its start to its SIGTERM.
+
+Each role builds a core, puts it on a node runtime, and drains it when it is told to stop. A pod's process holds a
+real engine's adapter or a simulated engine. Whatever only stands in for production, such as links and the cloud,
+comes from the lab through `Emulation`.
+"""
 
 import asyncio
 import logging
 import signal
 from collections.abc import AsyncIterator, Coroutine
-from contextlib import asynccontextmanager
+from contextlib import AbstractAsyncContextManager, asynccontextmanager
+from functools import cache, partial
 from time import monotonic
-from typing import Any
+from typing import Any, Protocol, cast
 
 import uvloop
 from prometheus_client import REGISTRY
@@ -14,28 +20,103 @@ from prometheus_client import REGISTRY
 from lanternfall.api.output import ROWS_AT_ONCE
 from lanternfall.api.server import ApiServer
 from lanternfall.cluster.admin import AdminServer
-from lanternfall.cluster.config_sync_settings import SettingsFollower
-from lanternfall.cluster.layout import Spec
-from lanternfall.cluster.layout_setup import Setup
-from lanternfall.cluster.manifest_invitation import BootstrapConfig, keep_published
-from lanternfall.cluster.roles_emulation import Duty, find_emulation, require_emulation
-from lanternfall.cluster.roles_pod_kinds import build_pod
+from lanternfall.cluster.config_sync import Reconfigure, SettingsFollower
+from lanternfall.cluster.layout import Setup, Spec
+from lanternfall.cluster.manifest import BootstrapConfig, keep_published
 from lanternfall.cluster.store.rejoin import become_store
-from lanternfall.cluster.store.server_supervised import store_site
-from lanternfall.cluster.supervisor_children import HURRY, Line
+from lanternfall.cluster.store.server import store_site
+from lanternfall.cluster.supervisor import HURRY, Line, Supervisor
+from lanternfall.config import plugins
+from lanternfall.config.fleet import Fleet
 from lanternfall.controller.controller import Controller
+from lanternfall.engine.vllm.engine import VllmEngine
 from lanternfall.link.gate import Gate
 from lanternfall.pod.agent import Pod
-from lanternfall.protocol.control_messages_cloud import CLOUD_NODE
-from lanternfall.protocol.control_messages_control import Drain
-from lanternfall.protocol.node import POD_ROLES, Node, starting_nodes
+from lanternfall.protocol.control_messages import CLOUD_NODE, Drain
+from lanternfall.protocol.messages import Render
+from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Node, NodeIO, engine_urls, starting_nodes
 from lanternfall.runtime.node import NodeRuntime
-from lanternfall.runtime.process import log_to
-from lanternfall.runtime.process_memory import quieten_collector
-from lanternfall.runtime.telemetry import CoreMetrics
-from lanternfall.runtime.telemetry_metrics import RuntimeMetrics
+from lanternfall.runtime.process import log_to, quieten_collector
+from lanternfall.runtime.telemetry import CoreMetrics, RuntimeMetrics
 
 log = logging.getLogger(__name__)
+
+Duty = Coroutine[None, None, None]  # It runs beside a node's core, until it is cancelled.
+
+
+class Emulation(Protocol):
+    """What `up` asks of the lab, which emulates the links between regions and the cloud that rents pods.
+
+    Without the lab, `up` runs only a fleet that needs neither: real engines that are already running, in one
+    region.
+
+    Each method is called in the process that it is about, and may add operations to that process's `admin`.
+    """
+
+    def run_links(self, setup: Setup, spec: Spec, admin: AdminServer) -> AbstractAsyncContextManager[None]:
+        """Carries the traffic between two regions, while it is entered."""
+
+    def build_cloud(self, setup: Setup, runtime: NodeRuntime, admin: AdminServer) -> tuple[Node, Duty]: ...
+
+    def build_pod(self, setup: Setup, port: NodeIO, admin: AdminServer) -> tuple[Node, Reconfigure | None]:
+        """A pod that also serves vLLM's API, and how that API takes up new tenants."""
+
+    def audit_pod(self, setup: Setup, pod: Pod, admin: AdminServer, line: Line) -> Duty:
+        """Checks a simulated engine's memory, and does to it what only hardware could."""
+
+    def meter_machine(self, setup: Setup, supervisor: Supervisor, admin: AdminServer) -> None:
+        """Lets a benchmark ask what each node has used."""
+
+
+@cache
+def find_emulation() -> Emulation | None:
+    point = plugins.installed(plugins.EMULATION).get("lab")
+    return point.load()() if point else None
+
+
+def require_emulation(what: str) -> Emulation:
+    if emulation := find_emulation():
+        return emulation
+    raise plugins.needs_lab(what)
+
+
+def check_up_can_run(fleet: Fleet) -> None:
+    if not fleet.has_real_engines:
+        require_emulation("without --engine, `up` emulates a cloud of simulated engines, which")
+    elif len(fleet.regions) > 1:
+        require_emulation("with several regions, `up` emulates the links between them, which")
+    elif fleet.controllers:
+        require_emulation("unless the fleet has `controllers = 0`, `up` emulates a cloud, which")
+
+
+def vllm_pod(io: NodeIO, config: ClusterConfig, url: str) -> Pod:
+    pod = Pod(io, config, partial(VllmEngine, url))
+    pod.handlers[Render] = cast(VllmEngine, pod.engine).renderer.on_render
+    return pod
+
+
+def build_pod(
+    setup: Setup, io: NodeIO, admin: AdminServer, line: Line
+) -> tuple[Node, list[Duty], Reconfigure | None]:
+    """The core, the duties that must run beside it, and how its own API takes up new tenants, if it has one."""
+    config = setup.config
+    node: Node
+    reconfigure_frontend = None
+    if url := engine_urls(config.fleet).get(io.me.name):
+        node = vllm_pod(io, config, url)
+    elif config.fleet.pod_doors:
+        node, reconfigure_frontend = require_emulation("a fleet with `pod_doors`").build_pod(setup, io, admin)
+    else:
+        node = setup.cores.pod(io, config)
+    pod = cast(Pod, node)
+    admin.offer("notice", lambda notice: pod.on_message(CLOUD_NODE, notice), Drain)
+    admin.offer("jobs", lambda: pod.jobs_now)
+    admin.offer("streams", lambda: len(pod.streams.by_attempt))
+    if isinstance(pod.engine, VllmEngine):
+        return pod, [pod.engine.watch(pod.reporter.send_status)], None
+    emulation = find_emulation()
+    return pod, [emulation.audit_pod(setup, pod, admin, line)] if emulation else [], reconfigure_frontend
+
 
 # Each signal that stops a node, and how long its streams then have to finish or move.
 _DRAIN_S = {signal.SIGTERM: 15.0, signal.SIGINT: 2.0, HURRY: 2.0}

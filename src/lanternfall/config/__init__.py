@@ -1,1 +1,1 @@
-"""What every part agrees on: the fleet, the cost model, tokens, hashes and messages."""
+"""What an operator configures: the fleet file, the cost model of its pods, and the plugins that are installed."""

@@ -1,14 +1,151 @@
-"""The fleet file: what exists, where, and what it costs."""
+"""The fleet file: the regions, pods, links and tenants that exist, and the SLOs that they are held to.
+
+Every node reads the same file and works out its own limits from it, such as its quota on each link. No node has
+to ask another for them, so they still hold while the store or a link gate is away.
+"""
 
 import math
+from dataclasses import dataclass
 from functools import cached_property
-from typing import Annotated
+from typing import Annotated, NamedTuple
+from urllib.parse import parse_qs, urlsplit
 
 from msgspec import Meta, Struct, field
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from lanternfall.config.cost_model import Count, NotNegative, Positive, Profile
-from lanternfall.config.fleet_objectives import Objectives, TenantObjectives
+
+
+class InputError(Exception):
+    """A file or an option is wrong. The message names the field or line, and is shown with no traceback."""
+
+
+class EngineEndpoints(NamedTuple):
+    """An engine's URL may also say what the engine itself does not tell: its device, and where its
+    KV events are.
+    """
+
+    events: str | None
+    replay: str | None
+
+
+def _settings_in(url: str) -> dict[str, str]:
+    return {
+        name: values[-1] for name, values in parse_qs(urlsplit(url).query, keep_blank_values=True).items()
+    }
+
+
+def device_in(url: str) -> str | None:
+    """From `http://host:8000?device=cpu`."""
+    if (device := _settings_in(url).get("device")) not in ("cpu", "gpu", None):
+        raise InputError(f"`device` of engine {url} must be `cpu` or `gpu`")
+    return device
+
+
+def endpoints_in(url: str) -> EngineEndpoints:
+    """From `http://host:8000?kv_events=5557&kv_replay=5558`. Each is a port on that host, or a ZeroMQ address."""
+    parts = urlsplit(url)
+    given = {name: value for name, value in _settings_in(url).items() if name != "device"}
+    host = f"[{parts.hostname}]" if ":" in (parts.hostname or "") else parts.hostname
+    for name, value in given.items():
+        if name not in ("kv_events", "kv_replay") or "kv_events" not in given:
+            raise InputError(f"engine {url} may have only `kv_events`, `kv_replay` with that, and `device`")
+        if value.isdecimal():
+            given[name] = f"tcp://{host}:{value}"
+        elif not value.startswith(("tcp://", "ipc://")):
+            raise InputError(f"`{name}` of engine {url} must be a port, or start with tcp:// or ipc://")
+    return EngineEndpoints(given.get("kv_events"), given.get("kv_replay"))
+
+
+Milliseconds = Annotated[float, Meta(gt=0, le=3_600_000)]
+Wait = Annotated[float, Meta(ge=0, le=600_000)]
+Factor = Annotated[float, Meta(ge=1, le=1000)]
+Share = Annotated[float, Meta(ge=0, le=1)]
+
+# Decode steps aim a little below the TPOT SLO, so that a stream which was held up catches up again.
+_STEP_SHARE_OF_TPOT = 0.99
+
+
+class Objectives(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
+    """The latency objectives (SLOs) that an operator sets in the fleet file, and how much load may be shed.
+
+    Schedulers refuse a request that cannot meet its TTFT SLO, and pods pack decode batches up to the TPOT
+    SLO. TTFT, waiting and shedding concern one request, so a tenant may have its own. TPOT and the
+    delivery interval belong to a batch that tenants share, so the whole fleet has one of each.
+    """
+
+    ttft_base_ms: Milliseconds = 500.0
+    ttft_prefill_factor: Factor = 2.0  # Times the prompt's cold prefill time, added to the base.
+    # From its arrival, for a request that no pod can serve on time. By default: see `Fleet.admission_wait_s`.
+    admission_wait_ms: Wait | None = None
+    tpot_ms: Milliseconds = 50.0
+    # A busy pod sends a stream its tokens this often. Silence is also how a lost pod is noticed.
+    delivery_interval_ms: Annotated[float, Meta(ge=1, le=1000)] = 200.0
+    # Where engines can, a running context this long has a replica, and so survives its pod with a short pause.
+    replicate_from_tokens: Annotated[int, Meta(ge=0)] = 0
+    shed: Share = 1.0  # The largest share of requests that may be refused to make room for cheaper ones.
+    shed_length_factor: Factor = 4.0  # Prompts of any one length may lose this many times that share.
+
+    @property
+    def tpot_s(self) -> float:
+        return self.tpot_ms / 1000
+
+    @property
+    def delivery_interval_s(self) -> float:
+        return self.delivery_interval_ms / 1000
+
+    @property
+    def step_target_s(self) -> float:
+        """The decode step that batches are packed up to, since a step has a large fixed cost."""
+        return _STEP_SHARE_OF_TPOT * self.tpot_s
+
+    @property
+    def first_step_s(self) -> float:
+        """The usual time to a new stream's first token: it waits for the step in progress, then takes one."""
+        return 1.5 * self.step_target_s
+
+    @property
+    def shed_of_one_length(self) -> float:
+        return min(self.shed * self.shed_length_factor, 1.0)
+
+    def ttft_s(self, profile: Profile, prompt_tokens: int) -> float:
+        """How long a request may wait for its first token."""
+        return self.ttft_base_ms / 1000 + self.ttft_prefill_factor * profile.prefill_s(prompt_tokens)
+
+    def max_queue_s(self, slack_s: float, work_s: float) -> float:
+        """How long a queue a new prefill may join, given how long it could wait and still be on time.
+
+        The slack that a long prefill has for being long is kept for the more urgent ones that will pass it. If that
+        were used up too, queues would fill with prefills that nothing can pass, and only more of those would fit.
+        """
+        return max(self.ttft_base_ms / 1000, slack_s - work_s)
+
+    def decode_room_s(self, profile: Profile, slowdown: float = 1.0) -> float:
+        """How much decode load one lane can carry and still keep its streams on time."""
+        fixed_s = profile.decode_d_ms / 1000
+        return max(self.step_target_s / slowdown - fixed_s, 0.05 * fixed_s)
+
+
+def pays_to_split(profile: Profile, objectives: Objectives, servers: int) -> bool:
+    """Only if the fixed costs of all the servers' decode steps add up to at least one server's time.
+
+    That is the most that a split can save, and it has costs of its own: transfers, second copies, and shorter lists
+    of servers to choose from. Otherwise each server does both jobs, and KV cache moves only when that is cheaper.
+    """
+    return servers * profile.step_s(0, 0) >= objectives.step_target_s
+
+
+class TenantObjectives(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
+    """What a tenant leaves out is as for the whole fleet."""
+
+    ttft_base_ms: Milliseconds | None = None
+    ttft_prefill_factor: Factor | None = None
+    admission_wait_ms: Wait | None = None
+    shed: Share | None = None
+
+    def over(self, usual: Objectives) -> Objectives:
+        return replace(usual, **{key: value for key, value in asdict(self).items() if value is not None})
+
 
 BYTES_PER_S_PER_GBPS = 125_000_000
 DEFAULT_PROFILE = "default"
@@ -196,3 +333,73 @@ def _scale_region(region: Region, factor: float) -> Region:
         min_decode_pods=min(scale(region.min_decode_pods), decode_pods),
         max_pods=region.max_pods and max(scale(region.max_pods), pods),
     )
+
+
+_USUAL_FIXED_FRACTION = 0.15
+# Beyond every sender's least. Without it, a large region's schedulers have too little to report on its pods.
+_MIN_SPARE_FRACTION = 0.05
+_MAX_FIXED_FRACTION = 0.75
+# The least sender quota is this many of the sender's largest messages: two for bursts, one for the steady rate.
+_MIN_MESSAGES = 3
+
+
+@dataclass(frozen=True)
+class _SenderKind:
+    largest_message_bytes: int
+    weight: float  # This kind's claim on what is left once every sender has its least.
+
+
+_KINDS = {
+    "scheduler": _SenderKind(600_000, 45),  # The longest prompt is 512 KB.
+    "pod": _SenderKind(128_000, 40),
+    "control": _SenderKind(32_000, 2),  # Gates, controllers and the cloud.
+    # Started by hand, in any role. It sends only while it holds a quota lease.
+    "guest": _SenderKind(600_000, 10),
+    "store": _SenderKind(300_000, 13),  # The store and its clients. Set aside, since we cannot pace it.
+}
+_KIND_OF_ROLE = {"scheduler": "scheduler", "prefill": "pod", "decode": "pod", "guest": "guest"}
+
+
+@dataclass(frozen=True)
+class SenderQuota:
+    bytes_per_s: float  # In any one second.
+    burst_bytes: float  # At one instant, and so the largest message.
+
+
+class LinkQuotas:
+    """How a link's reserved share is divided, by the fleet file alone.
+
+    A fixed part goes to everything that could ever send from the link's region, each sender getting its own
+    sender quota. That needs no lease, so prompts and tokens flow with every gate and the store gone. The rest is
+    the gate's to lease out for KV cache. The parts add up to the share, so whoever keeps to theirs keeps the link
+    within it.
+    """
+
+    def __init__(self, fleet: Fleet, link: Link) -> None:
+        region = fleet.region_named[link.source]
+        self._senders = {
+            "scheduler": region.schedulers,
+            "pod": region.quota_pods,
+            "control": region.gates + fleet.controllers + 1,
+            "guest": region.guests,
+            "store": 1,
+        }
+        share = link.reserved_bytes_per_s
+        least = _MIN_MESSAGES * sum(n * _KINDS[k].largest_message_bytes for k, n in self._senders.items())
+        self.min_reserved_bytes_per_s = least / _MAX_FIXED_FRACTION
+        wanted = max(least + share * _MIN_SPARE_FRACTION, share * _USUAL_FIXED_FRACTION)
+        self.fixed_bytes_per_s = min(wanted, share * _MAX_FIXED_FRACTION)
+        self.leased_bytes_per_s = share - self.fixed_bytes_per_s
+        self._squeeze = min(1.0, self.fixed_bytes_per_s / least)  # Below 1 only where loading would refuse.
+        weights = sum(_KINDS[kind].weight for kind, senders in self._senders.items() if senders)
+        self._spare_per_weight = max(0.0, self.fixed_bytes_per_s - least) / weights
+
+    def sender_quota(self, role: str) -> SenderQuota:
+        """What one node of that role may send without a lease. Nothing, if the fleet file has none there."""
+        name = _KIND_OF_ROLE.get(role, "control")
+        kind, senders = _KINDS[name], self._senders[name]
+        if not senders:
+            return SenderQuota(0.0, 0.0)
+        largest_bytes = kind.largest_message_bytes * self._squeeze
+        spare = self._spare_per_weight * kind.weight / senders
+        return SenderQuota(_MIN_MESSAGES * largest_bytes + spare, largest_bytes + spare / 10)

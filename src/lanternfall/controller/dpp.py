@@ -1,4 +1,4 @@
-"""Sizing by drift plus penalty. docs/controller.md derives the rule.
+"""The `dpp` sizer, which chooses pod counts by Lyapunov drift plus penalty. docs/controller.md derives the rule.
 
 Each slot updates a work queue for every region and one latency debt, and then minimises the same objective
 twice. First for the moment at which a pod ordered now would serve, counting those that are booting: that
@@ -15,12 +15,141 @@ import numpy as np
 from msgspec import Struct, field
 
 from lanternfall.config.fleet import Fleet
-from lanternfall.controller.dpp_objective import Objective, minimise
-from lanternfall.controller.dpp_queues import Queues
-from lanternfall.controller.forecast import REACTION_S, RiskHistory, Shortfall, Vector
-from lanternfall.controller.forecast_capacity import FleetCapacity, ForwardingRecord, pod_speed
-from lanternfall.controller.forecast_outlook import DemandForecast
-from lanternfall.controller.policy import Observation, Size, SizingPlan, recall
+from lanternfall.controller.forecast import (
+    REACTION_S,
+    DemandForecast,
+    FleetCapacity,
+    ForwardingRecord,
+    RiskHistory,
+    Shortfall,
+    Vector,
+    pod_speed,
+)
+from lanternfall.controller.policy import Observation, Size, SizingPlan, lane_factor, recall
+from lanternfall.protocol.control_messages import Prices
+
+_COARSE_STEPS = 24
+
+
+@dataclass(frozen=True)
+class Objective:
+    """Drift plus V times cost, for many candidate fleets at once, and a search for the least.
+
+    A fleet is a vector of pod counts: each region's spot pods, then each region's on-demand pods. Every term is
+    in units of the rent of one standard pod at the base spot price.
+    """
+
+    rent: Vector  # V times price, for each pool.
+    launch_cost: Vector  # Each spread over the time for which a pod is expected to stay.
+    retire_cost: Vector
+    start: Vector  # The fleet that changes are counted from.
+    usable_pods: Vector  # The work that one pod of each region can carry.
+    unhealthy_pods: Vector  # By region: rented, but carrying nothing.
+    local_pods: Vector  # Each region's demand, plus its queue spread over one slot.
+    forwarding_weight: Vector
+    surge_pods: float  # Any capacity short of this counts as missed.
+    shortfall: Shortfall
+    debt_weight: float  # What a pod's worth of missed requests costs.
+
+    def __call__(self, fleets: Vector) -> Vector:
+        """One value for each row."""
+        change = fleets - self.start
+        penalty = (
+            fleets @ self.rent + change.clip(min=0) @ self.launch_cost - change.clip(max=0) @ self.retire_cost
+        )
+        spot, on_demand = fleets[:, : len(self.usable_pods)], fleets[:, len(self.usable_pods) :]
+        capacity = (spot + on_demand - self.unhealthy_pods).clip(min=0) * self.usable_pods
+        forwarded = (self.local_pods - capacity).clip(min=0)
+        missed = self.shortfall(capacity.sum(axis=1), spot * self.usable_pods)
+        missed += (self.surge_pods - capacity.sum(axis=1)).clip(min=0)
+        value: Vector = penalty + forwarded**2 @ self.forwarding_weight / 2 + self.debt_weight * missed
+        return value
+
+
+def minimise(objective: Objective, low: Vector, high: Vector, fewest: Vector, most: Vector) -> Vector:
+    """Descends from `objective.start` by adding, removing or moving pods, in ever smaller steps.
+
+    `low` and `high` bound each pool, `fewest` and `most` each region. Every term is convex, so where no such
+    move helps, little is left to gain.
+    """
+    units = np.vstack([np.zeros(len(low)), np.eye(len(low))])
+    # Each move takes a pod from one pool, or none, to another, or none. The first is to stay, so that wins ties.
+    moves = (units[:, None] - units[None]).reshape(-1, len(low))
+
+    def breach(fleets: Vector) -> Vector:
+        pods = fleets[:, : len(most)] + fleets[:, len(most) :]
+        pools = (low - fleets).clip(min=0) + (fleets - high).clip(min=0)
+        regions = (fewest - pods).clip(min=0) + (pods - most).clip(min=0)
+        total: Vector = pools.sum(axis=1) + regions.sum(axis=1)
+        return total
+
+    fleet = objective.start.clip(low, high)
+    step = max(int(max(fleet.sum(), min(objective.shortfall.demand_pods, most.sum()))) // _COARSE_STEPS, 1)
+    while step:
+        candidates = fleet + step * moves
+        breaches = breach(candidates)
+        candidates = candidates[breaches == breaches.min()]
+        values = objective(candidates)
+        best = candidates[np.argmax(values <= values.min() + 1e-9 * (1 + abs(values.min())))]
+        if (best == fleet).all():
+            step //= 2
+        fleet = best
+    return fleet
+
+
+_MAX_MISSES = 0.03  # One slot's charge is capped, so that one outage is not paid for all day.
+_MAX_DEBT = 10.0
+_MAX_QUEUE_SLOTS = 0.5
+
+
+class Queues(Struct):
+    """The queues whose drift `dpp` minimises, and the prices that they give the planner.
+
+    Sizing and routing minimise one objective. The controller chooses pod counts with the queues as they stand.
+    A planner then chooses where one request goes, and the part of the drift that its choice changes is each queue
+    times what the request adds to it. So a queue is a price. Rent is already committed by then and drops out,
+    except as the unit: a lane second is worth what one more would cost.
+
+    These prices change once a slot and tell the planner of shortages that last. It adds its own congestion term for
+    those that pass within seconds, and serves on that alone when there is no controller.
+    """
+
+    work_pod_s: dict[str, float] = field(default_factory=dict)  # By region. Any lane can prefill or decode.
+    debt: float = 0.0  # In seconds of all traffic, missed beyond the allowance.
+
+    def update(
+        self,
+        fleet: Fleet,
+        observation: Observation,
+        demand_forecast: DemandForecast,
+        usable: float,
+        speeds: list[float],
+    ) -> None:
+        """Booting pods count as service, or a queue would go on ordering what is already on its way."""
+        elapsed_s, slot_s, regions = observation.elapsed_s, fleet.sizing.slot_s, observation.regions.values()
+        for speed, (name, region) in zip(speeds, observation.regions.items(), strict=True):
+            traffic, pods = region.traffic, region.serving_pods
+            work_pods = speed * (traffic.load_pods + traffic.waiting_pod_s / slot_s)
+            work_pods += traffic.missed_per_s * demand_forecast.pod_s_per_request
+            capacity_pods = usable * speed * (pods + region.booting.pods)
+            backlog_pod_s = self.work_pod_s.get(name, 0.0) + elapsed_s * (work_pods - capacity_pods)
+            max_pod_s = _MAX_QUEUE_SLOTS * slot_s * demand_forecast.demand_pods(name)
+            self.work_pod_s[name] = min(max(backlog_pod_s, 0.0), max_pod_s)
+        coming = sum(r.booting.pods for r in regions) / max(sum(r.rented.pods for r in regions), 1)
+        share = min(max(observation.miss_share - coming, 0.0), _MAX_MISSES)
+        self.debt = min(max(self.debt + elapsed_s * (share - fleet.sizing.miss_share), 0.0), _MAX_DEBT)
+
+    def prices(self, fleet: Fleet, observation: Observation, speeds: list[float]) -> Prices:
+        regions = list(zip(speeds, observation.regions.items(), strict=True))
+        marginal_usd_per_hour = min(region.lowest_usd_per_hour / speed for speed, (_, region) in regions)
+        factors = {}
+        for speed, (name, region) in regions:
+            slot_pod_s = fleet.sizing.slot_s * max(region.rented.pods, 1)
+            listed = lane_factor(fleet, name, marginal_usd_per_hour * speed)
+            factors[name] = listed * (1 + self.work_pod_s[name] / speed / slot_pod_s)
+        unit_factor = marginal_usd_per_hour / fleet.default_profile.spot_usd_per_hour
+        return Prices(0, factors, 1 + self.debt / _MAX_DEBT, unit_factor)
+
 
 _DRAIN_BOOTS = 0.25  # A retired pod is billed while it drains, for about this share of a boot.
 _RETIRING_WORK_SHARE = 0.1  # Of the fleet: the most extra work that one slot may cause by retiring pods.

@@ -1,17 +1,27 @@
-"""Turns the totals that pods and schedulers report into each region's rates, and says when to doubt them.
+"""Builds the sizer's observation of the fleet, from nodes' reports and the provider's listing.
 
-One report a second comes from each node, whatever the request rate. Every replica listens, so that a new
-leader starts with a full window. A report that cannot be true is dropped, which makes its sender look silent;
-so there is one failure to handle, silence, and it is handled by doubt.
+These inputs can be late, missing or absurd, and an autoscaler that believed them could empty the fleet or make it
+run away. So each is checked here, and the sizer's answer is bounded here, in the same way for every sizer.
 """
 
-from collections import deque
-from collections.abc import Collection
+from collections import Counter, deque
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass
+from typing import Literal
 
-from lanternfall.config.fleet import Fleet
-from lanternfall.controller.policy import Traffic
-from lanternfall.protocol.control_messages_control import Demand, Usage
+from msgspec.structs import replace
+
+from lanternfall.config.fleet import Fleet, Region
+from lanternfall.controller.policy import Intents, Observation, RegionObservation, Size, Traffic
+from lanternfall.protocol.control_messages import (
+    Demand,
+    Instance,
+    LaunchOrder,
+    Listing,
+    PodRole,
+    Quote,
+    Usage,
+)
 from lanternfall.protocol.node import Member
 
 FRESH_S = 4.0
@@ -36,6 +46,13 @@ class _ReportedTotals:
 
 
 class Telemetry:
+    """Turns the totals that pods and schedulers report into each region's rates, and says when to doubt them.
+
+    One report a second comes from each node, whatever the request rate. Every replica listens, so that a new
+    leader starts with a full window. A report that cannot be true is dropped, which makes its sender look silent;
+    so there is one failure to handle, silence, and it is handled by doubt.
+    """
+
     def __init__(self, fleet: Fleet) -> None:
         self._fleet = fleet
         self._usage: dict[str, tuple[float, Usage]] = {}
@@ -170,3 +187,223 @@ class Telemetry:
 
     def _blank(self) -> dict[str, _ReportedTotals]:
         return {region: _ReportedTotals() for region in self._fleet.region_named}
+
+
+# An order that a listing still does not show is dropped. If it lands later, it is listed.
+_ORDER_TIMEOUT_S = 15.0
+_START_S = 30.0  # From the cloud's "running" to the pod's first report.
+_DEAD_S = 180.0  # A pod that is ejected for this long, or silent in a region that we can hear, is replaced.
+
+Phase = Literal["booting", "serving", "leaving"]
+
+
+@dataclass(frozen=True)
+class Rented:
+    order: LaunchOrder
+    phase: Phase
+    role: PodRole  # The one that it has, or is turning to.
+    usage: Usage | None = None  # None if it is silent.
+    booted: bool = False
+    is_unhealthy: bool = False  # It should be serving, but is ejected or silent, or its engine has failed.
+
+    @property
+    def is_turning(self) -> bool:
+        """For a pod that was told to change role: whether it has yet to say that it serves in the new one."""
+        usage = self.usage
+        return self.phase != "leaving" and (not usage or usage.draining or usage.role != self.role)
+
+
+def size_of(pods: Iterable[Rented]) -> Size:
+    spot = [pod.order.spot for pod in pods]
+    return Size(sum(spot), len(spot) - sum(spot))
+
+
+class Inventory:
+    """Every pod that is rented or ordered: the provider's listing, our intents and the pods' own word, merged.
+
+    Lives for one term. Its timers start again under a new leader, which only makes that one patient.
+    """
+
+    def __init__(self, telemetry: Telemetry) -> None:
+        self.pods: dict[str, Rented] = {}
+        self.preempted: Counter[str] = Counter()  # By region. The reader clears it.
+        self._telemetry = telemetry
+        self._ordered_s: dict[str, float] = {}
+        self._unwell_s: dict[str, float] = {}  # Since when a pod has been silent, ejected or draining.
+        self._running_s: dict[str, float] = {}
+        self._roles: dict[str, PodRole] = {}  # Of every pod that has ever reported.
+
+    def staying(self, region: str) -> list[Rented]:
+        return [pod for pod in self.pods.values() if pod.order.region == region and pod.phase != "leaving"]
+
+    def open_but_leaving(self, region: str) -> int:
+        leaving = [p for p in self.pods.values() if p.order.region == region and p.phase == "leaving"]
+        return sum(pod.usage is not None and not pod.usage.draining for pod in leaving)
+
+    def update(self, now_s: float, listing: Listing, intents: Intents) -> tuple[Intents, bool]:
+        """Answers the intents still to be carried out, and whether a pod that we counted on was lost."""
+        listed = {instance.order.name: instance for instance in listing.instances}
+        self._ordered_s = {o.name: self._ordered_s.get(o.name, now_s) for o in intents.launch}
+        launch = tuple(
+            order
+            for order in intents.launch
+            if order.name not in listed
+            and order.name not in listing.endings
+            and now_s - self._ordered_s[order.name] < _ORDER_TIMEOUT_S
+        )
+        self._note_health(now_s, listed)
+        dead = [name for name, since_s in self._unwell_s.items() if now_s - since_s > _DEAD_S]
+        retire = tuple(name for name in dict.fromkeys([*intents.retire, *dead]) if name in listed)
+
+        pods = {order.name: Rented(order, "booting", order.role) for order in launch}
+        for name, instance in listed.items():
+            role = intents.turn.get(name) or self._roles.get(name, instance.order.role)
+            phase = "leaving" if name in retire else self._phase(now_s, instance)
+            usage = self._telemetry.usage_of(now_s, name)
+            is_unhealthy = phase == "serving" and name in self._unwell_s and name not in intents.turn
+            pods[name] = Rented(instance.order, phase, role, usage, instance.state != "booting", is_unhealthy)
+        turn = {name: pods[name].role for name in listed if name in intents.turn and pods[name].is_turning}
+
+        lost = self._lost(pods, intents)
+        for order in lost:
+            if order.name in listed or listing.endings.get(order.name) == "preempted":
+                self.preempted[order.region] += 1
+        self.pods = pods
+        return replace(intents, launch=launch, retire=retire, turn=turn), bool(lost)
+
+    def _phase(self, now_s: float, instance: Instance) -> Phase:
+        name = instance.order.name
+        if instance.state == "noticed":
+            return "leaving"
+        if instance.state == "booting":
+            return "booting"
+        is_starting = name not in self._roles and now_s - self._running_s[name] < _START_S
+        return "booting" if is_starting else "serving"
+
+    def _lost(self, pods: dict[str, Rented], intents: Intents) -> list[LaunchOrder]:
+        """Those that we counted on until now, and that are gone or going through no wish of ours."""
+        return [
+            pod.order
+            for name, pod in self.pods.items()
+            if pod.phase != "leaving"
+            and name not in intents.retire
+            and (name not in pods or pods[name].phase == "leaving")
+        ]
+
+    def _note_health(self, now_s: float, listed: dict[str, Instance]) -> None:
+        running = [name for name, instance in listed.items() if instance.state == "running"]
+        reports = {name: usage for name in running if (usage := self._telemetry.usage_of(now_s, name))}
+        self._roles = {name: role for name, role in self._roles.items() if name in listed}
+        self._roles |= {name: usage.role for name, usage in reports.items()}
+        self._running_s = {name: self._running_s.get(name, now_s) for name in running}
+
+        def unwell(name: str) -> bool:
+            region = listed[name].order.region
+            if name in reports:
+                return reports[name].draining or self._telemetry.is_ejected(now_s, region, name)
+            # If most pods are silent, or the region's schedulers are too, the fault is ours or a link's.
+            heard = self._telemetry.hears_schedulers(now_s, region)
+            return heard and 2 * len(reports) >= len(running)
+
+        self._unwell_s = {name: self._unwell_s.get(name, now_s) for name in running if unwell(name)}
+
+
+_PRICE_RANGE = 50.0  # A quote further than this factor from the fleet file's price is taken for an error.
+_SOLD_OUT_SLOTS = 4  # Clouds do not publish their stock, so after a refusal we wait this long and try again.
+_MIN_STEP_PODS = 2
+
+
+class Observer:
+    """Builds the sizer's view from inputs that may be missing or absurd, and bounds what the sizer answers.
+
+    What cannot be believed is replaced by the last value that could, and named as a doubt. While telemetry is in
+    doubt anywhere, no region shrinks; and no plan ever takes a region below its minimum, above its quota, or to
+    more than double its size in one step. So bad inputs can neither empty the fleet nor make it run away.
+
+    Lives for one term.
+    """
+
+    def __init__(
+        self, fleet: Fleet, telemetry: Telemetry, inventory: Inventory, last: dict[str, RegionObservation]
+    ) -> None:
+        self._fleet, self._telemetry, self._inventory = fleet, telemetry, inventory
+        self._last = last
+        self._sold_out_until_s: dict[str, float] = {}
+        self.doubts: list[str] = []
+        self.blind = False  # Some region's telemetry is in doubt.
+
+    def note_refusals(self, now_s: float, listing: Listing) -> None:
+        """Call before the inventory drops the orders that this listing refuses."""
+        for name, pod in self._inventory.pods.items():
+            if listing.endings.get(name) == "stock-out":
+                self._sold_out_until_s[pod.order.region] = now_s + _SOLD_OUT_SLOTS * self._fleet.sizing.slot_s
+
+    def observation(self, now_s: float, elapsed_s: float, listing: Listing) -> Observation:
+        self.doubts, self.blind = [], False
+        regions = {}
+        for region in self._fleet.regions:
+            pods = self._inventory.staying(region.name)
+            quote = self._quote(region, listing.quotes.get(region.name))
+            regions[region.name] = RegionObservation(
+                traffic=self._traffic(now_s, region, [p.order.name for p in pods if p.phase == "serving"]),
+                rented=size_of(pods),
+                booting=size_of(pod for pod in pods if pod.phase == "booting"),
+                preempted_pods=self._inventory.preempted.pop(region.name, 0),
+                spot_usd_per_hour=quote.spot_usd_per_hour,
+                on_demand_usd_per_hour=quote.on_demand_usd_per_hour,
+                spot_in_stock=now_s >= self._sold_out_until_s.get(region.name, now_s),
+                noticed_pods=self._inventory.open_but_leaving(region.name),
+                room_pods=self._room(region, len(pods)),
+                unhealthy_pods=sum(pod.is_unhealthy for pod in pods),
+            )
+        self._last = regions
+        return Observation(elapsed_s, regions)
+
+    def bound(self, region: Region, wanted: Size) -> Size:
+        seen = self._last[region.name]
+        rented = seen.rented
+        spot, on_demand = max(wanted.spot, 0), max(wanted.on_demand, 0)
+        if self.blind:
+            spot, on_demand = max(spot, rented.spot), max(on_demand, rented.on_demand)
+        if not seen.spot_in_stock:
+            spot = min(spot, rented.spot)
+        short = max(region.min_pods - spot - on_demand, 0)
+        if seen.spot_in_stock:
+            spot += short
+        else:
+            on_demand += short
+        spot = min(spot, rented.spot + seen.room_pods)
+        room = seen.room_pods - max(spot - rented.spot, 0)
+        return Size(spot, min(on_demand, rented.on_demand + room))
+
+    def _room(self, region: Region, staying: int) -> int:
+        listed = sum(pod.order.region == region.name for pod in self._inventory.pods.values())
+        step = max(staying, _MIN_STEP_PODS, region.pods - staying)
+        return max(min(step, region.quota_pods - listed), 0)
+
+    def _traffic(self, now_s: float, region: Region, serving: list[str]) -> Traffic:
+        doubt = self._telemetry.doubt(now_s, region.name, serving)
+        if doubt is None:
+            return self._telemetry.traffic(now_s, region.name, serving)
+        self.doubts.append(f"{region.name}: {doubt}")
+        self.blind = True
+        last = self._last.get(region.name)
+        # Old refusals are not counted again, or the queues would grow on no evidence.
+        return replace(last.traffic, refused_per_s=0, late_per_s=0, waiting_pod_s=0) if last else Traffic()
+
+    def _quote(self, region: Region, quote: Quote | None) -> Quote:
+        profile = self._fleet.profile_of(region.name, "decode")
+        usual = Quote(profile.spot_usd_per_hour * region.spot_price_factor, profile.on_demand_usd_per_hour)
+        if (
+            quote is not None
+            and _is_near(quote.spot_usd_per_hour, usual.spot_usd_per_hour)
+            and _is_near(quote.on_demand_usd_per_hour, usual.on_demand_usd_per_hour)
+        ):
+            return quote
+        self.doubts.append(f"{region.name}: {'absurd' if quote else 'no'} prices")
+        last = self._last.get(region.name)
+        return Quote(last.spot_usd_per_hour, last.on_demand_usd_per_hour) if last else usual
+
+
+def _is_near(quoted_usd: float, usual_usd: float) -> bool:
+    return 1 / _PRICE_RANGE <= quoted_usd / usual_usd <= _PRICE_RANGE

@@ -1,4 +1,4 @@
-"""What a sizer is shown, and what it answers.
+"""The interface of a sizing policy, and the state that the leader stores for it.
 
 A sizer only names pod counts. Checking its inputs, bounding its answer, choosing roles and carrying it all
 out safely are the controller's work, and the same for every sizer.
@@ -12,7 +12,7 @@ import msgspec
 from msgspec import Struct, field
 
 from lanternfall.config.fleet import Fleet
-from lanternfall.protocol.control_messages_control import Prices
+from lanternfall.protocol.control_messages import LaunchOrder, PodRole, Prices
 
 Memory = TypeVar("Memory", bound=Struct)
 
@@ -111,3 +111,57 @@ def recall(memory: bytes, kind: type[Memory]) -> Memory:
         return msgspec.json.decode(memory, type=kind)
     except msgspec.DecodeError:
         return kind()
+
+
+class Fixed:
+    """The sizer that does not size: each region keeps the pods that it started with, on spot."""
+
+    def __init__(self, fleet: Fleet) -> None:
+        # Pods that are paid for anyway are equally cheap everywhere, so the plan steers no traffic.
+        self._plan = SizingPlan({region.name: Size(region.pods) for region in fleet.regions})
+
+    def decide(self, observation: Observation, memory: bytes) -> tuple[SizingPlan, bytes]:
+        return self._plan, b""
+
+
+STATE_KEY = "controller.state"
+LEASE_KEY = "controller.lease"
+KEPT_DECISIONS = 40
+
+
+class Decision(Struct, frozen=True):
+    slot: int
+    actions: list[str]
+    doubts: list[str]  # Inputs that were not believed.
+
+
+class Snapshot(Struct, frozen=True):
+    """For the operator. Its size depends only on the number of regions."""
+
+    leader: str = ""
+    regions: dict[str, RegionObservation] = field(default_factory=dict)
+    gauges: dict[str, float] = field(default_factory=dict)
+    decisions: tuple[Decision, ...] = ()  # Those that changed something, oldest first.
+
+
+class Intents(Struct, frozen=True):
+    launch: tuple[LaunchOrder, ...] = ()
+    retire: tuple[str, ...] = ()  # Drain, then end.
+    turn: dict[str, PodRole] = field(default_factory=dict)  # Drain, then serve in this role.
+    next_serial: int = 0  # For pod names, which are never used twice.
+
+
+class State(Struct, frozen=True):
+    """What the leader keeps in the store: what it means to do, and what it lately decided.
+
+    An intent is written before it is acted on, and every act is harmless to repeat. So a new leader simply
+    carries out whatever it finds here. What is *rented* is not kept at all: the provider's listing says that.
+    """
+
+    term: int = 0
+    slot: int = 0
+    intents: Intents = field(default_factory=Intents)
+    sizer_memory: bytes = b""
+    prices: Prices = field(default_factory=lambda: NO_PRICES)
+    snapshot: Snapshot = field(default_factory=Snapshot)
+    account: int = 0  # The provider's, which all of this is about.

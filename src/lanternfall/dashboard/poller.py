@@ -1,4 +1,8 @@
-"""Asks a cluster's processes what they know. No pod is asked: its region's schedulers already hear it."""
+"""Talks to a running cluster for an operator: polls its processes, and drains a node.
+
+Any process may be down, which is when an operator most needs to look. So every call has a time limit, and a
+missing answer is reported as missing.
+"""
 
 import asyncio
 import time
@@ -6,20 +10,28 @@ from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import AsyncExitStack, aclosing, asynccontextmanager
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 
 import aiohttp
 import msgspec
 
 from lanternfall.api.stats import StatsQuery, StatsSnapshot
 from lanternfall.cluster.admin import AdminClient, Unreachable
-from lanternfall.cluster.manifest import Discovery, StoreAccess, store_greets
-from lanternfall.cluster.manifest_roster import ClusterManifest, NodeEntry, read_users_manifest
-from lanternfall.config.fleet_errors import InputError
-from lanternfall.config.loader_settings import SettingsStatus, startup_digest
-from lanternfall.controller.policy_state import Snapshot
+from lanternfall.cluster.manifest import (
+    ClusterManifest,
+    Discovery,
+    NodeEntry,
+    StoreAccess,
+    read_users_manifest,
+    store_greets,
+)
+from lanternfall.cluster.supervisor import Fault
+from lanternfall.config.fleet import InputError
+from lanternfall.config.loader import SettingsStatus, startup_digest
+from lanternfall.controller.policy import Snapshot
 from lanternfall.dashboard.snapshot import Answers, ClusterSnapshot, SnapshotBuilder
-from lanternfall.protocol.control_messages_cloud import CLOUD_NODE, Listing, Reading
+from lanternfall.protocol.control_messages import CLOUD_NODE, Listing, Reading
+from lanternfall.protocol.node import POD_ROLES
 
 _CONNECT_S, _READ_S = 1.5, 6.0
 _STORE_WRITE = aiohttp.ClientTimeout(total=2.0)  # As long as any node waits for one.
@@ -33,6 +45,8 @@ class NoAnswer(Exception):
 
 
 class Poller:
+    """Asks a cluster's processes what they know. No pod is asked: its region's schedulers already hear it."""
+
     def __init__(
         self, where: Where, manifest: ClusterManifest, read_manifest: Callable[[], Awaitable[ClusterManifest]]
     ) -> None:
@@ -162,3 +176,85 @@ async def open_watch(where: Where) -> AsyncIterator[Poller]:
 
             poller = Poller(where, await read_manifest(), read_manifest)
         yield await stack.enter_async_context(aclosing(poller))
+
+
+_RESTART_S = 45.0
+_POLL_S = 0.2
+
+Outcome = Literal["ended", "restarted", "stopped"]
+
+
+async def check_drain(poller: Poller, name: str, force: bool) -> NodeEntry:
+    """The node of that name, unless it cannot or should not be drained."""
+    snapshot = await poller.snapshot()
+    nodes = {node.name: node for node in poller.manifest.nodes}
+    if not (node := nodes.get(name)):
+        raise InputError(f"no node is named {name}; `lanternfall status --json` lists them")
+    if node.role in ("store", "world"):
+        raise InputError(f"{name} carries no streams, so there is nothing to drain")
+    if not (node.running or poller.manifest.is_supervised):
+        raise InputError(f"{name} is not running")
+    pods = [pod for region in snapshot.regions for pod in region.pods]
+    decoders = [pod.name for pod in pods if pod.role == "decode" and pod.state in ("serving", "slow")]
+    schedulers = [n.name for n in nodes.values() if n.role == "scheduler" and n.name not in snapshot.down]
+    if [name] in (decoders, schedulers) and not force:
+        raise InputError(
+            f"{name} is the last of its kind, so its streams have nowhere to go; --force insists"
+        )
+    return node
+
+
+async def drain_node(poller: Poller, node: NodeEntry, within_s: float) -> Outcome:
+    """Takes one node out of a running cluster, and waits until that is really done.
+
+    Under `up`, a pod goes for good, by a notice from the emulated cloud if there is one, and the supervisor
+    restarts any other node. Elsewhere the node is asked to drain and exit, and whatever started it decides if it
+    comes back.
+
+    `within_s` is for a pod.
+    """
+    is_pod = node.role in POD_ROLES
+    give_up_s = time.monotonic() + _RESTART_S + is_pod * within_s
+    while True:
+        try:
+            await _begin_drain(poller, node, within_s)
+            break
+        except NoAnswer:
+            if not poller.manifest.is_supervised or time.monotonic() > give_up_s:
+                raise
+            await asyncio.sleep(_POLL_S)  # `up` starts again whatever has died.
+    while not (outcome := await _outcome(poller, node)):
+        if time.monotonic() > give_up_s:
+            must_return = poller.manifest.is_supervised and not is_pod
+            raise NoAnswer(f"{node.name} {'has not come back' if must_return else 'is still listed'}")
+        await asyncio.sleep(_POLL_S)
+    return outcome
+
+
+async def _begin_drain(poller: Poller, node: NodeEntry, within_s: float) -> None:
+    manifest, call, is_pod = poller.manifest, poller.admin.call, node.role in POD_ROLES
+    if is_pod and manifest.is_emulated:
+        await poller.tell_world("preempt", msgspec.json.encode({"pod": node.name, "notice_s": within_s}))
+        return
+    try:
+        if not manifest.is_supervised:
+            await call(node.url, "drain", within_s if is_pod else None)
+        elif is_pod:
+            await call(manifest.supervisors[node.machine], "retire", node.name)
+            await call(node.url, "drain", within_s)
+        else:
+            await call(manifest.supervisors[node.machine], "fault", Fault("drain", [node.name], 0))
+    except Unreachable:
+        raise NoAnswer(f"{node.name} does not answer") from None
+
+
+async def _outcome(poller: Poller, node: NodeEntry) -> Outcome | None:
+    await poller.refresh_manifest()
+    now = next((each for each in poller.manifest.nodes if each.name == node.name), None)
+    if not poller.manifest.is_supervised or (node.role in POD_ROLES and not poller.manifest.is_emulated):
+        return None if now and now.running and now.incarnation == node.incarnation else "stopped"
+    if node.role in POD_ROLES:
+        return None if now else "ended"
+    # A restart is done only once the node answers, so that the next of a rolling restart is safe.
+    is_back = now and now.pid != node.pid and node.name not in (await poller.snapshot()).down
+    return "restarted" if is_back else None

@@ -1,4 +1,7 @@
-"""The dashboard's process. It is no member of the cluster, so nothing that serves can be waiting for it.
+"""The dashboard's process: the page's API, a chat box, and a little background traffic.
+
+It is no member of the cluster, so nothing that serves can be waiting for it. Its chats go through the resuming
+client, as any user's would.
 
 The page holds no key. Its link carries one after the `#`, which browsers never send, and its script puts that in
 a header. There are no cookies, so another site cannot borrow the operator's authority. Without a key one sees
@@ -11,33 +14,178 @@ import logging
 import signal
 import time
 from collections import deque
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncGenerator, Awaitable, Callable
 from contextlib import aclosing, suppress
 from pathlib import Path
-from typing import Any
+from random import Random
+from typing import Annotated, Any, Literal
 
+import aiohttp
+import httpx2
 import msgspec
 import numpy as np
+import openai
 import uvloop
 from aiohttp import web
+from msgspec import Meta, Struct, to_builtins
 from msgspec.structs import asdict, replace
 
+from lanternfall.client import AsyncResumingTransport
 from lanternfall.cluster.admin import AdminServer, json_response
-from lanternfall.cluster.layout import DASHBOARD_NODE
-from lanternfall.cluster.layout_ports import FreePorts
-from lanternfall.cluster.layout_setup import LOOPBACK, Setup
-from lanternfall.cluster.manifest import StoreAccess
-from lanternfall.cluster.manifest_invitation import fetch
-from lanternfall.cluster.manifest_roster import MANIFEST_FILE
-from lanternfall.cluster.supervisor_children import Line
-from lanternfall.config.fleet_errors import InputError
+from lanternfall.cluster.layout import DASHBOARD_NODE, LOOPBACK, FreePorts, Setup
+from lanternfall.cluster.manifest import MANIFEST_FILE, StoreAccess, fetch
+from lanternfall.cluster.supervisor import Line
+from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
+from lanternfall.config.fleet import InputError
 from lanternfall.dashboard.poller import NoAnswer, Poller, Where, open_watch
-from lanternfall.dashboard.server_traffic import BackgroundTraffic
 from lanternfall.dashboard.snapshot import ClusterSnapshot
+from lanternfall.protocol import reference
+from lanternfall.protocol.reference import Tokens
 from lanternfall.runtime.cores import Cores
-from lanternfall.runtime.process import log_to
-from lanternfall.runtime.process_memory import quieten_collector
-from lanternfall.runtime.tls_keys import key_for
+from lanternfall.runtime.process import log_to, quieten_collector
+from lanternfall.runtime.tls import key_for
+
+
+class Said(Struct, frozen=True):
+    role: Literal["user", "assistant"]
+    content: str
+
+
+class ChatRequest(Struct, frozen=True):
+    messages: list[Said]
+    region: str | None = None  # Where the user is.
+    max_tokens: Annotated[int, Meta(ge=1, le=MAX_CONTEXT_TOKENS)] = 256
+    ignore_eos: bool = False
+
+
+class Began(Struct, frozen=True, tag="began"):
+    id: str
+
+
+class Text(Struct, frozen=True, tag="text"):
+    text: str
+
+
+class Ended(Struct, frozen=True, tag="ended"):
+    tokens: int
+    first_token_s: float
+    longest_gap_s: float
+    exact: bool | None  # Equal to what one simulated machine with no faults would say, if that was checked.
+
+
+class Failed(Struct, frozen=True, tag="failed"):
+    error: str
+
+
+async def converse(
+    poller: Poller, ask: ChatRequest, alphabet: reference.Tokens | None = None
+) -> AsyncGenerator[Began | Text | Ended | Failed, None]:
+    """With an `alphabet`, the reply is checked against the reference."""
+    manifest = poller.manifest
+    if ask.region not in (None, *manifest.fleet.region_named):
+        raise InputError(f"the region must be one of {', '.join(manifest.fleet.region_named)}")
+    urls = [node.url for node in poller.schedulers(ask.region)]
+    if not urls:
+        yield Failed("no scheduler is running")
+        return
+    inner = httpx2.AsyncHTTPTransport(verify=manifest.tls.dialling if manifest.tls else False)
+    http = httpx2.AsyncClient(transport=AsyncResumingTransport(urls, inner=inner), trust_env=False)
+    tokens: list[int] = []
+    waits_s, last_s = [], time.monotonic()
+    try:
+        async with openai.AsyncOpenAI(
+            base_url=f"{urls[0]}/v1", api_key=manifest.api_key, http_client=http
+        ) as api:
+            stream: openai.AsyncStream[Any] = await api.chat.completions.create(
+                model=manifest.fleet.model,
+                messages=to_builtins(ask.messages),
+                max_tokens=ask.max_tokens,
+                stream=True,
+                extra_body={"return_token_ids": True, "ignore_eos": ask.ignore_eos},
+            )
+            yield Began(stream.response.headers["X-Request-Id"])
+            async for chunk in stream:
+                if chunk.choices and (ids := getattr(chunk.choices[0], "token_ids", None)):
+                    tokens += ids
+                    waits_s.append(time.monotonic() - last_s)
+                    last_s += waits_s[-1]
+                    yield Text(chunk.choices[0].delta.content or "")
+    except (openai.OpenAIError, httpx2.TransportError) as error:
+        body = getattr(error, "body", None)
+        yield Failed(body.get("message", str(error)) if isinstance(body, dict) else str(error) or repr(error))
+        return
+    exact = None
+    if alphabet is not None and (prompt := await _prompt_of(poller, ask)):
+        exact = tokens == reference.reply(prompt, alphabet, ask.max_tokens, ignore_eos=ask.ignore_eos)[0]
+    yield Ended(len(tokens), sum(waits_s[:1]), max(waits_s[1:], default=0.0), exact)
+
+
+async def _prompt_of(poller: Poller, ask: ChatRequest) -> list[int] | None:
+    url, body = f"{poller.schedulers()[0].url}/tokenize", {"messages": to_builtins(ask.messages)}
+    # Keeps its words in its own cache domain.
+    headers = {"Authorization": f"Bearer {poller.manifest.api_key}"}
+    try:
+        async with poller.session.post(url, json=body, headers=headers, raise_for_status=True) as response:
+            return list((await response.json())["tokens"])
+    except (aiohttp.ClientError, OSError):
+        return None
+
+
+REQUESTS_PER_S = 24.0
+LASTS_S = 900.0
+_MAX_OPEN = 600
+_DOCUMENTS = 60
+_NEW_DOCUMENT_CHANCE = 0.3
+_DEADLINE_S = 60
+
+
+class BackgroundTraffic:
+    """A little background traffic, so that a cluster that has just started has something to show.
+
+    People in every region ask about the same few documents, so there are hits, misses and forwarded requests. It is
+    no benchmark: it checks nothing, and switches itself off, in case somebody forgets.
+    """
+
+    def __init__(self, poller: Poller, alphabet: Tokens) -> None:
+        self._poller, self._alphabet, self._rng = poller, alphabet.tolist(), Random()
+        self._documents: deque[list[int]] = deque(maxlen=_DOCUMENTS)
+        self._open: set[asyncio.Task[None]] = set()
+        self._until_s = 0.0
+
+    @property
+    def on(self) -> bool:
+        return time.monotonic() < self._until_s
+
+    def switch(self, on: bool) -> None:
+        self._until_s = time.monotonic() + LASTS_S if on else 0.0
+
+    async def run(self) -> None:
+        while True:
+            await asyncio.sleep(self._rng.expovariate(REQUESTS_PER_S) if self.on else 0.5)
+            if self.on and len(self._open) < _MAX_OPEN:
+                task = asyncio.create_task(self._ask())
+                self._open.add(task)
+                task.add_done_callback(self._open.discard)
+
+    async def _ask(self) -> None:
+        rng, manifest = self._rng, self._poller.manifest
+        if not self._documents or rng.random() < _NEW_DOCUMENT_CHANCE:
+            self._documents.append(
+                rng.choices(self._alphabet, k=rng.choice((1000, 3000, 6000, 12_000, 20_000)))
+            )
+        prompt = rng.choice(self._documents) + rng.choices(self._alphabet, k=rng.randint(50, 3000))
+        headers = {"Authorization": f"Bearer {manifest.api_key}", "X-Deadline-Ms": str(1000 * _DEADLINE_S)}
+        with suppress(aiohttp.ClientError, OSError):
+            async with self._poller.session.post(
+                f"{rng.choice(self._poller.schedulers()).url}/v1/completions",
+                data=msgspec.json.encode(
+                    {"model": manifest.fleet.model, "prompt": prompt, "max_tokens": 300}
+                ),
+                headers=headers,
+                timeout=aiohttp.ClientTimeout(total=_DEADLINE_S),
+            ) as response:
+                await response.read()
+
 
 PAGE = Path(__file__).parent / "page"
 HISTORY_S = 180.0
@@ -180,12 +328,11 @@ class Dashboard:
 
     async def _chat(self, request: web.Request) -> web.StreamResponse:
         # Here, since the SDK takes a second to load, which `up` need not wait for.
-        from lanternfall.dashboard import server_chat as chat
 
-        ask = msgspec.json.decode(await request.read(), type=chat.ChatRequest)
+        ask = msgspec.json.decode(await request.read(), type=ChatRequest)
         response = web.StreamResponse(headers={"Content-Type": "application/x-ndjson"})
         alphabet = None if self._poller.manifest.fleet.has_real_engines else self._setup.alphabet
-        async with aclosing(chat.converse(self._poller, ask, alphabet)) as reply:
+        async with aclosing(converse(self._poller, ask, alphabet)) as reply:
             with suppress(ConnectionError):  # The page has stopped it.
                 async for part in reply:
                     await response.prepare(request)

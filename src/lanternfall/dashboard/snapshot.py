@@ -1,29 +1,189 @@
-"""One moment of a cluster, drawn from whichever of its processes answered. No I/O happens here.
+"""One moment of a cluster, built from whichever of its processes answered. No I/O happens here.
 
 What nobody answered for is `None` or absent, never an old value: an operator must be able to tell.
 """
 
+import math
 import re
+from collections import Counter, defaultdict, deque
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import Literal
+from itertools import starmap
+from typing import Literal, TypeVar
 
 from msgspec import Struct
+from msgspec.structs import asdict
 
-from lanternfall.api.stats import PodStats, RegionStats, RequestStats, StatsSnapshot
-from lanternfall.cluster.manifest_roster import NodeEntry
+from lanternfall.api.stats import PodStats, RegionStats, RequestStats, StatsSnapshot, TenantStats
+from lanternfall.api.tenants import TenantTotals
+from lanternfall.cluster.manifest import NodeEntry
 from lanternfall.config.fleet import BYTES_PER_S_PER_GBPS, Fleet, Link, Region
-from lanternfall.config.loader_settings import SettingsStatus
-from lanternfall.controller.policy_state import Snapshot
-from lanternfall.dashboard.snapshot_rates import (
-    Figures,
-    RateWindow,
-    Slope,
-    TenantFigures,
-    figures,
-    tenant_figures,
-)
-from lanternfall.protocol.control_messages_cloud import Instance, Listing, Reading
+from lanternfall.config.loader import SettingsStatus
+from lanternfall.controller.policy import Snapshot
+from lanternfall.protocol.control_messages import Instance, Listing, Reading
 from lanternfall.protocol.node import POD_ROLES
+
+WINDOW_S = 10.0
+
+Key = TypeVar("Key", bound=str)
+
+
+class Figures(Struct, frozen=True):
+    """`None` where there was no request to measure."""
+
+    offered_per_s: float
+    good_per_s: float  # Completed, less those whose first token was late.
+    refused_per_s: float
+    failovers_per_s: float
+    output_tokens_per_s: float
+    good_fraction: float | None  # Of the requests that were settled, one way or the other.
+    forwarded_fraction: float | None
+    hit_ratio: float | None
+    host_hit_ratio: float | None  # The share of prompt tokens that came from host memory.
+    ttft_p50_ms: float | None
+    ttft_p99_ms: float | None
+    # Inter-token latency: each completed reply's mean time per token, after its first.
+    itl_p50_ms: float | None
+    itl_p99_ms: float | None
+    transports: dict[str, float]  # Requests a second.
+    streams: int
+
+
+class TenantFigures(Struct, frozen=True):
+    name: str
+    weight: float
+    max_requests_per_s: float | None  # At each scheduler, as is the next.
+    max_streams: int | None
+    streams: int
+    offered_per_s: float
+    completed_per_s: float
+    rate_limited_per_s: float  # Refused by its own limits.
+    refused_per_s: float  # Not accepted, though within them.
+    prompt_tokens_per_s: float
+    output_tokens_per_s: float
+    mean_ttft_ms: float | None
+
+
+@dataclass
+class RateWindow:
+    """Turns schedulers' running totals into figures for the last few seconds.
+
+    Each scheduler is differenced against itself, on its own clock. So one that restarts, or misses a poll, makes
+    neither a spike nor a negative rate.
+
+    One scheduler's stats snapshots, from just before the window to now.
+    """
+
+    snapshots: deque[StatsSnapshot] = field(default_factory=deque)
+
+    def add(self, stats: StatsSnapshot) -> None:
+        if self.snapshots and self.snapshots[-1].incarnation != stats.incarnation:
+            self.snapshots.clear()
+        self.snapshots.append(stats)
+        while len(self.snapshots) > 2 and stats.uptime_s - self.snapshots[1].uptime_s >= WINDOW_S:
+            self.snapshots.popleft()
+
+
+@dataclass
+class Slope:
+    """How fast one total rises."""
+
+    totals: deque[tuple[float, float]] = field(default_factory=deque)
+
+    def add(self, at_s: float, total: float) -> float | None:
+        self.totals.append((at_s, total))
+        while len(self.totals) > 2 and at_s - self.totals[1][0] >= WINDOW_S:
+            self.totals.popleft()
+        then_s, then = self.totals[0]
+        # A process that was killed comes back with the total that it last saved.
+        return max(total - then, 0) / (at_s - then_s) if at_s > then_s else None
+
+
+def figures(windows: Iterable[RateWindow]) -> Figures:
+    rate: Counter[str] = Counter()
+    transports: Counter[str] = Counter()
+    first_tokens: Counter[str] = Counter()
+    token_times: Counter[str] = Counter()
+    streams = 0
+    for window in windows:
+        old, new = window.snapshots[0], window.snapshots[-1]
+        streams += new.streams
+        if (span_s := new.uptime_s - old.uptime_s) > 0:
+            rate.update(_per_s(old.counts, new.counts, span_s))
+            transports.update(_per_s(old.transports, new.transports, span_s))
+            first_tokens.update(_per_s(old.first_tokens, new.first_tokens, span_s))
+            token_times.update(_per_s(old.token_times, new.token_times, span_s))
+    good_per_s = max(rate["completed"] - rate["late"], 0)
+    return Figures(
+        offered_per_s=rate["offered"],
+        good_per_s=good_per_s,
+        refused_per_s=rate["refused"],
+        failovers_per_s=rate["failovers"],
+        output_tokens_per_s=rate["output_tokens"],
+        good_fraction=_share(good_per_s, rate["completed"] + rate["unfinished"] + rate["refused"]),
+        forwarded_fraction=_share(rate["forwarded"], sum(transports.values())),
+        hit_ratio=_share(rate["cached_tokens"], rate["prompt_tokens"]),
+        host_hit_ratio=_share(rate["host_tokens"], rate["host_queries"]),
+        ttft_p50_ms=quantile_ms(first_tokens, 0.5),
+        ttft_p99_ms=quantile_ms(first_tokens, 0.99),
+        itl_p50_ms=quantile_ms(token_times, 0.5),
+        itl_p99_ms=quantile_ms(token_times, 0.99),
+        transports=dict(transports),
+        streams=streams,
+    )
+
+
+def tenant_figures(windows: Sequence[RateWindow]) -> list[TenantFigures]:
+    """The busiest first."""
+    rates: defaultdict[str, Counter[str]] = defaultdict(Counter)
+    in_force: dict[str, TenantStats] = {}
+    for window in windows:
+        old, new = window.snapshots[0], window.snapshots[-1]
+        in_force |= new.tenants
+        span_s = new.uptime_s - old.uptime_s
+        for name, tenant in new.tenants.items():
+            rates[name]["streams"] += tenant.streams
+            before = old.tenants[name].totals if name in old.tenants else TenantTotals()
+            if span_s > 0 and before != tenant.totals:
+                rates[name].update(_per_s(asdict(before), asdict(tenant.totals), span_s))
+
+    def figures_of(name: str, tenant: TenantStats) -> TenantFigures:
+        rate = rates[name]
+        counted = ("offered", "completed", "rate_limited", "refused", "prompt_tokens", "output_tokens")
+        return TenantFigures(
+            name,
+            tenant.weight,
+            tenant.max_requests_per_s,
+            tenant.max_streams,
+            rate["streams"],
+            **{f"{what}_per_s": rate[what] for what in counted},
+            mean_ttft_ms=1000 * rate["ttft_s"] / rate["first_tokens"] if rate["first_tokens"] else None,
+        )
+
+    return sorted(
+        starmap(figures_of, in_force.items()), key=lambda each: (-each.offered_per_s, -each.streams)
+    )
+
+
+def quantile_ms(within: Mapping[str, float], quantile: float) -> float | None:
+    """From cumulative buckets, by a straight line across the one that it falls in, as Prometheus does."""
+    wanted = quantile * max(within.values(), default=0)
+    low_s = below = 0.0
+    for high_s, count in sorted((float(bound), count) for bound, count in within.items()):
+        if count >= wanted > 0:
+            width_s = 0.0 if math.isinf(high_s) else high_s - low_s
+            return 1000 * (low_s + width_s * (wanted - below) / (count - below))
+        low_s, below = high_s, count
+    return None
+
+
+def _per_s(old: Mapping[Key, float], new: Mapping[Key, float], span_s: float) -> dict[str, float]:
+    return {key: (count - old.get(key, 0)) / span_s for key, count in new.items()}
+
+
+def _share(part: float, whole: float) -> float | None:
+    return min(part / whole, 1.0) if whole else None
+
 
 _LISTED_REQUESTS = 12
 _SLOW = 1.5  # Times what its profile says, as for the alert `PodSlow`.

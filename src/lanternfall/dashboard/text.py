@@ -8,8 +8,7 @@ from rich import box
 from rich.console import Console
 from rich.table import Column, Table
 
-from lanternfall.dashboard.snapshot import ClusterSnapshot, LinkSnapshot, RegionSnapshot
-from lanternfall.dashboard.snapshot_rates import TenantFigures
+from lanternfall.dashboard.snapshot import ClusterSnapshot, LinkSnapshot, RegionSnapshot, TenantFigures
 
 _LISTED_DECISIONS = 5
 _LISTED_ACTIONS = 3

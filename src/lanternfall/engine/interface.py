@@ -20,9 +20,16 @@ from typing import Generic, NamedTuple, TypeVar
 
 from lanternfall.config.cost_model import Profile
 from lanternfall.native.decoding import Frames
-from lanternfall.protocol.messages import DeclineReason, Keep, KvChunk, Offer
-from lanternfall.protocol.messages_engines import CacheHit, PassthroughDeltas, Working
-from lanternfall.protocol.request_generation import Delta, EngineFailure
+from lanternfall.protocol.messages import (
+    CacheHit,
+    DeclineReason,
+    Keep,
+    KvChunk,
+    Offer,
+    PassthroughDeltas,
+    Working,
+)
+from lanternfall.protocol.request import Delta, EngineFailure
 
 ALL_LAYERS = -1  # In place of a layer group's number.
 
@@ -66,9 +73,9 @@ class PrefillChunk(Generic[S]):
 
 
 class Progress(NamedTuple, Generic[S]):
-    frames: Frames  # New tokens, as `token_rows`, by owner.
+    frames: Frames  # New tokens, as token rows, by owner.
     starved: list[S]  # These stand still for want of memory.
-    ended: list[tuple[S, int]]  # Each with its `token_rows` ending, or `GOES_ON` if it was given up.
+    ended: list[tuple[S, int]]  # Each with the ending of its last row, or `GOES_ON` if it was given up.
     # For their schedulers, ahead of the frames.
     news: Iterable[tuple[S, CacheHit | Working | PassthroughDeltas]] = ()
 

@@ -15,7 +15,7 @@ from typing import Protocol
 
 from lanternfall.config.fleet import Fleet
 from lanternfall.protocol.control_messages import KeyChanges
-from lanternfall.protocol.request_blocks import HASH_BYTES
+from lanternfall.protocol.request import HASH_BYTES
 
 KEY_SPACING_BLOCKS = 8
 _REMOTE_SPACING_BLOCKS = 32

@@ -1,7 +1,6 @@
 """The link core: owns and measures a region's outbound links.
 
-A link's share has two parts. The *leased* part carries KV cache: the `gate` keeps an `gate` link for each remote
-region, which queues transfers in a `backlog`, grants them send credits at a `pacer`, and learns its `estimator`
-from acks and `estimator`. The *fixed* part carries all else: every node keeps to its sender quota with a
-`pacer`, and one that was started by hand first takes a `pacer`.
+A link's reserved share has two parts. The *leased* part carries KV cache: the `gate` queues transfers in a
+`backlog`, grants them send credits, and learns the link's capacity from its `estimator`. The *fixed* part carries
+everything else, and every node keeps to its own quota of it with a `pacer`.
 """

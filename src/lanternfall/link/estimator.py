@@ -1,14 +1,7 @@
-"""Estimates what a link can really carry, from nothing but the acks for what was sent over it.
+"""Estimates how much a link can really carry, which may be far less than its reserved share.
 
-A parcel (a send credit or a probe) is written in one burst, so it crosses at the link's full speed however slowly
-parcels are paced. Its time on the wire ends at its ack, and starts a round trip after it was sent or at
-the ack before it, whichever is later. Recent bytes over recent time on the wire is the capacity.
-
-After a fall no ack comes for a long while, so silence counts too: a link that has not finished a parcel
-in some time is slower than that parcel over that time.
-
-A parcel too small to be timed still says something if it is late: it gives a *suspected* rate. That changes no
-estimate until a larger probe has confirmed it (see `probing`).
+The estimate comes only from acks, since nothing else can be seen from one end. Transfers measure a busy link at
+no cost, and small probes measure an idle one, so that a fall is known before KV cache is sent into it.
 """
 
 import math
@@ -49,6 +42,19 @@ class _Parcel:
 
 
 class CapacityEstimator:
+    """Estimates what a link can really carry, from nothing but the acks for what was sent over it.
+
+    A parcel (a send credit or a probe) is written in one burst, so it crosses at the link's full speed however
+    slowly parcels are paced. Its time on the wire ends at its ack, and starts a round trip after it was sent or
+    at the ack before it, whichever is later. Recent bytes over recent time on the wire is the capacity.
+
+    After a fall no ack comes for a long while, so silence counts too: a link that has not finished a parcel
+    in some time is slower than that parcel over that time.
+
+    A parcel too small to be timed still says something if it is late: it gives a *suspected* rate. That changes no
+    estimate until a larger probe has confirmed it (see `Probing`).
+    """
+
     def __init__(self, ceiling_bytes_per_s: float, round_trip_s: float) -> None:
         self.measured_bytes_per_s = max(ceiling_bytes_per_s / _MAX_GROWTH**2, _NARROW_BYTES_PER_S)
         self.measured_at_s = -math.inf  # Until then, the figure above only sizes the first probe.
@@ -197,3 +203,79 @@ class CapacityEstimator:
             ranked_s = sorted(self._round_trips_s)
             self._round_trip_s = ranked_s[len(ranked_s) // 4]
             self._jitter_s = ranked_s[(len(ranked_s) - 1) * 3 // 4] - self._round_trip_s
+
+
+_TINY_EVERY_S = 0.3
+_NARROW_TINY_EVERY_S = 1.0  # On a narrow link even a probe's framing is worth saving.
+_NOTICED_FALL = 10
+_MAX_TINY_WIRE_S = 0.0008
+_MARKER_BYTES = 100
+_FRESH_S = 0.11  # An ack is still fresh at the gate's next tick, in case the pace allows nothing sooner.
+_FULL_EVERY_S = 5.0
+_MIN_FULL_INTERVAL_S = 2.5  # On average. A pair counts as its share of a full probe.
+_FULL_IN_A_ROW = 8  # Enough to climb from the smallest send credit to the largest.
+
+Probes = tuple[tuple[ParcelKind, int], ...]  # Each with its size in bytes.
+
+
+class Probing:
+    """Decides when to probe a link that cache is not measuring, and with how much.
+
+    Bytes in the network cannot be recalled. A probe that takes a millisecond at 10 Gb/s takes five seconds once the
+    link has fallen to 2 Mb/s, and prompts must share the link with it. So the only probe that is sent without fresh
+    evidence is a tiny one, and any other goes just after an ack, sized for the rate that this ack suggests.
+
+    - A *tiny* probe goes often. It is just large enough to be noticeably late after a tenfold fall.
+    - A *pair* follows a late one: a marker, and behind it what the suspected rate would carry in 60 ms. The gap
+      between their acks confirms the fall. A busy process delays both alike, and so cannot fake one.
+    - A *full* probe, the size of a send credit, gives the capacity. It goes rarely, or when there is cause for
+      doubt.
+
+    Probes cost egress. Together they take under 1% of an idle link, and under 1.5% however noisy the acks are.
+    A link so narrow that even the smallest send credit takes it a long time gives up more.
+    """
+
+    def __init__(self, capacity: CapacityEstimator) -> None:
+        self._capacity = capacity
+        self._sent_at_s = -math.inf
+        self._paid_until_s = -math.inf
+
+    def next_probes(self, now_s: float) -> Probes:
+        """What to send now, back to back."""
+        capacity = self._capacity
+        if capacity.overdue(now_s):
+            # A marker tells a slow link from a dead receiver, since it overtakes parcels that were lost.
+            probes: Probes = ((ParcelKind.MARKER, _MARKER_BYTES),) if self._is_tiny_due(now_s) else ()
+        elif capacity.timing:
+            probes = ()
+        else:
+            probes = self._measurement(now_s) or self._tiny(now_s)
+        if probes:
+            self._sent_at_s = now_s
+        return probes
+
+    def _measurement(self, now_s: float) -> Probes:
+        capacity = self._capacity
+        paid_until_s = max(self._paid_until_s, now_s - _FULL_IN_A_ROW * _MIN_FULL_INTERVAL_S)
+        if now_s > capacity.heard_at_s + _FRESH_S or paid_until_s >= now_s:
+            return ()
+        size_bytes = capacity.credit_bytes
+        if capacity.suspected_bytes_per_s is not None:
+            size_bytes = min(size_bytes, math.ceil(capacity.suspected_bytes_per_s * 2 * CONFIRMED_S))
+            probes: Probes = (ParcelKind.MARKER, _MARKER_BYTES), (ParcelKind.CONFIRMING, size_bytes)
+        elif capacity.doubted or now_s > capacity.measured_at_s + _FULL_EVERY_S:
+            probes = ((ParcelKind.CREDIT, size_bytes),)
+        else:
+            return ()
+        self._paid_until_s = paid_until_s + _MIN_FULL_INTERVAL_S * size_bytes / capacity.credit_bytes
+        return probes
+
+    def _tiny(self, now_s: float) -> Probes:
+        if not self._is_tiny_due(now_s):
+            return ()
+        wire_s = min(self._capacity.noise_s / (_NOTICED_FALL - 1), _MAX_TINY_WIRE_S)
+        return ((ParcelKind.TINY, max(int(self._capacity.bytes_per_s(now_s) * wire_s), 1)),)
+
+    def _is_tiny_due(self, now_s: float) -> bool:
+        interval_s = _NARROW_TINY_EVERY_S if self._capacity.is_narrow(now_s) else _TINY_EVERY_S
+        return now_s > self._sent_at_s + interval_s

@@ -1,20 +1,82 @@
-"""Keeps one sender within its fixed sender quota on one link.
+"""Rate limiters that keep all traffic on a link within its reserved share, in every second.
 
-It is a token bucket. In any second a bucket lets through its burst and a second of its rate. A sender may
-also be frozen between passing the bucket and writing to its socket, and then write that burst along with a
-fresh one. So the rate is the sender quota less *two* bursts. The bucket starts empty, so restarting earns
-nothing.
+Each sender paces itself within a quota, and the gate paces its credits within the rest. The parts add up to the
+share, so the limit holds without the senders ever talking to each other.
 """
 
 from collections import deque
 from collections.abc import Callable
+from functools import partial
 from typing import Any
 
-from lanternfall.config.fleet import Fleet
-from lanternfall.config.fleet_shares import LinkQuotas
-from lanternfall.link.pacer_seat import QuotaLease
-from lanternfall.protocol.node import NodeIO
-from lanternfall.protocol.node_lease import CLOCK_RATE_MARGIN
+from lanternfall.config.fleet import Fleet, Link, LinkQuotas
+from lanternfall.link.estimator import CREDIT_S
+from lanternfall.protocol.control_messages import CREDIT_VALID_S
+from lanternfall.protocol.node import CLOCK_RATE_MARGIN, Lease, NodeIO
+
+SPAN_S = 1.0 + CREDIT_VALID_S
+_FILL = 0.9  # Of the true capacity. The rest keeps the link's queue short for prompts and tokens.
+_CATCH_UP_S = 0.01  # A timer that fires this late costs no throughput.
+_FRAMING_REAL_BYTES = 200  # For each parcel. The link charges them as if they were shrunk cache.
+# The parcel that ends a span, and two whose senders were frozen between checking a send credit and writing it.
+_SPARE_CREDITS = 3
+
+
+class CreditPacer:
+    """Spaces a gate's send credits and probes, so that the leased part of the share holds in every second.
+
+    A send credit is spent within `CREDIT_VALID_S` of its grant or not at all. So what enters the link in one
+    second was granted within one second and that much more, and the pace lets no more than the leased bytes be
+    granted in such a span. This holds whatever the estimate of capacity says.
+    """
+
+    def __init__(self, fleet: Fleet, link: Link, now_s: float) -> None:
+        self._framing_bytes = _FRAMING_REAL_BYTES * fleet.cache_shrink
+        spare_bytes = _SPARE_CREDITS * link.reserved_bytes_per_s * CREDIT_S + self._framing_bytes
+        span_bytes = LinkQuotas(fleet, link).leased_bytes_per_s - spare_bytes
+        self._max_bytes_per_s = max(span_bytes / (SPAN_S + _CATCH_UP_S), 1.0)
+        self.free_at_s = now_s
+
+    def bytes_per_s(self, capacity_bytes_per_s: float) -> float:
+        return min(capacity_bytes_per_s * _FILL, self._max_bytes_per_s)
+
+    def take(self, size_bytes: int, capacity_bytes_per_s: float, now_s: float) -> None:
+        assert now_s >= self.free_at_s
+        self.free_at_s = max(self.free_at_s, now_s - _CATCH_UP_S) + max(
+            size_bytes / (capacity_bytes_per_s * _FILL),
+            (size_bytes + self._framing_bytes) / self._max_bytes_per_s,
+        )
+
+
+TERM_S = 12.0  # As a gate's: it outlasts an election in the store.
+_STAGGER_S = 1.0  # So that a dynamic node has usually won one quota lease before it would try the next.
+
+
+class QuotaLease:
+    """A dynamic node's right to send over its region's links.
+
+    A link's fixed part is divided among the nodes that the fleet file names, and `guests` more. Anyone may start a
+    node by hand, so those last parts are leases: however many dynamic nodes there are, no more than that many send.
+    """
+
+    def __init__(self, io: NodeIO, fleet: Fleet) -> None:
+        self._io, region = io, fleet.region_named[io.me.region]
+        self._leases = [
+            Lease(io, f"seat.{region.name}.{n}", TERM_S, SPAN_S, wanted=partial(self._wants, n))
+            for n in range(region.guests)
+        ]
+
+    def start(self) -> None:
+        for n, lease in enumerate(self._leases):
+            self._io.call_at(self._io.now_s() + n * _STAGGER_S, lease.start)
+
+    def is_held(self) -> bool:
+        return any(lease.held for lease in self._leases)
+
+    def _wants(self, quota_lease: int) -> bool:
+        """A dynamic node that has won two lets the later one lapse."""
+        return next((n for n, lease in enumerate(self._leases) if lease.held), quota_lease) == quota_lease
+
 
 FRAMING_BYTES = 64  # A length prefix and a TLS record, for each message.
 _QUEUE_S = 2.0  # A message that would wait longer is dropped. Its sender has tried something else by then.
@@ -22,6 +84,14 @@ _MIN_WAIT_S = 0.001
 
 
 class Pacer:
+    """Keeps one sender within its fixed sender quota on one link.
+
+    It is a token bucket. In any second a bucket lets through its burst and a second of its rate. A sender may
+    also be frozen between passing the bucket and writing to its socket, and then write that burst along with a
+    fresh one. So the rate is the sender quota less *two* bursts. The bucket starts empty, so restarting earns
+    nothing.
+    """
+
     def __init__(
         self,
         io: NodeIO,

@@ -1,6 +1,6 @@
 """The prefix index's table: buckets of four words, each a key's fingerprint and a pod's number.
 
-A key's first half picks its bucket and its second half gives its fingerprint. See `scheduler.directory`.
+A key's first half picks its bucket and its second half gives its fingerprint. See `scheduler.cluster_state`.
 """
 
 import numpy as np

@@ -1,4 +1,4 @@
-"""Steps all of a pod's streams at once, and cuts their tokens into frames. See `pod.batch`."""
+"""Steps all of a pod's streams at once, and cuts their tokens into frames. See `engine.simulated.executor`."""
 
 import numpy as np
 from numpy.typing import NDArray
@@ -9,7 +9,7 @@ from lanternfall.native.mixing import POSITION_STEP, POSITION_WORDS, mix_words
 Table = NDArray[np.int64]  # One row for each slot, with these columns. An owner of 0 marks a free slot.
 ATTEMPT, OWNER, CONTEXT, MADE, LAST, ENDING, NATURAL, STEP, ROOM, STATE = range(COLUMNS := 10)
 
-Frames = list[tuple[int, bytes]]  # An owner and its packed `model.token_rows`.
+Frames = list[tuple[int, bytes]]  # An owner and its packed `protocol.request`.
 Endings = list[tuple[int, int]]  # A slot and why its reply ended.
 
 NATURAL_STOP_ODDS = 300

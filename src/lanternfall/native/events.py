@@ -78,7 +78,7 @@ class SseEncoder:
 def write_rows(
     sse_encoders: dict[int, SseEncoder], rows: NDArray[np.uint32], texts: list[bytes | None], now_s: float
 ) -> tuple[int, list[int]]:
-    """Writes each row of `token_rows` as one HTTP chunk, with the SSE encoder in its slot.
+    """Writes each token row as one HTTP chunk, with the SSE encoder in its slot.
 
     Returns how many tokens the rows hold, and the indexes of those left unwritten: last rows, rows whose SSE
     encoder may not write, and rows with a token that has no text of its own.

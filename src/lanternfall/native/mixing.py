@@ -1,4 +1,5 @@
-"""The reference model's hash, and its sums over many tokens. See `model.reference` and `pod.shares`.
+"""The reference model's hash, and its sums over many tokens. See `protocol.reference` and
+`engine.simulated.kv_chunks`.
 
 All arithmetic is modulo 2**64.
 """

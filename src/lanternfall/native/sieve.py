@@ -16,7 +16,7 @@ def accept_in_order(
     expect_by_s: NDArray[np.float64],
     now_s: float,
 ) -> tuple[list[int], list[tuple[int, int, int]]]:
-    """Takes at most one row of `token_rows` for each slot: one of its attempt, that continues its reply.
+    """Takes at most one token row for each slot: one of its attempt, that continues its reply.
 
     The rest is by slot, and `last_rows` is scratch space. A row that is taken joins its reply, and the next is
     expected within its patience. Returns the indexes of the rows not taken, and the slot, position and

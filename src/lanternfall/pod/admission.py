@@ -1,12 +1,68 @@
-"""Whether a pod takes a job. New work leaves headroom, which is what recovery runs on."""
+"""Whether a pod takes an offer, and whether its prefill can share another's.
+
+A message is validated first, because a peer's bug must not become a wrong token here. A job is then admitted only
+if it can meet its SLO without making accepted work late. A request whose prefix is already being prefilled for
+another waits for that prefill, and does not repeat it.
+"""
 
 from typing import Any
 
+from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
 from lanternfall.engine.interface import Engine
+from lanternfall.engine.kv_events import KEY_SPACING_BLOCKS, KvEventPublisher
 from lanternfall.pod.prefill_scheduler import PrefillScheduler
 from lanternfall.pod.state import Job
-from lanternfall.protocol.messages import DeclineReason, Urgency
-from lanternfall.protocol.request_blocks import BLOCK_TOKENS, TOKEN_BYTES, blocks_for
+from lanternfall.protocol.messages import DeclineReason, Granted, Offer, Urgency
+from lanternfall.protocol.request import (
+    BLOCK_TOKENS,
+    HASH_BYTES,
+    TOKEN_BYTES,
+    blocks_for,
+    reusable_blocks,
+    shared_blocks,
+)
+
+
+def is_whole(offer: Offer) -> bool:
+    hop, length = offer.route[0], offer.context_tokens
+    counted_on_blocks = max(offer.first_block, *(each.expected_blocks for each in offer.route))
+    if length == 0 or len(offer.hashes) != length // BLOCK_TOKENS * HASH_BYTES:
+        return False
+    if counted_on_blocks > reusable_blocks(length):
+        return False
+    if offer.alternates and not (
+        offer.reply and not hop.computes and len(offer.route) > 1 and offer.route[1].computes
+    ):
+        return False
+    if not (offer.reply or hop.computes):
+        return len(offer.route) == 1
+    return (
+        not hop.takes_over
+        and (hop.computes or len(offer.route) > 1)
+        and len(offer.tokens) == (length - offer.first_block * BLOCK_TOKENS) * TOKEN_BYTES
+        and _has_tokens_left(offer, b"")
+    )
+
+
+def grant_fits(granted: Granted, offer: Offer) -> bool:
+    """Whether the next pod on the route promises what this one asked it for."""
+    length = offer.context_tokens
+    if granted.ahead and not offer.route[1].takes_over:
+        return False
+    if offer.route[0].computes:
+        return granted.supplies_blocks <= reusable_blocks(length) and not granted.ahead
+    return granted.supplies_blocks == blocks_for(length) and _has_tokens_left(offer, granted.ahead)
+
+
+def _has_tokens_left(offer: Offer, ahead: bytes) -> bool:
+    """Whether the reply goes on after those tokens, and ends inside the context window."""
+    if (reply := offer.reply) is None:
+        return not ahead
+    if len(reply.so_far) % TOKEN_BYTES or len(ahead) % TOKEN_BYTES:
+        return False
+    left_tokens = reply.max_tokens - len(reply.so_far) // TOKEN_BYTES
+    return len(ahead) // TOKEN_BYTES < left_tokens <= MAX_CONTEXT_TOKENS - offer.context_tokens
+
 
 OUTPUT_AHEAD_TOKENS = 192  # Memory for a reply is reserved this far ahead of it.
 
@@ -31,6 +87,8 @@ _RECOVERY_WAIT_S = 1.0  # A longer line of recoveries than this is better spread
 
 
 class Admission:
+    """Whether a pod takes a job. New work leaves headroom, which is what recovery runs on."""
+
     def __init__(self, engine: Engine[Any], prefills: PrefillScheduler) -> None:
         self.engine, self.prefills = engine, prefills
         self._migrations_land_s = 0.0  # When the fabric will have brought the streams that are moving here.
@@ -121,3 +179,75 @@ class Admission:
         if prefills.profile.lanes > 1 and queue_s > max_queue_s:
             return False
         return others_on_time and finish_s <= task.due_s
+
+
+_WORTH_WAITING_BLOCKS = 2
+
+
+class InFlightPrefixes:
+    """One prefill for requests that arrive together with the same cold prefix.
+
+    The first is the leader. A later one that shares a long run of the leader's blocks, and can afford to wait,
+    follows it: it takes no lane until the leader is done, and then finds the prefix in the cache.
+    """
+
+    def __init__(self, prefills: PrefillScheduler, kv_publisher: KvEventPublisher) -> None:
+        self._prefills, self._kv_publisher = prefills, kv_publisher
+        self._leaders: dict[bytes, Job] = {}  # By the first hash that each is bringing in.
+
+    def follow(self, job: Job) -> int:
+        """How many blocks the job will find cached, counting a leader's if it can follow one."""
+        offer, hit_blocks = job.offer, job.sequence.cached_blocks
+        leader = self._leaders.get(_next_hash(job))
+        if leader is None or leader.task is None:
+            return hit_blocks
+        blocks = min(shared_blocks(leader.offer.hashes, offer.hashes), reusable_blocks(offer.context_tokens))
+        cached_tokens = blocks * BLOCK_TOKENS
+        own_s = self._prefills.profile.prefill_s(offer.context_tokens - cached_tokens, cached_tokens)
+        needed_by_s = job.due_s - (own_s if offer.route[0].computes else 0.0)
+        # Its own prefill would take as long as the leader's, so a recovery waits even if that makes it late.
+        can_wait = leader.ready_s <= needed_by_s or leader.task.urgent
+        if blocks - hit_blocks < _WORTH_WAITING_BLOCKS or not can_wait:
+            return hit_blocks
+        self._prefills.hasten(leader.task, max(needed_by_s, leader.ready_s))
+        job.leader, job.answer.ready_in_s = leader, max(leader.ready_s - job.offered_s, 0.0)
+        leader.followers.append(job)
+        job.answer.awaits_prefix = not (job.only_supplies or job.answer.estimated)
+        return blocks
+
+    def lead(self, job: Job) -> None:
+        first_hash, hit_blocks = _next_hash(job), job.sequence.cached_blocks
+        if job.leader or not first_hash or first_hash in self._leaders:
+            return
+        self._leaders[first_hash], job.leads_from = job, first_hash
+        coming = job.offer.hashes[hit_blocks * HASH_BYTES :]
+        if len(coming) >= 2 * KEY_SPACING_BLOCKS * HASH_BYTES:
+            job.pending_blocks = self._kv_publisher.keys_in(coming, hit_blocks)
+            self._kv_publisher.publish_pending(job.pending_blocks, job.subscribers)
+
+    def advance(self, job: Job) -> None:
+        """A stock engine caches each chunk, so later requests will find more, and look for a leader there."""
+        if job.leads_from and (next_hash := _next_hash(job)) and next_hash not in self._leaders:
+            self._leaders[next_hash], job.leads_from = self._leaders.pop(job.leads_from), next_hash
+
+    def step_down(self, job: Job) -> list[Job]:
+        """The job has finished or failed. Returns those who were waiting for it."""
+        if not job.leads_from:
+            return []
+        del self._leaders[job.leads_from]
+        if job.pending_blocks:
+            self._kv_publisher.retract(job.pending_blocks, job.subscribers)
+        followers, job.followers, job.leads_from = job.followers, [], b""
+        for follower in followers:
+            follower.leader = None
+        return followers
+
+    def unfollow(self, job: Job) -> None:
+        if job.leader:
+            job.leader.followers.remove(job)
+            job.leader = None
+
+
+def _next_hash(job: Job) -> bytes:
+    at = job.sequence.cached_blocks * HASH_BYTES
+    return job.offer.hashes[at : at + HASH_BYTES]

@@ -1,27 +1,24 @@
-"""Runs a pod's streams, and sends their tokens: the first at once, the rest as one frame a scheduler and tick.
+"""Runs a pod's decode streams, and sends their tokens to the schedulers that own them.
 
-A reply's tokens stay here for a while after it stops, for whatever reason, so that a client which lost its
-scheduler can have them through another. Its KV cache goes to the *KV owner*, the pod that holds its prompt,
-which is where the conversation's next turn will look. Decode pods' memory is mostly live streams, so the KV
-owner is usually the prefill pod, and only the reply's few blocks have to go back. If a long reply has outlasted
-the KV owner's copy of its prompt, the KV owner asks for that too.
+Every delivery costs a scheduler CPU, so tokens go in one frame for each scheduler and tick. Only a first token,
+and the tokens of a stream that is about to miss its SLO, go sooner. A reply stays in a replay buffer for a while
+after it stops, so that a client can resume it through another scheduler.
 """
 
-from collections import defaultdict
+from bisect import bisect_left, insort
+from collections import OrderedDict, defaultdict
 from collections.abc import Callable, Iterable
 from itertools import islice
 from math import inf
+from operator import attrgetter
 
 from lanternfall.engine.interface import Progress, Sequence
-from lanternfall.pod.decode_early_frames import EarlyFrames
-from lanternfall.pod.decode_lingering import ReplayBuffer, replay_of
-from lanternfall.pod.decode_owners import Owners
+from lanternfall.native.decoding import Frames
 from lanternfall.pod.kv_replication import Replicas
-from lanternfall.pod.state import Job
-from lanternfall.pod.state_node import PodNode
-from lanternfall.pod.state_stream import DecodeStream
+from lanternfall.pod.state import DecodeStream, Job, PodNode
 from lanternfall.protocol.messages import (
     Attach,
+    CacheHit,
     ChangeReplicaHolder,
     Claimed,
     Declined,
@@ -29,12 +26,194 @@ from lanternfall.protocol.messages import (
     DrainStreams,
     Keep,
     KeepWanted,
+    Listening,
     Migrate,
+    PassthroughDeltas,
+    Replay,
     TokenFrame,
+    passthrough_messages,
 )
-from lanternfall.protocol.messages_engines import CacheHit, passthrough_messages
-from lanternfall.protocol.request_blocks import BLOCK_TOKENS, TOKEN_BYTES
-from lanternfall.protocol.request_token_rows import GOES_ON
+from lanternfall.protocol.node import Node
+from lanternfall.protocol.request import BLOCK_TOKENS, GOES_ON, ROW_BYTES, TOKEN_BYTES, Delta
+
+REPLAY_BUFFER_S = 30.0
+
+
+class ReplayBuffer:
+    """Keeps a reply's tokens for a while after it stops, so that a client can resume through another scheduler."""
+
+    def __init__(self) -> None:
+        # By request id, oldest first: until when it is kept, its tokens, and how it ended.
+        self.replies: OrderedDict[str, tuple[float, bytes, int]] = OrderedDict()
+        self._deltas: dict[str, list[Delta]] = {}  # Of those that were relayed.
+        self.corrected_hit_tokens: dict[str, int] = {}  # Of those whose grant did not have the true figure.
+
+    def keep(
+        self, request_id: str, tokens: bytes, end: int, now_s: float, deltas: list[Delta] | None = None
+    ) -> None:
+        if deltas is not None:
+            self._deltas[request_id] = deltas
+        self.replies.pop(request_id, None)
+        self.replies[request_id] = now_s + REPLAY_BUFFER_S, tokens, end
+
+    def expire(self, now_s: float) -> None:
+        while self.replies and next(iter(self.replies.values()))[0] < now_s:
+            request_id, _ = self.replies.popitem(last=False)
+            self._deltas.pop(request_id, None)
+            self.corrected_hit_tokens.pop(request_id, None)
+
+    def pass_through_again(self, attach: Attach) -> list[PassthroughDeltas]:
+        deltas = self._deltas.get(attach.request_id)
+        return (
+            list(passthrough_messages(attach.attempt, deltas, self.replies[attach.request_id][2]))
+            if deltas
+            else []
+        )
+
+    def replay(self, attach: Attach) -> Replay:
+        """It has no tokens if the request was never here, or has been forgotten."""
+        _, tokens, end = self.replies.get(attach.request_id, (0.0, b"", GOES_ON))
+        return replay_of(attach, tokens, end, running=False)
+
+
+def replay_of(attach: Attach, tokens: bytes, end: int, *, running: bool, replica_holder: str = "") -> Replay:
+    """The part of a reply that `attach` asks for."""
+    position = min(attach.position, len(tokens) // TOKEN_BYTES)
+    return Replay(attach.attempt, position, tokens[position * TOKEN_BYTES :], end, running, replica_holder)
+
+
+_ASK_EVERY_S = 3.0
+_SILENT_S = 5.0  # Long enough for a client to resume elsewhere and claim its stream while it still runs.
+_FRAME_BYTES = 1000 * ROW_BYTES  # Small enough for a pod's fixed share of any link.
+
+
+class Owners:
+    """The schedulers that a pod's streams belong to: one frame for each, and a check that each still listens."""
+
+    def __init__(self, pod: Node) -> None:
+        self._io = pod.io
+        self._names = [""]  # Numbers start at 1.
+        self._numbers: dict[str, int] = {}
+        self._heard_s: dict[str, float] = {}
+        self._asked_s: dict[str, float] = {}  # When the oldest unanswered question went out.
+        pod.handlers[Listening] = self._on_listening
+
+    def number_of(self, scheduler: str) -> int:
+        if scheduler not in self._numbers:
+            self._numbers[scheduler] = len(self._names)
+            self._names.append(scheduler)
+            self._heard_s[scheduler] = self._io.now_s()
+        return self._numbers[scheduler]
+
+    def send_frames(self, frames: Frames) -> None:
+        for owner, packed in frames:
+            self.send_rows(self._names[owner], packed)
+
+    def send_rows(self, scheduler: str, packed: bytes) -> None:
+        """In as many frames as they need. Now and then these ask the scheduler for a sign of life."""
+        now_s = self._io.now_s()
+        wants_answer = now_s - self._heard_s.setdefault(scheduler, now_s) > _ASK_EVERY_S
+        if wants_answer:
+            self._asked_s.setdefault(scheduler, now_s)
+        for start in range(0, len(packed), _FRAME_BYTES):
+            self._io.send(scheduler, TokenFrame(packed[start : start + _FRAME_BYTES], wants_answer))
+
+    def take_silent(self) -> set[str]:
+        """Schedulers that have stopped listening."""
+        now_s = self._io.now_s()
+        silent = {name for name, asked_s in self._asked_s.items() if now_s - asked_s > _SILENT_S}
+        for name in silent:
+            del self._asked_s[name]
+        return silent
+
+    def _on_listening(self, scheduler: str, _: Listening) -> None:
+        self._heard_s[scheduler] = self._io.now_s()
+        self._asked_s.pop(scheduler, None)
+
+
+_SEND_AHEAD_S = 0.015  # For a late timer here, and for the scheduler's gathering of frames.
+_MAX_EARLY_SHARE = 0.25  # Of the deliveries in the last regular frames.
+_ROUNDING_S = 1e-6
+
+_rank = attrgetter("rank_s")
+
+
+class EarlyFrames:
+    """Finds the streams that cannot wait for their pod's next frames.
+
+    Tokens wait at a pod for up to a delivery interval, since every delivery costs a scheduler CPU and a link a
+    packet. Most streams are well ahead of their SLO and lose nothing by that. But one whose prefill ended at the
+    last moment is ahead by just that interval, and a few slow steps would make a token late that the engine had
+    made in good time. So such a stream, and no other, is also sent its tokens between frames, as late as still
+    keeps them on time.
+
+    That is extra work when a pod is behind, so it is bounded. A stream that has missed its SLO gets no more early
+    frames, and early deliveries are limited to a share of the regular ones.
+
+    All streams step together, so their order by slack never changes, and only the head of that order is looked at.
+    """
+
+    def __init__(self, pod: PodNode) -> None:
+        self._pod = pod
+        self._streams: list[DecodeStream] = []  # Those that are still on time, with the least slack first.
+        self._polled_steps = 0.0  # The engine's count at the last regular frames.
+        self._deliveries_left = 0.0
+
+    def add(self, stream: DecodeStream) -> None:
+        """Call once it has had its first token from this pod."""
+        stream.rank_s = self._send_by_s(stream) - self._pod.engine.steps() * self._pod.objectives.tpot_s
+        if stream.rank_s < inf:
+            insort(self._streams, stream, key=_rank)
+
+    def remove(self, stream: DecodeStream) -> None:
+        index = bisect_left(self._streams, stream.rank_s, key=_rank)
+        while index < len(self._streams) and self._streams[index].rank_s == stream.rank_s:
+            if self._streams[index] is stream:
+                del self._streams[index]
+            index += 1
+
+    def on_regular_frames(self, streams: int) -> None:
+        self._polled_steps, self._deliveries_left = self._pod.engine.steps(), streams * _MAX_EARLY_SHARE
+
+    def next_s(self, regular_s: float) -> float:
+        """When to send early frames, given the time of the next regular ones. Infinite if none are needed."""
+        return min(self._cannot_wait(regular_s).values(), default=inf)
+
+    def take(self, regular_s: float) -> list[DecodeStream]:
+        """The streams to send tokens to now. They all go together, so that they share frames."""
+        streams = list(self._cannot_wait(regular_s))
+        self._deliveries_left -= len(streams)
+        for stream in streams:
+            stream.polled_early_s = self._pod.io.now_s() + _ROUNDING_S
+        return streams
+
+    def slack_s(self) -> float:
+        """How long all could stand still, and those that are on time stay so."""
+        now_s = self._pod.io.now_s()
+        return next(
+            (slack_s for each in self._streams if (slack_s := self._send_by_s(each) - now_s) >= 0), inf
+        )
+
+    def _cannot_wait(self, regular_s: float) -> dict[DecodeStream, float]:
+        tpot_s, now_s = self._pod.objectives.tpot_s, self._pod.io.now_s()
+        # A rank counts fractions of a step, so it can be one step out.
+        end = bisect_left(self._streams, regular_s - (self._polled_steps - 1) * tpot_s, key=_rank)
+        found: dict[DecodeStream, float] = {}
+        for stream in self._streams[:end]:
+            if len(found) + 1 > self._deliveries_left:
+                break
+            send_by_s = self._send_by_s(stream)
+            if send_by_s + _SEND_AHEAD_S < now_s:
+                self.remove(stream)
+            elif stream.polled_early_s < send_by_s < regular_s:  # An empty poll is not repeated.
+                found[stream] = send_by_s
+        return found
+
+    def _send_by_s(self, stream: DecodeStream) -> float:
+        """When its next token must leave."""
+        position = len(self._pod.engine.reply_of(stream.sequence)) // TOKEN_BYTES
+        return stream.slo_s + position * self._pod.objectives.tpot_s - _SEND_AHEAD_S
+
 
 _QUIET_STREAMS = 16  # With so few, frequent frames cost nothing and a chat looks smooth.
 _QUIET_INTERVAL_S = 0.05
@@ -51,6 +230,15 @@ _WORTH_RETURNING_TOKENS = 6000
 
 
 class DecodeStreams:
+    """Runs a pod's streams, and sends their tokens: the first at once, the rest as one frame a scheduler and tick.
+
+    A reply's tokens stay here for a while after it stops, for whatever reason, so that a client which lost its
+    scheduler can have them through another. Its KV cache goes to the *KV owner*, the pod that holds its prompt,
+    which is where the conversation's next turn will look. Decode pods' memory is mostly live streams, so the KV
+    owner is usually the prefill pod, and only the reply's few blocks have to go back. If a long reply has outlasted
+    the KV owner's copy of its prompt, the KV owner asks for that too.
+    """
+
     def __init__(self, pod: PodNode, on_frames_sent: Callable[[], None]) -> None:
         self.by_attempt: dict[int, DecodeStream] = {}
         self.replay_buffer = ReplayBuffer()

@@ -8,20 +8,17 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from lanternfall.pod.admission import Admission
-from lanternfall.pod.admission_followers import InFlightPrefixes
-from lanternfall.pod.admission_scrutiny import grant_fits, is_whole
+from lanternfall.pod.admission import Admission, InFlightPrefixes, grant_fits, is_whole
 from lanternfall.pod.decode import DecodeStreams
-from lanternfall.pod.kv_transfer_outbound import KvSender
+from lanternfall.pod.kv_transfer import KvSender
 from lanternfall.pod.prefill_queue import Prefill
-from lanternfall.pod.state import Job, Phase
-from lanternfall.pod.state_far_transfer import RemoteTransfer
-from lanternfall.pod.state_node import PodNode
-from lanternfall.protocol.control_messages_links import Ack
+from lanternfall.pod.state import Job, Phase, PodNode, RemoteTransfer
+from lanternfall.protocol.control_messages import Ack
 from lanternfall.protocol.messages import (
     EXPIRY_GRACE_S,
     Attach,
     Blocks,
+    CacheHit,
     Cancel,
     Declined,
     DeclineReason,
@@ -32,8 +29,7 @@ from lanternfall.protocol.messages import (
     RemoteBlocks,
     Urgency,
 )
-from lanternfall.protocol.messages_engines import CacheHit
-from lanternfall.protocol.request_blocks import BLOCK_TOKENS, LAYER_GROUPS, blocks_for
+from lanternfall.protocol.request import BLOCK_TOKENS, LAYER_GROUPS, blocks_for
 
 # One pod may be both an attempt's decode pod and its source, so a source's job is named with this bit added.
 _SOURCE_BIT = 1 << 31

@@ -1,13 +1,13 @@
-"""Sends KV cache to another region, never faster than the link's gate allows.
+"""Sends a job's KV cache to the next pod on its route.
 
-Not a byte leaves without a send credit, and a send credit is spent at once or not at all. A transfer asks for
-its next send credit as soon as it has spent the last, so its rate does not depend on the link's round trip. It
-stays open until the gate has seen it arrive, so that it can still be revoked if its last send credits are
-stranded.
+Sending each layer as it is computed hides most of the transfer behind the prefill. Inside a region the KV cache
+goes straight over the fabric. Between regions it goes only as fast as the link's gate grants credits, so that the
+link's reserved share holds however many pods are sending.
 """
 
-from lanternfall.pod.state_far_transfer import RemoteTransfer
-from lanternfall.protocol.control_messages_links import (
+from lanternfall.engine.interface import ALL_LAYERS
+from lanternfall.pod.state import Job, Phase, PodNode, RemoteTransfer
+from lanternfall.protocol.control_messages import (
     CREDIT_VALID_S,
     CreditAsk,
     LinkAsk,
@@ -17,14 +17,23 @@ from lanternfall.protocol.control_messages_links import (
     LinkReport,
     SendCredit,
 )
-from lanternfall.protocol.messages import KvChunk, RemoteBlocks
+from lanternfall.protocol.messages import Blocks, KvChunk, RemoteBlocks
 from lanternfall.protocol.node import Node
+from lanternfall.protocol.request import BLOCK_TOKENS, LAYER_GROUPS
 
 _GATE_SILENT_S = 1.5
 _CONNECTING_POLL_S = 0.01
 
 
 class RemoteKvSender:
+    """Sends KV cache to another region, never faster than the link's gate allows.
+
+    Not a byte leaves without a send credit, and a send credit is spent at once or not at all. A transfer asks for
+    its next send credit as soon as it has spent the last, so its rate does not depend on the link's round trip. It
+    stays open until the gate has seen it arrive, so that it can still be revoked if its last send credits are
+    stranded.
+    """
+
     def __init__(self, pod: Node) -> None:
         self._io = pod.io
         self._transfers: dict[int, RemoteTransfer] = {}
@@ -126,3 +135,44 @@ class RemoteKvSender:
         if transfer and transfer.gate == gate:
             del self._transfers[done.transfer]
             transfer.on_arrived()
+
+
+_REMOTE_KV_CHUNK_BLOCKS = 4  # Small, so that a revoked transfer has delivered most of what it sent.
+
+
+class KvSender:
+    """Sends a job's KV cache downstream: whole, or each layer as it is made."""
+
+    def __init__(self, pod: PodNode) -> None:
+        self.remote = RemoteKvSender(pod)
+        self._io, self._engine = pod.io, pod.engine
+        self._fabric_free_s = 0.0
+
+    def send_whole(self, job: Job, end_block: int) -> float:
+        """Every layer of the blocks not yet sent, up to that one. Returns when the fabric is done with them."""
+        stride = _REMOTE_KV_CHUNK_BLOCKS if job.remote else max(end_block, 1)
+        for first in range(job.sent_blocks, end_block, stride):
+            self.send_kv_chunk(
+                job, *self._engine.export(job.sequence, first, min(first + stride, end_block), ALL_LAYERS)
+            )
+        job.sent_blocks = max(job.sent_blocks, end_block)
+        return self._fabric_free_s
+
+    def send_layer(self, job: Job, end_tokens: int, layer_group: int) -> None:
+        """The engine has made one layer group of the chunk that ends at that token."""
+        is_last = end_tokens == job.offer.context_tokens
+        end_block = job.answer.supplies_blocks if is_last else end_tokens // BLOCK_TOKENS
+        if job.phase is Phase.PREFILLING and end_block > job.sent_blocks:
+            self.send_kv_chunk(
+                job, *self._engine.export(job.sequence, job.sent_blocks, end_block, layer_group)
+            )
+            if layer_group == LAYER_GROUPS - 1:
+                job.sent_blocks = end_block
+
+    def send_kv_chunk(self, job: Job, kv_chunk: KvChunk, size_bytes: int) -> None:
+        if job.remote:
+            self.remote.add(job.remote, kv_chunk, size_bytes)
+        else:
+            self._fabric_free_s = self._engine.send_on_fabric(job.sequence, size_bytes)
+            lands_in_s = self._fabric_free_s - self._io.now_s()
+            self._io.send(job.downstream, Blocks(job.offer.attempt, kv_chunk, lands_in_s))

@@ -26,7 +26,7 @@ class Prefill:
     due_s: float
     on_done: Callable[[], None]  # Also after a failure, which the sequence then shows.
     on_chunk: Callable[[], None] | None = None  # After each chunk but the last.
-    on_layer: Callable[[int, int], None] | None = None  # As in `Slice`.
+    on_layer: Callable[[int, int], None] | None = None  # As in `PrefillChunk`.
     urgent: bool = False  # Ahead of everything that is not.
     exports: bool = False  # It is only a one-token request, too small to be held back for the sake of decode.
     rank_s: float = 0.0

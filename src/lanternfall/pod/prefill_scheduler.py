@@ -19,12 +19,12 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Any
 
-from lanternfall.config.fleet_objectives import Objectives, pays_to_split
+from lanternfall.config.fleet import Objectives, pays_to_split
 from lanternfall.engine.interface import Engine, PrefillChunk
 from lanternfall.pod.prefill_queue import Prefill, PrefillQueue
 from lanternfall.pod.slowdown import SlowdownMeter, Stopwatch
 from lanternfall.protocol.node import NodeIO
-from lanternfall.protocol.request_blocks import BLOCK_TOKENS
+from lanternfall.protocol.request import BLOCK_TOKENS
 
 _MIN_SPARE_S = 0.002  # A mixed prefill gets at least this much of each step, so that it ends.
 _MIXED_STEPS = 2  # A chunk waits for the step under way, and so has the spare time of two.

@@ -1,12 +1,43 @@
-"""One pod's part in one attempt, from the offer until its KV cache is decoding or has been sent on."""
+"""The state that the parts of a pod's agent share.
 
+A request is a `Job` from its offer until its KV cache is decoding here or has been sent on. If it decodes here, it
+then becomes a `DecodeStream`. `PodNode` holds the engine and the prefill scheduler that both kinds use.
+"""
+
+from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from enum import Enum, auto
+from typing import Any
 
-from lanternfall.engine.interface import Sequence
-from lanternfall.pod.prefill_queue import Prefill
-from lanternfall.pod.state_far_transfer import RemoteTransfer
-from lanternfall.protocol.messages import Granted, Offer
+from lanternfall.config.cost_model import Profile
+from lanternfall.config.fleet import Fleet
+from lanternfall.engine.interface import Engine, Sequence
+from lanternfall.engine.kv_events import KvEventPublisher
+from lanternfall.pod.prefill_queue import Prefill, PrefillQueue
+from lanternfall.pod.prefill_scheduler import PrefillScheduler
+from lanternfall.protocol.control_messages import PodRole
+from lanternfall.protocol.messages import Granted, KvChunk, Offer, Reply
+from lanternfall.protocol.node import ClusterConfig, Node, NodeIO
+from lanternfall.protocol.request import BLOCK_TOKENS, HASH_BYTES
+
+
+@dataclass(slots=True, eq=False)
+class RemoteTransfer:
+    attempt: int
+    receiver: str
+    size_bytes: int
+    on_granted: Callable[[float], None]  # With the time until it has all arrived.
+    on_arrived: Callable[[], None]
+    on_refused: Callable[[], None]  # Or revoked.
+    gate: str = ""
+    granted: bool = False
+    # Each with the byte count that ends it.
+    kv_chunks: deque[tuple[int, KvChunk]] = field(default_factory=deque)
+    ready_bytes: int = 0
+    sent_bytes: int = 0
+    number: int = 0
+    asked_s: float | None = None  # While a send credit is awaited.
 
 
 class Phase(Enum):
@@ -22,6 +53,8 @@ class Phase(Enum):
 
 @dataclass(slots=True, eq=False)
 class Job:
+    """One pod's part in one attempt, from the offer until its KV cache is decoding or has been sent on."""
+
     offer: Offer
     downstream: str  # Who made the offer: the scheduler, or the pod before this one on the route.
     sequence: Sequence
@@ -59,3 +92,114 @@ class Job:
     def only_supplies(self) -> bool:
         """Whether this pod is the plan's source, and neither prefills nor decodes."""
         return not (self.offer.reply or self.offer.route[0].computes)
+
+
+@dataclass(slots=True, eq=False)
+class DecodeStream:
+    """One reply that a pod is decoding."""
+
+    sequence: Sequence
+    scheduler: str
+    reply: Reply
+    subscribers: int
+    context_tokens: int  # As offered.
+    deadline_s: float
+    slo_s: float  # Token `i` meets the SLO if it leaves by this time, plus `i` times the TPOT SLO.
+    corrected_hit_tokens: int | None = None  # A client may resume from an event id that was made before it.
+    rank_s: float = 0.0  # Its place among `EarlyFrames`.
+    polled_early_s: float = float("-inf")
+    asked_to_migrate_s: float = float("-inf")
+    replica_holder: str = ""
+    replica: int = 0  # What its replica holder calls it.
+
+    @property
+    def attempt(self) -> int:
+        return self.sequence.attempt
+
+    @property
+    def can_migrate(self) -> bool:
+        """A sampled reply would have to start again, so it stays for as long as it can."""
+        return self.reply.sampling is None or self.reply.sampling.can_continue
+
+
+_MAX_CONTEXTS = 20_000
+
+
+class KeptContexts:
+    """The conversations that a pod has lately been made the KV owner of.
+
+    Its engine may have evicted any of them.
+    """
+
+    def __init__(self, profile: Profile) -> None:
+        memory_bytes = profile.memory_bytes + profile.host_memory_bytes
+        self.capacity_blocks = memory_bytes // (profile.kv_bytes_per_token * BLOCK_TOKENS)
+        self._hashes: deque[bytes] = deque()
+        self._blocks = 0
+
+    @property
+    def is_empty(self) -> bool:
+        return not self._hashes
+
+    def note(self, hashes: bytes) -> None:
+        """Contexts share blocks, so twice the pod's capacity is remembered."""
+        if hashes:
+            self._hashes.append(hashes)
+            self._blocks += len(hashes) // HASH_BYTES
+        while self._blocks > 2 * self.capacity_blocks or len(self._hashes) > _MAX_CONTEXTS:
+            self._blocks -= len(self._hashes.popleft()) // HASH_BYTES
+
+    def take_newest(self) -> bytes:
+        hashes = self._hashes.pop() if self._hashes else b""
+        self._blocks -= len(hashes) // HASH_BYTES
+        return hashes
+
+
+BuildEngine = Callable[[NodeIO, ClusterConfig, Profile, KvEventPublisher], Engine[Any]]
+
+
+class PodNode(Node):
+    """What all parts of a pod's agent share: its identity, its engine, and the scheduler of that
+    engine's prefills.
+    """
+
+    # These parts are policy, so a subclass may name others.
+    kv_publisher_kind: type[KvEventPublisher] = KvEventPublisher
+    queue_kind: type[PrefillQueue] = PrefillQueue
+    prefill_scheduler_kind: type[PrefillScheduler] = PrefillScheduler
+
+    def __init__(self, io: NodeIO, config: ClusterConfig, build_engine: BuildEngine) -> None:
+        super().__init__(io, config)
+        self.objectives = config.fleet.objectives
+        self.role: PodRole = "prefill" if io.me.role == "prefill" else "decode"
+        self.open = True  # To new work.
+        self.winding_down = False  # It is about to go, so it takes no new streams even while it is open.
+        self.empty_by_s = 0.0  # While it is not open: when its streams must have gone.
+        self.migrations_from_s = float("inf")  # From then on, a draining pod hands its streams to others.
+        self.turned_away_s = 0.0  # Prefill work declined since the last report.
+        self.kept = KeptContexts(self.profile)
+        self.kv_publisher = self.kv_publisher_kind(io.me.name, io.me.region, config.fleet)
+        self.engine = build_engine(io, config, self.profile, self.kv_publisher)
+        self.prefills = self.prefill_scheduler_kind(io, self.engine, self.objectives, self.queue_kind())
+
+    @property
+    def profile(self) -> Profile:
+        return self.config.fleet.profile_of(self.io.me.region, self.role)
+
+    @property
+    def decodes(self) -> bool:
+        return self.role == "decode" and not (self.open and self.winding_down)
+
+    def reconfigure(self, fleet: Fleet) -> None:
+        super().reconfigure(fleet)
+        self.objectives = fleet.objectives
+        self.prefills.set_objectives(fleet.objectives)
+
+    def region_of(self, name: str) -> str:
+        """Empty for a stranger, who is then treated as far away."""
+        member = self.members.get(name)
+        return member.region if member else ""
+
+    def delay_to_s(self, name: str) -> float:
+        here = self.io.me.region
+        return self.config.fleet.delay_s(here, self.region_of(name) or here)

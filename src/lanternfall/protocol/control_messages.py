@@ -1,14 +1,103 @@
-"""How schedulers learn about pods. All of it is a hint: stale by the time it is read, and checked by offers.
+"""The control plane's messages: link credits, pods' status reports, the controller's prices, and cloud orders.
 
-Pods report to their own region's schedulers. A scheduler hears of another region from one scheduler there.
+No request's correctness depends on any of these. A status report is a hint that is stale by the time it is read,
+and an offer checks it. Pods report to their own region's schedulers, and a scheduler hears of another region from
+one scheduler there. Serving carries on without the controller.
+
+KV cache crosses a link only with credits from that link's gate:
+
+pod ─ LinkAsk ─▶ gate ─ LinkGrant or LinkRefusal ─▶ pod
+pod ─ CreditAsk ─▶ gate ─ SendCredit ─▶ pod ═ Cache ═▶ remote pod ─ Ack ─▶ gate      (until `LinkDone`)
+gate ═ Probe ═▶ remote gate ─ ProbeAck ─▶ gate                                 (while no KV cache flows)
 """
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
-from lanternfall.protocol.control_messages_links import LinkState
-from lanternfall.protocol.messages_base import Amount, Id, Message, Quantity
+from lanternfall.protocol.messages import Amount, Bulk, Id, Message, Quantity, Seconds
+
+# A send credit may be spent only this long after it was *asked* for, by the sender's own clock. So a sender that
+# was paused cannot wake and spend old send credits, and no two clocks need agree.
+CREDIT_VALID_S = 0.2
+MAX_BACKLOG_S = 15.0  # However distant its deadline, no transfer is promised a later arrival than this.
+URGENT_S = 2.0
+
+
+class LinkAsk(Message):
+    transfer: Id  # Unique for its sender.
+    to_region: str
+    size_bytes: Amount
+    ready_in_s: Seconds  # When the first byte will exist.
+    within_s: Seconds  # The last byte is useless if it arrives later.
+
+
+class LinkGrant(Message):
+    transfer: Id
+    arrives_in_s: Seconds
+
+
+class LinkRefusal(Message):
+    """Refuses an ask, revokes a grant, or answers a `CreditAsk` for a transfer that the gate does not know."""
+
+    transfer: Id
+
+
+class CreditAsk(Message, tag="SliceAsk"):
+    """Sent again, with the next number, if no send credit comes within `CREDIT_VALID_S`."""
+
+    transfer: Id
+    number: Id
+    ready_bytes: Amount  # What could be sent now.
+    sent_bytes: Amount  # So far. Less than the gate has granted, if a send credit expired.
+
+
+class SendCredit(Message, tag="Slice"):
+    transfer: Id
+    number: Id
+    size_bytes: Amount
+
+
+class Ack(Message, tag="Receipt"):
+    """From the receiver of a send credit to the gate that granted it."""
+
+    sender: str
+    transfer: Id
+    number: Id
+    size_bytes: Amount
+    at_s: float  # On the receiver's clock: only differences between one receiver's acks mean anything.
+
+
+class LinkDone(Message):
+    """From the gate: all has arrived. From the sender: it needs the link no more."""
+
+    transfer: Id
+
+
+class Probe(Bulk):
+    """Filler, sent to any gate of the remote region to see how long the link takes to carry it."""
+
+    number: Id
+
+
+class ProbeAck(Message, tag="ProbeReceipt"):
+    number: Id
+
+
+class LinkState(Struct, frozen=True, array_like=True, gc=False):
+    to_region: str
+    capacity_bytes_per_s: Quantity  # As measured, and never above the reserved share. 0 if cut off.
+    leased_bytes_per_s: Quantity  # The rate at which the gate would pace cache now.
+    backlog_s: Quantity  # How long a transfer granted now would wait for its first send credit.
+    used_bytes_per_s: Quantity
+    urgent_backlog_s: Quantity = 0.0  # The same wait, for a transfer that is due within `URGENT_S`.
+
+
+class LinkReport(Message):
+    """From the gate that owns a region's outbound links, to its schedulers and pods, a few times a second."""
+
+    links: list[LinkState]
+
 
 MAX_SLACK_S = 100.0
 STATUS_INTERVAL_S = 0.2
@@ -107,3 +196,150 @@ class AskHealth(Message):
 
 class TellHealth(Message):
     stalled_share: Quantity  # Of the last few seconds, the part by which its timers were late.
+
+
+NOTICE_DRAIN_S = 30.0  # A pod takes new streams until this much of a preemption notice is left.
+NOTICE_MIGRATIONS_S = 12.0  # With this much left, it has the streams that are still running moved elsewhere.
+_NOTICE_PREFILL_S = 6.0  # Enough to finish the prefills that it has taken, and to hand them on.
+
+
+def prefills_for_s(notice_s: float) -> float:
+    """How long a pod goes on prefilling for its neighbours after a notice. That leaves nothing to move.
+
+    Only a long notice is worth working through, since only that can cover its replacement's boot.
+    """
+    return notice_s - _NOTICE_PREFILL_S if notice_s > NOTICE_DRAIN_S else 0.0
+
+
+class Usage(Message):
+    """From each pod to every controller, each second. Totals run from the pod's start, so loss is harmless."""
+
+    incarnation: Id
+    role: Literal["prefill", "decode"]
+    draining: bool
+    uptime_s: Quantity
+    prefill_lane_s: Quantity  # Total lane time spent on prefill.
+    decode_lane_s: Quantity  # Total lane time that decode needed, were its lanes packed full.
+    queued_s: Quantity  # Prefill work waiting now, in lane seconds.
+    jobs: Amount  # Streams, prefills and transfers now. A draining pod with none can be ended.
+    held_fraction: Quantity  # Of memory, pinned or reserved now.
+    cached_fraction: Quantity  # Of memory, evictable now.
+
+
+class Demand(Message):
+    """From each scheduler to every controller, each second. Totals run from the scheduler's start."""
+
+    incarnation: Id
+    uptime_s: Quantity
+    offered: Amount
+    refused: Amount
+    late: Amount  # Accepted, but the first token missed its limit.
+    forwarded: Amount  # Placed in another region.
+    prompt_tokens: Amount  # Of accepted requests, as are the next three.
+    cached_tokens: Amount
+    output_tokens: Amount
+    first_token_s: Quantity  # Summed.
+    ejected: tuple[str, ...] = ()  # The pods of its own region that it gives no work now.
+    waiting_s: Quantity = (
+        0.0  # The cold prefill, in lane seconds, of the requests that wait at admission now.
+    )
+
+
+class Prices(Message):
+    """From the leading controller to every scheduler."""
+
+    term: Id  # Of the leadership. Receivers ignore an older one.
+    factors: dict[str, Quantity]  # By region: dollars and queue price of a lane, as a multiple of base spot.
+    delay_factor: Quantity = 1.0  # The latency debt: how much dearer than usual a second of delay is.
+    # What a lane second now costs, as a multiple of base spot. Delay, memory and forwarding are priced in those.
+    unit_factor: Quantity = 1.0
+
+
+class Drain(Message):
+    """Take no new work, and move or finish what is running. Repeats are harmless.
+
+    A preemption notice is a `Drain` from the cloud, with term 0, which every pod obeys.
+    """
+
+    term: Id
+    within_s: Seconds
+    then_role: Literal["prefill", "decode"] | None = None  # Serve again in this role, once drained.
+
+
+CLOUD_NODE = "world"  # The node that answers for the emulated cloud.
+
+PodRole = Literal["prefill", "decode"]
+Ending = Literal["ended", "preempted", "stock-out", "quota", "boot-failure"]
+
+
+class LaunchOrder(Struct, frozen=True, array_like=True, gc=False):
+    """Between the leading controller and the cloud that rents it pods.
+
+    Orders get no reply. Their outcome shows in the next `Listing`, which is the only truth about what is rented.
+    Every message carries the leader's term, and the cloud ignores orders from a term older than any it has seen.
+
+    A pod to rent. Its name is the launch's id: a name is launched once, however often it is ordered.
+    """
+
+    name: str
+    region: str
+    role: PodRole
+    spot: bool
+
+
+class Instance(Struct, frozen=True, array_like=True, gc=False):
+    order: LaunchOrder
+    state: Literal["booting", "running", "noticed"]  # "noticed": the cloud will soon take it back.
+    age_s: Quantity
+
+
+class Quote(Struct, frozen=True, array_like=True, gc=False):
+    """For one pod of the region's decode profile. Unchecked: a price feed may say anything."""
+
+    spot_usd_per_hour: float
+    on_demand_usd_per_hour: float
+
+
+class AskListing(Message):
+    term: Id
+    number: Id
+
+
+class Launch(Message):
+    term: Id
+    order: LaunchOrder
+
+
+class Terminate(Message):
+    term: Id
+    name: str
+
+
+class Listing(Message):
+    number: Id  # Of the ask.
+    term: Id  # The highest that the cloud has seen.
+    instances: list[Instance]
+    endings: dict[str, Ending]  # By name: pods that lately ended, and orders that were lately refused.
+    quotes: dict[str, Quote]  # By region.
+    account: Id = 0  # A new one has nothing to do with what was rented before, whatever the names.
+    troubles: tuple[str, ...] = ()  # Phrases for an operator.
+
+
+class Reading(Struct, frozen=True):
+    """An emulated link, as only its emulator knows it. All bytes are charged bytes."""
+
+    source: str
+    target: str
+    gbps: float
+    cut: bool
+    carried_bytes: int
+    egress_usd: float
+    queued_bytes: int
+    peak_bytes_per_s: int
+    violations: int
+    blurred_bytes: int  # Checked only against a stretch longer than a second, since the emulator had stalled.
+
+
+def all_kinds(base: type[Message] = Message) -> list[type[Message]]:
+    """Every concrete kind, for building a decoder."""
+    return [kind for child in base.__subclasses__() for kind in all_kinds(child) or [child]]

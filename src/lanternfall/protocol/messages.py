@@ -1,4 +1,4 @@
-"""Between a scheduler and the pods that serve its requests.
+"""The messages that serve a request: between a scheduler and its pods, and between API servers.
 
 An offer travels along its route, which starts at the decode pod. Each pod takes what it needs, tells the
 next how much it has already, and answers only after the next has. So one `Granted` means that every owner
@@ -7,16 +7,39 @@ on the route has set its part aside, and KV cache flows back the way the offer c
     scheduler ─ Offer ─▶ decode ─ Offer ─▶ prefill ─ Offer ─▶ source
     scheduler ◀ Granted ─ decode ◀ Granted ─ prefill ◀ Granted ─ source
     scheduler ◀ TokenFrame ─ decode ◀═ Blocks ═ prefill ◀═ Blocks ═ source
+
+The messages from `Render` on are of two further kinds. Some are sent only when the engines are real. With the
+rest, API servers ask each other for the time, and for the outcome of a request that the store does not have.
+
+A message's wire tag is its class's name, unless it declares one. Those that declare one were renamed, and keep
+their older tag so that the bytes on the wire stay the same.
 """
 
+from collections.abc import Iterator
 from enum import IntEnum
 from typing import Annotated
 
 from msgspec import Meta, Struct
 
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
-from lanternfall.protocol.messages_base import Amount, Bulk, Id, Message, Quantity, Seconds
-from lanternfall.protocol.request_generation import EngineFailure, Sampling
+from lanternfall.protocol.request import GOES_ON, TOKEN_BYTES, Delta, EngineFailure, RenderedPrompt, Sampling
+
+# Bounds are checked as a frame is decoded, so that a core never sees an absurd number.
+Id = Annotated[int, Meta(ge=0, le=2**63 - 1)]
+Amount = Annotated[int, Meta(ge=0, le=2**60)]
+Seconds = Annotated[float, Meta(ge=-1e9, le=1e9)]
+Quantity = Annotated[float, Meta(ge=0, le=1e18)]
+
+
+class Message(Struct, tag=True, array_like=True, gc=False):
+    """Tagged by class name. A field added at the end, with a default, is understood by older nodes."""
+
+
+class Bulk(Message):
+    """Stands for far more bytes than it holds. A link is charged, and takes the time of, the full size."""
+
+    charged_bytes: Amount
+
 
 TokenCount = Annotated[int, Meta(ge=0, le=MAX_CONTEXT_TOKENS)]
 
@@ -193,7 +216,7 @@ class DropReplica(Message):
 
 
 class TokenFrame(Message):
-    """All of one pod's new tokens for one scheduler, as `token_rows`."""
+    """All of one pod's new tokens for one scheduler, as token rows."""
 
     rows: bytes
     wants_answer: bool = False  # A pod stops the streams of a scheduler that stays silent.
@@ -216,7 +239,7 @@ class Replay(Message):
     attempt: Id
     position: TokenCount
     tokens: bytes
-    end: Annotated[int, Meta(ge=0, le=2)]  # As in `token_rows`.
+    end: Annotated[int, Meta(ge=0, le=2)]  # As in a token row.
     running: bool  # Whether more will follow.
     replica_holder: str = ""
 
@@ -235,3 +258,81 @@ class Migrate(Message, tag="Move"):
     """These streams would be better off elsewhere. They keep running until they are taken over."""
 
     attempts: list[Id]
+
+
+_DELTAS_PER_MESSAGE = 256
+
+
+class Render(Message):
+    """Asks a pod for the prompt that its engine makes of a client's request."""
+
+    id: Id
+    body: bytes
+    is_for_chat_route: bool  # If not, it is a completion or a call to `/tokenize`.
+
+
+class Rendered(Message):
+    id: Id
+    prompt: RenderedPrompt | None
+    failure: EngineFailure | None
+
+
+class Working(Message):
+    """A reply is under way with no new token to deliver: it is being made again, or the engine gives it whole."""
+
+    attempt: Id
+
+
+class CacheHit(Message):
+    """How much of the context an engine says that it had cached. It corrects the figure in `Granted`."""
+
+    attempt: Id
+    cached_tokens: Amount
+
+
+class PassthroughDeltas(Message, tag="Relayed"):
+    """The next deltas of a passthrough reply.
+
+    Only this can end one, so no reply ends with some of its text missing.
+    """
+
+    attempt: Id
+    first: Amount  # How many deltas of this attempt came before these,
+    position: Amount  # and how many tokens those had.
+    deltas: list[Delta]
+    end: Annotated[int, Meta(ge=0, le=2)]  # As in a token row.
+
+
+def passthrough_messages(
+    attempt: int, deltas: list[Delta], end: int, first: int = 0, position: int = 0
+) -> Iterator[PassthroughDeltas]:
+    for start in range(0, len(deltas), _DELTAS_PER_MESSAGE):
+        run = deltas[start : start + _DELTAS_PER_MESSAGE]
+        yield PassthroughDeltas(
+            attempt, first + start, position, run, end if start + len(run) == len(deltas) else GOES_ON
+        )
+        position += sum([len(delta.tokens) for delta in run]) // TOKEN_BYTES
+
+
+class AskOutcome(Message):
+    question: Id
+    request_id: Annotated[str, Meta(max_length=64)]
+    from_disk: bool  # The store is away, so answer only once the records would survive a power cut.
+    from_ms: Id = 0  # With the next, the time in which the request could be served.
+    until_ms: Id = 0
+
+
+class TellOutcome(Message):
+    question: Id
+    records: bytes  # Empty if the request was never here.
+    unused: Quantity = 0.0  # Fields go by position, and earlier releases send a number here.
+    is_complete: bool = False  # All that the teller wrote in that time is here, or in the store.
+
+
+class AskTime(Message):
+    asked_s: Quantity  # On the asker's monotonic clock.
+
+
+class TellTime(Message):
+    asked_s: Quantity
+    wall_s: Quantity

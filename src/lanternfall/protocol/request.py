@@ -1,17 +1,213 @@
-"""What the API server and the scheduler core say to each other, inside one process."""
+"""A request and its reply, as the API server and the scheduler core pass them to each other inside one process.
 
+The API server submits a `Request` through the `SchedulerInterface`, with its prompt's token ids and block hashes.
+The core answers through the `ApiServerInterface`. Only requests for real engines carry `Sampling`, because a
+simulated engine gives all its probability to one token and fails no request.
+
+Output tokens travel as a table with one row for each stream. Peak traffic is 7.5 million tokens a second, so
+nothing on their path may cost a Python object for each. Rows have a fixed width, so that the frames of many pods
+join into one table, which is checked in a few calls.
+"""
+
+import struct
 from dataclasses import dataclass
 from enum import Enum
+from hashlib import sha256
 from typing import Any, Literal, Protocol
 
+import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
+from lanternfall.native.buckets import HASH_BYTES as HASH_BYTES
 from lanternfall.native.events import digest_of
+from lanternfall.native.mixing import BLOCK_TOKENS as BLOCK_TOKENS
+from lanternfall.native.mixing import LAYER_GROUPS as LAYER_GROUPS
 from lanternfall.native.narrowing import narrow, widen
-from lanternfall.protocol.request_blocks import TOKEN_BYTES
-from lanternfall.protocol.request_generation import Delta, EngineFailure, Sampling
-from lanternfall.protocol.request_token_rows import Rows
+
+TOKEN_BYTES = 4  # Tokens travel as little-endian uint32.
+BLOCK_BYTES = BLOCK_TOKENS * TOKEN_BYTES  # Of a block's token ids, not of its cache.
+
+
+def blocks_for(tokens: int) -> int:
+    """How many blocks of memory hold that many tokens."""
+    return -(-tokens // BLOCK_TOKENS)
+
+
+def reusable_blocks(context_tokens: int) -> int:
+    """The most that a context can take from a cache. As in real engines, its last token is always computed."""
+    return (context_tokens - 1) // BLOCK_TOKENS
+
+
+class PrefixHasher:
+    """Names for prefixes.
+
+    A prompt is cut into blocks, and each block's hash covers everything before it, so one comparison tells
+    whether two prompts agree up to there. The hash is SHA-256 under the cluster's secret: a client that cannot
+    compute it cannot search for a collision. Hashes are packed end to end in `bytes`, and only whole blocks
+    have one.
+    """
+
+    def __init__(self, secret: bytes) -> None:
+        self._key = sha256(b"prefix hashes\0" + secret).digest()
+
+    def root(self, cache_domain: str, cache_salt: str = "", adapter: str = "") -> bytes:
+        """Stands before a prompt's first block. Prompts with different roots share nothing."""
+        scope = f"{len(cache_domain)}:{cache_domain}{cache_salt}".encode(errors="surrogatepass")
+        if adapter:  # No other scope starts with a letter.
+            scope = f"adapter{len(adapter)}:{adapter}".encode() + scope
+        return sha256(self._key + b"root" + scope).digest()[:HASH_BYTES]
+
+    def chain(self, previous: bytes, tokens: bytes) -> bytes:
+        """The hashes of the whole blocks in `tokens`, which follow the root or block named `previous`."""
+        key, hashes = self._key, []
+        for end in range(BLOCK_BYTES, len(tokens) + 1, BLOCK_BYTES):
+            previous = sha256(key + previous + tokens[end - BLOCK_BYTES : end]).digest()[:HASH_BYTES]
+            hashes.append(previous)
+        return b"".join(hashes)
+
+    def extend(self, root: bytes, hashes: bytes, tokens: bytes) -> bytes:
+        """The hashes of all of `tokens`, given `hashes` for some prefix of them (or none)."""
+        hashed_bytes = len(hashes) // HASH_BYTES * BLOCK_BYTES
+        return hashes + self.chain(hashes[-HASH_BYTES:] or root, tokens[hashed_bytes:])
+
+
+def shared_blocks(one: bytes, other: bytes) -> int:
+    """How many leading hashes agree. A hash covers all before it, so bisection finds the first that differs."""
+    low, high = 0, min(len(one), len(other)) // HASH_BYTES
+    while low < high:
+        middle = (low + high) // 2
+        at = middle * HASH_BYTES
+        if one[at : at + HASH_BYTES] == other[at : at + HASH_BYTES]:
+            low = middle + 1
+        else:
+            high = middle
+    return low
+
+
+def grown(array: NDArray[np.generic], length: int) -> NDArray:  # type: ignore[type-arg]
+    """A copy with zeros added at the end."""
+    longer = np.zeros((length, *array.shape[1:]), array.dtype)
+    longer[: len(array)] = array
+    return longer
+
+
+Rows = NDArray[np.uint32]
+
+SLOT = 0  # With SERIAL, the attempt: `serial << 32 | slot`.
+SERIAL = 1
+POSITION = 2  # Of the row's first token, within the reply.
+COUNT = 3  # How many of the token columns are filled.
+END = 4  # Whether the reply ends after them, and why.
+TOKENS = 5  # The first token column.
+ROW_TOKENS = 11
+ROW_WORDS = TOKENS + ROW_TOKENS
+ROW_BYTES = 4 * ROW_WORDS
+
+GOES_ON, STOPPED, AT_LENGTH = 0, 1, 2  # The values of END.
+FINISH_REASON_OF = {STOPPED: "stop", AT_LENGTH: "length"}
+
+_HEAD = struct.Struct("<QIII")
+
+
+def unpack_rows(packed: bytes) -> Rows:
+    return np.frombuffer(packed, np.uint32).reshape(-1, ROW_WORDS)
+
+
+def pack_row(attempt: int, position: int, tokens: bytes, end: int) -> bytes:
+    head = _HEAD.pack(attempt, position, len(tokens) // 4, end)
+    return (head + tokens).ljust(ROW_BYTES, b"\0")
+
+
+def starts_a_reply(packed: bytes) -> bool:
+    return len(packed) == ROW_BYTES and _HEAD.unpack_from(packed)[1] == 0
+
+
+def attempt_of(packed: bytes, row: int) -> int:
+    return int(_HEAD.unpack_from(packed, row * ROW_BYTES)[0])
+
+
+class RenderedPrompt(Struct, frozen=True, array_like=True, gc=False):
+    """What an engine makes of a request's text."""
+
+    tokens: bytes
+    max_tokens: int | None = None  # Where it would end the reply, if that is before its context window does.
+    parses_reasoning: bool = False
+
+
+class Passthrough(Struct, frozen=True, array_like=True, gc=False):
+    """Asks for a reply as the engine writes it, through its own grammars and parsers, and not only its tokens."""
+
+    chat: bool
+    fields: bytes  # A JSON object: the part of the client's request that only the engine reads.
+    choices: int  # OpenAI's `n`. They are made one after another, so that their tokens have one order.
+    max_tokens: int  # Of each choice.
+    # The client did not ask for a stream, so the engine is not asked for one: its streaming parsers read some
+    # texts differently, and may even name another tool.
+    is_whole: bool = False
+
+
+class Delta(Struct, frozen=True, array_like=True, gc=False):
+    """One event of a passthrough reply. The deltas of a whole reply join into one line of JSON for each choice."""
+
+    tokens: bytes
+    choice: bytes  # The JSON of its one choice.
+    reasoning_tokens: int | None = None  # With the last: those of the whole reply, if the engine counts them.
+
+
+class Sampling(Struct, frozen=True, array_like=True, gc=False):
+    """How each token is chosen. `None` leaves a setting to the engine, whose default may be the model's own."""
+
+    seed: int  # Fixed at admission, so that every attempt draws the same random numbers.
+    temperature: float | None = None
+    top_p: float | None = None
+    top_k: int | None = None
+    min_p: float | None = None
+    repetition_penalty: float | None = None
+    presence_penalty: float | None = None
+    frequency_penalty: float | None = None
+    min_tokens: int = 0
+    passthrough: Passthrough | None = None
+
+    @property
+    def choices(self) -> int:
+        return self.passthrough.choices if self.passthrough else 1
+
+    @property
+    def is_whole(self) -> bool:
+        return self.passthrough is not None and self.passthrough.is_whole
+
+    @property
+    def can_continue(self) -> bool:
+        """Whether an engine that is given the prompt and part of the reply would make the rest of that reply.
+
+        An engine seeds its random numbers once for each request, so a sampled reply can only be made again
+        from its start. So can a passthrough one: grammars, parsers and penalties all tell the reply from the
+        prompt.
+        """
+        return self.temperature == 0 and self.passthrough is None
+
+
+class EngineFailure(Struct, frozen=True, array_like=True, gc=False):
+    """Why an engine did not finish a request, in the terms that its client will be given."""
+
+    status: int
+    code: str
+    message: str
+    param: str | None = None
+
+    @property
+    def is_permanent(self) -> bool:
+        """Whether another attempt would fail in the same way."""
+        return self.status < 500
+
+
+DIVERGED = EngineFailure(
+    409,
+    "resume_mismatch",
+    "The engine was lost, and the reply that another made differs from what was delivered.",
+)
 
 Transport = Literal["reuse", "recompute", "ship", "stream"]
 # Whether a real engine reused or recomputed a prompt is unknown until it says how much it had cached.

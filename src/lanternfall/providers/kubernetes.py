@@ -1,27 +1,199 @@
-"""Makes one region's pods match its desired state.
+"""Rents pods from Kubernetes, with one cluster or namespace for each region.
 
-A round lists the pods, *then* reads the desired state, writes it if anything changed, and only then makes and
-deletes pods. That order is what makes a deposed leader's unfinished round harmless:
-
-- A pod is made only once it is in the desired state. So one that was listed, and is not in the desired state
-  that was read afterwards, has been ended, and deleting it is right whoever leads by then.
-- A pod that is made late, after a new leader has ended it, is just such a stray, and goes in the next round.
-
-They are bare pods rather than a Deployment's, because the controller chooses which one goes, and drains it first.
+Kubernetes cannot fence out a deposed leader's orders. So each region's desired pods are kept in one ConfigMap with
+the leader's term, written by compare-and-set, and a reconcile loop makes the real pods match it.
 """
 
+import asyncio
 import logging
+import os
 import time
-from collections.abc import Collection
+from collections.abc import AsyncIterator, Callable, Collection, Iterable, Mapping
+from contextlib import asynccontextmanager
+from pathlib import Path
+from typing import Any
 
+import httpx2
 import msgspec
+from lightkube import ApiError, AsyncClient, ConfigError, KubeConfig
+from lightkube.config.models import Cluster, User
+from lightkube.generic_resource import create_namespaced_resource
+from lightkube.operators import exists
+from lightkube.types import PatchType
+from msgspec import Struct, field
 
-from lanternfall.config.fleet import Fleet, Region
-from lanternfall.protocol.control_messages_cloud import Ending, Instance, LaunchOrder
-from lanternfall.providers.kubernetes_api import Api, ApiFailure, Object, Place
-from lanternfall.providers.kubernetes_book import DesiredPods, is_going
+from lanternfall.config.fleet import Fleet, InputError, Region
+from lanternfall.controller.reconciler import list_prices
+from lanternfall.protocol.control_messages import Ending, Instance, LaunchOrder, Listing
+from lanternfall.protocol.node import Node
 
 log = logging.getLogger(__name__)
+
+Object = dict[str, Any]
+
+_ACCOUNT = "/var/run/secrets/kubernetes.io/serviceaccount"
+_CALL_S = 5.0
+_KINDS = {
+    f"{kind.lower()}s": create_namespaced_resource("", "v1", kind, f"{kind.lower()}s")
+    for kind in ("ConfigMap", "Pod", "PodTemplate")
+}
+
+
+class Place(Struct, frozen=True, forbid_unknown_fields=True):
+    """By default, the cluster that this process runs in."""
+
+    server: str = "https://kubernetes.default.svc"
+    namespace: str = "lanternfall"
+    token_file: str = f"{_ACCOUNT}/token"
+    ca_file: str = f"{_ACCOUNT}/ca.crt"
+    spot_nodes: dict[str, str] = field(default_factory=dict)  # Node selectors.
+    on_demand_nodes: dict[str, str] = field(default_factory=dict)
+
+
+def read_places(path: Path) -> dict[str, Place]:
+    try:
+        return msgspec.toml.decode(path.read_bytes(), type=dict[str, Place])
+    except (OSError, ValueError) as error:
+        raise InputError(f"--kubernetes {path}: {getattr(error, 'strerror', error)}") from None
+
+
+def require_every_region(places: dict[str, Place], fleet: Fleet) -> None:
+    if missing := fleet.region_named.keys() - places.keys():
+        raise InputError(
+            f"--kubernetes needs a table for every region, and lacks {', '.join(sorted(missing))}"
+        )
+
+
+class ApiFailure(Exception):
+    def __init__(self, status: int, message: str) -> None:
+        """With status 0 no answer came, so the call may or may not have acted."""
+        super().__init__(f"{status or 'no answer'}: {message}")
+        self.status, self.message = status, message
+
+
+class Api:
+    """The five calls that we make of a Kubernetes API server, and the file that says where each region's is.
+
+    Objects stay plain dictionaries, so that a pod's template keeps fields that lightkube's models lack.
+    """
+
+    def __init__(self, place: Place) -> None:
+        self._place = place
+        self._client: AsyncClient | None = None
+
+    async def get(self, kind: str, name: str) -> Object:
+        async with self._calling() as client:
+            return await client.get(_KINDS[kind], name)
+
+    async def find(self, kind: str, label: str) -> list[Object]:
+        """With no `resourceVersion`, the answer reflects every write that finished before the call."""
+        async with self._calling() as client:
+            return [each async for each in client.list(_KINDS[kind], labels={label: exists()})]
+
+    async def create(self, kind: str, body: Object) -> None:
+        async with self._calling() as client:
+            await client.create(_KINDS[kind](**body))
+
+    async def patch(self, kind: str, name: str, body: Object) -> None:
+        """Fails with 409 if `body` names a `resourceVersion` that is not the latest."""
+        async with self._calling() as client:
+            await client.patch(_KINDS[kind], name, body, patch_type=PatchType.MERGE)
+
+    async def delete(self, kind: str, name: str) -> None:
+        async with self._calling() as client:
+            await client.delete(_KINDS[kind], name)
+
+    async def aclose(self) -> None:
+        if self._client:
+            await self._client.close()
+
+    @asynccontextmanager
+    async def _calling(self) -> AsyncIterator[AsyncClient]:
+        """The client is made on first use, so that one region's missing file fails only that region's calls."""
+        try:
+            self._client = self._client or self._connect()
+            async with asyncio.timeout(_CALL_S):
+                yield self._client
+        except ApiError as error:
+            raise ApiFailure(error.response.status_code, error.status.message or "") from None
+        except (httpx2.HTTPError, ConfigError, OSError, ValueError) as error:
+            raise ApiFailure(0, repr(error)) from None
+
+    def _connect(self) -> AsyncClient:
+        place = self._place
+        ca_file = os.path.abspath(place.ca_file) if place.server.startswith("https:") else None
+        cluster, user = Cluster(place.server, certificate_auth=ca_file), User(token_file=place.token_file)
+        config = KubeConfig.from_one(cluster=cluster, user=user, namespace=place.namespace)
+        logging.getLogger("httpx2").setLevel(logging.WARNING)  # Or it would log every call.
+        return AsyncClient(config, trust_env=False)
+
+
+_KEPT_ENDINGS = 200
+# In boot times. An autoscaler gets that long to find a node, and the pod that much longer to be ready.
+_SCHEDULE_BOOTS, _READY_BOOTS = 2, 5
+_MIN_BOOT_S = 60.0
+
+
+class PodRental(Struct):
+    order: LaunchOrder
+    ordered_at: float  # Unix time.
+    made: bool = False  # Its pod has been seen. If that goes, it is not made again.
+    booted: bool = False
+
+
+class DesiredPods(Struct):
+    """One region's desired state: which pods should exist, which have ended, and the newest term that it has seen.
+
+    Kubernetes cannot make creating a pod conditional on anything else, so orders are not acted on directly. They
+    go into this desired state, which is one ConfigMap and is written by compare-and-set. The term and the orders
+    therefore change together or not at all, and pods are then made to match. Nothing here does I/O.
+    """
+
+    term: int = 0
+    rentals: dict[str, PodRental] = field(default_factory=dict)
+    endings: dict[str, Ending] = field(default_factory=dict)
+
+    def launch(self, order: LaunchOrder, quota_pods: int, now: float) -> None:
+        if order.name not in self.rentals and order.name not in self.endings:
+            self.rentals[order.name] = PodRental(order, now)
+            if len(self.rentals) > quota_pods:
+                self.end(order.name, "quota")
+
+    def end(self, name: str, ending: Ending) -> None:
+        if self.rentals.pop(name, None):
+            self.endings[name] = ending
+            self.endings = dict(list(self.endings.items())[-_KEPT_ENDINGS:])
+
+    def observe(self, pods: Mapping[str, Object], made: Iterable[str], boot_s: float, now: float) -> None:
+        """`made` names the pods known to have been made before `pods` was listed."""
+        for name in set(made) - pods.keys():
+            self.end(name, "preempted")
+        for name in self.rentals.keys() & pods.keys():
+            rental, status = self.rentals[name], pods[name].get("status", {})
+            holds = {condition["type"]: condition["status"] for condition in status.get("conditions", ())}
+            rental.made, rental.booted = True, rental.booted or holds.get("Ready") == "True"
+            boots = 0.0 if rental.booted else (now - rental.ordered_at) / max(boot_s, _MIN_BOOT_S)
+            if status.get("phase") in ("Failed", "Succeeded"):
+                self.end(name, "preempted" if rental.booted else "boot-failure")
+            elif boots > _SCHEDULE_BOOTS and holds.get("PodScheduled") == "False":
+                self.end(name, "stock-out" if rental.order.spot else "boot-failure")
+            elif boots > _READY_BOOTS:
+                self.end(name, "boot-failure")
+
+    def instances(self, pods: Mapping[str, Object], now: float) -> list[Instance]:
+        def instance(rental: PodRental) -> Instance:
+            age_s = max(now - rental.ordered_at, 0.0)
+            if is_going(pods.get(rental.order.name)):
+                return Instance(rental.order, "noticed", age_s)
+            return Instance(rental.order, "running" if rental.booted else "booting", age_s)
+
+        return [instance(rental) for rental in self.rentals.values()]
+
+
+def is_going(pod: Object | None) -> bool:
+    """It has been deleted or evicted, and is in its grace period."""
+    return pod is not None and "deletionTimestamp" in pod["metadata"]
+
 
 DESIRED, TEMPLATE = "pod-book", "pod"
 RENTED_LABEL, ROLE_LABEL = "lanternfall/rented", "lanternfall/first-role"
@@ -29,6 +201,19 @@ _MAX_CALLS = 20  # In one round, so that a large order does not hold up the list
 
 
 class RegionPool:
+    """Makes one region's pods match its desired state.
+
+    A round lists the pods, *then* reads the desired state, writes it if anything changed, and only then makes and
+    deletes pods. That order is what makes a deposed leader's unfinished round harmless:
+
+    - A pod is made only once it is in the desired state. So one that was listed, and is not in the desired state
+      that was read afterwards, has been ended, and deleting it is right whoever leads by then.
+    - A pod that is made late, after a new leader has ended it, is just such a stray, and goes in the next round.
+
+    They are bare pods rather than a Deployment's, because the controller chooses which one goes, and drains it
+    first.
+    """
+
     def __init__(self, api: Api, place: Place, fleet: Fleet, region: Region) -> None:
         self.term = 0  # These three are as of the last round that reached the desired state.
         self.instances: list[Instance] = []
@@ -115,3 +300,96 @@ class RegionPool:
             "metadata": metadata | {"name": order.name, "labels": labels | {ROLE_LABEL: order.role}},
             "spec": spec | {"nodeSelector": spec.get("nodeSelector", {}) | nodes},
         }
+
+
+AWAIT_FENCE_S = 15.0
+
+
+class KubernetesProvider:
+    """The controller's `Provider`, over every region's `RegionPool`.
+
+    Each region has at most one round in flight, and never waits for another region's. A listing is put together
+    from their latest. In a new term it waits until every region's desired state carries that term, which is the
+    fence.
+
+    The exception is a region whose API server stays away. Waiting for it would leave the rest unable to grow just
+    when they must carry its traffic. So after a while listings go on without it, with its pods as last seen. An
+    older leader that can still reach it could order pods there meanwhile, and they are counted once it is back.
+    """
+
+    def __init__(self, places: dict[str, Place], node: Node) -> None:
+        fleet = node.config.fleet
+        require_every_region(places, fleet)
+        self._now_s = node.io.now_s
+        self._apis = {name: Api(places[name]) for name in fleet.region_named}
+        self._pools = {
+            region.name: RegionPool(self._apis[region.name], places[region.name], fleet, region)
+            for region in fleet.regions
+        }
+        self._quotes = list_prices(fleet)
+        self._rounds: dict[str, asyncio.Task[None]] = {}
+        self._failing: set[str] = set()
+        self._term, self._term_since_s, self._number = 0, 0.0, 0
+        self._fenced: set[str] = set()
+        # Until the next ask. The controller repeats what is lost.
+        self._launches: dict[str, LaunchOrder] = {}
+        self._terminations: set[str] = set()
+        self._closing = asyncio.create_task(self._close_with_the_loop())
+
+    def ask_listing(self, term: int, then: Callable[[Listing], None]) -> None:
+        if term != self._term:
+            self._term, self._term_since_s, self._fenced = term, self._now_s(), set()
+            self._launches, self._terminations = {}, set()
+        for region in self._pools.keys() - self._rounds.keys():
+            # Orders for a region that we have not seen were made without knowing what it has.
+            launches = [o for o in self._launches.values() if o.region == region and region in self._fenced]
+            self._rounds[region] = asyncio.create_task(
+                self._round(region, term, launches, self._terminations)
+            )
+        self._launches, self._terminations = {}, set()
+        if len(self._fenced) == len(self._pools) or self._now_s() > self._term_since_s + AWAIT_FENCE_S:
+            asyncio.get_running_loop().call_soon(then, self._listing())
+
+    def launch(self, term: int, order: LaunchOrder) -> None:
+        if term == self._term:
+            self._launches[order.name] = order
+
+    def terminate(self, term: int, name: str) -> None:
+        if term == self._term:
+            self._terminations.add(name)
+
+    async def _close_with_the_loop(self) -> None:
+        """A core is never told to stop, so it cannot tell us."""
+        try:
+            await asyncio.Future()
+        finally:
+            for api in self._apis.values():
+                await api.aclose()
+
+    async def _round(
+        self, region: str, term: int, launches: list[LaunchOrder], terminations: set[str]
+    ) -> None:
+        try:
+            await self._pools[region].round(term, launches, terminations)
+            self._failing.discard(region)
+            if term == self._term:
+                self._fenced.add(region)
+        # The last two: the desired state was edited by hand.
+        except (ApiFailure, KeyError, ValueError) as error:
+            if region not in self._failing:
+                log.warning("cannot manage pods: %r", error, extra={"region": region})
+            self._failing.add(region)
+        finally:
+            del self._rounds[region]
+
+    def _listing(self) -> Listing:
+        self._number += 1
+        pools = self._pools.values()
+        return Listing(
+            self._number,
+            max(pool.term for pool in pools),
+            [instance for pool in pools for instance in pool.instances],
+            {name: ending for pool in pools for name, ending in pool.endings.items()},
+            # With no quote the controller records a doubt, which is how an operator hears of this.
+            {region: quote for region, quote in self._quotes.items() if region not in self._failing},
+        )

@@ -1,22 +1,159 @@
-"""The two ends of a connection between nodes. Messages flow one way, from the caller to the listener.
+"""A connection between two nodes: its framing, its authentication, and its two ends.
 
-One way is simpler than two: nodes that dial each other at once need not agree on which connection to keep.
+No message is decoded until its sender has proved that it holds the cluster's secret, and every frame's size is
+bounded, so an outsider can neither reach a core nor exhaust a node's memory.
 """
 
 import asyncio
 import errno
+import hmac
 import logging
+import os
 import socket
+import struct
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from time import monotonic
 from typing import cast
 
+import msgspec
+from msgspec import Struct
+
 from lanternfall.protocol.node import Member
-from lanternfall.runtime.connection_frames import MAX_FRAME_BYTES, FrameReader, ProtocolError
-from lanternfall.runtime.connection_handshake import MAX_GREETING_BYTES, Handshake
 
 log = logging.getLogger(__name__)
+
+MAX_FRAME_BYTES = 16 * 2**20
+
+_HEADER = struct.Struct("<I")
+_HEADER_BYTES = _HEADER.size
+_PADDING_BIT = 1 << 31
+
+
+class ProtocolError(Exception):
+    """The peer broke the rules, so its connection is dropped."""
+
+
+def frame(body: bytes) -> bytes:
+    return _HEADER.pack(len(body)) + body
+
+
+def padded(framed: bytes, size_bytes: int) -> bytes:
+    """Padding goes first, so that the message arrives only when all that it stands for has."""
+    padding_bytes = size_bytes - len(framed) - _HEADER_BYTES
+    if padding_bytes < 0:
+        return framed
+    return b"".join((_HEADER.pack(_PADDING_BIT | padding_bytes), bytes(padding_bytes), framed))
+
+
+class FrameReader:
+    """Cuts a byte stream into frames: four bytes of length, then that many of msgpack.
+
+    A length with its top bit set announces padding instead, which is skipped as it arrives and never held.
+    """
+
+    def __init__(self, max_frame_bytes: int = MAX_FRAME_BYTES) -> None:
+        self.max_frame_bytes = max_frame_bytes  # May be changed between any two frames.
+        self._partial = bytearray()
+        self._needed_bytes = 0  # How long `_partial` must grow before it is worth another look.
+        self._skip_bytes = 0
+
+    def feed(self, data: bytes) -> Iterator[memoryview]:
+        """Each body that is now whole. Unless a frame spans reads, nothing is copied."""
+        if self._partial:
+            self._partial += data
+            if len(self._partial) < self._needed_bytes:
+                return
+            data = bytes(self._partial)
+            self._partial.clear()
+        view, end, at = memoryview(data), len(data), self._skip_bytes
+        unpack = _HEADER.unpack_from
+        self._needed_bytes = _HEADER_BYTES
+        while end - at >= _HEADER_BYTES:
+            (size,) = unpack(data, at)
+            start = at + _HEADER_BYTES
+            if size > self.max_frame_bytes:
+                if size < _PADDING_BIT:
+                    raise ProtocolError(f"a frame of {size} bytes is over the limit")
+                at = start + size - _PADDING_BIT
+            elif start + size <= end:
+                at = start + size
+                yield view[start:at]
+            else:
+                self._needed_bytes = _HEADER_BYTES + size
+                break
+        self._skip_bytes = max(at - end, 0)
+        if at < end:
+            self._partial += view[at:]
+
+
+# Adding a kind of message, or a field with a default at the end of one, leaves both of these alone. Any other
+# change raises VERSION, and OLDEST_VERSION follows a release later, so that neighbours can always be mixed.
+# Version 2 was an exception: it cannot read version 1's prices or tenants' usage.
+VERSION, OLDEST_VERSION = 2, 2
+MAX_GREETING_BYTES = 1024
+
+
+class _Hello(Struct):
+    version: int
+    sender: Member
+    to: str
+    nonce: bytes
+    oldest_version: int = 1
+
+
+class Handshake:
+    """Two nodes prove to each other that they hold the cluster's secret, without sending it.
+
+        caller ─ hello ─▶ listener        each greeting: version, who I am, whom I mean, a fresh nonce
+        caller ◀─ hello, proof ─ listener
+        caller ─ proof, messages... ─▶ listener
+
+    A proof is a keyed hash of both greetings and its maker's side, so it cannot be replayed, reflected or passed
+    on to a third node. It does not protect the bytes that follow from someone on the path: TLS does.
+
+    One side of one connection. The caller knows whom it wants; the listener does not.
+    """
+
+    def __init__(self, key: bytes, me: Member, calling: str | None = None) -> None:
+        self._key, self._me, self._calling = key, me, calling
+        self._mine = self._theirs = b""
+        self._claimed: Member | None = None
+        self.peer: Member | None = None  # Set once it is proven.
+
+    def opening(self) -> bytes:
+        return self._greet(self._calling) if self._calling else b""
+
+    def receive(self, body: bytes) -> bytes:
+        """Takes the peer's next frame, and returns what to send back."""
+        calling = self._calling is not None
+        if self._claimed is None:
+            self._theirs, self._claimed = body, self._check(body)
+            return b"" if calling else self._greet(self._claimed.name) + frame(self._proof(of_caller=False))
+        if not hmac.compare_digest(body, self._proof(of_caller=not calling)):
+            raise ProtocolError("the peer does not hold this cluster's secret")
+        self.peer = self._claimed
+        return frame(self._proof(of_caller=True)) if calling else b""
+
+    def _greet(self, to: str) -> bytes:
+        self._mine = msgspec.msgpack.encode(_Hello(VERSION, self._me, to, os.urandom(16), OLDEST_VERSION))
+        return frame(self._mine)
+
+    def _check(self, body: bytes) -> Member:
+        try:
+            hello = msgspec.msgpack.decode(body, type=_Hello)
+        except (ValueError, RecursionError):
+            raise ProtocolError("not a greeting") from None
+        if hello.version < OLDEST_VERSION or hello.oldest_version > VERSION:
+            raise ProtocolError(f"the peer speaks version {hello.version}, and this node {VERSION}")
+        if hello.to != self._me.name or self._calling not in (None, hello.sender.name):
+            raise ProtocolError("another node has that address now")
+        return hello.sender
+
+    def _proof(self, *, of_caller: bool) -> bytes:
+        greetings = (self._mine, self._theirs) if self._calling else (self._theirs, self._mine)
+        return hmac.digest(self._key, msgspec.msgpack.encode((of_caller, *greetings)), "sha256")
+
 
 HANDSHAKE_S = 5.0
 _GIVE_UP_S = 10  # On a silent machine. TCP's own retries would grow too far apart to notice its return.
@@ -26,7 +163,12 @@ _TCP_THIN_LINEAR_TIMEOUTS = 16
 
 
 class Channel(asyncio.Protocol):
-    """Shakes hands, and then passes each frame to `on_frame`, which may raise `ProtocolError`."""
+    """The two ends of a connection between nodes. Messages flow one way, from the caller to the listener.
+
+    One way is simpler than two: nodes that dial each other at once need not agree on which connection to keep.
+
+    Shakes hands, and then passes each frame to `on_frame`, which may raise `ProtocolError`.
+    """
 
     def __init__(
         self,

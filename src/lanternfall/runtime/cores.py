@@ -7,13 +7,11 @@ from typing import Any
 from msgspec import structs
 
 from lanternfall.config import plugins
-from lanternfall.config.fleet import Fleet
-from lanternfall.config.fleet_errors import InputError
+from lanternfall.config.fleet import Fleet, InputError
 from lanternfall.controller.controller import Controller
 from lanternfall.controller.dpp import DriftPlusPenalty, Tuning
-from lanternfall.controller.policy import Sizer
-from lanternfall.controller.policy_fixed import Fixed
-from lanternfall.controller.reconciler_provider import EmulatedProvider, Provider
+from lanternfall.controller.policy import Fixed, Sizer
+from lanternfall.controller.reconciler import EmulatedProvider, Provider
 from lanternfall.link.gate import Gate
 from lanternfall.pod.agent import Pod
 from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Node, NodeIO, Role

@@ -14,10 +14,10 @@ from pathlib import Path
 
 import msgspec
 
-from lanternfall.config.loader_settings import startup_digest
+from lanternfall.config.loader import startup_digest
 from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Member, Node, Role
 from lanternfall.runtime.membership import Membership
-from lanternfall.runtime.process_files import read_if_present, write_atomically
+from lanternfall.runtime.process import read_if_present, write_atomically
 from lanternfall.runtime.rpc import SocketIO
 from lanternfall.runtime.store import NatsStore, StoreConnection, Table
 from lanternfall.runtime.tls import Tls

@@ -1,7 +1,15 @@
-"""One JSON object a line. Callers log names and counts, never a prompt, a key or a message's fields."""
+"""What every process needs in order to run for months: bounded logs, atomic files, and bounded memory.
 
+A full disk, a crash in the middle of a write or a slow leak must not stop a node from serving. Logs are one JSON
+object a line. Callers log names and counts, and never a prompt, a key or a message's fields.
+"""
+
+import asyncio
+import ctypes
+import gc
 import logging
 import os
+import resource
 import sys
 import time
 from contextlib import suppress
@@ -11,6 +19,9 @@ from queue import Full, Queue
 from threading import Thread
 
 import msgspec
+import psutil
+
+log = logging.getLogger(__name__)
 
 _MAX_FILE_BYTES = 16 * 2**20
 _MAX_WAITING_LINES, _FLUSH_S = 10_000, 0.5
@@ -86,3 +97,126 @@ def log_to(path: Path, node: str, *, and_stdout: bool = False) -> None:
 
 def _is_not_about_a_bad_request(record: logging.LogRecord) -> bool:
     return not (record.exc_info and type(record.exc_info[1]).__module__ == "aiohttp.http_exceptions")
+
+
+def write_atomically(path: Path, content: bytes, *, durably: bool = False) -> None:
+    """Only the owner may read the file. `durably` makes it outlast a power cut, and waits for the disk."""
+    draft = path.with_name(f".{path.name}.draft")
+    with open(draft, "wb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
+        file.write(content)
+        if durably:
+            file.flush()
+            os.fsync(file.fileno())
+    draft.replace(path)
+    if durably:
+        directory = os.open(path.parent, os.O_RDONLY)
+        try:
+            os.fsync(directory)
+        finally:
+            os.close(directory)
+
+
+def write_if_room(path: Path, content: bytes, *, durably: bool = False) -> None:
+    """For a copy that only a restart would read. On a full disk the older copy stays, and the caller carries on."""
+    try:
+        write_atomically(path, content, durably=durably)
+    except OSError as error:
+        log.warning("could not save %s: %s", path.name, error.strerror)
+
+
+def read_if_present(path: Path) -> bytes | None:
+    """A power cut can leave an empty file, which counts as absent."""
+    try:
+        return path.read_bytes() or None
+    except FileNotFoundError:
+        return None
+
+
+_WANTED_FILES = 2**17
+
+
+def allow_many_files() -> int:
+    """Each open stream is a descriptor, and many systems start a process with a limit of 1,024.
+
+    Raises the limit as far as we may and need. Returns how many files that allows.
+    """
+    soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+    wanted = _WANTED_FILES if hard == resource.RLIM_INFINITY else min(hard, _WANTED_FILES)
+    with suppress(ValueError, OSError):
+        resource.setrlimit(resource.RLIMIT_NOFILE, (wanted, hard))
+        return wanted
+    return _WANTED_FILES if soft == resource.RLIM_INFINITY else soft
+
+
+async def rest(seconds: float) -> None:
+    """The pause between two rounds of a loop that runs until it is cancelled.
+
+    A cancellation can be swallowed: nats-py catches some, and before Python 3.12 `wait_for` drops one that comes
+    together with its result. Such a loop would go on for ever, and a node that waits for it would never exit. The
+    task still remembers having been asked, so the loop stops here instead.
+    """
+    stop_if_cancelled()
+    await asyncio.sleep(seconds)
+
+
+def stop_if_cancelled() -> None:
+    if (task := asyncio.current_task()) and task.cancelling():
+        raise asyncio.CancelledError
+
+
+_CHECK_S = 0.25
+MIN_ALLOWANCE_BYTES = 16 * 2**20
+_ALLOWANCE_BYTES_PER_OBJECT = 512  # Open streams take about 200, with prompts of 6,000 tokens.
+
+
+def quieten_collector() -> None:
+    """Call on the event loop, once start-up is done. What was built by then is never scanned again."""
+    gc.freeze()
+    gc.set_threshold(50_000, 20, 100)
+    GrowthWatch().keep_checking()
+
+
+def return_free_memory() -> None:
+    """Otherwise glibc keeps most of what has been freed."""
+    if trim := getattr(ctypes.CDLL(None), "malloc_trim", None):
+        trim(0)
+
+
+class GrowthWatch:
+    """Decides when a node collects reference cycles: when its memory has grown, and otherwise hardly ever.
+
+    Python starts a collection by counting objects. That is too often for a scheduler, which holds hundreds of
+    thousands and stands still while they are scanned. It is also too seldom for a cycle of a few objects that
+    holds a request's body. Every exception that is kept in a variable can make such a cycle, in our code or in a
+    library's, so finding them one at a time is not enough.
+
+    So a node watches its own size, and collects in full when it has grown by more than its number of objects
+    explains. Honest load brings many objects for its bytes, so it causes no pause. Leaked bodies bring few, and
+    soon go. Cycles of many small objects are left to Python's own count.
+    """
+
+    def __init__(self) -> None:
+        self._process = psutil.Process()
+        self._floor_bytes = self._process.memory_info().rss  # The least since the last collection.
+        self._objects_at_start = sys.getallocatedblocks()
+
+    def keep_checking(self) -> None:
+        asyncio.get_running_loop().call_later(_CHECK_S, self.keep_checking)
+        with suppress(OSError):  # A flood of connections may leave no descriptor to read the size with.
+            self.check()
+
+    def check(self) -> None:
+        size_bytes = self._process.memory_info().rss
+        self._floor_bytes = min(self._floor_bytes, size_bytes)
+        if (excess_bytes := size_bytes - self._floor_bytes - MIN_ALLOWANCE_BYTES) < 0:
+            return
+        objects = sys.getallocatedblocks() - self._objects_at_start
+        if excess_bytes < objects * _ALLOWANCE_BYTES_PER_OBJECT:
+            return
+        started_s = time.thread_time()
+        if garbage := gc.collect():
+            return_free_memory()  # Or the floor would rise by what was just freed.
+        self._floor_bytes = self._process.memory_info().rss
+        facts = {"objects": objects, "garbage": garbage, "size_mib": self._floor_bytes >> 20}
+        pause_ms = round(1000 * (time.thread_time() - started_s), 1)
+        log.info("collected, since memory had grown", extra=facts | {"pause_ms": pause_ms})

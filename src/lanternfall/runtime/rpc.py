@@ -1,36 +1,236 @@
-"""The `NodeIO` of a real process: messages over TCP, and timers on the event loop.
+"""A live node's I/O: one-way messages over TCP, and timers on the event loop.
 
-This is the hot path. A send is one encode and a list append; each peer then gets one write for each turn of
-the loop, however many messages that turn produced. A core's exception is logged and counted, since one bad
-message must not end every stream on the node.
+A core never waits for the network. Sending only queues a message, and if its connection fails the message is lost
+and the core hears that the peer is down. Nothing is retried here, because only the core knows what is still worth
+saying.
 """
 
 import asyncio
 import logging
+import math
 import re
+import socket
+import ssl
 import time
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
-from random import Random
+from dataclasses import dataclass
+from heapq import heappop, heappush
+from random import Random, random
+from time import monotonic
 from typing import Any, Union
 
 import msgspec
 
-from lanternfall.link.pacer import Pacer
-from lanternfall.link.pacer_seat import QuotaLease
-from lanternfall.protocol.control_messages_messages import all_kinds
-from lanternfall.protocol.messages_base import Bulk, Message
+from lanternfall.link.pacer import Pacer, QuotaLease
+from lanternfall.protocol.control_messages import all_kinds
+from lanternfall.protocol.messages import Bulk, Message
 from lanternfall.protocol.node import ClusterConfig, Member, Node, Store
-from lanternfall.runtime.connection import HANDSHAKE_S, Channel
-from lanternfall.runtime.connection_frames import MAX_FRAME_BYTES, ProtocolError, frame, padded
-from lanternfall.runtime.connection_handshake import Handshake
-from lanternfall.runtime.membership_roll import MemberList
-from lanternfall.runtime.rpc_outbox import MAX_QUEUED_BYTES, Caller, Outbox, Way, split_address
-from lanternfall.runtime.rpc_timers import Timers
-from lanternfall.runtime.tls import Tls
-from lanternfall.runtime.tls_keys import key_for, signed_line
+from lanternfall.runtime.connection import (
+    HANDSHAKE_S,
+    MAX_FRAME_BYTES,
+    Channel,
+    Handshake,
+    ProtocolError,
+    frame,
+    is_own_shortage,
+    padded,
+)
+from lanternfall.runtime.membership import MemberList
+from lanternfall.runtime.tls import Tls, key_for, signed_line
 
 log = logging.getLogger(__name__)
+
+# A thousand failovers fall due together. Run in one turn, they would make the scheduler miss its heartbeats.
+_MAX_TURN_S = 0.02
+
+
+class Timers:
+    """A core's timers, on one heap behind one timer of the event loop.
+
+    The loop's own timers round to a millisecond and so can fire early, which would wake a core to find that its
+    deadline has not come. These never do.
+    """
+
+    def __init__(
+        self, on_error: Callable[[], None], before_ringing: Callable[[], None] = lambda: None
+    ) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._on_error, self._before_ringing = on_error, before_ringing
+        self._heap: list[tuple[float, int, Callable[..., None], tuple[Any, ...]]] = []
+        self._scheduled = 0
+        self._alarm: asyncio.Handle | None = None
+        self._alarm_at_s = math.inf
+
+    def call_at(self, at_s: float, callback: Callable[..., None], *args: Any) -> None:
+        self._scheduled += 1
+        heappush(self._heap, (at_s, self._scheduled, callback, args))
+        if at_s < self._alarm_at_s:
+            self._set_alarm(at_s)
+
+    def close(self) -> None:
+        self._alarm_at_s = -math.inf
+        if self._alarm:
+            self._alarm.cancel()
+
+    def _set_alarm(self, at_s: float) -> None:
+        if self._alarm:
+            self._alarm.cancel()
+        self._alarm_at_s = at_s
+        wait_ms = math.ceil(min(max(at_s - monotonic(), 0.0), 3600.0) * 1000)
+        self._alarm = self._loop.call_later(wait_ms / 1000, self._ring)
+
+    def _ring(self) -> None:
+        heap, now_s, last = self._heap, monotonic(), self._scheduled
+        self._alarm, self._alarm_at_s = None, -math.inf  # No alarms are set while the callbacks run.
+        self._run(self._before_ringing, ())
+        # Timers set meanwhile wait for the next turn, so that a busy core still reads its sockets.
+        while heap and heap[0][0] <= now_s and heap[0][1] <= last:
+            _, _, callback, args = heappop(heap)
+            self._run(callback, args)
+            if monotonic() - now_s > _MAX_TURN_S:
+                break
+        self._alarm_at_s = math.inf
+        if heap:
+            self._set_alarm(heap[0][0])
+
+    def _run(self, callback: Callable[..., None], args: tuple[Any, ...]) -> None:
+        try:
+            callback(*args)
+        except Exception:
+            self._on_error()
+
+
+MAX_QUEUED_BYTES = 32 * 2**20  # For one peer. Beyond it, new messages are dropped.
+_FIRST_WAIT_S, _LONGEST_WAIT_S = 0.02, 0.5
+
+
+@dataclass(frozen=True)
+class Way:
+    """How to reach a peer: straight, or through a relay that is first told where to go."""
+
+    address: str
+    preamble: bytes = b""
+
+
+@dataclass(frozen=True)
+class Caller:
+    """What all of a node's outboxes share."""
+
+    me: Member
+    key: bytes
+    tls: ssl.SSLContext | None
+    on_open: Callable[["Outbox", list[bytes]], None]  # Takes back what was posted while it was dialling.
+    on_down: Callable[[str], None]
+
+
+def split_address(address: str) -> tuple[str, int]:
+    host, _, port = address.rpartition(":")
+    return host, int(port)
+
+
+class Outbox:
+    """What is waiting to go to one peer, and the connection that it goes on.
+
+    The connection is made when there is something to send, and never otherwise. When it fails, what was waiting
+    is lost, as the network allows: the core hears that the peer is down and decides what is still worth saying.
+    """
+
+    def __init__(self, caller: Caller, peer: Member, way: Way) -> None:
+        self._caller, self._way = caller, way
+        self.peer = peer
+        self.frames: list[bytes] = []
+        self.queued_bytes = 0  # Here, and in the transport when last looked at.
+        self._channel: Channel | None = None
+        self._transport: asyncio.Transport | None = None  # Set once the peer is proven.
+        self._dialling: asyncio.Task[None] | None = None
+        self._wait_s = 0.0
+        self._dial_at_s = 0.0
+        self._closed = False
+        self.dialled_at_s = 0.0
+
+    @property
+    def is_open(self) -> bool:
+        return self._transport is not None
+
+    def has_room(self, size_bytes: int) -> bool:
+        if self._transport and not self.frames:
+            self.queued_bytes = self._transport.get_write_buffer_size()
+        return self.queued_bytes + size_bytes <= MAX_QUEUED_BYTES
+
+    def flush(self) -> None:
+        transport = self._transport
+        if transport is not None and not transport.is_closing():
+            transport.write(b"".join(self.frames))
+            self.frames.clear()
+            self.queued_bytes = transport.get_write_buffer_size()
+        elif self.frames:
+            self.dial()
+
+    def dial(self) -> None:
+        """Harmless if the connection is open, or on its way."""
+        if self._dialling is None and not self._closed:
+            self.dialled_at_s = monotonic()
+            self._dialling = asyncio.create_task(self._dial())
+
+    def close(self) -> None:
+        channel, self._channel, self._closed = self._channel, None, True
+        if self._dialling:
+            self._dialling.cancel()
+        if channel:
+            channel.drop(ConnectionAbortedError())
+        self.frames.clear()
+
+    async def _dial(self) -> None:
+        if (wait_s := self._dial_at_s - monotonic()) > 0:
+            await asyncio.sleep(wait_s)
+        caller, loop = self._caller, asyncio.get_running_loop()
+        handshake = Handshake(caller.key, caller.me, self.peer.name)
+        channel = self._channel = Channel(handshake, self._on_proven, _refuse_frame, self._on_lost)
+        sock = None
+        try:
+            async with asyncio.timeout(HANDSHAKE_S):
+                sock = socket.socket()
+                sock.setblocking(False)
+                await loop.sock_connect(sock, split_address(self._way.address))
+                sock.send(self._way.preamble)  # Outside TLS, for the relay to read.
+                host = split_address(self.peer.address)[0] if caller.tls else None
+                await loop.create_connection(lambda: channel, sock=sock, ssl=caller.tls, server_hostname=host)
+                sock = None
+        except (OSError, ValueError) as error:
+            self._on_lost(channel, error)
+        finally:
+            if sock:
+                sock.close()
+
+    def _on_proven(self, channel: Channel, peer: Member) -> None:
+        self.peer, self._transport, self._wait_s = peer, channel.transport, 0.0
+        held, self.frames, self.queued_bytes = self.frames, [], 0
+        self._caller.on_open(self, held)
+
+    def _on_lost(self, channel: Channel, why: Exception | None) -> None:
+        if channel is not self._channel:
+            return
+        is_short = is_own_shortage(why)
+        if self._transport or not self._wait_s:  # Once for each outage.
+            facts = {"peer": self.peer.name, "why": repr(why)}
+            if is_short:
+                log.error("out of open files or local ports, so a peer cannot be dialled", extra=facts)
+            else:
+                log.info("no connection to a peer", extra=facts)
+        self._channel = self._transport = self._dialling = None
+        self.frames.clear()
+        self.queued_bytes = 0
+        self._wait_s = min(max(2 * self._wait_s, _FIRST_WAIT_S), _LONGEST_WAIT_S)
+        self._dial_at_s = monotonic() + self._wait_s * (0.5 + random() / 2)
+        # Neither is evidence against the peer: after a silence, this node may be the one that froze.
+        if not (is_short or isinstance(why, TimeoutError)):
+            self._caller.on_down(self.peer.name)
+
+
+def _refuse_frame(sender: str, body: memoryview) -> None:
+    raise ProtocolError("a listener spoke after the handshake")
+
 
 _MAX_STRANGERS = 1024  # Connections that have not yet proved themselves. The oldest makes way.
 _DIAL_ROUND_TRIPS, _DIAL_SLACK_S = 3, 0.2
@@ -38,6 +238,13 @@ _UNKNOWN_TAG = re.compile(r"Invalid value '\w+' - at `\$\[0\]`")
 
 
 class SocketIO:
+    """The `NodeIO` of a real process: messages over TCP, and timers on the event loop.
+
+    This is the hot path. A send is one encode and a list append; each peer then gets one write for each turn of
+    the loop, however many messages that turn produced. A core's exception is logged and counted, since one bad
+    message must not end every stream on the node.
+    """
+
     def __init__(
         self,
         me: Member,

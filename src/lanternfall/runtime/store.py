@@ -22,9 +22,8 @@ from nats.errors import Error as NatsError
 from nats.errors import NoRespondersError
 
 from lanternfall.protocol.node import StoreEntry
-from lanternfall.runtime.process_rest import rest, stop_if_cancelled
-from lanternfall.runtime.tls import Tls
-from lanternfall.runtime.tls_keys import key_for
+from lanternfall.runtime.process import rest, stop_if_cancelled
+from lanternfall.runtime.tls import Tls, key_for
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")

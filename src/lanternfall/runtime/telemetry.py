@@ -1,4 +1,4 @@
-"""What each kind of core shows to Prometheus.
+"""The Prometheus metrics of every node, and of each kind of core.
 
 The cores know nothing of this. They keep the plain numbers that their own work needs, and these functions read
 them at a scrape, between two events. So a request pays nothing for them, and the simulator carries none of it.
@@ -15,7 +15,34 @@ from lanternfall.link.gate import Gate
 from lanternfall.pod.agent import Pod
 from lanternfall.protocol.messages import DeclineReason
 from lanternfall.protocol.node import Node
+from lanternfall.runtime.node import NodeRuntime
 from lanternfall.scheduler.scheduler import Scheduler
+
+# An alert on an increase cannot see the first one unless the series began at 0.
+_WATCHED_TROUBLES = ("core_error", "full_queue", "protocol_error")
+
+
+class RuntimeMetrics(Collector):
+    """What every node reports to Prometheus. The hot path keeps plain integers, read only when scraped."""
+
+    def __init__(self, runtime: NodeRuntime) -> None:
+        self._runtime = runtime
+
+    def collect(self) -> Iterator[Metric]:
+        io, in_touch = self._runtime.io, self._runtime.membership.in_touch
+        yield CounterMetricFamily("lanternfall_messages_sent", "To other nodes.", io.sent_messages)
+        yield CounterMetricFamily("lanternfall_messages_received", "From other nodes.", io.received_messages)
+        yield GaugeMetricFamily(
+            "lanternfall_members", "Nodes that this one knows of.", len(io.member_list.members)
+        )
+        yield GaugeMetricFamily("lanternfall_store_in_touch", "1 while the store answers.", in_touch)
+        troubles = CounterMetricFamily(
+            "lanternfall_node_troubles", "Dropped messages and connections, and bugs.", labels=["kind"]
+        )
+        for kind in sorted({*_WATCHED_TROUBLES, *io.troubles}):
+            troubles.add_metric([kind], io.troubles[kind])
+        troubles.add_metric(["over_link_share"], sum(pacer.dropped for pacer in io.pacers.values()))
+        yield troubles
 
 
 class CoreMetrics(Collector):

@@ -1,15 +1,39 @@
-"""TLS for every hop, from one directory that holds `ca.pem`, `cert.pem` and `key.pem`."""
+"""A cluster's credentials, TLS for every hop, and the listener that accepts clients' connections.
 
+Every key is derived from the cluster's one secret, so machines need share nothing else. Each is a keyed hash of
+its purpose, so one that leaks reveals neither the secret nor any other key.
+"""
+
+import asyncio
+import hmac
+import socket
 import ssl
+from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
+from ssl import SSLContext
+from typing import Literal
 
-from lanternfall.config.fleet_errors import InputError
+from lanternfall.config.fleet import InputError
+
+Purpose = Literal["api", "operator", "dashboard", "peers", "store-client", "store-route"]
+
+
+def key_for(purpose: Purpose, secret: bytes) -> str:
+    return f"lf-{purpose}-{hmac.new(secret, purpose.encode(), 'sha256').hexdigest()[:40]}"
+
+
+def signed_line(line: bytes, secret: bytes) -> bytes:
+    """Asks a relay for one connection. Someone who overhears it can reach that address, and no other."""
+    return b"%b %b\n" % (line, hmac.new(secret, b"relay " + line, "sha256").hexdigest()[:32].encode())
 
 
 @dataclass(frozen=True)
 class Tls:
+    """TLS for every hop, from one directory that holds `ca.pem`, `cert.pem` and `key.pem`."""
+
     directory: Path
 
     @property
@@ -47,3 +71,69 @@ class Tls:
         except OSError as error:
             raise InputError(f"--tls {self.directory} needs ca.pem, cert.pem and key.pem: {error}") from None
         return context
+
+
+_HANDSHAKE_S = 10.0
+_BACKLOG = 4096
+_ACCEPTS_PER_TURN = 32
+
+
+async def listen(
+    accept: Callable[[], asyncio.Protocol], host: str, port: int, ssl: SSLContext | None, max_handshakes: int
+) -> tuple["Acceptor", int]:
+    """Gives what to close, and the port. The name is looked up without a thread, in case the process forks."""
+    family, *_, address = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
+    listening = socket.create_server(address, family=family, backlog=_BACKLOG)
+    return Acceptor(listening, accept, ssl, max_handshakes if ssl else _BACKLOG), listening.getsockname()[1]
+
+
+class Acceptor:
+    """Accepts clients' connections, in place of the event loop's own server, which has two faults.
+
+    uvloop accepts one connection in each turn of the loop. A busy scheduler's turns are long, so new connections
+    queue in the kernel, where they get no heartbeat. Their clients then give up and connect again, and the queue
+    never ends.
+
+    It also shows a TLS connection to nobody until its handshake is done, so unauthenticated callers who connect and
+    say nothing could take every descriptor. Here the oldest unfinished handshake makes way for a new one.
+    """
+
+    def __init__(
+        self,
+        listening: socket.socket,
+        accept: Callable[[], asyncio.Protocol],
+        ssl: SSLContext | None,
+        limit: int,
+    ) -> None:
+        self._listening, self._accept, self._ssl, self._limit = listening, accept, ssl, limit
+        self._handshakes: dict[asyncio.Task[None], None] = {}  # Oldest first.
+        self._loop = asyncio.get_running_loop()
+        listening.setblocking(False)
+        self._loop.add_reader(listening.fileno(), self._on_connection)
+
+    def close(self) -> None:
+        if self._listening.fileno() >= 0:
+            self._loop.remove_reader(self._listening.fileno())
+            self._listening.close()
+        for handshake in self._handshakes:
+            handshake.cancel()
+
+    def _on_connection(self) -> None:
+        with suppress(OSError):  # There are no more, or the client has already gone.
+            for _ in range(_ACCEPTS_PER_TURN):
+                self._begin(self._listening.accept()[0])
+
+    def _begin(self, client: socket.socket) -> None:
+        if len(self._handshakes) >= self._limit:
+            oldest = next(iter(self._handshakes))
+            del self._handshakes[oldest]
+            oldest.cancel()
+        handshake = self._loop.create_task(self._shake_hands(client))
+        self._handshakes[handshake] = None
+        handshake.add_done_callback(lambda _: self._handshakes.pop(handshake, None))
+
+    async def _shake_hands(self, client: socket.socket) -> None:
+        with suppress(OSError):
+            await self._loop.connect_accepted_socket(
+                self._accept, client, ssl=self._ssl, ssl_handshake_timeout=_HANDSHAKE_S if self._ssl else None
+            )

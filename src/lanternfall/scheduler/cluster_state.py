@@ -1,4 +1,7 @@
-"""What one scheduler believes about the fleet, with a price on every lane.
+"""What one scheduler believes about the fleet: each pod's load, the prefix index, and each region's decode pool.
+
+All of it comes from pods' reports, so it is always a little stale. That is safe, because a pod checks every offer
+against its own state. A wrong belief costs a declined offer, and never overbooks a pod.
 
 A lane's price is its dollars, times the controller's factor, times a congestion term. Most of that term comes
 from the region's smoothed occupancy, which is what a lane second is worth there; the rest from the pod's own
@@ -8,21 +11,132 @@ queue, which spreads work inside the region.
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from enum import Enum, auto
 from itertools import pairwise
+from math import ceil
 from operator import attrgetter
 
+import numpy as np
+
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS, Profile
-from lanternfall.config.fleet import Fleet, Region
-from lanternfall.config.fleet_objectives import Objectives, pays_to_split
+from lanternfall.config.fleet import Fleet, Objectives, Region, pays_to_split
+from lanternfall.native import buckets
 from lanternfall.native.buckets import POD_BITS
-from lanternfall.protocol.control_messages import Load
-from lanternfall.protocol.control_messages_control import Prices
-from lanternfall.protocol.control_messages_links import LinkState
+from lanternfall.protocol.control_messages import LinkState, Load, Prices
 from lanternfall.protocol.messages import DeclineReason, Urgency
-from lanternfall.protocol.request_blocks import BLOCK_TOKENS
+from lanternfall.protocol.request import BLOCK_TOKENS
 from lanternfall.scheduler.backpressure import RegionBackpressure
-from lanternfall.scheduler.cluster_state_directory import PrefixIndex
-from lanternfall.scheduler.cluster_state_split import FULL_MEMORY, CurrentRole, current_roles
+
+# A table is usually under a third full. Past this many buckets (64 MB) it is left to run half full instead,
+# which loses a few keys in a hundred and cost no hits (journal/simulator-speed.md).
+_MAX_ROOMY_BUCKETS = 2**22
+
+
+class PrefixIndex:
+    """Which pods hold a prompt's prefix: a fixed table of announced keys that is allowed to forget.
+
+    Each key goes in a bucket of four words, each a fingerprint and a pod's number. Looking up a whole prompt is
+    one call to `native.buckets`, and so are a tick's additions from all pods. A full bucket overwrites, and a lost
+    removal lingers; either costs one recompute or one more offer, because the pod has the last word.
+    """
+
+    def __init__(self, expected_keys: int) -> None:
+        rows = 1 << max(expected_keys // 2, 1024).bit_length()
+        if rows > _MAX_ROOMY_BUCKETS:
+            rows //= 2
+        self._table = np.zeros((rows, buckets.WAYS), np.uint32)
+        self._added: buckets.Changes = []
+        self._removed: buckets.Changes = []
+
+    def note(self, pod: int, added: bytes, removed: bytes) -> None:
+        """Takes effect at the next `apply`."""
+        if added:
+            self._added.append((pod, added))
+        if removed:
+            self._removed.append((pod, removed))
+
+    def apply(self) -> None:
+        if self._added:
+            buckets.put(self._table, self._added)
+            self._added = []
+        if self._removed:
+            buckets.remove(self._table, self._removed)
+            self._removed = []
+
+    def forget(self, pod: int, keys: bytes) -> None:
+        """At once: the pod has just said that it does not have these."""
+        buckets.remove(self._table, [(pod, keys)])
+
+    def holders(self, hashes: bytes) -> dict[int, int]:
+        """For each pod that is known to hold some of this prefix, at least how many blocks."""
+        return buckets.holders(self._table, hashes)
+
+
+_TARGET_FILL = 0.98  # The rest absorbs the streams that schedulers send before the next report.
+FULL_MEMORY = 0.95  # A pod takes no new stream beyond this.
+_BUSY_FABRIC = 0.6  # Beyond this, transfers slow each other enough to make first tokens late.
+
+# Packing is worth its risks only while prefill could use the servers that it frees. With a greater share of those
+# idle than this, the pool is left looser, which also makes tokens come sooner.
+_BUSY_IDLE = 0.12
+_MIN_TARGET_FILL = 0.8
+_IDLE_POOL_SHARE = 0.12  # Of idle servers, so that traffic which starts at once does not swamp one fabric.
+
+_STANDBY_SHARE = 0.15  # Of the pool. In a burst it must grow by about this much in a few seconds.
+_SHORT_QUEUE_S = 1.0  # A server with more prefill queued than this could not start decoding soon.
+
+
+class CurrentRole(Enum):
+    """Which of a region's servers decode, and so which are left to prefill.
+
+    A server with any stream pays a decode step's fixed cost twenty times a second, which is about half of its
+    time. So streams are packed onto as few servers as can keep them on time: the *decode pool*. The others hold
+    no stream, and prefill at full speed. A server can do either job, so nothing is reconfigured and nobody is
+    told. The pool is simply the fullest servers, as many as the region's streams need now, and every scheduler
+    works out much the same one from the same reports. A server that has dropped out of it gets no new streams,
+    and so soon has none.
+
+    The next servers in line are on *standby*. They are given only short prefills, so that they can take the streams
+    that the pool has no room for, and so join it. No other server may take a new stream, since one stray stream
+    would halve its prefill speed for as long as it ran.
+    """
+
+    BOTH = auto()  # For a rack, which parts the jobs among its lanes, or a pod that cannot move KV cache.
+    DECODE = auto()
+    STANDBY = auto()
+    PREFILL = auto()
+
+    @property
+    def decodes(self) -> bool:
+        return self in (CurrentRole.BOTH, CurrentRole.DECODE)
+
+
+def current_roles(loads: list[Load], idle: float) -> dict[str, CurrentRole]:
+    """For servers that can decode, in the order in which they take streams.
+
+    `idle` is the share of the servers with no stream that have nothing to do.
+    """
+    target_fill = max(_TARGET_FILL - max(idle - _BUSY_IDLE, 0.0), _MIN_TARGET_FILL)
+    size = ceil(_servers_needed([load for load in loads if load.decode_fill]) / target_fill)
+    size = max(size, round(len(loads) * idle * _IDLE_POOL_SHARE), 1)
+    standby_end = size + ceil(size * _STANDBY_SHARE)
+    ranked = sorted([(-load.decode_fill, load.queued_s > _SHORT_QUEUE_S, load.pod) for load in loads])
+    return {
+        name: CurrentRole.DECODE
+        if place < size
+        else CurrentRole.STANDBY
+        if place < standby_end
+        else CurrentRole.PREFILL
+        for place, (_, _, name) in enumerate(ranked)
+    }
+
+
+def _servers_needed(decoding: list[Load]) -> float:
+    """Streams take time, memory and the fabric, and any of the three can be the scarcest."""
+    memory = sum([load.memory_fill for load in decoding])
+    time, fabric = sum([load.decode_fill for load in decoding]), sum([load.fabric_fill for load in decoding])
+    return max(time, memory / FULL_MEMORY, fabric / _BUSY_FABRIC)
+
 
 _FREE_OCCUPANCY = 0.55  # Below this nobody waits, so there is nothing to price.
 _FREE_REGION_OCCUPANCY = 0.7  # Higher, or noise alone would send requests to another region.

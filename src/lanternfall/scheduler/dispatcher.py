@@ -10,19 +10,28 @@ from lanternfall.config.fleet import Fleet
 from lanternfall.protocol.control_messages import STATUS_INTERVAL_S
 from lanternfall.protocol.messages import Attach, Cancel, Declined, DeclineReason, Granted, Migrate, Urgency
 from lanternfall.protocol.node import Node
-from lanternfall.protocol.request import Refusal
-from lanternfall.protocol.request_blocks import HASH_BYTES, TOKEN_BYTES, PrefixHasher, reusable_blocks
-from lanternfall.protocol.request_generation import DIVERGED, EngineFailure
-from lanternfall.scheduler.admission import FairShareLimiter, QuotaStatus
-from lanternfall.scheduler.admission_fairness import Fairness
-from lanternfall.scheduler.admission_shedding import LoadShedder
-from lanternfall.scheduler.planner_backups import ReplicaHolders
-from lanternfall.scheduler.planner_offers import offer_for, placement_of, with_prefill_on
-from lanternfall.scheduler.scoring_holdings import cached_tokens_of
+from lanternfall.protocol.request import (
+    DIVERGED,
+    HASH_BYTES,
+    TOKEN_BYTES,
+    EngineFailure,
+    PrefixHasher,
+    Refusal,
+    reusable_blocks,
+)
+from lanternfall.scheduler.admission import Fairness, FairShareLimiter, LoadShedder, QuotaStatus
+from lanternfall.scheduler.planner import ReplicaHolders, offer_for, placement_of, with_prefill_on
+from lanternfall.scheduler.scoring import cached_tokens_of
 from lanternfall.scheduler.sequencer import TokenSequencer
-from lanternfall.scheduler.stream import PendingOffer, Stream
-from lanternfall.scheduler.stream_plan import LONG_CONTEXT_TOKENS, Plan, Planner, RoutingRequest
-from lanternfall.scheduler.stream_tally import SchedulerCounters
+from lanternfall.scheduler.stream import (
+    LONG_CONTEXT_TOKENS,
+    PendingOffer,
+    Plan,
+    Planner,
+    RoutingRequest,
+    SchedulerCounters,
+    Stream,
+)
 
 _MAX_OFFERS = 6
 _MAX_WAITS = 4

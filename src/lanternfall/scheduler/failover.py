@@ -1,31 +1,208 @@
-"""Judges the pods of this scheduler's region by what they deliver, whatever they say of themselves.
+"""Detects failing pods, and moves their streams elsewhere without turning a false alarm into an outage.
 
-A pod promises a status at a fixed interval, and tokens at the TPOT SLO. It fails in three ways:
-
-- It is *silent* when a status is overdue. Its streams are then hedged, which is cheap if the alarm is false.
-- It *stutters* when its statuses keep coming late, as they do from a process that is stopped or starved of CPU.
-- It is *slow* when the fastest of a few of its streams gets tokens far less often than it should.
-
-A pod that stutters or is slow is ejected: it gets no work, and is asked to hand its streams over. Every verdict is
-relative, because when all pods look bad the cause is load or this scheduler, and moving streams only adds work. So
-time in which this scheduler stood still is left out, the silence that is allowed grows with the lateness that is
-usual, and only a few pods can be suspected early or ejected at once. An ejected pod returns after a while if it is
-keeping time, and stays out twice as long the next time.
+A pod that is silent may be dead or only late, and a scheduler cannot tell which. So `PodHealth` judges each pod
+against its neighbours, `Hedging` starts a second attempt while the first may still win, and a `RetryBudget`
+bounds the load that these reactions add.
 """
 
 from collections import OrderedDict
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from math import inf
 
 from msgspec.structs import replace
 
-from lanternfall.config.fleet_objectives import Objectives
+from lanternfall.config.fleet import Objectives
 from lanternfall.protocol.control_messages import MAX_STATUS_GAP_S, Load
+from lanternfall.protocol.messages import Attach, Cancel, Declined, Replay
 from lanternfall.protocol.node import NodeIO
-from lanternfall.protocol.request_token_rows import ROW_BYTES, attempt_of
+from lanternfall.protocol.request import DIVERGED, GOES_ON, ROW_BYTES, TOKEN_BYTES, attempt_of
 from lanternfall.scheduler.cluster_state import ClusterState, PodState
+from lanternfall.scheduler.dispatcher import Dispatcher
 from lanternfall.scheduler.sequencer import TokenSequencer
-from lanternfall.scheduler.stream_tally import SchedulerCounters
+from lanternfall.scheduler.stream import Hedge, SchedulerCounters, Stream
+
+_MAX_DEBT_S = 180.0  # Of refilling. One large pod's streams must not put a budget out of use for an hour.
+
+
+@dataclass(slots=True)
+class RetryBudget:
+    """Bounds on how much a scheduler does about trouble that it only suspects.
+
+    A hedge or a failover is load, and it comes when there is least room for it. If the cause was load, it makes
+    more pods look silent, and so feeds itself. As with Envoy's and gRPC's retry budgets, each is therefore paid
+    for from a token bucket that useful work refills. What is over budget is not dropped. It waits, either for
+    the budget or for better evidence, and the stream's deadline is watched meanwhile. A pod that is known to be
+    gone needs no budget.
+    """
+
+    per_request: float
+    per_s: float  # So that a scheduler with few requests can react too.
+    burst_share: float  # Of the open streams,
+    min_burst: int  # but at least this many.
+    balance: float = inf
+    _capacity: float = inf
+    _refill_per_s: float = 0.0
+
+    def refill(self, requests: int, open_streams: int) -> None:
+        """Call each second, with the requests that came in it."""
+        self._refill_per_s = self.per_s + self.per_request * requests
+        capacity = max(self.burst_share * open_streams, self.min_burst)
+        was_full, self._capacity = self.balance >= self._capacity, capacity
+        self.balance = capacity if was_full else min(self.balance + self._refill_per_s, capacity)
+
+    def try_spend(self, count: int = 1) -> bool:
+        """The last spender may overdraw it, since a pod's streams are hedged together or not at all."""
+        if is_allowed := self.balance > 0:
+            self.balance -= count
+        return is_allowed
+
+    def refund(self, count: int) -> None:
+        self.balance = min(self.balance + count, self._capacity)
+
+    def note_wasted(self) -> None:
+        """One false alarm shows that the fleet is noisy, so it forfeits all that a quiet fleet had saved up."""
+        self.balance = max(min(self.balance, self.min_burst), -_MAX_DEBT_S * self._refill_per_s)
+
+
+def hedge_budget() -> RetryBudget:
+    """For pods that have been silent for under a second. Only false alarms are paid for in the end."""
+    return RetryBudget(per_request=0.0005, per_s=0.05, burst_share=1 / 3, min_burst=10)
+
+
+def timeout_budget() -> RetryBudget:
+    """For streams that are overdue although their pod seems well, as when a link is losing packets."""
+    return RetryBudget(per_request=0.05, per_s=10.0, burst_share=0.05, min_burst=50)
+
+
+_REVIEW_S = 0.7
+_MAX_ASKING_INTERVAL_S = 4.0
+_AFRESH_AFTER_FAILOVERS = 3  # By then the first attempt has been quiet for about four seconds.
+
+
+class Hedging:
+    """Races a second attempt against a pod that has gone quiet, so that a false alarm costs no client anything.
+
+    A pod is suspected after a third of a second, and may only have been kept off its core. So its streams are
+    offered elsewhere, but it is not told to stop them. Whichever attempt delivers the next token keeps the
+    stream, and the other is cancelled. If the pod wakes first, the only loss is the work that the second attempt
+    had done. The client's record names the second attempt's pods only if they win.
+
+    A real engine may never make the same sampled reply twice, so there the first attempt is worth more than any
+    other. It is raced when it is merely overdue too, and is given up only once a successor has matched it, or it
+    is known to be gone. A successor that fails leaves the stream waiting for the first again, each time for
+    twice as long.
+    """
+
+    def __init__(
+        self, io: NodeIO, sequencer: TokenSequencer, dispatcher: Dispatcher, counters: SchedulerCounters
+    ) -> None:
+        self._io, self._sequencer, self._dispatcher, self._counters = io, sequencer, dispatcher, counters
+
+    def start(self, streams: list[Stream], suspect: str) -> None:
+        """The streams all need that pod."""
+        for stream in streams:
+            if not self._sequencer.holds(stream):
+                continue
+            if stream.live and not stream.hedge:
+                stream.hedge = Hedge(stream.live, stream.pods, stream.context_made, stream.replica_holder)
+                stream.live = 0  # So that the failover does not cancel it.
+                if stream.request.sampling:
+                    self._ask_after_first(stream, stream.hedge, _REVIEW_S)
+            self._dispatcher.fail_over(stream, suspect)
+        if streams:
+            self._io.call_at(self._io.now_s() + _REVIEW_S, self._review, streams, suspect)
+
+    def on_tokens(
+        self, stream: Stream, hedge: Hedge, attempt: int, position: int, tokens: bytes, end: int
+    ) -> None:
+        """Called before they are released. Tokens that the client has decide nothing, but an ending does."""
+        if position + len(tokens) // TOKEN_BYTES + (end != GOES_ON) <= self._sequencer.position(stream):
+            return
+        if attempt == stream.live:
+            self._give_up_first(stream, hedge)
+        elif attempt == hedge.attempt:
+            self.on_false_alarm(stream, hedge)
+
+    def on_false_alarm(self, stream: Stream, hedge: Hedge) -> None:
+        stream.failovers -= 1
+        self._counters.false_alarms += 1
+        self._return_to_first(stream, hedge)
+
+    def on_replay(self, stream: Stream, hedge: Hedge, replay: Replay) -> None:
+        """The first attempt's pod has said what it has. Having lost that attempt, it may have an older one's."""
+        known = self._sequencer.reply(stream)[replay.position * TOKEN_BYTES :]
+        is_same_reply = known[: len(replay.tokens)] == replay.tokens[: len(known)]
+        if not is_same_reply or not (replay.running or replay.end != GOES_ON):
+            self._give_up_first(stream, hedge)
+
+    def on_declined(self, stream: Stream, hedge: Hedge, declined: Declined) -> None:
+        """Called before the dispatcher hears of it, which would end the request if a successor had
+        failed for good.
+        """
+        if declined.attempt == hedge.attempt:
+            self._give_up_first(stream, hedge)
+        elif declined.failure and declined.attempt == (
+            stream.pending.attempt if stream.pending else stream.live
+        ):
+            is_stuck = declined.failure == DIVERGED and stream.failovers >= _AFRESH_AFTER_FAILOVERS
+            if is_stuck and not self._sequencer.api_server.has_sent_tokens(stream.request):
+                hedge.placement = None
+                self._give_up_first(stream, hedge)
+            else:
+                self._return_to_first(stream, hedge)
+
+    def on_pod_gone(self, name: str) -> None:
+        for stream in list(self._sequencer.by_request.values()):
+            if stream.hedge and stream.hedge.pods[0] == name:
+                self._give_up_first(stream, stream.hedge)
+
+    def _ask_after_first(self, stream: Stream, hedge: Hedge, again_in_s: float) -> None:
+        """Its last tokens, or word of its end, may have been lost on the way."""
+        if stream.hedge is not hedge:
+            return
+        if (
+            not self._sequencer.holds(stream)
+            or hedge.pods[0] not in self._dispatcher.planner.cluster_state.pods
+        ):
+            self._give_up_first(stream, hedge)
+            return
+        self._io.send(hedge.pods[0], Attach(hedge.attempt, stream.request.id, 0, claim=False))
+        next_in_s = min(2 * again_in_s, _MAX_ASKING_INTERVAL_S)
+        self._io.call_at(self._io.now_s() + again_in_s, self._ask_after_first, stream, hedge, next_in_s)
+
+    def _return_to_first(self, stream: Stream, hedge: Hedge) -> None:
+        self._dispatcher.abandon(stream)
+        stream.live, stream.pods, stream.context_made = hedge.attempt, hedge.pods, hedge.context_made
+        stream.replica_holder, stream.hedge, stream.waits = hedge.replica_holder, None, 0
+        stream.avoid.clear()
+        self._sequencer.listen_to(stream, stream.live, self._dispatcher.timeout_s(stream))
+        self._sequencer.expect_by(stream, self._io.now_s() + self._dispatcher.timeout_s(stream))
+
+    def _review(self, streams: list[Stream], suspect: str) -> None:
+        """A healthy decode pod should not hold memory for long for a prefill that may never come."""
+        for stream in streams:
+            if not (hedge := stream.hedge):
+                continue
+            awaits_prefill = hedge.pods[0] != suspect
+            if (
+                stream.request.sampling
+            ):  # The suspect may be only a successor's pod, which says nothing of the first.
+                awaits_prefill = suspect in hedge.pods[1:] and not (
+                    stream.has_first_token or stream.request.resume
+                )
+            if awaits_prefill or not self._sequencer.holds(stream):
+                self._give_up_first(stream, hedge)
+
+    def _give_up_first(self, stream: Stream, hedge: Hedge) -> None:
+        stream.hedge = None
+        self._io.send(hedge.pods[0], Cancel(hedge.attempt))
+        if hedge.placement and self._sequencer.holds(stream):
+            self._sequencer.listen_to(stream, stream.live, self._dispatcher.timeout_s(stream))
+            self._sequencer.api_server.placed(stream.request, hedge.placement)
+            if hedge.cached_tokens is not None:
+                self._sequencer.api_server.measured(stream.request, hedge.cached_tokens)
+
 
 _TICK_S = 0.1
 _JITTER_S = 0.03  # A timer or a status that is later than this has been held up.
@@ -67,6 +244,21 @@ class HealthRecord:
 
 
 class PodHealth:
+    """Judges the pods of this scheduler's region by what they deliver, whatever they say of themselves.
+
+    A pod promises a status at a fixed interval, and tokens at the TPOT SLO. It fails in three ways:
+
+    - It is *silent* when a status is overdue. Its streams are then hedged, which is cheap if the alarm is false.
+    - It *stutters* when its statuses keep coming late, as they do from a process that is stopped or starved of CPU.
+    - It is *slow* when the fastest of a few of its streams gets tokens far less often than it should.
+
+    A pod that stutters or is slow is ejected: it gets no work, and is asked to hand its streams over. Every
+    verdict is relative, because when all pods look bad the cause is load or this scheduler, and moving streams
+    only adds work. So time in which this scheduler stood still is left out, the silence that is allowed grows
+    with the lateness that is usual, and only a few pods can be suspected early or ejected at once. An ejected
+    pod returns after a while if it is keeping time, and stays out twice as long the next time.
+    """
+
     def __init__(
         self,
         io: NodeIO,

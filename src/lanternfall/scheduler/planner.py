@@ -1,26 +1,107 @@
-"""Chooses prefix source, prefill pod, decode pod and transport together: the cheapest by `Pricing`.
+"""Chooses a request's prefix source, prefill pod, decode pod and transport together, as the cheapest whole plan.
 
+Choosing them one after another would miss plans in which a slightly worse pod saves a transfer of KV cache.
 Candidates are few whatever the fleet's size: the prefix's holders, two lightly loaded pods in the local region,
 and two in one cheaper region. Only when none of those will do does it look at every region, and at moving KV
 cache between them; it does that sooner where links are so cheap that cache beats recomputing. A long context
 that a server holds is not computed again for want of room while the request can still wait.
+
+The winner becomes a `Plan`, which records why it won and what lost. The plan becomes an offer to its pods, and
+their grant becomes the `Placement` that the request log shows. A long context is also given a neighbour that
+holds a replica of its KV cache.
 """
 
 from bisect import bisect
+from collections.abc import Iterable
+from dataclasses import replace
 from itertools import accumulate, chain, islice
 from operator import attrgetter
 from random import Random
 
-from lanternfall.protocol.messages import Urgency
-from lanternfall.protocol.request_blocks import BLOCK_TOKENS, HASH_BYTES
-from lanternfall.scheduler.cluster_state import ClusterState, PodState, RegionState
-from lanternfall.scheduler.cluster_state_split import CurrentRole
-from lanternfall.scheduler.planner_verdict import plan_from
-from lanternfall.scheduler.scoring import Pricing
-from lanternfall.scheduler.scoring_holdings import OverlapScores
-from lanternfall.scheduler.scoring_options import Option, PrefillOption
-from lanternfall.scheduler.scoring_recovery import Recovery
-from lanternfall.scheduler.stream_plan import LONG_CONTEXT_TOKENS, Plan, Planner, RoutingRequest
+import msgspec
+
+from lanternfall.protocol.messages import ChangeReplicaHolder, Granted, Hop, Offer, Reply, Urgency
+from lanternfall.protocol.node import NodeIO
+from lanternfall.protocol.request import (
+    BLOCK_TOKENS,
+    HASH_BYTES,
+    TOKEN_BYTES,
+    Alternative,
+    Placement,
+    reusable_blocks,
+)
+from lanternfall.scheduler.cluster_state import ClusterState, CurrentRole, PodState, RegionState
+from lanternfall.scheduler.scoring import Option, OverlapScores, PrefillOption, Pricing, Recovery, name_of
+from lanternfall.scheduler.stream import (
+    LONG_CONTEXT_TOKENS,
+    PendingOffer,
+    Plan,
+    Planner,
+    RoutingRequest,
+    Stream,
+)
+
+_LOSERS_KEPT = 2
+
+
+def plan_from(
+    options: list[Option], context_tokens: int, local: RegionState, *, decode_keeps: bool = False
+) -> Plan:
+    """`options` are cheapest first. With `decode_keeps`, the conversation is to rest on the decode pod."""
+    best = options[0]
+    pod, decode = best.prefill.pod, best.decode
+    return Plan(
+        route=_route(best, decode_keeps=decode_keeps),
+        first_block=best.prefill.cached_blocks,
+        kv_owner=(pod if pod.region is decode.region and not decode_keeps else decode).name,
+        predicted_s=best.predicted_s,
+        cost_usd=best.cost_usd,
+        reason=_reason(options, local),
+        alternatives=tuple([_loser(lost, context_tokens) for lost in options[1 : 1 + _LOSERS_KEPT]]),
+        prefill_s=best.prefill.work_s,
+    )
+
+
+def _route(option: Option, *, decode_keeps: bool) -> tuple[Hop, ...]:
+    prefill, pod, handoff = option.prefill, option.prefill.pod, option.handoff
+    route = [Hop(pod.name, True, prefill.own_blocks, handoff.layered, handoff.seconds, decode_keeps)]
+    if option.decode is not pod:
+        route.insert(0, Hop(option.decode.name, False, option.decode_blocks))
+    if source := prefill.source:
+        gives_up = source.region is pod.region
+        transfer_s = prefill.fetch.seconds - prefill.fetch.wait_s
+        route.append(Hop(source.name, False, prefill.cached_blocks, False, transfer_s, gives_up))
+    return tuple(route)
+
+
+def _loser(lost: Option, context_tokens: int) -> Alternative:
+    transport = lost.transport(context_tokens)
+    return Alternative(lost.prefill.pod.name, lost.decode.name, transport, lost.predicted_s, lost.cost_usd)
+
+
+def _reason(options: list[Option], local: RegionState) -> str:
+    """What set the winner apart from the next best."""
+    if len(options) == 1:
+        return "the only plan that could be on time"
+    best, second = options[0], options[1]
+    if best.prefill.cached_blocks > second.prefill.cached_blocks:
+        edge = "more of the prompt is cached there"
+    elif best.decode.region is not second.decode.region:
+        edge = (
+            "it stays in the client's region"
+            if best.decode.region is local
+            else "lanes are cheaper in that region"
+        )
+    elif best.prefill.own_blocks > second.prefill.own_blocks:
+        edge = "its prefill pod already holds the prefix"
+    elif best.prefill.pod is not second.prefill.pod:
+        edge = "its prefill pod is less busy"
+    elif best.prefill.pod is best.decode:
+        edge = "no cache has to move"
+    else:
+        edge = "its decode pod has more room, or more of the prefix"
+    return f"cheapest of {len(options)} plans: {edge}"
+
 
 _USUAL_DECODE_LANE_S = 0.1
 _ALTERNATE_CACHED_SHARE = 0.2
@@ -232,3 +313,144 @@ def _decodes(routing: RoutingRequest, pod: PodState) -> bool:
     return routing.urgency is Urgency.RECOVERY or (
         pod.current_role is not CurrentRole.PREFILL and pod.has_room(routing.context_tokens)
     )
+
+
+def offer_for(
+    stream: Stream,
+    pending: PendingOffer,
+    scheduler: str,
+    so_far: bytes,
+    hashes: bytes,
+    *,
+    due_in_s: float,
+    rtt_s: float,
+    timeout_s: float,
+    now_s: float,
+) -> Offer:
+    request, plan = stream.request, pending.plan
+    reply = Reply(
+        request.id,
+        so_far,
+        request.max_tokens,
+        request.ignore_eos,
+        request.sim_output_tokens,
+        request.deadline_s - now_s,
+        plan.kv_owner,
+        request.sampling,
+        plan.replica_holder,
+        None if request.flex else stream.limit_s - now_s - rtt_s,
+    )
+    first_byte, end_byte = plan.first_block * BLOCK_TOKENS * TOKEN_BYTES, pending.context_tokens * TOKEN_BYTES
+    tokens = (bytes(request.tokens) + so_far)[first_byte:end_byte]
+    return Offer(
+        pending.attempt,
+        scheduler,
+        plan.route,
+        request.root,
+        hashes,
+        pending.context_tokens,
+        plan.first_block,
+        tokens,
+        pending.urgency,
+        due_in_s,
+        timeout_s,
+        reply,
+        alternates=plan.alternates,
+        adapter=request.adapter,
+    )
+
+
+def with_prefill_on(plan: Plan, pod: str) -> Plan:
+    """What became of a plan whose decode pod chose the prefill pod itself."""
+    decode = plan.route[0]
+    if pod == decode.pod:
+        reason = "the decode pod had most of the prompt cached, and spare time in its steps for the rest"
+        return replace(plan, route=(Hop(pod, computes=True),), kv_owner="", reason=reason)
+    prefill = msgspec.structs.replace(plan.route[1], pod=pod, expected_blocks=0)
+    return replace(
+        plan, route=(decode, prefill), kv_owner=pod, reason=f"{plan.route[1].pod} was full, and this was next"
+    )
+
+
+def placement_of(pending: PendingOffer, granted: Granted, offers: int) -> Placement:
+    plan, length = pending.plan, pending.context_tokens
+    decode = plan.route[0]
+    prefill = next((hop for hop in plan.route if hop.computes), plan.route[-1])
+    if prefill is decode:
+        # A prefix that another request was computing there counts as reused.
+        reused = granted.reused_tokens if granted.fetched else granted.cached_tokens
+        moved, recomputed = granted.cached_tokens - reused, length - granted.cached_tokens
+    else:
+        reused = 0 if granted.estimated else granted.reused_tokens  # A real engine is offered all of it.
+        moved, recomputed = length - reused, 0
+    transport = name_of(reused, moved, recomputed, layered=prefill.layered)
+    return Placement(
+        plan.route[-1].pod if granted.fetched else None,
+        prefill.pod,
+        decode.pod,
+        "unknown" if granted.estimated and prefill is decode else transport,
+        granted.cached_tokens,
+        reused,
+        moved,
+        recomputed,
+        plan.predicted_s,
+        plan.cost_usd,
+        plan.reason,
+        offers,
+        plan.alternatives,
+        max(prefill.expected_blocks, plan.route[-1].expected_blocks) * BLOCK_TOKENS,
+        granted.estimated,
+        None if granted.estimated else min(granted.host_tokens, granted.cached_tokens),
+        granted.awaits_prefix,
+    )
+
+
+_HOLDER_DRAWS = 4
+
+
+class ReplicaHolders:
+    """Chooses the neighbour that holds a replica of a stream's KV cache, and remembers it until it is needed.
+
+    Replicas are not announced. That would double what every scheduler must follow, and draw other requests to
+    copies that are about to go. Only the stream's own scheduler knows of one, and enters it in its prefix index
+    when the stream loses its pod. From then on the planner treats the replica holder as it does any pod that
+    holds a prefix in host memory.
+    """
+
+    def __init__(self, cluster_state: ClusterState, io: NodeIO) -> None:
+        self._cluster_state, self._io, self._rng = cluster_state, io, io.rng
+        self.min_tokens = cluster_state.fleet.objectives.replicate_from_tokens
+
+    def protect(self, plan: Plan, context_tokens: int) -> None:
+        if context_tokens >= max(self.min_tokens, BLOCK_TOKENS + 1):
+            plan.replica_holder = self._draw(self._cluster_state.pods[plan.route[0].pod])
+
+    def replace(self, streams: Iterable[Stream], lost: str) -> None:
+        """Finds those streams that relied on a lost pod another replica holder."""
+        for stream in streams:
+            if (
+                stream.replica_holder == lost
+                and stream.live
+                and (decode := self._cluster_state.pods.get(stream.pods[0]))
+            ):
+                stream.replica_holder = self._draw(decode)
+                self._io.send(decode.name, ChangeReplicaHolder(stream.live, stream.replica_holder))
+
+    def _draw(self, decode: PodState) -> str:
+        """At random, so that a lost pod's streams start again all over its region."""
+        pods = decode.region.decoders if decode.load.replicates else []
+        for pod in self._rng.sample(pods, min(len(pods), _HOLDER_DRAWS)):
+            if pod is not decode and pod.usable and pod.load.replicates:
+                return pod.name
+        return ""
+
+    def recall(self, stream: Stream) -> None:
+        """If the replica is not there after all, the replica holder says so, and the key is forgotten like any
+        other.
+        """
+        if pod := self._cluster_state.pods.get(stream.replica_holder):
+            blocks = reusable_blocks(len(stream.request.tokens) // TOKEN_BYTES)
+            key = stream.request.hashes[: blocks * HASH_BYTES][-HASH_BYTES:]
+            self._cluster_state.prefix_index.note(pod.number + 1, key, b"")
+            self._cluster_state.prefix_index.apply()
+        stream.replica_holder = ""

@@ -10,37 +10,42 @@ from collections.abc import Callable
 from random import Random
 
 from lanternfall.config.fleet import Fleet
-from lanternfall.protocol.control_messages_control import Demand, Prices
+from lanternfall.protocol.control_messages import Demand, Prices
 from lanternfall.protocol.messages import (
     Attach,
+    CacheHit,
     Cancel,
     Claimed,
     Declined,
     DrainStreams,
     Listening,
+    PassthroughDeltas,
     Replay,
     TokenFrame,
+    Working,
 )
-from lanternfall.protocol.messages_engines import CacheHit, PassthroughDeltas, Working
 from lanternfall.protocol.node import ClusterConfig, Node, NodeIO
-from lanternfall.protocol.request import ApiServerInterface, Ending, Request
-from lanternfall.protocol.request_blocks import BLOCK_TOKENS, TOKEN_BYTES
-from lanternfall.protocol.request_token_rows import GOES_ON, ROW_BYTES, ROW_TOKENS, TOKENS, unpack_rows
+from lanternfall.protocol.request import (
+    BLOCK_TOKENS,
+    GOES_ON,
+    ROW_BYTES,
+    ROW_TOKENS,
+    TOKEN_BYTES,
+    TOKENS,
+    ApiServerInterface,
+    Ending,
+    Request,
+    unpack_rows,
+)
 from lanternfall.scheduler.cluster_state import ClusterState, PodState
 from lanternfall.scheduler.dispatcher import RESUME_YIELDS_S, Dispatcher
-from lanternfall.scheduler.failover import PodHealth
-from lanternfall.scheduler.failover_budgets import hedge_budget, timeout_budget
-from lanternfall.scheduler.failover_hedging import Hedging
+from lanternfall.scheduler.failover import Hedging, PodHealth, hedge_budget, timeout_budget
 from lanternfall.scheduler.planner import JointPlanner
-from lanternfall.scheduler.redirects import PartitionDetector
-from lanternfall.scheduler.redirects_health import SchedulerHealth
-from lanternfall.scheduler.scoring_holdings import OverlapScores
-from lanternfall.scheduler.sequencer import TokenSequencer
-from lanternfall.scheduler.sequencer_inflow import FrameBatcher, Table
+from lanternfall.scheduler.redirects import PartitionDetector, SchedulerHealth
+from lanternfall.scheduler.scoring import OverlapScores
+from lanternfall.scheduler.sequencer import FrameBatcher, Table, TokenSequencer
 from lanternfall.scheduler.state_sync import StateSync
-from lanternfall.scheduler.stream import Stream
-from lanternfall.scheduler.stream_plan import Planner
-from lanternfall.scheduler.stream_tally import SchedulerCounters
+from lanternfall.scheduler.stream import Planner, SchedulerCounters, Stream
 
 _WATCH_INTERVAL_S = 0.1
 _LAG_DECAY = 0.98  # At each watch.

@@ -1,26 +1,167 @@
-"""What a plan costs: its prefill first, and then that joined to a decode pod.
+"""Scores a candidate plan in one unit, so that reusing, moving and recomputing KV cache can be compared.
 
-    lane seconds x their congestion price  +  egress  +  rent on duplicated memory  +  delay x its price
-    +  a cross-region penalty, if it leaves the client's region
+A context splits into blocks that are *already at* the decode pod, blocks *moved* there and blocks *computed*
+there. Reuse, ship, stream and recompute are the corners of that split, and no rule picks among them: each way
+of filling it gets a cost, and the least wins.
 
-Either half is `None` if it cannot be on time, needs a transfer that its pods or links cannot make, or would
-send more of the prompt than a congested link has room for.
+Streams that have lost their pod are the exception: `Recovery` ranks their plans by how soon they would run again.
 """
 
-from lanternfall.protocol.control_messages_links import URGENT_S
+from dataclasses import dataclass
+from operator import itemgetter
+from random import Random
+
+from msgspec import Struct
+
+from lanternfall.protocol.control_messages import MAX_BACKLOG_S, URGENT_S
 from lanternfall.protocol.messages import Urgency
-from lanternfall.protocol.request_blocks import BLOCK_TOKENS, TOKEN_BYTES
-from lanternfall.scheduler.cluster_state import ClusterState, PodState
-from lanternfall.scheduler.cluster_state_split import CurrentRole
-from lanternfall.scheduler.scoring_holdings import WORTH_FETCHING_BLOCKS, OverlapScores
-from lanternfall.scheduler.scoring_options import (
-    NO_TRANSFER,
-    Option,
-    PrefillOption,
-    TransferCost,
-    transfer_cost,
+from lanternfall.protocol.request import (
+    BLOCK_TOKENS,
+    HASH_BYTES,
+    LAYER_GROUPS,
+    TOKEN_BYTES,
+    Request,
+    Transport,
+    reusable_blocks,
 )
-from lanternfall.scheduler.stream_plan import RoutingRequest
+from lanternfall.scheduler.cluster_state import ClusterState, CurrentRole, PodState, RegionState
+from lanternfall.scheduler.stream import RoutingRequest
+
+_FABRIC_SHARING = 1.5  # A transfer takes about this many times longer than it would on an idle fabric.
+# A server's fabric is narrow, and whole caches come in bursts that delay others.
+_SERVER_STREAM_IF_SAVES_S = 0.02
+_STREAM_IF_SAVES_S = 0.045  # Less is a tie: even a complete cache has one short iteration left to overlap.
+
+
+class TransferCost(Struct, frozen=True, gc=False):
+    """Cache moving from one pod to another."""
+
+    seconds: float  # From when the last of it exists until it has landed.
+    usd: float
+    layered: bool = False
+    wait_s: float = 0.0  # The part of `seconds` before its sender can begin.
+
+
+NO_TRANSFER = TransferCost(0.0, 0.0)
+
+
+class PrefillOption(Struct, gc=False):
+    pod: PodState
+    source: PodState | None
+    own_blocks: int
+    cached_blocks: int  # With the source's.
+    work_s: float
+    fetch: TransferCost
+    soonest_s: float  # If it went to the head of the pod's queue.
+    likely_s: float
+    usd: float
+
+
+class Option(Struct, gc=False):
+    cost_usd: float
+    predicted_s: float
+    prefill: PrefillOption
+    decode: PodState
+    decode_blocks: int  # What the decode pod holds already.
+    handoff: TransferCost
+
+    def transport(self, context_tokens: int) -> Transport:
+        reused = self.decode_blocks * BLOCK_TOKENS
+        if self.prefill.pod is not self.decode:
+            return name_of(reused, context_tokens - reused, 0, layered=self.handoff.layered)
+        cached = self.prefill.cached_blocks * BLOCK_TOKENS
+        return name_of(reused, cached - reused, context_tokens - cached, layered=False)
+
+
+def name_of(reused_tokens: int, moved_tokens: int, recomputed_tokens: int, *, layered: bool) -> Transport:
+    """A mixed plan is named for its largest part."""
+    if reused_tokens >= max(moved_tokens, recomputed_tokens):
+        return "reuse"
+    if recomputed_tokens > moved_tokens:
+        return "recompute"
+    return "stream" if layered else "ship"
+
+
+def transfer_cost(
+    cluster_state: ClusterState,
+    sender: PodState,
+    receiver: PodState,
+    tokens: int,
+    budget_s: float,
+    prefill_s: float = 0.0,
+) -> TransferCost | None:
+    """Moving that many tokens' cache, which takes `prefill_s` to make. `None` if no link can carry it."""
+    size_bytes = tokens * sender.profile.kv_bytes_per_token
+    if sender.region is receiver.region:
+        send_s, wait_s, delay_s, usd = (
+            _FABRIC_SHARING * size_bytes / sender.profile.fabric_bytes_per_s,
+            0.0,
+            0.0,
+            0.0,
+        )
+    else:
+        pair = sender.region.spec.name, receiver.region.spec.name
+        state, link = sender.region.links.get(pair[1]), cluster_state.fleet.link_between[pair]
+        if state is None or state.leased_bytes_per_s <= 0:
+            return None
+        send_s, delay_s = size_bytes / state.leased_bytes_per_s, cluster_state.fleet.rtt_s(*pair)
+        wait_s = state.urgent_backlog_s if budget_s <= URGENT_S else state.backlog_s
+        if wait_s + send_s > MAX_BACKLOG_S:
+            return None
+        # A link's time is priced like a lane's, and rises with its queue, so that a flat rate is not free.
+        usd = (
+            size_bytes * link.egress_usd_per_gb / 1e9 + send_s * (0.25 + wait_s) * sender.base_usd_per_lane_s
+        )
+    whole_s = wait_s + send_s
+    # Layered, sending starts when the first layer exists, and cannot end before the last has been sent.
+    layered_s = max(whole_s - prefill_s * (1 - 1 / LAYER_GROUPS), send_s / LAYER_GROUPS)
+    min_saving_s = _SERVER_STREAM_IF_SAVES_S if sender.is_server else _STREAM_IF_SAVES_S
+    if whole_s - layered_s > min_saving_s and sender.load.by_layer:
+        return TransferCost(layered_s + delay_s, usd, True)
+    return TransferCost(whole_s + delay_s, usd)
+
+
+WORTH_FETCHING_BLOCKS = 2
+_MAX_HOLDERS = 3
+
+
+class OverlapScores:
+    """Who is believed to hold how much of one context."""
+
+    def __init__(self, cluster_state: ClusterState, hashes: bytes) -> None:
+        self.blocks: dict[PodState, int] = {}  # Deepest first, as are the lists.
+        self.gpu_blocks: dict[PodState, int] = {}  # The rest of `blocks` are in host memory.
+        self.by_region: dict[RegionState, list[PodState]] = {}
+        found = cluster_state.prefix_index.holders(hashes) if hashes else {}
+        for number, blocks in sorted(found.items(), key=itemgetter(1), reverse=True):
+            pod = cluster_state.by_number.get(number)
+            if not (pod and pod.up) or pod.load.ejected:
+                continue
+            if number == pod.number:
+                self.gpu_blocks[pod] = blocks
+            if pod not in self.blocks:
+                self.blocks[pod] = blocks
+                self.by_region.setdefault(pod.region, []).append(pod)
+        self.max_blocks = next(iter(self.blocks.values()), 0)
+
+    def deepest_blocks(self, region: RegionState) -> int:
+        return self.blocks[self.by_region[region][0]] if region in self.by_region else 0
+
+    def best_from(self, local: RegionState) -> list[PodState]:
+        """The deepest holders.
+
+        One in another region counts only if it has clearly more than any in the local region.
+        """
+        min_blocks = self.deepest_blocks(local) + WORTH_FETCHING_BLOCKS
+        worth_it = [pod for pod, blocks in self.blocks.items() if pod.region is local or blocks >= min_blocks]
+        return worth_it[:_MAX_HOLDERS]
+
+
+def cached_tokens_of(cluster_state: ClusterState, request: Request) -> int:
+    """The most of its prompt that any pod is believed to hold. It is never all."""
+    hashes = request.hashes[: reusable_blocks(len(request.tokens) // TOKEN_BYTES) * HASH_BYTES]
+    return OverlapScores(cluster_state, hashes).max_blocks * BLOCK_TOKENS
+
 
 _DELAY_PRICE = 0.15  # Lane seconds, for each second that the first token takes.
 # In a large fleet a far stream has a connection to itself, and five packets a second, so fewer and larger
@@ -54,6 +195,15 @@ _NOTICED_ON_FABRIC_TOKENS = 16_000  # Less crosses a fabric too quickly to matte
 
 
 class Pricing:
+    """What a plan costs: its prefill first, and then that joined to a decode pod.
+
+        lane seconds x their congestion price  +  egress  +  rent on duplicated memory  +  delay x its price
+        +  a cross-region penalty, if it leaves the client's region
+
+    Either half is `None` if it cannot be on time, needs a transfer that its pods or links cannot make, or would
+    send more of the prompt than a congested link has room for.
+    """
+
     def __init__(self, cluster_state: ClusterState) -> None:
         self._cluster_state = cluster_state
         profile = cluster_state.fleet.default_profile
@@ -263,3 +413,105 @@ def _can_move(sender: PodState, receiver: PodState) -> bool:
         sender.load.crosses_links and receiver.load.crosses_links
     )
     return sender.load.transfers and receiver.load.transfers and is_in_reach
+
+
+_RECOVERY_DRAWS = 6
+_MAX_DECODE_FILL, _MAX_MEMORY_FILL = 1.12, 0.975  # Just under what a pod admits of recoveries.
+_WORK_WEIGHT = 1.0  # Recomputing delays other requests by about as much as it does this one.
+_NO_ROOM_PENALTY_S = 1.0
+_FULL_SERVER_STRETCH = 25.0  # It gives a prefill only 2 ms of each step.
+_PREFILL_SERVER_PENALTY_S = 0.15  # A stream halves such a server's prefill speed until it ends.
+
+
+@dataclass(slots=True)
+class RecoveryBacklog:
+    since_s: float  # The report that it follows.
+    lanes_s: float = 0.0
+    host_link_s: float = 0.0
+    fabric_in_s: float = 0.0
+
+
+class Recovery:
+    """Ranks the plans for a stream that has lost its pod by how soon it would run again, rather than by price.
+
+    A lost pod's streams are all planned in the same instant, before any report can show their effect. The cheapest
+    plan is the same for all of them, and they would queue for one pod's lane, one host link or one fabric port.
+    So the time already asked of each of those is added up here, until the pod's next report. The region's other
+    schedulers are doing the same at that moment, so each request counts once for each of them.
+    """
+
+    def __init__(self, rng: Random) -> None:
+        self._rng = rng
+        self._backlogs: dict[int, RecoveryBacklog] = {}  # By the pod's number, which bounds it.
+
+    def decoder(self, routing: RoutingRequest, region: RegionState) -> PodState | None:
+        """Of a few that decode already, the one that is being sent the least. It may be filled past its TPOT."""
+        pods = [
+            pod
+            for pod in region.decoders
+            if pod.current_role is not CurrentRole.PREFILL
+            and pod.usable
+            and _has_room(pod)
+            and pod.name not in routing.avoid
+        ]
+        pods = self._rng.sample(pods, min(len(pods), _RECOVERY_DRAWS))
+        return min(pods, key=lambda pod: (self._of(pod).fabric_in_s, pod.decode_fill), default=None)
+
+    def choose(self, routing: RoutingRequest, overlap: OverlapScores, options: list[Option]) -> None:
+        """Puts the best first."""
+        options.sort(key=lambda option: self._score_s(routing, overlap, option))
+        best = options[0]
+        prefill, pod = best.prefill, best.prefill.pod
+        best.predicted_s = self._pause_s(routing, overlap, best)
+        times = max(pod.region.spec.schedulers, 1)
+        work_s = prefill.work_s - pod.profile.prefill_a_ms / 1000  # Recoveries share iterations.
+        self._of(pod).lanes_s += times * work_s * _stretch(pod) / max(pod.load.prefill_lanes, 1)
+        holder = prefill.source or pod
+        self._of(holder).host_link_s += times * _load_s(overlap, holder)
+        self._of(best.decode).fabric_in_s += times * _handoff_s(routing, best)
+
+    def _pause_s(self, routing: RoutingRequest, overlap: OverlapScores, option: Option) -> float:
+        prefill, pod, decode = option.prefill, option.prefill.pod, option.decode
+        holder = prefill.source or pod
+        loaded_s = load_s + self._of(holder).host_link_s if (load_s := _load_s(overlap, holder)) else 0.0
+        starts_s = max(pod.load.next_lane_s + self._of(pod).lanes_s, loaded_s + prefill.fetch.seconds)
+        work_s = prefill.work_s - pod.profile.prefill_a_ms / 1000
+        prefilled_s = starts_s + pod.profile.prefill_a_ms / 1000 + work_s * _stretch(pod)
+        lands_s = 0.0 if decode is pod else option.handoff.seconds + self._of(decode).fabric_in_s
+        return prefilled_s + lands_s + decode.objectives.first_step_s + decode.region.rtt_s
+
+    def _score_s(self, routing: RoutingRequest, overlap: OverlapScores, option: Option) -> float:
+        decode = option.decode
+        penalty_s = _PREFILL_SERVER_PENALTY_S * (decode.current_role is CurrentRole.PREFILL)
+        penalty_s += _NO_ROOM_PENALTY_S * (not _has_room(decode))
+        return self._pause_s(routing, overlap, option) + _WORK_WEIGHT * option.prefill.work_s + penalty_s
+
+    def _of(self, pod: PodState) -> RecoveryBacklog:
+        backlog = self._backlogs.get(pod.number)
+        if backlog is None or backlog.since_s != pod.heard_s:
+            backlog = self._backlogs[pod.number] = RecoveryBacklog(pod.heard_s)
+        return backlog
+
+
+def _has_room(pod: PodState) -> bool:
+    return pod.decode_fill < _MAX_DECODE_FILL and pod.load.memory_fill < _MAX_MEMORY_FILL
+
+
+def _stretch(pod: PodState) -> float:
+    """The decode pool and its standby are about to be filled, and will then have next to no time for prefill."""
+    return max(
+        pod.prefill_stretch,
+        _FULL_SERVER_STRETCH * (pod.current_role in (CurrentRole.DECODE, CurrentRole.STANDBY)),
+    )
+
+
+def _load_s(overlap: OverlapScores, pod: PodState) -> float:
+    tokens = (overlap.blocks.get(pod, 0) - overlap.gpu_blocks.get(pod, 0)) * BLOCK_TOKENS
+    return tokens * pod.profile.kv_bytes_per_token / pod.profile.host_read_bytes_per_s
+
+
+def _handoff_s(routing: RoutingRequest, option: Option) -> float:
+    if option.decode is option.prefill.pod:
+        return 0.0
+    profile, tokens = option.decode.profile, routing.context_tokens - option.decode_blocks * BLOCK_TOKENS
+    return tokens * profile.kv_bytes_per_token / profile.fabric_bytes_per_s

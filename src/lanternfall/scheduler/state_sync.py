@@ -7,12 +7,19 @@ the store. A scheduler picks its own informant in another region, and picks anot
 from collections import defaultdict
 from collections.abc import Callable
 
-from lanternfall.protocol.control_messages import AllKeys, Follow, KeyChanges, Resync, Status, Summary
-from lanternfall.protocol.control_messages_links import LinkReport, LinkState
+from lanternfall.protocol.control_messages import (
+    AllKeys,
+    Follow,
+    KeyChanges,
+    LinkReport,
+    LinkState,
+    Resync,
+    Status,
+    Summary,
+)
 from lanternfall.protocol.messages import AskCacheTargets, CacheTargets
 from lanternfall.protocol.node import Node
-from lanternfall.scheduler.cluster_state import ClusterState, PodState, RegionState
-from lanternfall.scheduler.cluster_state_split import CurrentRole
+from lanternfall.scheduler.cluster_state import ClusterState, CurrentRole, PodState, RegionState
 from lanternfall.scheduler.failover import PodHealth
 
 _RANK_INTERVAL_S = 0.2

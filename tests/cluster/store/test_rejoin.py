@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from lanternfall.cluster.manifest_roster import NodeEntry, read_manifest
+from lanternfall.cluster.manifest import NodeEntry, read_manifest
 from lanternfall.runtime.store import Table
 from lanternfall_lab.emulation.live_cluster import Cluster
 from tests.cluster.live import eventually, named, small_fleet

@@ -10,11 +10,10 @@ from types import SimpleNamespace
 
 import pytest
 
-from lanternfall.cluster.manifest_roster import read_manifest
-from lanternfall.protocol.node import Member
-from lanternfall.protocol.node_lease import Lease
-from lanternfall.runtime.process_rest import rest
-from lanternfall.runtime.rpc_timers import Timers
+from lanternfall.cluster.manifest import read_manifest
+from lanternfall.protocol.node import Lease, Member
+from lanternfall.runtime.process import rest
+from lanternfall.runtime.rpc import Timers
 from lanternfall.runtime.store import NatsStore, StoreAway, StoreConnection, Table
 from lanternfall_lab.emulation.events import Kill, Partition, Wipe
 from lanternfall_lab.emulation.live_cluster import Cluster

@@ -10,8 +10,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.cluster.layout_ports import FreePorts
-from lanternfall.cluster.layout_setup import LOOPBACK
+from lanternfall.cluster.layout import LOOPBACK, FreePorts
 from lanternfall.cluster.store import rejoin
 from lanternfall.cluster.store.disk import META_GROUP, LogPosition, is_sealed, note_learning
 from lanternfall.cluster.store.rejoin import DiskStatus, PeerStatus, admit, groups_to_join, may_learn_first

@@ -2,19 +2,10 @@ import numpy as np
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from lanternfall.engine.simulated.executor_batch import DecodeBatch
+from lanternfall.engine.simulated.executor import DecodeBatch
 from lanternfall.protocol import reference
 from lanternfall.protocol.messages import Reply
-from lanternfall.protocol.request_token_rows import (
-    AT_LENGTH,
-    COUNT,
-    END,
-    GOES_ON,
-    SLOT,
-    STOPPED,
-    TOKENS,
-    unpack_rows,
-)
+from lanternfall.protocol.request import AT_LENGTH, COUNT, END, GOES_ON, SLOT, STOPPED, TOKENS, unpack_rows
 from tests.scheduler.rig import text
 
 ALPHABET = reference.STAND_IN_ALPHABET

@@ -8,8 +8,8 @@ from lanternfall.config.cost_model import Profile
 from lanternfall.config.loader import load_fleet
 from lanternfall.engine.kv_events import KvEventPublisher
 from lanternfall.engine.simulated.kv_cache_manager import KvCacheManager
-from lanternfall.engine.simulated.kv_chunks_shares import ROW_BYTES
-from lanternfall.engine.simulated.prefix_cache_retention import EvictionPolicy, LearnedEviction
+from lanternfall.engine.simulated.kv_chunks import ROW_BYTES
+from lanternfall.engine.simulated.prefix_cache import EvictionPolicy, LearnedEviction
 from tests.scheduler.rig import memory_of
 
 

@@ -7,10 +7,10 @@ from hypothesis.stateful import RuleBasedStateMachine, invariant, precondition, 
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.loader import load_fleet
 from lanternfall.engine.kv_events import KvEventPublisher
-from lanternfall.engine.simulated import kv_chunks_shares as shares
+from lanternfall.engine.simulated import kv_chunks
 from lanternfall.engine.simulated.kv_cache_manager import KvCacheManager
-from lanternfall.engine.simulated.prefix_cache_retention import LearnedEviction, Lru
-from lanternfall.protocol.request_blocks import PrefixHasher
+from lanternfall.engine.simulated.prefix_cache import LearnedEviction, Lru
+from lanternfall.protocol.request import PrefixHasher
 from tests.scheduler.rig import memory_of
 
 CAPACITY_BLOCKS = 12
@@ -30,7 +30,7 @@ def pin(memory, hashes, blocks, now_s):
 def context(blocks):
     """The hashes and cache of a prompt with one block for each letter."""
     tokens = b"".join(letter.encode() * 512 for letter in blocks)
-    return HASHER.chain(HASHER.root(""), tokens), shares.compute(tokens, 0, b"")
+    return HASHER.chain(HASHER.root(""), tokens), kv_chunks.compute(tokens, 0, b"")
 
 
 class Ledger(RuleBasedStateMachine):
@@ -75,7 +75,7 @@ class Ledger(RuleBasedStateMachine):
         pinned = {node for allocation, _, _ in self.allocations for node in allocation.last_node.path()}
         assert pinned <= set(cache.nodes.values())
         assert cache.pinned_blocks == sum(node.end - node.start for node in pinned)
-        assert cache.blocks * shares.ROW_BYTES == sum(len(node.rows) for node in cache.nodes.values())
+        assert cache.blocks * kv_chunks.ROW_BYTES == sum(len(node.rows) for node in cache.nodes.values())
         assert memory.reserved_blocks == sum(
             allocation.reserved_blocks for allocation, _, _ in self.allocations
         )
@@ -85,7 +85,7 @@ class Ledger(RuleBasedStateMachine):
     def host_memory_holds_only_the_ends_of_branches(self):
         cache = self.memory.cache
         on_host = [node for node in cache.nodes.values() if node.on_host]
-        assert cache.host_blocks * shares.ROW_BYTES == sum(len(node.host_rows) for node in on_host)
+        assert cache.host_blocks * kv_chunks.ROW_BYTES == sum(len(node.host_rows) for node in on_host)
         assert cache.host_blocks * self.memory.block_bytes <= self.profile.host_memory_bytes
         assert all(node.children == node.host_children and not node.pins for node in on_host)
 
@@ -94,7 +94,7 @@ class Ledger(RuleBasedStateMachine):
         for allocation, _, rows in self.allocations:
             assert (
                 self.memory.cache.rows_to(allocation.last_node)
-                == rows[: allocation.last_node.end * shares.ROW_BYTES]
+                == rows[: allocation.last_node.end * kv_chunks.ROW_BYTES]
             )
 
     def teardown(self):

@@ -4,11 +4,10 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from lanternfall.engine.simulated import kv_chunks_shares as shares
-from lanternfall.engine.simulated.kv_chunks import KvReceiver, cut
-from lanternfall.engine.simulated.kv_chunks_shares import ROW_BYTES
+from lanternfall.engine.simulated import kv_chunks
+from lanternfall.engine.simulated.kv_chunks import ROW_BYTES, KvReceiver, cut
 from lanternfall.protocol.reference import state_of
-from lanternfall.protocol.request_blocks import LAYER_GROUPS
+from lanternfall.protocol.request import LAYER_GROUPS
 from tests.engine.simulated.test_kv_cache_manager import context
 from tests.scheduler.rig import text
 
@@ -24,21 +23,21 @@ LAYERS = [
 @given(st.integers(1, 400), st.integers(1, 400))
 def test_cache_made_in_two_goes_gives_the_reference_state(first, second):
     tokens = text(first + second)
-    rows = shares.compute(tokens[:first].tobytes(), 0, b"")
-    rows = shares.continued(rows, first, shares.compute(tokens[first:].tobytes(), first, rows))
-    assert shares.state_from(rows) == state_of(tokens)
+    rows = kv_chunks.compute(tokens[:first].tobytes(), 0, b"")
+    rows = kv_chunks.continued(rows, first, kv_chunks.compute(tokens[first:].tobytes(), first, rows))
+    assert kv_chunks.state_from(rows) == state_of(tokens)
 
 
 @pytest.mark.parametrize("group", range(LAYER_GROUPS))
 def test_a_missing_layer_spoils_the_state(group):
-    table = shares.as_table(ROWS).copy()
+    table = kv_chunks.as_table(ROWS).copy()
     table[-1, 1 + group] = 0
-    assert shares.state_from(table.tobytes()) != shares.state_from(ROWS)
+    assert kv_chunks.state_from(table.tobytes()) != kv_chunks.state_from(ROWS)
 
 
 def test_blocks_out_of_place_spoil_the_state_though_their_sum_is_right():
-    swapped = shares.as_table(ROWS)[np.array([0, 2, 1, 3])]
-    assert shares.state_from(swapped.tobytes()) != shares.state_from(ROWS)
+    swapped = kv_chunks.as_table(ROWS)[np.array([0, 2, 1, 3])]
+    assert kv_chunks.state_from(swapped.tobytes()) != kv_chunks.state_from(ROWS)
 
 
 @given(st.permutations(LAYERS))

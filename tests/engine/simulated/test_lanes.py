@@ -6,17 +6,17 @@ from statistics import pstdev
 from pytest import approx, mark
 
 from lanternfall.config.cost_model import Profile
-from lanternfall.config.fleet_objectives import Objectives
+from lanternfall.config.fleet import Objectives
 from lanternfall.config.loader import load_fleet
 from lanternfall.engine.kv_events import KvEventPublisher
-from lanternfall.engine.simulated import kv_chunks_shares as shares
+from lanternfall.engine.simulated import kv_chunks
 from lanternfall.engine.simulated.kinds import simulated_engine
 from lanternfall.pod.prefill_queue import Prefill, PrefillQueue
 from lanternfall.pod.prefill_scheduler import PrefillScheduler
 from lanternfall.protocol.messages import Offer
 from lanternfall.protocol.node import ClusterConfig, Member
 from lanternfall.protocol.reference import STAND_IN_ALPHABET
-from lanternfall.protocol.request_blocks import PrefixHasher, blocks_for
+from lanternfall.protocol.request import PrefixHasher, blocks_for
 from lanternfall_lab.native.clock import Clock
 from lanternfall_lab.sim.host import Host
 
@@ -55,7 +55,7 @@ class Engine:
         assert self.engine.reserve(sequence, blocks_for(length), 1.0, receives=False)
         sequence.allocation.settled_s = self.io.now_s() + waits_s
         if cached:
-            sequence.rows, sequence.computed_tokens = shares.compute(tokens[: 4 * cached], 0, b""), cached
+            sequence.rows, sequence.computed_tokens = kv_chunks.compute(tokens[: 4 * cached], 0, b""), cached
         task = Prefill(sequence, cached, length, work(new, cached), self.io.now_s() + due_in_s, on_done)
         task.urgent = urgent
         self.prefills.enqueue(task)

@@ -4,8 +4,8 @@ from msgspec.structs import replace
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.loader import problems
 from lanternfall.engine.kv_events import KvEventPublisher
-from lanternfall.engine.vllm.kv_cache_mirror import CacheIndex
-from lanternfall.protocol.request_blocks import PrefixHasher
+from lanternfall.engine.vllm.kv_cache import CacheIndex
+from lanternfall.protocol.request import PrefixHasher
 from tests.engine.vllm.rig import wrapping
 
 BLOCK_BYTES = 512

@@ -7,11 +7,9 @@ from typing import Any
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.api.passthrough_transcript import Transcript
+from lanternfall.api.passthrough import Transcript
 from lanternfall.engine.vllm import client
-from lanternfall.engine.vllm import client_relay as relay
-from lanternfall.protocol.messages import TokenFrame
-from lanternfall.protocol.messages_engines import PassthroughDeltas
+from lanternfall.protocol.messages import PassthroughDeltas, TokenFrame
 from tests.api.rig import Heard, completion, eventually
 from tests.engine.vllm.agents import HISTORY, TOOLS, added_up
 from tests.engine.vllm.fake_vllm import choice_for, reply_to, whole_choice_for
@@ -54,7 +52,7 @@ async def test_fields_reach_the_engine_as_they_came_and_its_deltas_come_back(rig
 async def test_a_reply_that_is_not_streamed_is_the_engines_own_whole_answer(
     rig, monkeypatch, caches_prefixes
 ):
-    monkeypatch.setattr(relay, "_PIECE_BYTES", 3)  # So that it takes several messages.
+    monkeypatch.setattr(client, "_PIECE_BYTES", 3)  # So that it takes several messages.
     rig.set_all(whole_tool="find_user", caches_prefixes=caches_prefixes)
     site = await rig.start()
     body = AGENT | {"stream": False, "n": 2, "seed": 3, "return_token_ids": False}

@@ -10,14 +10,14 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.api.server import ApiServer
-from lanternfall.cluster.roles_pod_kinds import vllm_pod
+from lanternfall.cluster.roles import vllm_pod
 from lanternfall.config.cost_model import Profile
-from lanternfall.config.fleet_objectives import Objectives
+from lanternfall.config.fleet import Objectives
 from lanternfall.engine.vllm import health
 from lanternfall.engine.vllm.engine import VllmEngine
-from lanternfall.engine.vllm.errors_prefill_guard import STEP_TOKENS, PrefillGuard
+from lanternfall.engine.vllm.errors import STEP_TOKENS, PrefillGuard
 from lanternfall.pod.agent import Pod
-from lanternfall.protocol.control_messages_control import NOTICE_MIGRATIONS_S, Drain
+from lanternfall.protocol.control_messages import NOTICE_MIGRATIONS_S, Drain
 from lanternfall.protocol.node import ClusterConfig, Member, Node, engine_urls, starting_nodes
 from lanternfall.runtime.store import StoreConnection
 from lanternfall.scheduler import dispatcher

@@ -6,10 +6,8 @@ from typing import Any
 
 import pytest
 
-from lanternfall.pod import decode_owners as owners
-from lanternfall.pod import jobs
-from lanternfall.protocol.messages import Declined, Listening, Replay, TokenFrame
-from lanternfall.protocol.messages_engines import PassthroughDeltas, Working
+from lanternfall.pod import decode, jobs
+from lanternfall.protocol.messages import Declined, Listening, PassthroughDeltas, Replay, TokenFrame, Working
 from lanternfall.scheduler import dispatcher
 from tests.api.rig import Heard, Site, completion, eventually
 from tests.engine.vllm.fake_vllm import FakeVllm
@@ -137,8 +135,8 @@ async def test_sampled_replies_that_outgrow_all_of_a_gpu_are_left_for_the_engine
 
 
 async def test_a_sampled_reply_outlasts_the_silence_of_its_scheduler(rig, monkeypatch):
-    monkeypatch.setattr(owners, "_ASK_EVERY_S", 0.0)
-    monkeypatch.setattr(owners, "_SILENT_S", 0.0)
+    monkeypatch.setattr(decode, "_ASK_EVERY_S", 0.0)
+    monkeypatch.setattr(decode, "_SILENT_S", 0.0)
     lose(monkeypatch, lambda _, message: isinstance(message, Listening))
     _, running, engine = await begin(rig, STREAMED | {"max_tokens": 150})
     assert [outcome(await running)] == engine.replies

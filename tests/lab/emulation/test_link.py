@@ -1,7 +1,6 @@
 import pytest
 
-from lanternfall_lab.emulation.link import EmulatedLink
-from lanternfall_lab.emulation.link_meter import Meter
+from lanternfall_lab.emulation.link import EmulatedLink, Meter
 from lanternfall_lab.native.clock import Clock
 from tests.link.rig import GB, two_regions
 

@@ -5,7 +5,6 @@ from typer.testing import CliRunner
 
 from lanternfall.cli.main import app
 from lanternfall.pod import decode
-from lanternfall.pod import decode_lingering as lingering
 from lanternfall_lab.fuzz import run
 from lanternfall_lab.fuzz.run import run_seed
 
@@ -60,7 +59,7 @@ def test_a_planted_bug_is_caught(policy, check):
 
 @pytest.mark.parametrize("for_s", [90, float("inf")])
 def test_replies_that_are_kept_too_long_are_caught(monkeypatch, for_s):
-    monkeypatch.setattr(lingering, "REPLAY_BUFFER_S", for_s)
+    monkeypatch.setattr(decode, "REPLAY_BUFFER_S", for_s)
     assert "keeps replies" in run_seed(0).breaches[0]
 
 
@@ -72,8 +71,8 @@ def test_a_reply_whose_expiry_is_renewed_once_is_caught(monkeypatch):
                 self.keep(request, tokens, end, now_s)
         rightly(self, now_s)
 
-    renewed, rightly = set(), lingering.ReplayBuffer.expire
-    monkeypatch.setattr(lingering.ReplayBuffer, "expire", expire_at_the_second_time)
+    renewed, rightly = set(), decode.ReplayBuffer.expire
+    monkeypatch.setattr(decode.ReplayBuffer, "expire", expire_at_the_second_time)
     assert "keeps replies" in run_seed(0).breaches[0]
 
 

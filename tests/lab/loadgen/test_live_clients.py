@@ -10,7 +10,7 @@ from types import SimpleNamespace
 import pytest
 from aiohttp import web
 
-from lanternfall.api.chat_template_template import ChatTemplate
+from lanternfall.api.chat_template import ChatTemplate
 from lanternfall.api.tokenizer import load_tokenizer
 from lanternfall.config.loader import load_fleet
 from lanternfall_lab.loadgen import run

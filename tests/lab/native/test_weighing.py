@@ -2,7 +2,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from lanternfall.engine.simulated.prefix_cache_extent import RadixNode
+from lanternfall.engine.simulated.prefix_cache import RadixNode
 from lanternfall_lab.native.weighing import total_length
 from tests.native.fallbacks import fallback_of
 

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.config.cost_model import Profile
-from lanternfall.config.fleet_errors import InputError
+from lanternfall.config.fleet import InputError
 from lanternfall.config.loader import load_fleet
 from lanternfall.pod.prefill_queue import Prefill
 from lanternfall.protocol.control_messages import Load

@@ -1,6 +1,6 @@
 import pytest
 
-from lanternfall.protocol.control_messages_control import Drain
+from lanternfall.protocol.control_messages import Drain
 from lanternfall.protocol.node import Node
 from lanternfall_lab.emulation.events import Kill, Partition, Pause, Preempt, SetPrice
 from lanternfall_lab.options import Options

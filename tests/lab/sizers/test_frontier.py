@@ -4,8 +4,7 @@ from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from lanternfall.cli.main import app
-from lanternfall.config.fleet import Sizing
-from lanternfall.config.fleet_errors import InputError
+from lanternfall.config.fleet import InputError, Sizing
 from lanternfall.config.loader import load_fleet
 from lanternfall.runtime.cores import parse_sizer
 from lanternfall_lab.emulation.events import Reclaim, SetPrice

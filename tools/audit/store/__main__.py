@@ -20,7 +20,7 @@ from random import Random
 import msgspec
 from msgspec.structs import replace
 
-from lanternfall.cluster.manifest_roster import read_manifest
+from lanternfall.cluster.manifest import read_manifest
 from lanternfall.config.fleet import Fleet
 from lanternfall.config.loader import load_fleet
 from lanternfall.runtime.store import StoreConnection

@@ -7,7 +7,7 @@ from contextlib import suppress
 
 from lanternfall.api.request_log.archive import Archive
 from lanternfall.config.fleet import Fleet
-from lanternfall.runtime.process_rest import rest
+from lanternfall.runtime.process import rest
 from lanternfall.runtime.store import StoreAway, StoreConnection, Table
 from tools.audit.store.history import History, Write, marks_in
 

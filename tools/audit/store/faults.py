@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import psutil
 
-from lanternfall.cluster.manifest_roster import read_manifest
+from lanternfall.cluster.manifest import read_manifest
 from lanternfall_lab.emulation.events import Partition
 from lanternfall_lab.emulation.live_cluster import Cluster
 from tools.audit.store.history import History

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from nats.errors import Error as NatsError
 
-from lanternfall.runtime.process_rest import rest
+from lanternfall.runtime.process import rest
 from lanternfall.runtime.store import StoreAway, StoreConnection
 from tools.audit.store.clients import TABLE
 from tools.audit.store.history import History, marks_in

@@ -4,9 +4,8 @@ from operator import attrgetter
 
 from lanternfall.scheduler.cluster_state import PodState
 from lanternfall.scheduler.planner import JointPlanner
-from lanternfall.scheduler.scoring_holdings import OverlapScores
-from lanternfall.scheduler.scoring_options import Option, PrefillOption
-from lanternfall.scheduler.stream_plan import RoutingRequest
+from lanternfall.scheduler.scoring import Option, OverlapScores, PrefillOption
+from lanternfall.scheduler.stream import RoutingRequest
 
 
 class PlacementFirst(JointPlanner):

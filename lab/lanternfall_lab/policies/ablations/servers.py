@@ -9,8 +9,8 @@ from msgspec.structs import replace
 
 from lanternfall.engine.simulated import kv_chunks
 from lanternfall.engine.simulated.engine import SimulatedSequence
-from lanternfall.engine.simulated.kinds_server import ServerEngine
-from lanternfall.engine.simulated.kv_chunks_shares import ROW_BYTES
+from lanternfall.engine.simulated.kinds import ServerEngine
+from lanternfall.engine.simulated.kv_chunks import ROW_BYTES
 from lanternfall.pod.admission import Admission
 from lanternfall.pod.agent import Pod
 from lanternfall.pod.jobs import Jobs
@@ -19,18 +19,14 @@ from lanternfall.pod.state import Job
 from lanternfall.protocol.control_messages import Load
 from lanternfall.protocol.messages import Keep, KeepWanted, Offer, Urgency
 from lanternfall.protocol.node import ClusterConfig, NodeIO
-from lanternfall.protocol.request_blocks import BLOCK_TOKENS
+from lanternfall.protocol.request import BLOCK_TOKENS
 from lanternfall.runtime.cores import Cores
-from lanternfall.scheduler.cluster_state import ClusterState, PodState
-from lanternfall.scheduler.cluster_state_split import CurrentRole
+from lanternfall.scheduler.cluster_state import ClusterState, CurrentRole, PodState
 from lanternfall.scheduler.dispatcher import Dispatcher
 from lanternfall.scheduler.planner import JointPlanner
 from lanternfall.scheduler.scheduler import Scheduler
-from lanternfall.scheduler.scoring import Pricing
-from lanternfall.scheduler.scoring_holdings import OverlapScores
-from lanternfall.scheduler.scoring_options import Option, PrefillOption
-from lanternfall.scheduler.stream import Stream
-from lanternfall.scheduler.stream_plan import LONG_CONTEXT_TOKENS, RoutingRequest
+from lanternfall.scheduler.scoring import Option, OverlapScores, PrefillOption, Pricing
+from lanternfall.scheduler.stream import LONG_CONTEXT_TOKENS, RoutingRequest, Stream
 from lanternfall_lab.policies.baselines.stock_pods import FirstCome
 
 _FIXED_DECODE_SHARE = 0.27  # The best for `peak`.

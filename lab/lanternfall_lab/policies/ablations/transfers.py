@@ -5,16 +5,13 @@ from functools import partial
 from msgspec.structs import replace
 
 from lanternfall.link.estimator import CapacityEstimator
-from lanternfall.link.gate import Gate
-from lanternfall.link.gate_outbound import OutboundLink
+from lanternfall.link.gate import Gate, OutboundLink
 from lanternfall.runtime.cores import Cores
 from lanternfall.scheduler.cluster_state import PodState
 from lanternfall.scheduler.planner import JointPlanner
 from lanternfall.scheduler.scheduler import Scheduler
-from lanternfall.scheduler.scoring import Pricing
-from lanternfall.scheduler.scoring_holdings import OverlapScores
-from lanternfall.scheduler.scoring_options import Option, PrefillOption
-from lanternfall.scheduler.stream_plan import RoutingRequest
+from lanternfall.scheduler.scoring import Option, OverlapScores, PrefillOption, Pricing
+from lanternfall.scheduler.stream import RoutingRequest
 
 
 class _ShipOnlyPricing(Pricing):

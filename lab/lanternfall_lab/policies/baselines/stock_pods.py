@@ -9,11 +9,10 @@ Batches are cut by our agent, which ends one early rather than make a prefill la
 import math
 from functools import cache, partial
 
-from lanternfall.config.fleet_objectives import Objectives
+from lanternfall.config.fleet import Objectives
 from lanternfall.engine.kv_events import KvEventPublisher
-from lanternfall.engine.simulated.kinds import simulated_engine
-from lanternfall.engine.simulated.kinds_rack import RackEngine
-from lanternfall.engine.simulated.prefix_cache_retention import EvictionPolicy
+from lanternfall.engine.simulated.kinds import RackEngine, simulated_engine
+from lanternfall.engine.simulated.prefix_cache import EvictionPolicy
 from lanternfall.pod.admission import Admission
 from lanternfall.pod.agent import Pod
 from lanternfall.pod.prefill_queue import Prefill, PrefillQueue

@@ -10,7 +10,7 @@ from lanternfall.engine.simulated.kv_chunks import KvReceiver, blocks_in
 from lanternfall.native.mixing import Words
 from lanternfall.pod.agent import Pod
 from lanternfall.pod.jobs import Jobs
-from lanternfall.pod.kv_transfer_outbound import KvSender
+from lanternfall.pod.kv_transfer import KvSender
 from lanternfall.pod.state import Job
 from lanternfall.protocol.messages import KvChunk
 from lanternfall.protocol.node import ClusterConfig, NodeIO

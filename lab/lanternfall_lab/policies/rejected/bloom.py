@@ -14,7 +14,7 @@ from lanternfall.engine.simulated.prefix_cache import PrefixCache
 from lanternfall.pod.agent import Pod
 from lanternfall.protocol.control_messages import KeyChanges
 from lanternfall.protocol.node import ClusterConfig, NodeIO
-from lanternfall.scheduler.cluster_state_directory import PrefixIndex
+from lanternfall.scheduler.cluster_state import PrefixIndex
 
 _MAX_BITS = 2**20  # 15 for each block of a full pod. A smaller filter is repeated to fill its column.
 _BITS_PER_KEY = 12

@@ -10,17 +10,13 @@ from operator import attrgetter
 from lanternfall.protocol.messages import Granted, Urgency
 from lanternfall.protocol.node import Node
 from lanternfall.runtime.cores import Cores
-from lanternfall.scheduler.cluster_state import PodState
-from lanternfall.scheduler.cluster_state_split import CurrentRole
+from lanternfall.scheduler.cluster_state import CurrentRole, PodState
 from lanternfall.scheduler.dispatcher import Dispatcher
 from lanternfall.scheduler.planner import JointPlanner
 from lanternfall.scheduler.scheduler import Scheduler
-from lanternfall.scheduler.scoring_holdings import OverlapScores
-from lanternfall.scheduler.scoring_options import Option
+from lanternfall.scheduler.scoring import Option, OverlapScores
 from lanternfall.scheduler.sequencer import TokenSequencer
-from lanternfall.scheduler.stream import Stream
-from lanternfall.scheduler.stream_plan import Plan, Planner, RoutingRequest
-from lanternfall.scheduler.stream_tally import SchedulerCounters
+from lanternfall.scheduler.stream import Plan, Planner, RoutingRequest, SchedulerCounters, Stream
 
 _NEARLY_FREE_S = 0.3  # A server with no more work than this is about to be free.
 _MAX_HELD_S = 0.4  # A client that waits much longer for its `200` tries another scheduler.

@@ -1,4 +1,4 @@
-"""Our planner and pods with other prefix indexes. `bench.studies.directory_race` measures them."""
+"""Our planner and pods with other prefix indexes. `lanternfall_lab.studies.prefix_index_race` measures them."""
 
 from collections.abc import Callable, Container
 from functools import partial
@@ -6,7 +6,7 @@ from functools import partial
 from lanternfall.pod.agent import Pod
 from lanternfall.protocol.node import ClusterConfig, NodeIO
 from lanternfall.runtime.cores import Cores
-from lanternfall.scheduler.cluster_state_directory import PrefixIndex
+from lanternfall.scheduler.cluster_state import PrefixIndex
 from lanternfall.scheduler.scheduler import Scheduler
 from lanternfall_lab.policies.baselines.exact_index import EveryBlock, ExactIndex
 from lanternfall_lab.policies.rejected.bloom import BloomIndex, FilterPod

@@ -19,13 +19,10 @@ import typer
 import uvloop
 from msgspec.structs import replace
 
-from lanternfall.calibration.fit import fit_phases
-from lanternfall.calibration.fit_hardware import describe
-from lanternfall.calibration.fit_points import Points
+from lanternfall.calibration.fit import Points, describe, fit_phases
 from lanternfall.calibration.probe import measure
 from lanternfall.config.cost_model import Profile
-from lanternfall.config.fleet import Fleet
-from lanternfall.config.fleet_objectives import Objectives
+from lanternfall.config.fleet import Fleet, Objectives
 from lanternfall.protocol.node import POD_ROLES
 from lanternfall_lab.emulation.live_cluster import Cluster
 from lanternfall_lab.score import Result

@@ -11,7 +11,7 @@ import uvloop
 from msgspec import Struct
 
 from lanternfall.config.cost_model import Profile
-from lanternfall.runtime.process_open_files import allow_many_files
+from lanternfall.runtime.process import allow_many_files
 from lanternfall_lab.studies.peers.probes import INSTANT_PODS, STEADY_PODS, Prober
 from lanternfall_lab.studies.peers.stairs import climb
 from lanternfall_lab.studies.peers.stands import CONTENDERS, one_region, set_up

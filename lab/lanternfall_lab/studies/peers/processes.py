@@ -11,8 +11,8 @@ from pathlib import Path
 
 import msgspec
 
-from lanternfall.cluster.layout_ports import FreePorts
-from lanternfall.config.fleet_errors import InputError
+from lanternfall.cluster.layout import FreePorts
+from lanternfall.config.fleet import InputError
 
 HOST = "127.0.0.1"
 _START_S = 300.0

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import numpy as np
 
-from lanternfall.api.chat_template_template import DEFAULT_TEMPLATE
+from lanternfall.api.chat_template import DEFAULT_TEMPLATE
 from lanternfall.api.tokenizer import load_tokenizer
 
 _WIDTH, _LAYERS, _HEADS = 128, 2, 2

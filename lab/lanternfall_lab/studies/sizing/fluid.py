@@ -13,13 +13,19 @@ from random import Random
 
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import Fleet
-from lanternfall.controller.forecast_capacity import pod_speed
-from lanternfall.protocol.control_messages_cloud import CLOUD_NODE, PodRole
-from lanternfall.protocol.control_messages_control import Demand, Drain, Prices, Usage, prefills_for_s
-from lanternfall.protocol.messages_base import Message
+from lanternfall.controller.forecast import pod_speed
+from lanternfall.protocol.control_messages import (
+    CLOUD_NODE,
+    Demand,
+    Drain,
+    PodRole,
+    Prices,
+    Usage,
+    prefills_for_s,
+)
+from lanternfall.protocol.messages import Message
 from lanternfall.protocol.node import ClusterConfig, Node, NodeIO, starting_nodes
-from lanternfall_lab.emulation.cloud import Cloud
-from lanternfall_lab.emulation.cloud_cloud_desk import CloudApi
+from lanternfall_lab.emulation.cloud import Cloud, CloudApi
 from lanternfall_lab.sim.cluster import Build, VirtualCluster
 from lanternfall_lab.workloads.chat import Rates
 from lanternfall_lab.workloads.compose import STAND_IN

@@ -18,8 +18,8 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from lanternfall.config.fleet_errors import InputError
-from lanternfall.runtime.process_files import write_atomically
+from lanternfall.config.fleet import InputError
+from lanternfall.runtime.process import write_atomically
 from lanternfall_lab.options import Options, prepare
 from lanternfall_lab.sizers.hindsight import hindsight_usd
 from lanternfall_lab.studies.sizing.trial import SAMPLE_S, Trial, fluid_trial, settings_of, simulated_trial

@@ -19,8 +19,7 @@ from typing import Any
 import msgspec
 
 from lanternfall.api.errors import ApiError
-from lanternfall.api.ids import RequestId
-from lanternfall.api.ids_clock import FleetClock
+from lanternfall.api.ids import FleetClock, RequestId
 from lanternfall.api.output import OutputProcessor
 from lanternfall.api.request_log.archive import RETENTION_S, Archive
 from lanternfall.api.request_log.records import (
@@ -34,9 +33,9 @@ from lanternfall.api.request_log.records import (
     timeline,
     unpack,
 )
-from lanternfall.api.request_log.writer_coverage import WatermarkReader
-from lanternfall.api.stream_shapes import usage
-from lanternfall.protocol.messages_outcomes import AskOutcome, TellOutcome
+from lanternfall.api.request_log.writer import WatermarkReader
+from lanternfall.api.stream import usage
+from lanternfall.protocol.messages import AskOutcome, TellOutcome
 from lanternfall.protocol.node import Node
 from lanternfall.protocol.request import Placement
 from lanternfall.runtime.store import StoreAway

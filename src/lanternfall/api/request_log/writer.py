@@ -1,30 +1,329 @@
-"""Gets this scheduler's records to the store, without ever making a request wait.
+"""Gets a scheduler's records into the store, and says how far they are sure to have got.
 
-Shipping always reads from the write-ahead log, so a restart, an outage and an ordinary half second are the same
-code. The write-ahead log is synced only while shipping is behind: otherwise the store's disks are about to have
-it anyway.
+No request waits for the store. Its records go to a write-ahead log on the local disk, and are shipped from there.
+The store may therefore lag, so each scheduler also publishes a watermark, from which a reader can tell a record
+that was never written from one that has not arrived.
 """
 
 import asyncio
 import logging
+import os
 import time
-from collections import OrderedDict
+from collections import OrderedDict, deque
+from collections.abc import Callable
 from contextlib import suppress
-from itertools import islice, takewhile
+from dataclasses import dataclass
+from itertools import compress, islice, takewhile
 from pathlib import Path
 
-from lanternfall.api.ids_clock import FleetClock
+import msgspec
+from msgspec import Struct
+from msgspec.structs import replace
+
+from lanternfall.api.ids import FleetClock
 from lanternfall.api.metrics import Metrics
-from lanternfall.api.request_log import writer_spool as spool
-from lanternfall.api.request_log.archive import Archive
-from lanternfall.api.request_log.archive_pages import Pages
+from lanternfall.api.request_log.archive import RETENTION_S, Archive, Confirmed, Pages
 from lanternfall.api.request_log.records import Record, pack, split, unpack
-from lanternfall.api.request_log.writer_coverage import WatermarkReporter
-from lanternfall.protocol.node import Node
-from lanternfall.runtime.process_rest import rest
-from lanternfall.runtime.store import StoreAway
+from lanternfall.protocol.node import Node, starting_nodes
+from lanternfall.runtime.process import rest
+from lanternfall.runtime.store import StoreAway, StoreConnection, Table
 
 log = logging.getLogger(__name__)
+
+MAX_WAL_BYTES = 1024 * 1024 * 1024
+
+
+@dataclass(eq=False)
+class Segment:
+    path: Path
+    size_bytes: int = 0
+    synced_bytes: int = 0
+
+
+class WriteAheadLog:
+    """Records on their way to the store, in files.
+
+    Appending is one `write`, which a killed process cannot take back. Everything that may wait for the disk
+    (opening, syncing, reading, removing) happens on a thread. A file is removed only once the store has it all.
+    """
+
+    def __init__(self, folder: Path) -> None:
+        left_over = sorted(folder.glob("*.records"))
+        self.closed = deque(Segment(path, path.stat().st_size) for path in left_over)  # Oldest first.
+        self.size_bytes = sum(segment.size_bytes for segment in self.closed)
+        self._folder = folder
+        self._number = int(left_over[-1].stem) if left_over else 0
+        self._lock = asyncio.Lock()
+        self.current, self._descriptor = self._create()
+        self.is_torn = self._descriptor < 0  # The current file takes no more.
+
+    def append(self, record: bytes) -> bool:
+        """False if the disk, or the write-ahead log, is full."""
+        if self.is_torn or self.size_bytes > MAX_WAL_BYTES:
+            return False
+        try:
+            self.is_torn = os.write(self._descriptor, record) < len(record)
+        except OSError:
+            self.is_torn = True
+        if not self.is_torn:  # Otherwise nothing after it could be read, so this file takes no more.
+            self.current.size_bytes += len(record)
+            self.size_bytes += len(record)
+        return not self.is_torn
+
+    async def roll(self) -> None:
+        """Closes the current file, if anything has been written to it or it takes no more."""
+        async with self._lock:
+            if self.current.size_bytes or self.is_torn:
+                fresh = await asyncio.to_thread(self._create)
+                self.close()
+                full, (self.current, self._descriptor) = self.current, fresh
+                self.is_torn = self._descriptor < 0
+                if full.size_bytes:
+                    self.closed.append(full)
+                else:
+                    await asyncio.to_thread(full.path.unlink, missing_ok=True)
+
+    async def sync(self) -> None:
+        """On return, all that was appended before the call would survive a power cut."""
+        async with self._lock:
+            unsynced = {
+                s: s.size_bytes for s in (*self.closed, self.current) if s.synced_bytes < s.size_bytes
+            }
+            if unsynced:
+                await asyncio.to_thread(_sync, [*(segment.path for segment in unsynced), self._folder])
+            for segment, size_bytes in unsynced.items():
+                segment.synced_bytes = size_bytes
+
+    async def drop_oldest(self) -> None:
+        segment = self.closed.popleft()
+        self.size_bytes -= segment.size_bytes
+        await asyncio.to_thread(segment.path.unlink, missing_ok=True)
+
+    def close(self) -> None:
+        if self._descriptor >= 0:
+            os.close(self._descriptor)
+        self.is_torn, self._descriptor = True, -1
+
+    def _create(self) -> tuple[Segment, int]:
+        """The descriptor is -1 if the disk has no room, so that the last file can be shipped all the same."""
+        self._number += 1
+        path = self._folder / f"{self._number:012}.records"
+        try:
+            self._folder.mkdir(parents=True, exist_ok=True)
+            return Segment(path), os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
+        except OSError:
+            return Segment(path), -1
+
+
+def read(segment: Segment) -> bytes:
+    try:
+        return segment.path.read_bytes()
+    except FileNotFoundError:
+        log.error("a file of the ledger's spool has gone: %s", segment.path)
+        return b""
+
+
+def _sync(paths: list[Path]) -> None:
+    for path in paths:
+        with suppress(FileNotFoundError):  # The store has just taken it.
+            descriptor = os.open(path, os.O_RDONLY)
+            try:
+                os.fsync(descriptor)
+            finally:
+                os.close(descriptor)
+
+
+REPORT_S = 2.0
+CACHED_S = 1.0  # An old entry is safe to use, since it only vouches for less.
+_CLOCK_ERROR_MS = 250
+_MAX_GAPS = 64
+
+
+class Watermark(Struct, frozen=True, array_like=True):
+    """Each scheduler's statement of how much of its request log the store is sure to have.
+
+    Any scheduler may take a resume, without telling anyone. So "this request never completed" is a claim about
+    all of them, and silence is no evidence for it: the one that completed it may be cut off, or may have lost
+    its disk. Instead each keeps one entry in the store, which says "you have all that I wrote up to this time,
+    except in these gaps". Only when every entry covers a request's whole life does the absence of a record mean
+    anything.
+
+    Every restart leaves a gap, back to the last report. A process cannot tell whether its disk lost power or was
+    rolled back, so it vouches only for what it wrote itself. Whatever the disk still holds is shipped all the same.
+
+    The entries and the records are in different streams, so a store that loses disks can keep an entry and lose
+    what it vouches for. Each entry therefore names its scheduler's last message in every shard, and a reader
+    looks for it.
+
+    Times are on the fleet's clock.
+    """
+
+    through_ms: int = 0
+    gaps_ms: tuple[tuple[int, int], ...] = ()  # In which records may have been lost. The oldest comes first.
+    has_stopped: bool = False  # It shut down in good order, after shipping everything.
+    last_confirmed: dict[int, Confirmed] = {}  # By shard. The entry holds only while the store has these.
+
+    def has_gap(self, from_ms: int, until_ms: int) -> bool:
+        return any(start <= until_ms and from_ms <= end + _CLOCK_ERROR_MS for start, end in self.gaps_ms)
+
+    def with_gap(self, from_ms: int, until_ms: int) -> "Watermark":
+        gaps: list[tuple[int, int]] = []
+        for start, end in sorted([*self.gaps_ms, (from_ms, until_ms)]):
+            if gaps and start <= gaps[-1][1]:
+                gaps[-1] = gaps[-1][0], max(gaps[-1][1], end)
+            elif end > until_ms - 1000 * RETENTION_S:
+                gaps.append((start, end))
+        if len(gaps) > _MAX_GAPS:
+            gaps[:2] = [(gaps[0][0], gaps[1][1])]
+        return replace(self, gaps_ms=tuple(gaps))
+
+
+_decode = msgspec.msgpack.Decoder(Watermark).decode
+
+
+def _table(connection: StoreConnection) -> Table:
+    return Table(connection, "coverage")
+
+
+def fleet_schedulers(node: Node) -> set[str]:
+    """Those that the fleet file names. They may start, and serve, while the store is away."""
+    return {name for name, role, _ in starting_nodes(node.config.fleet) if role == "scheduler"}
+
+
+class WatermarkReporter:
+    """Keeps this scheduler's entry. Its own times are monotonic, until the moment that they are reported."""
+
+    def __init__(
+        self, node: Node, archive: Archive, clock: FleetClock, shipped_through_s: Callable[[], float]
+    ) -> None:
+        self._name, self._table, self._clock = node.io.me.name, _table(archive.connection), clock
+        self._archive, self._shipped_through_s = archive, shipped_through_s
+        self._is_added = self._name not in fleet_schedulers(node)
+        self._started_s = time.monotonic()
+        self._reported: Watermark | None = None
+        self._losses_s: list[tuple[float, float]] = []  # Not yet reported.
+        self.is_reporting = False  # The store took the latest report.
+
+    def note_loss(self, since_s: float) -> None:
+        """Some record that was written between then and now will never reach the store."""
+        if self._losses_s:
+            since_s = min(since_s, self._losses_s.pop()[0])
+        self._losses_s.append((since_s, time.monotonic()))
+
+    def note_loss_at_any_time(self) -> None:
+        self.note_loss(since_s=time.monotonic() - RETENTION_S)
+
+    def may_have_lost(self, from_ms: int, until_ms: int) -> bool:
+        known = self._reported or Watermark().with_gap(0, self._fleet_ms(self._started_s))
+        return self._with_losses(known).has_gap(from_ms, until_ms)
+
+    async def register(self) -> None:
+        """A scheduler that was added to the fleet must not serve until readers know to wait for it."""
+        while self._is_added and not self.is_reporting:
+            try:
+                await self._report()
+            except StoreAway:
+                await rest(0.2)
+
+    async def keep_reporting(self) -> None:
+        while True:
+            try:
+                await self._report()
+            except StoreAway:
+                self.is_reporting = False
+            await rest(REPORT_S if self._reported and self.is_reporting else REPORT_S / 4)
+
+    async def report_stop(self) -> None:
+        """Only once the store has every record, and no more will be written."""
+        await self._report(has_stopped=True)
+
+    async def _report(self, has_stopped: bool = False) -> None:
+        # Read before the entry is: a store that has lost these records will then be seen to have lost that too.
+        through_s = self._shipped_through_s()
+        entry = await self._table.get(self._name)
+        stored = _decode(entry.value) if entry.value else None
+        is_dated = self._clock.has_heard_most
+        if is_dated and stored and self._reported is None:
+            await self._archive.inherit(stored.last_confirmed)
+        losses_s = list(self._losses_s)
+        if is_dated:
+            watermark = self._with_losses(self._continued(stored))
+            last_confirmed = self._archive.last_confirmed
+            watermark = Watermark(self._fleet_ms(through_s), watermark.gaps_ms, has_stopped, last_confirmed)
+        else:  # A clock that nobody has checked must not vouch for any time.
+            watermark = replace(stored or Watermark(), has_stopped=False)
+        packed = msgspec.msgpack.encode(watermark)
+        if not await self._table.put(self._name, packed, revision=entry.revision, keep_s=RETENTION_S):
+            raise StoreAway  # An earlier report, which had timed out, has just arrived.
+        self.is_reporting = True
+        if is_dated:
+            self._reported = watermark
+            self._losses_s = [loss for loss in self._losses_s if loss not in losses_s]
+
+    def _continued(self, stored: Watermark | None) -> Watermark:
+        """The stored entry, with a gap for any time since that this process cannot vouch for."""
+        if self._reported is None:
+            if self._is_added and (stored is None or stored.has_stopped):
+                return stored or Watermark()  # It cannot have served since, or it would have registered.
+            stored = stored or Watermark()
+            return stored.with_gap(stored.through_ms, self._fleet_ms(self._started_s))
+        if stored is None or stored.through_ms < self._reported.through_ms - _CLOCK_ERROR_MS:
+            # The store has lost its disks, or was restored from a backup.
+            stored = stored or Watermark()
+            return stored.with_gap(stored.through_ms, self._fleet_ms(time.monotonic()))
+        return stored
+
+    def _with_losses(self, watermark: Watermark) -> Watermark:
+        for from_s, until_s in self._losses_s:
+            watermark = watermark.with_gap(self._fleet_ms(from_s), self._fleet_ms(until_s))
+        return watermark
+
+    def _fleet_ms(self, monotonic_s: float) -> int:
+        return int(1000 * (self._clock.now_s() - (time.monotonic() - monotonic_s)))
+
+
+class WatermarkReader:
+    """Reads every scheduler's entry."""
+
+    def __init__(self, node: Node, archive: Archive) -> None:
+        self._node, self._archive, self._in_fleet = node, archive, fleet_schedulers(node)
+        self._table = _table(archive.connection)
+        self._entries: dict[str, Watermark] = {}
+        self._unbacked: dict[int, set[str]] = {}  # By shard: whose entry names a message that is gone.
+        self._read_s, self._reading = float("-inf"), asyncio.Lock()
+
+    async def unaccounted_for(self, from_ms: int, until_ms: int) -> set[str]:
+        """The schedulers that may have written something between those times that the store does not have."""
+        await self._refresh()
+
+        def vouches(name: str) -> bool:
+            entry = self._entries.get(name, Watermark())
+            is_gone = entry.has_stopped and name not in self._in_fleet
+            return (is_gone or entry.through_ms > until_ms) and not entry.has_gap(from_ms, until_ms)
+
+        names = {*self._in_fleet, *self._entries, *self._node.names_of("scheduler")}
+        return {name for name in names if not vouches(name)}
+
+    async def with_lost_records(self, page: int, from_ms: int) -> set[str]:
+        """The schedulers whose entries vouch for records since that time which the store may no longer have."""
+        shard = self._archive.shard_of(page)
+        async with self._reading:
+            if shard not in self._unbacked:
+                named = {n: c for n, e in self._entries.items() if (c := e.last_confirmed.get(shard))}
+                lost = await asyncio.gather(*(self._archive.has_lost(shard, each) for each in named.values()))
+                self._unbacked[shard] = set(compress(named, lost))
+            return {
+                n for n in self._unbacked[shard] if from_ms <= self._entries[n].through_ms + _CLOCK_ERROR_MS
+            }
+
+    async def _refresh(self) -> None:
+        async with self._reading:
+            if time.monotonic() >= self._read_s + CACHED_S:
+                names = await self._table.keys()
+                entries = await asyncio.gather(*map(self._table.get, names))
+                self._entries = {n: _decode(e.value) for n, e in zip(names, entries, strict=True) if e.value}
+                self._read_s, self._unbacked = time.monotonic(), {}
+
 
 SHIP_S = 0.5
 RECENT_REQUESTS = 32_768
@@ -37,10 +336,17 @@ _NOTHING = (0.0, b"")
 
 
 class Writer:
+    """Gets this scheduler's records to the store, without ever making a request wait.
+
+    Shipping always reads from the write-ahead log, so a restart, an outage and an ordinary half second are the same
+    code. The write-ahead log is synced only while shipping is behind: otherwise the store's disks are about to have
+    it anyway.
+    """
+
     def __init__(
         self, node: Node, archive: Archive, clock: FleetClock, folder: Path, metrics: Metrics
     ) -> None:
-        self.wal = spool.WriteAheadLog(folder)
+        self.wal = WriteAheadLog(folder)
         self.pages = Pages(node.config.fleet, archive)
         self._recent: OrderedDict[str, tuple[float, bytes]] = OrderedDict()  # By when last written.
         self._archive, self._metrics = archive, metrics
@@ -54,7 +360,7 @@ class Writer:
         metrics.unspooled_records = lambda: len(self._unlogged)
         metrics.wal_bytes = lambda: self.wal.size_bytes
         for segment in list(self.wal.closed)[-32:]:
-            for record in unpack(spool.read(segment)):
+            for record in unpack(read(segment)):
                 self._remember(record.id, pack(record))
 
     @property
@@ -148,7 +454,7 @@ class Writer:
             if not self._archive.is_connected:  # Spares reading the file twice a second for a whole outage.
                 raise StoreAway
             segment = self.wal.closed[0]
-            packed = await asyncio.to_thread(spool.read, segment)
+            packed = await asyncio.to_thread(read, segment)
             if len(packed) < segment.size_bytes:  # The disk was wiped or replaced under this process.
                 self.watermark.note_loss(since_s=self._caught_up_s)
             await self._publish(packed)

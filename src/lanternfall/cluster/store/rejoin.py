@@ -1,4 +1,4 @@
-"""Keeps a store node that has just started out of elections, for as long as its vote could lose a write.
+"""Keeps a store node that has just started out of Raft elections, for as long as its vote could lose a write.
 
 A write is confirmed once two of three nodes have it. If one of those forgets, its vote can elect the third,
 which never had it. No node can tell whether its disk has forgotten, so none is trusted at the start. In each
@@ -14,24 +14,38 @@ disk, or with one that lacks messages which the others have, copies everything b
 
 A waiting node says what it is on its client port, where a running one says `INFO`. `docs/guarantees.md` has
 the whole argument.
+
+A server that is deaf to a Raft group answers calls to JetStream with "no leader", sooner than the leader can, and
+NATS delivers only the first answer. So the questions here have ways round that.
 """
 
 import asyncio
 import logging
+import signal
+import sys
 from collections.abc import Coroutine, Sequence
 from contextlib import AsyncExitStack, closing, suppress
 from enum import StrEnum
+from pathlib import Path
 from time import monotonic
-from typing import NoReturn
+from typing import Any, NoReturn
 
 import msgspec
 from msgspec import Struct
+from nats.aio.msg import Msg
 from nats.errors import Error as NatsError
 
+from lanternfall.api.request_log.archive import MIN_RETAINED_BYTES
+from lanternfall.cluster.layout import bind_host_for
 from lanternfall.cluster.store import disk
-from lanternfall.cluster.store.disk import META_GROUP, LogPosition, Replica
-from lanternfall.cluster.store.disk_space import wait_for_room
-from lanternfall.cluster.store.rejoin_quorum import commit_to_all, others_have_any, read_lasting_keys
+from lanternfall.cluster.store.disk import (
+    META_GROUP,
+    LogPosition,
+    Replica,
+    key_digest,
+    require_capacity,
+    wait_for_room,
+)
 from lanternfall.cluster.store.server import (
     Apprentice,
     StoreSite,
@@ -40,10 +54,85 @@ from lanternfall.cluster.store.server import (
     verify_checksums,
 )
 from lanternfall.cluster.store.watchdog import watch_this_process
-from lanternfall.runtime.process_rest import rest
-from lanternfall.runtime.store import TIMEOUT_S, StoreAway, StoreConnection
+from lanternfall.config.fleet import InputError
+from lanternfall.runtime.process import log_to, rest
+from lanternfall.runtime.store import NO_MESSAGE, TIMEOUT_S, StoreAway, StoreConnection
+from lanternfall.runtime.tls import Tls
 
 log = logging.getLogger(__name__)
+
+_RETRY_S = 0.2
+_MAX_KEYS = 10_000  # Our largest table has one for each node.
+# NATS has no empty write. This is one that goes through a stream's log, and that both its terms make idle.
+_PURGE_NOTHING = b'{"filter": "nothing", "seq": 2}'
+
+
+async def commit_to_all(connection: StoreConnection) -> set[str]:
+    """Returns the names of the streams, once each has confirmed a write that was sent during this call."""
+    committed: set[str] = set()
+
+    async def commit(name: str) -> None:
+        await _ask_leader(connection, f"$JS.API.STREAM.PURGE.{name}", _PURGE_NOTHING)
+        committed.add(name)
+
+    while True:
+        listing = await _ask_leader(connection, "$JS.API.STREAM.NAMES", b"")
+        # It is the list after the commits that counts: an earlier one may be a deposed leader's.
+        if not (left := set(listing.get("streams") or ()) - committed):
+            return committed
+        log.info("waiting for the others to commit", extra={"streams": sorted(left)})
+        await asyncio.gather(*map(commit, left))
+
+
+async def others_have_any(connection: StoreConnection, stream: str, gap: range) -> bool:
+    """Deletions are final, so a message that a node ahead of this one still has cannot have been deleted here."""
+    query = msgspec.json.encode({"seq": gap.start, "next_by_subj": ">"})
+    while True:
+        with suppress(StoreAway, NatsError, OSError):
+            reply = await connection.ask(f"$JS.API.STREAM.MSG.GET.{stream}", query)
+            if "message" in reply or reply["error"].get("err_code") == NO_MESSAGE:
+                return "message" in reply and reply["message"]["seq"] in gap
+            # Only a replica that has caught up with a leader answers this, so a deaf one does not.
+            direct = await connection.client.request(f"$JS.API.DIRECT.GET.{stream}", query, TIMEOUT_S)
+            headers = direct.headers or {}
+            if "Nats-Sequence" in headers or headers.get("Status") == "404":
+                return int(headers.get("Nats-Sequence", 0)) in gap
+        await rest(_RETRY_S)
+
+
+async def read_lasting_keys(connection: StoreConnection, table: str) -> dict[str, int]:
+    """As `Replica.lasting_keys`, from a server with no majority. One that has never had a leader gives none."""
+    keys, query = {}, {"seq": 1, "next_by_subj": ">", "batch": _MAX_KEYS}
+    async with connection.ask_for_batch(f"$JS.API.DIRECT.GET.{table}", query, TIMEOUT_S) as next_reply:
+        while "Status" not in (headers := (await next_reply()).headers or {}):
+            if "Nats-TTL" not in headers:
+                keys[key_digest(headers["Nats-Subject"].encode())] = int(headers["Nats-Sequence"])
+    return keys
+
+
+async def _ask_leader(connection: StoreConnection, subject: str, body: bytes) -> dict[str, Any]:
+    """Until it succeeds. Each server also publishes its answer as an advisory, and all of those are delivered."""
+    answers = asyncio.Queue[dict[str, Any]]()
+
+    async def hear(message: Msg) -> None:
+        advisory = msgspec.json.decode(message.data)
+        is_ours = (advisory["subject"], advisory["client"].get("name")) == (subject, connection.name)
+        if is_ours and "error" not in (answer := msgspec.json.decode(advisory["response"])):
+            answers.put_nowait(answer)
+
+    while answers.empty():
+        with suppress(StoreAway, NatsError, OSError):
+            client = connection.client
+            advisories = await client.subscribe("$JS.EVENT.ADVISORY.API", cb=hear)
+            try:
+                await client.publish(subject, body, client.new_inbox())
+                async with asyncio.timeout(TIMEOUT_S):
+                    return await answers.get()
+            finally:
+                await advisories.unsubscribe()
+        await rest(_RETRY_S)
+    return answers.get_nowait()
+
 
 _POLL_S = 0.2
 _KEYS_REQUEST = b"keys\r\n"
@@ -341,3 +430,37 @@ async def _first_of(*waits: Coroutine[None, None, None]) -> int:
         for task in pending:
             task.cancel()
     return min(map(tasks.index, done))
+
+
+_ROUTES_ABOVE = 2000  # As NATS's usual 6222 is above its 4222.
+
+
+def run_alone(
+    name: str, stores: Sequence[str], disk: Path, secret: bytes, tls: Tls | None, monitor_port: int | None
+) -> NoReturn:
+    """The first of `stores` is this node."""
+    places = [(host, int(port)) for host, _, port in (address.rpartition(":") for address in stores)]
+    if len(set(places)) < len(places) or max(port for _, port in places) + _ROUTES_ABOVE > 65535:
+        raise InputError(f"--store must name each node once, at a port of {65535 - _ROUTES_ABOVE} or less")
+    (own_host, own_port), in_order = places[0], sorted(places)
+    site = StoreSite(
+        name,
+        in_order.index(places[0]),
+        [f"{host}:{port}" for host, port in in_order],
+        [f"{host}:{port + _ROUTES_ABOVE}" for host, port in in_order],
+        bind_host_for(own_host),
+        own_port,
+        own_port + _ROUTES_ABOVE,
+        disk,
+        secret,
+        tls,
+        monitor_port=monitor_port,
+    )
+    if not (disk / "nats.conf").exists():  # Once it has run here, a disk that has filled up is waited for.
+        require_capacity(disk, MIN_RETAINED_BYTES)
+    log_to(disk / "admission.log", name, and_stdout=True)
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit())  # A container's first process ignores it by default.
+    try:
+        become_store(site)
+    except* (OSError, InputError) as errors:
+        raise InputError(f"{name} could not run: {errors.exceptions[0]}") from None

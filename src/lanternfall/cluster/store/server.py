@@ -1,29 +1,37 @@
-"""The NATS server of one store node: its settings, and the ways in which it is run."""
+"""The NATS server of one store node: its configuration, and the ways in which it is run.
+
+A node that is catching up runs a restricted server, which no client can find. Under `lanternfall up` the layout
+gives a node its ports, and a probe that writes answers for its health.
+"""
 
 import asyncio
+import math
 import os
 import shutil
 import subprocess
 import sys
 import sysconfig
-from collections.abc import AsyncIterator, Collection, Sequence
+from collections.abc import AsyncIterator, Callable, Collection, Sequence
 from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
 from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
+from time import monotonic
 from typing import Any, NoReturn
 
 import aiohttp
 import msgspec
+from prometheus_client import CollectorRegistry, Gauge, ProcessCollector
 
-from lanternfall.cluster.layout_ports import FreePorts
-from lanternfall.cluster.layout_setup import LOOPBACK
-from lanternfall.cluster.supervisor_children import die_with
-from lanternfall.config.fleet_errors import InputError
-from lanternfall.runtime.process_files import write_atomically
-from lanternfall.runtime.store import StoreConnection
-from lanternfall.runtime.tls import Tls
-from lanternfall.runtime.tls_keys import key_for
+from lanternfall.cluster.admin import AdminServer
+from lanternfall.cluster.layout import LOOPBACK, FreePorts, Setup, Spec
+from lanternfall.cluster.store.disk import MIN_FREE_BYTES
+from lanternfall.cluster.supervisor import die_with
+from lanternfall.config.fleet import InputError
+from lanternfall.runtime.node import CONTROL_TABLE
+from lanternfall.runtime.process import rest, write_atomically
+from lanternfall.runtime.store import StoreAway, StoreConnection, Table
+from lanternfall.runtime.tls import Tls, key_for
 
 # Its heap is mostly a few large buffers, which are quick to collect. By default Go lets a heap double first.
 _GO_SETTINGS = {"GOMAXPROCS": "4", "GOGC": "25"}
@@ -182,3 +190,74 @@ def _settings(site: StoreSite, dials_all: bool = False) -> dict[str, Any]:
         files = {"ca_file": str(tls.ca_file), "cert_file": str(tls.cert_file), "key_file": str(tls.key_file)}
         settings["tls"] = cluster["tls"] = files | {"verify": True, "timeout": 5}
     return settings | ({"cluster": cluster} if site.peers else {})
+
+
+_PROBE_S, _REUSE_S = 3.0, 1.0
+
+
+def store_site(setup: Setup, spec: Spec) -> StoreSite:
+    layout, stores = setup.layout, setup.layout.stores
+    return StoreSite(
+        spec.name,
+        stores.index(spec),
+        [layout.way_to_store(spec.region, store, store.port) for store in stores],
+        [layout.way_to_store(spec.region, store, store.route_port) for store in stores],
+        setup.bind_host,
+        spec.port,
+        spec.route_port,
+        setup.directory("disks", spec.name),
+        setup.secret,
+        setup.tls,
+        log_file=setup.directory("logs") / f"{spec.name}.nats.log",
+    )
+
+
+def store_admin(setup: Setup, spec: Spec, pid: Callable[[], int]) -> AdminServer:
+    """The supervisor answers for a store: NATS's own monitor has no lock, and tells a great deal."""
+    probe, registry = WriteProbe(setup, spec), CollectorRegistry()
+    ProcessCollector(pid=pid, registry=registry)
+    free = Gauge("lanternfall_store_disk_free_bytes", "On this store node's disk.", registry=registry)
+    free.set_function(probe.free_bytes)
+    return AdminServer(setup, probe.health, registry)
+
+
+class WriteProbe:
+    """A store node is healthy if a write that is sent to it is confirmed. Anyone may ask, so answers are reused."""
+
+    def __init__(self, setup: Setup, spec: Spec) -> None:
+        self._setup, self._spec = setup, spec
+        self._answer: dict[str, str] = {}
+        self._answered_s, self._probing = -math.inf, asyncio.Lock()
+        if tls := setup.tls and Tls(setup.tls.directory):
+            tls.dialling.check_hostname = False  # The certificate need not name the loopback address.
+        # An address, not a name: looking one up would start a thread, and the supervisor forks.
+        host = LOOPBACK if setup.bind_host == "0.0.0.0" else setup.bind_host
+        self._connection = StoreConnection(
+            [f"{host}:{spec.port}"], setup.secret, len(setup.layout.stores), tls
+        )
+        self._keeping: asyncio.Task[None] | None = None
+
+    def free_bytes(self) -> int:
+        return shutil.disk_usage(self._setup.directory("disks", self._spec.name)).free
+
+    async def health(self) -> dict[str, str]:
+        async with self._probing:
+            if monotonic() > self._answered_s + _REUSE_S:
+                self._answer, self._answered_s = await self._probe(), monotonic()
+        return self._answer
+
+    async def _probe(self) -> dict[str, str]:
+        self._keeping = self._keeping or asyncio.create_task(self._connection.keep())
+        table = Table(self._connection, CONTROL_TABLE)
+        with suppress(TimeoutError):
+            async with asyncio.timeout(_PROBE_S):
+                while True:
+                    with suppress(StoreAway):
+                        if await table.put(f"health/{self._spec.name}", b""):
+                            return {}
+                    await rest(0.05)
+        if self.free_bytes() < MIN_FREE_BYTES:
+            why = "its disk is full"
+        else:
+            why = "no majority confirms a write" if self._connection.is_up else "its server is not running"
+        return {"status": "unwritable", "reason": why}

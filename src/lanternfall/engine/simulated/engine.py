@@ -13,26 +13,23 @@ from lanternfall.config.cost_model import Profile
 from lanternfall.engine.interface import ALL_LAYERS, Engine, Occupancy, PrefillChunk, Progress, Sequence
 from lanternfall.engine.kv_events import KvEventPublisher
 from lanternfall.engine.simulated import kv_chunks
-from lanternfall.engine.simulated import kv_chunks_shares as shares
-from lanternfall.engine.simulated.executor import Lanes
-from lanternfall.engine.simulated.executor_batch import DecodeBatch
-from lanternfall.engine.simulated.executor_channel import CopyChannel, SharedCopyChannel
+from lanternfall.engine.simulated.executor import CopyChannel, DecodeBatch, Lanes, SharedCopyChannel
 from lanternfall.engine.simulated.kv_cache_manager import Allocation, KvCacheManager
-from lanternfall.engine.simulated.kv_chunks_shares import ROW_BYTES
-from lanternfall.engine.simulated.prefix_cache_extent import RadixNode
-from lanternfall.engine.simulated.prefix_cache_retention import Lru
+from lanternfall.engine.simulated.kv_chunks import ROW_BYTES
+from lanternfall.engine.simulated.prefix_cache import Lru, RadixNode
 from lanternfall.protocol.messages import DeclineReason, Keep, KvChunk, Offer, Reply
 from lanternfall.protocol.node import ClusterConfig, NodeIO
-from lanternfall.protocol.request_blocks import (
+from lanternfall.protocol.request import (
     BLOCK_TOKENS,
+    GOES_ON,
     HASH_BYTES,
     LAYER_GROUPS,
     TOKEN_BYTES,
     PrefixHasher,
     blocks_for,
+    pack_row,
     reusable_blocks,
 )
-from lanternfall.protocol.request_token_rows import GOES_ON, pack_row
 
 _GROW_BLOCKS = 2  # A stream's memory grows by this much at a time, or else by one block.
 _STORE_MAX_FRACTION = 0.95
@@ -179,7 +176,7 @@ class SimulatedEngine(Engine[SimulatedSequence]):
             not missing_blocks
             and kv_chunk.layer_group == ALL_LAYERS
             and kv_chunks.is_sound(kv_chunk, reply.hashes)
-            and shares.state_before(kv_chunk.data) == shares.state_after(allocation.last_node.rows)
+            and kv_chunks.state_before(kv_chunk.data) == kv_chunks.state_after(allocation.last_node.rows)
             and memory.reserve_to(allocation, len(reply.hashes) // HASH_BYTES, now_s, _STORE_MAX_FRACTION)
         ):
             subscribers |= allocation.last_node.subscribers
@@ -227,7 +224,7 @@ class SimulatedEngine(Engine[SimulatedSequence]):
             context.failure = DeclineReason.STALE
             return 0.0
         tokens = context.tokens[start : start + new_tokens * TOKEN_BYTES]
-        context.rows += shares.compute(tokens, position, context.rows)
+        context.rows += kv_chunks.compute(tokens, position, context.rows)
         context.computed_tokens = part.end_tokens
         context.prefilled_tokens += new_tokens
         return self.profile.work_s(new_tokens, position)
@@ -288,7 +285,7 @@ class SimulatedEngine(Engine[SimulatedSequence]):
             rows[-ROW_BYTES:],
         )
         sequence.early, sequence.owner = sequence.reply.so_far + ahead, owner
-        state = shares.state_from(shares.continued(rows, context_tokens, ahead_kv) if ahead else rows)
+        state = kv_chunks.state_from(kv_chunks.continued(rows, context_tokens, ahead_kv) if ahead else rows)
         lanes.add_decode(1, length)
         step = lanes.step_ending_after(self._step_after_landing(sequence))
         self.io.call_at(lanes.end_of(step), self._make_first_token, sequence, state, step, on_first_token)
@@ -374,12 +371,12 @@ class SimulatedEngine(Engine[SimulatedSequence]):
             running.rows if running.tokens else b""
         )
         if known := made[:known_bytes]:
-            rows = shares.continued(rows, start_tokens, shares.compute(known, start_tokens, rows))
+            rows = kv_chunks.continued(rows, start_tokens, kv_chunks.compute(known, start_tokens, rows))
         self._leave_batch(running)
         successor.rows, successor.computed_tokens = rows, successor.context_tokens
         successor.allocation, running.allocation = running.allocation, successor.allocation
         ahead = made[known_bytes:]
-        return ahead, shares.compute(ahead, successor.context_tokens, rows) if ahead else b""
+        return ahead, kv_chunks.compute(ahead, successor.context_tokens, rows) if ahead else b""
 
     def stop_decoding(self, sequence: SimulatedSequence, *, finished: bool, export: bool) -> Keep | None:
         (hashes, rows), first_block = self.blocks_made_by(sequence), sequence.context_tokens // BLOCK_TOKENS
@@ -398,7 +395,7 @@ class SimulatedEngine(Engine[SimulatedSequence]):
         """The hashes of all of a decoding context's whole blocks, and the rows of those that it has completed."""
         made = self._made_by(sequence)
         added = self._hasher.chain(sequence.hashes[-HASH_BYTES:] or sequence.root, sequence.tokens + made)
-        rows = shares.compute(made, sequence.context_tokens, sequence.rows) if added else b""
+        rows = kv_chunks.compute(made, sequence.context_tokens, sequence.rows) if added else b""
         return sequence.hashes + added, rows[: len(added) // HASH_BYTES * ROW_BYTES]
 
     def _leave_batch(self, context: SimulatedSequence) -> None:

@@ -1,16 +1,23 @@
-"""A simulated engine's time: how long each iteration takes, given what its lanes are asked to do.
+"""The simulated hardware: how long iterations and copies take, and which tokens they make.
 
-Streams are spread over the lanes that are not prefilling. Those lanes step together, at the pace of the fullest,
-and `steps` counts their steps as a real number, so that nothing needs a timer for each step. A prefill runs alone
-on a lane, or is mixed into a decode step and lengthens it. While every lane prefills alone, decode stands still.
+A fleet makes millions of tokens a second, so nothing here has a timer for each step. Time follows from the cost
+model as a rate, and the tokens of all streams are computed together when they are due to be sent.
 """
 
 import math
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from operator import attrgetter
+
+import numpy as np
 
 from lanternfall.config.cost_model import Profile
+from lanternfall.native import decoding
+from lanternfall.native.decoding import ATTEMPT, CONTEXT, OWNER, ROOM, Endings, Frames
+from lanternfall.protocol.messages import Reply
 from lanternfall.protocol.node import NodeIO
+from lanternfall.protocol.reference import MASK, Tokens, mix, stops_naturally, term
+from lanternfall.protocol.request import AT_LENGTH, GOES_ON, STOPPED, grown
 
 
 @dataclass(slots=True, eq=False)
@@ -20,6 +27,14 @@ class Iteration:
 
 
 class Lanes:
+    """A simulated engine's time: how long each iteration takes, given what its lanes are asked to do.
+
+    Streams are spread over the lanes that are not prefilling. Those lanes step together, at the pace of the
+    fullest, and `steps` counts their steps as a real number, so that nothing needs a timer for each step. A
+    prefill runs alone on a lane, or is mixed into a decode step and lengthens it. While every lane prefills
+    alone, decode stands still.
+    """
+
     def __init__(self, io: NodeIO, profile: Profile) -> None:
         self.io, self.profile = io, profile
         self.streams = 0
@@ -109,3 +124,135 @@ class Lanes:
             lanes = max(profile.lanes - len(self._alone), 1)
             fullest_s = profile.decode_load_s(streams, self.context_tokens) * -(-streams // lanes) / streams
         return profile.decode_d_ms / 1000 + fullest_s + self._mixed_s
+
+
+class DecodeBatch:
+    """The simulated engine's tokens: the state of every decoding stream, stepped together by `native.decoding`.
+
+    Tokens are made when they are sent, several steps at a time. Nothing here knows any prompt, and nothing
+    outside learns when a reply will stop until it does.
+    """
+
+    def __init__(self, alphabet: Tokens) -> None:
+        self._alphabet = np.ascontiguousarray(alphabet, np.uint32)
+        self._table = np.zeros((0, decoding.COLUMNS), np.int64)
+        self._replies: list[bytearray] = []  # By slot.
+        self._free: list[int] = []
+
+    def first_token(self, state: int, context_tokens: int, made: int, reply: Reply) -> tuple[int, int, int]:
+        """One step for a stream that is joining: its token, whether that ends the reply, and its new state."""
+        draw = mix(state)
+        token = self._alphabet.item(draw % len(self._alphabet))
+        last, ending, natural = _ending_of(reply)
+        end = ending if made + 1 >= last else STOPPED if natural and stops_naturally(draw) else GOES_ON
+        return token, end, state + term(token, context_tokens) & MASK
+
+    def add(
+        self, attempt: int, owner: int, state: int, context_tokens: int, made: bytes, reply: Reply, step: int
+    ) -> int:
+        """Returns the stream's slot. It makes nothing more until it is given room."""
+        if not self._free:
+            self._grow()
+        slot = self._free.pop()
+        signed_state = state - (state >> 63 << 64)
+        self._table[slot] = (
+            attempt,
+            owner,
+            context_tokens,
+            len(made) // 4,
+            *_ending_of(reply),
+            step,
+            0,
+            signed_state,
+        )
+        self._replies[slot] += made
+        return slot
+
+    def remove(self, slot: int) -> None:
+        self._table[slot, OWNER] = 0
+        self._replies[slot].clear()
+        self._free.append(slot)
+
+    def reassign(self, slot: int, attempt: int, owner: int) -> None:
+        self._table[slot, ATTEMPT], self._table[slot, OWNER] = attempt, owner
+
+    def set_room(self, slot: int, context_tokens: int) -> None:
+        self._table[slot, ROOM] = context_tokens
+
+    def context_tokens(self, slot: int) -> int:
+        return self._table.item(slot, CONTEXT)
+
+    def reply(self, slot: int) -> bytes:
+        return bytes(self._replies[slot])
+
+    def short_of_room(self) -> list[int]:
+        return decoding.short_of_room(self._table)
+
+    def step_to(self, step: int) -> tuple[Frames, int, Endings]:
+        return decoding.step_to(self._table, self._replies, self._alphabet, step)
+
+    def step_some_to(self, slots: list[int], step: int) -> tuple[Frames, int, Endings]:
+        table, replies = self._table[slots], [self._replies[slot] for slot in slots]
+        frames, made_tokens, endings = decoding.step_to(table, replies, self._alphabet, step)
+        self._table[slots] = table
+        return frames, made_tokens, [(slots[index], end) for index, end in endings]
+
+    def _grow(self) -> None:
+        old = len(self._table)
+        new = max(old + old // 2, 16)
+        self._table = grown(self._table, new)
+        self._replies += [bytearray() for _ in range(old, new)]
+        self._free += range(new - 1, old - 1, -1)
+
+
+def _ending_of(reply: Reply) -> tuple[int, int, bool]:
+    """The reply's greatest length, how it ends there, and whether it may stop sooner."""
+    if 0 < reply.sim_output_tokens < reply.max_tokens:
+        return reply.sim_output_tokens, STOPPED, False
+    return reply.max_tokens, AT_LENGTH, not (reply.ignore_eos or reply.sim_output_tokens)
+
+
+@dataclass(slots=True)
+class CopyChannel:
+    """One direction of a pod's fabric or host link, which all of its transfers share.
+
+    Where one party issues the transfers, as a sender or the host link's driver does, they take turns. What
+    arrives from many senders at once is interleaved by the network, so each gets an equal share and a newcomer
+    delays the others.
+    """
+
+    bytes_per_s: float
+    free_s: float = 0.0
+
+    def carry(self, size_bytes: float, start_s: float) -> float:
+        """When a transfer that is ready at `start_s` will be through."""
+        self.free_s = max(self.free_s, start_s) + size_bytes / self.bytes_per_s
+        return self.free_s
+
+
+@dataclass(slots=True)
+class Copy:
+    ends_s: float  # It moves later whenever another transfer joins.
+
+
+@dataclass(slots=True)
+class SharedCopyChannel:
+    bytes_per_s: float
+    transfers: list[Copy] = field(default_factory=list)  # Soonest to end first.
+    busy_s: float = 0.0  # In all.
+
+    def carry(self, size_bytes: float, now_s: float) -> Copy:
+        """Two transfers share the channel until the shorter is done, so each delays the other by that much."""
+        own_s, others = (
+            size_bytes / self.bytes_per_s,
+            [each for each in self.transfers if each.ends_s > now_s],
+        )
+        transfer, left_s, since_s = Copy(now_s + own_s), 0.0, now_s
+        for index, other in enumerate(others):
+            left_s += (other.ends_s - since_s) / (len(others) - index)
+            since_s = other.ends_s
+            other.ends_s += min(left_s, own_s)
+            transfer.ends_s += min(left_s, own_s)
+        self.busy_s += own_s
+        self.transfers = sorted([*others, transfer], key=attrgetter("ends_s"))
+        return transfer

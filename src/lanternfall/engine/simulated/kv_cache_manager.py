@@ -9,11 +9,9 @@ from dataclasses import dataclass
 
 from lanternfall.config.cost_model import Profile
 from lanternfall.engine.kv_events import KvEventPublisher
-from lanternfall.engine.simulated.executor_channel import CopyChannel
-from lanternfall.engine.simulated.prefix_cache import PrefixCache
-from lanternfall.engine.simulated.prefix_cache_extent import RadixNode
-from lanternfall.engine.simulated.prefix_cache_retention import Lru
-from lanternfall.protocol.request_blocks import BLOCK_TOKENS, HASH_BYTES, LAYER_GROUPS
+from lanternfall.engine.simulated.executor import CopyChannel
+from lanternfall.engine.simulated.prefix_cache import Lru, PrefixCache, RadixNode
+from lanternfall.protocol.request import BLOCK_TOKENS, HASH_BYTES, LAYER_GROUPS
 
 
 @dataclass(slots=True)

@@ -1,18 +1,48 @@
-"""Cuts KV cache into KV chunks to send, and puts arriving KV chunks back together.
+"""The simulated KV cache's contents, and the chunks in which it is sent between pods.
 
-A block is usable only when every layer of it has arrived and passed its check. The checksum covers the blocks'
-hashes as well as the data, and the receiver uses its own hashes, so a KV chunk of another prefix fails too.
+A block's cache is one row of words: the reference state before the block, then one share for each group of
+layers. The shares add up to the block's own part of the state. Decoding starts from rows and never sees the
+prompt, so a missing layer or a misplaced block gives wrong tokens, as it would on real hardware.
 """
 
+import struct
 from zlib import crc32
 
 import numpy as np
 
 from lanternfall.engine.interface import ALL_LAYERS
-from lanternfall.engine.simulated.executor_channel import Copy
-from lanternfall.engine.simulated.kv_chunks_shares import ROW_BYTES, ROW_WORDS, as_table
+from lanternfall.engine.simulated.executor import Copy
+from lanternfall.native.mixing import MASK, Words
+from lanternfall.native.mixing import compute as compute
+from lanternfall.native.mixing import state_from as state_from
 from lanternfall.protocol.messages import KvChunk
-from lanternfall.protocol.request_blocks import HASH_BYTES, LAYER_GROUPS
+from lanternfall.protocol.request import BLOCK_TOKENS, HASH_BYTES, LAYER_GROUPS
+
+ROW_WORDS = 1 + LAYER_GROUPS
+ROW_BYTES = 8 * ROW_WORDS
+
+_ROW = struct.Struct(f"<{ROW_WORDS}Q")
+_EMPTY = bytes(ROW_BYTES)
+
+
+def as_table(rows: bytes) -> Words:
+    return np.frombuffer(rows, np.uint64).reshape(-1, ROW_WORDS)
+
+
+def continued(rows: bytes, position: int, later_rows: bytes) -> bytes:
+    """`rows`, which end at `position`, followed by what `compute` made from there."""
+    return rows[: position // BLOCK_TOKENS * ROW_BYTES] + later_rows
+
+
+def state_before(rows: bytes) -> int:
+    """What the first row says of the state at its start."""
+    return int.from_bytes(rows[:8], "little")
+
+
+def state_after(rows: bytes) -> int:
+    """What the last row says of the state at its end."""
+    return int(sum(_ROW.unpack(rows[-ROW_BYTES:] or _EMPTY))) & MASK
+
 
 _LAYER_BYTES = 16  # A KV chunk of one layer group holds, for each block, the state before it and one share.
 
@@ -48,7 +78,13 @@ def _checksum(hashes: bytes, first_block: int, layer_group: int, data: bytes) ->
 
 
 class KvReceiver:
-    """The blocks from `first_block` on, as they arrive: in any order, and perhaps twice."""
+    """Cuts KV cache into KV chunks to send, and puts arriving KV chunks back together.
+
+    A block is usable only when every layer of it has arrived and passed its check. The checksum covers the blocks'
+    hashes as well as the data, and the receiver uses its own hashes, so a KV chunk of another prefix fails too.
+
+    The blocks from `first_block` on, as they arrive: in any order, and perhaps twice.
+    """
 
     def __init__(self, hashes: bytes, first_block: int, max_blocks: int) -> None:
         self.first_block = first_block

@@ -1,20 +1,281 @@
-"""The prefix cache: a tree of radix nodes, each a run of blocks that have always been used together.
+"""The simulated engine's prefix cache: a radix tree over GPU and host memory, and its eviction policies.
 
-Working by radix node makes a request cost a few steps rather than one for each block. A hash names its whole
-prefix, so one dictionary from first hashes serves for every branch of the tree.
-
-The tree spans both memories, and no block is in both: writing through to host memory would spend most of it on
-copies. What GPU memory evicts is offloaded to host memory, and what that evicts is dropped. Both evict from the
-ends of branches, so along any branch the blocks in GPU memory come first. Pinning a radix node loads it back.
+A block's hash names its whole prefix, so finding a prompt's longest cached prefix takes a few look-ups. Only the
+ends of branches are evicted, so every block that is cached can be reached.
 """
 
+from bisect import bisect
+from collections.abc import Iterable
 from heapq import heapify, heappop, heappush
 
+import numpy as np
+from numpy.typing import NDArray
+
+from lanternfall.config.cost_model import Profile
 from lanternfall.engine.kv_events import KvEventPublisher
-from lanternfall.engine.simulated.kv_chunks_shares import ROW_BYTES
-from lanternfall.engine.simulated.prefix_cache_extent import RadixNode
-from lanternfall.engine.simulated.prefix_cache_retention import Lru
-from lanternfall.protocol.request_blocks import HASH_BYTES, shared_blocks
+from lanternfall.engine.simulated.kv_chunks import ROW_BYTES
+from lanternfall.protocol.request import BLOCK_TOKENS, HASH_BYTES, shared_blocks
+
+
+class RadixNode:
+    """One node of the prefix cache's tree."""
+
+    __slots__ = (
+        "announced_s",
+        "children",
+        "end",
+        "forks",
+        "hashes",
+        "host_children",
+        "host_rows",
+        "kept",
+        "kind",
+        "loaded_s",
+        "offloads",
+        "on_host",
+        "parent",
+        "pins",
+        "push",
+        "replicas",
+        "rows",
+        "start",
+        "subscribers",
+        "turn",
+        "used_s",
+        "uses",
+    )
+
+    def __init__(self, hashes: bytes, rows: bytes, start: int, parent: "RadixNode | None") -> None:
+        self.hashes, self.parent = hashes, parent
+        # The KV cache is in one of these two, so what is in host memory cannot be computed on by mistake.
+        self.rows, self.host_rows, self.on_host = rows, b"", False
+        self.loaded_s = 0.0  # When its last load from host memory ends.
+        self.start, self.end = start, start + len(hashes) // HASH_BYTES  # In blocks.
+        self.children = 0
+        self.host_children = 0  # Those of them that are in host memory.
+        self.pins = 0  # Jobs that use it or anything below it.
+        self.replicas = (
+            0  # Other pods' streams whose replicas end with it. It may be offloaded, but not dropped.
+        )
+        self.kept = False
+        self.offloads = False  # Whether any request that used it allowed it to be demoted to host memory.
+        self.used_s = 0.0
+        self.uses = 0  # Requests that found it here.
+        self.forks = 0  # Those of them that began a branch of their own at its end.
+        self.turn = 0  # How many turns of its conversation came before it, as far as can be told.
+        self.kind = 0  # What `EvictionPolicy` makes of those.
+        self.push = 0  # Which of its entries in the eviction heaps is current.
+        self.subscribers = 0  # A bit for each region whose schedulers have been told of it.
+        self.announced_s = 0.0
+
+    def path(self) -> list["RadixNode"]:
+        """From here up, leaving out the root."""
+        path, node = [], self
+        while node.parent is not None:
+            path.append(node)
+            node = node.parent
+        return path
+
+    def cut_off_start(self, blocks: int) -> "RadixNode":
+        """Makes the first blocks a new parent."""
+        hash_bytes, row_bytes = blocks * HASH_BYTES, blocks * ROW_BYTES
+        upper = RadixNode(self.hashes[:hash_bytes], self.rows[:row_bytes], self.start, self.parent)
+        upper.children, upper.pins, upper.kept, upper.loaded_s = 1, self.pins, self.kept, self.loaded_s
+        upper.uses, upper.forks, upper.turn, upper.kind = self.uses, self.forks, self.turn, self.kind
+        upper.used_s, upper.subscribers, upper.announced_s = self.used_s, self.subscribers, self.announced_s
+        upper.offloads = self.offloads
+        if self.on_host:
+            upper.on_host, upper.host_children = True, 1
+            upper.host_rows, self.host_rows = self.host_rows[:row_bytes], self.host_rows[row_bytes:]
+        self.hashes, self.rows = self.hashes[hash_bytes:], self.rows[row_bytes:]
+        self.start, self.parent = upper.end, upper
+        return upper
+
+
+Floats = NDArray[np.float64]
+
+_AGES_S = [0.0, 2.0, 4.0, *(8 * 2 ** (n / 2) for n in range(18))]  # Where each band of ages starts.
+_BANDS = len(_AGES_S)
+_WIDTHS_S = np.diff([*_AGES_S, _AGES_S[-1] * 2**0.5])
+_LATER = np.triu(np.ones((_BANDS, _BANDS)))  # Row n picks the bands from n on.
+
+# Before there is evidence, rates fall with age, which is to evict the least recently used.
+_FIRST_HITS_PER_S = 0.004  # And twice that for each later family.
+# From one band to the next. A steeper guess confirms itself: what it evicts is never seen to hit.
+_FALL = 0.9
+_CURVE_PRIOR_HITS, _KIND_PRIOR_HITS = 4.0, 50.0
+_HALVE_AFTER_RESTS = 100_000  # So that the counts follow the traffic.
+
+
+class Odds:
+    """How likely resting cache is to be used again, by its kind and by how long it has rested.
+
+    This is survival analysis. A *rest* ends in a hit or an eviction, or is still going on, and all three say how
+    long it went without a hit. Kinds come in *families*. A family has one curve of hits a second against age, and
+    each of its kinds a factor on that curve, so that a rare kind needs few rests to be judged.
+
+    Keeping something pays by the best *average* rate that it can reach from its present age on. A conversation is
+    rarely continued in its first seconds, but must be kept through them to be there at a minute.
+    """
+
+    def __init__(self, families: int, kinds_in_each: int) -> None:
+        self._shape = families, kinds_in_each, _BANDS
+        self._hits = [0.0] * (families * kinds_in_each * _BANDS)
+        self._ended = self._hits.copy()
+        self._best_per_s = [[0.0] * _BANDS] * (families * kinds_in_each)  # By kind and band.
+
+    def note_rest(self, kind: int, rested_s: float, weight: float, *, is_hit: bool) -> None:
+        cell = kind * _BANDS + bisect(_AGES_S, rested_s, 1) - 1
+        self._ended[cell] += weight
+        self._hits[cell] += weight * is_hit
+
+    def hits_per_s(self, kind: int, rested_s: float) -> float:
+        """What keeping it can yield from now on, as of the last `refit`."""
+        band = bisect(_AGES_S, rested_s, 1, _BANDS - 1) - 1
+        rates, start_s = self._best_per_s[kind], _AGES_S[band]
+        part = (rested_s - start_s) / (_AGES_S[band + 1] - start_s)
+        return rates[band] + (rates[band + 1] - rates[band]) * (part if part < 1 else 1.0)
+
+    def refit(self, kinds: list[int], rested_s: Floats, weights: Floats) -> None:
+        """Takes the rests that are still going on."""
+        hits, ended = np.reshape(self._hits, self._shape), np.reshape(self._ended, self._shape)
+        if ended.sum() > _HALVE_AFTER_RESTS:
+            self._hits, self._ended = (hits / 2).ravel().tolist(), (ended / 2).ravel().tolist()
+        cells = np.array(kinds, int) * _BANDS + np.searchsorted(_AGES_S[1:], rested_s, "right")
+        rests = ended + np.bincount(cells, weights, ended.size).reshape(self._shape)
+        spent_s = (rests @ _LATER.T - rests / 2) * _WIDTHS_S  # In each band, by all that reached it.
+        curves = _curves(hits.sum(axis=1), spent_s.sum(axis=1))[:, None]
+        factors = (hits.sum(axis=2) + _KIND_PRIOR_HITS) / ((curves * spent_s).sum(axis=2) + _KIND_PRIOR_HITS)
+        self._best_per_s = _best_averages((curves * factors[..., None]).reshape(-1, _BANDS)).tolist()
+
+
+def _curves(hits: Floats, spent_s: Floats) -> Floats:
+    """Hits a second, by family and band. Where little was seen, a band takes after the one before it."""
+    curves, guess = np.zeros(hits.shape), _FIRST_HITS_PER_S * 2.0 ** np.arange(len(hits))
+    for band in range(_BANDS):
+        curves[:, band] = (hits[:, band] + _CURVE_PRIOR_HITS) / (spent_s[:, band] + _CURVE_PRIOR_HITS / guess)
+        guess = curves[:, band] * _FALL
+    return curves
+
+
+def _best_averages(hits_per_s: Floats) -> Floats:
+    """For each kind and band: the most hits for each second kept, over every later age at which to give up."""
+    hazard = (hits_per_s * _WIDTHS_S)[:, None] * _LATER
+    hit = np.exp(hazard - hazard.cumsum(axis=2)) * -np.expm1(-hazard)
+    kept_s = (hit / hits_per_s[:, None]).cumsum(axis=2)
+    best: Floats = (hit.cumsum(axis=2) / np.maximum(kept_s, 1e-12)).max(axis=2)
+    return best
+
+
+_DUPLICATE_RANK = -1e12
+_FORK_STEPS = (1, 2, 3, 6)  # Between families: from one person's conversation to everyone's system prompt.
+_SIZE_STEPS_BLOCKS = (9, 49)
+_SIZES = len(_SIZE_STEPS_BLOCKS) + 1
+_MAX_TURNS = 3
+_KINDS_IN_FAMILY = (_MAX_TURNS + 1) * _SIZES
+_BLOCKS_IN_A_COUNT = 64  # Rests count by their size. Otherwise short replies drown out long documents.
+
+
+class Lru:
+    """Least recently used, as in a stock engine."""
+
+    def __init__(self, profile: Profile) -> None:
+        self.profile = profile
+
+    def on_hit(self, last_node: RadixNode, now_s: float) -> None:
+        """A request found its prefix here, up to the end of `last_node`. Called before it is pinned."""
+
+    def on_kept(self, node: RadixNode) -> None:
+        """It is new, or was spare until now."""
+
+    def on_evicted(self, node: RadixNode, now_s: float) -> None:
+        pass
+
+    def review(self, nodes: Iterable[RadixNode], now_s: float) -> bool:
+        """Called now and then with the whole cache. True if it must be ranked again."""
+        return False
+
+    def rank(self, node: RadixNode, now_s: float) -> float:
+        """The lowest goes first."""
+        return node.used_s
+
+    def is_worth_offloading(self, node: RadixNode) -> bool:
+        return node.offloads
+
+
+class EvictionPolicy(Lru):
+    """Which radix node to evict next.
+
+    On a rack, a copy is either *kept* or *spare*. A conversation passes through several pods, but only one keeps
+    it; the others' copies go first when room is needed. That is what makes a region's memory one cache.
+
+    Duplicates first, and then the least recently used.
+    """
+
+    def rank(self, node: RadixNode, now_s: float) -> float:
+        return node.used_s if node.kept else _DUPLICATE_RANK + node.used_s
+
+    def is_worth_offloading(self, node: RadixNode) -> bool:
+        return node.kept
+
+
+class LearnedEviction(EvictionPolicy):
+    """Evicts what is likely to save the least lane time for each second that it holds its memory.
+
+    Radix nodes are sorted into kinds by how many conversations have branched from them, how many turns theirs has
+    had, and their size. The pod learns each kind's odds from its own hits, so no workload has to be named.
+    Tokens deep in a prompt cost more to recompute, and count for more.
+    """
+
+    def __init__(self, profile: Profile) -> None:
+        super().__init__(profile)
+        self._odds = Odds(len(_FORK_STEPS) + 1, _KINDS_IN_FAMILY)
+        self._depth_weight = profile.prefill_c_ms / profile.prefill_b_ms * BLOCK_TOKENS / 2
+
+    def on_hit(self, last_node: RadixNode, now_s: float) -> None:
+        last_node.forks += bool(last_node.children or last_node.uses)
+        for node in last_node.path():
+            if node.kept and not node.pins:
+                self._end_rest(node, now_s, is_hit=True)
+            node.uses += 1
+            node.kind = _kind_of(node)
+
+    def on_kept(self, node: RadixNode) -> None:
+        parent = node.parent
+        assert parent is not None
+        if not parent.forks and parent.parent is not None:
+            node.turn = min(parent.turn + parent.uses, _MAX_TURNS)
+        node.kind = _kind_of(node)
+
+    def on_evicted(self, node: RadixNode, now_s: float) -> None:
+        if node.kept:
+            self._end_rest(node, now_s, is_hit=False)
+
+    def review(self, nodes: Iterable[RadixNode], now_s: float) -> bool:
+        resting = [each for each in nodes if each.kept and not each.pins]
+        self._odds.refit(
+            [each.kind for each in resting],
+            now_s - np.array([each.used_s for each in resting]),
+            np.array([each.end - each.start for each in resting]) / _BLOCKS_IN_A_COUNT,
+        )
+        return True
+
+    def rank(self, node: RadixNode, now_s: float) -> float:
+        if not node.kept:
+            return super().rank(node, now_s)
+        cost = 1 + self._depth_weight * (node.start + node.end)
+        return cost * self._odds.hits_per_s(node.kind, now_s - node.used_s)
+
+    def _end_rest(self, node: RadixNode, now_s: float, *, is_hit: bool) -> None:
+        weight = (node.end - node.start) / _BLOCKS_IN_A_COUNT
+        self._odds.note_rest(node.kind, now_s - node.used_s, weight, is_hit=is_hit)
+
+
+def _kind_of(node: RadixNode) -> int:
+    turns = min(node.turn + node.uses, _MAX_TURNS)
+    size = bisect(_SIZE_STEPS_BLOCKS, node.end - node.start)
+    return bisect(_FORK_STEPS, node.forks) * _KINDS_IN_FAMILY + turns * _SIZES + size
+
 
 # Reviews keep pace with turnover: one each time that this share of what can be evicted has gone.
 _REVIEW_AFTER = 0.07
@@ -24,6 +285,16 @@ _Heap = list[tuple[float, int, RadixNode]]  # Entries go stale rather than move.
 
 
 class PrefixCache:
+    """The prefix cache: a tree of radix nodes, each a run of blocks that have always been used together.
+
+    Working by radix node makes a request cost a few steps rather than one for each block. A hash names its whole
+    prefix, so one dictionary from first hashes serves for every branch of the tree.
+
+    The tree spans both memories, and no block is in both: writing through to host memory would spend most of it on
+    copies. What GPU memory evicts is offloaded to host memory, and what that evicts is dropped. Both evict from the
+    ends of branches, so along any branch the blocks in GPU memory come first. Pinning a radix node loads it back.
+    """
+
     def __init__(self, eviction: Lru, kv_publisher: KvEventPublisher) -> None:
         self.root = RadixNode(b"", b"", 0, None)
         self.nodes: dict[bytes, RadixNode] = {}  # By first hash.

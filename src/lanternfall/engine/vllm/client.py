@@ -1,7 +1,9 @@
-"""The few calls that a pod makes to a vLLM server. Every way in which one can fail is an `EngineError`.
+"""The HTTP calls that a pod makes to a stock vLLM server.
 
-Prompts go as token ids to `/v1/completions`, once some engine has made them: see `renderer`. A passthrough chat
-goes as token ids too: see `passthrough`. The cache salt keeps tenants' prefixes apart inside the engine.
+Every prompt goes as token ids, so that the engine runs exactly the prompt that was routed, chunked and handed off.
+That holds for a passthrough chat too, whose grammar and parsers are the engine's: vLLM's chat route takes a
+tokenised prompt in `kv_transfer_params`. An engine too old for that would answer the placeholder messages
+instead, so the prompt that it reports is checked.
 """
 
 import asyncio
@@ -9,6 +11,7 @@ import logging
 import os
 import re
 import time
+from array import array
 from collections.abc import AsyncGenerator, AsyncIterator, Callable
 from contextlib import aclosing, asynccontextmanager, nullcontext, suppress
 from typing import Any, NamedTuple, TypeVar
@@ -18,27 +21,84 @@ import msgspec
 from msgspec import Raw, Struct
 from msgspec.structs import replace
 
-from lanternfall.config.fleet_engine_url import device_in
-from lanternfall.engine.vllm.client_relay import (
-    CHAT_COMPLETIONS,
-    MAX_REPLY_BYTES,
-    TOO_LARGE,
-    check_prompt,
-    delta_of,
-    passthrough_body,
-    whole_choice_of,
-    whole_deltas,
+from lanternfall.config.fleet import device_in
+from lanternfall.engine.vllm.errors import (
+    STEP_TOKENS,
+    EngineAway,
+    EngineError,
+    PrefillGuard,
+    adapter_slots,
+    check_spare_slot,
+    error_from,
+    looks_like_cpu,
 )
-from lanternfall.engine.vllm.errors import EngineAway, EngineError, error_from
-from lanternfall.engine.vllm.errors_adapter_guard import adapter_slots, check_spare_slot
-from lanternfall.engine.vllm.errors_prefill_guard import STEP_TOKENS, PrefillGuard, looks_like_cpu
-from lanternfall.protocol.request_blocks import TOKEN_BYTES
-from lanternfall.protocol.request_generation import Delta, Passthrough, Sampling
-from lanternfall.protocol.request_token_rows import AT_LENGTH, GOES_ON, STOPPED
-
-T = TypeVar("T")
+from lanternfall.protocol.request import (
+    AT_LENGTH,
+    GOES_ON,
+    STOPPED,
+    TOKEN_BYTES,
+    Delta,
+    EngineFailure,
+    Passthrough,
+    Sampling,
+)
 
 log = logging.getLogger(__name__)
+
+CHAT_COMPLETIONS = "/v1/chat/completions"
+# A whole reply's deltas may have to be sent at once, and must fit the queue to a scheduler.
+MAX_REPLY_BYTES = 24 * 2**20
+
+TOO_LARGE = EngineFailure(
+    400, "reply_too_large", "The reply's JSON is over 24 MiB. Ask for fewer logprobs or tokens."
+)
+_WHOLE_KEYS = ("message", "text", "logprobs", "finish_reason", "stop_reason", "token_ids")
+_PIECE_BYTES = 2**15  # A message carries a few hundred deltas, and must fit one frame.
+_PASSTHROUGH_KEYS = ("delta", "text", "logprobs", "finish_reason", "stop_reason")
+
+
+def passthrough_body(passthrough: Passthrough, ours: dict[str, Any]) -> dict[str, Any]:
+    """`ours` is a request to the completions route. None of the client's fields can replace one of its own."""
+    body = msgspec.json.decode(passthrough.fields, type=dict[str, Any]) | ours
+    if passthrough.chat:
+        params = body.get("kv_transfer_params")
+        handoff = msgspec.json.decode(params) if params else {}
+        body["kv_transfer_params"] = handoff | {"prompt_token_ids": body.pop("prompt")}
+    return body
+
+
+def check_prompt(reported: list[int] | None, prompt: bytes) -> None:
+    if reported != memoryview(prompt).cast("I").tolist():
+        raise EngineError("its chat route ignored `kv_transfer_params.prompt_token_ids`, so it is too old")
+
+
+def whole_choice_of(answer: bytes, index: int) -> bytes:
+    """As a line of JSON."""
+    (choice,) = msgspec.json.decode(answer)["choices"]
+    return (
+        msgspec.json.encode({"index": index} | {key: choice[key] for key in _WHOLE_KEYS if key in choice})
+        + b"\n"
+    )
+
+
+def whole_deltas(lines: bytes, tokens: list[int], reasoning_tokens: int | None) -> list[Delta]:
+    """Only the last has the tokens, so that none is released until all the text has come."""
+    *pieces, last = [lines[start : start + _PIECE_BYTES] for start in range(0, len(lines), _PIECE_BYTES)]
+    return [
+        *(Delta(b"", piece) for piece in pieces),
+        Delta(array("I", tokens).tobytes(), last, reasoning_tokens),
+    ]
+
+
+def delta_of(event: bytes, index: int) -> Delta:
+    (choice,) = msgspec.json.decode(event)["choices"]
+    said = {key: choice[key] for key in _PASSTHROUGH_KEYS if choice.get(key) is not None}
+    return Delta(
+        array("I", choice.get("token_ids") or ()).tobytes(), msgspec.json.encode(said | {"index": index})
+    )
+
+
+T = TypeVar("T")
 
 KEY_VARIABLE = "VLLM_API_KEY"
 
@@ -135,6 +195,12 @@ class _Answer(Struct):
 
 
 class VllmClient:
+    """The few calls that a pod makes to a vLLM server. Every way in which one can fail is an `EngineError`.
+
+    Prompts go as token ids to `/v1/completions`, once some engine has made them: see `renderer`. A passthrough chat
+    goes as token ids too: see `passthrough_body`. The cache salt keeps tenants' prefixes apart inside the engine.
+    """
+
     def __init__(self, url: str, key: str | None = None) -> None:
         self.url = url.partition("?")[0].rstrip("/")
         self.window_tokens = 0  # Until it has said.

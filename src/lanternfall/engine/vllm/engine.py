@@ -19,40 +19,44 @@ import msgspec
 from msgspec.structs import replace
 
 from lanternfall.config.cost_model import Profile
-from lanternfall.config.fleet_engine_url import endpoints_in
+from lanternfall.config.fleet import endpoints_in
 from lanternfall.engine.interface import Capabilities, Engine, Occupancy, PrefillChunk, Progress
 from lanternfall.engine.kv_events import KvEventPublisher
 from lanternfall.engine.vllm.client import Output, VllmClient
 from lanternfall.engine.vllm.errors import EngineError
-from lanternfall.engine.vllm.health import EngineHealth
-from lanternfall.engine.vllm.health_metrics import CacheMetrics
-from lanternfall.engine.vllm.kv_cache import EventSubscriber
-from lanternfall.engine.vllm.kv_cache_block_index import BlockIndex
-from lanternfall.engine.vllm.kv_cache_memory import MemoryLedger
-from lanternfall.engine.vllm.kv_cache_mirror import CacheIndex
+from lanternfall.engine.vllm.health import CacheMetrics, EngineHealth
+from lanternfall.engine.vllm.kv_cache import BlockIndex, CacheIndex, EventSubscriber, MemoryLedger
 from lanternfall.engine.vllm.renderer import Renderer
-from lanternfall.engine.vllm.sequence import Export, VllmSequence
-from lanternfall.engine.vllm.sequence_continuation import (
+from lanternfall.engine.vllm.sequence import (
     Continuation,
+    Export,
+    StepCounter,
+    VllmSequence,
     given_in_context,
     sampling_of,
     window_failure,
 )
-from lanternfall.engine.vllm.sequence_steps import StepCounter
-from lanternfall.protocol.messages import DeclineReason, Keep, KvChunk, Offer
-from lanternfall.protocol.messages_engines import CacheHit, PassthroughDeltas, Working
+from lanternfall.protocol.messages import (
+    CacheHit,
+    DeclineReason,
+    Keep,
+    KvChunk,
+    Offer,
+    PassthroughDeltas,
+    Working,
+)
 from lanternfall.protocol.node import ClusterConfig, NodeIO
-from lanternfall.protocol.request_blocks import (
+from lanternfall.protocol.request import (
     BLOCK_BYTES,
     BLOCK_TOKENS,
+    GOES_ON,
     HASH_BYTES,
     TOKEN_BYTES,
+    Delta,
     PrefixHasher,
     blocks_for,
     reusable_blocks,
 )
-from lanternfall.protocol.request_generation import Delta
-from lanternfall.protocol.request_token_rows import GOES_ON
 
 log = logging.getLogger(__name__)
 

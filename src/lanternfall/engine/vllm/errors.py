@@ -1,13 +1,18 @@
-"""What it means when a call to vLLM fails: whose fault it is, and so whether to try again.
+"""How calls to vLLM fail, and workarounds for two faults of its CPU build.
 
-Only a complaint about the request itself is permanent, and only its text is shown to the client. A refused key
-or an unknown model is the pod's fault, and another pod may do better. The details of those are for the operator.
+What matters about a failure is whose fault it is, since that decides whether to try again. Only a complaint
+about the request itself is permanent, and only its text is shown to the client. A refused key or an unknown
+model is the pod's fault, and another pod may do better. The details of those are for the operator.
 """
+
+import asyncio
+import re
+from collections.abc import Callable
 
 import msgspec
 from msgspec import Struct
 
-from lanternfall.protocol.request_generation import EngineFailure
+from lanternfall.protocol.request import EngineFailure
 
 _REQUEST_AT_FAULT = (400, 413, 422)
 _MAX_MESSAGE_CHARACTERS = 500
@@ -47,3 +52,74 @@ def error_from(path: str, status: int | None, body: bytes) -> EngineError:
     if code not in _REQUEST_AT_FAULT:
         return EngineError(detail, status=status)
     return EngineError(detail, EngineFailure(400, "engine_rejected", message, complaint.param))
+
+
+STEP_TOKENS = 1792  # vLLM's default budget on CPU is 2,048, and each running stream takes one of those.
+# vLLM does not name its device. Its CPU build is given its memory in bytes, and picks this block size unasked.
+# Any of these alone is common enough on a GPU.
+_SIGNS_OF_CPU = ('block_size="128"', 'user_specified_block_size="False"', r'kv_cache_memory_bytes="\d')
+
+
+def looks_like_cpu(metrics: str) -> bool:
+    """For an engine whose operator has not named its device."""
+    return all(re.search(rf"^vllm:cache_config_info.*[{{,]{sign}", metrics, re.M) for sign in _SIGNS_OF_CPU)
+
+
+class PrefillGuard:
+    """Keeps vLLM's CPU build from splitting the prefill of a seeded request, which would kill it.
+
+    After each chunk of a prefill but the last, vLLM winds the request's random number generator back. PyTorch's CPU
+    generator cannot do that, and in vLLM 0.32 the exception ends the engine. Every sampled request has a seed here,
+    so one long prompt would kill each engine that it failed over to.
+
+    vLLM splits a prefill only when a step's budget of tokens runs out. So prompts take turns to enter the
+    engine, in order, and those that have entered and have no token yet must fit one step together. A prompt that
+    is too long for that enters alone. If it is sampled, it is first prefilled greedily, which leaves only its
+    last block to compute.
+    """
+
+    def __init__(self) -> None:
+        self._free_tokens = STEP_TOKENS
+        self._queue = asyncio.Lock()  # It is fair, so short prompts cannot starve a long one.
+        self._freed = asyncio.Event()
+
+    async def enter(self, prompt_tokens: int) -> Callable[[], None]:
+        """Waits for the prompt's turn. Returns what to call when its prefill is over; more calls do nothing."""
+        held_tokens = min(prompt_tokens, STEP_TOKENS)
+        async with self._queue:
+            while self._free_tokens < held_tokens:
+                self._freed.clear()
+                await self._freed.wait()
+            self._free_tokens -= held_tokens
+
+        def leave() -> None:
+            nonlocal held_tokens
+            self._free_tokens, held_tokens = self._free_tokens + held_tokens, 0
+            self._freed.set()
+
+        return leave
+
+
+_NO_SPARE_SLOT = EngineFailure(
+    502,
+    "engine_error",
+    "The engines cannot use adapters safely. On a CPU, vLLM needs `--max-loras` above its number of adapters.",
+    "model",
+)
+
+
+def adapter_slots(metrics: str) -> int:
+    """0 if it does not say, as it does not before its first step."""
+    found = re.search(r'^vllm:lora_requests_info.*[{,]max_lora="(\d+)"', metrics, re.M)
+    return int(found[1]) if found else 0
+
+
+def check_spare_slot(slots: int, adapters: int) -> None:
+    """Keeps vLLM's CPU build from applying one request's LoRA adapter to the base model's requests beside it.
+
+    In a batch with any adapter, vLLM 0.32 gives the base model's rows the slot -1, and its CPU kernels take that
+    for the last slot. Those replies then come out wrong with no error, and so does the KV cache that they leave.
+    Slots fill from the first, so the last stays empty, and does no harm, if there are more slots than adapters.
+    """
+    if slots <= adapters:
+        raise EngineError(f"it has {adapters} adapters in {slots} slots: raise `--max-loras`", _NO_SPARE_SLOT)

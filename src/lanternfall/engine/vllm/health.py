@@ -1,4 +1,4 @@
-"""Decides whether a pod's engine can serve, and says why not.
+"""Decides whether a pod's vLLM server can serve, and reads its KV cache metrics.
 
 vLLM's `/health` shows only that its HTTP server is up and its engine has not exited. So the proof that it can
 serve is a token: one that it made lately for anybody, or else one that it is asked for now. The first probe
@@ -7,14 +7,53 @@ after each start also shows whether it has a KV connector, whatever the fleet fi
 
 import asyncio
 import logging
+import re
 import time
 from collections.abc import Callable
+from contextlib import suppress
+from typing import NamedTuple
+
+from prometheus_client.parser import text_string_to_metric_families
 
 from lanternfall.engine.vllm.client import VllmClient
 from lanternfall.engine.vllm.errors import EngineAway, EngineError
-from lanternfall.engine.vllm.health_metrics import CacheMetrics, cache_metrics
 
 log = logging.getLogger(__name__)
+
+_WANTED = re.compile(r"^vllm:(?:cache_config_info|kv_cache_usage_perc)\b.*$", re.M)
+
+
+class CacheMetrics(NamedTuple):
+    """What a vLLM server's `/metrics` says of its KV cache. Whatever it leaves out is `None`."""
+
+    capacity_tokens: int | None = None
+    capacity_bytes: int | None = None  # It says so only if it was told, as the CPU build always is.
+    used: float | None = None  # The share that requests hold, which leaves out what is only cached.
+    caches_prefixes: bool = True
+
+
+def cache_metrics(page: str) -> CacheMetrics:
+    """A page has hundreds of lines, so only the two that matter are parsed."""
+    config: dict[str, str] = {}
+    used = None
+    with suppress(ValueError):
+        for family in text_string_to_metric_families("\n".join(_WANTED.findall(page))):
+            for sample in family.samples:
+                if sample.name == "vllm:cache_config_info":
+                    config = sample.labels
+                elif 0 <= sample.value <= 1:
+                    used = sample.value
+
+    def number(label: str) -> int:
+        return int(config[label]) if config.get(label, "").isdecimal() else 0
+
+    return CacheMetrics(
+        number("kv_cache_size_tokens") or number("num_gpu_blocks") * number("block_size") or None,
+        None if number("num_gpu_blocks_override") else number("kv_cache_memory_bytes") or None,
+        used,
+        config.get("enable_prefix_caching") != "False",
+    )
+
 
 CHECK_INTERVAL_S = 0.5
 SCRAPE_INTERVAL_S = 2.0  # Each costs the engine's HTTP server over 10 ms, during which it sends no token.

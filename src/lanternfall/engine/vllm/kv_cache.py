@@ -1,21 +1,28 @@
-"""Receives a vLLM server's KV events, in order and with none missing, or else says that some were lost.
+"""What a pod knows of its vLLM server's KV cache: which blocks it holds, and how much memory is spoken for.
 
-vLLM numbers its batches of events and publishes them over ZeroMQ, which drops them whenever it likes. It also keeps
-the last 10,000, and replays them on request. So a gap is filled by a replay, and so is a silence, since the last
-batch may be the one that was dropped. A pod that starts after its engine learns the whole cache in the same way.
+The engine cannot be asked either question for each request. So the pod follows its KV events into a `CacheIndex`,
+and keeps its own account of memory. The index may be wrong, which costs only a recompute. The account errs on the
+safe side, because an engine that runs out of memory preempts streams that were accepted.
 """
 
 import asyncio
 import logging
+from array import array
+from collections import Counter, OrderedDict, deque
 from collections.abc import Callable
-from typing import Any
+from dataclasses import dataclass, field
+from typing import Any, NamedTuple
 
 import msgspec
 import zmq
 import zmq.asyncio
 from msgspec import Struct
 
-from lanternfall.config.fleet_engine_url import EngineEndpoints
+from lanternfall.config.cost_model import Profile
+from lanternfall.config.fleet import EngineEndpoints
+from lanternfall.engine.kv_events import KvEventPublisher
+from lanternfall.engine.vllm.health import CacheMetrics
+from lanternfall.protocol.request import BLOCK_BYTES, BLOCK_TOKENS, HASH_BYTES, TOKEN_BYTES, PrefixHasher
 
 log = logging.getLogger(__name__)
 
@@ -65,6 +72,14 @@ def events_in(payload: bytes) -> list[Event]:
 
 
 class EventSubscriber:
+    """Receives a vLLM server's KV events, in order and with none missing, or else says that some were lost.
+
+    vLLM numbers its batches of events and publishes them over ZeroMQ, which drops them whenever it likes. It
+    also keeps the last 10,000, and replays them on request. So a gap is filled by a replay, and so is a silence,
+    since the last batch may be the one that was dropped. A pod that starts after its engine learns the whole
+    cache in the same way.
+    """
+
     def __init__(self, endpoints: EngineEndpoints, on_event: Callable[[Event], None]) -> None:
         self._endpoints, self._on_event = endpoints, on_event
         self._next_number = 0
@@ -138,3 +153,257 @@ def _connected(kind: int, address: str) -> zmq.asyncio.Socket:
 def _numbered(frames: list[bytes]) -> tuple[int, bytes]:
     """The topic comes first, and some versions leave it out of a replay."""
     return int.from_bytes(b"".join(frames[-2:-1]), "big", signed=True), frames[-1]
+
+
+_MAX_BLOCKS = 500_000  # About 350 MB.
+
+
+class CacheIndex:
+    """What a real engine has cached, in our own blocks, and who has been told of each.
+
+    A block is *tracked* if the engine's KV events have shown it, and then it stays until they show it removed. Any
+    other is a guess, here because the engine was sent it. Guesses go least recently used first, as they would in
+    vLLM, once there is more than fits its memory. With no events all are guesses, and a wrong one costs only a
+    recompute.
+
+    The tokens are kept too, because offers leave out a prefix that a pod has announced and an engine wants the
+    whole prompt.
+    """
+
+    def __init__(self, kv_publisher: KvEventPublisher, capacity_blocks: int) -> None:
+        self._kv_publisher, self.capacity_blocks = kv_publisher, capacity_blocks
+        self._blocks: dict[bytes, tuple[bytes, int]] = {}  # By hash: the tokens, and the audience told.
+        self._guesses: OrderedDict[bytes, None] = OrderedDict()  # Least recently used first.
+
+    def __len__(self) -> int:
+        return len(self._blocks)
+
+    def prefix(self, hashes: bytes) -> bytes:
+        """The tokens of as many leading blocks as are here."""
+        found = []
+        for key in _each(hashes):
+            if (block := self._blocks.get(key)) is None:
+                break
+            found.append(block[0])
+        return b"".join(found)
+
+    def add(self, hashes: bytes, tokens: bytes, subscribers: int, *, is_tracked: bool = False) -> None:
+        # Last block first, so that a prefix outlives what follows it, as in vLLM.
+        for index, key in reversed(list(enumerate(_each(hashes)))):
+            if is_tracked:
+                self._guesses.pop(key, None)
+            elif key in self._guesses or key not in self._blocks:
+                self._guesses[key] = None
+                self._guesses.move_to_end(key)
+            block, told = self._blocks.get(key) or (
+                tokens[index * BLOCK_BYTES : (index + 1) * BLOCK_BYTES],
+                0,
+            )
+            self._blocks[key] = block, told | subscribers
+            if subscribers & ~told:
+                self._kv_publisher.set_key(key, subscribers & ~told, is_here=True)
+        # A request can end just before its events come, so the latest guesses stay even if the cache is full.
+        awaited_blocks = (len(self._blocks) - len(self._guesses)) // 8
+        while len(self._guesses) > awaited_blocks and len(self._blocks) > min(
+            self.capacity_blocks, _MAX_BLOCKS
+        ):
+            self.remove(next(iter(self._guesses)))
+
+    def remove(self, hashes: bytes) -> None:
+        for key in _each(hashes):
+            self._guesses.pop(key, None)
+            if block := self._blocks.pop(key, None):
+                self._kv_publisher.set_key(key, block[1], is_here=False)
+
+    def clear(self) -> None:
+        self.remove(self.keys())
+
+    def keys(self) -> bytes:
+        return b"".join(self._blocks)
+
+
+def _each(hashes: bytes) -> list[bytes]:
+    return [hashes[start : start + HASH_BYTES] for start in range(0, len(hashes), HASH_BYTES)]
+
+
+_RECENT_PROMPTS = 64
+
+
+class BlockPosition(NamedTuple):
+    """A place in a prompt."""
+
+    previous: bytes  # Our hash of the last whole block before it, or the root.
+    tail: bytes  # The tokens since that block.
+
+
+@dataclass(slots=True)
+class EngineBlock:
+    end: BlockPosition
+    hashes: bytes  # Of our blocks that end in it.
+    copies: int = 1  # vLLM stores a block again whenever it has computed it again.
+
+
+class BlockIndex:
+    """Translates a vLLM server's KV events into changes to the pod's `CacheIndex`.
+
+    The engine has hashes and a block size of its own. An event gives each stored block's tokens and its parent,
+    and the first block of a prompt carries the cache salt, which is our root. That is enough to follow each
+    chain in our own hashes. A block of ours is in the cache for as long as the engine's block that holds its
+    last token is.
+
+    A parent may be unknown, because it was stored before the events that we have. A popular system prompt is never
+    stored again, so its descendants would stay unknown for ever. They are looked for in the latest prompts instead.
+    """
+
+    def __init__(self, cache_index: CacheIndex, hasher: PrefixHasher, subscribers: int) -> None:
+        self._cache_index, self._hasher, self._subscribers = cache_index, hasher, subscribers
+        self._blocks: dict[BlockHash, EngineBlock] = {}
+        self._recent: deque[tuple[bytes, bytes]] = deque(maxlen=_RECENT_PROMPTS)
+
+    def note_prompt(self, root: bytes, tokens: bytes) -> None:
+        self._recent.appendleft((root, tokens))
+
+    def apply(self, event: Event) -> None:
+        if not isinstance(event, BlockStored | BlockRemoved):
+            self._blocks.clear()
+            self._cache_index.clear()
+        elif event.medium not in (None, "GPU") or event.group_idx:
+            return  # An offloaded copy, or a second group of layers. The CPU build says "GPU" too.
+        elif isinstance(event, BlockStored):
+            self._store(event)
+        else:
+            for block_hash in event.block_hashes:
+                self._remove(block_hash)
+
+    def _store(self, event: BlockStored) -> None:
+        tokens, size_bytes = array("I", event.token_ids).tobytes(), event.block_size * TOKEN_BYTES
+        is_whole = size_bytes > 0 and len(tokens) == size_bytes * len(event.block_hashes)
+        if not is_whole or event.lora_id or event.lora_name or not (at := self._start_of(event, tokens)):
+            return
+        all_hashes, all_tokens = [], at.tail + tokens
+        for index, block_hash in enumerate(event.block_hashes):
+            run = at.tail + tokens[index * size_bytes : (index + 1) * size_bytes]
+            hashes = self._hasher.chain(at.previous, run)
+            at = BlockPosition(
+                hashes[-HASH_BYTES:] or at.previous, run[len(hashes) // HASH_BYTES * BLOCK_BYTES :]
+            )
+            if block := self._blocks.get(block_hash):
+                block.copies += 1
+            else:
+                self._blocks[block_hash] = EngineBlock(at, hashes)
+            all_hashes.append(hashes)
+        self._cache_index.add(b"".join(all_hashes), all_tokens, self._subscribers, is_tracked=True)
+
+    def _start_of(self, event: BlockStored, tokens: bytes) -> BlockPosition | None:
+        if event.parent_block_hash is None:
+            root = _root_in(event)
+        elif parent := self._blocks.get(event.parent_block_hash):
+            return parent.end
+        else:
+            root = None
+        return BlockPosition(root, b"") if root else self._find(tokens, event)
+
+    def _find(self, tokens: bytes, event: BlockStored) -> BlockPosition | None:
+        for root, prompt in self._recent:
+            start = prompt.find(tokens)
+            is_first = event.parent_block_hash is None
+            if start >= 0 and start % (event.block_size * TOKEN_BYTES) == 0 and is_first == (start == 0):
+                previous = self._hasher.chain(root, prompt[:start])[-HASH_BYTES:] or root
+                return BlockPosition(previous, prompt[start - start % BLOCK_BYTES : start])
+        return None
+
+    def _remove(self, block_hash: BlockHash) -> None:
+        if block := self._blocks.get(block_hash):
+            block.copies -= 1
+            if not block.copies:
+                del self._blocks[block_hash]
+                self._cache_index.remove(block.hashes)
+
+
+def _root_in(event: BlockStored) -> bytes | None:
+    """`None` for another client's request, and for a version of vLLM that does not give the salt."""
+    match event.extra_keys:
+        case [[str(salt)], *_] if len(salt) == 2 * HASH_BYTES:
+            try:
+                return bytes.fromhex(salt)
+            except ValueError:
+                return None
+    return None
+
+
+@dataclass(slots=True, eq=False)
+class Reservation:
+    shared: list[int] = field(default_factory=list)  # Hashes of leading blocks, which the engine holds once.
+    private_blocks: int = 0
+
+    @property
+    def blocks(self) -> int:
+        return len(self.shared) + self.private_blocks
+
+
+class MemoryLedger:
+    """Keeps the contexts that run in a real engine within the memory that the fleet file declares.
+
+    vLLM admits whatever fits now, and preempts when replies outgrow that. It may also have been given more
+    memory than was declared. So the pod keeps the books: each context has a `Reservation`, which must grow ahead
+    of its reply. If the engine reports less memory than was declared, the smaller figure counts. So does memory
+    that it reports in use and that no reservation explains, such as another client's requests or an export that
+    nobody fetched.
+    """
+
+    def __init__(self, profile: Profile) -> None:
+        self._declared_blocks = max(profile.memory_bytes // profile.kv_bytes_per_token // BLOCK_TOKENS, 1)
+        self.capacity_blocks = self.engine_blocks = self._declared_blocks
+        self.engine_keeps_limit = False  # It is known to have no more memory than was declared.
+        self._holders = Counter[int]()
+        self._private_blocks = self._unexplained_blocks = self._last_excess_blocks = self._peak_blocks = 0
+
+    @property
+    def reserved_blocks(self) -> int:
+        return len(self._holders) + self._private_blocks
+
+    @property
+    def held_fraction(self) -> float:
+        return (self.reserved_blocks + self._unexplained_blocks) / self.capacity_blocks
+
+    def reserve(self, shared_hashes: bytes, end_block: int, max_fraction: float) -> Reservation | None:
+        shared = memoryview(shared_hashes).cast("Q").tolist()[:end_block]
+        private_blocks = end_block - len(shared)
+        if not self._fits(sum([key not in self._holders for key in shared]) + private_blocks, max_fraction):
+            return None
+        self._holders.update(shared)
+        self._private_blocks += private_blocks
+        return Reservation(shared, private_blocks)
+
+    def grow(self, reservation: Reservation, end_block: int) -> bool:
+        if (more_blocks := end_block - reservation.blocks) <= 0:
+            return True
+        if not self._fits(more_blocks, 1.0):
+            return False
+        reservation.private_blocks += more_blocks
+        self._private_blocks += more_blocks
+        return True
+
+    def release(self, reservation: Reservation) -> None:
+        self._peak_blocks = max(self._peak_blocks, self.reserved_blocks)
+        for key in reservation.shared:
+            self._holders[key] -= 1
+            if not self._holders[key]:
+                del self._holders[key]
+        self._private_blocks -= reservation.private_blocks
+        reservation.shared, reservation.private_blocks = [], 0
+
+    def note_metrics(self, metrics: CacheMetrics) -> None:
+        """Its gauge is a little stale. So an excess counts only if it is over the recent peak, twice running."""
+        if metrics.capacity_tokens:
+            self.engine_blocks = max(metrics.capacity_tokens // BLOCK_TOKENS, 1)
+            self.capacity_blocks = min(self._declared_blocks, self.engine_blocks)
+            self.engine_keeps_limit = self.engine_blocks <= self._declared_blocks
+        used_blocks = round((metrics.used or 0.0) * self.engine_blocks) if metrics.capacity_tokens else 0
+        excess_blocks = max(used_blocks - max(self._peak_blocks, self.reserved_blocks), 0)
+        self._unexplained_blocks = min(excess_blocks, self._last_excess_blocks)
+        self._last_excess_blocks, self._peak_blocks = excess_blocks, 0
+
+    def _fits(self, more_blocks: int, max_fraction: float) -> bool:
+        held_blocks = self.reserved_blocks + self._unexplained_blocks
+        return held_blocks + more_blocks <= max_fraction * self.capacity_blocks

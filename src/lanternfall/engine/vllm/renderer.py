@@ -16,12 +16,11 @@ import msgspec
 from msgspec import Struct
 
 from lanternfall.config.cost_model import MAX_TOKENIZED_TOKENS
-from lanternfall.engine.vllm.client import VllmClient
-from lanternfall.engine.vllm.client_relay import CHAT_COMPLETIONS
+from lanternfall.engine.vllm.client import CHAT_COMPLETIONS, VllmClient
 from lanternfall.engine.vllm.errors import EngineError
-from lanternfall.protocol.messages_engines import Render, Rendered
+from lanternfall.protocol.messages import Render, Rendered
 from lanternfall.protocol.node import NodeIO
-from lanternfall.protocol.request_generation import EngineFailure, RenderedPrompt
+from lanternfall.protocol.request import EngineFailure, RenderedPrompt
 
 log = logging.getLogger(__name__)
 

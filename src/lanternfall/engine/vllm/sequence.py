@@ -1,18 +1,33 @@
-"""One sequence's state in a real engine, and the note that goes with its KV cache to another."""
+"""One request's state in a real engine: its KV cache's hand-off, its tokens, and how it continues after a failover.
+
+A stock engine knows only separate HTTP requests. What joins a prefill, a hand-off and a decode into one sequence
+is kept here, by the pod.
+"""
 
 import asyncio
+from array import array
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from lanternfall.engine.interface import Sequence
-from lanternfall.engine.vllm.kv_cache_memory import Reservation
-from lanternfall.protocol.messages import DeclineReason, Offer
-from lanternfall.protocol.messages_engines import PassthroughDeltas, passthrough_messages
-from lanternfall.protocol.request_blocks import BLOCK_BYTES, TOKEN_BYTES
-from lanternfall.protocol.request_generation import Delta, EngineFailure
-from lanternfall.protocol.request_token_rows import GOES_ON, ROW_TOKENS, pack_row
+from lanternfall.engine.vllm.client import Generation, Output
+from lanternfall.engine.vllm.errors import EngineError
+from lanternfall.engine.vllm.kv_cache import Reservation
+from lanternfall.protocol.messages import DeclineReason, Offer, PassthroughDeltas, Reply, passthrough_messages
+from lanternfall.protocol.request import (
+    BLOCK_BYTES,
+    DIVERGED,
+    GOES_ON,
+    ROW_TOKENS,
+    TOKEN_BYTES,
+    Delta,
+    EngineFailure,
+    Sampling,
+    pack_row,
+)
 
 _RUN_BYTES = ROW_TOKENS * TOKEN_BYTES
 
@@ -28,6 +43,8 @@ class Export(Struct, frozen=True, array_like=True):
 
 @dataclass(slots=True, eq=False, kw_only=True)
 class VllmSequence(Sequence):
+    """One sequence's state in a real engine, and the note that goes with its KV cache to another."""
+
     offer: Offer
     prefix: bytes  # The tokens before the offer's, as far as they are known.
     subscribers: int
@@ -83,7 +100,7 @@ class VllmSequence(Sequence):
         return None if self.computed_tokens is None else max(of_tokens - self.computed_tokens, 0)
 
     def take_rows(self, end: int) -> bytes:
-        """Its unsent tokens as `token_rows`. An ending that comes after its last token gets a row of its own."""
+        """Its unsent tokens as token rows. An ending that comes after its last token gets a row of its own."""
         tokens, position = self.unsent, len(self.sent) // TOKEN_BYTES
         self.sent, self.unsent = self.sent + tokens, b""
         return b"".join(
@@ -124,3 +141,95 @@ class VllmSequence(Sequence):
         if self.task:
             self.task.cancel()
         self.task = self.on_accepted = None
+
+
+# A scheduler that sends no sampling settings is from the time when every reply was greedy.
+_GREEDY = Sampling(seed=0, temperature=0.0)
+_TOO_LONG = EngineFailure(
+    400, "context_length_exceeded", "The prompt and all the choices together are too long.", "n"
+)
+
+
+def sampling_of(reply: Reply) -> Sampling:
+    return reply.sampling or _GREEDY
+
+
+def given_in_context(reply: Reply) -> bytes:
+    """The part of the reply with which the offer's context ends."""
+    return reply.so_far if sampling_of(reply).can_continue else b""
+
+
+def window_failure(context_tokens: int, window_tokens: int) -> EngineFailure | None:
+    """Schedulers check this too, but one that has only just started may not have heard of the window yet."""
+    if context_tokens < window_tokens:
+        return None
+    rule = f"Prompt and reply together may have {window_tokens} tokens, and the prompt has {context_tokens}."
+    return EngineFailure(400, "context_length_exceeded", rule, "prompt")
+
+
+class Continuation:
+    """How an engine carries on with a reply of which a client already has some.
+
+    A greedy reply is continued: what was delivered becomes the end of the prompt. A sampled one cannot be, because
+    an engine seeds its random numbers once for each request. It is made again from its start with the same seed,
+    and each token is checked against what was delivered. Nothing new is released until all of those have
+    matched, so the client gets the reply that one undisturbed engine would have made, or an error.
+    """
+
+    def __init__(self, reply: Reply, context: bytes, salt: bytes, window_tokens: int) -> None:
+        given, sampling = given_in_context(reply), sampling_of(reply)
+        self._unverified, given_tokens = reply.so_far[len(given) :], len(given) // TOKEN_BYTES
+        max_tokens = min(reply.max_tokens - given_tokens, window_tokens - len(context) // TOKEN_BYTES)
+        self._left_tokens, self._overrun = (
+            max_tokens,
+            EngineError("it made more tokens than it was asked for"),
+        )
+        if (passthrough := sampling.passthrough) and passthrough.choices > 1:
+            self._left_tokens, self._overrun = (
+                reply.max_tokens,
+                EngineError("its choices are too long", _TOO_LONG),
+            )
+            max_tokens = min(max_tokens, passthrough.max_tokens)
+        sampling = replace(sampling, min_tokens=min(max(sampling.min_tokens - given_tokens, 0), max_tokens))
+        self.generation = Generation(context, salt, max_tokens, reply.ignore_eos, sampling)
+
+    def new_tokens(self, output: Output) -> bytes:
+        """Those that the client does not have yet, packed."""
+        self._left_tokens -= len(output.tokens)
+        if self._left_tokens < 0:
+            raise self._overrun
+        tokens = array("I", output.tokens).tobytes()
+        repeated, tokens = tokens[: len(self._unverified)], tokens[len(self._unverified) :]
+        has_matched, self._unverified = (
+            self._unverified.startswith(repeated),
+            self._unverified[len(repeated) :],
+        )
+        if not has_matched or (self._unverified and output.end != GOES_ON):
+            raise EngineError("a reply that was made again differs from what was delivered", DIVERGED)
+        return tokens
+
+
+class StepCounter:
+    """Counts a real engine's decode steps, which it does not show, from the tokens that its streams get.
+
+    The agent judges an engine's speed by this count. A stream also stands still while its KV cache is fetched, and
+    from its last token until the agent polls. Neither says that the engine is slow, so whenever no stream is
+    between its first token and its last, the count rises as the cost model says.
+    """
+
+    def __init__(self, now_s: float, step_s: float) -> None:
+        self.step_s = step_s  # Modelled, for the batch as it is now.
+        self._steps, self._streams, self._at_s = 0.0, 0, now_s
+
+    def steps(self, now_s: float) -> float:
+        if not self._streams:
+            self._steps += (now_s - self._at_s) / self.step_s
+        self._at_s = now_s
+        return self._steps
+
+    def add_streams(self, streams: int, now_s: float) -> None:
+        self.steps(now_s)
+        self._streams += streams
+
+    def note_tokens(self, tokens: int) -> None:
+        self._steps += tokens / self._streams

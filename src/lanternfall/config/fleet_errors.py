@@ -1,5 +1,0 @@
-"""The one error that is the user's to fix."""
-
-
-class InputError(Exception):
-    """A file or an option is wrong. The message names the field or line, and is shown with no traceback."""
