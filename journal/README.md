@@ -3,6 +3,7 @@
 One file for each key decision: the problem, what was tried, the figures, the wrong guesses and the choice. Each
 describes the code as it was when it was written. [The docs](../docs/README.md) describe it as it is, and
 [the glossary](../docs/glossary.md) has its words. Figures are marked *live* (real processes) or *simulated* (virtual time).
+Older entries use words and file names that have since changed: [reshaping](reshaping.md#the-old-words) has the table.
 
 ## Placing requests
 
@@ -102,3 +103,7 @@ describes the code as it was when it was written. [The docs](../docs/README.md) 
 - [changed-tests-checked](changed-tests-checked.md): whether each changed test is as strict as before, a write that the store lost, and a small tenant that was refused more.
 - [unstreamed-replies](unstreamed-replies.md): vLLM's two kinds of parser disagree, and a last token that left without its ending.
 - [an-attempt-that-is-only-slow](an-attempt-that-is-only-slow.md): failover on engines that do not repeat themselves.
+
+## The code
+
+- [reshaping](reshaping.md): two distributions, whole ideas in whole files, and the field's words, by one script that changed no result.
