@@ -92,6 +92,9 @@ def test_ids_that_were_not_asked_for_are_named():
     record = honest()
     record.exchanges[0].asks_for_ids = False
     assert broken(record) == {streams.has_no_ids_unasked.__doc__}
+    for made in record.exchanges[0].attempts:
+        made.chunks = [replace(chunk, id=None) for chunk in made.chunks if chunk.tokens]
+    assert not broken(record)
 
 
 def test_time_spent_connecting_is_shown_and_is_excused_only_if_something_was_stalled():

@@ -135,7 +135,8 @@ def resumes_anywhere(record: Record, exchange: Exchange) -> Iterator[str]:
             yield f"it was resumed as {made.request_id}"
         if exchange.body.get("stream") and any((c.tokens or c.text) and not c.id for c in made.chunks):
             yield "an event carries part of the reply, but no id"
-    for opening in exchange.attempts[0].chunks[:1] if exchange.body.get("stream") else ():
+    has_ids = exchange.asks_for_ids and exchange.body.get("stream")
+    for opening in exchange.attempts[0].chunks[:1] if has_ids else ():
         if opening.tokens or not opening.id:
             yield "no empty chunk with an id follows the 200"
 
