@@ -1,9 +1,38 @@
 # The journal
 
-One file for each key decision: the problem, what was tried, the figures, the wrong guesses and the choice. Each
-describes the code as it was when it was written. [The docs](../docs/README.md) describe it as it is, and
-[the glossary](../docs/glossary.md) has its words. Figures are marked *live* (real processes) or *simulated* (virtual time).
-Older entries use words and file names that have since changed: [reshaping](reshaping.md#the-old-words) has the table.
+One file for each key decision: the problem, what was tried, the figures, the wrong guesses and the choice. Figures are
+marked *live* (real processes) or *simulated* (virtual time).
+
+Each entry describes the code as it was when it was written, and [the docs](../docs/README.md) describe it as it is. Entries from
+before [the code was reshaped](reshaping.md) name files that have since moved, and use these older words:
+
+| In the journal | Now |
+|---|---|
+| cache; first token limit; objective | KV cache; TTFT SLO; SLO |
+| door; pod door; desk; intake | API server; vLLM frontend; scheduler interface; preprocessor |
+| stranger; errand; pen; relayed | unauthenticated caller; task; SSE encoder; passthrough |
+| notary; ticket; bookmark | id signer; request id; resume token |
+| witness; glance; tally | tracer; stats snapshot; counters |
+| ledger; spool; coverage; verdict | request log; write-ahead log; watermark; final record |
+| placer; trial; need; shortage | dispatcher; pending offer; routing request; decline reason |
+| leg | a hop of a plan's route, or one connection of a resumed request |
+| directory; holdings; view; gossip | prefix index; overlap scores; cluster state; state sync |
+| outlet; inflow | token sequencer; frame batcher |
+| thrifty; held back; dominance | best effort; throttled; fair-share limiter |
+| road; jammed; toll; rent | backpressure to a region; congested; cross-region penalty; duplication cost |
+| home; far, abroad | local region; remote region |
+| split; duty; parted | decode pool; current role; disaggregated |
+| move; evacuate; backup; keeper | migrate; drain; replica holder; KV owner |
+| slice (of a prefill); pace; lingering; seal | prefill chunk; slowdown; replay buffer; checksum |
+| hold; extent; retention; spare; piece | allocation; radix node; eviction policy; duplicate; KV chunk |
+| announcer; foretell; followers | KV event publisher; pending blocks; in-flight prefix sharing |
+| slice (of a link); receipt; allowance | send credit; ack; sender quota |
+| guest; seat | dynamic node; quota lease |
+| port; charter; station | node I/O; cluster config; node runtime |
+| roll; warden; roster | member list; failure detector; cluster manifest |
+| outlook; survey; doubt; book | demand forecast; observation; rejected input; desired state |
+| world; wire; strand | emulation; link emulator; relay shard |
+| twin; storm; breakages; omissions | Python fallback; fault schedule; mutants; ablations |
 
 ## Placing requests
 

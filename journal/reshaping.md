@@ -65,27 +65,4 @@ Every command has the same options. `make bench` was not timed as part of this c
 
 ## The old words
 
-The rest of the journal keeps the words and file names of its time.
-
-| Then | Now |
-|---|---|
-| door, front door; admin door; pod door | API server; admin server; vLLM frontend |
-| desk; intake; order; shape; errand; stranger | scheduler interface; preprocessor; parsed request; response formatter; task; unauthenticated caller |
-| pen; characters; shelved; relayed | SSE encoder; incremental detokenizer; packed prompt; passthrough |
-| notary; ticket; bookmark | id signer; request id; resume token |
-| witness; visit; glance; tally | tracer; trace; stats snapshot; counters |
-| ledger; spool; coverage; leg; verdict (api) | request log; write-ahead log; watermark; connection; final record |
-| placer; trial; need; leg; shortage; patience | dispatcher; pending offer; routing request; hop; decline reason; timeout |
-| directory; holdings; view; gossip; outlet; inflow; sift | prefix index; overlap scores; cluster state; state sync; token sequencer; frame batcher; accept in order |
-| thrifty; held back; gave up on good; dominance; standing | best effort; throttled; missed its SLO; fair-share limiter; quota status |
-| road; jammed; toll; rent; crossing; far, abroad; home | region backpressure; congested; cross-region penalty; duplication cost; transfer cost; remote; local |
-| split; duty; move; evacuate; backup | decode pool; current role; migrate; drain; replica holder |
-| slice (prefill); pace; lingering; scrutiny; seal | prefill chunk; slowdown; replay buffer; validation; checksum |
-| hold; extent; tip; retention; keeper; spare; mirror; opaque | allocation; radix node; last node; eviction policy; KV owner; duplicate; cache index; external |
-| announcer; audience; foretell; followers; piece; inbound; outbound | KV event publisher; subscribers; pending blocks; in-flight prefix sharing; KV chunk; KV receiver; KV sender |
-| slice (link); receipt; allowance; seat; guest | send credit; ack; sender quota; quota lease; dynamic node |
-| port; charter; station; roll; warden; roster; invitation | node I/O; cluster config; node runtime; member list; failure detector; cluster manifest; bootstrap config |
-| outlook; survey, view; doubt; steps; book | demand forecast; observation; rejected input; reconciler; desired state |
-| picture; watch | snapshot; poller |
-| world; wire; strand; twin; storm; breakages; omissions | emulation; link emulator; relay shard; Python fallback; fault schedule; mutants; ablations |
-| `MOST_`, `LEAST_`, `FEWEST_` | `MAX_`, `MIN_` |
+The rest of the journal keeps the words and file names of its time. [Its first page](README.md) has a table of them.
