@@ -83,7 +83,7 @@ def drain(
     tls: TlsDirectory = None,
     as_json: Json = False,
 ) -> None:
-    """Take a node out without losing a stream, and wait. Under `serve`, any node but a pod then restarts."""
+    """Take a node out without losing a stream, and wait. Under `up`, any node but a pod then restarts."""
     from lanternfall.dashboard.poller import check_drain, drain_node
 
     async def run(poller: "Poller") -> dict[str, object]:
