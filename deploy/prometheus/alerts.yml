@@ -28,7 +28,7 @@ groups:
         for: 5m
         labels: { severity: page }
         annotations:
-          summary: "Over 1% of first tokens in {{ $labels.region }} miss their limit."
+          summary: "Over 1% of first tokens in {{ $labels.region }} miss the TTFT SLO."
 
       - alert: LanternfallStreamsFailing
         expr: |
@@ -39,14 +39,14 @@ groups:
         annotations:
           summary: "Accepted streams in {{ $labels.region }} are running out of time."
 
-      - alert: LanternfallLedgerLosingRecords
-        expr: increase(lanternfall_ledger_dropped_records_total[10m]) > 0
+      - alert: LanternfallRequestLogLosingRecords
+        expr: increase(lanternfall_request_log_dropped_records_total[10m]) > 0
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} can write outcomes to neither its disk nor the store."
 
       - alert: LanternfallStoreAway
-        expr: avg by (region) (lanternfall_store_in_touch) < 0.5
+        expr: avg by (region) (lanternfall_store_connected) < 0.5
         for: 5m
         labels: { severity: page }
         annotations:
@@ -119,12 +119,12 @@ groups:
         annotations:
           summary: "{{ $labels.pool }} is busy, and may rent no more pods."
 
-      - alert: LanternfallControllerInDoubt
-        expr: lanternfall_controller_doubts > 0
+      - alert: LanternfallControllerRejectsInputs
+        expr: lanternfall_controller_rejected_inputs > 0
         for: 10m
         labels: { severity: ticket }
         annotations:
-          summary: "The controller does not believe some of its inputs."
+          summary: "The controller rejects some of its inputs."
 
       - alert: LanternfallLinkHasNoOwner
         expr: sum by (region) (lanternfall_link_owner) == 0
@@ -140,8 +140,8 @@ groups:
         annotations:
           summary: "Nothing gets from {{ $labels.region }} to {{ $labels.to }}."
 
-      - alert: LanternfallLedgerBehind
-        expr: lanternfall_ledger_spooled_bytes > 1e7
+      - alert: LanternfallRequestLogBehind
+        expr: lanternfall_request_log_wal_bytes > 1e7
         for: 10m
         labels: { severity: ticket }
         annotations:
@@ -155,21 +155,21 @@ groups:
           summary: "The disk of {{ $labels.instance }} is nearly full."
 
       - alert: LanternfallSchedulerDiskFull
-        expr: max_over_time(lanternfall_ledger_unspooled_records[2m]) > 0
+        expr: max_over_time(lanternfall_request_log_unlogged_records[2m]) > 0
         for: 3m
         labels: { severity: ticket }
         annotations:
           summary: "The disk of {{ $labels.instance }} refuses its outcomes."
 
       - alert: LanternfallMessagesDropped
-        expr: rate(lanternfall_node_troubles_total{kind=~"over_link_share|full_queue|protocol_error"}[5m]) > 0.1
+        expr: rate(lanternfall_node_errors_total{kind=~"over_link_share|full_queue|protocol_error"}[5m]) > 0.1
         for: 10m
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} keeps dropping messages: {{ $labels.kind }}."
 
       - alert: LanternfallCoreException
-        expr: increase(lanternfall_node_troubles_total{kind="core_error"}[10m]) > 0
+        expr: increase(lanternfall_node_errors_total{kind="core_error"}[10m]) > 0
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} has hit a bug."

@@ -84,7 +84,7 @@ tests:
         alertname: LanternfallFirstTokensLate
         exp_alerts:
           - exp_labels: { region: us-east, severity: page }
-            exp_annotations: { summary: "Over 1% of first tokens in us-east miss their limit." }
+            exp_annotations: { summary: "Over 1% of first tokens in us-east miss the TTFT SLO." }
 
   - name: StreamsFailing stays quiet
     interval: 1m
@@ -115,23 +115,23 @@ tests:
           - exp_labels: { region: us-east, severity: page }
             exp_annotations: { summary: "Accepted streams in us-east are running out of time." }
 
-  - name: LedgerLosingRecords stays quiet
+  - name: RequestLogLosingRecords stays quiet
     interval: 1m
     input_series:
-      - series: 'lanternfall_ledger_dropped_records_total{job="lanternfall",region="us-east",instance="a"}'
+      - series: 'lanternfall_request_log_dropped_records_total{job="lanternfall",region="us-east",instance="a"}'
         values: 3x40
     alert_rule_test:
       - eval_time: 20m
-        alertname: LanternfallLedgerLosingRecords
+        alertname: LanternfallRequestLogLosingRecords
 
-  - name: LedgerLosingRecords fires
+  - name: RequestLogLosingRecords fires
     interval: 1m
     input_series:
-      - series: 'lanternfall_ledger_dropped_records_total{job="lanternfall",region="us-east",instance="a"}'
+      - series: 'lanternfall_request_log_dropped_records_total{job="lanternfall",region="us-east",instance="a"}'
         values: 0x15 1x25
     alert_rule_test:
       - eval_time: 20m
-        alertname: LanternfallLedgerLosingRecords
+        alertname: LanternfallRequestLogLosingRecords
         exp_alerts:
           - exp_labels: { region: us-east, instance: a, job: lanternfall, severity: page }
             exp_annotations: { summary: "a can write outcomes to neither its disk nor the store." }
@@ -139,7 +139,7 @@ tests:
   - name: StoreAway stays quiet
     interval: 1m
     input_series:
-      - series: 'lanternfall_store_in_touch{job="lanternfall",region="us-east",instance="a"}'
+      - series: 'lanternfall_store_connected{job="lanternfall",region="us-east",instance="a"}'
         values: 1x17 0x20
     alert_rule_test:
       - eval_time: 20m
@@ -148,7 +148,7 @@ tests:
   - name: StoreAway fires
     interval: 1m
     input_series:
-      - series: 'lanternfall_store_in_touch{job="lanternfall",region="us-east",instance="a"}'
+      - series: 'lanternfall_store_connected{job="lanternfall",region="us-east",instance="a"}'
         values: 0x40
     alert_rule_test:
       - eval_time: 20m
@@ -202,7 +202,7 @@ tests:
   - name: SchedulerDiskFull stays quiet
     interval: 1m
     input_series:
-      - series: 'lanternfall_ledger_unspooled_records{job="lanternfall",region="us-east",instance="a"}'
+      - series: 'lanternfall_request_log_unlogged_records{job="lanternfall",region="us-east",instance="a"}'
         values: 0x18 5 0x20
     alert_rule_test:
       - eval_time: 20m
@@ -211,7 +211,7 @@ tests:
   - name: SchedulerDiskFull fires
     interval: 1m
     input_series:
-      - series: 'lanternfall_ledger_unspooled_records{job="lanternfall",region="us-east",instance="a"}'
+      - series: 'lanternfall_request_log_unlogged_records{job="lanternfall",region="us-east",instance="a"}'
         values: 0x10 5 0 5 0 5 0 5 0 5 0
     alert_rule_test:
       - eval_time: 20m
@@ -404,26 +404,26 @@ tests:
           - exp_labels: { region: us-east, instance: a, job: lanternfall, pool: eu-west, severity: ticket }
             exp_annotations: { summary: "eu-west is busy, and may rent no more pods." }
 
-  - name: ControllerInDoubt stays quiet
+  - name: ControllerRejectsInputs stays quiet
     interval: 1m
     input_series:
-      - series: 'lanternfall_controller_doubts{job="lanternfall",region="us-east",instance="a"}'
+      - series: 'lanternfall_controller_rejected_inputs{job="lanternfall",region="us-east",instance="a"}'
         values: 0x15 1x20
     alert_rule_test:
       - eval_time: 20m
-        alertname: LanternfallControllerInDoubt
+        alertname: LanternfallControllerRejectsInputs
 
-  - name: ControllerInDoubt fires
+  - name: ControllerRejectsInputs fires
     interval: 1m
     input_series:
-      - series: 'lanternfall_controller_doubts{job="lanternfall",region="us-east",instance="a"}'
+      - series: 'lanternfall_controller_rejected_inputs{job="lanternfall",region="us-east",instance="a"}'
         values: 1x40
     alert_rule_test:
       - eval_time: 20m
-        alertname: LanternfallControllerInDoubt
+        alertname: LanternfallControllerRejectsInputs
         exp_alerts:
           - exp_labels: { region: us-east, instance: a, job: lanternfall, severity: ticket }
-            exp_annotations: { summary: "The controller does not believe some of its inputs." }
+            exp_annotations: { summary: "The controller rejects some of its inputs." }
 
   - name: LinkHasNoOwner stays quiet
     interval: 1m
@@ -467,23 +467,23 @@ tests:
           - exp_labels: { region: us-east, instance: a, job: lanternfall, to: eu-west, severity: ticket }
             exp_annotations: { summary: "Nothing gets from us-east to eu-west." }
 
-  - name: LedgerBehind stays quiet
+  - name: RequestLogBehind stays quiet
     interval: 1m
     input_series:
-      - series: 'lanternfall_ledger_spooled_bytes{job="lanternfall",region="us-east",instance="a"}'
+      - series: 'lanternfall_request_log_wal_bytes{job="lanternfall",region="us-east",instance="a"}'
         values: 5000x40
     alert_rule_test:
       - eval_time: 20m
-        alertname: LanternfallLedgerBehind
+        alertname: LanternfallRequestLogBehind
 
-  - name: LedgerBehind fires
+  - name: RequestLogBehind fires
     interval: 1m
     input_series:
-      - series: 'lanternfall_ledger_spooled_bytes{job="lanternfall",region="us-east",instance="a"}'
+      - series: 'lanternfall_request_log_wal_bytes{job="lanternfall",region="us-east",instance="a"}'
         values: 0+5000000x40
     alert_rule_test:
       - eval_time: 20m
-        alertname: LanternfallLedgerBehind
+        alertname: LanternfallRequestLogBehind
         exp_alerts:
           - exp_labels: { region: us-east, instance: a, job: lanternfall, severity: ticket }
             exp_annotations: { summary: "a has outcomes that the store has not taken." }
@@ -491,9 +491,9 @@ tests:
   - name: MessagesDropped stays quiet
     interval: 1m
     input_series:
-      - series: 'lanternfall_node_troubles_total{job="lanternfall",region="us-east",instance="a",kind="full_queue"}'
+      - series: 'lanternfall_node_errors_total{job="lanternfall",region="us-east",instance="a",kind="full_queue"}'
         values: 0+1x40
-      - series: 'lanternfall_node_troubles_total{job="lanternfall",region="us-east",instance="a",kind="unknown_peer"}'
+      - series: 'lanternfall_node_errors_total{job="lanternfall",region="us-east",instance="a",kind="unknown_peer"}'
         values: 0+60x40
     alert_rule_test:
       - eval_time: 20m
@@ -502,9 +502,9 @@ tests:
   - name: MessagesDropped fires
     interval: 1m
     input_series:
-      - series: 'lanternfall_node_troubles_total{job="lanternfall",region="us-east",instance="a",kind="full_queue"}'
+      - series: 'lanternfall_node_errors_total{job="lanternfall",region="us-east",instance="a",kind="full_queue"}'
         values: 0+60x40
-      - series: 'lanternfall_node_troubles_total{job="lanternfall",region="us-east",instance="a",kind="unknown_peer"}'
+      - series: 'lanternfall_node_errors_total{job="lanternfall",region="us-east",instance="a",kind="unknown_peer"}'
         values: 0x40
     alert_rule_test:
       - eval_time: 20m
@@ -516,7 +516,7 @@ tests:
   - name: CoreException stays quiet
     interval: 1m
     input_series:
-      - series: 'lanternfall_node_troubles_total{job="lanternfall",region="us-east",instance="a",kind="core_error"}'
+      - series: 'lanternfall_node_errors_total{job="lanternfall",region="us-east",instance="a",kind="core_error"}'
         values: 0x40
     alert_rule_test:
       - eval_time: 20m
@@ -525,7 +525,7 @@ tests:
   - name: CoreException fires
     interval: 1m
     input_series:
-      - series: 'lanternfall_node_troubles_total{job="lanternfall",region="us-east",instance="a",kind="core_error"}'
+      - series: 'lanternfall_node_errors_total{job="lanternfall",region="us-east",instance="a",kind="core_error"}'
         values: 0x15 1x25
     alert_rule_test:
       - eval_time: 20m

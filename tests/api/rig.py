@@ -226,7 +226,7 @@ class Rig:
         del self._cores[site.core.me.name], self._sites[site.core.me.name]
         site.api_server._server.close()
         site.api_server.streams.request_log.wal.close()
-        for duty in site.api_server._duties:
+        for duty in site.api_server._background_tasks:
             duty.cancel()
         for connection in list(site.api_server.listener.connections):
             connection.transport.abort()

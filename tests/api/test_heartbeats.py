@@ -78,7 +78,7 @@ async def test_only_a_client_that_asks_gets_heartbeats_before_the_status_line(si
     second.write(raw_request(b"Connection: keep-alive, heartbeat\r\n"))
     for _ in range(2):
         assert await asking.readuntil(b"\r\n\r\n") == b"HTTP/1.1 102 Processing\r\n\r\n"
-    site.api_server.streams.send_away()
+    site.api_server.streams.end_all_for_drain()
     assert (await plain.readline()).startswith(b"HTTP/1.1 503")
     first.close()
     second.close()

@@ -126,7 +126,7 @@ def test_a_models_folder_decides_its_prompts_and_a_resume_keeps_the_first_date(f
         assert (refusal.value.status, words in refusal.value.message) == (400, True)
 
     first = parse(messages=[hi], stream=True)
-    stem = event_stem(first.parsed_id.id, 0, None, Outline("", "", "", ""))
+    stem = event_stem(first.signed_id.id, 0, None, Outline("", "", "", ""))
     sse_encoder = SseEncoder(0, 0, 0, time.monotonic() + 600)
     sse_encoder.key, sse_encoder.pattern = (
         id_signer.event_key(first.fingerprint, stem),

@@ -138,7 +138,7 @@ async def test_any_scheduler_knows_at_once_and_only_the_tenant_may_ask(rig):
     heard = await begun(owner, 5)
     await shipped(owner)
     assert await outcome(other, heard) == ("running", False, 5)
-    owner.api_server._duties[1].cancel()  # From here on, only asking the owner can tell.
+    owner.api_server._background_tasks[1].cancel()  # From here on, only asking the owner can tell.
     owner.api_server.streams.placed(owner.core.last, replace(PLACEMENT, decode_pod="pod-2", cached_tokens=0))
     owner.core.emit(11)
     owner.core.emit(11)
@@ -177,7 +177,7 @@ async def test_a_resume_supersedes_cancelled_and_is_counted_once(rig, monkeypatc
 async def test_without_the_store_a_final_outcome_still_gets_its_plan_from_the_first_scheduler(rig, store):
     first, second = await rig.start("a", stepping=True), await rig.start("b")
     await shipped(first)
-    first.api_server._duties[1].cancel()  # Its records stay on its disk.
+    first.api_server._background_tasks[1].cancel()  # Its records stay on its disk.
     heard = await begun(first, 5)
     second.api_server.streams.placed = lambda *_: None  # A resume that finds its pod makes no plan.
     await second.run(completion(), last_event_id=heard.marks[-1][0])
@@ -190,7 +190,7 @@ async def test_without_the_store_a_final_outcome_still_gets_its_plan_from_the_fi
 async def test_an_outcome_has_its_plan_though_every_earlier_scheduler_is_lost_with_its_records(rig):
     first, second, third = [await rig.start(name, stepping=name != "c") for name in "abc"]
     for lost in (first, second):
-        lost.api_server._duties[1].cancel()
+        lost.api_server._background_tasks[1].cancel()
     plan = replace(PLACEMENT, reason="cheapest of 3 plans: it stays in the client's region, 100%/1.0")
     heard = await begun(first)
     first.api_server.streams.placed(first.core.last, plan)
@@ -263,7 +263,7 @@ async def test_a_frozen_schedulers_late_failure_does_not_undo_a_completion(rig, 
 async def test_a_failure_does_not_undo_a_completion_in_a_region_that_is_cut_off(rig, fails):
     near, far = await rig.start("a", stepping=True), await rig.start("b")
     await vouched(time.time(), near, far)
-    far.api_server._duties[1].cancel()
+    far.api_server._background_tasks[1].cancel()
     if fails == "a replay":
         heard = await far.run(completion())
         await near.open(completion(), last_event_id=heard.marks[1][0])
@@ -282,7 +282,7 @@ async def test_a_failure_does_not_undo_a_completion_in_a_region_that_is_cut_off(
 async def test_a_lost_schedulers_requests_are_unknown_until_it_returns_with_the_truth(rig, monkeypatch):
     lost, other = await rig.start("a"), await rig.start("b")
     await vouched(time.time(), lost, other)
-    lost.api_server._duties[1].cancel()
+    lost.api_server._background_tasks[1].cancel()
     heard = await lost.run(completion())
     rig.kill(lost)
     assert await outcome(other, heard) == UNKNOWN
@@ -483,7 +483,7 @@ async def test_a_scheduler_that_was_added_and_has_stopped_in_good_order_is_not_w
     staying.core.on_members({"a": staying.core.me})
     await let_deadlines_pass(monkeypatch, staying)
     assert await outcome(staying, heard) == ("cancelled", True, 5)
-    monkeypatch.setattr(staying.api_server._reader._census, "_in_fleet", {"never started"})
+    monkeypatch.setattr(staying.api_server._reader._watermarks, "_in_fleet", {"never started"})
     later = await begun(staying, 5)
     await hang_up(staying, later)
     assert await outcome(staying, later) == UNKNOWN
@@ -572,7 +572,7 @@ async def test_records_that_a_full_disk_refused_reach_it_once_it_has_room(rig, s
         owner = await rig.start("a")
         heard = await owner.run(completion())
         metrics = (await rig.http.get(f"{owner.url}/metrics")).text
-    assert 'lanternfall_ledger_unspooled_records{model_name="lanternfall"} 2.0' in metrics
+    assert 'lanternfall_request_log_unlogged_records{model_name="lanternfall"} 2.0' in metrics
     assert 'lanternfall_store_writable{model_name="lanternfall"} 0.0' in metrics
     await eventually(lambda: not owner.api_server.streams.request_log._unlogged)
     rig.kill(owner)

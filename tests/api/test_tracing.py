@@ -180,7 +180,7 @@ async def test_trouble_is_logged_with_its_request_id_and_a_flood_of_it_is_counte
     ]
 
     streams = [await site.open(completion()) for _ in range(MAX_LINES + 10)]
-    site.api_server.streams.send_away()
+    site.api_server.streams.end_all_for_drain()
     await eventually(lambda: len(caplog.records) > 1)
     assert Counter(r.request_id in {s.id for s in streams} for r in caplog.records)[True] == MAX_LINES
     assert await counted(site, "request_lines_dropped") == 10

@@ -98,7 +98,7 @@ async def test_a_node_that_was_given_up_for_dead_is_known_again_when_it_speaks()
     await until(lambda: bob.heard)
     bob.io.member_list.expired("ann", 0)
     bob.io.member_list.settle(bob.io.now_s() + 60)
-    bob.io.spread_news()
+    bob.io.notify_members()
     assert "ann" not in bob.members
     await until(lambda: ann.io.send("bob", Drain(2, 1)) or "ann" in bob.members)
 

@@ -17,7 +17,7 @@ from time import monotonic
 
 from msgspec import Struct
 
-from lanternfall.runtime.connection import is_own_shortage, notice_silence
+from lanternfall.runtime.connection import is_local_exhaustion, notice_silence
 from lanternfall.runtime.tls import signed_line
 from lanternfall_lab.emulation.relay import Direction, End, Sockets
 
@@ -123,7 +123,7 @@ class CallExchange:
             if not transport.is_closing():
                 notice_silence(transport.get_extra_info("socket"))
         except (OSError, OverflowError, ValueError) as error:
-            self._refused_calls += is_own_shortage(error)
+            self._refused_calls += is_local_exhaustion(error)
             far.connection_lost(error)  # The refusal travels back over the link, like any other news.
 
     def _tick(self) -> None:

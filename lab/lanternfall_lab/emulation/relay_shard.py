@@ -18,7 +18,7 @@ import uvloop
 from msgspec import Struct
 
 from lanternfall.runtime.connection import FrameReader, frame
-from lanternfall.runtime.process import quieten_collector
+from lanternfall.runtime.process import tune_garbage_collector
 from lanternfall_lab.emulation.exchange import CallExchange, Count
 from lanternfall_lab.emulation.link import QUEUE_REAL_BYTES
 from lanternfall_lab.emulation.relay import Direction, hand_back
@@ -136,7 +136,7 @@ class _Relay:
         """Until the emulator has gone."""
         await asyncio.get_running_loop().create_connection(lambda: self._pipe, sock=to_emulator)
         await self._exchange.listen(listening)
-        quieten_collector()
+        tune_garbage_collector()
         ending = asyncio.create_task(self._pipe.ended.wait())
         while not ending.done():
             self._report_soon()  # The count changes even if nothing crosses.

@@ -342,9 +342,9 @@ class VllmFrontend:
     def _body(self, parsed: ParsedRequest, choices: list[dict[str, Any]]) -> dict[str, Any]:
         chat_kind = "chat.completion.chunk" if parsed.streamed else "chat.completion"
         return {
-            "id": parsed.parsed_id.id,
+            "id": parsed.signed_id.id,
             "object": chat_kind if parsed.chat else "text_completion",
-            "created": parsed.parsed_id.arrived_ms // 1000,
+            "created": parsed.signed_id.arrived_ms // 1000,
             "model": self._model,
             "choices": choices,
         }

@@ -25,6 +25,11 @@ from lanternfall.api.openai import ChatMessage, RequestOptions, TextPart, Tool, 
 from lanternfall.api.tokenizer import Encoder, ModelFiles, load_tokenizer, read_template
 from lanternfall.config.fleet import Fleet, InputError
 
+DEFAULT_TEMPLATE = Path(__file__).with_name("chat_template.jinja")
+_MARKER = re.compile("\0([0-9]+)\0")
+_REMEMBERED_LAYOUTS = 256
+_NO_TEMPLATE = "{{ raise_exception('the model has none, and the fleet file names none') }}"
+
 # These are arguments of Hugging Face's `apply_chat_template`, or come from other fields of the request.
 _RESERVED = {
     "messages",
@@ -41,16 +46,11 @@ _RESERVED |= {"return_tensors", "return_dict", "return_assistant_tokens_mask"}
 
 @dataclass(slots=True, frozen=True)
 class TemplateInputs:
-    """A chat request as its template sees it. Tools and their history take the shapes that vLLM gives them.
-
-    All that a template is given besides the messages.
-    """
+    """All that a template is given besides the messages. Tools take the shapes that vLLM gives them."""
 
     tools: list[dict[str, Any]] | None = None
     variables: dict[str, Any] = field(default_factory=dict)
-    continues_last: bool = (
-        False  # The prompt ends inside the last message, for the reply to go on from there.
-    )
+    continues_last: bool = False  # The prompt ends inside the last message, and the reply continues it.
 
 
 NO_INPUTS = TemplateInputs()
@@ -98,6 +98,32 @@ def _tool_as_dict(tool: Tool) -> dict[str, Any]:
     return {"type": tool.type, "function": function} | deferred
 
 
+class ChatEncoder(Protocol):
+    def encode_chat(
+        self,
+        messages: list[ChatMessage],
+        add_generation_prompt: bool,
+        add_special_tokens: bool,
+        now_s: float,
+        inputs: TemplateInputs = NO_INPUTS,
+    ) -> bytes: ...
+
+
+def template_for(fleet: Fleet, encoder: Encoder) -> ChatEncoder:
+    """The fleet file's template, or else the one in the tokenizer's folder, or else the built-in one."""
+    files = ModelFiles(load_tokenizer(fleet.tokenizer).path)
+    source = read_template(Path(fleet.chat_template)) if fleet.chat_template else files.template_source
+    if source is None:
+        if not fleet.has_real_engines:
+            return ChatTemplate(encoder)
+        source = _NO_TEMPLATE if fleet.tokenizer else read_template(DEFAULT_TEMPLATE)
+    files.check_special_tokens(source)
+    try:
+        return ModelTemplate(encoder, source, files.special_tokens)
+    except TemplateError as error:
+        raise InputError(f"chat template {fleet.chat_template or 'of the tokenizer'}: {error}") from None
+
+
 Message = dict[str, Any]
 
 _PROBE, _END_MARK = "lanternfall-probe", "lanternfall-end-of-message"
@@ -118,8 +144,8 @@ class ModelTemplate:
     out a control token therefore gets that token.
 
     Templates are written for one of two kinds of content, a string or a list of parts, and given the other they
-    drop the text or print a Python list. Each is asked once which kinds it can take for each role, and a message
-    is converted only if it is of a kind that the template cannot take.
+    drop the text or print a Python list. Each is probed once for which kinds it can take for each role, and a
+    message is converted only if it is of a kind that the template cannot take.
     """
 
     def __init__(self, encoder: Encoder, source: str, special_tokens: dict[str, str]) -> None:
@@ -137,7 +163,7 @@ class ModelTemplate:
         now_s: float,
         inputs: TemplateInputs = NO_INPUTS,
     ) -> bytes:
-        """Packed ids. `now_s` is the time that the template is told. Raises `TemplateError` if it objects."""
+        """Packed ids. `now_s` is the time that the template is told. Raises `TemplateError` for a bad chat."""
         if not self._knows_developer and any(message.role == "developer" for message in messages):
             messages = _with_one_system_message(messages)
         if inputs.continues_last:
@@ -182,9 +208,7 @@ class ModelTemplate:
             )
         except TemplateError:
             raise
-        except (
-            Exception
-        ) as error:  # A template is a program, and fails as Python does on what it did not expect.
+        except Exception as error:  # A template is a program, so unexpected input can raise anything.
             raise TemplateError(f"{type(error).__name__}: {error}") from None
 
     def _shows(self, role: str, content: Any) -> bool:
@@ -247,7 +271,7 @@ def _compile(source: str) -> Template:
 
 
 def _to_json(value: Any, ensure_ascii: bool = False, **options: Any) -> str:
-    """Jinja's own escapes HTML and sorts keys."""
+    """Jinja's own `tojson` escapes HTML and sorts keys."""
     return json.dumps(value, ensure_ascii=ensure_ascii, **options)
 
 
@@ -255,51 +279,14 @@ def _raise_exception(message: str) -> NoReturn:
     raise TemplateError(message)
 
 
-DEFAULT_TEMPLATE = Path(__file__).with_name("chat_template.jinja")
-_MARKER = re.compile("\0([0-9]+)\0")
-_REMEMBERED_LAYOUTS = 256
-_NO_TEMPLATE = "{{ raise_exception('the model has none, and the fleet file names none') }}"
-
-
-class ChatEncoder(Protocol):
-    def encode_chat(
-        self,
-        messages: list[ChatMessage],
-        add_generation_prompt: bool,
-        add_special_tokens: bool,
-        now_s: float,
-        inputs: TemplateInputs = NO_INPUTS,
-    ) -> bytes: ...
-
-
-def template_for(fleet: Fleet, encoder: Encoder) -> ChatEncoder:
-    """The fleet file's template, or else the one in the tokenizer's folder, or else the built-in one."""
-    files = ModelFiles(load_tokenizer(fleet.tokenizer).path)
-    source = read_template(Path(fleet.chat_template)) if fleet.chat_template else files.template_source
-    if source is None:
-        if not fleet.has_real_engines:
-            return ChatTemplate(encoder)
-        source = _NO_TEMPLATE if fleet.tokenizer else read_template(DEFAULT_TEMPLATE)
-    files.check_that_it_suits(source)
-    try:
-        return ModelTemplate(encoder, source, files.special_tokens)
-    except TemplateError as error:
-        raise InputError(f"chat template {fleet.chat_template or 'of the tokenizer'}: {error}") from None
-
-
 class ChatTemplate:
-    """Chooses a fleet's chat template, and holds the quick way to apply the built-in one.
+    """The built-in template, applied by a fast path.
 
-    The built-in template never looks at what anyone wrote, and puts a control token on each side of it. So it is
-    rendered with a marker in place of each message, and the messages are tokenised apart from it and from each
-    other. No text can then pose as a control token, and the rendering depends only on the roles, which makes it
-    worth remembering. That memory can be timed, like the encoder's, so each cache domain has a template of its
-    own. Tool definitions are a first system message, and calls follow their message's text, both as JSON.
-
-    Any other template gets Hugging Face's prompt from a `ModelTemplate`. Real engines make their own: see
-    `task_pool`.
-
-    The built-in template.
+    It never looks at a message's text, and puts a control token on each side of it. So it is rendered with a
+    marker in place of each message, and the messages are tokenised apart from it and from each other. No text can
+    then pose as a control token, and the rendering depends only on the roles, which makes it worth caching. That
+    cache can be timed, like the encoder's, so each cache domain has a template of its own. Tool definitions are a
+    first system message, and calls follow their message's text, both as JSON.
     """
 
     def __init__(self, encoder: Encoder) -> None:

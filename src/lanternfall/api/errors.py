@@ -1,4 +1,4 @@
-"""Errors as OpenAI shapes them."""
+"""The API's errors, in OpenAI's format."""
 
 import random
 from dataclasses import dataclass, replace
@@ -16,7 +16,7 @@ _OUTCOME_NOT_KNOWN = (
 
 @dataclass
 class ApiError(Exception):
-    """Raise a copy of a shared one: an exception keeps the frames that it passed through."""
+    """An error response. Raise a copy of a shared one: an exception keeps the frames that it passed through."""
 
     status: int
     code: str
@@ -77,7 +77,7 @@ OVER_QUOTA = ApiError(
 )
 CROWDED = ApiError(503, "scheduler_busy", "This scheduler has too many requests of this kind. Try again.")
 UNREAD = ApiError(503, "reply_not_read", "This key has left too much unread here. Read faster, or resume.")
-DRAINING = ApiError(503, "scheduler_draining", "This scheduler is shutting down. Carry on at another.")
+DRAINING = ApiError(503, "scheduler_draining", "This scheduler is shutting down. Retry or resume at another.")
 DEADLINE = ApiError(504, "deadline_exceeded", "The reply did not finish within `X-Deadline-Ms`.")
 _RESUME_TIMED_OUT = ApiError(504, "resume_timed_out", "This resume could not finish within `X-Deadline-Ms`.")
 MISMATCH = ApiError(409, "resume_mismatch", "The reply can no longer be continued from what was delivered.")

@@ -1,12 +1,12 @@
 """HTTP/1.1, as little of it as serving needs, on httptools' parser.
 
 A stream is a transport that others write to: there is no task, future or timer for a connection or a request.
-Everything that a client can make grow has a bound here, and one sweep enforces all the time limits.
+Everything that a client can cause to grow has a bound here, and one sweep enforces all the time limits.
 
-A request is routed as soon as its headers are in, which names the quota that pays for it (see `Quotas`). The body
-of one that is refused then is read and thrown away. A connection belongs to the quota of its latest request, and
-to the unauthenticated callers' before it has had one. While that quota is out of CPU time, the connection is
-neither served nor read beyond a request's headers.
+A request is routed as soon as its headers are in, which picks the quota that pays for it (see `Quotas`). If it is
+refused at that point, its body is read and thrown away. A connection belongs to the quota of its latest request,
+and to the unauthenticated quota before its first. While that quota is out of CPU time, the connection is neither
+served nor read beyond a request's headers.
 """
 
 import asyncio
@@ -33,7 +33,7 @@ MAX_HEAD_BYTES, MAX_HEADERS = 32 * 1024, 128
 MAX_BODY_BYTES = 4 * 1024 * 1024
 MAX_PIPELINED = 16
 CONGESTED_BYTES = 16 * 1024  # Beyond what the kernel has taken.
-_TICK_MS = 10  # The kernel's coarsest.
+_TICK_MS = 10  # The longest that a kernel tick can be.
 _TCP_ESTABLISHED = 1
 REQUEST_S, IDLE_S, CLOSING_S = 30.0, 75.0, 30.0
 MAX_WAIT_FOR_CPU_S = 5.0
@@ -57,13 +57,11 @@ class HttpRequest:
     arrived_s: float
     method: bytes = b""
     target: bytes = b""
-    headers: dict[bytes, bytes] = field(
-        default_factory=dict
-    )  # Names are in lower case. Trailers are not here.
+    headers: dict[bytes, bytes] = field(default_factory=dict)  # Names in lower case, and no trailers.
     body: bytearray = field(default_factory=bytearray)
     keep_alive: bool = False
     chunked: bool = True  # Whether the client can read a chunked response.
-    unread_s: float = 0.0  # How long it lay in the kernel first. Asked only if its deadline is short.
+    unread_s: float = 0.0  # How long it waited in the kernel. Measured only if its deadline is short.
     head_bytes: int = 0
 
 
@@ -74,7 +72,8 @@ class Routed:
     quota: Quota
     serve: Callable[["HttpConnection", HttpRequest], None] | ApiError
     keeps_body: bool = False
-    # It costs less than a connection does, so it never waits. Out of turn, it may cost the caller its connection.
+    # A health check costs less than a connection does, so it never waits for CPU time. If it is served ahead of
+    # its quota, a connection that has been used before is then closed.
     is_urgent: bool = False
 
 
@@ -84,7 +83,7 @@ def _no_room_for(request: HttpRequest) -> ApiError:
 
 
 def _unread_s(transport: asyncio.Transport) -> float:
-    """A frozen process still has connections accepted for it, and its clients' clocks run meanwhile."""
+    """The kernel still accepts connections for a frozen process, and its clients' deadlines run meanwhile."""
     if sys.platform != "linux" or transport.is_closing():
         return 0.0
     info = transport.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 56)
@@ -120,17 +119,18 @@ class Listener:
     count_response: Callable[[int], None]
     quotas: Quotas
     connections: set["HttpConnection"] = field(default_factory=set)
-    # The longest silent comes first.
+    # The one that has been silent longest comes first.
     unauthenticated: dict["HttpConnection", None] = field(default_factory=dict)
     draining: bool = False
-    on_queued: Callable[["HttpConnection", HttpRequest], None] = lambda *_: None  # It must wait for CPU time.
+    # Called when a request must wait for CPU time.
+    on_queued: Callable[["HttpConnection", HttpRequest], None] = lambda *_: None
 
     def sweep(self, now_s: float) -> None:
         for connection in [c for c in self.connections if c.expires_s < now_s and not c.busy]:
             connection.expire()
 
     def add_unauthenticated(self, connection: "HttpConnection") -> None:
-        """A newcomer may be about to show a key, so it is never the one that has to go."""
+        """At the limit the oldest is dropped, since a new connection may be about to send a key."""
         if len(self.unauthenticated) >= self.quotas.max_unauthenticated_connections:
             oldest = next(iter(self.unauthenticated))
             del self.unauthenticated[oldest]
@@ -139,6 +139,8 @@ class Listener:
 
 
 class HttpConnection(asyncio.Protocol):
+    """One client's connection. It parses requests, queues them for their quota, and answers them in order."""
+
     transport: asyncio.Transport
     _incoming: HttpRequest
 
@@ -146,20 +148,20 @@ class HttpConnection(asyncio.Protocol):
         self.responder: Responder | None = None
         self.busy = self.congested = self.closing = False
         self.chunked = True
-        self.responses = 0  # How many it has begun.
+        self.responses = 0  # How many responses have been started.
         self.expires_s = time.monotonic() + IDLE_S
         self.quota = listener.quotas.unauthenticated
         self._listener = listener
         self._parser = httptools.HttpRequestParser(self)
         self._routed: Routed | None = None  # Of the incoming request, once its headers are in.
         self._waiting: deque[tuple[HttpRequest, Routed]] = deque()
-        self._keep_alive = self._head_only = self._receiving = self._deaf = self._paused = False
+        self._keep_alive = self._head_only = self._receiving = self._ignores_input = self._paused = False
         self._is_new = True
         self._unparsed_bytes = self._headers = self._body_bytes = self._chunks = 0
         self._unread: tuple[PoolUsage, int] | None = None  # A whole response that the kernel had no room for.
 
     def has_hung_up(self) -> bool:
-        """Asks the kernel, since a process that was frozen or busy has not yet read of it."""
+        """Asks the kernel, since a process that was frozen or busy has not yet seen the close."""
         if self.transport.is_closing():
             return True
         if sys.platform != "linux":
@@ -213,7 +215,7 @@ class HttpConnection(asyncio.Protocol):
     def expire(self) -> None:
         if self.closing or self.congested:
             self.transport.abort()
-        elif self._waiting:  # Its turn has not come.
+        elif self._waiting:  # It has waited too long for CPU time.
             request, routed = self._waiting[0]
             _refuse_instead(request, routed, _no_room_for(request))
             self._serve_next(in_turn=True)
@@ -256,7 +258,7 @@ class HttpConnection(asyncio.Protocol):
             return
         request, routed = self._waiting[0]
         if routed.quota is not self.quota:
-            self._change_hands(request, routed)
+            self._switch_quota(request, routed)
             in_turn = False
         cpu, started_s = self.quota.cpu, time.monotonic()
         if not (in_turn or cpu.is_free(started_s)):
@@ -285,22 +287,22 @@ class HttpConnection(asyncio.Protocol):
         cpu.charge(started_s, _CALL_S)
 
     def _take_turn(self) -> None:
-        self._read_on()
+        self._resume_reading()
         self._serve_next(in_turn=True)
 
-    def _read_on(self) -> None:
+    def _resume_reading(self) -> None:
         if self._paused and not self.transport.is_closing():
             self._paused = False
             self.transport.resume_reading()
             self.quota.cpu.charge(time.monotonic(), _CALL_S)
 
-    def _change_hands(self, request: HttpRequest, routed: Routed) -> None:
+    def _switch_quota(self, request: HttpRequest, routed: Routed) -> None:
         """Charges the connection to the request's quota.
 
-        If that has no room, both go to the unauthenticated callers'.
+        If that has no room, the request is refused and the connection goes to the unauthenticated quota.
         """
         self._leave_quota()
-        self._read_on()
+        self._resume_reading()
         if (held := routed.quota.connections) and not held.has_room():
             _refuse_instead(request, routed, _no_room_for(request))
             request.keep_alive, routed.quota = False, self._listener.quotas.unauthenticated
@@ -319,9 +321,9 @@ class HttpConnection(asyncio.Protocol):
 
     def _give_up(self, error: ApiError | None) -> None:
         """Reads nothing more. Requests that came whole are answered first."""
-        if error and not self._deaf:
+        if error and not self._ignores_input:
             self._waiting.append((HttpRequest(0.0), Routed(self.quota, error)))
-        self._deaf = True
+        self._ignores_input = True
         self._drop_incoming()
         self._serve_next()
 
@@ -336,7 +338,7 @@ class HttpConnection(asyncio.Protocol):
             usage.add(-size_bytes)
 
     def _ignore_upgrade(self, rest: bytes) -> None:
-        """Some clients offer HTTP/2 with every request. The parser then skips the body, so it starts again."""
+        """Some clients offer HTTP/2 with every request. The parser then skips the body, so we parse it again."""
         request, _ = self._waiting[-1]
         if request.headers.pop(b"upgrade", None) is None or not request.chunked:  # CONNECT, or HTTP/1.0.
             self._give_up(None)
@@ -357,11 +359,11 @@ class HttpConnection(asyncio.Protocol):
 
     def data_received(self, data: bytes) -> None:
         started_s = time.monotonic()
-        if not (self._deaf or self.closing):
+        if not (self._ignores_input or self.closing):
             self._parse(data)
         self.quota.cpu.charge(started_s, _CALL_S + len(data) * _COPY_S_PER_BYTE)
         # A lone, whole request leaves nothing more to read, and reading on is how a disconnect is seen.
-        is_sending = self._routed or self._deaf or self.closing or len(self._waiting) + self.busy > 1
+        is_sending = self._routed or self._ignores_input or self.closing or len(self._waiting) + self.busy > 1
         self._serve_next()
         if is_sending and not (self.quota.cpu.is_free(started_s) or self.transport.is_closing()):
             self._paused = True
@@ -392,9 +394,9 @@ class HttpConnection(asyncio.Protocol):
     def resume_writing(self) -> None:
         self.congested = False
         self._release_unread()
-        asyncio.get_running_loop().call_soon(self._carry_on)  # uvloop may be inside one of our writes.
+        asyncio.get_running_loop().call_soon(self._on_writable)  # uvloop may be inside one of our writes.
 
-    def _carry_on(self) -> None:
+    def _on_writable(self) -> None:
         if self.responder:
             self.responder.on_flow()
         self._serve_next()
@@ -408,7 +410,7 @@ class HttpConnection(asyncio.Protocol):
         self._waiting.clear()
         self._drop_incoming()
         self._release_unread()
-        del self._parser  # It points back here, and the collector seldom runs.
+        del self._parser  # It points back here, and the garbage collector seldom runs.
         responder, self.responder = self.responder, None
         if responder:
             responder.on_disconnect()
@@ -437,9 +439,8 @@ class HttpConnection(asyncio.Protocol):
         self._headers += 1
         if request.head_bytes > MAX_HEAD_BYTES or self._headers > MAX_HEADERS:
             raise replace(_HEAD_TOO_LARGE)
-        if (
-            not self._routed
-        ):  # A trailer comes after a proxy has checked the headers, and may not replace them.
+        # A trailer comes after a proxy has checked the headers, and may not replace them.
+        if not self._routed:
             request.headers[name.lower()] = value
 
     def on_headers_complete(self) -> None:
@@ -454,9 +455,9 @@ class HttpConnection(asyncio.Protocol):
         routed = self._routed = self._listener.route(request)
         if self.busy or self._waiting:
             return
-        # An unauthenticated caller goes to the back.
+        # Each request also moves an unauthenticated connection to the back of the queue for being dropped.
         if routed.quota is not self.quota or not self.quota.connections:
-            self._change_hands(request, routed)
+            self._switch_quota(request, routed)
         if request.headers.get(b"expect", b"").lower() == b"100-continue":
             if isinstance(routed.serve, ApiError):
                 raise replace(routed.serve)

@@ -1,10 +1,12 @@
 """Signed request ids and event ids, with which any scheduler can resume a stream that it has never seen.
 
-A request id proves that this tenant's request was accepted, and says when it is due and on which page of the
-request log it is written. An event id says how much of the reply the client has, and outlines the plan, which only
-a dead or frozen scheduler might otherwise know. Its key is derived from the tenant and from everything that
-decides the reply, so it is worthless with any other request. Neither needs the store. What changes from one
-event to the next is written and signed by `native.events.SseEncoder`.
+A request id proves that this tenant's request was accepted, and carries its deadline and its page of the request
+log. An event id is a resume token: it says how much of the reply the client has, and outlines the plan, which
+only a dead or frozen scheduler might otherwise know. Its key is derived from the tenant and from everything that
+decides the reply, so it is worthless with any other request. Neither needs the store. What changes from one event
+to the next is written and signed by `native.events.SseEncoder`.
+
+A deadline in an id is read by other schedulers, so it is written in the time of the `FleetClock`, which they share.
 """
 
 import asyncio
@@ -25,13 +27,13 @@ from lanternfall.protocol.messages import AskTime, TellTime
 from lanternfall.protocol.node import Node
 
 _REQUEST_ID_FIELDS = struct.Struct("<QIQI")  # Page, nonce, arrival, time allowed.
-_ARRIVAL_BITS = 48  # The rest of its word has the high bits of the time allowed.
-_MAX_LEFT_MS = 2**32 - 1  # An event id says this for 49 days or more.
+_ARRIVAL_BITS = 48  # The other 16 bits of that field are the high bits of the time allowed.
+_MAX_LEFT_MS = 2**32 - 1  # An event id carries this when 49 days or more are left.
 _NO_DEADLINE_MS = 30 * 365 * 24 * 3600 * 1000
 _REQUEST_ID_MAC_BYTES = 12
 _REQUEST_ID_PATTERN = "req-[A-Za-z0-9_-]{48}"
 _EVENT_ID = re.compile(
-    rf"(?P<stem>(?P<request>{_REQUEST_ID_PATTERN})\.(?P<leg>[0-9]{{1,9}})\.(?P<cached>[0-9]{{0,9}})"
+    rf"(?P<stem>(?P<request>{_REQUEST_ID_PATTERN})\.(?P<number>[0-9]{{1,9}})\.(?P<cached>[0-9]{{0,9}})"
     r"(?:~(?P<transcript>[A-Za-z0-9_-]+))?\."
     r"(?P<plan>(?:[^/]*/){3}.*)\.)"
     r"(?P<mark>(?:[0-9a-f]{1,8}\.){2}[012])\.(?P<sealed>[0-9a-f]{36})",
@@ -57,26 +59,26 @@ class RequestId:
 class ResumeToken:
     """What an event id says."""
 
-    parsed_id: RequestId
+    signed_id: RequestId
     connection_number: int  # 0 on the first connection, and one more with each resume.
     cached_tokens: int | None
     plan: Outline
     position: int
     digest: int  # Of the tokens before `position`.
     left_ms: int  # Until the deadline, when the event was sent. It bounds what a slow clock can add.
-    end: int  # As in a row's `END`.
+    end: int  # Whether and why the reply has ended: `GOES_ON`, `STOPPED` or `AT_LENGTH`.
     transcript: str = ""  # How much of a passthrough reply's text the client has: see `Transcript.mark`.
 
     def allowed_ms(self, now_ms: int) -> int:
-        """The time that a resume has."""
-        by_clock_ms = self.parsed_id.deadline_ms - now_ms
+        """How long a resume may run."""
+        by_clock_ms = self.signed_id.deadline_ms - now_ms
         return by_clock_ms if self.left_ms == _MAX_LEFT_MS else min(by_clock_ms, self.left_ms)
 
 
 def event_stem(
     request_id: str, connection_number: int, cached_tokens: int | None, plan: Outline, transcript: str = ""
 ) -> bytes:
-    """The part of an event id that changes only when the plan does, unless the reply is relayed."""
+    """The part of an event id that changes only when the plan does, unless the reply is a passthrough."""
     reason = plan.reason.replace(" ", "_")  # Clients treat an id as one word.
     outline = f"{plan.prefill_pod}/{plan.decode_pod}/{plan.transport}/{reason}"
     cached = "" if cached_tokens is None else cached_tokens
@@ -95,27 +97,29 @@ def read_unverified(request_id: str) -> RequestId | None:
 
 
 class IdSigner:
+    """Issues and verifies ids, with a key that every scheduler derives from the cluster's secret."""
+
     def __init__(self, secret: bytes) -> None:
         self._key = blake2s(b"request and event ids\0" + secret).digest()
 
     def issue(self, tenant: str, page: int, arrived_ms: int, allowed_ms: int) -> RequestId:
         high, low = divmod(allowed_ms, 2**32)
-        facts = _REQUEST_ID_FIELDS.pack(
+        fields = _REQUEST_ID_FIELDS.pack(
             page, int.from_bytes(os.urandom(4)), high << _ARRIVAL_BITS | arrived_ms, low
         )
-        name = urlsafe_b64encode(facts + self._request_id_mac(tenant, facts)).decode()
+        name = urlsafe_b64encode(fields + self._request_id_mac(tenant, fields)).decode()
         return RequestId(f"req-{name}", page, arrived_ms, arrived_ms + allowed_ms)
 
     def read_request_id(self, tenant: str, request_id: str) -> RequestId | None:
         """`None` alike for an id that was never issued and for another tenant's."""
-        if not (parsed_id := read_unverified(request_id)):
+        if not (signed_id := read_unverified(request_id)):
             return None
         signed = urlsafe_b64decode(request_id.removeprefix("req-"))
-        facts, mac = signed[: _REQUEST_ID_FIELDS.size], signed[_REQUEST_ID_FIELDS.size :]
-        return parsed_id if compare_digest(mac, self._request_id_mac(tenant, facts)) else None
+        fields, mac = signed[: _REQUEST_ID_FIELDS.size], signed[_REQUEST_ID_FIELDS.size :]
+        return signed_id if compare_digest(mac, self._request_id_mac(tenant, fields)) else None
 
     def digest_key(self, request_id: str) -> int:
-        """For the digest of that request's reply. No client ever learns it."""
+        """The key of the running digest of that request's reply. No client ever learns it."""
         return int.from_bytes(blake2s(request_id.encode(), key=self._key, person=b"reply").digest()[:8])
 
     def event_key(self, fingerprint: bytes, stem: bytes) -> bytes:
@@ -123,7 +127,7 @@ class IdSigner:
 
     def read_resume_token(self, tenant: str, fingerprint: bytes, event_id: bytes) -> ResumeToken:
         parts = _EVENT_ID.fullmatch(event_id.decode(errors="replace").strip())
-        if parts and (parsed_id := self.read_request_id(tenant, parts["request"])):
+        if parts and (signed_id := self.read_request_id(tenant, parts["request"])):
             key = self.event_key(fingerprint, parts["stem"].encode())
             if (digest := unseal(key, parts["mark"].encode(), bytes.fromhex(parts["sealed"]))) is not None:
                 position, left_ms, end = (int(number, 16) for number in parts["mark"].split("."))
@@ -131,8 +135,8 @@ class IdSigner:
                 plan = Outline(prefill_pod, decode_pod, transport, reason.replace("_", " "))
                 cached_tokens = int(parts["cached"]) if parts["cached"] else None
                 return ResumeToken(
-                    parsed_id,
-                    int(parts["leg"]),
+                    signed_id,
+                    int(parts["number"]),
                     cached_tokens,
                     plan,
                     position,
@@ -148,8 +152,8 @@ class IdSigner:
         if not self.read_request_id(tenant, event_id.decode(errors="replace").strip().partition(".")[0]):
             raise _foreign_event_id()
 
-    def _request_id_mac(self, tenant: str, facts: bytes) -> bytes:
-        return blake2s(facts + tenant.encode(), key=self._key, person=b"ticket").digest()[
+    def _request_id_mac(self, tenant: str, fields: bytes) -> bytes:
+        return blake2s(fields + tenant.encode(), key=self._key, person=b"ticket").digest()[
             :_REQUEST_ID_MAC_BYTES
         ]
 
@@ -159,17 +163,17 @@ def _foreign_event_id() -> ApiError:
 
 
 ASK_EVERY_S = 5.0
-_LONGEST_TRIP_S = 1.0  # An answer that took longer says too little.
-_STEP_S = 0.01  # A change that shows that our own clock has been set.
+_LONGEST_TRIP_S = 1.0  # An answer that took longer is too imprecise to use.
+_STEP_S = 0.01  # A larger jump means that our own wall clock has been set.
 _REMEMBERED = 256  # Departed schedulers still count, so that losing some does not move the median.
 
 
 class FleetClock:
     """The time that deadlines are written in: the median of the schedulers' wall clocks.
 
-    A deadline travels in a request's id, and is read by whichever scheduler resumes the stream or gives the
-    verdict. By its own clock, one that ran fast would fail a stream with time to spare, and one that ran slow
-    would end it late. They need only agree, so each asks the others, and all take the middle answer.
+    A deadline travels in a request's id, and is read by whichever scheduler resumes the stream or writes its
+    final record. By its own clock, one that ran fast would fail a stream with time to spare, and one that ran
+    slow would end it late. They need only agree, so each asks the others, and all take the middle answer.
     """
 
     def __init__(self, node: Node) -> None:
@@ -186,7 +190,7 @@ class FleetClock:
     @property
     def has_heard_most(self) -> bool:
         others = len(self._others())
-        if not others:  # It may just not have read the membership yet.
+        if not others:  # This node may just not have read the membership yet.
             return sum(region.schedulers for region in self._node.config.fleet.regions) <= 1
         return 2 * len(self._epochs_s) > others
 
@@ -210,7 +214,8 @@ class FleetClock:
             return
         epoch_s = tell.wall_s - (tell.asked_s + trip_s / 2)
         self._epochs_s.pop(sender, None)
-        self._epochs_s[sender] = own_s if abs(epoch_s - own_s) <= trip_s / 2 else epoch_s  # If it may agree.
+        # A clock that is within the measurement's error of ours is taken to agree with it.
+        self._epochs_s[sender] = own_s if abs(epoch_s - own_s) <= trip_s / 2 else epoch_s
         if len(self._epochs_s) > _REMEMBERED:
             del self._epochs_s[next(iter(self._epochs_s))]
         self._choose()

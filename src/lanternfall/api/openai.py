@@ -34,7 +34,7 @@ Limit = Annotated[int, Meta(ge=1)]
 Share = Annotated[float, Meta(ge=0, le=1)]
 Stop = Annotated[str, Meta(min_length=1, max_length=MAX_STOP_CHARACTERS)]
 
-# Each option that is not implemented, with the values that ask for nothing.
+# Each option that is not implemented, with its neutral values, which are accepted.
 _UNSUPPORTED: dict[str, tuple[Any, ...]] = {
     **dict.fromkeys(("n", "best_of", "repetition_penalty", "length_penalty"), (1,)),
     **dict.fromkeys(("presence_penalty", "frequency_penalty", "top_logprobs", "priority"), (0,)),
@@ -141,9 +141,10 @@ class StreamOptions(Struct, frozen=True):
 class RequestOptions(Struct):
     """What a request's body may say.
 
-    Every option of OpenAI's and vLLM's requests is in one of three places here. `RequestOptions` has those that are
-    honoured here, `_LABELS` those that ask for nothing, and `_UNSUPPORTED` the rest. Of those, `_PASSED_ON` go to a
-    real engine, and the others are refused by name. A test holds this against vLLM's own schema.
+    Every option of OpenAI's and vLLM's requests is in one of three places here. `RequestOptions` has those that
+    are honoured here, `_LABELS` those that cannot change a reply, and `_UNSUPPORTED` the rest. Of those,
+    `_PASSED_ON` go to a real engine, and the others are refused by name. A test checks this against vLLM's own
+    schema.
 
     A field that is in none of them means nothing to a simulated engine, and SDKs and routers add many, so there it
     is let through. A real engine may be newer than these lists, and may act on it, so there it is passed on.
@@ -182,13 +183,13 @@ class RequestOptions(Struct):
     documents: list[dict[str, str]] = []
     chat_template_kwargs: dict[str, Any] = {}
     reasoning_effort: str | None = None
-    # Not a field of the body: what a real engine is sent as it came, if the reply is relayed,
-    passed_on: dict[str, Any] = {}
-    needs_relay: bool = False  # and whether any of that asks for something.
+    # The last two are derived, and are not fields of the body.
+    passed_on: dict[str, Any] = {}  # For a passthrough: the fields that a real engine is sent unchanged.
+    needs_relay: bool = False  # Whether any of those fields makes the reply a passthrough.
 
     @property
     def chat_field(self) -> str | None:
-        """The first that is set of those that only a chat can have."""
+        """The name of the first chat-only field that is set."""
         return next((name for name in _FOR_CHAT if getattr(self, name)), None)
 
     @property
@@ -254,7 +255,7 @@ def _is_same(value: Any, neutral: Any) -> bool:
 
 
 def convert(value: Any, kind: type[T], field: str = "") -> T:
-    """Checks `value`, which stood at `field` in the body. A complaint names the exact place."""
+    """Checks `value`, which stood at `field` in the body. An error names the exact place."""
     try:
         return msgspec.convert(value, kind)
     except msgspec.ValidationError as error:
@@ -268,8 +269,8 @@ def convert(value: Any, kind: type[T], field: str = "") -> T:
         raise invalid(param, f"is not valid: {(problem or path)[:200]}") from None
 
 
-_NO_SEED = -1  # vLLM takes this for none.
-_MAX_PASSTHROUGH_BYTES = 2**20  # They are kept while the reply runs, and go with every offer.
+_NO_SEED = -1  # vLLM treats this as no seed.
+_MAX_PASSTHROUGH_BYTES = 2**20  # The fields are kept while the reply runs, and go with every offer.
 _A_CALL = {"id": "earlier", "type": "function", "function": {"name": "earlier", "arguments": "{}"}}
 
 
@@ -283,7 +284,7 @@ def passthrough_for(
         raise invalid("n", "must be 1 when `temperature` is 0")
     fields = options.passed_on
     if chat:
-        # The prompt goes as tokens. Of the messages, some parsers count the earlier calls, to number the next.
+        # The prompt goes as tokens. Some parsers number a tool call by the earlier ones, so those are stubbed in.
         calls = [call for message in options.messages or () for call in message.tool_calls or ()]
         history = (
             [{"role": "assistant", "content": "", "tool_calls": [_A_CALL] * len(calls)}] if calls else []

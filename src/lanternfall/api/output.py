@@ -1,7 +1,7 @@
 """All the open streams of one API server: where the scheduler core's tokens become writes to clients.
 
 This is the API server as the core sees it. It runs once for every delivery to every stream, so it keeps no task
-or timer for a stream, and it holds each tenant to a limit on how many are open.
+or timer for a stream, and it limits how many each tenant has open.
 """
 
 import asyncio
@@ -20,7 +20,7 @@ from lanternfall.api.passthrough import PassthroughStream
 from lanternfall.api.preprocessor import ParsedRequest
 from lanternfall.api.request_log.records import Event, Record
 from lanternfall.api.request_log.writer import Writer
-from lanternfall.api.stream import ResponseStream, spell
+from lanternfall.api.stream import ResponseStream, escape_vocabulary
 from lanternfall.api.tenants import Account
 from lanternfall.api.tokenizer import Tokenizer
 from lanternfall.api.tracing import Tracer
@@ -47,8 +47,20 @@ from lanternfall.protocol.request import (
 log = logging.getLogger(__name__)
 
 
+ROWS_AT_ONCE = 128  # Two milliseconds of writes. A first token may wait that long at each of its hops.
+SWEEP_S = 0.05
+_SCAN_S = 1.3 * SWEEP_S
+# Resumes are never refused, so this is what stops one request from becoming many.
+MAX_CONNECTIONS_PER_REQUEST = 4
+# No rate limit bounds what resumes write to the request log, so one request may have only this much: some 200
+# connections.
+MAX_RECORDED_BYTES = 64 * 1024
+_CLOCKS_AGREE_S = 0.2  # Two schedulers can compare their clocks only to within half a round trip.
+_REFUSAL_ERRORS = {Refusal.BUSY: errors.BUSY, Refusal.SHED: errors.SHED, Refusal.NO_PODS: errors.NO_PODS}
+
+
 class StreamLimits:
-    """Holds each tenant to its `max_streams`, and to its part of the memory that open streams' prompts take.
+    """Limits each tenant to its `max_streams`, and to its part of the memory that open streams' prompts take.
 
     A new request beyond either is refused. A resume is owed an ending, so beyond `max_streams` it gets its `200`
     and keep-alives, and waits for one of its tenant's streams to end. The scheduler core hears nothing of it
@@ -92,7 +104,7 @@ class StreamLimits:
             asyncio.get_running_loop().call_soon(self._start_next, account)
 
     def review(self) -> None:
-        """After limits have changed."""
+        """Starts the waiting resumes that changed limits now allow."""
         for account in list(self._waiting):
             self._start_next(account)
 
@@ -102,17 +114,6 @@ class StreamLimits:
             stream = next(iter(waiting))
             waiting.pop(stream).cancel()
             self._scheduler.submit(stream.parsed.request)
-
-
-ROWS_AT_ONCE = 128  # Two milliseconds of writes. A first token may wait that long at each of its hops.
-SWEEP_S = 0.05
-_SCAN_S = 1.3 * SWEEP_S
-# Resumes are never refused, so this is what stops one request from becoming many.
-MAX_CONNECTIONS_OF_A_REQUEST = 4
-# Of one request's recent records here: some 200 connections. No rate limit bounds what resumes write.
-MAX_RECORDED_BYTES = 64 * 1024
-_CLOCKS_AGREE_S = 0.2  # Two schedulers can compare their clocks only to within half a round trip.
-_REFUSAL_ERRORS = {Refusal.BUSY: errors.BUSY, Refusal.SHED: errors.SHED, Refusal.NO_PODS: errors.NO_PODS}
 
 
 class OutputProcessor:
@@ -137,16 +138,16 @@ class OutputProcessor:
         self.name, self.model = name, model
         self.tokenizer, self.id_signer, self.request_log = tokenizer, id_signer, request_log
         self.health_headers = b""  # For every 200, while this scheduler is degraded.
-        self._texts = spell(tokenizer.detokenizer)
-        # By SSE encoder, which is all that a sweep need read of most.
+        self._texts = escape_vocabulary(tokenizer.detokenizer)
+        # Keyed by SSE encoder, since for most streams a sweep reads nothing else.
         self.open: dict[SseEncoder, ResponseStream] = {}
         self._nearly_quiet: list[SseEncoder] = []
         self._scan_at_s = 0.0
-        self._hurried: set[SseEncoder] = set()  # Of those that were promised the fast heartbeat.
+        self._fast_heartbeats: set[SseEncoder] = set()  # The streams that were promised the fast heartbeat.
         self._scheduler, self._metrics, self._tracer = scheduler, metrics, tracer
         self.limits = StreamLimits(scheduler)
         self._slots: dict[int, ResponseStream] = {}
-        self._sse_encoders: dict[int, SseEncoder] = {}  # Of those same streams.
+        self._sse_encoders: dict[int, SseEncoder] = {}  # By slot, for the native writer.
         self._streams_by_request: dict[str, list[ResponseStream]] = {}
         metrics.running = lambda: sum(stream.accepted for stream in self.open.values())
         metrics.waiting = lambda: sum(not stream.accepted for stream in self.open.values())
@@ -156,26 +157,25 @@ class OutputProcessor:
         if parsed.resume_token and (
             len(self.request_log.recall(request.id)) > MAX_RECORDED_BYTES
             or not self.request_log.pages.admit_resume(
-                request.tenant, parsed.parsed_id.page, time.monotonic()
+                request.tenant, parsed.signed_id.page, time.monotonic()
             )
         ):
             raise replace(errors.CROWDED)
-        streams_by_request = self._streams_by_request.get(request.id)
+        earlier = self._streams_by_request.get(request.id)
         # A resume must not wait for its own earlier connection, which may be dead without our knowing.
-        if streams_by_request and (
-            len(streams_by_request) >= MAX_CONNECTIONS_OF_A_REQUEST or parsed.account.is_at_stream_limit
-        ):
-            streams_by_request[0].fail(errors.SUPERSEDED, "cancelled")
+        if earlier and (len(earlier) >= MAX_CONNECTIONS_PER_REQUEST or parsed.account.is_at_stream_limit):
+            earlier[0].fail(errors.SUPERSEDED, "cancelled")
         self.limits.open(parsed)
         kind = PassthroughStream if request.is_passthrough else ResponseStream
         stream = request.client = connection.responder = kind(self, connection, parsed)
         self.open[stream.sse_encoder] = stream
         if request.heartbeat_s == FAST_HEARTBEAT_S:
-            self._hurried.add(stream.sse_encoder)
+            self._fast_heartbeats.add(stream.sse_encoder)
         self._streams_by_request.setdefault(request.id, []).append(stream)
         if parsed.resume_token:
             self._metrics.resumes += 1
-            # An earlier leg may have been given up, and nothing may be added to a reply that has ended.
+            # The request may have timed out on an earlier connection, and nothing may be added to a reply that
+            # has ended.
             if stream.end or request.give_up_s <= time.monotonic() + _CLOCKS_AGREE_S:
                 stream.accept()
                 if not stream.closed:
@@ -185,26 +185,26 @@ class OutputProcessor:
 
     def withdraw(self, stream: ResponseStream) -> None:
         """Takes back a request that the core may still be serving."""
-        self._vacate(stream)
+        self._free_slot(stream)
         self._scheduler.cancel(stream.parsed.request)
 
     def forget(self, stream: ResponseStream, event: Event, reason: str) -> None:
         request, metrics = stream.parsed.request, self._metrics
-        self._vacate(stream)
+        self._free_slot(stream)
         del self.open[stream.sse_encoder]
-        self._hurried.discard(stream.sse_encoder)
+        self._fast_heartbeats.discard(stream.sse_encoder)
         self._streams_by_request[request.id].remove(stream)
         if not self._streams_by_request[request.id]:
             del self._streams_by_request[request.id]
         self.limits.close(stream)
         request.client = None
         self._tracer.note(stream, event, reason)
-        totals, mark = stream.parsed.account.totals, stream.parsed.resume_token
+        totals, resume_token = stream.parsed.account.totals, stream.parsed.resume_token
         if not stream.accepted:
-            totals.refused += not mark
+            totals.refused += not resume_token
             return
         totals.completed += event == "completed"
-        totals.output_tokens += stream.sse_encoder.position - (mark.position if mark else 0)
+        totals.output_tokens += stream.sse_encoder.position - (resume_token.position if resume_token else 0)
         self.request_log.write(stream.record(event, reason))
         if stream.cached_tokens is None and not request.resume:
             metrics.transports[stream.plans[0][1].transport] += 1
@@ -225,7 +225,7 @@ class OutputProcessor:
     def sweep(self, now_s: float) -> None:
         """A stream past its deadline has no tokens coming, so it is soon among the quiet ones."""
         quiet_since_s = now_s - QUIET_S
-        # Reading every SSE encoder is most of a sweep's cost, so only every other does.
+        # Reading every SSE encoder is most of a sweep's cost, so only every second sweep does it.
         if now_s >= self._scan_at_s:
             self._scan_at_s, soon_s = now_s + _SCAN_S, quiet_since_s + _SCAN_S
             self._nearly_quiet = [sse_encoder for sse_encoder in self.open if sse_encoder.written_s < soon_s]
@@ -236,20 +236,20 @@ class OutputProcessor:
         ]
         quiet += [
             sse_encoder
-            for sse_encoder in self._hurried
+            for sse_encoder in self._fast_heartbeats
             if quiet_since_s <= sse_encoder.written_s < now_s - FAST_QUIET_S
         ]
         for stream in [self.open[sse_encoder] for sse_encoder in quiet]:
             if stream.closed:
                 continue
-            # The core is done with a reply that waits for a slow reader.
+            # A reply that only waits for a slow reader has left the core, so its deadline is enforced here.
             if stream.sse_encoder.deadline_s < now_s:
                 stream.fail(errors.DEADLINE if stream.accepted else errors.BUSY)
             elif stream.accepted and stream.parsed.streamed and not stream.connection.congested:
                 stream.sse_encoder.written_s = now_s
                 stream.send_keep_alive()
 
-    def send_away(self) -> None:
+    def end_all_for_drain(self) -> None:
         """Ends every stream with an error that asks its client to resume elsewhere."""
         while self.open:
             next(iter(self.open.values())).fail(errors.DRAINING, "cancelled")
@@ -261,7 +261,7 @@ class OutputProcessor:
             stream.fail(replace(_REFUSAL_ERRORS[why], move_to=stream.move_to))
 
     def hint(self, request: Request, move_to: str) -> None:
-        """In a stream it is a comment, which clients that know nothing of hints skip."""
+        """Suggests another scheduler. In a stream the hint is an SSE comment, which other clients skip."""
         stream: ResponseStream = request.client
         if not stream.accepted:
             stream.move_to = move_to
@@ -270,7 +270,7 @@ class OutputProcessor:
 
     def set_degraded(self, is_degraded: bool) -> None:
         log.warning(
-            "this scheduler is %s its neighbours", "slower than" if is_degraded else "as quick again as"
+            "this scheduler is %s than its neighbours", "slower" if is_degraded else "no longer slower"
         )
         self.health_headers = b"X-Move-To: %b\r\n" % ANY_OTHER.encode() if is_degraded else b""
 
@@ -301,8 +301,8 @@ class OutputProcessor:
         try:
             count, unwritten = write_rows(self._sse_encoders, rows, self._texts, now_s)
         except Exception:  # Which of the rows were written is not known.
-            for spoiled in filter(None, map(self._slots.get, rows[:, SLOT].tolist())):
-                spoiled.fail_for_a_bug()
+            for affected in filter(None, map(self._slots.get, rows[:, SLOT].tolist())):
+                affected.fail_for_a_bug()
             return
         self._metrics.deliveries += len(rows)
         self._metrics.generation_tokens += count
@@ -324,7 +324,7 @@ class OutputProcessor:
     def ended(self, request: Request, ending: Ending) -> None:
         if not (stream := request.client):
             return  # Its last row has already finished it.
-        self._vacate(stream)
+        self._free_slot(stream)
         if ending is Ending.STOP or ending is Ending.LENGTH:
             stream.take([], STOPPED if ending is Ending.STOP else AT_LENGTH)
         else:
@@ -342,7 +342,8 @@ class OutputProcessor:
             stream.note_cache_hit(cached_tokens)
             if not request.resume:
                 self._count_cache_hit(stream, hit_tokens)
-        elif len(stream.plans) == 1 and not request.resume:  # A later attempt's hit is on the first's work.
+        # A later attempt would hit the KV cache that the first one computed.
+        elif len(stream.plans) == 1 and not request.resume:
             stream.note_cache_hit(cached_tokens)
             self._metrics.cache_hits += max(hit_tokens - counted_tokens, 0)
         elif stream.plans and stream.plans[-1][1].awaits_prefix:
@@ -363,7 +364,7 @@ class OutputProcessor:
             stream.fail(errors.ApiError(failure.status, failure.code, failure.message, failure.param))
 
     def _count_cache_hit(self, stream: ResponseStream, cached_tokens: int) -> None:
-        """Only a hit that is known is counted, and only its prompt counts as looked for."""
+        """A request whose hit is unknown adds to neither the hits nor the queries."""
         metrics, placement = self._metrics, stream.plans[-1][1]
         metrics.cache_queries += stream.prompt_tokens
         metrics.cache_hits += cached_tokens
@@ -380,7 +381,7 @@ class OutputProcessor:
             totals.first_tokens += 1
             totals.ttft_s += ttft_s
 
-    def _vacate(self, stream: ResponseStream) -> None:
+    def _free_slot(self, stream: ResponseStream) -> None:
         if stream.slot is not None and self._slots.get(stream.slot) is stream:
             del self._slots[stream.slot], self._sse_encoders[stream.slot]
         stream.slot = None

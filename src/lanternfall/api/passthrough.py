@@ -21,6 +21,8 @@ from lanternfall.api.stream import DONE, ResponseStream, StreamOwner, id_line, t
 from lanternfall.native.events import HOLE
 from lanternfall.protocol.request import GOES_ON, TOKEN_BYTES, Delta
 
+_DELTA_OVERHEAD_BYTES = 200  # Of the Python objects around a delta's bytes.
+
 Choice = dict[str, Any]  # One of `choices`, in OpenAI's JSON.
 Run = TypeVar("Run", str, list[Any])
 _Progress = dict[str, tuple[int, int]]  # By field: its length, and the checksum of that much.
@@ -33,11 +35,11 @@ class Diverged(Exception):
 class Transcript:
     """What a client has been told of a passthrough reply, so that another attempt can carry on from exactly there.
 
-    An engine parts the same reply into different deltas each time, depending on its load, and gives tool calls new
-    ids. So deltas are never compared. Each field that a client adds up (content, reasoning, tool names, arguments,
-    logprobs) is a run of its own, with a length and a checksum. Every attempt is read from its start, and each
-    field is passed on only beyond what the client has, once that much has matched. The lengths and checksums go
-    in every event id, so any scheduler can do this for a resume.
+    An engine splits the same reply into different deltas each time, depending on its load, and gives tool calls
+    new ids. So deltas are never compared. Each field that a client concatenates (content, reasoning, tool names,
+    arguments, logprobs) is tracked separately, by a length and a checksum. Every attempt is read from its start,
+    and each field is passed on only beyond what the client has, once that much has matched. The lengths and
+    checksums go in every event id, so any scheduler can do this for a resume.
     """
 
     def __init__(self, mark: str = "") -> None:
@@ -95,7 +97,10 @@ class Transcript:
         return {"index": call["index"], **new, "function": function} if new or function else None
 
     def _beyond(self, field: str, run: Run) -> Run:
-        """Lists are only counted: logprobs may differ in their last digits, and their tokens are checked anyway."""
+        """The part of `run` that the client does not have.
+
+        Lists are only counted: logprobs may differ in their last digits, and their tokens are checked anyway.
+        """
         if not run:
             return run
         length, crc = self._read.get(field, (0, 0))
@@ -111,15 +116,12 @@ class Transcript:
         return run[repeated:]
 
 
-_DELTA_OVERHEAD_BYTES = 200  # Of the Python objects around a delta's bytes.
-
-
 class PassthroughStream(ResponseStream):
     """A reply whose text is the engine's own: its tool calls, reasoning and logprobs, as its parsers gave them.
 
-    Its tokens still come the usual way, and are counted and checked as any reply's are. A delta waits until the
-    tokens that it stands for have been released, and is then written less whatever the client already has. A
-    reply that is not streamed is the engine's own unstreamed answer, and comes all at once.
+    Its tokens still come the usual way, and are counted and checked as any reply's are. A delta waits until its
+    tokens have been released, and is then written without whatever the client already has. A reply that is not
+    streamed is the engine's own unstreamed answer, and comes all at once.
 
     A delta with logprobs takes kilobytes, so those that wait are charged to their tenant. Once it has no room
     for more, its streams that are not being read end with an error.
@@ -218,7 +220,7 @@ class PassthroughStream(ResponseStream):
         body = b'%b,"usage":%b}' % (self._formatter.of(choices)[:-1], to_json(self._usage()))
         self._close("completed", choices[-1]["finish_reason"])
         headers = self._plan_header() + self._owner.health_headers
-        self.connection.respond(200, body, self.parsed.parsed_id.id, headers)
+        self.connection.respond(200, body, self.parsed.signed_id.id, headers)
 
     def _note_details(self, delta: Delta) -> None:
         if delta.reasoning_tokens is not None:

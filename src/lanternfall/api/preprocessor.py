@@ -47,7 +47,8 @@ from lanternfall.runtime.process import return_free_memory
 T = TypeVar("T")
 
 DEFAULT_DEADLINE_MS = 600_000
-MAX_DEADLINE_MS = 31 * 365 * 24 * 3600 * 1000  # Messages to pods can carry it. It is reported as no deadline.
+# Small enough for messages to pods to carry. A deadline this far off is reported as none.
+MAX_DEADLINE_MS = 31 * 365 * 24 * 3600 * 1000
 _MAX_DELIVERED_TEXT_BYTES = 32 * 1024  # It is tokenised on the event loop.
 _VLLM_COMPLETION_TOKENS = 16  # Where vLLM and OpenAI end a completion that has no `max_tokens`.
 
@@ -59,9 +60,9 @@ class ParsedRequest:
     request: Request
     account: Account
     authorization: bytes  # The key may be revoked before the request is accepted.
-    parsed_id: RequestId
+    signed_id: RequestId
     resume_token: ResumeToken | None
-    fingerprint: bytes  # Of all that decides the reply.
+    fingerprint: bytes  # A hash of all that decides the reply.
     stops: list[str]
     chat: bool
     streamed: bool
@@ -69,10 +70,12 @@ class ParsedRequest:
     with_usage: bool
     with_running_usage: bool
     traceparent: bytes
-    is_resumable: bool  # Whether its events have ids. Common readers of streams take none.
+    is_resumable: bool  # Whether its events have ids. Common SSE clients cannot parse them.
 
 
 class Preprocessor:
+    """Validates a request, tokenises and hashes its prompt, and issues its id or verifies its resume token."""
+
     def __init__(
         self,
         config: ClusterConfig,
@@ -125,9 +128,9 @@ class Preprocessor:
 
     def time_left_s(self, http: HttpRequest, account: Account) -> float:
         """Until the request would be given up."""
-        if parsed_id := self.resumed_id(http, account):
-            allowed_s = (parsed_id.deadline_ms - parsed_id.arrived_ms) / 1000
-            return parsed_id.deadline_ms / 1000 - deadline_margin_s(allowed_s) - self._wall_s()
+        if signed_id := self.resumed_id(http, account):
+            allowed_s = (signed_id.deadline_ms - signed_id.arrived_ms) / 1000
+            return signed_id.deadline_ms / 1000 - deadline_margin_s(allowed_s) - self._wall_s()
         allowed_s = _allowed_ms(http.headers.get(b"x-deadline-ms")) / 1000
         return http.arrived_s + allowed_s - deadline_margin_s(allowed_s) - time.monotonic()
 
@@ -177,10 +180,10 @@ class Preprocessor:
             if not options.stream:
                 raise invalid("stream", "must be true to resume with Last-Event-ID")
             resume_token = self._id_signer.read_resume_token(account.name, fingerprint, event_id)
-            parsed_id = resume_token.parsed_id
+            signed_id = resume_token.signed_id
             allowed_ms = resume_token.allowed_ms(arrived_ms)
-            spent_s = (parsed_id.deadline_ms - parsed_id.arrived_ms - allowed_ms) / 1000
-            digest_key = self._id_signer.digest_key(parsed_id.id)
+            spent_s = (signed_id.deadline_ms - signed_id.arrived_ms - allowed_ms) / 1000
+            digest_key = self._id_signer.digest_key(signed_id.id)
             resume = Resume(
                 resume_token.position, resume_token.digest, digest_key, resume_token.plan.decode_pod, spent_s
             )
@@ -188,11 +191,11 @@ class Preprocessor:
             if resume.matches(delivered):
                 resume = replace(resume, tokens=delivered)
         else:
-            parsed_id = self._id_signer.issue(
+            signed_id = self._id_signer.issue(
                 account.name, self._pages.next(account.name, http.arrived_s), arrived_ms, allowed_ms
             )
         request = Request(
-            id=parsed_id.id,
+            id=signed_id.id,
             tenant=account.name,
             tokens=tokens,
             root=root,
@@ -205,25 +208,25 @@ class Preprocessor:
             flex=options.service_tier == "flex",
             resume=resume,
             follows_hints=b"x-follows-hints" in http.headers,
-            sampling=asked and sampling_for(options, max_tokens, parsed_id.id, passthrough),
+            sampling=asked and sampling_for(options, max_tokens, signed_id.id, passthrough),
             adapter=adapter,
         )
         with_usage = bool(options.stream_options.include_usage)
         with_running_usage = with_usage and bool(options.stream_options.continuous_usage_stats)
-        wishes = options.stream, options.return_token_ids, with_usage, with_running_usage
+        reply_options = options.stream, options.return_token_ids, with_usage, with_running_usage
         traceparent = http.headers.get(b"traceparent", b"")
         is_resumable = (_asks_for_ids(http) or resume_token is not None) and options.stream
-        stops = [] if passthrough else options.stops  # The engine matches those of a passthrough reply.
+        stops = [] if passthrough else options.stops  # For a passthrough, the engine matches them.
         caller = account, http.headers.get(b"authorization", b"")
         return ParsedRequest(
             request,
             *caller,
-            parsed_id,
+            signed_id,
             resume_token,
             fingerprint,
             stops,
             chat,
-            *wishes,
+            *reply_options,
             traceparent,
             is_resumable,
         )
@@ -336,7 +339,7 @@ def _asks_for_ids(http: HttpRequest) -> bool:
 
 
 def _of_domain(parts: dict[str, T], cache_domain: str) -> T:
-    """A large body may wait for its thread for longer than its tenant lasts."""
+    """A tenant may be removed while its large body waits for a thread."""
     if (part := parts.get(cache_domain)) is None:
         raise replace(BAD_KEY)
     return part
@@ -392,7 +395,7 @@ def _limit_field(options: RequestOptions) -> str:
 
 
 def _ignores_eos(options: RequestOptions, max_tokens: int) -> bool:
-    """Benchmarks fix a reply's length with `min_tokens`. That much of it can be honoured exactly."""
+    """Benchmarks fix a reply's length with `min_tokens`. A simulated engine can honour only that use of it."""
     if options.min_tokens <= 1:
         return options.ignore_eos
     reachable = min(options.sim_output_tokens or max_tokens, max_tokens) >= options.min_tokens

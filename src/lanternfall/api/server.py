@@ -61,12 +61,12 @@ def asks_for_heartbeats(http: HttpRequest) -> bool:
 
 
 class EarlyHeartbeats:
-    """Signs of life for clients that are still waiting for a status line, and what to do on waking from a freeze.
+    """Sends heartbeats to clients that still wait for a status line, and spots those who left during a stall.
 
     A stream's keep-alives begin with its `200`, and admission can take seconds. Until then a client cannot tell a
-    patient scheduler from a frozen one. So a client may ask for `102 Processing` lines meanwhile. It asks with the
-    token `heartbeat` in its `HttpConnection` header, because that header stops at a proxy, and some proxies take a
-    `102` for the final answer.
+    queueing scheduler from a frozen one. So a client may ask for `102 Processing` lines meanwhile. It asks with
+    the token `heartbeat` in its `Connection` header, because that header stops at a proxy, and some proxies take
+    a `102` for the final answer.
 
     The kernel goes on accepting requests for a frozen process. By the time it wakes, their clients have gone
     elsewhere. To serve them would waste prefill, and a stale resume would take its stream away from the
@@ -76,7 +76,7 @@ class EarlyHeartbeats:
     def __init__(self, now_s: float) -> None:
         self.swept_s = now_s
         self._stalled_s = float("-inf")
-        # For each connection, how many responses it had begun, and when it last had a sign of life.
+        # For each connection, how many responses it had begun, and when it was last sent a heartbeat.
         self._waiting: dict[HttpConnection, tuple[int, float]] = {}
 
     def watch(self, connection: HttpConnection, http: HttpRequest) -> None:
@@ -103,7 +103,7 @@ class EarlyHeartbeats:
 
 # For pods, peers, the write-ahead log, and the 1,024 unauthenticated callers that the peer port allows.
 _SPARE_DESCRIPTORS = 1536
-_GREETING_S, _FAREWELL_S = 1.5, 2.0
+_CONNECT_S, _FLUSH_LOG_S = 1.5, 2.0
 
 _LOOKUP_CPU_S = 0.0005  # About what a look-up costs in later turns of the loop, here and at its peers.
 _REUSE_METRICS_S = 1.0
@@ -111,7 +111,8 @@ _OTHER_APIS = (b"/v1/responses", b"/v1/messages")
 
 
 class Access(Enum):
-    # Anyone, and apart from other unauthenticated callers, so that those cannot make a scheduler look dead.
+    # Open to anyone, on a quota of its own, so that other unauthenticated callers cannot make a scheduler look
+    # dead.
     PROBE = auto()
     ANYONE = auto()
     TENANT = auto()
@@ -126,6 +127,8 @@ class Route(NamedTuple):
 
 
 class ApiServer:
+    """Serves OpenAI's API, the probes and the operator's routes for one `Scheduler`."""
+
     def __init__(self, scheduler: "Scheduler", connection: store.StoreConnection, disk: Path) -> None:
         """Takes a second or two, to load the tokenizer."""
         config, fleet = scheduler.config, scheduler.config.fleet
@@ -156,7 +159,7 @@ class ApiServer:
         self._heartbeats = EarlyHeartbeats(time.monotonic())
         self._region_header = b"X-Lanternfall-Region: %b\r\n" % scheduler.io.me.region.encode()
         self.listener.on_queued = self._heartbeats.watch
-        self._duties: list[asyncio.Task[None]] = []
+        self._background_tasks: list[asyncio.Task[None]] = []
         self._task_pool = TaskPool()
         self._rendering = (
             EngineRendering(scheduler, self._preprocessor, self._task_pool)
@@ -201,7 +204,7 @@ class ApiServer:
         self._routes[f"/admin/{name}".encode()] = Route(b"POST", Access.OPERATOR, serve)
 
     async def reconfigure(self, fleet: Fleet) -> None:
-        """Takes up other tenants. Keys are checked for each request, so a revoked one fails at its next."""
+        """Applies a new list of tenants. Keys are checked for each request, so a revoked one fails at its next."""
         await self._preprocessor.add_cache_domains(fleet)
         self._keyring.set_tenants(fleet.tenants)
         for stream in [stream for stream in self.streams.open.values() if not stream.accepted]:
@@ -211,9 +214,9 @@ class ApiServer:
         self.streams.limits.review()
         await self._preprocessor.drop_other_cache_domains(fleet)
 
-    async def get_in_touch(self) -> None:
+    async def wait_until_connected(self) -> None:
         """Waits briefly for the store and the other schedulers, so that even the first answers are informed."""
-        give_up_s = time.monotonic() + _GREETING_S
+        give_up_s = time.monotonic() + _CONNECT_S
         while not (self._store.is_up and self._clock.has_heard_most) and time.monotonic() < give_up_s:
             self._clock.ask()
             await asyncio.sleep(0.05)
@@ -228,10 +231,10 @@ class ApiServer:
         self._server, port = await listen(
             accept, host, port, ssl, self.quotas.max_unauthenticated_connections
         )
-        duties = [self._keep_sweeping, self._writer.keep_shipping, self._writer.keep_safe]
-        duties += [self._tracer.keep_logging, self._tracer.keep_exporting, self._clock.keep_asking]
-        duties += [self._writer.watermark.keep_reporting]
-        self._duties = [loop.create_task(_for_ever(current_role)) for current_role in duties]
+        jobs = [self._keep_sweeping, self._writer.keep_shipping, self._writer.keep_safe]
+        jobs += [self._tracer.keep_logging, self._tracer.keep_exporting, self._clock.keep_asking]
+        jobs += [self._writer.watermark.keep_reporting]
+        self._background_tasks = [loop.create_task(_for_ever(job)) for job in jobs]
         return f"{'https' if ssl else 'http'}://{host}:{port}"
 
     async def drain(self, within_s: float) -> None:
@@ -240,13 +243,13 @@ class ApiServer:
         listener.draining = True
         self._server.close()
         await _until(lambda: not self.streams.open and not self._task_pool.tasks, within_s)
-        self.streams.send_away()
-        for task in [*self._duties, *self._task_pool.tasks]:
+        self.streams.end_all_for_drain()
+        for task in [*self._background_tasks, *self._task_pool.tasks]:
             task.cancel()
         for connection in list(listener.connections):
             connection.transport.close()  # After what has been written.
-        farewells = self._writer.close(_FAREWELL_S), self._tracer.close(1.0)
-        await asyncio.gather(*farewells, _until(lambda: not listener.connections, 1.0))
+        flushes = self._writer.close(_FLUSH_LOG_S), self._tracer.close(1.0)
+        await asyncio.gather(*flushes, _until(lambda: not listener.connections, 1.0))
         for connection in list(listener.connections):
             connection.transport.abort()
 
@@ -264,7 +267,7 @@ class ApiServer:
     def _is_wanted(self, connection: HttpConnection, http: HttpRequest) -> bool:
         """Keeps a request's client informed until its status line, unless the client has already gone."""
         now_s = time.monotonic()
-        # A frozen neighbour's clients all come in one turn of the loop. Silence now would drive ours away too.
+        # A frozen neighbour's clients all arrive in one turn of the loop, which must not delay our own heartbeats.
         if now_s - self._heartbeats.swept_s > 2 * SWEEP_S:
             self._send_heartbeats(now_s)
         if self._heartbeats.is_abandoned(connection, now_s):
@@ -394,16 +397,16 @@ class ApiServer:
             filter(None, (self._id_signer.read_request_id(name, request_id) for name in tenants)), None
         )
         # A tenant that was removed is no longer known by name, so only its records show that an id was its own.
-        parsed_id = signed if signed or account else read_unverified(request_id)
-        if parsed_id is None:
+        signed_id = signed if signed or account else read_unverified(request_id)
+        if signed_id is None:
             raise replace(NOT_FOUND)
 
         async def look_up() -> None:
             try:
-                answer = await self._reader.describe(parsed_id)
-            except LongHistory:  # A tenant makes one by resuming again and again.
+                answer = await self._reader.describe(signed_id)
+            except LongHistory:  # A tenant can cause this by resuming again and again.
                 answer = await self._task_pool.in_turn(
-                    connection, partial(self._reader.describe, parsed_id, inf)
+                    connection, partial(self._reader.describe, signed_id, inf)
                 )
             if not signed and answer["status"] == "unknown" and not answer["last_known"]:
                 raise replace(NOT_FOUND)
@@ -418,13 +421,13 @@ def _refuse_method(allowed: bytes, connection: HttpConnection, http: HttpRequest
     connection.respond(error.status, error.body, headers=b"Allow: %b\r\n" % allowed)
 
 
-async def _for_ever(current_role: Callable[[], Coroutine[None, None, None]]) -> None:
+async def _for_ever(job: Callable[[], Coroutine[None, None, None]]) -> None:
     """A bug in one round must not silently end keep-alives or the request log for good."""
     while True:
         try:
-            await current_role()
+            await job()
         except Exception:
-            log.exception("a duty of the front door failed, and starts again")
+            log.exception("a background task of the API server failed, and is restarted")
             await asyncio.sleep(SWEEP_S)
 
 

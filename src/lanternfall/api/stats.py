@@ -1,4 +1,7 @@
-"""What a scheduler tells an operator: totals and beliefs that it keeps anyway, read only when asked for."""
+"""A scheduler's stats snapshot, for `status` and the dashboard: its counters and its view of the cluster.
+
+The scheduler keeps all of these anyway, and they are read only when an operator asks.
+"""
 
 import time
 from typing import TYPE_CHECKING, Literal
@@ -21,7 +24,7 @@ _FIRST_WRITE_S = 10.0  # A new scheduler may take this long to find out whether 
 
 
 class StatsQuery(Struct, frozen=True):
-    regions: list[str]  # Whose pods and links to describe.
+    regions: list[str]  # The regions whose pods and links are wanted.
 
 
 class PodStats(Struct, frozen=True, array_like=True, gc=False):
@@ -52,15 +55,15 @@ class RequestStats(Struct, frozen=True, gc=False):
     prompt_tokens: int
     cached_tokens: int | None
     transport: ReportedTransport | None
-    moved: bool  # To another pod or scheduler, after it was accepted.
+    moved: bool  # Whether it changed pod or scheduler after it was accepted.
 
 
 class TenantStats(Struct, frozen=True, gc=False):
     totals: TenantTotals
     streams: int
     weight: float
-    max_requests_per_s: float | None  # At each scheduler, as is the next.
-    max_streams: int | None
+    max_requests_per_s: float | None  # At each scheduler.
+    max_streams: int | None  # At each scheduler.
 
 
 class StatsSnapshot(Struct, frozen=True):
@@ -71,15 +74,13 @@ class StatsSnapshot(Struct, frozen=True):
     streams: int
     counts: dict[str, float]
     transports: dict[str, float]
-    first_tokens: dict[str, float]  # How many came within each number of seconds.
+    first_tokens: dict[str, float]  # The TTFT histogram: cumulative counts, by their bound in seconds.
     regions: dict[str, RegionStats]
     requests: list[RequestStats]
     store_writable: bool | None = None
-    unspooled_records: int = 0  # Which its own disk has refused.
-    token_times: dict[
-        str, float
-    ] = {}  # How many replies' mean time per token was within each number of seconds.
-    tenants: dict[str, TenantStats] = {}  # Those in force.
+    unspooled_records: int = 0  # Records held in memory, because the write-ahead log's disk refused them.
+    token_times: dict[str, float] = {}  # The histogram of each reply's mean TPOT.
+    tenants: dict[str, TenantStats] = {}  # Removed tenants are left out.
     tpot_objective_ms: float | None = None
 
 
@@ -120,7 +121,7 @@ def stats(
         regions,
         [_request(packed, started_ms) for packed in request_log.newest(_LISTED_REQUESTS)],
         metrics.store_writable() or (None if is_starting else False),
-        metrics.unspooled_records(),
+        metrics.unlogged_records(),
         metrics.token_s.buckets(),
         {tenant.name: _tenant(keyring.accounts[tenant.name]) for tenant in cluster_state.fleet.tenants},
         cluster_state.fleet.objectives.tpot_ms,

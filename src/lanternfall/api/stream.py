@@ -30,7 +30,7 @@ log = logging.getLogger(__name__)
 DONE = b"data: [DONE]\n\n"
 # No blank line follows: after any `id:`, openai-python would take that for an event and fail to parse it.
 KEEP_ALIVE = b": keep-alive\n"
-# vLLM's benchmark strips the line ends from each read, and so would take all that follows a comment for a part of
+# vLLM's benchmark strips the line ends from each read, and so would read all that follows a comment as part of
 # it. So where there are no ids, the next event is written together with this, which ends the comment.
 END_OF_COMMENT = b":\n\n"
 
@@ -39,7 +39,7 @@ StopReason = str | int | None  # As in vLLM: the stop string or token, unless it
 to_json = msgspec.json.encode
 
 
-def spell(detokenizer: IncrementalDetokenizer) -> list[bytes | None]:
+def escape_vocabulary(detokenizer: IncrementalDetokenizer) -> list[bytes | None]:
     """Each token's text as a piece of JSON, or `None` if it holds only part of a character."""
     fragments = detokenizer.fragments
     return [
@@ -61,12 +61,10 @@ def usage(prompt_tokens: int, cached_tokens: int | None, completion_tokens: int)
 
 
 class ResponseFormatter:
-    """The JSON of OpenAI's replies.
+    """Writes one reply in OpenAI's JSON. Text is passed in already escaped, and token ids already joined.
 
     A stream's events differ only in their id and their tokens, so the rest is rendered once, as a pattern with
     holes, and each token's JSON is rendered once for the whole process.
-
-    How one reply is written. Text is passed already escaped, and ids already joined.
     """
 
     __slots__ = ("_chat", "_head", "_token_ids")
@@ -74,9 +72,9 @@ class ResponseFormatter:
     def __init__(self, parsed: ParsedRequest, model: str) -> None:
         chat_kind = "chat.completion.chunk" if parsed.streamed else "chat.completion"
         head = {
-            "id": parsed.parsed_id.id,
+            "id": parsed.signed_id.id,
             "object": chat_kind if parsed.chat else "text_completion",
-            "created": parsed.parsed_id.arrived_ms // 1000,
+            "created": parsed.signed_id.arrived_ms // 1000,
             "model": parsed.request.adapter or model,
         }
         self._head, self._chat = to_json(head)[:-1], parsed.chat
@@ -84,15 +82,15 @@ class ResponseFormatter:
         self._token_ids = b',"token_ids":[%b]' if parsed.with_token_ids else b"%.0b"
 
     def event_pattern(self, stem: bytes, *, with_role: bool = False) -> bytes:
-        """For a `SseEncoder`. With no stem, events have no id."""
+        """For an `SseEncoder`. With no stem, events have no id."""
         role = b'"role":"assistant",' * with_role
-        said = b'"delta":{%b"content":"%b"}' % (role, HOLE) if self._chat else b'"text":"%b"' % HOLE
+        content = b'"delta":{%b"content":"%b"}' % (role, HOLE) if self._chat else b'"text":"%b"' % HOLE
         pattern = b'%bdata: %b,"choices":[{"index":0,%b%b,"finish_reason":null}]}\n\n'
-        return pattern % (id_line(stem), self._head, said, self._token_ids % HOLE)
+        return pattern % (id_line(stem), self._head, content, self._token_ids % HOLE)
 
     def finish_event(self, reason: str, stop_reason: StopReason = None) -> bytes:
-        said = b'"delta":{}' if self._chat else b'"text":""'
-        return b"data: %b,%b}\n\n" % (self._head, self._choices(said, b"", reason, stop_reason))
+        content = b'"delta":{}' if self._chat else b'"text":""'
+        return b"data: %b,%b}\n\n" % (self._head, self._choices(content, b"", reason, stop_reason))
 
     def usage_event(self, used: dict[str, Any]) -> bytes:
         return b'data: %b,"choices":[],"usage":%b}\n\n' % (self._head, to_json(used))
@@ -104,21 +102,21 @@ class ResponseFormatter:
     def whole(
         self, text: bytes, token_ids: bytes, reason: str, stop_reason: StopReason, used: dict[str, Any]
     ) -> bytes:
-        said = (b'"message":{"role":"assistant","content":"%b"}' if self._chat else b'"text":"%b"') % text
+        content = (b'"message":{"role":"assistant","content":"%b"}' if self._chat else b'"text":"%b"') % text
         return b'%b,%b,"usage":%b}' % (
             self._head,
-            self._choices(said, token_ids, reason, stop_reason),
+            self._choices(content, token_ids, reason, stop_reason),
             to_json(used),
         )
 
-    def _choices(self, said: bytes, token_ids: bytes, reason: str, stop_reason: StopReason) -> bytes:
+    def _choices(self, content: bytes, token_ids: bytes, reason: str, stop_reason: StopReason) -> bytes:
         pattern = b'"choices":[{"index":0,%b%b,"logprobs":null,"finish_reason":"%b"%b}]'
         stopped_by = b"" if stop_reason is None else b',"stop_reason":%b' % to_json(stop_reason)
-        return pattern % (said, self._token_ids % token_ids, reason.encode(), stopped_by)
+        return pattern % (content, self._token_ids % token_ids, reason.encode(), stopped_by)
 
 
 class StopMatcher:
-    """Stop strings.
+    """Finds stop strings in a reply as its tokens arrive.
 
     A token is held back, whole, for as long as any of its text could be the start of a stop string. So nothing
     delivered is ever taken back, and a resumed stream needs no memory of what the matcher had seen. The result
@@ -142,14 +140,14 @@ class StopMatcher:
             final = bisect_left(ends, found[stop])
             self.cut_characters = ends[final] - found[stop] + len(stop)
             return held[: final + 1]
-        clear = bisect_right(ends, min(_opening(text, stop) for stop in self._stops))
+        clear = bisect_right(ends, min(_partial_match_at(text, stop) for stop in self._stops))
         clear = len(held) if last else self._detokenizer.whole(held[:clear])
         self._held = held[clear:]
         return held[:clear]
 
 
-def _opening(text: str, stop: str) -> int:
-    """Where the longest end of `text` that begins `stop` starts."""
+def _partial_match_at(text: str, stop: str) -> int:
+    """The start of the longest suffix of `text` that is a prefix of `stop`."""
     at = text.find(stop[0], max(0, len(text) - len(stop)))
     while at >= 0 and not stop.startswith(text[at:]):
         at = text.find(stop[0], at + 1)
@@ -177,10 +175,10 @@ class StreamOwner(Protocol):
 class ResponseStream:
     """One reply on one connection, from submission to its last byte.
 
-    Most tokens never pass through here: while its SSE encoder may write, `OutputProcessor.deliver` has that send
-    them. All the rest (the first, an ending, stop strings, part of a character, a reply that is not streamed, a
-    slow reader) goes by way of a backlog of bare ids, four bytes each. So a slow reader holds up no pod, and
-    still gets its whole reply.
+    Most tokens never pass through here: while `sse_encoder.write` is set, `OutputProcessor.deliver` writes them
+    natively. Everything else (the first token, an ending, stop strings, part of a character, a reply that is not
+    streamed, a slow reader) goes by way of a backlog of bare ids, four bytes each. So a slow reader holds up no
+    pod, and still gets its whole reply.
     """
 
     def __init__(self, owner: StreamOwner, connection: HttpConnection, parsed: ParsedRequest) -> None:
@@ -189,13 +187,15 @@ class ResponseStream:
         self.accepted = self.closed = False
         self.accepted_s = self.first_token_s = 0.0
         self.move_to = ""  # The hint that goes with its refusal, if it is refused.
-        mark = parsed.resume_token
-        position, digest, self.end = (mark.position, mark.digest, mark.end) if mark else (0, 0, GOES_ON)
+        resumed = parsed.resume_token
+        position, digest, self.end = (
+            (resumed.position, resumed.digest, resumed.end) if resumed else (0, 0, GOES_ON)
+        )
         self.sse_encoder = SseEncoder(
-            position, digest, owner.id_signer.digest_key(parsed.parsed_id.id), parsed.request.deadline_s
+            position, digest, owner.id_signer.digest_key(parsed.signed_id.id), parsed.request.deadline_s
         )
         self.connection_number, self.cached_tokens = (
-            (mark.connection_number + 1, mark.cached_tokens) if mark else (0, None)
+            (resumed.connection_number + 1, resumed.cached_tokens) if resumed else (0, None)
         )
         self._owner, self._number = owner, next(_connection_numbers)
         self._formatter = ResponseFormatter(parsed, owner.model)
@@ -206,7 +206,7 @@ class ResponseStream:
         self._preamble = b""  # What must be written together with the next event.
         self.plans: list[tuple[float, Placement]] = []  # Each with the time that it took over.
         self._placement: Placement | None = None
-        self._outline = mark.plan if mark else Outline("", "", "", "")
+        self._outline = resumed.plan if resumed else Outline("", "", "", "")
 
     @property
     def prompt_tokens(self) -> int:
@@ -231,7 +231,7 @@ class ResponseStream:
         self._sign()
 
     def correct_plan(self, cached_tokens: int) -> None:
-        """The first plan needs no record of this, since its hit is the request's."""
+        """Puts the measured hit in the current plan. The first needs no new record: its hit is the request's."""
         if granted := self._placement:
             self._placement = granted.with_cache_hit(cached_tokens)
             self._outline = replace(self._outline, transport=self._placement.transport)
@@ -240,23 +240,23 @@ class ResponseStream:
                 self._owner.request_log.write(self.record("measured", placement=self._placement))
 
     def accept(self) -> None:
-        parsed, mark, plan = self.parsed, self.parsed.resume_token, self._placement
+        parsed, resumed, plan = self.parsed, self.parsed.resume_token, self._placement
         self.accepted, self.accepted_s = True, time.monotonic()
-        self._owner.request_log.write(self.record("resumed" if mark else "accepted", placement=plan))
+        self._owner.request_log.write(self.record("resumed" if resumed else "accepted", placement=plan))
         if parsed.streamed:
             stem = self._sign()
             # SDKs add up the deltas, so a second role would be appended to the first.
             usual, self.sse_encoder.pattern = (
                 self.sse_encoder.pattern,
-                self._formatter.event_pattern(stem, with_role=not mark),
+                self._formatter.event_pattern(stem, with_role=not resumed),
             )
             opening, self.sse_encoder.pattern = self._event(0, self.end), usual
             if not parsed.is_resumable:
-                # Benchmarks take the first event for the first token, so the role waits for it, as in vLLM.
+                # Benchmarks time TTFT to the first event, so the role waits for the first token, as in vLLM.
                 self._preamble, opening = opening if parsed.chat else b"", b""
             heartbeat = b"X-Heartbeat-Ms: %d\r\n" % round(parsed.request.heartbeat_s * 1000)
             self.connection.begin_events(
-                parsed.parsed_id.id, self._plan_header() + self._owner.health_headers + heartbeat, opening
+                parsed.signed_id.id, self._plan_header() + self._owner.health_headers + heartbeat, opening
             )
         self.on_flow()
 
@@ -294,11 +294,11 @@ class ResponseStream:
             told = error.for_a_resume() if self.parsed.resume_token else error
             self.connection.end_events(self._with_preamble(b"data: %b\n\n" % told.body))
         else:
-            self.connection.refuse(error, self.parsed.parsed_id.id)
+            self.connection.refuse(error, self.parsed.signed_id.id)
 
     def fail_for_a_bug(self) -> None:
         """After an exception. The core never delivers a token twice, so to carry on would leave a hole."""
-        log.exception("a reply could not be written", extra={"request": self.parsed.parsed_id.id})
+        log.exception("a reply could not be written", extra={"request": self.parsed.signed_id.id})
         if not self.closed:
             self.fail(BUG)
         elif self.connection.responder is self:
@@ -320,8 +320,8 @@ class ResponseStream:
         now_ms = int(time.time() * 1000)
         since_first_ms = int((time.monotonic() - self.first_token_s) * 1000)
         return Record(
-            id=self.parsed.parsed_id.id,
-            page=self.parsed.parsed_id.page,
+            id=self.parsed.signed_id.id,
+            page=self.parsed.signed_id.page,
             event=event,
             at_ms=now_ms,
             scheduler=self._owner.name,
@@ -381,7 +381,7 @@ class ResponseStream:
         self._close("completed", reason)
         body = self._formatter.whole(text, token_ids, reason, self._stop_reason(), used)
         self.connection.respond(
-            200, body, self.parsed.parsed_id.id, self._plan_header() + self._owner.health_headers
+            200, body, self.parsed.signed_id.id, self._plan_header() + self._owner.health_headers
         )
 
     def _plan_header(self) -> bytes:
@@ -424,7 +424,7 @@ class ResponseStream:
         stem = b""
         if self.parsed.is_resumable:
             stem = event_stem(
-                self.parsed.parsed_id.id,
+                self.parsed.signed_id.id,
                 self.connection_number,
                 self.cached_tokens,
                 self._outline,
@@ -435,7 +435,7 @@ class ResponseStream:
         return stem
 
     def _transcript_mark(self) -> str:
-        """Its tokens say all that there is to say of how much the client has."""
+        """Only a passthrough needs one: here the token position says how much the client has."""
         return ""
 
     def _close(self, event: Event, reason: str) -> None:

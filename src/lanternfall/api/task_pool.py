@@ -40,7 +40,7 @@ _COSTLY_CPU_SHARE = 0.2
 
 
 class _Worker:
-    """A thread that rests after each job for long enough to keep to its quota's share of a core."""
+    """A thread that sleeps after each job for long enough to keep to its quota's share of a core."""
 
     def __init__(self) -> None:
         self._thread, self._turn = ThreadPoolExecutor(1), asyncio.Lock()
@@ -64,13 +64,10 @@ class _Worker:
 
 
 class TaskPool:
-    """The few requests that cannot be dealt with in one turn of the event loop: look-ups, large bodies, and
-    prompts that an engine must render.
+    """Runs those tasks. Each owes a connection its response, and is charged to a quota until it has sent it.
 
-    Each quota has a thread of its own for large bodies. Tokenising cannot be interrupted, so on a shared thread one
-    caller's worst case would be everybody's wait.
-
-    Tasks, each of which owes a connection its answer, and is charged to a quota until it has given it.
+    Each quota has a thread of its own for large bodies. Tokenising cannot be interrupted, so on a shared thread
+    one caller's worst case would be everybody's wait.
     """
 
     def __init__(self) -> None:
@@ -95,7 +92,7 @@ class TaskPool:
         work: Callable[[], Awaitable[T]],
         clock: Callable[[], float] = time.thread_time,
     ) -> T:
-        """For work on the event loop that its caller can make costly: one at a time, with a rest after each."""
+        """For work on the event loop that its caller can make costly: one at a time, with a pause after each."""
         quota, give_up_s = connection.quota, time.monotonic() + MAX_WAIT_FOR_CPU_S
         async with self._turns[quota]:
             if connection.closing or time.monotonic() > give_up_s:
@@ -104,7 +101,7 @@ class TaskPool:
             try:
                 return await work()
             finally:
-                # That includes what the loop did for others meanwhile, which only makes the rest longer.
+                # That includes what the loop did for others meanwhile, which only makes the pause longer.
                 await asyncio.sleep((clock() - started_s) * (1 / _COSTLY_CPU_SHARE - 1))
 
     async def work(self, connection: HttpConnection, size_bytes: int, work: Callable[[], T]) -> T:
@@ -136,7 +133,7 @@ class TaskPool:
     def read(
         self, connection: HttpConnection, size_bytes: int, work: Callable[[], T], then: Callable[[T], None]
     ) -> None:
-        """Works on a body at once if it is small, and otherwise on a thread: the tokenizer frees the GIL."""
+        """Works on a body at once if it is small, and otherwise on a thread: the tokenizer releases the GIL."""
         if size_bytes <= INLINE_BODY_BYTES:
             then(work())
         else:
@@ -162,7 +159,7 @@ _MAX_FAILURES = 4
 
 
 class EngineRendering:
-    """With real engines, an engine makes every prompt that comes as text.
+    """Has a real engine render and tokenise every prompt that comes as text.
 
     vLLM reshapes a conversation before its template sees it, by rules that depend on its version, its flags and
     even the words of a message. No copy of those rules stays right, so a scheduler asks any pod, which asks its

@@ -86,13 +86,13 @@ class CpuBudget:
         self._credit_s -= min(now_s - started_s, _MAX_CHARGE_S) + unmeasured_s
 
     def charge_delivery(self, started_s: float) -> None:
-        """Running streams cannot wait, so their time holds back new work instead. That ends soon after they do."""
+        """Running streams cannot wait, so their CPU time delays new work instead, by a bounded debt."""
         self._refill(started_s)
         if self._delivery_credit_s > -_MAX_DELIVERY_DEBT_S:
             self._delivery_credit_s -= min(time.monotonic() - started_s, _MAX_DELIVERY_CHARGE_S)
 
     def wait(self, take_turn: Callable[[], None]) -> None:
-        """Calls it when its turn comes, unless it has been taken out of `waiting` by then."""
+        """Calls `take_turn` once there is credit, unless it has been taken out of `waiting` by then."""
         self.waiting[take_turn] = None
         if self not in self._backlogged:
             self._backlogged.add(self)
@@ -151,7 +151,7 @@ class Quotas:
     switches). CPU time works alike. A tenant is slowed only once it has used more than its share, and only those
     who are being slowed have to divide that share between them.
 
-    Reading requests and writing tokens have a share each. Together they are most of an honest scheduler's work,
+    Reading requests and writing tokens have a share each. Together they are most of a scheduler's normal work,
     so one share for both would slow every tenant while the event loop still had a third of its time to spare.
     """
 
@@ -166,15 +166,15 @@ class Quotas:
         self._peers: set[CpuBudget] = set()
         self.of_tenant: dict[str, Quota] = {}
         self.set_tenants(tenants)
-        self.unauthenticated = _alone(UNAUTHENTICATED_CPU_SHARE, MAX_UNAUTHENTICATED_BYTES)
-        self.probes = _alone(PROBES_CPU_SHARE, 0)
-        self.operator = _alone(
+        self.unauthenticated = _unshared_quota(UNAUTHENTICATED_CPU_SHARE, MAX_UNAUTHENTICATED_BYTES)
+        self.probes = _unshared_quota(PROBES_CPU_SHARE, 0)
+        self.operator = _unshared_quota(
             OPERATOR_CPU_SHARE, MAX_UNAUTHENTICATED_BYTES, operator_connections, MAX_LOOKUPS // 2
         )
 
     def set_tenants(self, tenants: Sequence[Tenant]) -> None:
         """A tenant keeps its quota, and so stays charged for what it holds."""
-        # An honest tenant may need most of the connections and prompts, but only ever a few of the rest.
+        # A well-behaved tenant may need most of the connections and prompts, but only ever a few of the rest.
         most, half, cpu_share = (3.0, 1.0, TENANTS_CPU_SHARE) if len(tenants) > 1 else (inf, inf, 1.0)
         self.connections.max_held_per_free = self.prompt_bytes.max_held_per_free = most
         self.buffered_bytes.max_held_per_free = self._lookups.max_held_per_free = half
@@ -187,7 +187,9 @@ class Quotas:
                 self.of_tenant[tenant.name] = Quota(cpu, *map(PoolUsage, pools))
 
 
-def _alone(cpu_share: float, buffered_bytes: int, connections: int | None = None, lookups: int = 0) -> Quota:
+def _unshared_quota(
+    cpu_share: float, buffered_bytes: int, connections: int | None = None, lookups: int = 0
+) -> Quota:
     held = None if connections is None else PoolUsage(Pool(connections))
     return Quota(
         CpuBudget(cpu_share),
@@ -198,21 +200,21 @@ def _alone(cpu_share: float, buffered_bytes: int, connections: int | None = None
     )
 
 
-UNAUTHENTICATED = "strangers"  # The cache domain of all who call `/tokenize` without a key.
+UNAUTHENTICATED = "unauthenticated"  # The cache domain of all who call `/tokenize` without a key.
 BAD_KEY = ApiError(401, "invalid_api_key", "Send a valid key as `Authorization: Bearer KEY`.")
 
 
 class TenantTotals(Struct, gc=False):
     """Since this scheduler started. A resume is no new request, but its tokens and its ending count."""
 
-    offered: int = 0  # With those that were malformed.
+    offered: int = 0  # Malformed requests are included.
     rate_limited: int = 0  # Refused by the tenant's own limits.
-    refused: int = 0  # By the planner, or given up by the client before that had answered.
+    refused: int = 0  # Refused at admission, or abandoned by the client while it waited there.
     completed: int = 0
     prompt_tokens: int = 0
     output_tokens: int = 0  # Counted when a connection ends.
     first_tokens: int = 0
-    ttft_s: float = 0.0  # Summed over those.
+    ttft_s: float = 0.0  # Summed over `first_tokens`.
 
 
 class Account:
@@ -222,7 +224,7 @@ class Account:
         self.tenant, self.quota = tenant, quota
         self.name, self.cache_domain = tenant.name, _cache_domain(tenant)
         self.totals = TenantTotals()
-        self.open_streams = 0  # With the resumes that wait for a place among them.
+        self.open_streams = 0  # Resumes that wait under `max_streams` are included.
         self._paid_until_s = float("-inf")
 
     def set_tenant(self, tenant: Tenant) -> None:
@@ -255,7 +257,7 @@ class Account:
 
 
 class Keyring:
-    """Who is asking, and whether they are within their limits.
+    """Finds the account that an API key belongs to.
 
     Only hashes of keys are kept. Keys are long and random, so a fast hash is enough, and the time that a look-up
     takes can tell an attacker about a hash at most.
@@ -286,10 +288,7 @@ class Keyring:
 
 
 def cache_domains(fleet: Fleet) -> list[str]:
-    """The one whose tenants weigh most comes first, since it will probably send most.
-
-    The unauthenticated callers' is last.
-    """
+    """In order of their tenants' weight, which predicts their traffic. The unauthenticated domain comes last."""
     weights = defaultdict[str, float](float)
     for tenant in fleet.tenants:
         weights[_cache_domain(tenant)] += tenant.weight

@@ -33,13 +33,13 @@ _BUILDERS = 4
 
 
 class Encoder(ABC):
-    """Text to token ids, by engines that share no memory of what they have read.
+    """Text to token ids, by a library's tokenizer that shares no cache with any other.
 
-    Both libraries remember the words that they have met, read those several times faster, and cannot be told not
-    to. Whoever shares an engine can therefore time what the others have sent, so each cache domain has its own.
+    Both libraries cache the words that they have seen, encode those several times faster, and cannot be told not
+    to. Whoever shares an instance can therefore time what the others have sent, so each cache domain has its own.
 
-    fastokens is the faster, but each of its engines takes 100 MB, and a thread that takes turns with five of them
-    spends 3 ms on every turn. So only the first engine is of that kind, and the rest are Hugging Face's.
+    fastokens is the faster, but each of its instances takes 100 MB, and a thread that alternates between five of
+    them spends 3 ms on every switch. So only the first encoder is of that kind, and the rest are Hugging Face's.
 
     Ids stay packed as little-endian uint32 from here to the pod: a list of 6,000 Python ints costs as much as
     the tokenising does.
@@ -75,7 +75,8 @@ class Fastokens(Encoder):
 
 class HuggingFace(Encoder):
     def __init__(self, parsed: Any) -> None:
-        self.engine = parsed.compile()  # Those from one parse share 45 MB of vocabulary, and add 10 each.
+        # Instances from one parse share 45 MB of vocabulary, and add 10 MB each.
+        self.engine = parsed.compile()
 
     def _encode(self, texts: list[str], untrusted: bool, add_special_tokens: bool) -> list[bytes]:
         encode = self.engine.encode
@@ -98,7 +99,7 @@ def build_encoders(source: str, numbers: range) -> list[Encoder]:
         encoders = [_either(fast, small)] if 0 in numbers else []
         encoders += [built.result() for built in later]
     for encoder in encoders:
-        encoder.encode("A first few words.")  # fastokens does 0.1 s of its own building at its first word.
+        encoder.encode("A first few words.")  # fastokens spends 0.1 s on its first call.
     return_free_memory()  # Each thread used 60 MB for building.
     return encoders
 
@@ -161,7 +162,7 @@ class IncrementalDetokenizer:
         return [decode(self._bytes_of(token)) for token in tokens]
 
     def whole(self, tokens: Sequence[int]) -> int:
-        """How many of the first tokens can be sent without parting a character."""
+        """How many of the first tokens can be sent without splitting a character."""
         if self.are_plain(tokens):
             return len(tokens)
         decoder, count, last = _decoder("replace"), 0, ""
@@ -208,7 +209,7 @@ class ModelFiles:
             source = next((each.get("template") for each in source if each.get("name") == "default"), None)
         return source if isinstance(source, str) else None
 
-    def check_that_it_suits(self, source: str) -> None:
+    def check_special_tokens(self, source: str) -> None:
         """Jinja prints nothing for a variable that is missing, and a prompt without its BOS token looks fine."""
         if not self._config and ("bos_token" in source or "eos_token" in source):
             raise InputError(
@@ -261,7 +262,7 @@ class Tokenizer:
 
     @cached_property
     def detokenizer(self) -> IncrementalDetokenizer:
-        """How a reply is spelled. As in vLLM, control tokens such as its end have no text."""
+        """As in vLLM, special tokens such as EOS have no text."""
         texts, fragments, controls = self._spelling
         return IncrementalDetokenizer(
             ["" if token in controls else text for token, text in enumerate(texts)], fragments
@@ -269,7 +270,7 @@ class Tokenizer:
 
     @cached_property
     def stop_tokens(self) -> dict[int, int | None]:
-        """The ids at which the model's folder has an engine stop, each with vLLM's `stop_reason`."""
+        """The EOS ids that the model's config names, each with vLLM's `stop_reason`."""
         files = ModelFiles(self.path)
         eos = files.special_tokens.get("eos_token")
         return {
@@ -282,20 +283,20 @@ class Tokenizer:
 
     @property
     def encoder(self) -> Encoder:
-        """For a process that reads only its own text. An API server reads others', and uses `encoders_for`."""
+        """For a process that encodes only its own text. An API server encodes tenants', with `encoders_for`."""
         return self._first_encoders(1)[0]
 
     def encoders_for(self, fleet: Fleet) -> dict[str, Encoder]:
-        """One for each cache domain. The fastest goes to the one that weighs most."""
+        """One for each cache domain. The fastest goes to the domain whose tenants have the most weight."""
         domains = cache_domains(fleet)
         return dict(zip(domains, self._first_encoders(len(domains)), strict=True))
 
     def new_encoders(self, count: int) -> list[Encoder]:
-        """For cache domains that are added later. They have read nobody's text."""
+        """For cache domains that are added later. Their word caches are empty."""
         return self._build(range(1, 1 + count))
 
     def warm(self, fleet: Fleet) -> None:
-        """Builds all that an API server needs, so that those forked later share it."""
+        """Builds all that an API server needs, so that servers forked later share it."""
         self.decode([])
         self.encoders_for(fleet)
 

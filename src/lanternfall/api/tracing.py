@@ -8,9 +8,9 @@ waits for any of it. The spans follow the GenAI conventions, where those have a 
       admission  |----|
       prefill         |--------|
       decode                   |---------------|
-      decode                                   |--------------------|    after a failover or a move
+      decode                                   |--------------------|    after a failover or a migration
 
-All times are the scheduler's, so no two clocks are compared. `prefill` includes moving the cache.
+All times are the scheduler's, so no two clocks are compared. `prefill` includes the KV transfer.
 """
 
 import asyncio
@@ -44,10 +44,12 @@ from lanternfall.config.fleet import InputError
 from lanternfall.protocol.node import Member
 from lanternfall.protocol.request import Placement
 
+log = logging.getLogger("lanternfall.requests")
+
 
 @dataclass(slots=True)
 class RequestTrace:
-    """One request's stay on one connection. It holds no prompt, reply or key."""
+    """What happened to one request on one connection. It holds no prompt, reply or key."""
 
     request_id: str
     tenant: str
@@ -63,7 +65,7 @@ class RequestTrace:
     accepted_s: float
     first_token_s: float
     ended_s: float
-    plans: list[tuple[float, Placement]]  # The first, and one for each failover or move.
+    plans: list[tuple[float, Placement]]  # The first, and one for each failover or migration.
 
     @property
     def status(self) -> str:
@@ -78,10 +80,10 @@ _TRACEPARENT = re.compile(
 
 
 class TraceContext(NamedTuple):
-    """Which trace a request belongs to, and whether it is sampled.
+    """The trace that a request belongs to.
 
-    A caller's `traceparent` decides both. Otherwise both follow from the request's id, so every scheduler that a
-    stream is resumed at comes to the same answer without being told.
+    A caller's `traceparent` decides that, and whether it is sampled. Otherwise both follow from the request's id,
+    so every scheduler that a stream is resumed at comes to the same answer without being told.
     """
 
     trace_id: bytes
@@ -105,10 +107,10 @@ def _read(traceparent: bytes) -> re.Match[bytes] | None:
     return None if header and header["version"] == b"00" and header["more"] else header
 
 
-Facts = Mapping[str, str | int | float | None]
+Attributes = Mapping[str, str | int | float | None]
 
 _SCOPE = InstrumentationScope("lanternfall")
-_MAX_PLANS = 32  # A stream that moved more often shows its last span for the rest.
+_MAX_PLANS = 32  # If a stream had more plans, its last span covers the rest.
 
 
 def spans_of(trace: RequestTrace, model: str, resource: Resource, epoch_s: float) -> list[ReadableSpan]:
@@ -120,14 +122,16 @@ def spans_of(trace: RequestTrace, model: str, resource: Resource, epoch_s: float
 
     root = context(os.urandom(8))
 
-    def span(name: str, start_s: float, end_s: float, facts: Facts, is_root: bool = False) -> ReadableSpan:
+    def span(
+        name: str, start_s: float, end_s: float, attributes: Attributes, is_root: bool = False
+    ) -> ReadableSpan:
         has_failed = is_root and trace.event == "failed"
         return ReadableSpan(
             name,
             context=root if is_root else context(os.urandom(8)),
             parent=(context(parent_id) if parent_id else None) if is_root else root,
             resource=resource,
-            attributes={key: value for key, value in facts.items() if value is not None},
+            attributes={key: value for key, value in attributes.items() if value is not None},
             kind=SpanKind.SERVER if is_root else SpanKind.INTERNAL,
             status=Status(StatusCode.ERROR, trace.reason) if has_failed else Status(),
             start_time=int((epoch_s + start_s) * 1e9),
@@ -136,24 +140,24 @@ def spans_of(trace: RequestTrace, model: str, resource: Resource, epoch_s: float
         )
 
     operation = "chat" if trace.chat else "text_completion"
-    facts = {"gen_ai.operation.name": operation, "gen_ai.request.model": model, **_of_request(trace)}
-    whole = span(f"{operation} {model}", trace.arrived_s, trace.ended_s, facts, is_root=True)
+    attributes = {"gen_ai.operation.name": operation, "gen_ai.request.model": model, **_of_request(trace)}
+    whole = span(f"{operation} {model}", trace.arrived_s, trace.ended_s, attributes, is_root=True)
     return [whole, *(span(*phase) for phase in _phases(trace))]
 
 
-def _phases(trace: RequestTrace) -> Iterator[tuple[str, float, float, Facts]]:
+def _phases(trace: RequestTrace) -> Iterator[tuple[str, float, float, Attributes]]:
     yield "admission", trace.arrived_s, trace.accepted_s or trace.ended_s, {}
     if not trace.accepted_s:
         return
     plans = {max(at_s, trace.accepted_s): plan for at_s, plan in trace.plans[:_MAX_PLANS]}
     first_token_s = trace.first_token_s or trace.ended_s
-    facts: Facts = {}  # A resume that finds its pod still decoding needs no plan.
+    attributes: Attributes = {}  # A resume that finds its pod still decoding needs no plan.
     for start_s, end_s in pairwise(sorted({trace.accepted_s, first_token_s, trace.ended_s, *plans})):
-        facts = _of_plan(plans[start_s]) if start_s in plans else facts
-        yield "prefill" if start_s < first_token_s else "decode", start_s, end_s, facts
+        attributes = _of_plan(plans[start_s]) if start_s in plans else attributes
+        yield "prefill" if start_s < first_token_s else "decode", start_s, end_s, attributes
 
 
-def _of_request(trace: RequestTrace) -> Facts:
+def _of_request(trace: RequestTrace) -> Attributes:
     return {
         "gen_ai.response.id": trace.request_id,
         "gen_ai.usage.input_tokens": trace.prompt_tokens,
@@ -167,7 +171,7 @@ def _of_request(trace: RequestTrace) -> Facts:
     }
 
 
-def _of_plan(plan: Placement) -> Facts:
+def _of_plan(plan: Placement) -> Attributes:
     shown = ("source_pod", "prefill_pod", "decode_pod", "transport", "moved_tokens", "predicted_s", "offers")
     return {f"lanternfall.{name}": getattr(plan, name) for name in shown}
 
@@ -193,13 +197,13 @@ class Collector:
     """Hands spans to OpenTelemetry's exporter, which posts them by OTLP over HTTP as the `OTEL_` variables say.
 
     The exporter blocks, so it runs on a thread that nothing waits for. One batch is in flight at most, and the
-    answer's body is never read. So a collector that is dead, slow or babbling costs a few traces and nothing
+    answer's body is never read. So a collector that is dead, slow or misbehaving costs a few traces and nothing
     else.
     """
 
     url: str
     service: str
-    ratio: float  # Of the requests that bring no `traceparent`.
+    ratio: float  # The share that is sampled of the requests that bring no `traceparent`.
 
     def resource_for(self, me: Member) -> Resource:
         return Resource(
@@ -237,15 +241,13 @@ def collector_from(environment: Mapping[str, str] = os.environ) -> Collector | N
     return Collector(url, environment.get("OTEL_SERVICE_NAME") or "lanternfall", ratio)
 
 
-log = logging.getLogger("lanternfall.requests")
-
-TELL_S = 1.0
+FLUSH_S = 1.0
 MAX_LINES, MAX_TRACES = 50, 25
 _MAX_TRACEPARENT_BYTES = 256
 
 
 class Tracer:
-    """Chooses the requests to tell of, and tells of them later.
+    """Chooses the requests to log and trace, and reports them later, off the request path.
 
     Each queue is emptied at most once a second, so its bound is also a rate. That matters most when every request
     fails or every caller asks for a trace, which is when a scheduler has least time to spare.
@@ -260,7 +262,7 @@ class Tracer:
         """The only part that is on the request path."""
         parsed, collector = stream.parsed, self._collector
         traced = collector is not None and is_sampled(
-            parsed.parsed_id.id, parsed.traceparent, collector.ratio
+            parsed.signed_id.id, parsed.traceparent, collector.ratio
         )
         if traced and len(self._to_trace) >= MAX_TRACES:
             self._metrics.skipped_traces += 1
@@ -276,7 +278,7 @@ class Tracer:
 
     async def keep_logging(self) -> None:
         while True:
-            await asyncio.sleep(TELL_S)
+            await asyncio.sleep(FLUSH_S)
             self.write_lines()
 
     def write_lines(self) -> None:
@@ -288,11 +290,11 @@ class Tracer:
 
     async def keep_exporting(self) -> None:
         while True:
-            await asyncio.sleep(TELL_S)
+            await asyncio.sleep(FLUSH_S)
             await self._export()
 
     async def close(self, within_s: float) -> None:
-        """Tells of the streams that a drain has just ended."""
+        """Reports the streams that a drain has just ended."""
         self.write_lines()
         exporting = asyncio.create_task(self._export())
         await asyncio.wait([exporting], timeout=within_s)
@@ -306,7 +308,7 @@ class Tracer:
         resource = self._collector.resource_for(self._me)
         for trace in traces:
             spans += spans_of(trace, self._model, resource, epoch_s)
-            await asyncio.sleep(0)  # Tokens go first.
+            await asyncio.sleep(0)  # Lets tokens be delivered between traces.
         if await self._collector.post(spans):
             self._metrics.exported_traces += len(traces)
         else:
@@ -316,7 +318,7 @@ class Tracer:
 def _trace(stream: ResponseStream, event: Event, reason: str) -> RequestTrace:
     parsed = stream.parsed
     return RequestTrace(
-        request_id=parsed.parsed_id.id,
+        request_id=parsed.signed_id.id,
         tenant=parsed.account.name,
         traceparent=parsed.traceparent[:_MAX_TRACEPARENT_BYTES],
         chat=parsed.chat,

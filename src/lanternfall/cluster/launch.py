@@ -57,8 +57,8 @@ from lanternfall.runtime.cores import Cores
 from lanternfall.runtime.process import (
     allow_many_files,
     log_to,
-    quieten_collector,
     read_if_present,
+    tune_garbage_collector,
     write_atomically,
 )
 from lanternfall.runtime.tls import Tls, key_for
@@ -251,7 +251,7 @@ class Machine:
                     await admin_servers.enter_async_context(admin.open(store.http_port))
         except OSError as error:
             raise InputError(f"cannot listen: {error.strerror}") from None
-        quieten_collector()
+        tune_garbage_collector()
 
     async def _work(self) -> None:
         setup, supervisor = self._setup, self._supervisor

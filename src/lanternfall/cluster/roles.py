@@ -36,7 +36,7 @@ from lanternfall.protocol.control_messages import CLOUD_NODE, Drain
 from lanternfall.protocol.messages import Render
 from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Node, NodeIO, engine_urls, starting_nodes
 from lanternfall.runtime.node import NodeRuntime
-from lanternfall.runtime.process import log_to, quieten_collector
+from lanternfall.runtime.process import log_to, tune_garbage_collector
 from lanternfall.runtime.telemetry import CoreMetrics, RuntimeMetrics
 
 log = logging.getLogger(__name__)
@@ -151,7 +151,7 @@ async def _run(setup: Setup, spec: Spec, line: Line) -> None:
             require_emulation("an emulated link").run_links(setup, spec, server),
             server.open(spec.http_port),
         ):
-            quieten_collector()
+            tune_garbage_collector()
             line.report("ready")
             await stopping
         return
@@ -200,16 +200,16 @@ async def _run_scheduler(setup: Setup, runtime: NodeRuntime, line: Line, stoppin
     settings = SettingsFollower(setup, scheduler, runtime.control, server.reconfigure)
     _offer_operations(server, settings, stopping)
 
-    async def get_in_touch() -> None:
-        await server.get_in_touch()
+    async def wait_until_connected() -> None:
+        await server.wait_until_connected()
         await settings.catch_up()  # Or it would honour a key that was revoked while it was down.
 
     await settings.load_copy()
     async with runtime.running(scheduler):
-        if not await _unless_stopped(get_in_touch(), stopping):
+        if not await _unless_stopped(wait_until_connected(), stopping):
             return
         await server.start(site.bind_host, site.http_port, site.tls.for_http if site.tls else None)
-        quieten_collector()
+        tune_garbage_collector()
         async with _meanwhile(settings.follow(), _report_ready(runtime, line)):
             within_s = await stopping
         await server.drain(within_s)
@@ -256,7 +256,7 @@ async def _run_behind_admin_server(
         server.open(runtime.site.http_port),
         _meanwhile(*duties, settings.follow(), _report_ready(runtime, line)),
     ):
-        quieten_collector()
+        tune_garbage_collector()
         within_s = await stopping
         if isinstance(node, Pod) and within_s >= _MIN_HAND_OVER_S:
             await _hand_over(node, within_s)

@@ -42,7 +42,7 @@ from lanternfall.dashboard.snapshot import ClusterSnapshot
 from lanternfall.protocol import reference
 from lanternfall.protocol.reference import Tokens
 from lanternfall.runtime.cores import Cores
-from lanternfall.runtime.process import log_to, quieten_collector
+from lanternfall.runtime.process import log_to, tune_garbage_collector
 from lanternfall.runtime.tls import key_for
 
 
@@ -231,7 +231,7 @@ def _run(setup: Setup, where: Where, port: int, line: Line) -> None:
         polling = asyncio.create_task(Dashboard(setup, where, admin.app).run())
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, polling.cancel)
         async with admin.open(port):
-            quieten_collector()
+            tune_garbage_collector()
             with suppress(asyncio.CancelledError):
                 await polling
 

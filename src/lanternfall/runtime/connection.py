@@ -242,6 +242,6 @@ def notice_silence(sock: socket.socket) -> None:
         log.debug("the connection broke as it opened: %r", error)
 
 
-def is_own_shortage(error: Exception | None) -> bool:
+def is_local_exhaustion(error: Exception | None) -> bool:
     """Whether a dial failed for want of open files or local ports, which says nothing about the other end."""
     return isinstance(error, OSError) and error.errno in (errno.EMFILE, errno.ENFILE, errno.EADDRNOTAVAIL)

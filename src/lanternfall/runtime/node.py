@@ -69,7 +69,7 @@ class NodeRuntime:
         self.control = Table(self.connection, CONTROL_TABLE)
         self.io = SocketIO(me, config, NatsStore(self.control), known, site.via, site.tls, site.is_dynamic)
         members = Table(self.connection, MEMBERS_TABLE)
-        self.membership = Membership(me, members, self.io.member_list, self.io.spread_news)
+        self.membership = Membership(me, members, self.io.member_list, self.io.notify_members)
 
     async def take_quota_lease(self) -> None:
         """A dynamic node waits here for its quota lease.

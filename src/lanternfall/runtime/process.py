@@ -169,7 +169,7 @@ MIN_ALLOWANCE_BYTES = 16 * 2**20
 _ALLOWANCE_BYTES_PER_OBJECT = 512  # Open streams take about 200, with prompts of 6,000 tokens.
 
 
-def quieten_collector() -> None:
+def tune_garbage_collector() -> None:
     """Call on the event loop, once start-up is done. What was built by then is never scanned again."""
     gc.freeze()
     gc.set_threshold(50_000, 20, 100)

@@ -33,7 +33,7 @@ from lanternfall.runtime.connection import (
     Handshake,
     ProtocolError,
     frame,
-    is_own_shortage,
+    is_local_exhaustion,
     padded,
 )
 from lanternfall.runtime.membership import MemberList
@@ -211,7 +211,7 @@ class Outbox:
     def _on_lost(self, channel: Channel, why: Exception | None) -> None:
         if channel is not self._channel:
             return
-        is_short = is_own_shortage(why)
+        is_short = is_local_exhaustion(why)
         if self._transport or not self._wait_s:  # Once for each outage.
             facts = {"peer": self.peer.name, "why": repr(why)}
             if is_short:
@@ -353,7 +353,7 @@ class SocketIO:
         if outbox := self._outboxes.get(to) or self._new_outbox(to, self._outboxes, weight=1):
             outbox.dial()
 
-    def spread_news(self) -> None:
+    def notify_members(self) -> None:
         """Tells the core if the membership has changed, and hangs up on those who have gone."""
         if self._changes_told == self.member_list.changes:
             return
@@ -465,7 +465,7 @@ class SocketIO:
 
     def _on_met(self, peer: Member) -> None:
         self.member_list.met(peer)
-        self.spread_news()
+        self.notify_members()
 
     def _on_down(self, name: str) -> None:
         self._tell(self._node.on_peer_down, name)

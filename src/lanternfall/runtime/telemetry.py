@@ -19,7 +19,7 @@ from lanternfall.runtime.node import NodeRuntime
 from lanternfall.scheduler.scheduler import Scheduler
 
 # An alert on an increase cannot see the first one unless the series began at 0.
-_WATCHED_TROUBLES = ("core_error", "full_queue", "protocol_error")
+_ALERTED_ERRORS = ("core_error", "full_queue", "protocol_error")
 
 
 class RuntimeMetrics(Collector):
@@ -30,16 +30,20 @@ class RuntimeMetrics(Collector):
 
     def collect(self) -> Iterator[Metric]:
         io, in_touch = self._runtime.io, self._runtime.membership.in_touch
-        yield CounterMetricFamily("lanternfall_messages_sent", "To other nodes.", io.sent_messages)
-        yield CounterMetricFamily("lanternfall_messages_received", "From other nodes.", io.received_messages)
+        yield CounterMetricFamily(
+            "lanternfall_messages_sent", "Messages sent to other nodes.", io.sent_messages
+        )
+        yield CounterMetricFamily(
+            "lanternfall_messages_received", "Messages from other nodes.", io.received_messages
+        )
         yield GaugeMetricFamily(
             "lanternfall_members", "Nodes that this one knows of.", len(io.member_list.members)
         )
-        yield GaugeMetricFamily("lanternfall_store_in_touch", "1 while the store answers.", in_touch)
+        yield GaugeMetricFamily("lanternfall_store_connected", "1 while the store answers.", in_touch)
         troubles = CounterMetricFamily(
-            "lanternfall_node_troubles", "Dropped messages and connections, and bugs.", labels=["kind"]
+            "lanternfall_node_errors", "Dropped messages and connections, and exceptions.", labels=["kind"]
         )
-        for kind in sorted({*_WATCHED_TROUBLES, *io.troubles}):
+        for kind in sorted({*_ALERTED_ERRORS, *io.troubles}):
             troubles.add_metric([kind], io.troubles[kind])
         troubles.add_metric(["over_link_share"], sum(pacer.dropped for pacer in io.pacers.values()))
         yield troubles
@@ -63,22 +67,22 @@ class CoreMetrics(Collector):
 
 def _of_scheduler(scheduler: Scheduler) -> Iterator[Metric]:
     counters = scheduler.counters
-    yield _count("scheduler_offered", "New requests that reached the planner.", counters.offered)
-    yield _count("scheduler_refused", "Those refused for want of capacity or pods.", counters.refused)
-    yield _count("scheduler_shed", "Those refused to make room for cheaper ones.", counters.shed)
-    yield _count(
-        "scheduler_late", "Accepted, but the first token missed its limit.", scheduler.sequencer.late
+    yield _counter("scheduler_offered", "New requests that reached the planner.", counters.offered)
+    yield _counter("scheduler_refused", "Requests refused for lack of capacity or pods.", counters.refused)
+    yield _counter("scheduler_shed", "Requests shed to make room for cheaper ones.", counters.shed)
+    yield _counter(
+        "scheduler_late", "Accepted requests that missed their TTFT SLO.", scheduler.sequencer.late
     )
-    yield _count("scheduler_forwarded", "Placed in another region.", counters.forwarded)
-    yield _count("scheduler_offers", "Plans put to pods.", counters.offers)
-    yield _count("scheduler_failovers", "Accepted streams that lost their pod.", counters.failovers)
-    yield _count(
+    yield _counter("scheduler_forwarded", "Requests placed in another region.", counters.forwarded)
+    yield _counter("scheduler_offers", "Offers sent to pods.", counters.offers)
+    yield _counter("scheduler_failovers", "Accepted streams that lost their pod.", counters.failovers)
+    yield _counter(
         "scheduler_false_alarms", "Failovers after which the pod kept its stream.", counters.false_alarms
     )
-    yield _count("scheduler_suspicions", "Times that a pod of its region went silent.", counters.suspicions)
-    yield _count("scheduler_ejections", "Times that it ejected a pod as an outlier.", counters.ejections)
+    yield _counter("scheduler_suspicions", "Times that a local pod went silent.", counters.suspicions)
+    yield _counter("scheduler_ejections", "Pods ejected as outliers.", counters.ejections)
     declines = CounterMetricFamily(
-        "lanternfall_scheduler_declines", "Offers that a pod or gate declined.", labels=["shortage"]
+        "lanternfall_scheduler_declines", "Offers that a pod or gate declined.", labels=["reason"]
     )
     for decline_reason in DeclineReason:
         declines.add_metric([decline_reason.name.lower()], counters.declines[decline_reason])
@@ -89,26 +93,30 @@ def _of_scheduler(scheduler: Scheduler) -> Iterator[Metric]:
         for name, remote in cluster_state.regions.items()
         if remote is not cluster_state.local
     }
-    meaning = "Left before each long prompt sent to that region; 0 unless the way is jammed."
-    yield _by("to", "lanternfall_scheduler_jam_pause_seconds", meaning, pauses_s)
+    meaning = "The pause between long prompts sent to that region; 0 unless it is congested."
+    yield _gauge_by("to", "lanternfall_scheduler_backpressure_pause_seconds", meaning, pauses_s)
 
 
 def _of_pod(pod: Pod) -> Iterator[Metric]:
     load, usage, model = pod.reporter.load(), pod.usage(), pod.config.fleet.model
     occupancy = pod.engine.occupancy()
     held = round(occupancy.held - occupancy.planned, 9)
-    yield _by("model_name", "vllm:kv_cache_usage_perc", "Held memory; 1 is full.", {model: held})
-    yield _level("pod_cached_ratio", "Memory that holds evictable cache.", usage.cached_fraction)
-    yield _level("pod_memory_limit_bytes", "The declared cache memory.", pod.profile.memory_bytes)
-    yield _level("pod_host_memory_limit_bytes", "The declared host memory.", pod.profile.host_memory_bytes)
-    yield _level("pod_host_cache_ratio", "Host memory that holds KV cache; 1 is full.", load.host_fill)
-    yield _level("pod_decodes", "1 while its role is decode.", load.decodes)
-    yield _level("pod_draining", "1 while it takes no new work.", usage.draining)
-    yield _level("pod_lanes", "Lanes that it has.", pod.profile.lanes)
-    yield _level("pod_streams", "Replies being decoded.", load.streams)
-    yield _level("pod_waiting_prefills", "Prompts in the prefill queue.", load.waiting)
-    yield _level("pod_queued_lane_seconds", "The work in that queue.", load.queued_s)
-    yield _level("pod_pace_ratio", "Measured time over modelled time.", load.slowdown)
+    yield _gauge_by(
+        "model_name", "vllm:kv_cache_usage_perc", "KV cache held by requests; 1 is full.", {model: held}
+    )
+    yield _gauge(
+        "pod_cached_ratio", "The share of memory that holds evictable KV cache.", usage.cached_fraction
+    )
+    yield _gauge("pod_memory_limit_bytes", "The declared KV cache memory.", pod.profile.memory_bytes)
+    yield _gauge("pod_host_memory_limit_bytes", "The declared host memory.", pod.profile.host_memory_bytes)
+    yield _gauge("pod_host_cache_ratio", "Host memory that holds KV cache; 1 is full.", load.host_fill)
+    yield _gauge("pod_decodes", "1 while its role is decode.", load.decodes)
+    yield _gauge("pod_draining", "1 while it takes no new work.", usage.draining)
+    yield _gauge("pod_lanes", "Lanes, each of which runs one batch.", pod.profile.lanes)
+    yield _gauge("pod_streams", "Replies being decoded.", load.streams)
+    yield _gauge("pod_waiting_prefills", "Prompts in the prefill queue.", load.waiting)
+    yield _gauge("pod_queued_lane_seconds", "Predicted work in the prefill queue.", load.queued_s)
+    yield _gauge("pod_pace_ratio", "Slowdown: measured time over the profile's.", load.slowdown)
     busy = CounterMetricFamily("lanternfall_pod_busy_lane_seconds", "Lane time used.", labels=["phase"])
     busy.add_metric(["prefill"], usage.prefill_lane_s)
     busy.add_metric(["decode"], usage.decode_lane_s)
@@ -116,49 +124,57 @@ def _of_pod(pod: Pod) -> Iterator[Metric]:
 
 
 def _of_gate(gate: Gate) -> Iterator[Metric]:
-    yield _level("link_owner", "1 while this gate owns its region's outbound links.", gate.lease.held)
+    yield _gauge("link_owner", "1 while this gate owns its region's outbound links.", gate.lease.held)
     states, links = gate.states(), gate.config.fleet.link_between
     reserved = {remote: links[gate.io.me.region, remote].reserved_bytes_per_s for remote in gate.links}
-    yield _by("to", "lanternfall_link_reserved_bytes_per_second", "Our share, by the fleet file.", reserved)
+    yield _gauge_by(
+        "to", "lanternfall_link_reserved_bytes_per_second", "The link's reserved share.", reserved
+    )
     for name, field, meaning in (
-        ("capacity_bytes_per_second", "capacity_bytes_per_s", "As measured; 0 if cut off."),
-        ("used_bytes_per_second", "used_bytes_per_s", "By cache."),
+        (
+            "capacity_bytes_per_second",
+            "capacity_bytes_per_s",
+            "The link's estimated capacity; 0 if it is cut.",
+        ),
+        ("used_bytes_per_second", "used_bytes_per_s", "The rate of KV transfers on the link."),
         ("backlog_seconds", "backlog_s", "How long a new transfer would wait."),
     ):
-        yield _by("to", f"lanternfall_link_{name}", meaning, {s.to_region: getattr(s, field) for s in states})
+        yield _gauge_by(
+            "to", f"lanternfall_link_{name}", meaning, {s.to_region: getattr(s, field) for s in states}
+        )
 
 
 def _of_controller(controller: Controller) -> Iterator[Metric]:
     snapshot = controller.snapshot()
-    yield _level("controller_leader", "1 while this replica leads.", snapshot is not None)
+    yield _gauge("controller_leader", "1 while this replica leads.", snapshot is not None)
     if snapshot is None:
         return
-    doubts = snapshot.decisions[-1].doubts if snapshot.decisions else []
-    yield _level("controller_doubts", "Inputs that it does not believe now.", len(doubts))
-    yield _level("controller_latency_debt", "The debt queue, 0 to 10.", snapshot.gauges.get("debt", 0))
-    regions, views = controller.config.fleet.region_named, snapshot.regions.items()
+    rejected = snapshot.decisions[-1].doubts if snapshot.decisions else []
+    yield _gauge("controller_rejected_inputs", "Inputs rejected at the last decision.", len(rejected))
+    yield _gauge("controller_latency_debt", "The debt queue, 0 to 10.", snapshot.gauges.get("debt", 0))
+    regions, pools = controller.config.fleet.region_named, snapshot.regions.items()
     for name, meaning, values in (
-        ("spot_pods", "Rented, booting ones included.", {r: v.rented.spot for r, v in views}),
-        ("on_demand_pods", "Rented, booting ones included.", {r: v.rented.on_demand for r, v in views}),
-        ("booting_pods", "Rented, and not yet serving.", {r: v.booting.pods for r, v in views}),
-        ("quota_pods", "The most that it may rent.", {r: regions[r].quota_pods for r, _ in views if r in regions}),
-        ("load_pods", "Work, in fully busy pods.", {r: v.traffic.load_pods for r, v in views}),
-        ("queue_pod_seconds", "The work queue.", {r: snapshot.gauges.get(f"queue_pod_s/{r}", 0) for r, _ in views}),
-        ("spot_usd_per_pod_hour", "The price of a spot pod.", {r: v.spot_usd_per_hour for r, v in views}),
-        ("on_demand_usd_per_pod_hour", "And of one on demand.", {r: v.on_demand_usd_per_hour for r, v in views}),
+        ("spot_pods", "Spot pods, with booting ones.", {r: v.rented.spot for r, v in pools}),
+        ("on_demand_pods", "On-demand pods, with booting ones.", {r: v.rented.on_demand for r, v in pools}),
+        ("booting_pods", "Pods rented but not yet serving.", {r: v.booting.pods for r, v in pools}),
+        ("quota_pods", "The most pods it may rent.", {r: regions[r].quota_pods for r, _ in pools if r in regions}),
+        ("load_pods", "Work, in fully busy pods.", {r: v.traffic.load_pods for r, v in pools}),
+        ("queue_pod_seconds", "The work queue.", {r: snapshot.gauges.get(f"queue_pod_s/{r}", 0) for r, _ in pools}),
+        ("spot_usd_per_pod_hour", "The price of a spot pod.", {r: v.spot_usd_per_hour for r, v in pools}),
+        ("on_demand_usd_per_pod_hour", "The on-demand price.", {r: v.on_demand_usd_per_hour for r, v in pools}),
     ):  # fmt: skip
-        yield _by("pool", f"lanternfall_controller_{name}", meaning, values)
+        yield _gauge_by("pool", f"lanternfall_controller_{name}", meaning, values)
 
 
-def _count(name: str, meaning: str, value: float) -> Metric:
+def _counter(name: str, meaning: str, value: float) -> Metric:
     return CounterMetricFamily(f"lanternfall_{name}", meaning, value)
 
 
-def _level(name: str, meaning: str, value: float) -> Metric:
+def _gauge(name: str, meaning: str, value: float) -> Metric:
     return GaugeMetricFamily(f"lanternfall_{name}", meaning, value)
 
 
-def _by(label: str, name: str, meaning: str, values: Mapping[str, float]) -> Metric:
+def _gauge_by(label: str, name: str, meaning: str, values: Mapping[str, float]) -> Metric:
     gauge = GaugeMetricFamily(name, meaning, labels=[label])
     for key, value in values.items():
         gauge.add_metric([key], value)

@@ -88,7 +88,7 @@ class Rig:
         for site in self.sites:
             site.api_server._server.close()
             site.api_server.streams.request_log.wal.close()
-            self._tasks += site.api_server._duties
+            self._tasks += site.api_server._background_tasks
         for task in self._tasks:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)

@@ -72,7 +72,7 @@ class Confirmed(NamedTuple):
 class Archive:
     """The request log's pages in JetStream: one subject for each page, spread over one stream for each store node.
 
-    Any replica may be read, since what it has is always a beginning of the page. The stream's leader is asked
+    Any replica may be read, since what it has is always a prefix of the page. The stream's leader is asked
     only how far that page goes. A fleet with several tenants has as many streams again for the reserve
     (see `Pages`).
     """
@@ -86,8 +86,8 @@ class Archive:
         self._pages: dict[int, Page] = {}
         self.on_lost_writes: Callable[[], None] = lambda: None
         self._confirmed: dict[int, Confirmed] = {}  # Our last message in each shard.
-        self._seen_s: dict[int, float] = {}  # When each of those was last known to be there.
-        self._verified_on = 0  # Which connection, or 0 after any failure.
+        self._seen_s: dict[int, float] = {}  # By shard: when that message was last known to be there.
+        self._verified_on = 0  # The number of the store connection that was verified, or 0 after any failure.
         self._verifying = asyncio.Lock()
 
     @property
@@ -139,7 +139,7 @@ class Archive:
             self._verified_on = connection
 
     async def inherit(self, last_confirmed: dict[int, Confirmed]) -> None:
-        """Takes over answering for the messages of this scheduler's previous process."""
+        """Takes over checking the messages that this scheduler's previous process wrote."""
         for shard, confirmed in last_confirmed.items():
             if await self.has_lost(shard, confirmed):
                 self._report_loss(shard)
@@ -193,7 +193,7 @@ class Archive:
         return not has_expired and not await self._may_have_discarded(shard, confirmed.at_s)
 
     async def _verify_if_unwatched(self, shard: int) -> None:
-        """A new message is about to stand for our last, and would hide a loss in an outage that we never saw."""
+        """A new message replaces our last as the one to check, which would hide a loss in an unseen outage."""
         async with self._verifying:
             if shard in self._confirmed and time.monotonic() > self._seen_s.get(shard, -inf) + _UNWATCHED_S:
                 await self._verify_shard(shard)
@@ -271,7 +271,7 @@ class Archive:
             needed_mib = (self._shard_bytes + self._reserved_shard_bytes) * min(3, self._shards) >> 20
             log.error("a store node's disk is too small for this fleet: each needs up to %d MiB", needed_mib)
         else:
-            log.info("the ledger's stream is not ready: %s", refusal)
+            log.info("the request log's stream is not ready: %s", refusal)
 
     async def _api(self, call: str, shard: int, body: dict[str, Any]) -> dict[str, Any]:
         subject = f"$JS.API.STREAM.{call}.{self._stream(shard)}"
@@ -293,15 +293,13 @@ class Archive:
 
 
 PAGE_REQUESTS, PAGE_S = 4096, 20.0  # Larger pages make fuller messages, and slower look-ups.
-_REQUEST_BYTES, _RESUME_BYTES = (
-    1000,
-    400,
-)  # In the store, with room to spare: records there are seldom batched.
+# What each takes in the store, with room to spare: records in the reserve are seldom batched.
+_REQUEST_BYTES, _RESUME_BYTES = 1000, 400
 
 
 @dataclass(slots=True)
 class _Series:
-    """Numbers are random, so a restart needs no memory of them."""
+    """The page that is being filled. Page numbers are random, so a restart needs no memory of them."""
 
     numbers: range
     page: int = 0
@@ -336,13 +334,12 @@ class _TenantShare:
 
 
 class Pages:
-    """Chooses each request's page of the request log, and with it the part of the store's room that its records
-    take.
+    """Chooses each request's page, and with it whether its records go to the reserve or to the common space.
 
-    A full store drops its oldest records, so in one common room a busy tenant would erase a quiet one's. Where
-    there are several tenants, more room is therefore reserved, and divided by weight and among the schedulers. A
+    A full store drops its oldest records, so in one common space a busy tenant would erase a quiet one's. Where
+    there are several tenants, more space is therefore reserved, and divided by weight and among the schedulers. A
     tenant's requests go there only at the rate at which its part lasts for the whole retention time, so no
-    tenant can fill the reserve. Its other requests go to the common room. No request is refused for this.
+    tenant can fill the reserve. Its other requests go to the common space. No request is refused for this.
 
     A resume must write to its request's page, so part of each share is kept for resumes: enough for seven
     resumes here of every stream that the tenant can have begun in one burst at all the schedulers. Beyond that,

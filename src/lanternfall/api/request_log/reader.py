@@ -4,10 +4,11 @@ If the store has no final outcome yet, the other schedulers are asked, since one
 shipped. An answer is called final only after it has been read back from the store, so two readers that race
 with each other, or with a scheduler's late return, agree.
 
-A completion, or an open stream, needs only one witness. `failed` and `cancelled` need every scheduler, since any
-might have taken a resume. While one is silent, or may have lost records, the answer is `unknown`. Those two become
-final when no resume can add anything, and every scheduler's watermark shows that the store has all that it wrote.
-The first reader to find that writes the verdict, so nothing has to watch for it.
+A completion, or an open stream, needs only one scheduler to report it. `failed` and `cancelled` need every
+scheduler, since any might have taken a resume. While one is silent, or may have lost records, the answer is
+`unknown`. Those two become final when no resume can add anything, and every scheduler's watermark shows that the
+store has all that it wrote. The first reader to find that writes the final record, so nothing has to watch for
+it.
 """
 
 import asyncio
@@ -48,16 +49,19 @@ NOT_FOUND = ApiError(
     404, "request_not_found", "This key has no accepted request with that id on record.", "id"
 )
 _UNKNOWN = ApiError(
-    503, "ledger_unavailable", "The store is away, and no scheduler can say. Try again shortly."
+    503, "ledger_unavailable", "The store is unavailable, and no scheduler knows the outcome. Try again."
 )
 
 
 @dataclass
 class Question:
+    """One look-up's query to the schedulers, and their answers so far."""
+
     silent: set[str]
     records: list[Record]
-    complete: set[str] = field(default_factory=set)  # Those that have told, or stored, all that they wrote.
-    knowing: set[str] = field(default_factory=set)  # Those that had something to tell.
+    # The schedulers that have reported, or stored, all that they wrote.
+    complete: set[str] = field(default_factory=set)
+    knowing: set[str] = field(default_factory=set)  # The schedulers that had records.
     settled: asyncio.Event = field(default_factory=asyncio.Event)
 
     def hear(self, scheduler: str, tell: TellOutcome) -> None:
@@ -76,101 +80,100 @@ class Reader:
         self,
         node: Node,
         archive: Archive,
-        census: WatermarkReader,
+        watermarks: WatermarkReader,
         streams: OutputProcessor,
         clock: FleetClock,
     ) -> None:
-        self._node, self._archive, self._census = node, archive, census
+        self._node, self._archive, self._watermarks = node, archive, watermarks
         self._streams, self._clock = streams, clock
         self._questions: dict[int, Question] = {}
         self._answering: set[asyncio.Task[None]] = set()
         node.handlers |= {AskOutcome: self._on_ask, TellOutcome: self._on_tell}
 
-    async def describe(self, parsed_id: RequestId, max_records: float = USUAL_RECORDS) -> dict[str, Any]:
+    async def describe(self, signed_id: RequestId, max_records: float = USUAL_RECORDS) -> dict[str, Any]:
         """Raises `LongHistory`, having done little, if the answer needs more of the store's records than that."""
-        if self._clock.now_s() - parsed_id.arrived_ms / 1000 > RETENTION_S - 3600:
+        if self._clock.now_s() - signed_id.arrived_ms / 1000 > RETENTION_S - 3600:
             raise replace(NOT_FOUND)
         if _has_acceptance(
-            prefix := final_prefix(self._archive.known(parsed_id.page, parsed_id.id, max_records))
+            prefix := final_prefix(self._archive.known(signed_id.page, signed_id.id, max_records))
         ):
-            return _view(parsed_id, prefix, is_final=True)
+            return _response(signed_id, prefix, is_final=True)
         try:
             async with asyncio.timeout(2 * ASK_S + STORE_S):
-                return await self._settle(parsed_id, max_records)
+                return await self._settle(signed_id, max_records)
         except (StoreAway, TimeoutError):
-            return await self._without_store(parsed_id)
+            return await self._without_store(signed_id)
 
-    async def _settle(self, parsed_id: RequestId, max_records: float) -> dict[str, Any]:
-        stored = await self._archive.read(parsed_id.page, parsed_id.id, max_records=max_records)
+    async def _settle(self, signed_id: RequestId, max_records: float) -> dict[str, Any]:
+        stored = await self._archive.read(signed_id.page, signed_id.id, max_records=max_records)
         prefix = final_prefix(stored)
         # A full store drops the oldest records first. What is left might add up to another answer than was given.
-        is_headless = decisive(stored) and not _has_acceptance(prefix or stored)
-        if is_headless and await self._archive.may_have_discarded(
-            parsed_id.page, parsed_id.arrived_ms / 1000
+        lacks_acceptance = decisive(stored) and not _has_acceptance(prefix or stored)
+        if lacks_acceptance and await self._archive.may_have_discarded(
+            signed_id.page, signed_id.arrived_ms / 1000
         ):
             raise replace(NOT_FOUND)
         if prefix:
-            return _view(parsed_id, prefix, is_final=True)
-        question = await self._ask(parsed_id)
+            return _response(signed_id, prefix, is_final=True)
+        question = await self._ask(signed_id)
         if question.silent and not question.records and not decisive(stored) and not all_have_ended(stored):
-            question = await self._ask(parsed_id)  # Its scheduler may just be slow.
+            question = await self._ask(signed_id)  # Its scheduler may just be slow.
         told = question.records
         if outcome := decisive(stored + told):
-            return await self._finalize(parsed_id, told, outcome)
+            return await self._finalize(signed_id, told, outcome)
         if _is_open(told):
-            return _view(parsed_id, stored + told)
+            return _response(signed_id, stored + told)
         unaccounted_for, may_have_discarded = await asyncio.gather(
-            self._census.unaccounted_for(*_lifetime_ms(parsed_id)),
-            self._archive.may_have_discarded(parsed_id.page, parsed_id.arrived_ms / 1000),
+            self._watermarks.unaccounted_for(*_lifetime_ms(signed_id)),
+            self._archive.may_have_discarded(signed_id.page, signed_id.arrived_ms / 1000),
         )
         if may_have_discarded:
             if not stored and not told:
                 raise replace(NOT_FOUND)
-            return _unknown(parsed_id, stored + told, unaccounted_for - question.complete)
+            return _unknown(signed_id, stored + told, unaccounted_for - question.complete)
         if not unaccounted_for:
             # The page is read again, since only what was stored before the watermark was read is sure to be there.
-            stored = await self._archive.read(parsed_id.page, parsed_id.id)
+            stored = await self._archive.read(signed_id.page, signed_id.id)
             if outcome := decisive(stored):
-                return await self._finalize(parsed_id, [], outcome)
-        doubted = unaccounted_for - question.complete
-        if not doubted:  # Their word is only as good as the store's copy of what they wrote.
-            doubted = await self._census.with_lost_records(parsed_id.page, parsed_id.arrived_ms)
-        if not (doubted or unaccounted_for) and all_have_ended(stored) and (outcome := summarize(stored)):
-            return await self._finalize(parsed_id, [], outcome)
-        if doubted or not all_have_ended(stored + told):
-            return _unknown(parsed_id, stored + told, doubted)
-        return _view(parsed_id, stored + told)
+                return await self._finalize(signed_id, [], outcome)
+        unconfirmed = unaccounted_for - question.complete
+        if not unconfirmed:  # A watermark holds only if the store still has the records that it covers.
+            unconfirmed = await self._watermarks.with_lost_records(signed_id.page, signed_id.arrived_ms)
+        if not (unconfirmed or unaccounted_for) and all_have_ended(stored) and (outcome := summarize(stored)):
+            return await self._finalize(signed_id, [], outcome)
+        if unconfirmed or not all_have_ended(stored + told):
+            return _unknown(signed_id, stored + told, unconfirmed)
+        return _response(signed_id, stored + told)
 
-    async def _finalize(self, parsed_id: RequestId, told: list[Record], outcome: Record) -> dict[str, Any]:
+    async def _finalize(self, signed_id: RequestId, told: list[Record], outcome: Record) -> dict[str, Any]:
         news = [record for record in told if record.event != "progress"]
         news.sort(key=lambda record: decisive([record]) is not None)  # Nothing after the outcome would count.
         packed = b"".join(map(pack, [*news, final_record_for(outcome)]))
-        sequence = await self._archive.append(parsed_id.page, packed)
-        if prefix := final_prefix(await self._archive.read(parsed_id.page, parsed_id.id, sequence)):
-            return _view(parsed_id, prefix, is_final=True)
+        sequence = await self._archive.append(signed_id.page, packed)
+        if prefix := final_prefix(await self._archive.read(signed_id.page, signed_id.id, sequence)):
+            return _response(signed_id, prefix, is_final=True)
         raise StoreAway  # It has lost the write already.
 
-    async def _without_store(self, parsed_id: RequestId) -> dict[str, Any]:
-        stored = self._archive.known(parsed_id.page, parsed_id.id)
+    async def _without_store(self, signed_id: RequestId) -> dict[str, Any]:
+        stored = self._archive.known(signed_id.page, signed_id.id)
         if prefix := final_prefix(stored):
-            return _view(parsed_id, prefix, is_final=_has_acceptance(prefix))
-        question = await self._ask(parsed_id)
-        records = stored + (await self._ask(parsed_id, from_disks_of=question.knowing)).records
+            return _response(signed_id, prefix, is_final=_has_acceptance(prefix))
+        question = await self._ask(signed_id)
+        records = stored + (await self._ask(signed_id, from_disks_of=question.knowing)).records
         if decisive(records) or _is_open(records):
-            return _view(parsed_id, records)
-        raise replace(
-            _UNKNOWN
-        )  # The store may hold a verdict, or a completion that schedulers have forgotten.
+            return _response(signed_id, records)
+        # The store may hold a final record, or a completion that schedulers have forgotten.
+        raise replace(_UNKNOWN)
 
-    async def _ask(self, parsed_id: RequestId, from_disks_of: set[str] | None = None) -> Question:
+    async def _ask(self, signed_id: RequestId, from_disks_of: set[str] | None = None) -> Question:
         """What the schedulers know of the request.
 
-        With `from_disks_of`, only what this one and those have synced.
+        With `from_disks_of`, only this scheduler and those are asked, and each syncs its disk before it answers.
         """
         io, number, from_disk = self._node.io, random.getrandbits(63), from_disks_of is not None
         others = set(self._node.names_of("scheduler") if from_disks_of is None else from_disks_of)
         others.discard(io.me.name)
-        ask = AskOutcome(number, parsed_id.id, from_disk, *_lifetime_ms(parsed_id))
+        ask = AskOutcome(number, signed_id.id, from_disk, *_lifetime_ms(signed_id))
         question = Question(set(others), [])
         question.hear(io.me.name, await self._answer(ask))
         if question.settled.is_set():
@@ -212,9 +215,9 @@ class Reader:
                 question.hear(sender, tell)
 
 
-def _lifetime_ms(parsed_id: RequestId) -> tuple[int, int]:
+def _lifetime_ms(signed_id: RequestId) -> tuple[int, int]:
     """The time in which a scheduler might deliver any of the reply."""
-    return parsed_id.arrived_ms, parsed_id.deadline_ms + int(1000 * GRACE_S)
+    return signed_id.arrived_ms, signed_id.deadline_ms + int(1000 * GRACE_S)
 
 
 def _has_acceptance(records: list[Record]) -> bool:
@@ -225,12 +228,12 @@ def _is_open(records: list[Record]) -> bool:
     return any(record.event == "progress" for record in records)
 
 
-def _unknown(parsed_id: RequestId, records: list[Record], unaccounted_for: set[str]) -> dict[str, Any]:
-    """What the records that were found say is shown apart, since it is only a lower bound."""
-    view = _view(parsed_id, records)
-    last_known = {name: view[name] for name in ("status", "error", "usage")} if records else None
-    doubts = {"last_known": last_known, "unaccounted_for": sorted(unaccounted_for)}
-    return view | {"status": "unknown", "error": None, "usage": None} | doubts
+def _unknown(signed_id: RequestId, records: list[Record], unaccounted_for: set[str]) -> dict[str, Any]:
+    """The records that were found are only a lower bound, so they are shown apart, as `last_known`."""
+    response = _response(signed_id, records)
+    last_known = {name: response[name] for name in ("status", "error", "usage")} if records else None
+    caveats = {"last_known": last_known, "unaccounted_for": sorted(unaccounted_for)}
+    return response | {"status": "unknown", "error": None, "usage": None} | caveats
 
 
 def _plans(in_order: list[Record]) -> list[Placement]:
@@ -246,8 +249,8 @@ def _plans(in_order: list[Record]) -> list[Placement]:
     return plans
 
 
-def _view(parsed_id: RequestId, records: list[Record], is_final: bool = False) -> dict[str, Any]:
-    outcome = summarize(records) or Record(parsed_id.id, parsed_id.page, "accepted", parsed_id.arrived_ms)
+def _response(signed_id: RequestId, records: list[Record], is_final: bool = False) -> dict[str, Any]:
+    outcome = summarize(records) or Record(signed_id.id, signed_id.page, "accepted", signed_id.arrived_ms)
     in_order = sorted(dict.fromkeys(records), key=lambda record: (record.connection_number, record.at_ms))
     plans = _plans(in_order)
     plan = plans[-1] if plans else None
@@ -258,14 +261,14 @@ def _view(parsed_id: RequestId, records: list[Record], is_final: bool = False) -
         plan = msgspec.structs.replace(plan, transport="unknown")
     outline = plan or next((record.inherited for record in reversed(in_order) if record.inherited), None)
     return {
-        "id": parsed_id.id,
+        "id": signed_id.id,
         "object": "request",
         "status": outcome.status,
         "final": is_final,
         "finish_reason": outcome.reason if outcome.status == "completed" else None,
         "error": outcome.reason if outcome.status in ("failed", "cancelled") else None,
-        "created": parsed_id.arrived_ms // 1000,
-        "deadline": parsed_id.deadline_ms / 1000 if parsed_id.has_deadline else None,
+        "created": signed_id.arrived_ms // 1000,
+        "deadline": signed_id.deadline_ms / 1000 if signed_id.has_deadline else None,
         "usage": usage(outcome.prompt_tokens, outcome.cached_tokens, outcome.completion_tokens),
         **{
             name: outline and getattr(outline, name)
@@ -273,5 +276,5 @@ def _view(parsed_id: RequestId, records: list[Record], is_final: bool = False) -
         },
         "plan": plan,
         "earlier_plans": plans[:-1],
-        "timeline": [{"event": "arrived", "at": parsed_id.arrived_ms / 1000}, *timeline(records)],
+        "timeline": [{"event": "arrived", "at": signed_id.arrived_ms / 1000}, *timeline(records)],
     }

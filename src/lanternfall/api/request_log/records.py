@@ -1,8 +1,8 @@
-"""What is written down about a request, and what it adds up to.
+"""The records of one request, their encoding, and the outcome that they add up to.
 
 Records may be stored twice, late, or out of order, and a resumed request has them from several schedulers.
 Two endings are decisive by themselves: a completion, and any ending of a request that cannot be resumed. Any other
-outcome is a `verdict`, which a reader writes once it is sure that it has every record.
+outcome needs a final record (the event `verdict`), which a reader writes once it is sure that it has every record.
 """
 
 import struct
@@ -47,9 +47,10 @@ class Record(Struct, frozen=True, array_like=True, gc=False):
     first_token_ms: int = 0
     reason: str = ""
     placement: Placement | None = None
-    verdict: Status | None = None  # Also on an ending that no resume can follow.
-    inherited: Outline | None = None  # Of a resume: the plan that its event id told of.
-    connection: int = 0  # Unique in its scheduler. Two resumes from one event have the same leg.
+    verdict: Status | None = None  # The final status. It is also set on an ending that no resume can follow.
+    inherited: Outline | None = None  # For a resume: the plan that its event id carried.
+    # Unique in its scheduler, whereas two resumes from one event have the same `connection_number`.
+    connection: int = 0
 
     @property
     def status(self) -> Status:

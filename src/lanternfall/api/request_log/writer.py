@@ -58,7 +58,7 @@ class WriteAheadLog:
         self.is_torn = self._descriptor < 0  # The current file takes no more.
 
     def append(self, record: bytes) -> bool:
-        """False if the disk, or the write-ahead log, is full."""
+        """False if the disk is full, or the log has reached `MAX_WAL_BYTES`."""
         if self.is_torn or self.size_bytes > MAX_WAL_BYTES:
             return False
         try:
@@ -119,7 +119,7 @@ def read(segment: Segment) -> bytes:
     try:
         return segment.path.read_bytes()
     except FileNotFoundError:
-        log.error("a file of the ledger's spool has gone: %s", segment.path)
+        log.error("a segment of the write-ahead log has gone: %s", segment.path)
         return b""
 
 
@@ -186,12 +186,12 @@ def _table(connection: StoreConnection) -> Table:
 
 
 def fleet_schedulers(node: Node) -> set[str]:
-    """Those that the fleet file names. They may start, and serve, while the store is away."""
+    """The schedulers that the fleet file names. They may start, and serve, while the store is away."""
     return {name for name, role, _ in starting_nodes(node.config.fleet) if role == "scheduler"}
 
 
 class WatermarkReporter:
-    """Keeps this scheduler's entry. Its own times are monotonic, until the moment that they are reported."""
+    """Publishes this scheduler's watermark. Its own times are monotonic until they are reported."""
 
     def __init__(
         self, node: Node, archive: Archive, clock: FleetClock, shipped_through_s: Callable[[], float]
@@ -283,7 +283,7 @@ class WatermarkReporter:
 
 
 class WatermarkReader:
-    """Reads every scheduler's entry."""
+    """Reads every scheduler's watermark."""
 
     def __init__(self, node: Node, archive: Archive) -> None:
         self._node, self._archive, self._in_fleet = node, archive, fleet_schedulers(node)
@@ -338,9 +338,9 @@ _NOTHING = (0.0, b"")
 class Writer:
     """Gets this scheduler's records to the store, without ever making a request wait.
 
-    Shipping always reads from the write-ahead log, so a restart, an outage and an ordinary half second are the same
-    code. The write-ahead log is synced only while shipping is behind: otherwise the store's disks are about to have
-    it anyway.
+    Shipping always reads from the write-ahead log, so a restart, an outage and an ordinary half second are the
+    same code. The write-ahead log is synced only while shipping is behind: otherwise the store is about to have
+    its records anyway.
     """
 
     def __init__(
@@ -350,14 +350,14 @@ class Writer:
         self.pages = Pages(node.config.fleet, archive)
         self._recent: OrderedDict[str, tuple[float, bytes]] = OrderedDict()  # By when last written.
         self._archive, self._metrics = archive, metrics
-        self._unlogged: list[bytes] = []  # What a full disk would not take.
+        self._unlogged: list[bytes] = []  # The records that a full disk refused.
         self._caught_up_s = time.monotonic()  # The store has all that this process wrote before then.
         self._is_shipping = True  # The latest attempt did not fail.
         self._forgotten_s = 0.0  # When the newest record that `_recent` had no room for was written.
         self.watermark = WatermarkReporter(node, archive, clock, lambda: self._caught_up_s)
         archive.on_lost_writes = self.watermark.note_loss_at_any_time
         metrics.store_writable = lambda: self.store_is_writable
-        metrics.unspooled_records = lambda: len(self._unlogged)
+        metrics.unlogged_records = lambda: len(self._unlogged)
         metrics.wal_bytes = lambda: self.wal.size_bytes
         for segment in list(self.wal.closed)[-32:]:
             for record in unpack(read(segment)):
@@ -399,14 +399,14 @@ class Writer:
                 await self._ship()
                 self._is_shipping = True
                 if self.pages.needs_reserve and not self._archive.has_reserve:
-                    with suppress(StoreAway):  # Until there is one, every request takes the common room.
+                    with suppress(StoreAway):  # Until there is one, every request takes the common space.
                         await self._archive.prepare_reserve()
             except StoreAway:
                 self._is_shipping = False
                 with suppress(OSError):
                     await self._log_again()
             except OSError as error:
-                log.error("the ledger's spool cannot be used: %s", error)
+                log.error("the write-ahead log cannot be used: %s", error)
             await rest(SHIP_S)
 
     async def keep_safe(self) -> None:
@@ -419,7 +419,7 @@ class Writer:
                     await self.wal.sync()
 
     async def close(self, within_s: float) -> None:
-        with suppress(StoreAway, OSError):  # A timeout is one of those.
+        with suppress(StoreAway, OSError):  # `TimeoutError` is an `OSError`.
             async with asyncio.timeout(within_s):
                 await self._ship()
                 await self.watermark.report_stop()
