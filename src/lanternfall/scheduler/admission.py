@@ -384,7 +384,6 @@ class FairShareLimiter:
         self._room_lanes = (
             1.0  # How many lanes' worth of streams would fill the decode pods, or their memory.
         )
-        node.handlers[TenantUsage] = self._on_usage
 
     def reconfigure(self, fleet: Fleet) -> None:
         self._lane_room_s = fleet.objectives.decode_room_s(self._profile)
@@ -479,7 +478,7 @@ class FairShareLimiter:
         if memory_fill > 0 and (in_use := sum(self._decode_lanes.values())):
             self._room_lanes = min(self._room_lanes, in_use / memory_fill)
 
-    def _on_usage(self, sender: str, usage: TenantUsage) -> None:
+    def on_usage(self, sender: str, usage: TenantUsage) -> None:
         now_s = self._node.io.now_s()
         # After a freeze or a partition many come at once. Their work was done long ago, and has drained.
         is_backlog = sender in self._reports and now_s - self._reports[sender][0] < _MIN_REPORT_GAP_S

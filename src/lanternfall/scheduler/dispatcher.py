@@ -1,4 +1,4 @@
-"""Finds each stream a home: offers, bounded waits and refusal for a new one; failover and moves later.
+"""Finds each request its pods: offers, bounded waits and refusal for a new one; failover and migration later.
 
 Failover is just another attempt, on the prompt plus what was delivered. An accepted stream is never refused:
 it keeps trying until its deadline, unless real engines reject it or fail it again and again.
@@ -35,7 +35,7 @@ from lanternfall.scheduler.stream import (
 
 _MAX_OFFERS = 6
 _MAX_WAITS = 4
-_PATIENT_OFFERS = 3  # Between two waits.
+_PATIENT_OFFERS = 3  # A request that waits for the server with its KV cache makes this many between waits.
 _WAIT_S = 0.06
 # Only this many of the requests that wait to run late ask at once, so a long queue costs no more than a short one.
 _LATE_TRIES, _LATE_RETRY_S = 8, 0.03
@@ -44,7 +44,7 @@ _LATE_TRIES, _LATE_RETRY_S = 8, 0.03
 # debt is over half of its limit, a new request gets few offers, waits only once, and is not tried late.
 _MAX_RETRY_DEBT, _FORGIVEN_BY_A_GRANT, _DEBT_KEPT_EACH_SECOND = 40.0, 0.1, 0.95
 _SATURATED_LAG_S = 0.08  # An event loop this far behind has no time for retries either.
-_THROTTLED_OFFERS = 3  # Servers decline many offers even when they have room, so fewer would leave them idle.
+_FEW_OFFERS = 3  # Servers decline many offers even when they have room, so fewer would leave them idle.
 _ANSWER_S = 1.0  # Beyond the round trips, for an offer to be answered.
 _TIMEOUT_S = 1.0  # For a running stream's next frame. It doubles with each failover, in case all are slow.
 _MAX_TIMEOUT_S = 16.0
@@ -83,7 +83,6 @@ class Dispatcher:
         self._expired_s = float("-inf")  # When one of those was last refused.
         self.lag_s = 0.0  # The longest that this process has lately kept an event waiting.
         self.had_pods_s = node.io.now_s()  # When it last knew of a pod in service, or else when it started.
-        node.handlers |= {Granted: self._on_granted, Migrate: self._on_migrate}
 
     def reconfigure(self, fleet: Fleet) -> None:
         self._objectives = fleet.objectives
@@ -150,7 +149,7 @@ class Dispatcher:
             self._wait(stream, now_s + 0.2)
         elif self._is_patient(stream):
             self._wait_patiently(stream)
-        elif self._is_throttled(stream) and stream.waits:
+        elif self._has_few_retries(stream) and stream.waits:
             self._settle_for_less(stream)
         elif stream.waits < _MAX_WAITS and not stream.missed_slo and due_s - now_s > 3 * _WAIT_S:
             stream.avoid.clear()
@@ -217,11 +216,10 @@ class Dispatcher:
         )
 
     def _terms(self, stream: Stream, now_s: float) -> tuple[Urgency, float]:
-        """How hard to press, and when the next token is due here."""
+        """The offer's urgency, and when the next token is due at this scheduler."""
         request = stream.request
-        if (
-            stream.accepted
-        ):  # Flex work too, or in an overload new requests would keep it out until its deadline.
+        # This holds for flex work too, or in an overload new requests would keep it out until its deadline.
+        if stream.accepted:
             return Urgency.RECOVERY, request.deadline_s
         reply_s = self._counters.expected_output_tokens(request) * self._objectives.tpot_s
         left_s = request.deadline_s - now_s
@@ -315,7 +313,7 @@ class Dispatcher:
             return self.planner.plan_migration(routing, leaving, stream.live)
         return self.planner.plan(routing)
 
-    def _on_granted(self, sender: str, granted: Granted) -> None:
+    def on_granted(self, sender: str, granted: Granted) -> None:
         self._time_answer(sender, granted.attempt)
         stream = self._sequencer.find(granted.attempt)
         if not stream or not stream.pending or stream.pending.attempt != granted.attempt:
@@ -403,7 +401,7 @@ class Dispatcher:
             pod.region.backpressure.note_answer(attempt, self._io.now_s())
 
     def _learn(self, stream: Stream, pending: PendingOffer, declined: Declined) -> None:
-        """A refusal carries the truth, which this scheduler's other requests should not have to ask for."""
+        """Corrects the cluster state from a declined offer, so that other requests do not meet the same answer."""
         self._counters.declines[declined.decline_reason] += 1
         pod = self._cluster_state.pods.get(declined.pod)
         if pod and declined.decline_reason is DeclineReason.STALE and pending.urgency is not Urgency.MIGRATE:
@@ -433,25 +431,25 @@ class Dispatcher:
         else:
             self._settle_for_less(stream)
 
-    def _is_throttled(self, stream: Stream) -> bool:
+    def _has_few_retries(self, stream: Stream) -> bool:
         return self.lag_s > _SATURATED_LAG_S or self._is_in_debt(stream)
 
     def _is_in_debt(self, stream: Stream) -> bool:
-        """The part of a flood that is not held back is bounded already, so it keeps its retries."""
+        """The part of a flood that is not throttled is bounded already, so it keeps its retries."""
         tenant, fairness = stream.request.tenant, self.fairness
         if self._retry_debt[tenant] <= _MAX_RETRY_DEBT / 2 or stream.request.flex:
             return False
         return stream.throttled or not (fairness.is_rationed(tenant) and fairness.is_flooding(tenant))
 
     def _max_offers(self, stream: Stream) -> int:
-        return _THROTTLED_OFFERS if self._is_throttled(stream) else _MAX_OFFERS + 2 * stream.missed_slo
+        return _FEW_OFFERS if self._has_few_retries(stream) else _MAX_OFFERS + 2 * stream.missed_slo
 
     def _wait(self, stream: Stream, until_s: float) -> None:
         stream.waits = min(stream.waits + 1, 100)
         self._io.call_at(until_s, self.place, stream)
 
     def _settle_for_less(self, stream: Stream) -> None:
-        """It cannot be good. It may still run late where that harms nobody; otherwise it is refused."""
+        """It cannot meet its TTFT SLO. It may still run late where that harms nobody; otherwise it is refused."""
         is_first_time, stream.missed_slo = not stream.missed_slo, True
         if is_first_time and not self._is_in_debt(stream):
             stream.avoid.clear()
@@ -521,7 +519,7 @@ class Dispatcher:
     def _awaits_news(self) -> bool:
         return not self.has_pods() and self._io.now_s() < self.had_pods_s + _AWAIT_NEWS_S
 
-    def _on_migrate(self, sender: str, migrate: Migrate) -> None:
+    def on_migrate(self, sender: str, migrate: Migrate) -> None:
         now_s = self._io.now_s()
         for attempt in migrate.attempts:
             stream = self._sequencer.find(attempt)

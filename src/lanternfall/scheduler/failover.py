@@ -20,7 +20,7 @@ from lanternfall.protocol.request import DIVERGED, GOES_ON, ROW_BYTES, TOKEN_BYT
 from lanternfall.scheduler.cluster_state import ClusterState, PodState
 from lanternfall.scheduler.dispatcher import Dispatcher
 from lanternfall.scheduler.sequencer import TokenSequencer
-from lanternfall.scheduler.stream import Hedge, SchedulerCounters, Stream
+from lanternfall.scheduler.stream import Hedge, SchedulerCounters, Stream, StreamState
 
 _MAX_DEBT_S = 180.0  # Of refilling. One large pod's streams must not put a budget out of use for an hour.
 
@@ -38,8 +38,8 @@ class RetryBudget:
 
     per_request: float
     per_s: float  # So that a scheduler with few requests can react too.
-    burst_share: float  # Of the open streams,
-    min_burst: int  # but at least this many.
+    burst_share: float  # The bucket holds this share of the open streams.
+    min_burst: int  # It holds this many even when few are open.
     balance: float = inf
     _capacity: float = inf
     _refill_per_s: float = 0.0
@@ -104,7 +104,7 @@ class Hedging:
         for stream in streams:
             if not self._sequencer.holds(stream):
                 continue
-            if stream.live and not stream.hedge:
+            if stream.state in (StreamState.RUNNING, StreamState.MIGRATING):
                 stream.hedge = Hedge(stream.live, stream.pods, stream.context_made, stream.replica_holder)
                 stream.live = 0  # So that the failover does not cancel it.
                 if stream.request.sampling:
@@ -137,9 +137,7 @@ class Hedging:
             self._give_up_first(stream, hedge)
 
     def on_declined(self, stream: Stream, hedge: Hedge, declined: Declined) -> None:
-        """Called before the dispatcher hears of it, which would end the request if a successor had
-        failed for good.
-        """
+        """Called before the dispatcher is told, since it would end the request at a successor's failure."""
         if declined.attempt == hedge.attempt:
             self._give_up_first(stream, hedge)
         elif declined.failure and declined.attempt == (
@@ -185,9 +183,8 @@ class Hedging:
             if not (hedge := stream.hedge):
                 continue
             awaits_prefill = hedge.pods[0] != suspect
-            if (
-                stream.request.sampling
-            ):  # The suspect may be only a successor's pod, which says nothing of the first.
+            # The suspect may be only a successor's pod, which says nothing of the first attempt.
+            if stream.request.sampling:
                 awaits_prefill = suspect in hedge.pods[1:] and not (
                     stream.has_first_token or stream.request.resume
                 )
@@ -216,7 +213,7 @@ _MAX_COUNTED_LATE_S = 0.4  # So that one stall alone is never a stutter.
 _SLOW_OVER_OBJECTIVE = 1.4  # A pod that is merely overfull stays well under this.
 _MAX_BEHIND_S = 0.3  # Beyond the usual wait for a frame.
 _SPEED_KNOWN_FOR_S = 30.0
-_WITNESSES = 3  # More than one, since a single stream may be waiting for memory.
+_SAMPLED_STREAMS = 3  # More than one, since a single stream may be waiting for memory.
 
 # An ejection moves all of a pod's streams. Many at once would overload the rest, which would be ejected in turn.
 _MAX_NEW_EJECTIONS, _NEW_EJECTIONS_WINDOW_S = 2, 10.0
@@ -231,8 +228,8 @@ class HealthRecord:
     stood_still_s: float  # This scheduler's total when it last heard from the pod.
     late: list[tuple[float, float]] = field(default_factory=list)  # When each late status came, and how late.
     # The attempts that are being timed, each with its position at the last status, once there has been one.
-    witnesses: dict[int, int | None] = field(default_factory=dict)
-    witnessed_s: float = float("-inf")
+    sampled: dict[int, int | None] = field(default_factory=dict)
+    sampled_s: float = float("-inf")
     behind_s: float = 0.0
     fault: str = ""  # Why it is ejected, while it is.
     ejected_until_s: float = float("-inf")
@@ -302,18 +299,18 @@ class PodHealth:
         self._awaited.move_to_end(name)
         if late_s > _JITTER_S:
             self._note_late(name, record, late_s, now_s)
-        if record.witnesses:
+        if record.sampled:
             self._judge_speed(name, record, late_s + MAX_STATUS_GAP_S, now_s)
         if record.fault and now_s > record.ejected_until_s and not self._is_late(record, now_s):
             record.fault = ""
         return replace(load, open=False, ejected=True, fault=record.fault) if record.fault else load
 
     def on_frame(self, sender: str, rows: bytes) -> None:
-        """Picks a few of the pod's streams to time, in place of any that have ended."""
+        """Samples a few of the pod's streams to time, in place of any that have ended."""
         record, count = self._records.get(sender), len(rows) // ROW_BYTES
-        if record and len(record.witnesses) < min(count, _WITNESSES):
+        if record and len(record.sampled) < min(count, _SAMPLED_STREAMS):
             for row in (0, count // 2, count - 1):
-                record.witnesses.setdefault(attempt_of(rows, row), None)
+                record.sampled.setdefault(attempt_of(rows, row), None)
 
     def forget(self, name: str) -> None:
         """Its next incarnation starts with a clean record."""
@@ -384,25 +381,25 @@ class PodHealth:
         return record.late_s(now_s) > _MAX_LATE_IN_WINDOW_S / 3
 
     def _judge_speed(self, name: str, record: HealthRecord, elapsed_s: float, now_s: float) -> None:
-        """Keeps a running sum of how far the witnesses have fallen behind a generous pace."""
+        """Keeps a running sum of how far the sampled streams have fallen behind a generous TPOT."""
         made: list[int] = []
-        witnesses, record.witnesses = record.witnesses, {}
-        for attempt, before in witnesses.items():
+        sampled, record.sampled = record.sampled, {}
+        for attempt, before in sampled.items():
             if (stream := self._sequencer.find(attempt)) and stream.live == attempt and not stream.pending:
-                position = record.witnesses[attempt] = self._sequencer.position(stream)
+                position = record.sampled[attempt] = self._sequencer.position(stream)
                 if before is not None:
                     made.append(position - before)
         if not made:
             return
-        if now_s - record.witnessed_s > 1.0:
+        if now_s - record.sampled_s > 1.0:
             record.behind_s = 0.0
         behind_s = record.behind_s + min(elapsed_s, MAX_STATUS_GAP_S) - max(made) * self._slow_tpot_s
-        record.behind_s, record.witnessed_s = min(max(behind_s, 0.0), 2 * self._max_behind_s), now_s
+        record.behind_s, record.sampled_s = min(max(behind_s, 0.0), 2 * self._max_behind_s), now_s
         if record.behind_s > self._max_behind_s and not record.fault:
             peers_keep_up = [
                 peer.behind_s < self._max_behind_s / 2
                 for peer in self._awaited.values()
-                if peer is not record and now_s - peer.witnessed_s < _SPEED_KNOWN_FOR_S
+                if peer is not record and now_s - peer.sampled_s < _SPEED_KNOWN_FOR_S
             ]
             if peers_keep_up and 2 * sum(peers_keep_up) >= len(peers_keep_up):
                 self._eject(name, record, "its streams are far slower than its neighbours'", now_s)

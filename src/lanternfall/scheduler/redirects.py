@@ -53,7 +53,6 @@ class SchedulerHealth:
         self._late_share = 0.0  # How much of the window it had stalled for, when it was last late.
         self._ticked_s = self._io.now_s()
         self._late_s = self._asked_s = self._hinted_s = self._long_stall_s = float("-inf")
-        node.handlers |= {AskHealth: self._on_ask, TellHealth: self._on_tell}
 
     def start(self) -> None:
         self._ticked_s = self._io.now_s()
@@ -104,13 +103,13 @@ class SchedulerHealth:
             if name != me.name
         ]
 
-    def _on_ask(self, sender: str, _: AskHealth) -> None:
+    def on_ask(self, sender: str, _: AskHealth) -> None:
         now_s = self._io.now_s()
         share = max(self._stalled_share(now_s, _WINDOW_S), self._stalled_share(now_s, _LONG_WINDOW_S))
         share += max(now_s - self._ticked_s - _HEALTH_TICK_S, 0.0) / _WINDOW_S  # It may have only just woken.
         self._io.send(sender, TellHealth(1.0 if self.is_degraded else share))
 
-    def _on_tell(self, sender: str, tell: TellHealth) -> None:
+    def on_tell(self, sender: str, tell: TellHealth) -> None:
         now_s = self._io.now_s()
         if _OUTLIER_FACTOR * tell.stalled_share < self._late_share and sender in self._node.members:
             self._on_time_s[sender] = now_s
@@ -198,7 +197,6 @@ class PartitionDetector:
         self._unreachable: list[RegionState] = []
         self._ticked_s, self._hinted_s = self._io.now_s(), -inf
         self._pings = 0
-        node.handlers |= {Ping: self._on_ping, Pong: self._on_pong}
 
     def start(self) -> None:
         if self._contacts:
@@ -230,10 +228,10 @@ class PartitionDetector:
         else:
             self._dispatcher.refuse(stream)
 
-    def _on_ping(self, sender: str, _: Ping) -> None:
+    def on_ping(self, sender: str, _: Ping) -> None:
         self._io.send(sender, Pong())
 
-    def _on_pong(self, sender: str, _: Pong) -> None:
+    def on_pong(self, sender: str, _: Pong) -> None:
         if (member := self._node.members.get(sender)) and (contact := self._contacts.get(member.region)):
             contact.hear(self._io.now_s())
 

@@ -1,5 +1,7 @@
-"""A scheduler: `StateSync` keeps its view, `Dispatcher` finds each request pods, and `TokenSequencer` releases
-the tokens.
+"""A scheduler: it finds each request its pods, and sees the reply through to an ending.
+
+`StateSync` keeps its picture of the fleet fresh, `Dispatcher` makes offers to pods, and `TokenSequencer` releases
+the tokens. `stream.py` names the states that a request passes through.
 
 Every stream is always waiting for something by some time: an answer, a first token, the next frame. One
 watch over all of them turns any lost message, frozen pod or cut link into a failover, and the deadline into an
@@ -10,15 +12,31 @@ from collections.abc import Callable
 from random import Random
 
 from lanternfall.config.fleet import Fleet
-from lanternfall.protocol.control_messages import Demand, Prices
+from lanternfall.protocol.control_messages import (
+    AllKeys,
+    AskHealth,
+    Demand,
+    Follow,
+    LinkReport,
+    Ping,
+    Pong,
+    Prices,
+    Status,
+    Summary,
+    TellHealth,
+    TenantUsage,
+)
 from lanternfall.protocol.messages import (
+    AskCacheTargets,
     Attach,
     CacheHit,
     Cancel,
     Claimed,
     Declined,
     DrainStreams,
+    Granted,
     Listening,
+    Migrate,
     PassthroughDeltas,
     Replay,
     TokenFrame,
@@ -45,7 +63,7 @@ from lanternfall.scheduler.redirects import PartitionDetector, SchedulerHealth
 from lanternfall.scheduler.scoring import OverlapScores
 from lanternfall.scheduler.sequencer import FrameBatcher, Table, TokenSequencer
 from lanternfall.scheduler.state_sync import StateSync
-from lanternfall.scheduler.stream import Planner, SchedulerCounters, Stream
+from lanternfall.scheduler.stream import Planner, SchedulerCounters, Stream, StreamState
 
 _WATCH_INTERVAL_S = 0.1
 _LAG_DECAY = 0.98  # At each watch.
@@ -59,7 +77,7 @@ _NEW_REPLICA_HOLDERS_AFTER_S = 1.5
 
 
 class Scheduler(Node):
-    # A subclass may name others, as for the next.
+    # The lab's policies replace these parts in a subclass.
     sequencer_kind, dispatcher_kind = TokenSequencer, Dispatcher
     pod_health_kind = PodHealth
 
@@ -92,10 +110,33 @@ class Scheduler(Node):
         self._prices_term = self._budgeted_requests = 0
         self._hedges, self._timeouts = hedge_budget(), timeout_budget()
         self._awaiting_resume: set[int] = set()  # Attempts that run on, although their clients have hung up.
-        self.handlers |= {TokenFrame: self._on_frame, Replay: self._on_replay, Prices: self._on_prices}
-        self.handlers |= {Working: self._on_working, CacheHit: self._on_cache_hit}
-        self.handlers |= {PassthroughDeltas: self._on_passthrough, Claimed: self._on_claimed}
-        self.handlers |= {Declined: self._on_declined}
+        # The API server adds its own when it is attached: `AskTime`, `AskOutcome`, their answers, and `Rendered`.
+        self.handlers = {
+            # From pods, about one attempt.
+            Granted: self.dispatcher.on_granted,
+            Declined: self._on_declined,
+            TokenFrame: self._on_frame,
+            PassthroughDeltas: self._on_passthrough,
+            Replay: self._on_replay,
+            Working: self._on_working,
+            CacheHit: self._on_cache_hit,
+            Claimed: self._on_claimed,
+            Migrate: self.dispatcher.on_migrate,
+            # From pods, gates and the controller, about themselves.
+            Status: self.state_sync.on_status,
+            AllKeys: self.state_sync.on_all_keys,
+            AskCacheTargets: self.state_sync.on_ask_cache_targets,
+            LinkReport: self.state_sync.on_link_report,
+            Prices: self._on_prices,
+            # From other schedulers.
+            Follow: self.state_sync.on_follow,
+            Summary: self.state_sync.on_summary,
+            TenantUsage: self.dispatcher.fair_share.on_usage,
+            AskHealth: self.health.on_ask,
+            TellHealth: self.health.on_tell,
+            Ping: self.partitions.on_ping,
+            Pong: self.partitions.on_pong,
+        }
 
     @property
     def api_server(self) -> ApiServerInterface:
@@ -359,7 +400,7 @@ class Scheduler(Node):
             self.dispatcher.had_pods_s = now_s
         if stood_still_s > _WATCH_INTERVAL_S:  # The frames are probably waiting to be read.
             self.sequencer.extend_all(stood_still_s)
-        # Its client needs all the margin.
+        # The error is timed exactly, since its client needs all of the margin before the deadline.
         for stream in self.sequencer.out_of_time(now_s + _WATCH_INTERVAL_S):
             self.io.call_at(max(stream.request.give_up_s, now_s), self._run_out, stream)
         for stream in self.sequencer.overdue(now_s):
@@ -374,7 +415,7 @@ class Scheduler(Node):
             self.sequencer.expect_by(stream, now_s + _OVER_BUDGET_WAIT_S * (0.5 + self.io.rng.random()))
             return
         stream.avoid.update(needed)
-        if stream.request.sampling and stream.live and not stream.hedge:
+        if stream.request.sampling and stream.state in (StreamState.RUNNING, StreamState.MIGRATING):
             self.hedging.start([stream], stream.pods[0])
         else:
             self.dispatcher.fail_over(stream, None)

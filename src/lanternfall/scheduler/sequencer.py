@@ -62,7 +62,7 @@ class TokenSequencer:
     def remove(self, stream: Stream) -> None:
         slot = stream.slot
         self.output_tokens += self.position(stream)
-        self.streams[slot] = None
+        self.streams[slot], stream.has_ended = None, True
         self._serial[slot], self._expect_by_s[slot], self._give_up_s[slot] = 0, np.inf, np.inf
         self._replies[slot].clear()
         self._free.append(slot)

@@ -60,14 +60,6 @@ class StateSync:
         self._summaries_sent = 0
         self._has_bad_news = False
         self._checked_s = node.io.now_s()
-        node.handlers |= {
-            Status: self._on_status,
-            AllKeys: self._on_all_keys,
-            Follow: self._on_follow,
-            AskCacheTargets: self._on_ask_cache_targets,
-            Summary: self._on_summary,
-            LinkReport: self._on_link_report,
-        }
 
     def start(self) -> None:
         self._follow()
@@ -91,7 +83,7 @@ class StateSync:
                 pod.up = False  # Its streams may be fine; each is watched on its own.
             self._cluster_state.rank(self._cluster_state.regions[region], [])
 
-    def _on_status(self, sender: str, status: Status) -> None:
+    def on_status(self, sender: str, status: Status) -> None:
         cluster_state, now_s = self._cluster_state, self._io.now_s()
         known = cluster_state.pods.get(sender)
         if known and known.load.incarnation == status.load.incarnation:
@@ -121,18 +113,18 @@ class StateSync:
             elif changes.subscribers in cluster_state.regions:
                 self._to_pass_through[changes.subscribers].append(changes)
 
-    def _on_all_keys(self, sender: str, keys: AllKeys) -> None:
+    def on_all_keys(self, sender: str, keys: AllKeys) -> None:
         if (pod := self._cluster_state.pods.get(sender)) and pod.load.incarnation == keys.incarnation:
             self._cluster_state.prefix_index.note(pod.number, keys.keys, b"")
             self._cluster_state.prefix_index.note(pod.number + 1, keys.host_keys, b"")
 
-    def _on_ask_cache_targets(self, sender: str, _: AskCacheTargets) -> None:
+    def on_ask_cache_targets(self, sender: str, _: AskCacheTargets) -> None:
         """Pods that are leaving too take no streams, and a decode pool would soon push the cache out."""
         pods = [pod for pod in self._cluster_state.local.decoders if pod.usable and pod.load.transfers]
         pods = [pod for pod in pods if pod.current_role in (CurrentRole.BOTH, CurrentRole.PREFILL)] or pods
         self._io.send(sender, CacheTargets([pod.name for pod in pods]))
 
-    def _on_link_report(self, _: str, report: LinkReport) -> None:
+    def on_link_report(self, _: str, report: LinkReport) -> None:
         self._note_links(self._cluster_state.local, report.links)
 
     def _note_links(self, region: RegionState, links: list[LinkState]) -> None:
@@ -177,7 +169,7 @@ class StateSync:
                 self._pod_health.forget(pod.name)
                 self._direct[pod.region.spec.name].pop(pod.name, None)
 
-    def _on_follow(self, sender: str, _: Follow) -> None:
+    def on_follow(self, sender: str, _: Follow) -> None:
         self._followers[sender] = self._io.now_s() + _FOLLOW_LASTS_S
 
     def _send_summaries(self) -> None:
@@ -196,7 +188,7 @@ class StateSync:
                 )
         self._to_pass_through = defaultdict(list)
 
-    def _on_summary(self, sender: str, summary: Summary) -> None:
+    def on_summary(self, sender: str, summary: Summary) -> None:
         cluster_state, member, now_s = self._cluster_state, self._node.members.get(sender), self._io.now_s()
         if member is None or self._informants.get(member.region, ("",))[0] != sender:
             return

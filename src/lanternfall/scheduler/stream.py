@@ -6,7 +6,9 @@ request's arrival to its ending, and may see several plans: one for each offer, 
 
 from collections import Counter
 from dataclasses import dataclass, field
+from enum import Enum, auto
 from itertools import islice
+from math import inf
 from random import Random
 
 from lanternfall.protocol.messages import DeclineReason, Hop, Urgency
@@ -27,7 +29,7 @@ class SchedulerCounters:
     offers: int = 0
     failovers: int = 0
     false_alarms: int = 0  # Among those: the first pod answered in time, and kept the stream.
-    suspicions: int = 0  # This and the next count pods.
+    suspicions: int = 0  # Pods, and not streams, as with ejections.
     ejections: int = 0
     declines: Counter[DeclineReason] = field(default_factory=Counter)
     mean_reply_tokens: float = 300.0
@@ -58,11 +60,11 @@ class RoutingRequest:
     avoid: set[str]  # Pods that have declined or failed it.
     expected_output_tokens: float  # From recent replies; never from the request's simulated length.
     now_s: float = 0.0
-    room_tokens: dict[RegionState, float] = field(default_factory=dict)  # Only where a road is congested.
+    room_tokens: dict[RegionState, float] = field(default_factory=dict)  # Only of congested regions.
     can_wait: bool = False  # If there is no plan now, it will be asked for again while it still has slack.
 
     def can_reach(self, region: RegionState, cached_tokens: int) -> bool:
-        """Whether the road there has room for the rest of the context."""
+        """Whether that region's link has room for the part of the context that is not cached there."""
         room_tokens = self.room_tokens.get(region)
         return room_tokens is None or self.context_tokens - cached_tokens <= room_tokens
 
@@ -82,13 +84,13 @@ class Plan:
 
 
 class Planner:
-    """Ranks plans from a stale view. Being wrong costs a declined offer, and nothing worse."""
+    """Ranks plans from a stale cluster state. Being wrong costs a declined offer, and nothing worse."""
 
     def __init__(self, cluster_state: ClusterState, rng: Random) -> None:
         self.cluster_state, self.rng = cluster_state, rng
 
     def plan(self, routing: RoutingRequest) -> Plan | None:
-        """The best plan that may meet the need, counted into the view; or `None`."""
+        """The best plan that may be on time, or `None`. Its load is added to the cluster state."""
         raise NotImplementedError
 
     def draw_from_pool(self, region: RegionState) -> list[PodState]:
@@ -136,8 +138,45 @@ class Hedge:
     pods: tuple[str, ...]
     context_made: int
     replica_holder: str
-    placement: Placement | None = None  # This and the next are the rival's, and are reported only if it wins.
-    cached_tokens: int | None = None
+    placement: Placement | None = None  # The second attempt's. It is reported only if that wins.
+    cached_tokens: int | None = None  # The second attempt's too.
+
+
+class StreamState(Enum):
+    QUEUED = auto()  # Not yet accepted, and waiting for a plan or for room.
+    OFFERED = auto()  # Not yet accepted. An offer is on its way to the pods.
+    RUNNING = auto()  # One attempt is prefilling or decoding.
+    MIGRATING = auto()  # It is still running, and another pod has been asked to take it over.
+    HEDGED = auto()  # Its pod has gone quiet, and a second attempt races the first.
+    RECOVERING = auto()  # Accepted, but it has no attempt. It is offered again until its deadline.
+    ENDED = auto()
+
+
+# Every change of state, with its cause. A new request starts as `QUEUED`, and a resume as `RECOVERING`. Any state
+# can also end, by a last token, a refusal, the deadline or a hang-up. A test holds the code to this table.
+TRANSITIONS = {
+    StreamState.QUEUED: {StreamState.OFFERED: "the planner found a plan"},
+    StreamState.OFFERED: {
+        StreamState.QUEUED: "the pods declined or did not answer, and there is no other plan",
+        StreamState.RUNNING: "the pods granted the offer, and the client gets its 200",
+    },
+    StreamState.RUNNING: {
+        StreamState.MIGRATING: "its pod is draining or overfull",
+        StreamState.HEDGED: "its pod is silent",
+        StreamState.RECOVERING: "its pod is gone, gave it up, or is overdue",
+    },
+    StreamState.MIGRATING: {
+        StreamState.RUNNING: "the other pod took it over, or declined",
+        StreamState.HEDGED: "its pod is silent",
+        StreamState.RECOVERING: "its pod is gone, gave it up, or is overdue",
+    },
+    StreamState.HEDGED: {
+        StreamState.RUNNING: "either attempt delivered the next token, or the first is gone",
+        StreamState.MIGRATING: "the second attempt won while its own pod was handing it on",
+        StreamState.RECOVERING: "the first attempt is gone, and the second is not yet granted",
+    },
+    StreamState.RECOVERING: {StreamState.RUNNING: "a pod granted it, or a resume claims the running attempt"},
+}
 
 
 @dataclass(slots=True, eq=False)
@@ -145,40 +184,55 @@ class Stream:
     """One request, from its arrival at a scheduler to its ending."""
 
     request: Request
-    limit_s: float  # When a good first token must be with the client.
-    wait_until_s: float = 0.0  # How long it may wait to be admitted late.
+    limit_s: float  # When its first token must be with the client, to meet the TTFT SLO.
+    wait_until_s: float = 0.0  # Until then it may wait to be admitted late.
     slot: int = 0
     accepted: bool = False
+    has_ended: bool = False
     has_first_token: bool = False
-    silent_until: int = 0  # A resume: the client has this many tokens, which are checked and not sent.
+    silent_until: int = 0  # The client of a resume has this many tokens, which are checked and not sent.
 
-    live: int = 0  # The attempt that is making its tokens, or 0,
-    pods: tuple[str, ...] = ()  # and that attempt's route.
-    context_made: int = 0  # How much of the reply that attempt was given rather than made.
-    replaced: int = 0  # The attempt that handed over to it. Its last frame may still be on the way.
-    pending: PendingOffer | None = None  # Only while the stream is being moved are there both.
+    # Its attempts.
+    live: int = 0  # The attempt that is making its tokens, or 0.
+    pods: tuple[str, ...] = ()  # The route of the live attempt.
+    context_made: int = 0  # How many tokens of the reply the live attempt was given as its context.
+    replaced: int = 0  # The attempt that handed over to the live one. Its last frame may still be on the way.
+    pending: PendingOffer | None = None
     hedge: Hedge | None = None
     replica_holder: str = ""  # The pod that should have a replica of its KV cache.
-    rewound_s: float = float("-inf")
+    rewound_s: float = -inf
     # The attempt whose deltas the API server has, and how many it has.
     passthrough_at: tuple[int, int] = (0, 0)
 
+    # What has been tried for it.
     offers: int = 0
     waits: int = 0  # Since it last had a grant.
-    patient_until_s: float = float(
-        "-inf"
-    )  # Until then it waits for room, and does not settle for a worse plan.
-    patient_offers: int = 0  # Those made meanwhile, which do not count against its limit.
+    patient_until_s: float = -inf  # Until then it waits for room near its KV cache.
+    patient_offers: int = 0  # Offers made while it waited so, which do not count against its limit.
     failovers: int = 0
     engine_failure: EngineFailure | None = None  # The latest.
     engine_failures: int = 0  # How many there have been while the reply stood at `failed_at_position`.
     failed_at_position: int = 0
     throttled: bool = False  # Its tenant is over its share.
     was_granted: bool = False  # A pod has taken it on, or kept it, for this connection.
-    yields_until_s: float = float("-inf")  # A resume asks for no more than a new request would, until then.
+    yields_until_s: float = -inf  # Until then, a resume asks for no more than a new request would.
     missed_slo: bool = False
     avoid: set[str] = field(default_factory=set)
 
     @property
+    def state(self) -> StreamState:
+        """It is derived from the attempts, so that the two can never disagree."""
+        if self.has_ended:
+            return StreamState.ENDED
+        if not self.accepted:
+            return StreamState.OFFERED if self.pending else StreamState.QUEUED
+        if self.hedge:
+            return StreamState.HEDGED
+        if not self.live:
+            return StreamState.RECOVERING
+        return StreamState.MIGRATING if self.pending else StreamState.RUNNING
+
+    @property
     def waiting(self) -> bool:
+        """Whether the next thing that it expects is a pod's answer, and not a token."""
         return self.pending is not None or not self.live

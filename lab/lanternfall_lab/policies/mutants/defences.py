@@ -23,7 +23,7 @@ class _GivingUp(Dispatcher):
         self._sequencer.remove(stream)
         self._sequencer.api_server.ended(stream.request, Ending.DEADLINE)
 
-    def _on_migrate(self, sender: str, migrate: Migrate) -> None:
+    def on_migrate(self, sender: str, migrate: Migrate) -> None:
         pass
 
 

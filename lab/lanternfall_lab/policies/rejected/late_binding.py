@@ -56,7 +56,7 @@ class _StealingDispatcher(Dispatcher):
         self._thief: PodState | None = None
         node.every(_STEAL_INTERVAL_S, self._steal)
 
-    def _on_granted(self, sender: str, granted: Granted) -> None:
+    def on_granted(self, sender: str, granted: Granted) -> None:
         stream, pod = self._sequencer.find(granted.attempt), self._cluster_state.pods.get(sender)
         pending = stream and stream.pending
         if stream and pending and pending.attempt == granted.attempt and not stream.accepted:
@@ -71,7 +71,7 @@ class _StealingDispatcher(Dispatcher):
                 and pending.urgency is Urgency.NEW
             ):
                 self._queued[stream] = starts_s, pending.due_s
-        super()._on_granted(sender, granted)
+        super().on_granted(sender, granted)
 
     def _steal(self) -> None:
         now_s = self._io.now_s()

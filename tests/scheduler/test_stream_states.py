@@ -1,0 +1,30 @@
+"""The table of a request's states is what the scheduler really does."""
+
+from lanternfall.scheduler.scheduler import Scheduler
+from lanternfall.scheduler.stream import TRANSITIONS
+from lanternfall_lab.fuzz.run import run_seed
+from lanternfall_lab.sim.host import Host
+
+
+def test_under_random_faults_every_change_of_state_is_in_the_table(monkeypatch):
+    last, seen = {}, set()
+
+    def look_after(kind, method, node_of):
+        act = getattr(kind, method)
+
+        def act_and_look(self, *args):
+            act(self, *args)
+            if isinstance(node := node_of(self), Scheduler):
+                for stream in node.sequencer.by_request.values():
+                    seen.add((last.get(stream, stream.state), stream.state))
+                    last[stream] = stream.state
+
+        monkeypatch.setattr(kind, method, act_and_look)
+
+    look_after(Host, "run", lambda host: getattr(host, "node", None))
+    look_after(Scheduler, "on_message", lambda scheduler: scheduler)
+    for seed in range(25):
+        run_seed(seed)
+    changes = {(before, after) for before, after in seen if before is not after}
+    assert [(before, after) for before, after in changes if after not in TRANSITIONS[before]] == []
+    assert len(changes) >= 10
