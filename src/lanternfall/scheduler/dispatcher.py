@@ -218,8 +218,9 @@ class Dispatcher:
     def _terms(self, stream: Stream, now_s: float) -> tuple[Urgency, float]:
         """The offer's urgency, and when the next token is due at this scheduler."""
         request = stream.request
-        # This holds for flex work too, or in an overload new requests would keep it out until its deadline.
-        if stream.accepted:
+        # Flex work yields only briefly, or in an overload new requests would keep it out until its deadline.
+        yields = request.flex and now_s < stream.yields_until_s and not self._sequencer.position(stream)
+        if stream.accepted and not yields:
             return Urgency.RECOVERY, request.deadline_s
         reply_s = self._counters.expected_output_tokens(request) * self._objectives.tpot_s
         left_s = request.deadline_s - now_s
@@ -369,6 +370,9 @@ class Dispatcher:
                 self._retry(stream)
         elif stream.live == declined.attempt:
             self._counters.declines[declined.decline_reason] += 1
+            # When a link falls, many transfers are revoked at once. Those that can wait let the others go first.
+            if stream.request.flex:
+                stream.yields_until_s = self._io.now_s() + RESUME_YIELDS_S
             # A revoked transfer left whole blocks at the decode pod, which is no worse a choice for it.
             self.fail_over(stream, None if declined.pod == stream.pods[0] else declined.pod)
 

@@ -215,7 +215,7 @@ class Stream:
     failed_at_position: int = 0
     throttled: bool = False  # Its tenant is over its share.
     was_granted: bool = False  # A pod has taken it on, or kept it, for this connection.
-    yields_until_s: float = -inf  # Until then, a resume asks for no more than a new request would.
+    yields_until_s: float = -inf  # Until then, it asks for no more than a new request would.
     missed_slo: bool = False
     avoid: set[str] = field(default_factory=set)
 
