@@ -12,7 +12,7 @@ import openai
 import pytest
 
 from lanternfall.client import ClientTimeouts, connect, connect_async
-from lanternfall.client_failover import Endpoints
+from lanternfall.client.failover import Endpoints
 from lanternfall.protocol.request import Refusal
 from tests.api.rig import completion, eventually
 
@@ -114,7 +114,9 @@ async def test_the_client_raises_by_itself_at_its_deadline(rig, frozen, read, st
 
 @pytest.mark.parametrize("read", [read_async, read_sync])
 async def test_behind_a_proxy_the_client_outwaits_a_queue_at_admission(site, read, monkeypatch):
-    monkeypatch.setattr("lanternfall.client._ASK_FOR_HEARTBEATS", "keep-alive")  # As a proxy passes it on.
+    monkeypatch.setattr(
+        "lanternfall.client.journey._ASK_FOR_HEARTBEATS", "keep-alive"
+    )  # As a proxy passes it on.
     submit, loop = site.core.submit, asyncio.get_running_loop()
     site.core.submit = lambda request: loop.call_later(0.7, lambda: request.client and submit(request))
     chunks = await read([site.url], 60_000, ClientTimeouts(admission_s=0.05, outage_s=0.2, silence_s=30))

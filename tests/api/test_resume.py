@@ -12,7 +12,7 @@ import pytest
 
 from lanternfall.api.request_log.records import unpack
 from lanternfall.client import ClientTimeouts, connect, connect_async
-from lanternfall.client_failover import delivered_text_header
+from lanternfall.client.failover import delivered_text_header
 from lanternfall.protocol.request import Ending, Refusal, Resume
 from lanternfall_lab.sim.clients import MAX_SENT_BACK_TOKENS
 from tests.api.rig import PLACEMENT, TOKENIZER, completion, eventually, expected

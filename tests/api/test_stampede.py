@@ -13,7 +13,7 @@ import uvloop
 from lanternfall.api import tenants
 from lanternfall.api.tenants import TENANTS_CPU_SHARE, CpuBudget
 from lanternfall.client import AsyncPools, AsyncResumingTransport, ClientTimeouts
-from lanternfall.client_failover import MAX_RESUMES_IN_FLIGHT, Endpoints
+from lanternfall.client.failover import MAX_RESUMES_IN_FLIGHT, Endpoints
 from lanternfall.runtime.tls import listen
 from tests.api.rig import completion, eventually
 from tests.api.test_heartbeats import raw_request

@@ -12,7 +12,7 @@ from typing import cast
 
 import numpy as np
 
-from lanternfall.client_failover import MIN_DEADLINE_S, ClientTimeouts, last_try_s
+from lanternfall.client.failover import MIN_DEADLINE_S, ClientTimeouts, last_try_s
 from lanternfall.native.events import digest_of
 from lanternfall.protocol import request as request_model
 from lanternfall.protocol.node import ClusterConfig, Node, NodeIO

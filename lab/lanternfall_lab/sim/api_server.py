@@ -6,7 +6,7 @@ from typing import cast
 
 import numpy as np
 
-from lanternfall.client_failover import Endpoint, last_try_s
+from lanternfall.client.failover import Endpoint, last_try_s
 from lanternfall.protocol.request import (
     SLOT,
     ApiServerInterface,

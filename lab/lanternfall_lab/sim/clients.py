@@ -1,6 +1,6 @@
 """The simulator's clients.
 
-They wait, eject and probe by the shipped client's own rules, from `lanternfall.client_failover`. Those of one
+They wait, eject and probe by the shipped client's own rules, from `lanternfall.client.failover`. Those of one
 region share what they learn, as the requests of one process do. Clients reach schedulers over the internet, so a
 partition of our own links does not cut them off. Connections cost no round trips to set up.
 """
@@ -11,7 +11,7 @@ from functools import lru_cache, partial
 from random import Random
 from typing import cast
 
-from lanternfall.client_failover import (
+from lanternfall.client.failover import (
     ANY_OTHER,
     MAX_REDIRECTS,
     ClientTimeouts,

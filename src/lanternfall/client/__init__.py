@@ -1,0 +1,25 @@
+"""A client for the `openai` SDK that carries a stream on when its scheduler dies, freezes or drains.
+
+    client = lanternfall.client.connect(["http://10.0.0.1:8000", "http://10.0.0.2:8000"], api_key)
+
+`failover` has the rules for waiting and for choosing a scheduler, `journey` applies them to one request, and
+`transports` does the I/O.
+"""
+
+from lanternfall.client.failover import ClientTimeouts
+from lanternfall.client.transports import (
+    AsyncPools,
+    AsyncResumingTransport,
+    ResumingTransport,
+    connect,
+    connect_async,
+)
+
+__all__ = [
+    "AsyncPools",
+    "AsyncResumingTransport",
+    "ClientTimeouts",
+    "ResumingTransport",
+    "connect",
+    "connect_async",
+]
