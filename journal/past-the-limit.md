@@ -96,5 +96,6 @@ So a conversation under way is favoured only because it is cheap. On `tool-loops
 | Servers, against `mooncake` with its split for `peak`: `peak` | 253 | 208 |
 | `mixed` | 224 | 185 |
 | `long-documents` | 87 | 63 |
+| `tool-loops`, with `prefill_share=0.62` | 367 | 351 |
 
-No band of ours was under half of the overall share in those runs. Azure's trace lasts 12 s at that speed, so shedding had hardly begun. On servers `mooncake` left 13–53% of its lanes idle, and another split would do better.
+No band of ours was under half of the overall share in those runs. Azure's trace lasts 12 s at that speed, so shedding had hardly begun. With its split for `peak`, `mooncake` left 13–53% of its lanes idle, and another split would do better.
