@@ -31,9 +31,10 @@ OPTIONS = Options(fleet="demo", workload="light", load=7, warmup_s=2, seconds=32
 _QUESTIONS = ("Why is the sky blue?", "Plan a weekend in Lisbon.", "Explain consensus to a child.")
 _REPLY_TOKENS = 200
 _SOURCE, _TARGET = "us-east", "eu-west"
-_KEY = """
-A disaggregated request was prefilled on one pod and decoded on another. A transport is how its KV cache got
-to the decode pod. The planner chose the pods and the transport of each request by cost, and none was forced."""
+_LEGEND = (
+    "\nA disaggregated request was prefilled on one pod and decoded on another. A transport is how its KV cache "
+    "reached the decode pod. The planner chose each request's pods and transport by cost, and none was forced."
+)
 
 
 @dataclass
@@ -73,7 +74,7 @@ class _Demo:
         result, _ = summarise([load.result()])
         self._console.rule("The score of the background load")
         show_result(result, {})
-        self._console.print(_KEY, style="dim")
+        self._console.print(_LEGEND, style="dim")
         return result.kept_promises and not self.wrong_chats
 
     async def _break_things(self) -> None:
