@@ -33,7 +33,6 @@ from lanternfall.engine.vllm.engine import VllmEngine
 from lanternfall.link.gate import Gate
 from lanternfall.pod.agent import Pod
 from lanternfall.protocol.control_messages import CLOUD_NODE, Drain
-from lanternfall.protocol.messages import Render
 from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Node, NodeIO, engine_urls, starting_nodes
 from lanternfall.runtime.node import NodeRuntime
 from lanternfall.runtime.process import log_to, tune_garbage_collector
@@ -90,9 +89,7 @@ def check_up_can_run(fleet: Fleet) -> None:
 
 
 def vllm_pod(io: NodeIO, config: ClusterConfig, url: str) -> Pod:
-    pod = Pod(io, config, partial(VllmEngine, url))
-    pod.handlers[Render] = cast(VllmEngine, pod.engine).renderer.on_render
-    return pod
+    return Pod(io, config, partial(VllmEngine, url))
 
 
 def build_pod(

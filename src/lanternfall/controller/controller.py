@@ -186,13 +186,15 @@ class Controller(Node):
         super().__init__(io, config)
         is_racks = config.fleet.default_profile.engine == "rack" and not config.fleet.has_real_engines
         change_roles = change_roles and is_racks
-        self.handlers = {Usage: self._on_usage, Demand: self._on_demand}
         self._telemetry = Telemetry(config.fleet)
         self._sizer, self._provider, self._change_roles = sizer, provider(self), change_roles
         self._lease = Lease(io, LEASE_KEY, LEASE_S)
         self._leader: Leader | None = None
         self._taking_over = False
         self._ticks = 0
+        self.handlers = {Usage: self._on_usage, Demand: self._on_demand}
+        if isinstance(self._provider, EmulatedProvider):  # Real providers answer through their own APIs.
+            self.handlers[Listing] = self._provider.on_listing
 
     def start(self) -> None:
         self._lease.start()

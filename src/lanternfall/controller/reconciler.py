@@ -62,7 +62,6 @@ class EmulatedProvider:
         self._asked = self._answered = node.io.rng.getrandbits(60)  # Not an earlier incarnation's numbers.
         self._term = 0
         self._then: Callable[[Listing], None] | None = None
-        node.handlers[Listing] = self._on_listing
 
     def ask_listing(self, term: int, then: Callable[[Listing], None]) -> None:
         if term != self._term:  # An answer to an earlier term's ask predates the fence.
@@ -77,7 +76,7 @@ class EmulatedProvider:
     def terminate(self, term: int, name: str) -> None:
         self._io.send(CLOUD_NODE, Terminate(term, name))
 
-    def _on_listing(self, sender: str, listing: Listing) -> None:
+    def on_listing(self, sender: str, listing: Listing) -> None:
         if self._then and self._answered < listing.number <= self._asked:
             self._answered = listing.number
             self._then(listing)

@@ -5,10 +5,12 @@ from what it knows to be true, so any number of schedulers can share a pod witho
 drives every kind of engine.
 """
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
+from typing import Any
 
 from lanternfall.engine.simulated.engine import SimulatedEngine
 from lanternfall.engine.simulated.kinds import simulated_engine
+from lanternfall.engine.vllm.engine import VllmEngine
 from lanternfall.pod.admission import Admission
 from lanternfall.pod.decode import DecodeStreams
 from lanternfall.pod.jobs import Jobs
@@ -23,13 +25,38 @@ from lanternfall.protocol.control_messages import (
     URGENT_S,
     AllKeys,
     Drain,
+    LinkDone,
+    LinkGrant,
+    LinkRefusal,
+    LinkReport,
     Load,
     PodRole,
     Prices,
     Resync,
+    SendCredit,
     Status,
     Usage,
     prefills_for_s,
+)
+from lanternfall.protocol.messages import (
+    Attach,
+    Blocks,
+    CacheHit,
+    CacheTargets,
+    Cancel,
+    ChangeReplicaHolder,
+    Declined,
+    DrainStreams,
+    DropReplica,
+    Granted,
+    Keep,
+    KeepWanted,
+    Listening,
+    Offer,
+    RemoteBlocks,
+    Render,
+    Replicate,
+    ReplicaWanted,
 )
 from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Member, NodeIO
 
@@ -51,7 +78,6 @@ class StatusReporter:
         self._controllers: list[str] = []
         self._members: Mapping[str, Member] = {}
         self._all_keys, self._all_keys_s = (b"", b""), float("-inf")
-        pod.handlers[Resync] = self._on_resync
 
     def on_frames_sent(self) -> None:
         """A status that goes with them shares their write, and wakes no scheduler a second time."""
@@ -152,7 +178,7 @@ class StatusReporter:
             self._schedulers = pod.names_of("scheduler", self._io.me.region) or pod.names_of("scheduler")
             self._controllers = pod.names_of("controller")
 
-    def _on_resync(self, scheduler: str, _: Resync) -> None:
+    def on_resync(self, scheduler: str, _: Resync) -> None:
         now_s = self._io.now_s()
         if now_s - self._all_keys_s > _ALL_KEYS_FRESH_S:
             self._all_keys, self._all_keys_s = self._pod.engine.published_keys(), now_s
@@ -178,7 +204,50 @@ class Pod(PodNode):
         self._leaving = False
         self._next_role: PodRole | None = None
         self._refitting = False
-        self.handlers |= {Drain: self._on_drain, Prices: self._on_prices}
+        self.handlers = self._handlers()
+
+    def _handlers(self) -> dict[type, Callable[[str, Any], None]]:
+        """Every message that a pod handles."""
+        jobs, streams, remote = self.jobs, self.streams, self.jobs.kv_sender.remote
+        handlers: dict[type, Callable[[str, Any], None]] = {
+            # From a scheduler, or from the previous pod on a request's route.
+            Offer: jobs.on_offer,
+            Cancel: jobs.on_cancel,
+            # From the next pod on the route.
+            Granted: jobs.on_granted,
+            Declined: jobs.on_declined,
+            CacheHit: jobs.on_cache_hit,
+            Blocks: jobs.on_blocks,
+            RemoteBlocks: jobs.on_remote_blocks,
+            # From a scheduler.
+            Attach: jobs.on_attach,
+            Listening: streams.owners.on_listening,
+            DrainStreams: streams.on_drain_streams,
+            ChangeReplicaHolder: streams.on_change_replica_holder,
+            CacheTargets: self._cache_handover.on_targets,
+            Resync: self.reporter.on_resync,
+            # From another pod, about KV cache that outlives its request.
+            Keep: streams.on_keep,
+            KeepWanted: self._cache_handover.on_keep_wanted,
+            # From the region's link gate.
+            LinkReport: remote.on_report,
+            LinkGrant: remote.on_grant,
+            LinkRefusal: remote.on_refusal,
+            SendCredit: remote.on_credit,
+            LinkDone: remote.on_done,
+            # From the controller. A `Drain` may also be a preemption notice.
+            Drain: self._on_drain,
+            Prices: self._on_prices,
+        }
+        if replicas := streams.replicas:
+            handlers |= {
+                Replicate: replicas.on_replicate,
+                ReplicaWanted: replicas.on_wanted,
+                DropReplica: replicas.on_drop,
+            }
+        if isinstance(self.engine, VllmEngine):
+            handlers[Render] = self.engine.renderer.on_render
+        return handlers
 
     @property
     def hardware(self) -> SimulatedEngine:

@@ -96,7 +96,6 @@ class Owners:
         self._numbers: dict[str, int] = {}
         self._heard_s: dict[str, float] = {}
         self._asked_s: dict[str, float] = {}  # When the oldest unanswered question went out.
-        pod.handlers[Listening] = self._on_listening
 
     def number_of(self, scheduler: str) -> int:
         if scheduler not in self._numbers:
@@ -126,7 +125,7 @@ class Owners:
             del self._asked_s[name]
         return silent
 
-    def _on_listening(self, scheduler: str, _: Listening) -> None:
+    def on_listening(self, scheduler: str, _: Listening) -> None:
         self._heard_s[scheduler] = self._io.now_s()
         self._asked_s.pop(scheduler, None)
 
@@ -243,7 +242,7 @@ class DecodeStreams:
         self.by_attempt: dict[int, DecodeStream] = {}
         self.replay_buffer = ReplayBuffer()
         self._pod, self._io, self._engine, self._prefills = pod, pod.io, pod.engine, pod.prefills
-        self._owners = Owners(pod)
+        self.owners = Owners(pod)
         self.replicas = Replicas(pod, pod.engine.replication) if pod.engine.replication else None
         self._by_request: dict[str, DecodeStream] = {}
         self.early_frames = EarlyFrames(pod)
@@ -252,17 +251,12 @@ class DecodeStreams:
         # When the fabric will have carried the streams that were asked to move.
         self._migrations_until_s = 0.0
         self._on_frames_sent = on_frames_sent
-        pod.handlers |= {Keep: self._on_keep}
-        pod.handlers |= {
-            DrainStreams: self._on_drain_streams,
-            ChangeReplicaHolder: self._on_change_replica_holder,
-        }
 
     def start(self, job: Job) -> DeclineReason | None:
         """Takes over the job's sequence, unless the engine cannot decode it."""
         offer, answer = job.offer, job.answer
         assert offer.reply is not None
-        owner = self._owners.number_of(offer.scheduler)
+        owner = self.owners.number_of(offer.scheduler)
         decline_reason = self._engine.decode(
             job.sequence, owner, answer.ahead, answer.ahead_cache, self._on_first_token
         )
@@ -305,7 +299,7 @@ class DecodeStreams:
         self.replay_buffer.expire(now_s)
         if self.replicas:
             self.replicas.expire()
-        gone = self._owners.take_silent()
+        gone = self.owners.take_silent()
         # A reply that no other attempt could be sure to make again runs on, in case its scheduler is only paused.
         for stream in [
             s
@@ -365,7 +359,7 @@ class DecodeStreams:
         frames, starved, ended, news = progress
         for sequence, message in news:
             self._io.send(self.by_attempt[sequence.attempt].scheduler, message)
-        self._owners.send_frames(frames)
+        self.owners.send_frames(frames)
         self._ask_to_migrate([self.by_attempt[sequence.attempt] for sequence in starved], len(starved))
         for sequence, end in ended:
             stream = self.by_attempt[sequence.attempt]
@@ -399,7 +393,7 @@ class DecodeStreams:
             return min(int(streams * (1 - 1 / fill) / 4) + 1, _MIGRATIONS_PER_TICK)
         return 0
 
-    def _on_drain_streams(self, scheduler: str, _: DrainStreams) -> None:
+    def on_drain_streams(self, scheduler: str, _: DrainStreams) -> None:
         self._ask_to_migrate(
             (s for s in self.by_attempt.values() if s.scheduler == scheduler), _MIGRATIONS_PER_TICK
         )
@@ -461,11 +455,11 @@ class DecodeStreams:
             self.replay_buffer.corrected_hit_tokens[request_id] = stream.corrected_hit_tokens
         self._engine.close(stream.sequence, stream.subscribers)
 
-    def _on_change_replica_holder(self, _: str, change: ChangeReplicaHolder) -> None:
+    def on_change_replica_holder(self, _: str, change: ChangeReplicaHolder) -> None:
         if self.replicas and (stream := self.by_attempt.get(change.attempt)):
             self.replicas.start(stream, change.replica_holder)
 
-    def _on_keep(self, sender: str, keep: Keep) -> None:
+    def on_keep(self, sender: str, keep: Keep) -> None:
         missing_blocks = self._engine.store(keep, self._pod.kv_publisher.local_bit)
         self._pod.kept.note(keep.hashes)
         if missing_blocks:
@@ -487,7 +481,7 @@ class DecodeStreams:
             self._io.send(stream.scheduler, Claimed(stream.attempt))
             self.by_attempt[attach.attempt] = self.by_attempt.pop(stream.attempt)
             stream.scheduler = scheduler
-            self._engine.reassign(stream.sequence, attach.attempt, self._owners.number_of(scheduler))
+            self._engine.reassign(stream.sequence, attach.attempt, self.owners.number_of(scheduler))
         for message in passthrough_messages(
             attach.attempt, self._engine.deltas_of(stream.sequence) or [], GOES_ON
         ):

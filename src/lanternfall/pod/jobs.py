@@ -43,18 +43,8 @@ class Jobs:
         self.by_attempt: dict[int, Job] = {}
         self._pod, self._streams, self._admission = pod, streams, admission
         self._io, self._engine, self._prefills = pod.io, pod.engine, pod.prefills
-        self._kv_sender = self.kv_sender_kind(pod)
+        self.kv_sender = self.kv_sender_kind(pod)
         self._in_flight = InFlightPrefixes(pod.prefills, pod.kv_publisher)
-        pod.handlers |= {
-            Offer: self._on_offer,
-            Granted: self._on_granted,
-            Declined: self._on_declined,
-            Cancel: self._on_cancel,
-            Attach: self._on_attach,
-            Blocks: self._on_blocks,
-            RemoteBlocks: self._on_remote_blocks,
-            CacheHit: self._on_cache_hit,
-        }
 
     def expire(self) -> None:
         now_s = self._io.now_s()
@@ -76,7 +66,7 @@ class Jobs:
 
     # From the offer to the grant.
 
-    def _on_offer(self, downstream: str, offer: Offer) -> None:
+    def on_offer(self, downstream: str, offer: Offer) -> None:
         if (
             offer.attempt in self.by_attempt
             or offer.attempt in self._streams.by_attempt
@@ -219,7 +209,7 @@ class Jobs:
         )
         self._io.send(job.upstream, passed)
 
-    def _on_granted(self, sender: str, granted: Granted) -> None:
+    def on_granted(self, sender: str, granted: Granted) -> None:
         job = self._supplied_by(sender, granted.attempt)
         if not job or job.phase is not Phase.ASKING:
             return
@@ -265,7 +255,7 @@ class Jobs:
         if job.task and job.offer.route[0].layered:  # Its first layer is ready long before its last.
             head_start_s = self._prefills.alone_s(job.task) * (1 - 1 / LAYER_GROUPS)
         ready_in_s = max(job.ready_s - head_start_s - now_s, 0.0)
-        if not self._kv_sender.remote.open(job.remote, region, ready_in_s, job.due_s - now_s):
+        if not self.kv_sender.remote.open(job.remote, region, ready_in_s, job.due_s - now_s):
             self._fail(job, DeclineReason.LINK)
         return job.phase is not Phase.CLOSED
 
@@ -277,10 +267,10 @@ class Jobs:
 
     # Receiving KV cache.
 
-    def _on_blocks(self, sender: str, blocks: Blocks) -> None:
+    def on_blocks(self, sender: str, blocks: Blocks) -> None:
         self._receive(sender, blocks.attempt, [blocks.kv_chunk], blocks.lands_in_s)
 
-    def _on_remote_blocks(self, sender: str, blocks: RemoteBlocks) -> None:
+    def on_remote_blocks(self, sender: str, blocks: RemoteBlocks) -> None:
         """The gate measures its link by acks, so even bytes that nobody wants any more get one."""
         ack = Ack(sender, blocks.attempt, blocks.number, blocks.charged_bytes, self._io.now_s())
         self._io.send(blocks.gate, ack)
@@ -329,9 +319,9 @@ class Jobs:
                 self._correct_hit(job, sequence.cached_blocks * BLOCK_TOKENS)
             task.on_chunk = partial(self._in_flight.advance, job)
             if offer.route[0].layered and capabilities.by_layer and not offer.reply:
-                task.on_layer = partial(self._kv_sender.send_layer, job)
+                task.on_layer = partial(self.kv_sender.send_layer, job)
                 if capabilities.exports_at_once:
-                    self._kv_sender.send_whole(job, sequence.cached_blocks)
+                    self.kv_sender.send_whole(job, sequence.cached_blocks)
             self._prefills.release(task, sequence.cached_blocks * BLOCK_TOKENS)
 
     def _finish(self, job: Job) -> None:
@@ -352,13 +342,13 @@ class Jobs:
             self._start_stream(job)
             return
         job.phase = Phase.SENDING
-        sent_s = self._kv_sender.send_whole(job, job.answer.supplies_blocks)
+        sent_s = self.kv_sender.send_whole(job, job.answer.supplies_blocks)
         if offer.route[0].gives_up:
             self._engine.disown(sequence)
         if not job.remote:
             self._io.call_at(sent_s, self._close, job)
 
-    def _on_cache_hit(self, sender: str, hit: CacheHit) -> None:
+    def on_cache_hit(self, sender: str, hit: CacheHit) -> None:
         """The prefill pod's engine had more or less cached than it was granted with."""
         if job := self._supplied_by(sender, hit.attempt):
             self._correct_hit(job, hit.cached_tokens)
@@ -387,7 +377,7 @@ class Jobs:
 
     # Endings.
 
-    def _on_declined(self, sender: str, declined: Declined) -> None:
+    def on_declined(self, sender: str, declined: Declined) -> None:
         if not (job := self._supplied_by(sender, declined.attempt)):
             return
         if (
@@ -411,13 +401,13 @@ class Jobs:
         job.answer.prefill_pod = pod
         self._pass_on(job, route[1:])
 
-    def _on_cancel(self, sender: str, cancel: Cancel) -> None:
+    def on_cancel(self, sender: str, cancel: Cancel) -> None:
         if job := self.by_attempt.get(cancel.attempt):
             self._close(job)
         else:
             self._streams.cancel(cancel.attempt)
 
-    def _on_attach(self, scheduler: str, attach: Attach) -> None:
+    def on_attach(self, scheduler: str, attach: Attach) -> None:
         if attach.attempt not in self.by_attempt:  # Otherwise it has no tokens yet, but is not gone.
             self._streams.attach(scheduler, attach)
 
@@ -436,7 +426,7 @@ class Jobs:
         if job.task:
             self._prefills.cancel(job.task)
         if job.remote:
-            self._kv_sender.remote.close(job.remote)
+            self.kv_sender.remote.close(job.remote)
         self._release_followers(job)
         self._engine.close(job.sequence, job.subscribers)
         self._forget(job)

@@ -57,7 +57,6 @@ class CacheHandover:
         self._fabric_free_s = 0.0
         self._has_started = False
         self._exports = 0  # Begun, and not yet sent.
-        pod.handlers |= {CacheTargets: self._on_targets, KeepWanted: self._on_keep_wanted}
 
     @property
     def is_running(self) -> bool:
@@ -80,10 +79,10 @@ class CacheHandover:
         while self._targets and self._fabric_free_s < now_s + _TICK_S and (hashes := pod.kept.take_newest()):
             self._hand_over(hashes, now_s)
 
-    def _on_targets(self, _: str, targets: CacheTargets) -> None:
+    def on_targets(self, _: str, targets: CacheTargets) -> None:
         self._targets = [name for name in targets.pods if name != self._io.me.name]
 
-    def _on_keep_wanted(self, kv_owner: str, wanted: KeepWanted) -> None:
+    def on_keep_wanted(self, kv_owner: str, wanted: KeepWanted) -> None:
         # A decode pod's memory is nearly all held, and this holds only what a stream has just let go.
         self._export(wanted.hashes, wanted.first_block, kv_owner, 1.0)
 
@@ -168,11 +167,6 @@ class Replicas:
         self._sources: dict[int, Source] = {}
         self._due: list[tuple[float, int]] = []  # A heap of the step at which each source completes a block.
         self._expires_s: dict[int, float] = {}
-        pod.handlers |= {
-            Replicate: self._on_replicate,
-            ReplicaWanted: self._on_wanted,
-            DropReplica: self._on_drop,
-        }
 
     # As the pod that decodes.
 
@@ -208,7 +202,7 @@ class Replicas:
         lands_in_s = max(lands_s - self._io.now_s(), 0.0) if blocks.kv_chunk.data else 0.0
         self._io.send(stream.replica_holder, Replicate(stream.replica, blocks, lands_in_s))
 
-    def _on_wanted(self, _: str, wanted: ReplicaWanted) -> None:
+    def on_wanted(self, _: str, wanted: ReplicaWanted) -> None:
         if (source := self._sources.get(wanted.replica)) and wanted.first_block < source.sent_blocks:
             self._send(source, wanted.first_block)
 
@@ -219,7 +213,7 @@ class Replicas:
         for replica in [replica for replica, at_s in self._expires_s.items() if at_s < now_s]:
             self._release(replica)
 
-    def _on_replicate(self, sender: str, message: Replicate) -> None:
+    def on_replicate(self, sender: str, message: Replicate) -> None:
         now_s = self._io.now_s()
         self._expires_s[message.replica] = now_s + _LEASE_BLOCKS * BLOCK_TOKENS * self._pod.objectives.tpot_s
         if message.lands_in_s:
@@ -233,7 +227,7 @@ class Replicas:
             if blocks is not None and blocks < message.blocks.kv_chunk.first_block:
                 self._io.send(sender, ReplicaWanted(message.replica, blocks))
 
-    def _on_drop(self, _: str, drop: DropReplica) -> None:
+    def on_drop(self, _: str, drop: DropReplica) -> None:
         self._release(drop.replica)
 
     def _release(self, replica: int) -> None:

@@ -38,13 +38,6 @@ class RemoteKvSender:
         self._io = pod.io
         self._transfers: dict[int, RemoteTransfer] = {}
         self._gate, self._gate_heard_s = "", float("-inf")
-        pod.handlers |= {
-            LinkReport: self._on_report,
-            LinkGrant: self._on_grant,
-            LinkRefusal: self._on_refusal,
-            SendCredit: self._on_credit,
-            LinkDone: self._on_done,
-        }
 
     def open(self, transfer: RemoteTransfer, to_region: str, ready_in_s: float, within_s: float) -> bool:
         """False if no gate owns the links now."""
@@ -94,23 +87,23 @@ class RemoteKvSender:
             transfer.asked_s = None
             self._ask(transfer)
 
-    def _on_report(self, gate: str, _: LinkReport) -> None:
+    def on_report(self, gate: str, _: LinkReport) -> None:
         self._gate, self._gate_heard_s = gate, self._io.now_s()
 
-    def _on_grant(self, gate: str, grant: LinkGrant) -> None:
+    def on_grant(self, gate: str, grant: LinkGrant) -> None:
         transfer = self._transfers.get(grant.transfer)
         if transfer and not transfer.granted and transfer.gate == gate:
             transfer.granted = True
             transfer.on_granted(grant.arrives_in_s)
             self._ask(transfer)
 
-    def _on_refusal(self, gate: str, refusal: LinkRefusal) -> None:
+    def on_refusal(self, gate: str, refusal: LinkRefusal) -> None:
         transfer = self._transfers.get(refusal.transfer)
         if transfer and transfer.gate == gate:
             del self._transfers[refusal.transfer]
             transfer.on_refused()
 
-    def _on_credit(self, gate: str, granted: SendCredit) -> None:
+    def on_credit(self, gate: str, granted: SendCredit) -> None:
         transfer = self._transfers.get(granted.transfer)
         if (
             not transfer
@@ -130,7 +123,7 @@ class RemoteKvSender:
         transfer.asked_s = None
         self._ask(transfer)
 
-    def _on_done(self, gate: str, done: LinkDone) -> None:
+    def on_done(self, gate: str, done: LinkDone) -> None:
         transfer = self._transfers.get(done.transfer)
         if transfer and transfer.gate == gate:
             del self._transfers[done.transfer]
