@@ -93,7 +93,8 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [the-engine-makes-the-prompt](the-engine-makes-the-prompt.md): why our own rendering could not be proved right, and what the engine's costs.
 - [waiting-at-admission](waiting-at-admission.md): a burst that the engine alone would serve, and a queue that costs the same however long it is.
 - [a-drop-in-front](a-drop-in-front.md): a benchmark that reported false times through us, and starting with no fleet file.
-- [one-agent-on-vllm](one-agent-on-vllm.md): slices, KV events and memory on a real engine, and a race that has no result yet.
+- [one-agent-on-vllm](one-agent-on-vllm.md): slices, KV events and memory on a real engine, and a first try at a race.
+- [the-race-on-vllm](the-race-on-vllm.md): a cost that the model left out, and no lead over the real routers.
 - [the-socket-port](the-socket-port.md): what a message costs, and keeping the link's share on real sockets.
 - [membership-without-consumers](membership-without-consumers.md): how seven hundred nodes know of each other.
 - [nats-across-slow-links](nats-across-slow-links.md): making the store's traffic cross the emulated links.

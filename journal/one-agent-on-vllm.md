@@ -45,6 +45,8 @@ computed. On 36 turns it equalled the engines' own counters exactly: 36,864.
 
 ## The race has not been run
 
+*It has been since: see [the-race-on-vllm](the-race-on-vllm.md).*
+
 `python -m lanternfall_lab.studies.engine_race` races us against `vllm-router` and `smg` on the same engines, beside the simulator's
 prediction. **There is no result for four engines, so neither aim is shown:** 15% ahead, and within 15% of the prediction. My one try on a quiet
 machine gave no output: all nine runs reached their limit of 870 s before calibration had ended. I do not know why. The CPU time, about a core for each set

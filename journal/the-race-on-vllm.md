@@ -1,0 +1,96 @@
+# The race on real vLLM
+
+We aimed to hold 15% more than the best router on real engines, and to be within 15% of the simulator's prediction.
+**Both aims were missed.** The race found three faults of ours, and they are mended. After that no lead is shown, we
+fall harder than a router past the limit, and the simulator is still too hopeful. [docs/peers.md](../docs/peers.md#on-real-vllm)
+has the tables. All engines here are vLLM 0.32's CPU build with a two-layer model, four of them, on one core each.
+
+## Why it never finished
+
+On a CPU, NixlConnector moves its engine to the machine's last core, so all engines shared that one. The race now starts them
+with `os.sched_setaffinity` disabled, and pins each to a core of its own. The first trial with such a cure held 4.8 requests/s, as did
+`vllm-router` and round-robin, where the simulator had said 7.1.
+
+## Why the simulator said 7.1
+
+**The model had no cost for a request.** A router sends an engine one for each reply. We send one to render the prompt, one for
+each slice, and more to move KV cache. Each but the first carries the whole prefix as JSON, which is parsed and hashed on the core
+that runs the model. CPU ms, live, on a busy machine:
+
+| Request | API server | Engine core, with its step of about 7 ms |
+|---|---|---|
+| One token, on 128 cached tokens | 5 | 12 |
+| On 8,192 | 11 | 12 |
+| On 14,336 | 21 | 19 |
+| Rendering 6,000 tokens | 19 | 1 |
+| Fetching 8,192 tokens | 13 | 35 |
+
+Profiles now have `request_ms`. `calibrate` measures how long one more request holds up a running stream, which was 12 to 21 ms in
+eight calibrations. It does not take the request's latency, since an engine with cores to spare parses one while it runs others.
+The built-in profiles have 0, and so are unchanged. With 15 ms, and nothing else changed, the prediction for `peak` fell from 6.8
+requests/s to 5.3, and for agents from 9.3 to 5.3. That is about the size of the error. The first trial's profile was not kept, so that
+trial itself could not be predicted again.
+
+There were two smaller errors. The simulated engine reused the KV cache of its own replies, while the real client sent made-up ones; now both are
+sent made-up ones. And the prediction had no noise, and no wait at admission.
+
+## What that showed about the scheduler
+
+Our first live run had 65% good at 7.0 requests/s of `peak`, where `smg` had 91.5%.
+
+- **Four engines were parted as if they were eight.** The rule used the region's quota, which is twice its size by default, though
+  listed engines cannot grow. It now uses their number.
+- **Prefill was paced by each step's spare time.** On a busy server that made slices of a block or two, each costing more than
+  it did, and first tokens were late while streams were seconds ahead of their SLO. Where servers are not parted, streams now lend
+  that lead, and a slice may have 150 ms of work.
+- **The planner took a hand-off and a fetch for nearly free.** It now charges their requests.
+
+Simulated goodput, requests/s, with noise and no shedding, mean of seeds 11 to 16, on the busy machine's profile:
+
+| | `peak` | Agents |
+|---|---|---|
+| Before, with requests free | 6.8 | 9.3 or more |
+| Before, with `request_ms = 15` | 5.3 | 5.3 |
+| Not parted, with requests priced | 5.8 | 7.9 |
+| **And streams lend their lead** | 6.6 | 8.8 |
+| The same with no hand-offs | 6.8 | 8.5 |
+| The same with no transfers at all | 6.8 | 8.8 |
+
+So on these engines moving KV cache gains nothing. Prefill may take at most 60% of a server's time. At 90%, quotes promised
+more than slices gave, and the agents' good share at 8.5 requests/s fell to 92.2%; at 75% it was 99.1%, and at 55% and 65% it was 100%.
+Spending the lead faster, a higher decode limit, dearer hand-offs and looking at every pod each moved goodput by 2% or less.
+
+## The routers' settings
+
+One live run each, of agents, on the busy machine:
+
+| Router | Hits | Good at 5.6 and 7.2 requests/s |
+|---|---|---|
+| `vllm-router`, `cache_aware`, threshold 4 | 50% | 90.8%, 68.2% |
+| `vllm-router`, `consistent_hash` | 81% | 100%, 98.9% |
+| `vllm-router`, `sticky_least_loaded` | 81% | 98.6%, 98.3% |
+| `smg`, `cache_aware`, threshold 4 | 80% | 94.3%, 99.4% |
+| `smg`, thresholds 2 and 1.2 | 76% | 98.6%, 96.1% |
+| Ours, mended, lending up to 75% | 82% | 100%, 98.9% |
+
+On chats, `vllm-router`'s cache-aware policy found no more than round-robin later did. So the client names each conversation in `X-Session-ID`,
+which the two policies that did well need, and we do not read. At 8.9 requests/s we had 79.8% good, and `smg` 92.8%.
+
+## What went wrong in the final race
+
+I ran six races side by side on one quiet 32-core machine, with no pilot there. Its engines came out about five times slower at attention, and three
+times slower for each stream, than those I had developed on. I do not know whether that was its CPU or the 24 engines' contention. A step then
+held 45 to 170 requests, so one late request decided whether it was held, and the steps began too high for the routers. Two of `smg`'s runs were lost
+to the time limit. **The race resolves neither a lead nor a loss of 15%.** It needs steps of some minutes, and lower ones.
+
+## What is left
+
+- **The prediction is still too high:** we held at most 69% of it. The hits were as predicted, so the error is in time. Our API servers
+  used about 100 ms more for each request than a router's, where some five more requests at the calibrated cost would be about 70. That cost is measured
+  while the other engines idle, and at one length. Doubling it took only a tenth off the prediction, so it is not all. My guess, untested, is
+  that a real slice also waits more steps than the one that the model gives it.
+- **Past the limit we do worse than a router.** A request that no pod can serve on time waits at admission, and p99 TTFT reached 33 s,
+  where no router's passed 10 s. The simulator shows the same waits.
+- **Slices are the wrong tool for a few engines.** vLLM chunks a prefill itself at no such cost. Sending the whole prompt whenever the streams can
+  afford it is the next thing to try. After that, rendering only a conversation's new turn.
+- On a GPU the API server has its own cores, so `request_ms` should be near 0. That is not measured.
