@@ -74,9 +74,9 @@ class PrefillChunk(Generic[S]):
 
 class Progress(NamedTuple, Generic[S]):
     frames: Frames  # New tokens, as token rows, by owner.
-    starved: list[S]  # These stand still for want of memory.
+    starved: list[S]  # These are stalled for lack of memory.
     ended: list[tuple[S, int]]  # Each with the ending of its last row, or `GOES_ON` if it was given up.
-    # For their schedulers, ahead of the frames.
+    # Messages for the sequences' schedulers, to be sent ahead of the frames.
     news: Iterable[tuple[S, CacheHit | Working | PassthroughDeltas]] = ()
 
 
@@ -84,9 +84,10 @@ class Occupancy(NamedTuple):
     """Shares of the declared memories."""
 
     held: float  # GPU memory that cannot be evicted.
-    cached: float  # GPU memory that can.
+    cached: float  # GPU memory that holds evictable blocks.
     host: float
-    planned: float = 0.0  # The part of `held` that waiting work has yet to take. With it, `held` may pass 1.
+    # The part of `held` that is only promised to waiting work. With it, `held` may pass 1.
+    planned: float = 0.0
 
 
 class Replication(ABC, Generic[S]):
@@ -94,7 +95,9 @@ class Replication(ABC, Generic[S]):
 
     @abstractmethod
     def export(self, sequence: S, first_block: int | None) -> tuple[Keep, float]:
-        """Its whole blocks from that one on, or else only their hashes, and when they will have left."""
+        """Exports whole blocks from `first_block` on, or only hashes if it is `None`. Says when they will have
+        left.
+        """
 
     @abstractmethod
     def hold(self, key: int, blocks: Keep) -> int | None:
@@ -109,13 +112,16 @@ class Engine(ABC, Generic[S]):
     capabilities: Capabilities
     replication: Replication[S] | None = None
     fault = ""  # Why it cannot serve now, if it cannot.
-    window_tokens = 0  # A real engine's context window, once it has said.
+    window_tokens = 0  # A real engine's context window, once it has reported one.
 
     # Memory.
 
     @abstractmethod
     def open(self, offer: Offer, *, prefix_is_used: bool) -> S:
-        """Looks the context up. Unless `prefix_is_used`, it is all on its way, so host memory is passed over."""
+        """Looks up the context's cached prefix.
+
+        Without `prefix_is_used`, the whole context will come from another pod, so host memory is not searched.
+        """
 
     def skip_offload(self, sequence: S) -> None:
         """Asks, before `reserve`, that the sequence's KV cache be dropped on eviction, not demoted to host memory.
@@ -132,7 +138,7 @@ class Engine(ABC, Generic[S]):
 
     @abstractmethod
     def catch_up(self, sequence: S) -> None:
-        """Looks again, for blocks that another sequence has computed since."""
+        """Looks the prefix up again, for blocks that another sequence has computed since."""
 
     @property
     def replicates(self) -> bool:
@@ -147,11 +153,11 @@ class Engine(ABC, Generic[S]):
         """Makes this pod the place where those regions' schedulers find the context."""
 
     def publish_end(self, sequence: S, subscribers: int) -> None:
-        """Says only that the context's end is here for now, so that a quick next turn can decode here again."""
+        """Publishes only the context's last blocks, so that a quick next turn can decode here again."""
 
     @abstractmethod
     def disown(self, sequence: S) -> None:
-        """Says that another pod keeps the context from now on. An engine need not act on it."""
+        """Says that another pod is the context's KV owner from now on. An engine need not act on it."""
 
     @abstractmethod
     def close(self, sequence: S, subscribers: int) -> None:
@@ -169,7 +175,7 @@ class Engine(ABC, Generic[S]):
 
     @abstractmethod
     def receive(self, sequence: S, kv_chunk: KvChunk, fabric_s: float | None) -> bool:
-        """False if the KV chunk fails its check. `fabric_s` is the sender's time, or `None` after a link."""
+        """False if the chunk fails its checksum. `fabric_s` is the sender's fabric time, or `None` over a link."""
 
     @abstractmethod
     def has_received(self, sequence: S, end_block: int) -> bool:
@@ -177,7 +183,7 @@ class Engine(ABC, Generic[S]):
 
     @abstractmethod
     def store(self, reply: Keep, subscribers: int) -> int:
-        """Adds a reply's KV cache to its prompt's, if that is still here. Returns how many blocks that lacks."""
+        """Adds a reply's KV cache to its prompt's, if that is still here. Returns how many blocks it lacks."""
 
     # Prefill.
 
@@ -223,7 +229,7 @@ class Engine(ABC, Generic[S]):
 
     @abstractmethod
     def reassign(self, sequence: S, attempt: int, owner: int) -> None:
-        """Its later tokens are for another scheduler."""
+        """Sends the sequence's later tokens to another scheduler."""
 
     @abstractmethod
     def hand_over(self, running: S, successor: S) -> tuple[bytes, bytes] | None:
@@ -231,7 +237,7 @@ class Engine(ABC, Generic[S]):
 
     @abstractmethod
     def stop_decoding(self, sequence: S, *, finished: bool, export: bool) -> Keep | None:
-        """With `export`, gives the reply's KV cache for the pod that keeps its prompt, if the engine can."""
+        """With `export`, gives the reply's KV cache for the KV owner of its prompt, if the engine can."""
 
     # Load.
 
@@ -256,4 +262,4 @@ class Engine(ABC, Generic[S]):
 
     @abstractmethod
     def refit(self, profile: Profile) -> None:
-        """Takes up another role's profile, while it holds nothing but cache."""
+        """Switches to another role's profile. The engine holds nothing but its prefix cache at the time."""

@@ -1,11 +1,11 @@
-"""Tells schedulers which prefixes this pod keeps.
+"""Publishes KV events, which tell schedulers what prefixes this pod has cached.
 
 A fleet turns over hundreds of thousands of blocks a second, far more than a scheduler can follow, so only a
 few *keys* of each radix node are announced: its first block, its last, and every eighth by position. The deepest
 key that a prompt shares with a pod then understates the hit by little, and never overstates it.
 
-Another region hears all that of what its own clients used. Of the rest it hears one block in 32, which
-is enough to find a long document that would cost seconds to compute again.
+Another region hears all of those keys for the prefixes that its own clients used. Of the rest it hears one block
+in 32, which is enough to find a long document that would cost seconds to compute again.
 
 A key is announced with its tier, so moving a radix node to host memory withdraws it and announces it again.
 """
@@ -20,13 +20,13 @@ from lanternfall.protocol.request import HASH_BYTES
 KEY_SPACING_BLOCKS = 8
 _REMOTE_SPACING_BLOCKS = 32
 _REMOTE_SPACING_PODS = 1000  # A larger fleet spaces them wider, so that no scheduler hears more.
-# A prefix index has room for only a few holders of one key, so those that use it say so again.
+# A prefix index has room for only a few pods under one key, so a pod that still uses a key repeats it.
 _REPEAT_AFTER_S = 5.0
-_ON_HOST = 1 << 32  # Added to an audience's bits. A fleet has at most 32 regions.
+_ON_HOST = 1 << 32  # Added to a set of subscribers' bits. A fleet has at most 32 regions.
 
 
 class PublishedNode(Protocol):
-    """A run of cached blocks. `subscribers` and `announced_s` are the KV event publisher's to write."""
+    """A run of cached blocks. Only the `KvEventPublisher` writes `subscribers` and `announced_s`."""
 
     hashes: bytes
     start: int
@@ -45,7 +45,7 @@ class KvEventPublisher:
         pods = sum(region.pods for region in fleet.regions)
         self._remote_spacing = _REMOTE_SPACING_BLOCKS * (1 + pods // _REMOTE_SPACING_PODS)
         self.local_bit = self._bit[local]
-        # By audience, as a set of bits, so that a change is recorded once however many will hear of it.
+        # By set of subscribers, so that a change is recorded once however many regions will hear of it.
         self._added: defaultdict[int, list[bytes]] = defaultdict(list)
         self._removed: defaultdict[int, list[bytes]] = defaultdict(list)
         self._net: dict[bytes, tuple[int, int]] = {}  # By key: who is to add it, and who to remove it.
@@ -59,7 +59,7 @@ class KvEventPublisher:
 
     def announce(self, node: PublishedNode, subscribers: int, now_s: float) -> None:
         if not node.subscribers:
-            self._tell_the_rest(self._added, node, subscribers)
+            self._tell_other_regions(self._added, node, subscribers)
         if now_s - node.announced_s > _REPEAT_AFTER_S and node.children > 1:
             node.announced_s = now_s
         else:
@@ -69,7 +69,7 @@ class KvEventPublisher:
             self._added[subscribers | _tier_of(node)].append(self.keys_in(node.hashes, node.start))
 
     def publish_pending(self, keys: bytes, subscribers: int) -> None:
-        """For blocks still being computed, so that requests which share them come and wait for them."""
+        """Publishes blocks still being computed, so that requests which share them come here and wait for them."""
         self._added[subscribers].append(keys)
 
     def retract(self, keys: bytes, subscribers: int) -> None:
@@ -92,10 +92,12 @@ class KvEventPublisher:
     def withdraw(self, node: PublishedNode) -> None:
         if node.subscribers:
             self._removed[node.subscribers | _tier_of(node)].append(self.keys_in(node.hashes, node.start))
-            self._tell_the_rest(self._removed, node, node.subscribers)
+            self._tell_other_regions(self._removed, node, node.subscribers)
             node.subscribers = 0
 
-    def _tell_the_rest(self, changes: dict[int, list[bytes]], node: PublishedNode, subscribers: int) -> None:
+    def _tell_other_regions(
+        self, changes: dict[int, list[bytes]], node: PublishedNode, subscribers: int
+    ) -> None:
         if node.start // self._remote_spacing != node.end // self._remote_spacing:
             keys = _every(self._remote_spacing, node.hashes, node.start)
             changes[self._everyone & ~subscribers | _tier_of(node)].append(keys)

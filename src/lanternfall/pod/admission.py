@@ -23,7 +23,8 @@ from lanternfall.protocol.request import (
 )
 
 
-def is_whole(offer: Offer) -> bool:
+def is_well_formed(offer: Offer) -> bool:
+    """Whether the offer's lengths, hashes and route agree with each other."""
     hop, length = offer.route[0], offer.context_tokens
     counted_on_blocks = max(offer.first_block, *(each.expected_blocks for each in offer.route))
     if length == 0 or len(offer.hashes) != length // BLOCK_TOKENS * HASH_BYTES:
@@ -73,17 +74,18 @@ DECODE_LIMIT = {
     Urgency.NEW: 1.0,
     Urgency.BEST_EFFORT: 0.88,
 }
-# No pod keeps a conversation that its decode pod prefills unasked, so it must be cheap to compute again.
+# A conversation that its decode pod prefills against the plan has no KV owner, so it must be cheap to recompute.
 _MAX_OWN_PREFILL_S, _MAX_UNKEPT_TOKENS = 0.03, 6000
 _OWN_PREFILL_SLACK_SHARE = 0.6
-# A waiting prompt holds memory on its decode server too. Long queues of them would make the decode pool grow at the
-# expense of prefill, and so make themselves longer. Cheap prompts pass the queue, and have no such limit.
+# A waiting prompt holds memory on its decode server too. Long queues of them would make the decode pool grow at
+# the expense of prefill, and so make themselves longer. Cheap prompts overtake the queue, and have no such limit.
 _MAX_QUEUED_MEMORY, _CHEAP_PREFILL_S = 0.1, 0.6
 _BEST_EFFORT_WAIT_S = 0.05
 # Best-effort work this long leaves a lane free, or short prompts would wait out its chunks.
 _LONG_PREFILL_S = 1.0
-_MIGRATION_WAIT_S = 0.2  # A stream stands still on its way, and many pods may be sending streams to this one.
-_RECOVERY_WAIT_S = 1.0  # A longer line of recoveries than this is better spread over other pods.
+# A stream stalls while it migrates, and many pods may be sending streams to this one.
+_MIGRATION_WAIT_S = 0.2
+_RECOVERY_WAIT_S = 1.0  # A longer queue of recoveries than this is better spread over other pods.
 
 
 class Admission:
@@ -91,10 +93,11 @@ class Admission:
 
     def __init__(self, engine: Engine[Any], prefills: PrefillScheduler) -> None:
         self.engine, self.prefills = engine, prefills
-        self._migrations_land_s = 0.0  # When the fabric will have brought the streams that are moving here.
+        # When the fabric will have brought the streams that are migrating here.
+        self._migrations_land_s = 0.0
 
     def reason_to_decline(self, job: Job, decode_load_s: float, *, receives: bool) -> DeclineReason | None:
-        """Checks lanes, then takes memory: last, since making room evicts."""
+        """Checks lanes, and then reserves memory. Memory comes last, since making room evicts blocks."""
         offer, sequence = job.offer, job.sequence
         end_tokens = sequence.cached_blocks * BLOCK_TOKENS if job.only_supplies else offer.context_tokens
         if offer.reply:
@@ -126,10 +129,10 @@ class Admission:
 
     def _would_wait_on_a_server(self, job: Job) -> bool:
         is_new_prefill = job.offer.urgency >= Urgency.NEW and not (job.offer.reply or job.only_supplies)
-        is_dear = job.task is not None and job.task.work_s >= _CHEAP_PREFILL_S
+        is_costly = job.task is not None and job.task.work_s >= _CHEAP_PREFILL_S
         return (
             is_new_prefill
-            and is_dear
+            and is_costly
             and self.prefills.profile.lanes == 1
             and bool(self.prefills.queue.tasks)
         )
@@ -156,7 +159,7 @@ class Admission:
         return has_room and (urgency is Urgency.RECOVERY or prefills.stays_on_time(load_s))
 
     def can_prefill(self, job: Job) -> bool:
-        """Also notes on the job when it would be ready."""
+        """Whether the job's prefill fits the queue. Also notes on the job when it would be ready."""
         task, prefills, now_s = job.task, self.prefills, job.offered_s
         assert task is not None
         finish_s, others_on_time = prefills.quote(task)
@@ -231,7 +234,7 @@ class InFlightPrefixes:
             self._leaders[next_hash], job.leads_from = self._leaders.pop(job.leads_from), next_hash
 
     def step_down(self, job: Job) -> list[Job]:
-        """The job has finished or failed. Returns those who were waiting for it."""
+        """Ends the lead of a job that has finished or failed. Returns the jobs that were waiting for it."""
         if not job.leads_from:
             return []
         del self._leaders[job.leads_from]

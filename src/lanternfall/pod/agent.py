@@ -80,7 +80,7 @@ class StatusReporter:
         self._all_keys, self._all_keys_s = (b"", b""), float("-inf")
 
     def on_frames_sent(self) -> None:
-        """A status that goes with them shares their write, and wakes no scheduler a second time."""
+        """Sends a nearly due status along with token frames, so that schedulers are not woken a second time."""
         if self._io.now_s() - self._sent_s > 0.8 * STATUS_INTERVAL_S:
             self.send_status()
 
@@ -88,13 +88,13 @@ class StatusReporter:
         """The second status comes at a random time, so that pods which start together do not report in step."""
         self.send_status()
         self._io.call_at(
-            self._sent_s + self._io.rng.random() * STATUS_INTERVAL_S, self._keep_promise, self._number
+            self._sent_s + self._io.rng.random() * STATUS_INTERVAL_S, self._send_if_overdue, self._number
         )
 
-    def _keep_promise(self, number: int) -> None:
+    def _send_if_overdue(self, number: int) -> None:
         if number == self._number:
             self.send_status()
-        self._io.call_at(self._sent_s + MAX_STATUS_GAP_S, self._keep_promise, self._number)
+        self._io.call_at(self._sent_s + MAX_STATUS_GAP_S, self._send_if_overdue, self._number)
 
     def send_status(self) -> None:
         since_s = min(max(self._io.now_s() - self._sent_s, STATUS_INTERVAL_S / 2), 1.0)
@@ -166,7 +166,8 @@ class StatusReporter:
             decode_lane_s=prefills.decode_lane_s,
             queued_s=prefills.queued_s(),
             jobs=jobs,
-            held_fraction=min(occupancy.held, 1.0),  # The controller takes more for a corrupt report.
+            # The controller rejects a fraction above 1 as a corrupt report.
+            held_fraction=min(occupancy.held, 1.0),
             cached_fraction=occupancy.cached,
         )
 
@@ -174,7 +175,7 @@ class StatusReporter:
         pod = self._pod
         if self._members is not pod.members:
             self._members = pod.members
-            # With no scheduler here to speak for it, a pod speaks to all of them.
+            # A pod in a region with no scheduler reports to every scheduler.
             self._schedulers = pod.names_of("scheduler", self._io.me.region) or pod.names_of("scheduler")
             self._controllers = pod.names_of("controller")
 
@@ -186,7 +187,7 @@ class StatusReporter:
 
 
 class Pod(PodNode):
-    """A pod: one agent, around any engine. `Jobs` bring contexts into it, and `DecodeStreams` decode them."""
+    """A pod's agent, around any engine. `Jobs` bring contexts into the engine, and `DecodeStreams` decode them."""
 
     admission_kind: type[Admission] = Admission
     jobs_kind: type[Jobs] = Jobs
@@ -200,7 +201,7 @@ class Pod(PodNode):
         self.streams = DecodeStreams(self, self.reporter.on_frames_sent)
         self.jobs = self.jobs_kind(self, self.streams, self.admission_kind(self.engine, self.prefills))
         self._cache_handover = self.cache_handover_kind(self)
-        self._term = 0  # Of the newest controller heard from.
+        self._term = 0  # The term of the newest controller heard from.
         self._leaving = False
         self._next_role: PodRole | None = None
         self._refitting = False
@@ -251,7 +252,7 @@ class Pod(PodNode):
 
     @property
     def hardware(self) -> SimulatedEngine:
-        """For the emulated world, which slows it, evicts from it and audits it behind the agent's back."""
+        """The simulated engine, for the lab to slow down, evict from and audit without the agent knowing."""
         assert isinstance(self.engine, SimulatedEngine)
         return self.engine
 
@@ -307,7 +308,7 @@ class Pod(PodNode):
         if drain.term == 0:
             starts_s = max(self.empty_by_s - NOTICE_DRAIN_S, self.io.now_s())
             self.io.call_at(starts_s, self._cache_handover.start)
-        # Most streams end within a notice. Moving them sooner would only load pods that are already short.
+        # Most streams end within a notice. Migrating them sooner would only load pods that are already short.
         keeps_for_s = max(drain.within_s - NOTICE_MIGRATIONS_S, 0.0) if drain.term == 0 else 0.0
         self.migrations_from_s = min(self.migrations_from_s, self.io.now_s() + keeps_for_s)
 

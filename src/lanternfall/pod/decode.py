@@ -43,10 +43,10 @@ class ReplayBuffer:
     """Keeps a reply's tokens for a while after it stops, so that a client can resume through another scheduler."""
 
     def __init__(self) -> None:
-        # By request id, oldest first: until when it is kept, its tokens, and how it ended.
+        # By request id, oldest first: when the reply expires, its tokens, and how it ended.
         self.replies: OrderedDict[str, tuple[float, bytes, int]] = OrderedDict()
-        self._deltas: dict[str, list[Delta]] = {}  # Of those that were relayed.
-        self.corrected_hit_tokens: dict[str, int] = {}  # Of those whose grant did not have the true figure.
+        self._deltas: dict[str, list[Delta]] = {}  # Only passthrough replies have these.
+        self.corrected_hit_tokens: dict[str, int] = {}  # Only where the grant's cache hit was wrong.
 
     def keep(
         self, request_id: str, tokens: bytes, end: int, now_s: float, deltas: list[Delta] | None = None
@@ -84,10 +84,10 @@ def replay_of(attach: Attach, tokens: bytes, end: int, *, running: bool, replica
 
 _ASK_EVERY_S = 3.0
 _SILENT_S = 5.0  # Long enough for a client to resume elsewhere and claim its stream while it still runs.
-_FRAME_BYTES = 1000 * ROW_BYTES  # Small enough for a pod's fixed share of any link.
+_FRAME_BYTES = 1000 * ROW_BYTES  # Small enough for a pod's fixed quota on any link.
 
 
-class Owners:
+class OwningSchedulers:
     """The schedulers that a pod's streams belong to: one frame for each, and a check that each still listens."""
 
     def __init__(self, pod: Node) -> None:
@@ -109,7 +109,7 @@ class Owners:
             self.send_rows(self._names[owner], packed)
 
     def send_rows(self, scheduler: str, packed: bytes) -> None:
-        """In as many frames as they need. Now and then these ask the scheduler for a sign of life."""
+        """Sends token rows in as many frames as they need. Now and then a frame asks the scheduler to answer."""
         now_s = self._io.now_s()
         wants_answer = now_s - self._heard_s.setdefault(scheduler, now_s) > _ASK_EVERY_S
         if wants_answer:
@@ -131,7 +131,7 @@ class Owners:
 
 
 _SEND_AHEAD_S = 0.015  # For a late timer here, and for the scheduler's gathering of frames.
-_MAX_EARLY_SHARE = 0.25  # Of the deliveries in the last regular frames.
+_MAX_EARLY_SHARE = 0.25  # Early deliveries are limited to this share of those in the last regular frames.
 _ROUNDING_S = 1e-6
 
 _rank = attrgetter("rank_s")
@@ -187,7 +187,7 @@ class EarlyFrames:
         return streams
 
     def slack_s(self) -> float:
-        """How long all could stand still, and those that are on time stay so."""
+        """How long decode could pause without making a token late for any stream that is now on time."""
         now_s = self._pod.io.now_s()
         return next(
             (slack_s for each in self._streams if (slack_s := self._send_by_s(each) - now_s) >= 0), inf
@@ -221,34 +221,34 @@ _MIGRATIONS_PER_TICK = 150
 _GENTLE_MIGRATIONS_PER_TICK = 20
 _ASK_AGAIN_S = 1.0
 _OVERFULL = 1.05
-# A stream stands still while its KV cache waits for the fabric, so moves are asked for no faster than it carries.
+# A stream stalls while its KV cache waits for the fabric, so migrations are asked for no faster than the fabric
+# can carry them.
 _MIGRATION_FABRIC_SHARE, _MIGRATION_BACKLOG_S = 0.8, 0.15
 _EXPORT_STRETCH = 2.0  # An export computes half a block on average, and may take a quarter of each step.
-# A shorter context costs the fabric too little for schedulers to be told that it is still here.
+# A shorter context is so cheap to transfer that schedulers are not told that it is still here.
 _WORTH_RETURNING_TOKENS = 6000
 
 
 class DecodeStreams:
-    """Runs a pod's streams, and sends their tokens: the first at once, the rest as one frame a scheduler and tick.
+    """Runs a pod's streams, and sends their tokens: the first at once, and the rest in regular frames.
 
-    A reply's tokens stay here for a while after it stops, for whatever reason, so that a client which lost its
-    scheduler can have them through another. Its KV cache goes to the *KV owner*, the pod that holds its prompt,
-    which is where the conversation's next turn will look. Decode pods' memory is mostly live streams, so the KV
-    owner is usually the prefill pod, and only the reply's few blocks have to go back. If a long reply has outlasted
-    the KV owner's copy of its prompt, the KV owner asks for that too.
+    When a reply stops, its KV cache goes to the *KV owner*, the pod that holds its prompt, which is where the
+    conversation's next turn will look. Decode pods' memory is mostly live streams, so the KV owner is usually the
+    prefill pod, and only the reply's few blocks have to go back. If the owner has evicted the prompt during a long
+    reply, it asks for that too.
     """
 
     def __init__(self, pod: PodNode, on_frames_sent: Callable[[], None]) -> None:
         self.by_attempt: dict[int, DecodeStream] = {}
         self.replay_buffer = ReplayBuffer()
         self._pod, self._io, self._engine, self._prefills = pod, pod.io, pod.engine, pod.prefills
-        self.owners = Owners(pod)
+        self.owners = OwningSchedulers(pod)
         self.replicas = Replicas(pod, pod.engine.replication) if pod.engine.replication else None
         self._by_request: dict[str, DecodeStream] = {}
         self.early_frames = EarlyFrames(pod)
         pod.prefills.streams_slack_s = self.early_frames.slack_s
         self._tick_s = self._early_s = inf  # When the next regular frames go, and the next early ones.
-        # When the fabric will have carried the streams that were asked to move.
+        # When the fabric will have carried the streams that were asked to migrate.
         self._migrations_until_s = 0.0
         self._on_frames_sent = on_frames_sent
 
@@ -319,9 +319,9 @@ class DecodeStreams:
             return
         self.early_frames.add(stream)
         if self._tick_s == inf:
-            # Soon, since a very short reply keeps a lane from prefill until it is polled.
+            # The first tick comes soon, since a very short reply keeps a lane from prefill until it is polled.
             self._plan_tick(-inf)
-        elif stream.slo_s < self._tick_s:  # Or else it can wait for those frames.
+        elif stream.slo_s < self._tick_s:  # Otherwise it can wait for the regular frames.
             self._plan_early_frames()
 
     def _tick(self) -> None:
@@ -378,16 +378,16 @@ class DecodeStreams:
         interval_s = self._pod.objectives.delivery_interval_s
         if len(self.by_attempt) <= _QUIET_STREAMS:
             return min(_QUIET_INTERVAL_S, interval_s)
-        # A stream that moves loses the time since its last frame, so a pod that is emptying sends more often.
+        # A migrating stream loses the time since its last frame, so a draining pod sends more often.
         return interval_s if self._pod.open and not self._pod.winding_down else interval_s / 2
 
     def _surplus(self) -> int:
-        """How many streams to be rid of this tick, of those that this pod cannot keep on time, or at all."""
+        """How many streams to migrate away in this tick, because the pod is slow, overfull or draining."""
         now_s, streams = self._io.now_s(), len(self.by_attempt)
         if self._prefills.too_slow:
             return _MIGRATIONS_PER_TICK
         if now_s >= self._pod.migrations_from_s:
-            ticks = (self._pod.empty_by_s - now_s) / self._interval_s() / 2  # Half, so that a try may fail.
+            ticks = (self._pod.empty_by_s - now_s) / self._interval_s() / 2  # Half leaves time for a retry.
             return max(int(streams / max(ticks, 1)), _GENTLE_MIGRATIONS_PER_TICK)
         if (fill := self._prefills.decode_fill()) > _OVERFULL:
             return min(int(streams * (1 - 1 / fill) / 4) + 1, _MIGRATIONS_PER_TICK)
@@ -399,7 +399,7 @@ class DecodeStreams:
         )
 
     def _transfer_s(self, stream: DecodeStream) -> float:
-        """The fabric's time, or for a short context on a stock engine, the decode steps' time that it takes."""
+        """What migrating it costs: time on the fabric, or if that is less, a stock engine's time to export it."""
         profile = self._engine.profile
         export_s = (
             0.0
@@ -409,7 +409,7 @@ class DecodeStreams:
         return max(stream.context_tokens * profile.kv_bytes_per_token / profile.fabric_bytes_per_s, export_s)
 
     def _ask_to_migrate(self, streams: Iterable[DecodeStream], count: int) -> None:
-        """Asking again gives up the last try, so each try is left time to cross a link and come back."""
+        """Asking again abandons the last attempt, so each is left time to cross a link and come back."""
         if not count:
             return
         attempts, now_s = defaultdict(list), self._io.now_s()

@@ -8,7 +8,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from lanternfall.pod.admission import Admission, InFlightPrefixes, grant_fits, is_whole
+from lanternfall.pod.admission import Admission, InFlightPrefixes, grant_fits, is_well_formed
 from lanternfall.pod.decode import DecodeStreams
 from lanternfall.pod.kv_transfer import KvSender
 from lanternfall.pod.prefill_queue import Prefill
@@ -33,7 +33,7 @@ from lanternfall.protocol.request import BLOCK_TOKENS, LAYER_GROUPS, blocks_for
 
 # One pod may be both an attempt's decode pod and its source, so a source's job is named with this bit added.
 _SOURCE_BIT = 1 << 31
-_MAX_COUNTED_S = 0.5  # One huge prompt that was declined does not make a pod look overrun.
+_MAX_COUNTED_S = 0.5  # The cap keeps one huge declined prompt from making the pod look overloaded.
 
 
 class Jobs:
@@ -54,10 +54,8 @@ class Jobs:
 
     def _is_only_slow(self, job: Job, now_s: float) -> bool:
         """A real engine may queue a prompt for any time, and would put another attempt at the back of its queue."""
-        reply, is_in_engine = (
-            job.offer.reply,
-            self._engine.capabilities.is_external and job.phase is Phase.PREFILLING,
-        )
+        reply = job.offer.reply
+        is_in_engine = self._engine.capabilities.is_external and job.phase is Phase.PREFILLING
         return is_in_engine and reply is not None and now_s < job.offered_s + reply.deadline_in_s
 
     def on_peer_down(self, name: str) -> None:
@@ -70,7 +68,7 @@ class Jobs:
         if (
             offer.attempt in self.by_attempt
             or offer.attempt in self._streams.by_attempt
-            or not is_whole(offer)
+            or not is_well_formed(offer)
         ):
             return
         hop, onward = offer.route[0], offer.route[1:]
@@ -116,7 +114,8 @@ class Jobs:
         is_source = offer.route[-1].pod == hop.pod and not hop.takes_over
         sequence = self._engine.open(offer, prefix_is_used=hop.computes or is_source)
         if offer.reply.kv_owner != hop.pod if offer.reply else hop.gives_up:
-            self._engine.skip_offload(sequence)  # A spare copy would only push kept ones out of host memory.
+            # A duplicate would only push owned blocks out of host memory.
+            self._engine.skip_offload(sequence)
         reused_tokens = sequence.cached_blocks * BLOCK_TOKENS
         answer = Granted(offer.attempt, 0.0, blocks_for(offer.context_tokens), 0, reused_tokens)
         answer.host_tokens = sequence.host_blocks * BLOCK_TOKENS
@@ -138,9 +137,8 @@ class Jobs:
             if cached_blocks > offer.have_blocks:
                 job.task = self._export_task_for(job, job.answer.cached_tokens)
         load_s = self._prefills.profile.decode_load_s(1, offer.context_tokens) if offer.reply else 0.0
-        if (
-            decline_reason := self._admission.reason_to_decline(job, load_s, receives=bool(onward))
-        ) is not None:
+        decline_reason = self._admission.reason_to_decline(job, load_s, receives=bool(onward))
+        if decline_reason is not None:
             if job.task and decline_reason is DeclineReason.PREFILL and offer.urgency is Urgency.NEW:
                 self._pod.turned_away_s += min(job.task.work_s, _MAX_COUNTED_S)
             return decline_reason
@@ -227,13 +225,13 @@ class Jobs:
         supplied_in_s = self._io.now_s() - job.offered_s + granted.ready_in_s
         own_s = self._prefills.alone_s(job.task) if job.task else 0.0
         answer.ready_in_s = max(answer.ready_in_s, supplied_in_s + own_s)
-        # Later work may pass it upstream.
+        # Work that comes later may overtake it upstream, so it is expected between its ready and due times.
         self._promise(job, job.decode_load_s, (job.ready_s + job.due_s) / 2)
         if self._grant(job):
             self._check_received(job)
 
     def _grant(self, job: Job) -> bool:
-        """Answers downstream, after asking the gate if the cache must cross a link. False if the job failed."""
+        """Answers downstream, after asking the gate if KV cache must cross a link. False if the job failed."""
         if job.offer.reply and job.task:
             self._engine.when_accepted(job.sequence, partial(self._answer, job))
             return True
@@ -285,7 +283,7 @@ class Jobs:
             self._fail(job, DeclineReason.BROKEN, blame=sender)
 
     def _check_received(self, job: Job) -> None:
-        """KV chunks may pass the grant that says how many there will be, so either can be the last to come."""
+        """KV chunks may overtake the grant that says how many there will be, so either can come last."""
         if job.phase is not Phase.RECEIVING:
             return
         if self._engine.has_received(job.sequence, job.upstream_blocks):
@@ -300,7 +298,7 @@ class Jobs:
     # From the prefix to the whole context.
 
     def _proceed(self, job: Job) -> None:
-        """Its prefix is here, or is landing."""
+        """Goes on with a job whose prefix is here, or is arriving."""
         if job.phase is not Phase.WAITING:
             return
         offer, task, sequence = job.offer, job.task, job.sequence
@@ -325,7 +323,7 @@ class Jobs:
             self._prefills.release(task, sequence.cached_blocks * BLOCK_TOKENS)
 
     def _finish(self, job: Job) -> None:
-        """The whole context is in the engine, or on the fabric."""
+        """Goes on with a job whose whole context is in the engine, or on the fabric."""
         offer, sequence = job.offer, job.sequence
         if sequence.failure is not None:
             self._fail(job, sequence.failure)
@@ -349,12 +347,12 @@ class Jobs:
             self._io.call_at(sent_s, self._close, job)
 
     def on_cache_hit(self, sender: str, hit: CacheHit) -> None:
-        """The prefill pod's engine had more or less cached than it was granted with."""
+        """The prefill pod's engine found a different cache hit from the one in its grant."""
         if job := self._supplied_by(sender, hit.attempt):
             self._correct_hit(job, hit.cached_tokens)
 
     def _correct_hit(self, job: Job, cached_tokens: int) -> None:
-        """The answer may not have been sent yet, and then downstream ignores the correction."""
+        """Tells downstream the true cache hit. Downstream ignores this if it has not had the grant yet."""
         job.answer.awaits_prefix, job.answer.cached_tokens = False, cached_tokens
         job.corrected_hit_tokens = cached_tokens
         self._io.send(job.downstream, CacheHit(job.offer.attempt, cached_tokens))
@@ -364,11 +362,8 @@ class Jobs:
             self._forget(job)
             self._prefills.on_decode_changed()
         else:
-            self._fail(
-                job,
-                decline_reason,
-                blame=job.offer.route[-1].pod if decline_reason is DeclineReason.BROKEN else None,
-            )
+            blame = job.offer.route[-1].pod if decline_reason is DeclineReason.BROKEN else None
+            self._fail(job, decline_reason, blame)
 
     def _release_followers(self, job: Job) -> None:
         for follower in self._in_flight.step_down(job):
@@ -392,7 +387,10 @@ class Jobs:
             self._close(job)
 
     def _try_an_alternate(self, job: Job) -> None:
-        """A scheduler in another region would spend a round trip on this, which a short prompt cannot spare."""
+        """Offers the prefill to the next pod that the scheduler named.
+
+        Going back to a scheduler in another region would take a round trip, which a short prompt cannot spare.
+        """
         offer, pod = job.offer, job.offer.alternates[0]
         assert offer.reply is not None
         route = offer.route[0], replace(offer.route[1], pod=pod, expected_blocks=0)

@@ -35,16 +35,16 @@ _EXPORT_DUE_S = 0.3
 
 
 class CacheHandover:
-    """Hands cached contexts to other pods: to a KV owner that has evicted one, and to neighbours before a
-    preemption.
+    """Sends cached contexts to a KV owner that has evicted them, or to neighbours before a preemption.
 
-    A preemption notice is used to save the pod's warmest KV cache before it vanishes with the pod.
-    The neighbours' memories are full too, so each context that they take pushes out their coldest. That is a
-    gain only for what is warmer than theirs, so the newest go first, and no more than half of the pod's memory
-    goes at all. An engine need not list what it holds: the agent remembers the conversations that it keeps. Each
-    is exported as any cached prefix is, by a one-token request on a stock engine, and is stored as a reply is.
-    Streams that are moving need the fabric too, so this takes only part of it. Nothing is confirmed, since a
-    lost context is only computed again.
+    A preemption notice is used to save the pod's warmest KV cache before it vanishes with the pod. The neighbours'
+    memories are full too, so each context that they take pushes out their coldest. That is a gain only for what is
+    warmer than theirs, so the newest go first, and no more than half of the pod's memory goes at all. Migrating
+    streams need the fabric too, so this takes only part of it.
+
+    An engine need not list what it holds: the agent remembers the conversations that it owns. Each is exported as
+    any cached prefix is, by a one-token request on a stock engine, and is stored as a reply is. Nothing is
+    acknowledged, since a lost context is only computed again.
     """
 
     def __init__(self, pod: PodNode) -> None:
@@ -56,7 +56,7 @@ class CacheHandover:
         self._left_blocks = 0.0
         self._fabric_free_s = 0.0
         self._has_started = False
-        self._exports = 0  # Begun, and not yet sent.
+        self._exports = 0  # Those that have begun, and have not yet been sent.
 
     @property
     def is_running(self) -> bool:
@@ -83,7 +83,7 @@ class CacheHandover:
         self._targets = [name for name in targets.pods if name != self._io.me.name]
 
     def on_keep_wanted(self, kv_owner: str, wanted: KeepWanted) -> None:
-        # A decode pod's memory is nearly all held, and this holds only what a stream has just let go.
+        # No memory limit applies: a decode pod is nearly full, and this pins only what a stream has just freed.
         self._export(wanted.hashes, wanted.first_block, kv_owner, 1.0)
 
     def _hand_over(self, hashes: bytes, now_s: float) -> None:
@@ -91,7 +91,7 @@ class CacheHandover:
         first_block = next((n for n, key in enumerate(keys) if key not in self._sent_to), len(keys))
         if len(keys) - first_block < _MIN_BLOCKS:
             return
-        # A context that is mostly another's follows it. One that shares only a system prompt need not.
+        # A context that mostly repeats another goes to the same pod. Sharing a system prompt is not enough.
         target = self._sent_to[keys[first_block - 1]] if 2 * first_block > len(keys) else ""
         if target not in self._targets:
             target, first_block = self._targets[next(self._turns) % len(self._targets)], 0
@@ -145,6 +145,8 @@ _LEASE_BLOCKS = 1.5  # A replica lasts as long as this many blocks take to decod
 
 @dataclass(slots=True)
 class Source:
+    """A stream of this pod that is being replicated."""
+
     stream: DecodeStream
     sent_blocks: int = 0
 
@@ -152,13 +154,13 @@ class Source:
 class Replicas:
     """Keeps a second copy of each running context in a neighbour's host memory, so that a lost pod costs little.
 
-    One context cannot be prefilled in parallel, and a full rack's contexts are hundreds of lane seconds of work. So
-    when a stream starts, its pod names the context to the *replica holder* that the scheduler chose. The replica
-    holder holds what it already has and asks for the rest. Each block of the reply follows as it is completed, so a
-    failover computes less than a block and a frame. Nothing waits for any of this. A lost message leaves a gap,
-    which the next block shows, and a replica that is not renewed expires.
+    One context cannot be prefilled in parallel, and a full rack's contexts are hundreds of lane seconds of work.
+    So when a stream starts, its pod sends the context's hashes to the *replica holder* that the scheduler chose.
+    The holder pins what it already has and asks for the rest. Each block of the reply follows as it is completed,
+    so a failover computes less than a block and a frame. Nothing waits for any of this. A lost message leaves a
+    gap, which the next block shows, and a replica that is not renewed expires.
 
-    Both ends: this pod's streams that have a replica holder, and the replicas that it holds for others.
+    This class is both ends: it replicates this pod's streams, and holds replicas for other pods.
     """
 
     def __init__(self, pod: PodNode, replication: Replication[Any]) -> None:

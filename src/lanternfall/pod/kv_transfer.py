@@ -28,10 +28,9 @@ _CONNECTING_POLL_S = 0.01
 class RemoteKvSender:
     """Sends KV cache to another region, never faster than the link's gate allows.
 
-    Not a byte leaves without a send credit, and a send credit is spent at once or not at all. A transfer asks for
-    its next send credit as soon as it has spent the last, so its rate does not depend on the link's round trip. It
-    stays open until the gate has seen it arrive, so that it can still be revoked if its last send credits are
-    stranded.
+    No byte leaves without a send credit, and a credit is spent at once or not at all. A transfer asks for its next
+    credit as soon as it has spent the last, so its rate does not depend on the link's round trip. It stays open
+    until the gate has seen it arrive, so that it can still be revoked if its last bytes are stuck on the link.
     """
 
     def __init__(self, pod: Node) -> None:
@@ -53,7 +52,7 @@ class RemoteKvSender:
 
     def add(self, transfer: RemoteTransfer, kv_chunk: KvChunk, size_bytes: int) -> None:
         if not transfer.kv_chunks:
-            transfer.asked_s = None  # The last ask was for nothing.
+            transfer.asked_s = None  # The last request for credit had no bytes waiting, so ask again.
         transfer.ready_bytes += size_bytes
         transfer.kv_chunks.append((transfer.ready_bytes, kv_chunk))
         self._ask(transfer)
@@ -63,11 +62,11 @@ class RemoteKvSender:
             self._io.send(transfer.gate, LinkDone(transfer.attempt))
 
     def _ask(self, transfer: RemoteTransfer) -> None:
-        """Even with nothing ready, so that the gate can tell a long prefill from a dead sender."""
+        """Asks for credit even with nothing ready, so that the gate can tell a long prefill from a dead sender."""
         if transfer.granted and transfer.asked_s is None:
             transfer.number += 1
             transfer.asked_s = self._io.now_s()
-            # A send credit would lapse before it could leave.
+            # Without a connection, a credit would expire before its bytes could leave.
             if not self._io.ready_for_bulk(transfer.receiver):
                 again_s = transfer.asked_s + _CONNECTING_POLL_S
                 self._io.call_at(again_s, self._ask_again, transfer, transfer.number)
@@ -142,7 +141,7 @@ class KvSender:
         self._fabric_free_s = 0.0
 
     def send_whole(self, job: Job, end_block: int) -> float:
-        """Every layer of the blocks not yet sent, up to that one. Returns when the fabric is done with them."""
+        """Sends every layer of the unsent blocks before `end_block`. Returns when the fabric is done with them."""
         stride = _REMOTE_KV_CHUNK_BLOCKS if job.remote else max(end_block, 1)
         for first in range(job.sent_blocks, end_block, stride):
             self.send_kv_chunk(

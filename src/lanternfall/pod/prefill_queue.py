@@ -2,8 +2,8 @@
 
 A long prompt has seconds of slack and a short one has a few tenths, so this order lets a pod run nearly full
 without making short ones late. With many lanes it is the order of latest starts, since a prompt can use only one
-lane. With one lane it is the order of deadlines, which is optimal there. A newcomer is admitted by playing the
-queue forward over the lanes.
+lane. With one lane it is the order of deadlines, which is optimal there. A new request is admitted by simulating
+the queue over the lanes.
 """
 
 from bisect import bisect_right
@@ -20,14 +20,14 @@ _rank = attrgetter("rank_s")
 @dataclass(slots=True, eq=False)
 class Prefill:
     sequence: Sequence
-    done_tokens: int  # Cached, or in a chunk that has started.
+    done_tokens: int  # Tokens that are cached, or are in a chunk that has started.
     end_tokens: int
     work_s: float  # What is left after `done_tokens`, by the cost model.
     due_s: float
-    on_done: Callable[[], None]  # Also after a failure, which the sequence then shows.
+    on_done: Callable[[], None]  # Also called after a failure, which the sequence then shows.
     on_chunk: Callable[[], None] | None = None  # After each chunk but the last.
     on_layer: Callable[[int, int], None] | None = None  # As in `PrefillChunk`.
-    urgent: bool = False  # Ahead of everything that is not.
+    urgent: bool = False  # It goes ahead of every task that is not urgent.
     exports: bool = False  # It is only a one-token request, too small to be held back for the sake of decode.
     rank_s: float = 0.0
     ready: bool = False  # Until its prefix is here, it only holds its place.
@@ -40,9 +40,9 @@ class PrefillQueue:
         self.tasks: list[Prefill] = []
 
     def work_s(self, lanes: int, after_s: float = float("-inf")) -> float:
-        """The work that a newcomer could wait behind. With `after_s`, only what need not start until then.
+        """The work that a new request could wait behind. With `after_s`, only what need not start until then.
 
-        With another lane to use, that leaves out the later chunks of running prefills.
+        With more than one lane, that leaves out the later chunks of running prefills.
         """
         later = self.tasks[bisect_right(self.tasks, after_s, key=_rank) :]
         return sum([task.work_s for task in later if lanes <= 1 or not task.running])

@@ -9,8 +9,9 @@ A lane that decodes pays a fixed cost at every step too. So prefill takes every 
 and runs there alone at full speed. Only when the streams need every lane, as any stream does on a server, are small
 chunks mixed into decode steps, at a rate that keeps the streams within their TPOT.
 
-Where servers are too few to be parted, all prefill is mixed, and that rate would make first tokens late while the
-streams were seconds ahead of their SLO. There they lend their lead, and chunks are longer and follow at once.
+Where a region has too few servers to disaggregate, all prefill is mixed, and that rate would miss the TTFT SLO
+while the streams were seconds ahead of theirs. There the streams lend their slack to prefill, so chunks are longer
+and follow each other at once.
 """
 
 import math
@@ -29,23 +30,24 @@ from lanternfall.protocol.request import BLOCK_TOKENS
 _MIN_SPARE_S = 0.002  # A mixed prefill gets at least this much of each step, so that it ends.
 _MIXED_STEPS = 2  # A chunk waits for the step under way, and so has the spare time of two.
 _SMALL_BATCH_S = 0.15
-_LEND_OVER_S, _KEPT_SLACK_S = 0.5, 0.1  # The streams' lead is spent over about this long, but for a margin.
+# The streams' slack is lent to prefill over about this long, except for a margin that they keep.
+_LEND_OVER_S, _KEPT_SLACK_S = 0.5, 0.1
 _MAX_LENT_SHARE = 0.6  # Of a server's time. Each chunk also waits for one step, and shares the next.
-_MIN_CHUNK_REQUESTS = 3  # A chunk has at least as much work as this many requests cost.
+_MIN_CHUNK_REQUESTS = 3  # A chunk has at least as much work as the fixed cost of this many requests.
 _LENT_SLACK_SHARE, _SHORT_TASK_S = 0.3, 0.2
 _MIN_BATCH_S = 0.05
 # With many servers, an urgent request can always find one whose chunk is about to end.
-_ONE_LANE_BATCH_S, _CHUNK_S_A_SERVER = 0.7, 0.03
-# A running chunk cannot be aborted, and the streams of a lost pod stand still at their replica holder until one
-# ends.
-_MAX_CHUNK_S, _MAX_BACKUP_CHUNK_S = 1.5, 0.7
+_ONE_LANE_BATCH_S, _CHUNK_S_PER_SERVER = 0.7, 0.03
+# A running chunk cannot be aborted, and the streams of a lost pod stall at their replica holder until it ends.
+_MAX_CHUNK_S, _MAX_REPLICATING_CHUNK_S = 1.5, 0.7
 _OVERRUN = 1.3  # A batch may be this much longer than usual to finish a prompt, and save it an iteration.
-_MAX_LEAD_S, _MAX_LAG_S = 0.01, 0.5  # A stream that joins later has no share in the lead.
+# The lead is kept small, since a stream that joins later did not gain it.
+_MAX_LEAD_S, _MAX_LAG_S = 0.01, 0.5
 _MAX_SQUEEZE = 1.15
 _BORROWED_SHARE = 0.5  # Of the decode lanes. Steps then take up to half as long again, for a moment.
-_FIRST_LIFE_S, _LIFE_WEIGHT = 60.0, 0.02
-_MAX_OFFSET = 0.9  # Of the promised load, by streams that are expected to end first.
-# Margins for an engine that strays from its pace. Decode steps average their errors out, and a batch does not.
+_FIRST_LIFE_S, _LIFE_WEIGHT = 60.0, 0.02  # For the moving average of how long a stream runs.
+_MAX_OFFSET = 0.9  # Streams that are expected to end first may offset this share of the promised load.
+# Margins for an engine whose speed varies. Decode steps average their errors out, and a batch does not.
 _BATCH_DEVIATIONS, _STEP_DEVIATIONS = 1.0, 0.2
 # A batch is not stretched right up to a due time, since the transfer after it may be slow.
 _BATCH_MARGIN_S = 0.02
@@ -55,12 +57,14 @@ _SLOWDOWN_MEMORY_S = 5.0
 
 @dataclass(slots=True, eq=False)
 class PrefillBatch:
+    """The chunks of one iteration."""
+
     tasks: list[Prefill]
     lane_s: float  # By the cost model. For a mixed batch, only what it adds to its step.
-    ends_s: float  # As expected.
+    ends_s: float  # When it is expected to end.
     mixed: bool
     host_wait_s: float = 0.0  # The longest that it could wait for the host link.
-    stopwatch: Stopwatch | None = None  # Unless it is mixed.
+    stopwatch: Stopwatch | None = None  # A mixed batch has none.
 
 
 class PrefillScheduler:
@@ -68,21 +72,21 @@ class PrefillScheduler:
         self.io, self.engine, self.profile, self.queue = io, engine, engine.profile, queue
         self.running: list[PrefillBatch] = []
         self.promised_s = 0.0  # The decode load of streams that were granted and have not started.
-        self.stream_life_s = _FIRST_LIFE_S  # Of recent replies.
-        self._promised_starts = 0.0  # Their start times, each times its load, added up.
+        self.stream_life_s = _FIRST_LIFE_S  # How long recent replies took to decode.
+        self._promised_starts = 0.0  # The sum of their start times, each weighted by its load.
         self.slowdown = 1.0  # Measured time over modelled time.
-        self.prefill_lane_s = self.decode_lane_s = 0.0  # Totals, as is the next.
+        self.prefill_lane_s = self.decode_lane_s = 0.0  # Totals since the pod started.
         self.batches_alone = 0
         self.servers_in_region = self.planned_servers = 1
         self.streams_slack_s: Callable[[], float] = lambda: 0.0
-        self.lent_s = 0.0  # What the streams' lead adds to each step's spare time.
+        self.lent_s = 0.0  # What the streams' slack adds to each step's spare time.
         self.objectives, self._step_target_s = objectives, objectives.step_target_s
         self._room_s = objectives.decode_room_s(self.profile)
         self._streams, self._load_s = 0, 0.0
-        self._lead_s = 0.0  # How far recent steps are ahead of the target pace.
+        self._lead_s = 0.0  # How far recent steps are ahead of the target step time.
         self._steps, self._steps_at_s = engine.steps(), io.now_s()
         self._meter = SlowdownMeter(io, self._observe)
-        self._paced_at_s = self._mix_from_s = self._wakes_s = io.now_s()
+        self._measured_at_s = self._mix_from_s = self._wakes_s = io.now_s()
 
     # Decode.
 
@@ -118,7 +122,7 @@ class PrefillScheduler:
         return max(min(step_s * slack_s / _LEND_OVER_S, step_s * _MAX_LENT_SHARE - self._own_spare_s()), 0.0)
 
     def _modelled_step_s(self) -> float:
-        """On the fullest of the lanes that are not prefilling, or 0 if there are none."""
+        """The step time on the fullest of the lanes that are not prefilling, or 0 if there are none."""
         lanes = self.profile.lanes - sum([not batch.mixed for batch in self.running])
         if lanes <= 0:
             return 0.0
@@ -159,7 +163,7 @@ class PrefillScheduler:
         )
 
     def nominal_fill(self, extra_s: float) -> float:
-        """`decode_fill`, were this pod running at its proper speed."""
+        """What `decode_fill` would be if this pod had no slowdown."""
         return self.decode_fill(extra_s) * self._room_s / self.objectives.decode_room_s(self.profile)
 
     @property
@@ -178,15 +182,15 @@ class PrefillScheduler:
         self._room_s = self.objectives.decode_room_s(self.profile, self.slowdown)
 
     def measure_slowdown(self) -> None:
-        """Called now and then."""
+        """Brings the slowdown up to date, and lets it decay while the pod is idle."""
         self.settle()
         is_idle = not (self._streams or self.running)
         # A pod that looks slow gets no work, and could never show that it has recovered.
-        if is_idle and self.io.now_s() - self._paced_at_s > _SLOWDOWN_MEMORY_S:
+        if is_idle and self.io.now_s() - self._measured_at_s > _SLOWDOWN_MEMORY_S:
             self._observe(1.0)
 
     def note_memory_taken(self, tokens: int) -> None:
-        """As much KV cache may first have to be offloaded to host memory, and iterations can wait behind that."""
+        """Taking memory may offload as much KV cache to host memory, and iterations can wait behind that."""
         profile = self.profile
         if profile.host_memory_bytes:
             self._meter.note_host_traffic(
@@ -194,7 +198,7 @@ class PrefillScheduler:
             )
 
     def _observe(self, slowdown: float) -> None:
-        self._paced_at_s = self.io.now_s()
+        self._measured_at_s = self.io.now_s()
         if abs(slowdown - self.slowdown) > 1e-3:
             self.slowdown += _SLOWDOWN_WEIGHT * (slowdown - self.slowdown)
         margin = 1 + _STEP_DEVIATIONS * self._meter.decode_deviation
@@ -215,25 +219,25 @@ class PrefillScheduler:
         return self.queue.work_s(self.profile.lanes, after_s)
 
     def quote(self, task: Prefill) -> tuple[float, bool]:
-        """When it would finish, and whether everything else would still be on time."""
+        """When the task would finish, and whether everything else would still be on time."""
         lanes = self.prefill_lanes()
         terms = *self._terms(lanes), self._batch_s(lanes)
         return self.queue.play(task, self._lead_of(task), self.free_at_s(lanes), *terms)
 
     def alone_s(self, task: Prefill) -> float:
-        """How long it would take with no wait."""
+        """How long the task would take with no wait."""
         fixed_s, stretch = self._terms(self.prefill_lanes())
         return fixed_s + stretch * task.work_s
 
     def spare_time_for_s(self, work_s: float) -> float:
-        """How long decode steps would take to find that much time which nothing else wants."""
+        """How long decode steps would take to fit that much prefill into their spare time."""
         spare_s = self._spare_s()
         if self.queue.tasks or not self._streams or self.prefill_lanes() or spare_s <= _MIN_SPARE_S:
             return math.inf
         return self.free_at_s(0)[0] - self.io.now_s() + self._step_target_s * (1 + work_s / spare_s)
 
     def slack_s(self) -> float:
-        """On a pod with one lane, how long a newcomer could run ahead of everything that is queued."""
+        """On a pod with one lane, how long a new request could run ahead of everything that is queued."""
         lanes = self.prefill_lanes()
         return self.queue.slack_s(min(self.free_at_s(lanes)), *self._terms(lanes))
 
@@ -248,7 +252,7 @@ class PrefillScheduler:
         return ends_s + [now_s] * (lanes - len(ends_s))
 
     def _terms(self, lanes: int) -> tuple[float, float]:
-        """A prefill takes the first, plus the second times its work."""
+        """`(fixed_s, stretch)`, such that a prefill takes `fixed_s + stretch * work_s`."""
         if lanes:
             fixed_s = self.profile.prefill_a_ms / 1000
             return fixed_s * self.slowdown, (1 + fixed_s / self._chunk_s(lanes)) * self.slowdown
@@ -264,12 +268,14 @@ class PrefillScheduler:
     def _chunk_s(self, lanes: int) -> float:
         """Long chunks pay the fixed cost less often, but with few lanes they keep urgent work waiting."""
         if self.profile.lanes == 1:  # A stream that is on its way must wait for the chunk too.
-            shared_s = min(_CHUNK_S_A_SERVER * self.servers_in_region, _ONE_LANE_BATCH_S)
+            shared_s = min(_CHUNK_S_PER_SERVER * self.servers_in_region, _ONE_LANE_BATCH_S)
             return _SMALL_BATCH_S if self.promised_s else max(shared_s, _SMALL_BATCH_S)
-        return min(max(0.1 * lanes, 0.2), _MAX_BACKUP_CHUNK_S if self.engine.replicates else _MAX_CHUNK_S)
+        return min(
+            max(0.1 * lanes, 0.2), _MAX_REPLICATING_CHUNK_S if self.engine.replicates else _MAX_CHUNK_S
+        )
 
     def _batch_s(self, lanes: int) -> float:
-        """The most work that prefills may share. Sharing delays the first, so it grows only with the queue."""
+        """The most work in one batch. Batching delays the first task, so the limit grows only with the queue."""
         if not lanes:
             return 0.0
         if self.profile.lanes == 1:
@@ -279,11 +285,11 @@ class PrefillScheduler:
     # The queue.
 
     def enqueue(self, task: Prefill) -> None:
-        """Gives it a place. It runs only after `release`."""
+        """Gives the task a place in the queue. It runs only after `release`."""
         self.queue.add(task, self._lead_of(task))
 
     def release(self, task: Prefill, cached_tokens: int) -> None:
-        """Its prefix is here, up to that token."""
+        """Lets the task run, now that its prefix is here up to that token."""
         if cached_tokens != task.done_tokens:
             self.queue.remove(task)
             self._advance(task, cached_tokens)
@@ -327,7 +333,7 @@ class PrefillScheduler:
         while len(self.running) < lanes + may_borrow and (shares := self._next_recoveries()):
             self._submit(shares, mixed=False)
         if lanes <= 0 and not self.running:
-            # A few streams can wait one long step for many that are stalled.
+            # A few running streams can wait one long step for the sake of many that are stalled.
             shares = self._next_recoveries() if self._load_s < _BORROWED_SHARE * self._room_s else {}
             if shares := shares or self._next_mixed_batch():
                 self._submit(shares, mixed=True)
@@ -343,7 +349,8 @@ class PrefillScheduler:
         if self.profile.lanes == 1:
             return self._fill_the_only_lane(self._chunk_s(lanes))
         fixed_s, chunk_s = self.profile.prefill_a_ms / 1000, self._chunk_s(lanes)
-        batch_s = self._batch_s(lanes) if len(self.running) + 1 == lanes else 0.0  # Or else none need wait.
+        # Only the last free lane batches, since until then no task has to wait.
+        batch_s = self._batch_s(lanes) if len(self.running) + 1 == lanes else 0.0
         shares: dict[Prefill, float] = {}
         work_s, room_s, now_s = 0.0, 0.0, self._steps_at_s
         for task in self.queue.tasks:
@@ -360,7 +367,7 @@ class PrefillScheduler:
         return shares
 
     def _next_recoveries(self) -> dict[Prefill, float]:
-        """Short ones, for a lane that is borrowed from decode. Stalled streams should not wait out long chunks."""
+        """Short recoveries, for a lane borrowed from decode. Stalled streams should not wait out long chunks."""
         shares: dict[Prefill, float] = {}
         left_s = _SMALL_BATCH_S
         for task in self.queue.tasks:

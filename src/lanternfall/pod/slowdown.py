@@ -2,9 +2,9 @@
 
 A throttled GPU does not say so. The agent can see only its own clock, when a prefill returns, and how many tokens
 its streams have made. So it adds up the time that passed and the time that the same work should have taken, and
-divides. A small excess is passed over, since an engine also runs requests of its own.
+divides. A small excess is ignored, since an engine also runs requests of its own.
 
-A pod that believes every measurement overfills after a quick one, and moves streams away after a slow one.
+A pod that believes every measurement overfills after a quick one, and migrates streams away after a slow one.
 So measurements are averaged for as long as they differ by no more than this engine's usual noise, and the average
 starts afresh as soon as they have shifted. On a steady engine that takes one measurement. An iteration may also
 wait for the host link, which no engine reports, so a delay that the link's recent traffic explains is left out.
@@ -20,7 +20,8 @@ from lanternfall.protocol.node import NodeIO
 
 _WINDOW_S = 0.15  # Several decode steps, so that an engine which counts whole steps is measured well enough.
 _DECODE_TOLERANCE, _PREFILL_TOLERANCE = 1.05, 1.2
-# CUSUM's usual settings for a shift of two deviations. Noise alone then passes for one once in some thousands.
+# These are CUSUM's usual settings for a shift of two deviations. Noise alone then looks like a shift only once in
+# several thousand measurements.
 _ALLOWED_DEVIATIONS, _SHIFT_DEVIATIONS = 1.0, 4.0
 _MAX_AVERAGED = 100
 _DEVIATION_WEIGHT, _MAX_COUNTED_STEP = 0.02, 0.4
@@ -77,7 +78,7 @@ class SlowdownMeter:
     def __init__(self, io: NodeIO, on_measured: Callable[[float], None]) -> None:
         self._io, self._on_measured = io, on_measured
         self._decode, self._prefill = SlowdownWindow(_DECODE_TOLERANCE), SlowdownWindow(_PREFILL_TOLERANCE)
-        self._host_link_free_s = 0.0  # At the latest.
+        self._host_link_free_s = 0.0  # The latest that the host link could still be busy.
 
     @property
     def decode_deviation(self) -> float:

@@ -24,20 +24,22 @@ from lanternfall.protocol.request import BLOCK_TOKENS, HASH_BYTES
 
 @dataclass(slots=True, eq=False)
 class RemoteTransfer:
+    """One transfer of KV cache to another region."""
+
     attempt: int
     receiver: str
     size_bytes: int
-    on_granted: Callable[[float], None]  # With the time until it has all arrived.
+    on_granted: Callable[[float], None]  # Called with the time until all of it has arrived.
     on_arrived: Callable[[], None]
-    on_refused: Callable[[], None]  # Or revoked.
+    on_refused: Callable[[], None]  # Also called if the gate revokes its grant.
     gate: str = ""
     granted: bool = False
-    # Each with the byte count that ends it.
+    # The chunks that wait to be sent, each with the transfer's byte count at its end.
     kv_chunks: deque[tuple[int, KvChunk]] = field(default_factory=deque)
     ready_bytes: int = 0
     sent_bytes: int = 0
     number: int = 0
-    asked_s: float | None = None  # While a send credit is awaited.
+    asked_s: float | None = None  # Set while a send credit is awaited.
 
 
 class Phase(Enum):
@@ -45,10 +47,10 @@ class Phase(Enum):
 
     ASKING = auto()  # The offer has gone upstream, to the next pod on the route, which has not answered.
     RECEIVING = auto()  # Upstream has granted it, and KV cache is on its way.
-    WAITING = auto()  # For its prefix: to land, to load from host memory, or for another job to compute it.
+    WAITING = auto()  # Its prefix is still arriving, loading from host memory or being computed.
     PREFILLING = auto()  # In the queue, or in the engine.
     SENDING = auto()
-    CLOSED = auto()  # Or else it has become a stream.
+    CLOSED = auto()  # It has ended, or has become a stream.
 
 
 @dataclass(slots=True, eq=False)
@@ -59,24 +61,24 @@ class Job:
     downstream: str  # Who made the offer: the scheduler, or the pod before this one on the route.
     sequence: Sequence
     offered_s: float
-    answer: Granted  # Filled in as it becomes known, and sent once.
+    answer: Granted  # The grant, which is filled in as it becomes known and is sent once.
     expires_s: float
-    subscribers: int  # Who should hear of what it leaves in the cache.
+    subscribers: int  # A bit for each region that should hear of the blocks that it leaves cached.
     sent_blocks: int  # How far downstream's copy reaches, counting what is on its way.
     phase: Phase = Phase.WAITING
 
-    decode_load_s: float = 0.0  # Promised to it,
-    decodes_from_s: float = 0.0  # from about then.
+    decode_load_s: float = 0.0  # The decode load that is set aside for it.
+    decodes_from_s: float = 0.0  # About when it will start to decode.
     task: Prefill | None = None
     remote: RemoteTransfer | None = None
 
     upstream: str | None = None  # Set while it is `ASKING` or `RECEIVING`.
-    upstream_attempt: int = 0  # What upstream calls it.
+    upstream_attempt: int = 0  # The attempt id by which upstream knows it.
     upstream_blocks: int = 0  # How far upstream's KV cache will reach.
 
-    leader: "Job | None" = None  # Is computing a prefix that this job waits for.
+    leader: "Job | None" = None  # The job that is computing a prefix for which this one waits.
     followers: list["Job"] = field(default_factory=list)
-    leads_from: bytes = b""  # The next hash that it is bringing into the cache.
+    leads_from: bytes = b""  # The hash of the next block that it is bringing into the prefix cache.
     pending_blocks: bytes = b""
     corrected_hit_tokens: int | None = None  # Set if the grant did not have the true figure.
 
@@ -105,12 +107,13 @@ class DecodeStream:
     context_tokens: int  # As offered.
     deadline_s: float
     slo_s: float  # Token `i` meets the SLO if it leaves by this time, plus `i` times the TPOT SLO.
-    corrected_hit_tokens: int | None = None  # A client may resume from an event id that was made before it.
+    # Set if the grant's cache hit was wrong. A client may resume from an event id that has the wrong figure.
+    corrected_hit_tokens: int | None = None
     rank_s: float = 0.0  # Its place among `EarlyFrames`.
     polled_early_s: float = float("-inf")
     asked_to_migrate_s: float = float("-inf")
     replica_holder: str = ""
-    replica: int = 0  # What its replica holder calls it.
+    replica: int = 0  # The id by which its replica holder knows it.
 
     @property
     def attempt(self) -> int:
@@ -159,9 +162,7 @@ BuildEngine = Callable[[NodeIO, ClusterConfig, Profile, KvEventPublisher], Engin
 
 
 class PodNode(Node):
-    """What all parts of a pod's agent share: its identity, its engine, and the scheduler of that
-    engine's prefills.
-    """
+    """What all parts of a pod's agent share: its identity, its engine and its prefill scheduler."""
 
     # These parts are policy, so a subclass may name others.
     kv_publisher_kind: type[KvEventPublisher] = KvEventPublisher
@@ -172,9 +173,9 @@ class PodNode(Node):
         super().__init__(io, config)
         self.objectives = config.fleet.objectives
         self.role: PodRole = "prefill" if io.me.role == "prefill" else "decode"
-        self.open = True  # To new work.
+        self.open = True  # Whether it takes new work.
         self.winding_down = False  # It is about to go, so it takes no new streams even while it is open.
-        self.empty_by_s = 0.0  # While it is not open: when its streams must have gone.
+        self.empty_by_s = 0.0  # When its streams must have gone, once it is not open.
         self.migrations_from_s = float("inf")  # From then on, a draining pod hands its streams to others.
         self.turned_away_s = 0.0  # Prefill work declined since the last report.
         self.kept = KeptContexts(self.profile)
@@ -196,7 +197,7 @@ class PodNode(Node):
         self.prefills.set_objectives(fleet.objectives)
 
     def region_of(self, name: str) -> str:
-        """Empty for a stranger, who is then treated as far away."""
+        """Empty for an unknown node, which is then treated as remote."""
         member = self.members.get(name)
         return member.region if member else ""
 

@@ -33,7 +33,7 @@ from lanternfall.protocol.request import (
 
 _GROW_BLOCKS = 2  # A stream's memory grows by this much at a time, or else by one block.
 _STORE_MAX_FRACTION = 0.95
-_LAYER_LEAD_S = 0.002  # Layers are exported this much early, so that the last has left when its job ends.
+_LAYER_LEAD_S = 0.002  # Layers are exported this early, so that the last has left when its job ends.
 _STEP_TOLERANCE = 0.1  # A first token waits again only if its step has slipped by more than this share.
 
 
@@ -47,15 +47,15 @@ class SimulatedSequence(Sequence):
     allocation: Allocation
     is_open: bool = True
     offloads: bool = True  # Until `skip_offload`.
-    promised_blocks: int = 0  # How far its memory must reach, for an engine that takes it late.
+    promised_blocks: int = 0  # How far its memory must reach, on an engine that allocates it only at prefill.
 
     rows: bytes = b""  # Its KV cache from the start. Once it decodes, only the last block's.
-    computed_tokens: int = 0  # How far that reaches.
+    computed_tokens: int = 0  # How many tokens `rows` covers.
     kv_receiver: kv_chunks.KvReceiver | None = None
 
     early: bytes | None = None  # The reply up to this engine's first token, from when decode is asked for.
     owner: int = 0
-    slot: int = -1  # In the batch, from its first token on.
+    slot: int = -1  # Its place in the decode batch, from its first token on.
 
     @property
     def settled_s(self) -> float:
@@ -89,7 +89,7 @@ class SimulatedEngine(Engine[SimulatedSequence]):
     def open(self, offer: Offer, *, prefix_is_used: bool) -> SimulatedSequence:
         now_s, limit_blocks = self.io.now_s(), reusable_blocks(offer.context_tokens)
         last_node, host_blocks = self.memory.find(offer.hashes, limit_blocks, now_s, is_hit=prefix_is_used)
-        context = SimulatedSequence(
+        sequence = SimulatedSequence(
             offer.attempt,
             last_node.end + host_blocks,
             host_blocks,
@@ -100,8 +100,8 @@ class SimulatedEngine(Engine[SimulatedSequence]):
             reply=offer.reply,
             allocation=self._allocate_on_open(last_node, now_s),
         )
-        self.contexts[context] = None
-        return context
+        self.contexts[sequence] = None
+        return sequence
 
     def _allocate_on_open(self, last_node: RadixNode, now_s: float) -> Allocation:
         return self.memory.pin(last_node, now_s)
@@ -127,7 +127,7 @@ class SimulatedEngine(Engine[SimulatedSequence]):
     def close(self, sequence: SimulatedSequence, subscribers: int) -> None:
         kv_receiver, allocation = sequence.kv_receiver, sequence.allocation
         if kv_receiver and not sequence.rows and (rows := kv_receiver.whole_rows()):
-            # What did arrive is good cache, and the next attempt need not move or compute it again.
+            # What did arrive is valid KV cache, and the next attempt need not transfer or compute it again.
             self.memory.commit(allocation, sequence.hashes, rows, kv_receiver.first_block)
             self.publish(sequence, subscribers)
         self.memory.release(allocation, self.io.now_s())
@@ -192,13 +192,13 @@ class SimulatedEngine(Engine[SimulatedSequence]):
         self._fabric_in.carry(size_bytes, self.io.now_s())
         return self.memory.cache.extend_on_host(last_node, hashes, rows)
 
-    def _kv_receiver_of(self, context: SimulatedSequence) -> kv_chunks.KvReceiver:
-        if context.kv_receiver is None:
-            max_blocks = blocks_for(context.context_tokens)
-            context.kv_receiver = self.kv_receiver_kind(
-                context.hashes, context.allocation.last_node.end, max_blocks
+    def _kv_receiver_of(self, sequence: SimulatedSequence) -> kv_chunks.KvReceiver:
+        if sequence.kv_receiver is None:
+            max_blocks = blocks_for(sequence.context_tokens)
+            sequence.kv_receiver = self.kv_receiver_kind(
+                sequence.hashes, sequence.allocation.last_node.end, max_blocks
             )
-        return context.kv_receiver
+        return sequence.kv_receiver
 
     def _size_bytes(self, kv_chunk: KvChunk) -> int:
         return int(kv_chunks.share_of_blocks(kv_chunk) * self.memory.block_bytes)
@@ -210,23 +210,23 @@ class SimulatedEngine(Engine[SimulatedSequence]):
     ) -> None:
         self._run(chunks, sum([self._compute(each) for each in chunks]), on_done, mixed=mixed)
 
-    def _compute(self, part: PrefillChunk[SimulatedSequence]) -> float:
+    def _compute(self, chunk: PrefillChunk[SimulatedSequence]) -> float:
         """Makes the chunk's KV cache, which nothing may use until its iteration ends. Returns the work."""
-        context = part.sequence
-        if not context.rows:
-            context.rows = self.memory.cache.rows_to(context.allocation.last_node)
-            context.computed_tokens = context.allocation.last_node.end * BLOCK_TOKENS
-        position, new_tokens = context.computed_tokens, part.end_tokens - context.computed_tokens
+        sequence = chunk.sequence
+        if not sequence.rows:
+            sequence.rows = self.memory.cache.rows_to(sequence.allocation.last_node)
+            sequence.computed_tokens = sequence.allocation.last_node.end * BLOCK_TOKENS
+        position, new_tokens = sequence.computed_tokens, chunk.end_tokens - sequence.computed_tokens
         if new_tokens <= 0:
-            return self.profile.work_s(max(part.end_tokens % BLOCK_TOKENS, 1), part.end_tokens)
-        start = len(context.tokens) - (context.context_tokens - position) * TOKEN_BYTES
+            return self.profile.work_s(max(chunk.end_tokens % BLOCK_TOKENS, 1), chunk.end_tokens)
+        start = len(sequence.tokens) - (sequence.context_tokens - position) * TOKEN_BYTES
         if start < 0:  # The offer left out these tokens, counting on their being cached.
-            context.failure = DeclineReason.STALE
+            sequence.failure = DeclineReason.STALE
             return 0.0
-        tokens = context.tokens[start : start + new_tokens * TOKEN_BYTES]
-        context.rows += kv_chunks.compute(tokens, position, context.rows)
-        context.computed_tokens = part.end_tokens
-        context.prefilled_tokens += new_tokens
+        tokens = sequence.tokens[start : start + new_tokens * TOKEN_BYTES]
+        sequence.rows += kv_chunks.compute(tokens, position, sequence.rows)
+        sequence.computed_tokens = chunk.end_tokens
+        sequence.prefilled_tokens += new_tokens
         return self.profile.work_s(new_tokens, position)
 
     def _run(
@@ -242,24 +242,24 @@ class SimulatedEngine(Engine[SimulatedSequence]):
         settled_s = max([each.sequence.settled_s for each in chunks])
         wait_s = max(settled_s - now_s - work_s * (1 - 1 / LAYER_GROUPS), 0.0)
         ends_s = self.lanes.run(work_s, wait_s, partial(self._on_computed, chunks, on_done), mixed=mixed)
-        for part in chunks:
-            if part.on_layer and not part.sequence.failure:
+        for chunk in chunks:
+            if chunk.on_layer and not chunk.sequence.failure:
                 for group in range(LAYER_GROUPS):
                     at_s = now_s + (ends_s - now_s) * (group + 1) / LAYER_GROUPS - _LAYER_LEAD_S
-                    self.io.call_at(at_s, part.on_layer, part.end_tokens, group)
+                    self.io.call_at(at_s, chunk.on_layer, chunk.end_tokens, group)
 
     def _on_computed(
         self, chunks: list[PrefillChunk[SimulatedSequence]], on_done: Callable[[], None]
     ) -> None:
-        for part in chunks:
-            part.sequence.kv_receiver = None
-            if part.sequence.is_open:
-                self._after_chunk(part)
+        for chunk in chunks:
+            chunk.sequence.kv_receiver = None
+            if chunk.sequence.is_open:
+                self._after_chunk(chunk)
         on_done()
 
-    def _after_chunk(self, part: PrefillChunk[SimulatedSequence]) -> None:
-        if part.is_last and (context := part.sequence).failure is None:
-            self.memory.commit(context.allocation, context.hashes, context.rows)
+    def _after_chunk(self, chunk: PrefillChunk[SimulatedSequence]) -> None:
+        if chunk.is_last and (sequence := chunk.sequence).failure is None:
+            self.memory.commit(sequence.allocation, sequence.hashes, sequence.rows)
 
     # Decode.
 
@@ -291,41 +291,40 @@ class SimulatedEngine(Engine[SimulatedSequence]):
         self.io.call_at(lanes.end_of(step), self._make_first_token, sequence, state, step, on_first_token)
         return None
 
-    def _step_after_landing(self, context: SimulatedSequence) -> float:
+    def _step_after_landing(self, sequence: SimulatedSequence) -> float:
         """A step can take each layer as it lands, but can begin on a whole KV chunk only once that has landed."""
-        if not (kv_receiver := context.kv_receiver):
+        if not (kv_receiver := sequence.kv_receiver):
             return 0.0
         return kv_receiver.lands_s + self.lanes.step_s / (LAYER_GROUPS if kv_receiver.is_by_layer else 1)
 
     def _make_first_token(
         self,
-        context: SimulatedSequence,
+        sequence: SimulatedSequence,
         state: int,
         step: int,
         on_made: Callable[[SimulatedSequence, bytes, int], None],
     ) -> None:
-        if context.early is None or context.reply is None:
+        if sequence.early is None or sequence.reply is None:
             return
-        late_s = self._step_after_landing(context) - self.lanes.end_of(
-            step
-        )  # Other transfers may have slowed it.
+        # Other transfers may have delayed its KV cache.
+        late_s = self._step_after_landing(sequence) - self.lanes.end_of(step)
         step += max(math.ceil(late_s / self.lanes.step_s - _STEP_TOLERANCE), 0)
         if self.lanes.steps() < step - _STEP_TOLERANCE:
-            self.io.call_at(self.lanes.end_of(step), self._make_first_token, context, state, step, on_made)
+            self.io.call_at(self.lanes.end_of(step), self._make_first_token, sequence, state, step, on_made)
             return
-        context.kv_receiver = None
-        position, length = len(context.early) // TOKEN_BYTES, self._length_of(context)
-        token, end, state = self._batch.first_token(state, length, position, context.reply)
+        sequence.kv_receiver = None
+        position, length = len(sequence.early) // TOKEN_BYTES, self._length_of(sequence)
+        token, end, state = self._batch.first_token(state, length, position, sequence.reply)
         packed = token.to_bytes(TOKEN_BYTES, "little")
-        context.early += packed
+        sequence.early += packed
         self.lanes.context_tokens += 1
         if end == GOES_ON:
-            context.slot = self._batch.add(
-                context.attempt, context.owner, state, length + 1, context.early, context.reply, step
+            sequence.slot = self._batch.add(
+                sequence.attempt, sequence.owner, state, length + 1, sequence.early, sequence.reply, step
             )
-            self._batch.set_room(context.slot, context.allocation.end_block * BLOCK_TOKENS)
-            self._by_slot[context.slot] = context
-        on_made(context, pack_row(context.attempt, position, packed, end), end)
+            self._batch.set_room(sequence.slot, sequence.allocation.end_block * BLOCK_TOKENS)
+            self._by_slot[sequence.slot] = sequence
+        on_made(sequence, pack_row(sequence.attempt, position, packed, end), end)
 
     def poll(self, only: list[SimulatedSequence] | None = None) -> Progress[SimulatedSequence]:
         by_slot = self._by_slot
@@ -340,14 +339,14 @@ class SimulatedEngine(Engine[SimulatedSequence]):
         self.lanes.add_decode(0, made_tokens)
         return Progress(frames, starved, [(by_slot[slot], end) for slot, end in endings])
 
-    def _grow(self, context: SimulatedSequence) -> bool:
-        allocation, now_s = context.allocation, self.io.now_s()
+    def _grow(self, sequence: SimulatedSequence) -> bool:
+        allocation, now_s = sequence.allocation, self.io.now_s()
         if not any(
             self.memory.reserve_to(allocation, allocation.end_block + more, now_s)
             for more in (_GROW_BLOCKS, 1)
         ):
             return False
-        self._batch.set_room(context.slot, allocation.end_block * BLOCK_TOKENS)
+        self._batch.set_room(sequence.slot, allocation.end_block * BLOCK_TOKENS)
         return True
 
     def reply_of(self, sequence: SimulatedSequence) -> bytes:
@@ -363,9 +362,8 @@ class SimulatedEngine(Engine[SimulatedSequence]):
     ) -> tuple[bytes, bytes] | None:
         made, start_tokens = self._made_by(running), running.context_tokens
         known_bytes = (successor.context_tokens - start_tokens) * TOKEN_BYTES
-        if running.allocation.last_node.end != start_tokens // BLOCK_TOKENS or not 0 <= known_bytes <= len(
-            made
-        ):
+        is_pinned = running.allocation.last_node.end == start_tokens // BLOCK_TOKENS
+        if not is_pinned or not 0 <= known_bytes <= len(made):
             return None
         rows = self.memory.cache.rows_to(running.allocation.last_node) + (
             running.rows if running.tokens else b""
@@ -398,22 +396,22 @@ class SimulatedEngine(Engine[SimulatedSequence]):
         rows = kv_chunks.compute(made, sequence.context_tokens, sequence.rows) if added else b""
         return sequence.hashes + added, rows[: len(added) // HASH_BYTES * ROW_BYTES]
 
-    def _leave_batch(self, context: SimulatedSequence) -> None:
-        self.lanes.add_decode(-1, -self._length_of(context))
-        if context.slot >= 0:
-            del self._by_slot[context.slot]
-            self._batch.remove(context.slot)
-        context.early, context.slot = None, -1
+    def _leave_batch(self, sequence: SimulatedSequence) -> None:
+        self.lanes.add_decode(-1, -self._length_of(sequence))
+        if sequence.slot >= 0:
+            del self._by_slot[sequence.slot]
+            self._batch.remove(sequence.slot)
+        sequence.early, sequence.slot = None, -1
 
-    def _made_by(self, context: SimulatedSequence) -> bytes:
+    def _made_by(self, sequence: SimulatedSequence) -> bytes:
         """The part of the reply that was not in the offered context."""
-        assert context.reply is not None
-        return self.reply_of(context)[len(context.reply.so_far) :]
+        assert sequence.reply is not None
+        return self.reply_of(sequence)[len(sequence.reply.so_far) :]
 
-    def _length_of(self, context: SimulatedSequence) -> int:
-        if context.slot >= 0:
-            return self._batch.context_tokens(context.slot)
-        return context.context_tokens + len(self._made_by(context)) // TOKEN_BYTES
+    def _length_of(self, sequence: SimulatedSequence) -> int:
+        if sequence.slot >= 0:
+            return self._batch.context_tokens(sequence.slot)
+        return sequence.context_tokens + len(self._made_by(sequence)) // TOKEN_BYTES
 
     # Load.
 
@@ -443,7 +441,7 @@ class SimulatedEngine(Engine[SimulatedSequence]):
         self._fabric_in.bytes_per_s = self._fabric_out.bytes_per_s = profile.fabric_bytes_per_s
         self.memory.refit(profile, self.io.now_s())
 
-    # What only the emulated world may do.
+    # Faults and audits, which only the lab calls.
 
     def set_slowdown(self, factor: float) -> None:
         self.lanes.set_slowdown(factor)
@@ -457,13 +455,13 @@ class SimulatedEngine(Engine[SimulatedSequence]):
         cache.evict(gpu_blocks, now_s, offload=False)
 
     def count_uncached_blocks(self) -> float:
-        """Counts the data that running contexts hold outside the prefix cache, without asking any ledger."""
+        """Counts the blocks that running contexts hold outside the prefix cache, without trusting the accounts."""
         blocks = 0.0
-        for context in self.contexts:
-            if context.early is not None:
-                blocks += blocks_for(self._length_of(context)) - context.allocation.last_node.end
-            elif context.rows:
-                blocks += max(len(context.rows) / ROW_BYTES - context.allocation.last_node.end, 0)
-            elif context.kv_receiver:
-                blocks += context.kv_receiver.arrived_blocks
+        for sequence in self.contexts:
+            if sequence.early is not None:
+                blocks += blocks_for(self._length_of(sequence)) - sequence.allocation.last_node.end
+            elif sequence.rows:
+                blocks += max(len(sequence.rows) / ROW_BYTES - sequence.allocation.last_node.end, 0)
+            elif sequence.kv_receiver:
+                blocks += sequence.kv_receiver.arrived_blocks
         return blocks

@@ -29,7 +29,7 @@ class Iteration:
 class Lanes:
     """A simulated engine's time: how long each iteration takes, given what its lanes are asked to do.
 
-    Streams are spread over the lanes that are not prefilling. Those lanes step together, at the pace of the
+    Streams are spread over the lanes that are not prefilling. Those lanes step together, at the speed of the
     fullest, and `steps` counts their steps as a real number, so that nothing needs a timer for each step. A
     prefill runs alone on a lane, or is mixed into a decode step and lengthens it. While every lane prefills
     alone, decode stands still.
@@ -64,7 +64,7 @@ class Lanes:
         return (step - self.steps()) * self.step_s + max(self._steps_at_s, self._stalled_until_s)
 
     def add_decode(self, streams: int, context_tokens: int) -> None:
-        """Either may be negative."""
+        """Adds to the decode batch. Either number may be negative."""
         self.steps()
         self.streams += streams
         self.context_tokens += context_tokens
@@ -214,11 +214,9 @@ def _ending_of(reply: Reply) -> tuple[int, int, bool]:
 
 @dataclass(slots=True)
 class CopyChannel:
-    """One direction of a pod's fabric or host link, which all of its transfers share.
+    """One direction of a pod's fabric or host link, on which transfers take turns.
 
-    Where one party issues the transfers, as a sender or the host link's driver does, they take turns. What
-    arrives from many senders at once is interleaved by the network, so each gets an equal share and a newcomer
-    delays the others.
+    That is so wherever one party issues the transfers, as a sender or the host link's driver does.
     """
 
     bytes_per_s: float
@@ -237,16 +235,16 @@ class Copy:
 
 @dataclass(slots=True)
 class SharedCopyChannel:
+    """A channel that many senders use at once. The network interleaves them, so each gets an equal share."""
+
     bytes_per_s: float
     transfers: list[Copy] = field(default_factory=list)  # Soonest to end first.
-    busy_s: float = 0.0  # In all.
+    busy_s: float = 0.0  # Its total busy time.
 
     def carry(self, size_bytes: float, now_s: float) -> Copy:
         """Two transfers share the channel until the shorter is done, so each delays the other by that much."""
-        own_s, others = (
-            size_bytes / self.bytes_per_s,
-            [each for each in self.transfers if each.ends_s > now_s],
-        )
+        own_s = size_bytes / self.bytes_per_s
+        others = [each for each in self.transfers if each.ends_s > now_s]
         transfer, left_s, since_s = Copy(now_s + own_s), 0.0, now_s
         for index, other in enumerate(others):
             left_s += (other.ends_s - since_s) / (len(others) - index)

@@ -34,8 +34,8 @@ class ServerEngine(SimulatedEngine):
     - Only a finished request's KV cache is exported. A reply is stored by a one-token request that receives it.
     - With any stream decoding, a prefill shares a decode step and slows it.
 
-    Memory that the agent has counted on for waiting work is only noted here, as its adapter for a real engine
-    would.
+    Memory that the agent has promised to waiting work is only counted here, and not allocated, as with a real
+    engine.
     """
 
     capabilities = Capabilities(transfers=True, by_layer=True, exports_at_once=False)
@@ -44,7 +44,7 @@ class ServerEngine(SimulatedEngine):
         self, io: NodeIO, config: ClusterConfig, profile: Profile, kv_publisher: KvEventPublisher
     ) -> None:
         super().__init__(io, config, profile, kv_publisher)
-        # Sequences with no request in the engine, and their own blocks.
+        # Sequences with no request in the engine, each with how many unshared blocks it was promised.
         self.waiting: dict[SimulatedSequence, int] = {}
         self._owed_s = 0.0  # The work of one-token requests that will join the next prefill.
 
@@ -103,17 +103,17 @@ class ServerEngine(SimulatedEngine):
         self, chunks: list[PrefillChunk[SimulatedSequence]], on_done: Callable[[], None], *, mixed: bool
     ) -> None:
         work_s, self._owed_s = self._owed_s + _SUBMIT_S * (not mixed), 0.0
-        for part in chunks:
-            context = part.sequence
-            if self.waiting.pop(context, None) is not None:
-                limit_blocks = min(part.end_tokens // BLOCK_TOKENS, reusable_blocks(context.context_tokens))
-                end_block = blocks_for(part.end_tokens)
-                if part.is_last or part.on_layer:
-                    end_block = max(end_block, context.promised_blocks)
-                if not self._submit(context, limit_blocks, end_block, 1.0):
-                    context.failure = DeclineReason.MEMORY
+        for chunk in chunks:
+            sequence = chunk.sequence
+            if self.waiting.pop(sequence, None) is not None:
+                limit_blocks = min(chunk.end_tokens // BLOCK_TOKENS, reusable_blocks(sequence.context_tokens))
+                end_block = blocks_for(chunk.end_tokens)
+                if chunk.is_last or chunk.on_layer:
+                    end_block = max(end_block, sequence.promised_blocks)
+                if not self._submit(sequence, limit_blocks, end_block, 1.0):
+                    sequence.failure = DeclineReason.MEMORY
                     continue
-            work_s += self._compute(part)
+            work_s += self._compute(chunk)
         is_mixed = self.lanes.streams > 0
         # The fixed cost of a prefill that runs alone has one request in it.
         work_s += self.profile.request_s * (len(chunks) - (not is_mixed))
@@ -127,7 +127,7 @@ class ServerEngine(SimulatedEngine):
         ahead_kv: bytes,
         on_first_token: Callable[[SimulatedSequence, bytes, int], None],
     ) -> DeclineReason | None:
-        self._owed_s += self.profile.request_s  # Some server rendered its prompt, and this one stands for it.
+        self._owed_s += self.profile.request_s  # Some server rendered its prompt, so charge that here.
         return super().decode(sequence, owner, ahead, ahead_kv, on_first_token)
 
     def receive(self, sequence: SimulatedSequence, kv_chunk: KvChunk, fabric_s: float | None) -> bool:
@@ -135,13 +135,13 @@ class ServerEngine(SimulatedEngine):
             self._owed_s += self.profile.request_s
         return super().receive(sequence, kv_chunk, fabric_s)
 
-    def _after_chunk(self, part: PrefillChunk[SimulatedSequence]) -> None:
-        context = part.sequence
-        if context.failure is None:
-            self.memory.commit(context.allocation, context.hashes, context.rows)
-            context.cached_blocks = context.allocation.last_node.end
-            if not (part.is_last or part.on_layer):  # KV cache that is being sent stays until it has gone.
-                self._leave(context)
+    def _after_chunk(self, chunk: PrefillChunk[SimulatedSequence]) -> None:
+        sequence = chunk.sequence
+        if sequence.failure is None:
+            self.memory.commit(sequence.allocation, sequence.hashes, sequence.rows)
+            sequence.cached_blocks = sequence.allocation.last_node.end
+            if not (chunk.is_last or chunk.on_layer):  # KV cache that is being sent stays until it has gone.
+                self._leave(sequence)
 
     def occupancy(self) -> Occupancy:
         (held, cached, host, _), planned = super().occupancy(), self._noted_fraction()
@@ -151,23 +151,26 @@ class ServerEngine(SimulatedEngine):
         return sum(self.waiting.values()) / max(self.memory.capacity_blocks, 1)
 
     def _submit(
-        self, context: SimulatedSequence, limit_blocks: int, end_block: int, max_fraction: float
+        self, sequence: SimulatedSequence, limit_blocks: int, end_block: int, max_fraction: float
     ) -> bool:
         """A request starts: it holds whatever is cached of its prefix now, and takes memory for the rest."""
         memory, now_s = self.memory, self.io.now_s()
-        last_node, host_blocks = memory.find(context.hashes, limit_blocks, now_s, is_hit=True)
-        context.allocation, context.cached_blocks = memory.pin(last_node, now_s), last_node.end + host_blocks
-        context.allocation.offloads = context.offloads
-        return super().reserve(context, end_block, max_fraction, receives=False)
-
-    def _leave(self, context: SimulatedSequence) -> None:
-        """Its request has finished, and the next is not yet submitted."""
-        shared_blocks = next(
-            (each.end for each in context.allocation.last_node.path() if each.children > 1), 0
+        last_node, host_blocks = memory.find(sequence.hashes, limit_blocks, now_s, is_hit=True)
+        sequence.allocation, sequence.cached_blocks = (
+            memory.pin(last_node, now_s),
+            last_node.end + host_blocks,
         )
-        self.waiting[context] = max(context.promised_blocks - shared_blocks, 0)
-        self.memory.release(context.allocation, self.io.now_s())
-        context.rows = b""
+        sequence.allocation.offloads = sequence.offloads
+        return super().reserve(sequence, end_block, max_fraction, receives=False)
+
+    def _leave(self, sequence: SimulatedSequence) -> None:
+        """Frees a sequence's memory between its requests: one has finished, and the next is not yet submitted."""
+        shared_blocks = next(
+            (each.end for each in sequence.allocation.last_node.path() if each.children > 1), 0
+        )
+        self.waiting[sequence] = max(sequence.promised_blocks - shared_blocks, 0)
+        self.memory.release(sequence.allocation, self.io.now_s())
+        sequence.rows = b""
 
 
 _MAX_SHARE_OF_HOST = 0.7  # Shared blocks count once for each replica, so the true share is lower.
@@ -176,7 +179,7 @@ _MAX_SHARE_OF_HOST = 0.7  # Shared blocks count once for each replica, so the tr
 class HostReplicas(Replication[SimulatedSequence]):
     """A rack's part in replicating running contexts: it exports its own, and holds its neighbours' in host memory.
 
-    A replica is ordinary prefix cache that may not be dropped yet, so blocks that the pod already has are not
+    A replica is an ordinary cached prefix that may not be dropped yet, so blocks that the pod already has are not
     stored twice, and a failover finds it as it would find any prefix. It is never announced, and what nothing
     else wants goes as soon as its stream ends. Replicas may take only part of host memory, so the cache can
     always make room.
@@ -206,7 +209,7 @@ class HostReplicas(Replication[SimulatedSequence]):
         if self._blocks + end_block - old_blocks > _MAX_SHARE_OF_HOST * cache.host_capacity_blocks:
             return None
         if old and old.hashes != hashes[old.start * HASH_BYTES : old.end * HASH_BYTES]:
-            return old.end  # It is a late message, from before the last.
+            return old.end  # This message was overtaken by a later one.
         last_node = cache.match(hashes, end_block, old, host=True)
         rows = kv_chunk.data[max(last_node.end - kv_chunk.first_block, 0) * ROW_BYTES :]
         rows = rows[: (end_block - last_node.end) * ROW_BYTES]
@@ -249,7 +252,7 @@ class RackEngine(SimulatedEngine):
         self._replicas = self.replication = HostReplicas(self)
 
     def refit(self, profile: Profile) -> None:
-        """The other role may have less host memory. A stream that runs on sends its replica again."""
+        """Drops all replicas, since the other role may have less host memory. Running streams send theirs again."""
         for key in list(self._replicas.last_nodes):
             self._replicas.release(key)
         super().refit(profile)

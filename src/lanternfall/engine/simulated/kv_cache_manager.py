@@ -1,4 +1,4 @@
-"""The memory ledger. Every block of GPU memory is either in the cache, counted once, or reserved by one job.
+"""Accounts for GPU memory. Every block in use is either in the prefix cache, counted once, or reserved by one job.
 
 Overbooking is impossible because `reserve_to` is the only way to more memory, and it checks and takes in one
 step. KV cache that is arriving, being loaded or being computed, and the output ahead of a stream, are reserved
@@ -16,12 +16,12 @@ from lanternfall.protocol.request import BLOCK_TOKENS, HASH_BYTES, LAYER_GROUPS
 
 @dataclass(slots=True)
 class Allocation:
-    """One job's memory: a pinned prefix of the cache, and private blocks after it."""
+    """One job's memory: a pinned prefix of the prefix cache, and private blocks after it."""
 
     last_node: RadixNode
     reserved_blocks: int = 0
-    first_layer_s: float = 0.0  # When the host link has loaded the first layer of the prefix,
-    settled_s: float = 0.0  # and when it is done with all of this memory.
+    first_layer_s: float = 0.0  # When the host link will have loaded the first layer of the prefix.
+    settled_s: float = 0.0  # When the host link will be done with all of this memory.
     offloads: bool = True  # Whether what it holds may later be demoted to host memory.
 
     @property
@@ -52,7 +52,7 @@ class KvCacheManager:
         return gpu_last_node, last_node.end - gpu_last_node.end
 
     def pin(self, last_node: RadixNode, now_s: float) -> Allocation:
-        """Holds a prefix that is in GPU memory. It takes no new memory, so it cannot fail."""
+        """Pins a prefix that is in GPU memory. It takes no new memory, so it cannot fail."""
         self.cache.pin(last_node)
         allocation = Allocation(last_node)
         if now_s < self._loading_until_s:
@@ -69,7 +69,7 @@ class KvCacheManager:
         max_fraction: float = 1.0,
         load: bytes = b"",
     ) -> bool:
-        """Grows a hold to that length, unless more than `max_fraction` of memory would then be held.
+        """Grows an allocation to that length, unless more than `max_fraction` of memory would then be held.
 
         `load` has the hashes of a prefix within that length, whose end is to come from host memory.
         """
@@ -89,17 +89,17 @@ class KvCacheManager:
         return True
 
     def commit(self, allocation: Allocation, hashes: bytes, rows: bytes, rows_from: int = 0) -> None:
-        """Turns reserved blocks into shared cache. The hold stays as long as it was."""
+        """Moves reserved blocks into the shared prefix cache. The allocation keeps its length."""
         last_node = self.cache.extend(allocation.last_node, hashes, rows, rows_from)
         assert last_node.end <= allocation.end_block, "blocks were made without being reserved"
         self._advance(allocation, last_node)
 
     def catch_up(self, allocation: Allocation, hashes: bytes, limit_blocks: int) -> None:
-        """Takes in blocks that other jobs have cached since the hold was made."""
+        """Takes in blocks that other jobs have cached since the allocation was made."""
         self._advance(allocation, self.cache.advance(allocation.last_node, hashes, limit_blocks, host=False))
 
     def keep(self, allocation: Allocation, subscribers: int, now_s: float) -> None:
-        """Makes this pod the place to find the hold's prefix."""
+        """Makes this pod the KV owner of the allocation's prefix, and publishes it."""
         for node in reversed(allocation.last_node.path()):
             if not node.kept:
                 node.kept = True
@@ -112,7 +112,7 @@ class KvCacheManager:
         allocation.last_node, allocation.reserved_blocks = self.cache.root, 0
 
     def refit(self, profile: Profile, now_s: float) -> None:
-        """For a pod that holds nothing but cache."""
+        """Resizes the memories, while they hold nothing but the prefix cache."""
         cache = self.cache
         self.capacity_blocks = profile.memory_bytes // self.block_bytes
         cache.host_capacity_blocks = profile.host_memory_bytes // self.block_bytes
@@ -137,7 +137,5 @@ class KvCacheManager:
     def _advance(self, allocation: Allocation, last_node: RadixNode) -> None:
         freed_blocks = min(last_node.end - allocation.last_node.end, allocation.reserved_blocks)
         self.reserved_blocks -= freed_blocks
-        allocation.last_node, allocation.reserved_blocks = (
-            last_node,
-            allocation.reserved_blocks - freed_blocks,
-        )
+        allocation.last_node = last_node
+        allocation.reserved_blocks -= freed_blocks

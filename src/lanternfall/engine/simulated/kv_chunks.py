@@ -1,8 +1,8 @@
 """The simulated KV cache's contents, and the chunks in which it is sent between pods.
 
-A block's cache is one row of words: the reference state before the block, then one share for each group of
-layers. The shares add up to the block's own part of the state. Decoding starts from rows and never sees the
-prompt, so a missing layer or a misplaced block gives wrong tokens, as it would on real hardware.
+A block's KV cache is one row of words: the reference state before the block, and then one word for each group of
+layers. Those per-layer words add up to the block's own part of the state. Decoding starts from rows and never sees
+the prompt, so a missing layer or a misplaced block gives wrong tokens, as it would on real hardware.
 """
 
 import struct
@@ -44,11 +44,12 @@ def state_after(rows: bytes) -> int:
     return int(sum(_ROW.unpack(rows[-ROW_BYTES:] or _EMPTY))) & MASK
 
 
-_LAYER_BYTES = 16  # A KV chunk of one layer group holds, for each block, the state before it and one share.
+# A chunk of one layer group has two words a block: the state before it, and that group's KV.
+_LAYER_BYTES = 16
 
 
 def cut(rows: bytes, hashes: bytes, first_block: int, layer_group: int = ALL_LAYERS) -> KvChunk:
-    """`rows` are those of the blocks from `first_block` on."""
+    """Makes a chunk to send. `rows` are those of the blocks from `first_block` on."""
     data = rows if layer_group == ALL_LAYERS else as_table(rows)[:, [0, 1 + layer_group]].tobytes()
     return KvChunk(first_block, layer_group, data, _checksum(hashes, first_block, layer_group, data))
 
@@ -78,12 +79,10 @@ def _checksum(hashes: bytes, first_block: int, layer_group: int, data: bytes) ->
 
 
 class KvReceiver:
-    """Cuts KV cache into KV chunks to send, and puts arriving KV chunks back together.
+    """Reassembles the blocks from `first_block` on, from KV chunks that arrive in any order and perhaps twice.
 
-    A block is usable only when every layer of it has arrived and passed its check. The checksum covers the blocks'
-    hashes as well as the data, and the receiver uses its own hashes, so a KV chunk of another prefix fails too.
-
-    The blocks from `first_block` on, as they arrive: in any order, and perhaps twice.
+    A block is usable only when every layer of it has arrived and passed its checksum. That covers the blocks'
+    hashes as well as the data, and the receiver uses its own hashes, so a chunk of another prefix fails too.
     """
 
     def __init__(self, hashes: bytes, first_block: int, max_blocks: int) -> None:
@@ -101,7 +100,7 @@ class KvReceiver:
         return max([self._earliest_s, *[transfer.ends_s for transfer in self._transfers]])
 
     def take(self, kv_chunk: KvChunk, earliest_s: float, transfer: Copy | None = None) -> bool:
-        """False if the KV chunk fails its check."""
+        """False if the KV chunk fails its checksum."""
         end_block = kv_chunk.first_block + blocks_in(kv_chunk.layer_group, kv_chunk.data)
         if not (
             self.first_block <= kv_chunk.first_block < end_block <= self._max_blocks and self.passes(kv_chunk)

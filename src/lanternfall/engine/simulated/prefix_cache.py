@@ -18,7 +18,7 @@ from lanternfall.protocol.request import BLOCK_TOKENS, HASH_BYTES, shared_blocks
 
 
 class RadixNode:
-    """One node of the prefix cache's tree."""
+    """One node of the radix tree: a run of blocks that have always been used together."""
 
     __slots__ = (
         "announced_s",
@@ -54,16 +54,15 @@ class RadixNode:
         self.children = 0
         self.host_children = 0  # Those of them that are in host memory.
         self.pins = 0  # Jobs that use it or anything below it.
-        self.replicas = (
-            0  # Other pods' streams whose replicas end with it. It may be offloaded, but not dropped.
-        )
-        self.kept = False
+        # Other pods' streams whose replicas end with it. It may be offloaded, but not dropped.
+        self.replicas = 0
+        self.kept = False  # Whether this pod is its KV owner. Otherwise it is a duplicate.
         self.offloads = False  # Whether any request that used it allowed it to be demoted to host memory.
         self.used_s = 0.0
         self.uses = 0  # Requests that found it here.
         self.forks = 0  # Those of them that began a branch of their own at its end.
         self.turn = 0  # How many turns of its conversation came before it, as far as can be told.
-        self.kind = 0  # What `EvictionPolicy` makes of those.
+        self.kind = 0  # Its class under `LearnedEviction`, from the three counts above.
         self.push = 0  # Which of its entries in the eviction heaps is current.
         self.subscribers = 0  # A bit for each region whose schedulers have been told of it.
         self.announced_s = 0.0
@@ -101,20 +100,21 @@ _LATER = np.triu(np.ones((_BANDS, _BANDS)))  # Row n picks the bands from n on.
 
 # Before there is evidence, rates fall with age, which is to evict the least recently used.
 _FIRST_HITS_PER_S = 0.004  # And twice that for each later family.
-# From one band to the next. A steeper guess confirms itself: what it evicts is never seen to hit.
+# The guess falls by this factor from each band to the next. A steeper one would confirm itself, since what it
+# evicts is never seen to hit.
 _FALL = 0.9
 _CURVE_PRIOR_HITS, _KIND_PRIOR_HITS = 4.0, 50.0
-_HALVE_AFTER_RESTS = 100_000  # So that the counts follow the traffic.
+_HALVE_AFTER_PERIODS = 100_000  # So that the counts follow the traffic.
 
 
-class Odds:
-    """How likely resting cache is to be used again, by its kind and by how long it has rested.
+class HitRates:
+    """How likely an idle radix node is to be hit again, by its kind and by how long it has been idle.
 
-    This is survival analysis. A *rest* ends in a hit or an eviction, or is still going on, and all three say how
-    long it went without a hit. Kinds come in *families*. A family has one curve of hits a second against age, and
-    each of its kinds a factor on that curve, so that a rare kind needs few rests to be judged.
+    This is survival analysis. An idle period ends in a hit or an eviction, or is still going on, and all three say
+    how long the node went without a hit. Kinds come in *families*. A family has one curve of hits a second against
+    age, and each of its kinds a factor on that curve, so that a rare kind needs little evidence.
 
-    Keeping something pays by the best *average* rate that it can reach from its present age on. A conversation is
+    Keeping a node pays by the best *average* rate that it can reach from its present age on. A conversation is
     rarely continued in its first seconds, but must be kept through them to be there at a minute.
     """
 
@@ -124,26 +124,26 @@ class Odds:
         self._ended = self._hits.copy()
         self._best_per_s = [[0.0] * _BANDS] * (families * kinds_in_each)  # By kind and band.
 
-    def note_rest(self, kind: int, rested_s: float, weight: float, *, is_hit: bool) -> None:
-        cell = kind * _BANDS + bisect(_AGES_S, rested_s, 1) - 1
+    def note_idle_period(self, kind: int, idle_s: float, weight: float, *, is_hit: bool) -> None:
+        cell = kind * _BANDS + bisect(_AGES_S, idle_s, 1) - 1
         self._ended[cell] += weight
         self._hits[cell] += weight * is_hit
 
-    def hits_per_s(self, kind: int, rested_s: float) -> float:
+    def hits_per_s(self, kind: int, idle_s: float) -> float:
         """What keeping it can yield from now on, as of the last `refit`."""
-        band = bisect(_AGES_S, rested_s, 1, _BANDS - 1) - 1
+        band = bisect(_AGES_S, idle_s, 1, _BANDS - 1) - 1
         rates, start_s = self._best_per_s[kind], _AGES_S[band]
-        part = (rested_s - start_s) / (_AGES_S[band + 1] - start_s)
+        part = (idle_s - start_s) / (_AGES_S[band + 1] - start_s)
         return rates[band] + (rates[band + 1] - rates[band]) * (part if part < 1 else 1.0)
 
-    def refit(self, kinds: list[int], rested_s: Floats, weights: Floats) -> None:
-        """Takes the rests that are still going on."""
+    def refit(self, kinds: list[int], idle_s: Floats, weights: Floats) -> None:
+        """Fits the curves again. The arguments describe the nodes that are idle now."""
         hits, ended = np.reshape(self._hits, self._shape), np.reshape(self._ended, self._shape)
-        if ended.sum() > _HALVE_AFTER_RESTS:
+        if ended.sum() > _HALVE_AFTER_PERIODS:
             self._hits, self._ended = (hits / 2).ravel().tolist(), (ended / 2).ravel().tolist()
-        cells = np.array(kinds, int) * _BANDS + np.searchsorted(_AGES_S[1:], rested_s, "right")
-        rests = ended + np.bincount(cells, weights, ended.size).reshape(self._shape)
-        spent_s = (rests @ _LATER.T - rests / 2) * _WIDTHS_S  # In each band, by all that reached it.
+        cells = np.array(kinds, int) * _BANDS + np.searchsorted(_AGES_S[1:], idle_s, "right")
+        periods = ended + np.bincount(cells, weights, ended.size).reshape(self._shape)
+        spent_s = (periods @ _LATER.T - periods / 2) * _WIDTHS_S  # In each band, by all that reached it.
         curves = _curves(hits.sum(axis=1), spent_s.sum(axis=1))[:, None]
         factors = (hits.sum(axis=2) + _KIND_PRIOR_HITS) / ((curves * spent_s).sum(axis=2) + _KIND_PRIOR_HITS)
         self._best_per_s = _best_averages((curves * factors[..., None]).reshape(-1, _BANDS)).tolist()
@@ -173,7 +173,7 @@ _SIZE_STEPS_BLOCKS = (9, 49)
 _SIZES = len(_SIZE_STEPS_BLOCKS) + 1
 _MAX_TURNS = 3
 _KINDS_IN_FAMILY = (_MAX_TURNS + 1) * _SIZES
-_BLOCKS_IN_A_COUNT = 64  # Rests count by their size. Otherwise short replies drown out long documents.
+_BLOCKS_IN_A_COUNT = 64  # Idle periods are weighted by size, or short replies would drown out long documents.
 
 
 class Lru:
@@ -186,7 +186,7 @@ class Lru:
         """A request found its prefix here, up to the end of `last_node`. Called before it is pinned."""
 
     def on_kept(self, node: RadixNode) -> None:
-        """It is new, or was spare until now."""
+        """This pod has become the node's KV owner: the node is new, or was a duplicate until now."""
 
     def on_evicted(self, node: RadixNode, now_s: float) -> None:
         pass
@@ -196,7 +196,7 @@ class Lru:
         return False
 
     def rank(self, node: RadixNode, now_s: float) -> float:
-        """The lowest goes first."""
+        """The node with the lowest rank is evicted first."""
         return node.used_s
 
     def is_worth_offloading(self, node: RadixNode) -> bool:
@@ -204,12 +204,10 @@ class Lru:
 
 
 class EvictionPolicy(Lru):
-    """Which radix node to evict next.
+    """Evicts duplicates first, and then the least recently used.
 
-    On a rack, a copy is either *kept* or *spare*. A conversation passes through several pods, but only one keeps
-    it; the others' copies go first when room is needed. That is what makes a region's memory one cache.
-
-    Duplicates first, and then the least recently used.
+    A conversation passes through several pods, but only one is its KV owner. The others' copies are duplicates,
+    and go first when room is needed. That is what makes a region's memory one cache.
     """
 
     def rank(self, node: RadixNode, now_s: float) -> float:
@@ -222,21 +220,21 @@ class EvictionPolicy(Lru):
 class LearnedEviction(EvictionPolicy):
     """Evicts what is likely to save the least lane time for each second that it holds its memory.
 
-    Radix nodes are sorted into kinds by how many conversations have branched from them, how many turns theirs has
-    had, and their size. The pod learns each kind's odds from its own hits, so no workload has to be named.
+    Radix nodes are sorted into kinds by how many conversations have branched from them, how many turns their own
+    has had, and their size. The pod learns each kind's odds from its own hits, so no workload has to be named.
     Tokens deep in a prompt cost more to recompute, and count for more.
     """
 
     def __init__(self, profile: Profile) -> None:
         super().__init__(profile)
-        self._odds = Odds(len(_FORK_STEPS) + 1, _KINDS_IN_FAMILY)
+        self._hit_rates = HitRates(len(_FORK_STEPS) + 1, _KINDS_IN_FAMILY)
         self._depth_weight = profile.prefill_c_ms / profile.prefill_b_ms * BLOCK_TOKENS / 2
 
     def on_hit(self, last_node: RadixNode, now_s: float) -> None:
         last_node.forks += bool(last_node.children or last_node.uses)
         for node in last_node.path():
             if node.kept and not node.pins:
-                self._end_rest(node, now_s, is_hit=True)
+                self._end_idle_period(node, now_s, is_hit=True)
             node.uses += 1
             node.kind = _kind_of(node)
 
@@ -249,14 +247,14 @@ class LearnedEviction(EvictionPolicy):
 
     def on_evicted(self, node: RadixNode, now_s: float) -> None:
         if node.kept:
-            self._end_rest(node, now_s, is_hit=False)
+            self._end_idle_period(node, now_s, is_hit=False)
 
     def review(self, nodes: Iterable[RadixNode], now_s: float) -> bool:
-        resting = [each for each in nodes if each.kept and not each.pins]
-        self._odds.refit(
-            [each.kind for each in resting],
-            now_s - np.array([each.used_s for each in resting]),
-            np.array([each.end - each.start for each in resting]) / _BLOCKS_IN_A_COUNT,
+        idle = [each for each in nodes if each.kept and not each.pins]
+        self._hit_rates.refit(
+            [each.kind for each in idle],
+            now_s - np.array([each.used_s for each in idle]),
+            np.array([each.end - each.start for each in idle]) / _BLOCKS_IN_A_COUNT,
         )
         return True
 
@@ -264,11 +262,11 @@ class LearnedEviction(EvictionPolicy):
         if not node.kept:
             return super().rank(node, now_s)
         cost = 1 + self._depth_weight * (node.start + node.end)
-        return cost * self._odds.hits_per_s(node.kind, now_s - node.used_s)
+        return cost * self._hit_rates.hits_per_s(node.kind, now_s - node.used_s)
 
-    def _end_rest(self, node: RadixNode, now_s: float, *, is_hit: bool) -> None:
+    def _end_idle_period(self, node: RadixNode, now_s: float, *, is_hit: bool) -> None:
         weight = (node.end - node.start) / _BLOCKS_IN_A_COUNT
-        self._odds.note_rest(node.kind, now_s - node.used_s, weight, is_hit=is_hit)
+        self._hit_rates.note_idle_period(node.kind, now_s - node.used_s, weight, is_hit=is_hit)
 
 
 def _kind_of(node: RadixNode) -> int:
@@ -277,7 +275,7 @@ def _kind_of(node: RadixNode) -> int:
     return bisect(_FORK_STEPS, node.forks) * _KINDS_IN_FAMILY + turns * _SIZES + size
 
 
-# Reviews keep pace with turnover: one each time that this share of what can be evicted has gone.
+# Nodes are ranked again each time that this share of what can be evicted has been.
 _REVIEW_AFTER = 0.07
 _PINNED_WEIGHT = 0.9  # Under 1, or a cache that is nearly all pinned would be reviewed at every eviction.
 
@@ -318,7 +316,7 @@ class PrefixCache:
                 break
             if node.end > limit_blocks or not hashes.startswith(node.hashes, at):
                 shared = shared_blocks(node.hashes, hashes[at : limit_blocks * HASH_BYTES])
-                # Hashes that are no chain can mislead the bisection, and must not leave an empty radix node.
+                # Hashes that do not form a chain can mislead the bisection, and must not leave an empty radix node.
                 return self._split(node, shared) if 0 < shared < node.end - node.start else last_node
             last_node = node
         return last_node
@@ -377,7 +375,7 @@ class PrefixCache:
         return added
 
     def release_replica(self, last_node: RadixNode, now_s: float) -> None:
-        """Drops the blocks that were in host memory only for its sake."""
+        """Unpins a replica, and drops the blocks that were in host memory only for its sake."""
         last_node.replicas -= 1
         while (
             last_node.parent is not None
@@ -402,7 +400,7 @@ class PrefixCache:
         self._offer_for_eviction(last_node, now_s)
 
     def disown(self, last_node: RadixNode) -> None:
-        """Another pod keeps this conversation from now on. What others share with it stays kept."""
+        """Makes a conversation a duplicate, since another pod now owns it. Shared prefixes stay owned."""
         own_children = 0
         while last_node.parent is not None and last_node.children == own_children and last_node.pins <= 1:
             last_node.kept = False
@@ -467,7 +465,7 @@ class PrefixCache:
         self._kv_publisher.withdraw(node)
 
     def _review(self, now_s: float) -> None:
-        """Ranks the leaves again, since what a radix node is worth changes as it rests."""
+        """Ranks the leaves again, since what a node is worth changes as it stays idle."""
         evictable_blocks = self.blocks + self.host_blocks - _PINNED_WEIGHT * self.pinned_blocks
         self._review_in_blocks = _REVIEW_AFTER * evictable_blocks
         if self._eviction.review(self.nodes.values(), now_s):

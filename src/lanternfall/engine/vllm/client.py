@@ -45,6 +45,8 @@ from lanternfall.protocol.request import (
 
 log = logging.getLogger(__name__)
 
+T = TypeVar("T")
+
 CHAT_COMPLETIONS = "/v1/chat/completions"
 # A whole reply's deltas may have to be sent at once, and must fit the queue to a scheduler.
 MAX_REPLY_BYTES = 24 * 2**20
@@ -56,50 +58,6 @@ _WHOLE_KEYS = ("message", "text", "logprobs", "finish_reason", "stop_reason", "t
 _PIECE_BYTES = 2**15  # A message carries a few hundred deltas, and must fit one frame.
 _PASSTHROUGH_KEYS = ("delta", "text", "logprobs", "finish_reason", "stop_reason")
 
-
-def passthrough_body(passthrough: Passthrough, ours: dict[str, Any]) -> dict[str, Any]:
-    """`ours` is a request to the completions route. None of the client's fields can replace one of its own."""
-    body = msgspec.json.decode(passthrough.fields, type=dict[str, Any]) | ours
-    if passthrough.chat:
-        params = body.get("kv_transfer_params")
-        handoff = msgspec.json.decode(params) if params else {}
-        body["kv_transfer_params"] = handoff | {"prompt_token_ids": body.pop("prompt")}
-    return body
-
-
-def check_prompt(reported: list[int] | None, prompt: bytes) -> None:
-    if reported != memoryview(prompt).cast("I").tolist():
-        raise EngineError("its chat route ignored `kv_transfer_params.prompt_token_ids`, so it is too old")
-
-
-def whole_choice_of(answer: bytes, index: int) -> bytes:
-    """As a line of JSON."""
-    (choice,) = msgspec.json.decode(answer)["choices"]
-    return (
-        msgspec.json.encode({"index": index} | {key: choice[key] for key in _WHOLE_KEYS if key in choice})
-        + b"\n"
-    )
-
-
-def whole_deltas(lines: bytes, tokens: list[int], reasoning_tokens: int | None) -> list[Delta]:
-    """Only the last has the tokens, so that none is released until all the text has come."""
-    *pieces, last = [lines[start : start + _PIECE_BYTES] for start in range(0, len(lines), _PIECE_BYTES)]
-    return [
-        *(Delta(b"", piece) for piece in pieces),
-        Delta(array("I", tokens).tobytes(), last, reasoning_tokens),
-    ]
-
-
-def delta_of(event: bytes, index: int) -> Delta:
-    (choice,) = msgspec.json.decode(event)["choices"]
-    said = {key: choice[key] for key in _PASSTHROUGH_KEYS if choice.get(key) is not None}
-    return Delta(
-        array("I", choice.get("token_ids") or ()).tobytes(), msgspec.json.encode(said | {"index": index})
-    )
-
-
-T = TypeVar("T")
-
 KEY_VARIABLE = "VLLM_API_KEY"
 
 _COMPLETIONS = "/v1/completions"
@@ -107,7 +65,7 @@ _CHECK_S = 5.0
 _KEEP_ALIVE_S = 3.0  # vLLM closes idle connections at 5 s, and a request that met the close would fail.
 _MAX_ERROR_BYTES = 16_384
 _ENDS = {None: GOES_ON, "stop": STOPPED, "length": AT_LENGTH, "tool_calls": STOPPED, "repetition": STOPPED}
-_OFFLOAD_LIMIT = "max_offload_tokens"  # vLLM's OffloadingConnector reads it, and NIXL passes it over.
+_OFFLOAD_LIMIT = "max_offload_tokens"  # vLLM's OffloadingConnector reads it, and NIXL ignores it.
 _ONE_GREEDY_TOKEN = {"max_tokens": 1, "temperature": 0}
 _WHOLE = {"stream": False, "return_token_ids": True}
 _STREAMED = {"stream": True, "return_token_ids": True, "stream_options": {"include_usage": True}}
@@ -132,14 +90,14 @@ class Generation(NamedTuple):
 
 
 class Output(NamedTuple):
-    """The first of a request has no tokens, and means that the engine has accepted it."""
+    """One event of a reply. A request's first has no tokens, and means that the engine has accepted it."""
 
     tokens: list[int]
     end: int = GOES_ON
     cached_tokens: int | None = None  # With the ending, if the engine has `--enable-prompt-tokens-details`.
-    delta: Delta | None = None  # If the reply is relayed.
+    delta: Delta | None = None  # Only a passthrough reply has one.
     ends_choice: bool = False  # Another choice follows, from the same prompt.
-    ends_prefill: bool = False  # Of a whole reply, which has no first token to show that.
+    ends_prefill: bool = False  # An unstreamed reply has no first token to show that its prefill is over.
 
 
 class PrefillResult(NamedTuple):
@@ -203,12 +161,12 @@ class VllmClient:
 
     def __init__(self, url: str, key: str | None = None) -> None:
         self.url = url.partition("?")[0].rstrip("/")
-        self.window_tokens = 0  # Until it has said.
+        self.window_tokens = 0  # 0 until the engine has reported it.
         self.last_token_s = float("-inf")  # On the monotonic clock.
         self.caches_prefixes = True
         self.model = self.model_source = ""  # The name that it serves, and what it was started with.
         self.adapters: list[str] = []
-        self._adapter_slots = self._max_reply_tokens = 0  # Until they are needed.
+        self._adapter_slots = self._max_reply_tokens = 0  # Both are looked up when first needed.
         self._named_device = device_in(url)
         self._guard: PrefillGuard | None = None  # Only a CPU engine has one.
         self._session = aiohttp.ClientSession(
@@ -236,13 +194,13 @@ class VllmClient:
         self.adapters = [model.id for model in models if model.parent is not None]
 
     async def metrics(self) -> str:
-        """Empty if it serves none."""
+        """The `/metrics` page, or nothing if the engine serves none."""
         with suppress(EngineError):
             return (await self._get("/metrics")).decode(errors="replace")
         return ""
 
     def learn_device(self, metrics: str) -> None:
-        """Needed once for each start of the engine."""
+        """Finds out whether the engine runs on a CPU. Needed once for each start of the engine."""
         self._adapter_slots = self._max_reply_tokens = 0
         if self._named_device:
             is_cpu = self._named_device == "cpu"
@@ -259,22 +217,20 @@ class VllmClient:
         return self._guard is not None
 
     async def probe(self, *, ask_for_handoff: bool) -> bool:
-        """Has it make one token, since `/health` passes even while it is hung. True if it offered a hand-off."""
+        """Asks for one token, since `/health` passes even while the engine hangs. True if it offered a hand-off."""
         options = {"kv_transfer_params": _ASK_FOR_HANDOFF} if ask_for_handoff else {}
         return bool((await self._one_token(bytes(TOKEN_BYTES), b"probe", options)).transfer_params)
 
     async def post(self, path: str, body: dict[str, Any], kind: type[T], *, prefill_tokens: int = 0) -> T:
         """A call to the base model whose answer is not streamed."""
-        data, headers = (
-            msgspec.json.encode(body | {"model": self.model}),
-            {"Content-Type": "application/json"},
-        )
+        data = msgspec.json.encode(body | {"model": self.model})
+        headers = {"Content-Type": "application/json"}
         turn = self._turn(prefill_tokens) if prefill_tokens else nullcontext()
         async with turn, self._call("POST", path, data=data, headers=headers) as response:
             return msgspec.json.decode(await response.read(), type=kind)
 
     async def token_limit(self, path: str, body: dict[str, Any]) -> int | None:
-        """Where it would end that request's reply. No route shows its limits, but this complaint names them."""
+        """The engine's cap on that request's reply. No route shows it, but the error for `min_tokens` names it."""
         try:
             await self.post(path, body | {"min_tokens": self.window_tokens}, _Answer)
         except EngineError as error:
@@ -288,7 +244,7 @@ class VllmClient:
         return None
 
     async def max_reply_tokens(self) -> int:
-        """An operator may have it cap every request's `max_tokens`."""
+        """The engine's cap on `max_tokens`, which an operator may have set for every request."""
         if not self._max_reply_tokens:
             longest = {"prompt": [0], "max_tokens": self.window_tokens - 1}
             self._max_reply_tokens = await self.token_limit(_COMPLETIONS, longest) or self.window_tokens
@@ -313,11 +269,11 @@ class VllmClient:
             return await self._one_token(prompt, salt, options)
 
     def generate(self, generation: Generation) -> AsyncGenerator[Output, None]:
-        """The first choice's cache hit is the request's."""
+        """Generates each choice in turn. The first choice's cache hit is reported as the request's."""
         return (self._generate_whole if generation.sampling.is_whole else self._generate_streamed)(generation)
 
     async def _generate_whole(self, generation: Generation) -> AsyncGenerator[Output, None]:
-        """vLLM says nothing until such a reply ends, so a one-token request shows when the prefill has."""
+        """vLLM says nothing until an unstreamed reply ends, so a one-token request shows when the prefill has."""
         prompt, salt, params = generation.prompt, generation.salt, generation.transfer_params
         model, warmed = await self._model_for(generation.adapter, generation.offloads), None
         answers, lines = list[_Answer](), b""
@@ -390,10 +346,8 @@ class VllmClient:
 
     async def _generate_choice(self, generation: Generation, index: int) -> AsyncGenerator[Output, None]:
         prompt, salt, passthrough = generation.prompt, generation.salt, generation.sampling.passthrough
-        model, is_prompt_checked = (
-            await self._model_for(generation.adapter, generation.offloads),
-            not (passthrough and passthrough.chat),
-        )
+        model = await self._model_for(generation.adapter, generation.offloads)
+        is_prompt_checked = not (passthrough and passthrough.chat)
         # With a hand-off the engine computes only the prompt's last token.
         cold_tokens = 1 if generation.transfer_params else len(prompt) // TOKEN_BYTES
         async with self._turn(cold_tokens) as end_turn:
@@ -418,7 +372,7 @@ class VllmClient:
                             ending = output  # It waits for the usage, which comes straight after it.
         if ending is None:
             raise EngineError("a stream ended with no finish_reason")
-        # The hit on what the first call had only just computed saved nothing.
+        # A hit on what the one-token request had just computed saved nothing, so report that request's hit.
         cached_tokens = warmed.cached_tokens if warmed else last.cached_tokens
         delta = ending.delta and replace(ending.delta, reasoning_tokens=last.reasoning_tokens)
         yield ending._replace(cached_tokens=cached_tokens, delta=delta)
@@ -455,7 +409,7 @@ class VllmClient:
     ) -> Any:
         ids = memoryview(prompt).cast("I").tolist()
         body = {"model": self.model, "prompt": ids, "cache_salt": salt.hex()} | options
-        if _OFFLOAD_LIMIT in body:  # It shares its place with any hand-off.
+        if _OFFLOAD_LIMIT in body:  # It goes in `kv_transfer_params`, beside any hand-off.
             handoff = msgspec.json.decode(msgspec.json.encode(body.get("kv_transfer_params", {})))
             limit = {_OFFLOAD_LIMIT: body.pop(_OFFLOAD_LIMIT)}
             body["kv_transfer_params"] = Raw(msgspec.json.encode(handoff | limit))
@@ -504,10 +458,54 @@ async def _answers(events: aiohttp.ClientResponse) -> AsyncIterator[tuple[_Answe
 
 
 def _checked(data: bytes) -> _Answer:
-    """vLLM's `abort` and `error` are no endings of a reply, which another attempt must finish."""
+    """Decodes an answer. vLLM's `abort` and `error` are failures, after which another attempt must finish."""
     answer = msgspec.json.decode(data, type=_Answer)
     if answer.error:
         raise error_from(_COMPLETIONS, None, data)
     if odd := [choice.finish_reason for choice in answer.choices if choice.finish_reason not in _ENDS]:
         raise EngineError(f"a reply ended with the finish_reason {odd[0]!r}")
     return answer
+
+
+# Passthrough replies.
+
+
+def passthrough_body(passthrough: Passthrough, ours: dict[str, Any]) -> dict[str, Any]:
+    """`ours` is a request to the completions route. None of the client's fields can replace one of its own."""
+    body = msgspec.json.decode(passthrough.fields, type=dict[str, Any]) | ours
+    if passthrough.chat:
+        params = body.get("kv_transfer_params")
+        handoff = msgspec.json.decode(params) if params else {}
+        body["kv_transfer_params"] = handoff | {"prompt_token_ids": body.pop("prompt")}
+    return body
+
+
+def check_prompt(reported: list[int] | None, prompt: bytes) -> None:
+    if reported != memoryview(prompt).cast("I").tolist():
+        raise EngineError("its chat route ignored `kv_transfer_params.prompt_token_ids`, so it is too old")
+
+
+def whole_choice_of(answer: bytes, index: int) -> bytes:
+    """The one choice of an unstreamed reply, as a line of JSON."""
+    (choice,) = msgspec.json.decode(answer)["choices"]
+    return (
+        msgspec.json.encode({"index": index} | {key: choice[key] for key in _WHOLE_KEYS if key in choice})
+        + b"\n"
+    )
+
+
+def whole_deltas(lines: bytes, tokens: list[int], reasoning_tokens: int | None) -> list[Delta]:
+    """Cuts an unstreamed reply into deltas. Only the last has tokens, so none is released before all the text."""
+    *pieces, last = [lines[start : start + _PIECE_BYTES] for start in range(0, len(lines), _PIECE_BYTES)]
+    return [
+        *(Delta(b"", piece) for piece in pieces),
+        Delta(array("I", tokens).tobytes(), last, reasoning_tokens),
+    ]
+
+
+def delta_of(event: bytes, index: int) -> Delta:
+    (choice,) = msgspec.json.decode(event)["choices"]
+    said = {key: choice[key] for key in _PASSTHROUGH_KEYS if choice.get(key) is not None}
+    return Delta(
+        array("I", choice.get("token_ids") or ()).tobytes(), msgspec.json.encode(said | {"index": index})
+    )

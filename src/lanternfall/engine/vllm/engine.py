@@ -5,7 +5,7 @@
 - The last chunk of any other asks for `kv_transfer_params`. With those, the next pod's engine fetches the blocks.
 - NIXL fetches a whole prompt. So a prefix is fetched by a one-token request on just that prefix.
 
-A sequence has one request at a time, and `close` hangs up on it.
+A sequence has one request at a time, and `close` aborts it by disconnecting.
 """
 
 import asyncio
@@ -25,7 +25,7 @@ from lanternfall.engine.kv_events import KvEventPublisher
 from lanternfall.engine.vllm.client import Output, VllmClient
 from lanternfall.engine.vllm.errors import EngineError
 from lanternfall.engine.vllm.health import CacheMetrics, EngineHealth
-from lanternfall.engine.vllm.kv_cache import BlockIndex, CacheIndex, EventSubscriber, MemoryLedger
+from lanternfall.engine.vllm.kv_cache import BlockIndex, CacheIndex, EventSubscriber, MemoryAccount
 from lanternfall.engine.vllm.renderer import Renderer
 from lanternfall.engine.vllm.sequence import (
     Continuation,
@@ -84,7 +84,7 @@ class VllmEngine(Engine[VllmSequence]):
         self.profile, self.capabilities = profile, _capabilities(has_connector=False)
         self._io, self._local_bit, self._hasher = io, kv_publisher.local_bit, PrefixHasher(config.secret)
         self._client, self._steps = VllmClient(url), StepCounter(io.now_s(), profile.step_s(1, 0))
-        self._memory = MemoryLedger(profile)
+        self._memory = MemoryAccount(profile)
         self._cache_index = CacheIndex(kv_publisher, self._memory.engine_blocks)
         self._index = BlockIndex(self._cache_index, self._hasher, self._local_bit)
         self._events = EventSubscriber(endpoints_in(url), self._index.apply)
@@ -98,7 +98,7 @@ class VllmEngine(Engine[VllmSequence]):
             on_metrics=self._on_metrics,
         )
         self.fault = self._health.fault
-        self._contexts: dict[VllmSequence, None] = {}  # Those that are open.
+        self._sequences: dict[VllmSequence, None] = {}  # Those that are open.
         self._decoding: dict[VllmSequence, None] = {}
         self._batches_s: dict[object, float] = {}  # The modelled time of each batch that is in the engine.
 
@@ -107,20 +107,18 @@ class VllmEngine(Engine[VllmSequence]):
 
         def take_note() -> None:
             fitting_tokens = int(_MAX_CONTEXT_SHARE * self._memory.capacity_blocks) * BLOCK_TOKENS
-            self.fault, self.window_tokens = (
-                self._health.fault,
-                min(self._client.window_tokens, fitting_tokens),
-            )
+            self.fault = self._health.fault
+            self.window_tokens = min(self._client.window_tokens, fitting_tokens)
             self.capabilities = _capabilities(has_connector=self._health.hands_off)
             on_change()
 
         try:
-            async with asyncio.TaskGroup() as duties:
-                duties.create_task(self._health.keep_watching(take_note))
-                duties.create_task(self._events.keep_receiving())
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._health.keep_watching(take_note))
+                tasks.create_task(self._events.keep_receiving())
         finally:
-            for context in self._contexts:
-                context.abort()
+            for sequence in self._sequences:
+                sequence.abort()
             await self._client.aclose()
 
     def _on_restart(self) -> None:
@@ -135,12 +133,12 @@ class VllmEngine(Engine[VllmSequence]):
     # Memory.
 
     def open(self, offer: Offer, *, prefix_is_used: bool) -> VllmSequence:
-        context = VllmSequence(offer.attempt, 0, offer=offer, prefix=b"", subscribers=self._local_bit)
-        self._contexts[context] = None
-        self.catch_up(context)
+        sequence = VllmSequence(offer.attempt, 0, offer=offer, prefix=b"", subscribers=self._local_bit)
+        self._sequences[sequence] = None
+        self.catch_up(sequence)
         if error := window_failure(offer.context_tokens, self.window_tokens):
-            context.failure, context.error = DeclineReason.BROKEN, error
-        return context
+            sequence.failure, sequence.error = DeclineReason.BROKEN, error
+        return sequence
 
     def skip_offload(self, sequence: VllmSequence) -> None:
         """An engine with no host memory may have no connector either, and would log a warning for each request."""
@@ -156,9 +154,8 @@ class VllmEngine(Engine[VllmSequence]):
             )
         passthrough = sampling_of(offer.reply).passthrough if offer.reply else None
         if passthrough and passthrough.is_whole and not self._engine_may_preempt:
-            end_block += blocks_for(
-                passthrough.max_tokens
-            )  # It cannot be seen to grow, and so cannot be stopped in time.
+            # An unstreamed reply cannot be seen to grow, and so cannot be stopped in time.
+            end_block += blocks_for(passthrough.max_tokens)
         shared = offer.hashes[: shared_blocks * HASH_BYTES] if self._client.caches_prefixes else b""
         end_block = min(end_block, blocks_for(self.window_tokens))
         if (reservation := self._memory.reserve(shared, end_block, max_fraction)) is None:
@@ -169,10 +166,8 @@ class VllmEngine(Engine[VllmSequence]):
     def catch_up(self, sequence: VllmSequence) -> None:
         offer = sequence.offer
         found = self._cache_index.prefix(offer.hashes[: reusable_blocks(offer.context_tokens) * HASH_BYTES])
-        sequence.prefix, sequence.cached_blocks = (
-            max(sequence.prefix, found, key=len),
-            len(found) // BLOCK_BYTES,
-        )
+        sequence.prefix = max(sequence.prefix, found, key=len)
+        sequence.cached_blocks = len(found) // BLOCK_BYTES
 
     def publish(self, sequence: VllmSequence, subscribers: int) -> None:
         sequence.subscribers |= subscribers
@@ -183,7 +178,7 @@ class VllmEngine(Engine[VllmSequence]):
 
     def close(self, sequence: VllmSequence, subscribers: int) -> None:
         sequence.abort()
-        del self._contexts[sequence]
+        del self._sequences[sequence]
         if sequence.outbound:
             self._io.call_at(self._io.now_s() + _FETCH_S, self._memory.release, sequence.reservation)
         else:
@@ -191,34 +186,34 @@ class VllmEngine(Engine[VllmSequence]):
 
     @property
     def _engine_may_preempt(self) -> bool:
-        """Whether the declared memory can be left to the engine to keep. A CPU engine may die if it preempts."""
+        """Whether the engine can be left to enforce the memory limit. A CPU engine may die if it preempts."""
         return self._memory.engine_keeps_limit and not self._client.is_cpu
 
-    def _grow(self, context: VllmSequence, length: int) -> None:
+    def _grow(self, sequence: VllmSequence, length: int) -> None:
         """A request cannot be paused, so one that has no room to go on is stopped, and fails over.
 
-        One that would have to be made again might never be, so if possible it is left for the engine to preempt.
+        A sampled reply might not come out the same a second time, so if possible the engine preempts it instead.
         """
-        reply, end_block = context.offer.reply, blocks_for(min(length + _AHEAD_TOKENS, self.window_tokens))
+        reply, end_block = sequence.offer.reply, blocks_for(min(length + _AHEAD_TOKENS, self.window_tokens))
         assert reply is not None
-        if not self._memory.grow(context.reservation, end_block) and (
+        if not self._memory.grow(sequence.reservation, end_block) and (
             sampling_of(reply).can_continue or not self._engine_may_preempt
         ):
             raise OutOfMemory
 
-    def _computed_by(self, context: VllmSequence) -> bytes:
+    def _computed_by(self, sequence: VllmSequence) -> bytes:
         """The tokens whose KV cache the sequence has left in the engine. A reply's last token has none."""
-        reply = context.offer.reply
-        if reply is None or not context.outputs or sampling_of(reply).choices > 1:
-            return context.tokens[: context.cached_blocks * BLOCK_BYTES]
-        return context.tokens + context.sent[len(given_in_context(reply)) : -TOKEN_BYTES]
+        reply = sequence.offer.reply
+        if reply is None or not sequence.outputs or sampling_of(reply).choices > 1:
+            return sequence.tokens[: sequence.cached_blocks * BLOCK_BYTES]
+        return sequence.tokens + sequence.sent[len(given_in_context(reply)) : -TOKEN_BYTES]
 
-    def _remember(self, context: VllmSequence, tokens: bytes) -> None:
-        hashes = context.offer.hashes[: len(tokens) // BLOCK_BYTES * HASH_BYTES]
+    def _remember(self, sequence: VllmSequence, tokens: bytes) -> None:
+        hashes = sequence.offer.hashes[: len(tokens) // BLOCK_BYTES * HASH_BYTES]
         self._cache_index.add(
-            self._hasher.extend(context.offer.root, hashes, tokens), tokens, context.subscribers
+            self._hasher.extend(sequence.offer.root, hashes, tokens), tokens, sequence.subscribers
         )
-        context.cached_blocks = len(hashes) // HASH_BYTES
+        sequence.cached_blocks = len(hashes) // HASH_BYTES
 
     # Transfers.
 
@@ -230,7 +225,7 @@ class VllmEngine(Engine[VllmSequence]):
         return KvChunk(first_block, layer_group, msgspec.msgpack.encode(sequence.outbound), 0), size_bytes
 
     def send_on_fabric(self, sequence: VllmSequence, size_bytes: int) -> float:
-        """The other engine fetches the blocks, and this one keeps them until then without being asked."""
+        """Takes no time: the other engine fetches the blocks, and this one keeps them until then by itself."""
         return self._io.now_s()
 
     def receive(self, sequence: VllmSequence, kv_chunk: KvChunk, fabric_s: float | None) -> bool:
@@ -255,24 +250,24 @@ class VllmEngine(Engine[VllmSequence]):
         return sequence.cached_blocks >= end_block
 
     def store(self, reply: Keep, subscribers: int) -> int:
-        """No real engine sends one: a reply's KV cache stays where it was made, and is announced from there."""
+        """Never called: with real engines, a reply's KV cache stays where it was made and is published there."""
         return 0
 
-    async def _fetch(self, context: VllmSequence) -> None:
-        if export := context.inbound:
-            context.inbound, tokens = None, context.tokens[: export.end_tokens * TOKEN_BYTES]
+    async def _fetch(self, sequence: VllmSequence) -> None:
+        if export := sequence.inbound:
+            sequence.inbound, tokens = None, sequence.tokens[: export.end_tokens * TOKEN_BYTES]
             answer = await self._client.prefill(
                 tokens,
-                context.offer.root,
+                sequence.offer.root,
                 fetch=export.transfer_params,
-                adapter=context.offer.adapter,
-                offloads=context.offloads,
+                adapter=sequence.offer.adapter,
+                offloads=sequence.offloads,
             )
             sent, found = export.hit_tokens, answer.cached_tokens
-            context.note_request(
+            sequence.note_request(
                 export.end_tokens, None if sent is None or found is None else min(sent, found)
             )
-            self._remember(context, tokens)
+            self._remember(sequence, tokens)
 
     # Prefill.
 
@@ -285,62 +280,60 @@ class VllmEngine(Engine[VllmSequence]):
     ) -> None:
         profile, waiting = self.profile, {each.sequence for each in chunks}
         modelled_s = profile.prefill_a_ms / 1000
-        for part in chunks:
-            cached_tokens = min(part.sequence.cached_blocks * BLOCK_TOKENS, part.end_tokens - 1)
-            modelled_s += profile.work_s(part.end_tokens - cached_tokens, cached_tokens)
+        for chunk in chunks:
+            cached_tokens = min(chunk.sequence.cached_blocks * BLOCK_TOKENS, chunk.end_tokens - 1)
+            modelled_s += profile.work_s(chunk.end_tokens - cached_tokens, cached_tokens)
 
-        def on_chunk_done(context: VllmSequence) -> None:
-            waiting.remove(context)
+        def on_chunk_done(sequence: VllmSequence) -> None:
+            waiting.remove(sequence)
             if not waiting:
                 del self._batches_s[on_done]
                 on_done()
 
         self._batches_s[on_done] = modelled_s
-        for part in chunks:
-            context = part.sequence
-            decodes = part.is_last and context.offer.reply
-            work = self._generate(context, b"") if decodes else self._compute(part)
-            self._submit(context, work, partial(on_chunk_done, context))
+        for chunk in chunks:
+            sequence = chunk.sequence
+            decodes = chunk.is_last and sequence.offer.reply
+            work = self._generate(sequence, b"") if decodes else self._compute(chunk)
+            self._submit(sequence, work, partial(on_chunk_done, sequence))
 
-    async def _compute(self, part: PrefillChunk[VllmSequence]) -> None:
-        context, offer = part.sequence, part.sequence.offer
-        if not (part.is_last or self._client.caches_prefixes):
+    async def _compute(self, chunk: PrefillChunk[VllmSequence]) -> None:
+        sequence, offer = chunk.sequence, chunk.sequence.offer
+        if not (chunk.is_last or self._client.caches_prefixes):
             return  # The next chunk would compute it all again.
-        await self._fetch(context)
-        tokens = context.tokens[: part.end_tokens * TOKEN_BYTES]
+        await self._fetch(sequence)
+        tokens = sequence.tokens[: chunk.end_tokens * TOKEN_BYTES]
         answer = await self._client.prefill(
-            tokens, offer.root, export=part.is_last, adapter=offer.adapter, offloads=context.offloads
+            tokens, offer.root, export=chunk.is_last, adapter=offer.adapter, offloads=sequence.offloads
         )
-        context.note_request(part.end_tokens, answer.cached_tokens)
-        self._remember(context, tokens)
-        if part.is_last:
+        sequence.note_request(chunk.end_tokens, answer.cached_tokens)
+        self._remember(sequence, tokens)
+        if chunk.is_last:
             if answer.transfer_params is None:
                 raise EngineError("it gave no `kv_transfer_params` for a prefill")
-            omitted, hit_tokens = (
-                tokens[: offer.first_block * BLOCK_BYTES],
-                context.hit_tokens(part.end_tokens),
-            )
-            context.outbound = Export(answer.transfer_params, part.end_tokens, omitted, hit_tokens)
+            omitted = tokens[: offer.first_block * BLOCK_BYTES]
+            hit_tokens = sequence.hit_tokens(chunk.end_tokens)
+            sequence.outbound = Export(answer.transfer_params, chunk.end_tokens, omitted, hit_tokens)
 
     def _submit(
-        self, context: VllmSequence, work: Coroutine[None, None, None], on_output: Callable[[], None]
+        self, sequence: VllmSequence, work: Coroutine[None, None, None], on_output: Callable[[], None]
     ) -> None:
-        self._index.note_prompt(context.offer.root, context.tokens)
-        context.task, context.on_output = asyncio.create_task(work), on_output
-        context.task.add_done_callback(partial(self._on_request_ended, context))
+        self._index.note_prompt(sequence.offer.root, sequence.tokens)
+        sequence.task, sequence.on_output = asyncio.create_task(work), on_output
+        sequence.task.add_done_callback(partial(self._on_request_ended, sequence))
 
-    def _on_request_ended(self, context: VllmSequence, task: asyncio.Task[None]) -> None:
+    def _on_request_ended(self, sequence: VllmSequence, task: asyncio.Task[None]) -> None:
         raised = None if task.cancelled() else task.exception()
         if isinstance(raised, OutOfMemory):
-            context.give_up(DeclineReason.MEMORY, None)
+            sequence.give_up(DeclineReason.MEMORY, None)
         elif raised:
             is_bug = not isinstance(raised, EngineError)
             log.warning("the engine failed a request: %s", raised, exc_info=raised if is_bug else None)
             error = raised if isinstance(raised, EngineError) else EngineError(repr(raised))
-            context.give_up(DeclineReason.BROKEN, error.failure)
+            sequence.give_up(DeclineReason.BROKEN, error.failure)
             if not error.failure.is_permanent:
                 self._health.note_failure(error)
-        context.wake()
+        sequence.wake()
 
     # Decode.
 
@@ -355,7 +348,7 @@ class VllmEngine(Engine[VllmSequence]):
         def send_first() -> None:
             if sequence in self._decoding:
                 # A last token must not leave without its ending, or a failover would carry on past it. So it waits
-                # for `poll`, which says the cache hit before it. So do deltas.
+                # for `poll`, which reports the cache hit first. Passthrough deltas wait too.
                 waits = sequence.end != GOES_ON or sequence.deltas
                 on_first_token(sequence, b"" if waits else sequence.take_rows(GOES_ON), GOES_ON)
 
@@ -368,77 +361,77 @@ class VllmEngine(Engine[VllmSequence]):
             self._submit(sequence, self._generate(sequence, ahead), send_first)
         return None
 
-    async def _generate(self, context: VllmSequence, ahead: bytes) -> None:
-        offer, export = context.offer, context.inbound
+    async def _generate(self, sequence: VllmSequence, ahead: bytes) -> None:
+        offer, export = sequence.offer, sequence.inbound
         assert offer.reply is not None
         if export is None or ahead or export.end_tokens < offer.context_tokens:
-            await self._fetch(context)
+            await self._fetch(sequence)
             export = None
-        reply, context.prompt = (
-            replace(offer.reply, so_far=offer.reply.so_far + ahead),
-            context.tokens + ahead,
-        )
-        context.sent, prompt_tokens = reply.so_far, len(context.prompt) // TOKEN_BYTES
-        if given_in_context(
-            reply
-        ):  # The engine would count its own cap from here, and not from the reply's start.
+        reply = replace(offer.reply, so_far=offer.reply.so_far + ahead)
+        sequence.prompt = sequence.tokens + ahead
+        sequence.sent, prompt_tokens = reply.so_far, len(sequence.prompt) // TOKEN_BYTES
+        # The engine would count its own cap from here, and not from the reply's start.
+        if given_in_context(reply):
             reply = replace(reply, max_tokens=min(reply.max_tokens, await self._client.max_reply_tokens()))
-        continuation = Continuation(reply, context.prompt, offer.root, self.window_tokens)
+        continuation = Continuation(reply, sequence.prompt, offer.root, self.window_tokens)
         generation = continuation.generation._replace(
             transfer_params=export.transfer_params if export else None,
             adapter=offer.adapter,
-            offloads=context.offloads,
+            offloads=sequence.offloads,
         )
         length = prompt_tokens
-        self._grow(context, length)
+        self._grow(sequence, length)
         try:
             async with aclosing(self._client.generate(generation)) as outputs:
                 async for output in outputs:
-                    context.accept()
+                    sequence.accept()
                     if output.end != GOES_ON:
                         # A decode engine counts what it fetched as cached, though another has just computed it.
-                        context.note_request(
+                        sequence.note_request(
                             prompt_tokens, export.hit_tokens if export else output.cached_tokens
                         )
                     if output.tokens or output.delta or output.ends_prefill or output.end != GOES_ON:
-                        self._take(context, continuation.new_tokens(output), output)
+                        self._take(sequence, continuation.new_tokens(output), output)
                     if output.end == GOES_ON:
                         length = prompt_tokens if output.ends_choice else length + len(output.tokens)
-                        self._grow(context, length)
+                        self._grow(sequence, length)
         finally:
-            self._steps.add_streams(-(context.outputs > 0 and not context.is_whole), self._io.now_s())
+            self._steps.add_streams(-(sequence.outputs > 0 and not sequence.is_whole), self._io.now_s())
 
-    def _take(self, context: VllmSequence, new_tokens: bytes, output: Output) -> None:
-        context.unsent, context.end = context.unsent + new_tokens, output.end
-        context.outputs += 1
+    def _take(self, sequence: VllmSequence, new_tokens: bytes, output: Output) -> None:
+        sequence.unsent, sequence.end = sequence.unsent + new_tokens, output.end
+        sequence.outputs += 1
         if output.delta:
-            context.deltas.append(output.delta)
-        if context.outputs == 1:
-            self._steps.add_streams(not context.is_whole, self._io.now_s())
-            self._remember(context, context.prompt)
-        elif not context.is_whole:
+            sequence.deltas.append(output.delta)
+        if sequence.outputs == 1:
+            self._steps.add_streams(not sequence.is_whole, self._io.now_s())
+            self._remember(sequence, sequence.prompt)
+        elif not sequence.is_whole:
             self._steps.note_tokens(len(output.tokens))
-        context.wake()
+        sequence.wake()
 
     def poll(self, only: list[VllmSequence] | None = None) -> Progress[VllmSequence]:
         rows = defaultdict[int, list[bytes]](list)
         ended: list[tuple[VllmSequence, int]] = []
         news: list[tuple[VllmSequence, CacheHit | Working | PassthroughDeltas]] = []
-        for context in only or self._decoding:
-            if context.end != GOES_ON or context.has_given_up:
-                ended.append((context, context.end))
-                hit_tokens = context.hit_tokens(len(context.prompt) // TOKEN_BYTES)
-                if context.end != GOES_ON and hit_tokens is not None:
-                    news.append((context, CacheHit(context.attempt, hit_tokens)))
-            elif context.is_whole:  # All that can be known is that the engine has its request, and is well.
-                news += [] if self.fault or not context.outputs else [(context, Working(context.attempt))]
-            elif context.outputs > context.polled_outputs and not context.unsent:
-                news.append((context, Working(context.attempt)))
-            context.polled_outputs = context.outputs
-            news += [(context, message) for message in context.take_passthrough()]
-            # Rows also show schedulers how a pod is doing, so a passthrough reply has them too, but for its ending.
-            if (packed := context.take_rows(context.end)) and not (context.deltas and context.end != GOES_ON):
-                rows[context.owner].append(packed)
+        for sequence in only or self._decoding:
+            if sequence.end != GOES_ON or sequence.has_given_up:
+                ended.append((sequence, sequence.end))
+                hit_tokens = sequence.hit_tokens(len(sequence.prompt) // TOKEN_BYTES)
+                if sequence.end != GOES_ON and hit_tokens is not None:
+                    news.append((sequence, CacheHit(sequence.attempt, hit_tokens)))
+            elif sequence.is_whole:  # All that can be known is that the engine has its request, and is well.
+                news += [] if self.fault or not sequence.outputs else [(sequence, Working(sequence.attempt))]
+            elif sequence.outputs > sequence.polled_outputs and not sequence.unsent:
+                news.append((sequence, Working(sequence.attempt)))
+            sequence.polled_outputs = sequence.outputs
+            news += [(sequence, message) for message in sequence.take_passthrough()]
+            # Schedulers judge a pod's health by its token rows, so a passthrough reply sends them too, except for
+            # its ending.
+            if (packed := sequence.take_rows(sequence.end)) and not (
+                sequence.deltas and sequence.end != GOES_ON
+            ):
+                rows[sequence.owner].append(packed)
         return Progress([(owner, b"".join(own)) for owner, own in rows.items()], [], ended, news)
 
     def reply_of(self, sequence: VllmSequence) -> bytes:
@@ -460,9 +453,8 @@ class VllmEngine(Engine[VllmSequence]):
         successor.prefix = tokens[:end_byte]
         successor.reservation, running.reservation = running.reservation, successor.reservation
         successor.cached_blocks = reusable_blocks(successor.offer.context_tokens)
-        successor.computed_tokens = (
-            None  # vLLM says a request's hit only as it ends, and this one never will.
-        )
+        # vLLM reports a request's cache hit only as it ends, and this one never will.
+        successor.computed_tokens = None
         return tokens[end_byte:], b""
 
     def stop_decoding(self, sequence: VllmSequence, *, finished: bool, export: bool) -> Keep | None:
@@ -475,7 +467,7 @@ class VllmEngine(Engine[VllmSequence]):
     # Load.
 
     def decode_batch(self) -> tuple[int, int]:
-        batch = len(self._decoding), sum([context.length for context in self._decoding])
+        batch = len(self._decoding), sum([sequence.length for sequence in self._decoding])
         self._steps.step_s = self.profile.step_s(*batch)
         return batch
 

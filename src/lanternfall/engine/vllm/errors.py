@@ -1,8 +1,8 @@
 """How calls to vLLM fail, and workarounds for two faults of its CPU build.
 
-What matters about a failure is whose fault it is, since that decides whether to try again. Only a complaint
-about the request itself is permanent, and only its text is shown to the client. A refused key or an unknown
-model is the pod's fault, and another pod may do better. The details of those are for the operator.
+What matters about a failure is whose fault it is, since that decides whether to try again. Only an error in the
+request itself is permanent, and only its text is shown to the client. A refused key or an unknown model is the
+pod's fault, and another pod may do better. The details of those are for the operator.
 """
 
 import asyncio
@@ -53,6 +53,8 @@ def error_from(path: str, status: int | None, body: bytes) -> EngineError:
         return EngineError(detail, status=status)
     return EngineError(detail, EngineFailure(400, "engine_rejected", message, complaint.param))
 
+
+# Workarounds for the CPU build.
 
 STEP_TOKENS = 1792  # vLLM's default budget on CPU is 2,048, and each running stream takes one of those.
 # vLLM does not name its device. Its CPU build is given its memory in bytes, and picks this block size unasked.
@@ -109,7 +111,7 @@ _NO_SPARE_SLOT = EngineFailure(
 
 
 def adapter_slots(metrics: str) -> int:
-    """0 if it does not say, as it does not before its first step."""
+    """The engine's `--max-loras`, or 0 if its metrics do not show that, as before its first step."""
     found = re.search(r'^vllm:lora_requests_info.*[{,]max_lora="(\d+)"', metrics, re.M)
     return int(found[1]) if found else 0
 

@@ -27,7 +27,7 @@ class CacheMetrics(NamedTuple):
     """What a vLLM server's `/metrics` says of its KV cache. Whatever it leaves out is `None`."""
 
     capacity_tokens: int | None = None
-    capacity_bytes: int | None = None  # It says so only if it was told, as the CPU build always is.
+    capacity_bytes: int | None = None  # Reported only if it was configured, as on the CPU build.
     used: float | None = None  # The share that requests hold, which leaves out what is only cached.
     caches_prefixes: bool = True
 
@@ -59,7 +59,7 @@ CHECK_INTERVAL_S = 0.5
 SCRAPE_INTERVAL_S = 2.0  # Each costs the engine's HTTP server over 10 ms, during which it sends no token.
 SLOW_ANSWER_S = 1.0  # An engine that takes this long over a health check is given no new work meanwhile.
 QUIET_S = 3.0  # After this long with no token, it is asked for one.
-HUNG_S = 5.0  # For that token, beyond the time that the prefills ahead of it should take.
+HUNG_S = 5.0  # The time allowed for that token, beyond what the prefills ahead of it should take.
 _NO_CONNECTOR = "its engine has no KV connector, so a prefill pod has no way to hand over its work"
 
 

@@ -159,7 +159,7 @@ _MAX_BLOCKS = 500_000  # About 350 MB.
 
 
 class CacheIndex:
-    """What a real engine has cached, in our own blocks, and who has been told of each.
+    """What a real engine has cached, in our own blocks, and which regions have been told of each.
 
     A block is *tracked* if the engine's KV events have shown it, and then it stays until they show it removed. Any
     other is a guess, here because the engine was sent it. Guesses go least recently used first, as they would in
@@ -172,7 +172,7 @@ class CacheIndex:
 
     def __init__(self, kv_publisher: KvEventPublisher, capacity_blocks: int) -> None:
         self._kv_publisher, self.capacity_blocks = kv_publisher, capacity_blocks
-        self._blocks: dict[bytes, tuple[bytes, int]] = {}  # By hash: the tokens, and the audience told.
+        self._blocks: dict[bytes, tuple[bytes, int]] = {}  # By hash: the tokens, and their subscribers.
         self._guesses: OrderedDict[bytes, None] = OrderedDict()  # Least recently used first.
 
     def __len__(self) -> int:
@@ -195,18 +195,15 @@ class CacheIndex:
             elif key in self._guesses or key not in self._blocks:
                 self._guesses[key] = None
                 self._guesses.move_to_end(key)
-            block, told = self._blocks.get(key) or (
-                tokens[index * BLOCK_BYTES : (index + 1) * BLOCK_BYTES],
-                0,
-            )
+            at = index * BLOCK_BYTES
+            block, told = self._blocks.get(key) or (tokens[at : at + BLOCK_BYTES], 0)
             self._blocks[key] = block, told | subscribers
             if subscribers & ~told:
                 self._kv_publisher.set_key(key, subscribers & ~told, is_here=True)
         # A request can end just before its events come, so the latest guesses stay even if the cache is full.
         awaited_blocks = (len(self._blocks) - len(self._guesses)) // 8
-        while len(self._guesses) > awaited_blocks and len(self._blocks) > min(
-            self.capacity_blocks, _MAX_BLOCKS
-        ):
+        max_blocks = min(self.capacity_blocks, _MAX_BLOCKS)
+        while len(self._guesses) > awaited_blocks and len(self._blocks) > max_blocks:
             self.remove(next(iter(self._guesses)))
 
     def remove(self, hashes: bytes) -> None:
@@ -341,14 +338,14 @@ class Reservation:
         return len(self.shared) + self.private_blocks
 
 
-class MemoryLedger:
+class MemoryAccount:
     """Keeps the contexts that run in a real engine within the memory that the fleet file declares.
 
     vLLM admits whatever fits now, and preempts when replies outgrow that. It may also have been given more
-    memory than was declared. So the pod keeps the books: each context has a `Reservation`, which must grow ahead
-    of its reply. If the engine reports less memory than was declared, the smaller figure counts. So does memory
-    that it reports in use and that no reservation explains, such as another client's requests or an export that
-    nobody fetched.
+    memory than was declared. So the pod keeps its own account: each context has a `Reservation`, which must grow
+    ahead of its reply. If the engine reports less memory than was declared, the smaller figure counts. So does
+    memory that it reports in use and that no reservation explains, such as another client's requests or an export
+    that nobody fetched.
     """
 
     def __init__(self, profile: Profile) -> None:
@@ -394,7 +391,7 @@ class MemoryLedger:
         reservation.shared, reservation.private_blocks = [], 0
 
     def note_metrics(self, metrics: CacheMetrics) -> None:
-        """Its gauge is a little stale. So an excess counts only if it is over the recent peak, twice running."""
+        """The engine's gauge lags, so an excess counts only if it is above the recent peak twice in a row."""
         if metrics.capacity_tokens:
             self.engine_blocks = max(metrics.capacity_tokens // BLOCK_TOKENS, 1)
             self.capacity_blocks = min(self._declared_blocks, self.engine_blocks)

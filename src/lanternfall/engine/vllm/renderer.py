@@ -26,7 +26,7 @@ log = logging.getLogger(__name__)
 
 Body = dict[str, Any]
 
-_TIMEOUT_S = 30.0  # Its scheduler has long since asked another pod.
+_TIMEOUT_S = 30.0  # By then the scheduler has asked another pod.
 _TOKENIZED_FIELDS = ("add_special_tokens", "add_generation_prompt", "continue_final_message", "tools")
 _UNTOKENIZED_FIELDS = ("tool_choice", "response_format", "reasoning_effort", "documents")
 _GREETING = [{"role": "user", "content": "Hello."}]
@@ -66,7 +66,7 @@ class Renderer:
         self.forget()
 
     def forget(self) -> None:
-        """The engine may come back with other flags."""
+        """Forgets what was learned about the engine, which may restart with other flags."""
         self._has_render_route = True
         self._agreeing_kinds: set[tuple[object, ...]] = set()
         self._default_max_tokens: int | None = None
@@ -151,7 +151,7 @@ class Renderer:
             self._agreeing_kinds.add(kind)
 
     def _unless_window(self, max_tokens: int | None, prompt_tokens: int) -> int | None:
-        """Engines' windows may differ, and a resume must be given the same limit by any of them."""
+        """Drops a limit that is only the context window. Windows may differ, and a resume needs the same limit."""
         return max_tokens if max_tokens and prompt_tokens + max_tokens < self._client.window_tokens else None
 
 
@@ -170,7 +170,7 @@ def _template_variables(body: Body) -> Body:
 
 
 def _with_reasoning_renamed(message: Body) -> Body:
-    """Only the chat route knows the older name."""
+    """Copies `reasoning_content` to `reasoning`, since only the chat route knows the older name."""
     if message.get("reasoning") is None and message.get("reasoning_content") is not None:
         return message | {"reasoning": message["reasoning_content"]}
     return message

@@ -43,7 +43,7 @@ class Export(Struct, frozen=True, array_like=True):
 
 @dataclass(slots=True, eq=False, kw_only=True)
 class VllmSequence(Sequence):
-    """One sequence's state in a real engine, and the note that goes with its KV cache to another."""
+    """One sequence's state in a real engine."""
 
     offer: Offer
     prefix: bytes  # The tokens before the offer's, as far as they are known.
@@ -58,13 +58,13 @@ class VllmSequence(Sequence):
 
     on_accepted: Callable[[], None] | None = None
     owner: int = 0
-    prompt: bytes = b""  # Of the request that makes its reply, from when that is submitted.
+    prompt: bytes = b""  # The prompt of the request that makes its reply, once that is submitted.
     sent: bytes = b""  # The reply from its first token, whoever made that, as far as it has left this pod.
     unsent: bytes = b""
     end: int = GOES_ON
     has_given_up: bool = False
-    outputs: int = 0  # How many times the engine has given it tokens,
-    polled_outputs: int = 0  # and how many of those the agent has heard of.
+    outputs: int = 0  # How many times the engine has given it tokens.
+    polled_outputs: int = 0  # How many of those outputs the agent has polled.
     on_output: Callable[[], None] | None = None  # Called once: at the next output, or when the request ends.
     deltas: list[Delta] = field(default_factory=list)  # Of a passthrough reply, from its start.
     sent_deltas: int = 0
@@ -78,7 +78,7 @@ class VllmSequence(Sequence):
 
     @property
     def is_whole(self) -> bool:
-        """Whether the engine gives its reply all at once."""
+        """Whether its reply is unstreamed, so that the engine gives it all at once."""
         reply = self.offer.reply
         return bool(reply and reply.sampling and reply.sampling.is_whole)
 
@@ -90,7 +90,7 @@ class VllmSequence(Sequence):
         return self.offer.context_tokens + max(made_bytes, 0) // TOKEN_BYTES
 
     def note_request(self, prompt_tokens: int, cached_tokens: int | None) -> None:
-        """A chunk hits on the chunks before it, which saved nothing. So what counts is what each computed."""
+        """Counts what one request computed. Hits cannot be added up, since a chunk hits on the chunks before it."""
         if self.computed_tokens is not None:
             self.computed_tokens = (
                 None if cached_tokens is None else self.computed_tokens + prompt_tokens - cached_tokens
@@ -114,7 +114,7 @@ class VllmSequence(Sequence):
         )
 
     def take_passthrough(self) -> list[PassthroughDeltas]:
-        """Before `take_rows`. A reply that is being made again has none until it has caught up."""
+        """Call before `take_rows`. A reply that is being made again has no deltas until it has caught up."""
         if not self.deltas or not (self.unsent or self.end != GOES_ON):
             return []
         first, self.sent_deltas = self.sent_deltas, len(self.deltas)
@@ -137,13 +137,13 @@ class VllmSequence(Sequence):
             on_output()
 
     def abort(self) -> None:
-        """Hanging up is what makes vLLM abort a request."""
+        """Disconnects, which is what makes vLLM abort a request."""
         if self.task:
             self.task.cancel()
         self.task = self.on_accepted = None
 
 
-# A scheduler that sends no sampling settings is from the time when every reply was greedy.
+# Older schedulers send no sampling settings, and mean greedy decoding.
 _GREEDY = Sampling(seed=0, temperature=0.0)
 _TOO_LONG = EngineFailure(
     400, "context_length_exceeded", "The prompt and all the choices together are too long.", "n"
@@ -180,30 +180,24 @@ class Continuation:
         given, sampling = given_in_context(reply), sampling_of(reply)
         self._unverified, given_tokens = reply.so_far[len(given) :], len(given) // TOKEN_BYTES
         max_tokens = min(reply.max_tokens - given_tokens, window_tokens - len(context) // TOKEN_BYTES)
-        self._left_tokens, self._overrun = (
-            max_tokens,
-            EngineError("it made more tokens than it was asked for"),
-        )
+        self._left_tokens = max_tokens
+        self._overrun = EngineError("it made more tokens than it was asked for")
         if (passthrough := sampling.passthrough) and passthrough.choices > 1:
-            self._left_tokens, self._overrun = (
-                reply.max_tokens,
-                EngineError("its choices are too long", _TOO_LONG),
-            )
+            self._left_tokens = reply.max_tokens
+            self._overrun = EngineError("its choices are too long", _TOO_LONG)
             max_tokens = min(max_tokens, passthrough.max_tokens)
         sampling = replace(sampling, min_tokens=min(max(sampling.min_tokens - given_tokens, 0), max_tokens))
         self.generation = Generation(context, salt, max_tokens, reply.ignore_eos, sampling)
 
     def new_tokens(self, output: Output) -> bytes:
-        """Those that the client does not have yet, packed."""
+        """The output's tokens that the client does not have yet, packed."""
         self._left_tokens -= len(output.tokens)
         if self._left_tokens < 0:
             raise self._overrun
         tokens = array("I", output.tokens).tobytes()
         repeated, tokens = tokens[: len(self._unverified)], tokens[len(self._unverified) :]
-        has_matched, self._unverified = (
-            self._unverified.startswith(repeated),
-            self._unverified[len(repeated) :],
-        )
+        has_matched = self._unverified.startswith(repeated)
+        self._unverified = self._unverified[len(repeated) :]
         if not has_matched or (self._unverified and output.end != GOES_ON):
             raise EngineError("a reply that was made again differs from what was delivered", DIVERGED)
         return tokens
