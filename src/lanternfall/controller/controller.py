@@ -26,7 +26,7 @@ from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Lease, Node, Nod
 
 _log = logging.getLogger(__name__)
 
-DRAIN_S = 45.0  # Most streams finish by themselves in this time, and the pod moves the rest.
+DRAIN_S = 45.0  # Most streams finish by themselves in this time, and the pod migrates the rest.
 _DRAIN_GRACE_S = 30.0  # After this much more a pod is ended anyway, and its streams fail over.
 
 
@@ -34,8 +34,8 @@ class Leader:
     """One term of leadership: list, decide, write, and only then act.
 
     Each listing starts the same round. What is rented comes from the listing, and what is on its way from the
-    intents in the store, so nothing is ordered twice and no rented pod is overlooked. Acts are taken only from
-    intents that the store has confirmed, and are repeated until a listing or a pod's report shows them done.
+    intents in the store, so nothing is ordered twice and no rented pod is overlooked. The leader acts only on
+    intents that the store has confirmed, and repeats each action until a listing or a pod's report shows it done.
     """
 
     def __init__(
@@ -65,7 +65,7 @@ class Leader:
 
     @property
     def leading(self) -> bool:
-        """Once false, for ever false: another may have led meanwhile."""
+        """Once false it stays false, since another replica may have led meanwhile."""
         self._over = self._over or not self._held()
         return not self._over
 
@@ -100,25 +100,25 @@ class Leader:
         # Even with the store wiped, no name that the provider lists is used again.
         taken = [name.rpartition("-")[2] for name in [*self._inventory.pods, *listing.endings]]
         serial = max([state.intents.next_serial, *(int(n) + 1 for n in taken if n.isdecimal())])
-        steps = Reconciler(replace(state.intents, next_serial=serial), self._change_roles)
+        reconciler = Reconciler(replace(state.intents, next_serial=serial), self._change_roles)
         for region in self._fleet.regions:
             wanted = self._observer.bound(region, plan.sizes[region.name])
-            steps.resize(
+            reconciler.resize(
                 region, self._inventory.staying(region.name), wanted, observation.regions[region.name].traffic
             )
 
         decisions, doubts = state.snapshot.decisions, self._observer.doubts
-        if steps.actions or doubts != self._doubts:
-            decisions = (*decisions, Decision(state.slot, steps.actions, doubts))[-KEPT_DECISIONS:]
+        if reconciler.actions or doubts != self._doubts:
+            decisions = (*decisions, Decision(state.slot, reconciler.actions, doubts))[-KEPT_DECISIONS:]
         if doubts and doubts != self._doubts:
             _log.warning("slot %d: using the last believable values for %s", state.slot, "; ".join(doubts))
-        if steps.actions:
-            _log.info("slot %d: %s", state.slot, "; ".join(steps.actions))
+        if reconciler.actions:
+            _log.info("slot %d: %s", state.slot, "; ".join(reconciler.actions))
         self._doubts = doubts
         return replace(
             state,
             slot=state.slot + 1,
-            intents=steps.intents,
+            intents=reconciler.intents,
             sizer_memory=memory,
             prices=plan.prices,
             snapshot=Snapshot(self._io.me.name, observation.regions, plan.gauges, decisions),
@@ -181,7 +181,7 @@ class Controller(Node):
         """Without `change_roles`, each region keeps the fleet file's ratio of prefill to decode pods.
 
         Real engines always keep it, since a prefill pod is of no use unless its engine can hand KV cache on.
-        So do servers, since schedulers part those between the two jobs by the second.
+        So do servers, since schedulers divide those between prefill and decode from second to second.
         """
         super().__init__(io, config)
         is_racks = config.fleet.default_profile.engine == "rack" and not config.fleet.has_real_engines

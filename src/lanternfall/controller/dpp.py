@@ -36,11 +36,11 @@ class Objective:
     """Drift plus V times cost, for many candidate fleets at once, and a search for the least.
 
     A fleet is a vector of pod counts: each region's spot pods, then each region's on-demand pods. Every term is
-    in units of the rent of one standard pod at the base spot price.
+    in units of the cost of one standard pod at the base spot price.
     """
 
-    rent: Vector  # V times price, for each pool.
-    launch_cost: Vector  # Each spread over the time for which a pod is expected to stay.
+    cost: Vector  # V times price, for each pool.
+    launch_cost: Vector  # Spread over the time for which a pod is expected to stay.
     retire_cost: Vector
     start: Vector  # The fleet that changes are counted from.
     usable_pods: Vector  # The work that one pod of each region can carry.
@@ -55,7 +55,7 @@ class Objective:
         """One value for each row."""
         change = fleets - self.start
         penalty = (
-            fleets @ self.rent + change.clip(min=0) @ self.launch_cost - change.clip(max=0) @ self.retire_cost
+            fleets @ self.cost + change.clip(min=0) @ self.launch_cost - change.clip(max=0) @ self.retire_cost
         )
         spot, on_demand = fleets[:, : len(self.usable_pods)], fleets[:, len(self.usable_pods) :]
         capacity = (spot + on_demand - self.unhealthy_pods).clip(min=0) * self.usable_pods
@@ -107,8 +107,8 @@ class Queues(Struct):
 
     Sizing and routing minimise one objective. The controller chooses pod counts with the queues as they stand.
     A planner then chooses where one request goes, and the part of the drift that its choice changes is each queue
-    times what the request adds to it. So a queue is a price. Rent is already committed by then and drops out,
-    except as the unit: a lane second is worth what one more would cost.
+    times what the request adds to it. So a queue is a price. The pods' cost is already committed by then and drops
+    out, except as the unit: a lane second is worth what one more would cost.
 
     These prices change once a slot and tell the planner of shortages that last. It adds its own congestion term for
     those that pass within seconds, and serves on that alone when there is no controller.
@@ -153,7 +153,7 @@ class Queues(Struct):
 
 _DRAIN_BOOTS = 0.25  # A retired pod is billed while it drains, for about this share of a boot.
 _RETIRING_WORK_SHARE = 0.1  # Of the fleet: the most extra work that one slot may cause by retiring pods.
-_LOCAL_SLACK = 1.1  # Spot pods go only from this far above a region's floor, or noise would move them.
+_LOCAL_SLACK = 1.1  # Spot pods retire only this far above a region's floor, or noise would move them.
 _MIN_CROWDING = 0.6  # Of the usable share. Below it, work per request falls no further.
 
 
@@ -165,7 +165,7 @@ class Tuning:
     # A fuller rack decodes more slowly and keeps cache less long, so work goes as this power of utilisation.
     # Servers are packed for decode however many are idle, and their work does not change.
     crowding: float = 0.25
-    surge_odds: float = 0.01  # The share of time for which demand leaps in a way that nothing foretold.
+    surge_odds: float = 0.01  # The share of time for which demand leaps without warning.
     smoothing: float = 0.35
     patience: float = 0.5  # Demand must have stayed low this long before pods go.
     tenure: float = 3.0  # How long a pod is expected to stay.
@@ -254,13 +254,15 @@ class DriftPlusPenalty:
         return SizingPlan(sizes, prices, gauges), msgspec.json.encode(kept)
 
     def _local_floor_pods(self, kept: _Memory, region: str, speed: float) -> float:
-        """The fewest pods with which the region would forward no more than its requests can bear."""
+        """The fewest pods with which forwarding the region's excess would stay within the allowed SLO misses."""
         allowed_misses = self._fleet.sizing.miss_share_in_a_minute / (1 + kept.queues.debt)
         share = kept.forwarding[region].local_share(allowed_misses, self._horizon_s)
         return share * kept.demand_forecast.demand_pods(region) / (kept.capacity.usable * speed)
 
     def _gradually(self, observation: Observation, kept: _Memory, serving: Vector, wanted: Vector) -> Vector:
-        """Puts off some retirements. Each moves streams and loses cache, and the rest must absorb that work."""
+        """Puts off some retirements. Each migrates streams and loses KV cache, and the other pods absorb that
+        work.
+        """
         load_pods = sum(region.traffic.load_pods for region in observation.regions.values())
         work_pods = load_pods / serving.sum() * (1 + kept.capacity.cache_worth(observation.decode_share))
         most = max(_RETIRING_WORK_SHARE * serving.sum() / max(work_pods, 1e-9), 1.0)
@@ -272,7 +274,7 @@ class DriftPlusPenalty:
         return wanted
 
     def _learn(self, observation: Observation, kept: _Memory) -> Vector:
-        """Updates every estimate, and answers the speed of each region's pods."""
+        """Updates every estimate, and returns the speed of each region's pods."""
         fleet, tuning, regions = self._fleet, self._tuning, observation.regions.values()
         loads = np.array([region.traffic.load_pods for region in regions])
         speeds = np.array([pod_speed(fleet, name, observation.decode_share) for name in observation.regions])
@@ -356,15 +358,15 @@ class DriftPlusPenalty:
         prices = np.array(
             [r.spot_usd_per_hour for r in regions] + [r.on_demand_usd_per_hour for r in regions]
         )
-        rent = fleet.sizing.v * prices / fleet.default_profile.spot_usd_per_hour
+        cost = fleet.sizing.v * prices / fleet.default_profile.spot_usd_per_hour
         usable_pods = kept.capacity.usable * speeds
         spot_pods = start[: len(speeds)] * usable_pods
         cache_worth = kept.capacity.cache_worth(observation.decode_share)
         return Objective(
-            rent=rent,
-            launch_cost=rent / tuning.tenure,  # A new pod is billed while it boots.
-            # Its cache counts for a boot at most, or a pod that nothing needs could be dearer to end than to keep.
-            retire_cost=rent / tuning.tenure * (_DRAIN_BOOTS + min(cache_worth, 1.0)),
+            cost=cost,
+            launch_cost=cost / tuning.tenure,  # A new pod is billed while it boots.
+            # A pod's KV cache counts for a boot at most, or an unneeded pod could cost more to end than to keep.
+            retire_cost=cost / tuning.tenure * (_DRAIN_BOOTS + min(cache_worth, 1.0)),
             start=start,
             usable_pods=usable_pods,
             unhealthy_pods=np.array([region.unhealthy_pods for region in regions], float),

@@ -22,18 +22,18 @@ _FULL, _REFUSED_SHARE = 0.8, 0.01
 
 
 class DemandForecast(Struct):
-    """How much work each region will be offered, in pods: its request rate, smoothed and projected, times the
-    fleet's work per request.
+    """How much work each region will be offered, in pods.
 
-    Offered requests are counted, not served ones, so an overloaded fleet still sees all of its demand. The work
-    per request is measured, so a falling hit ratio or longer prompts show up as demand with no model of either.
-    An overloaded fleet refuses its dearest requests first, which makes the rest look cheap, so meanwhile that
-    figure may not fall.
+    That is its request rate, smoothed and projected, times the fleet's work per request. Offered requests are
+    counted, not served ones, so an overloaded fleet still sees all of its demand. The work per request is
+    measured, so a falling hit ratio or longer prompts show up as demand with no model of either. An overloaded
+    fleet refuses its costliest requests first, which makes the rest look cheap, so meanwhile that figure may not
+    fall.
     """
 
     level_per_s: dict[str, float] = field(default_factory=dict)
     slope_per_s2: dict[str, float] = field(default_factory=dict)
-    load_pods: float = 0.0  # Smoothed alike, so that the ratio of these two is the work per request.
+    load_pods: float = 0.0  # Smoothed as `accepted_per_s` is, so that their ratio is the work per request.
     accepted_per_s: float = 0.0
     pod_s_per_request: float = 0.0
     unsettled_s: float = 0.0
@@ -77,7 +77,7 @@ def _is_overloaded(observation: Observation) -> bool:
     )
 
 
-REWARMING_S = 100.0  # Until about half of a lost cache has been computed again, or is no longer wanted.
+REWARMING_S = 100.0  # Until about half of lost KV cache has been computed again, or is no longer wanted.
 
 _REFERENCE_TOKENS = 4096  # The ratio of two profiles' speeds changes little with the prompt.
 _PRIOR_USABLE = 0.96  # Simulated racks and servers both begin to miss at about this, or a little above.
@@ -93,7 +93,8 @@ _LOST_HITS_SHARE = 0.15  # A rise this large in the uncached share of prompts is
 
 _MAX_LOST_CACHE = 0.1
 _PRIOR_FORWARDING_COST = 0.3
-_MIN_FORWARDING_COST, _MAX_FORWARDING_COST = 0.05, 4.0  # Other things being equal, a request stays at home.
+# The minimum is above 0 so that, other things being equal, a request stays in its region.
+_MIN_FORWARDING_COST, _MAX_FORWARDING_COST = 0.05, 4.0
 _FORWARDING_PRIOR_S = 0.25  # As much evidence as a minute in which regions forward 0 or 50% of requests.
 _FORWARDING_MEMORY_S = 1800.0
 
@@ -118,8 +119,9 @@ def pod_speed(fleet: Fleet, region: str, decode_share: float) -> float:
 class ForwardingRecord(Struct):
     """How one region's requests have fared when it forwarded them. The sums are in seconds of its traffic.
 
-    Short prompts have no time for a long journey, and a remote region has only long ones. No fleet-wide figure
-    shows that, so each region has a latency debt of its own, which is set against how much it has forwarded.
+    Short prompts have no time for a long round trip, and an isolated region has only long ones. No fleet-wide
+    figure shows that, so each region has a latency debt of its own, which is set against how much it has
+    forwarded.
     """
 
     debt_s: float = 0.0
@@ -153,7 +155,7 @@ class FleetCapacity(Struct):
     A sizer needs three figures that no fleet file can give, since they depend on the traffic and on the planner:
 
     - the *usable* share of lanes, above which requests miss their SLO;
-    - how much work a pod's cache saves, which is lost with the pod;
+    - how much work a pod's KV cache saves, which is lost with the pod;
     - what it costs to serve a request in another region, in lost cache hits.
 
     A wrong figure must be corrected here and not by the latency debt, because a debt settles where the fleet
@@ -167,7 +169,8 @@ class FleetCapacity(Struct):
     forwarding_xy_s: float = 0.0  # The decaying sums of a regression: see `observe_forwarding`.
     forwarding_xx_s: float = 0.0
     serving_pods: dict[str, int] = field(default_factory=dict)
-    lost_cache: dict[str, float] = field(default_factory=dict)  # The share of each region's, lately.
+    # The share of each region's KV cache that was lately lost.
+    lost_cache: dict[str, float] = field(default_factory=dict)
 
     @property
     def usable(self) -> float:
@@ -181,7 +184,7 @@ class FleetCapacity(Struct):
         return min(max(slope, _MIN_FORWARDING_COST), _MAX_FORWARDING_COST)
 
     def cache_worth(self, decode_share: float) -> float:
-        """The work that losing one pod's cache adds, in pods. It grows steeply with the hit ratio."""
+        """The work that losing one pod's KV cache adds, in pods. It grows steeply with the hit ratio."""
         hits_for_each_miss = self.hit_ratio / max(1 - self.hit_ratio, 0.1)
         return _ONLY_COPY_SHARE * (1 - decode_share) * hits_for_each_miss
 
@@ -201,7 +204,7 @@ class FleetCapacity(Struct):
             self.hit_ratio += error * (1 - math.exp(-observation.elapsed_s / memory_s))
 
     def observe_utilisation(self, fleet: Fleet, observation: Observation, utilisation: float) -> None:
-        """Misses below the estimate pull it down, and none above it push it up. Other slots say nothing.
+        """Corrects the usable share. Misses below it pull it down, and a slot above it with none pushes it up.
 
         A shortage of pods lasts for a boot. Misses that end much sooner are those of some passing fault.
         """
@@ -250,8 +253,8 @@ REACTION_S = 5.0  # From a notice to its replacement's order, and from a boot to
 # zones.
 _LOSS_FRACTIONS = np.array([0.15, 0.33, 0.5, 0.67, 0.85, 1.0])
 _LOSS_ODDS = np.array([0.35, 0.31, 0.21, 0.1, 0.024, 0.006])
-_FLEET_PRIOR_S = 2 * 3600.0  # The stated preemption rate counts as much as this long of watching the fleet,
-_REGION_PRIOR_S = 6 * 3600.0  # and the fleet's rate as much as this long of watching one region.
+_FLEET_PRIOR_S = 2 * 3600.0  # The stated preemption rate weighs as much as watching the fleet this long.
+_REGION_PRIOR_S = 6 * 3600.0  # The fleet's rate weighs as much as watching one region this long.
 _LOSS_MEMORY_S = 24 * 3600.0
 
 _PRIOR_FORECAST_ERROR = 0.03
@@ -268,12 +271,12 @@ _SHORTFALLS = (_SURPRISES - _HEADROOMS[:, None]).clip(min=0)
 
 
 class RiskHistory(Struct):
-    """What has been seen of both dangers."""
+    """The preemptions and the errors in the demand forecast that have been seen."""
 
     preempted_pods: dict[str, float] = field(default_factory=dict)
     spot_pod_hours: dict[str, float] = field(default_factory=dict)
     forecast_error: float = _PRIOR_FORECAST_ERROR  # The root mean square of what came above a forecast.
-    largest_surge: float = 0.0  # Of the request rate above its forecast, as a share. It fades.
+    largest_surge: float = 0.0  # The request rate's largest excess over its forecast, as a share. It fades.
 
     def observe_losses(self, observation: Observation) -> None:
         kept = math.exp(-observation.elapsed_s / _LOSS_MEMORY_S)
@@ -320,18 +323,16 @@ class RiskHistory(Struct):
 
 @dataclass(frozen=True)
 class Shortfall:
-    """What can leave a fleet short before a new pod could boot, and how much work is then missed.
+    """The work that a fleet is expected to miss, in standard pods, with deep shortages counted as worse.
 
-    There are two such things: demand above its forecast, and a reclaim of spot pods. They seldom come together, so
-    one reserve covers both, in whichever region pods are cheap. How much of it a spot pod needs depends on where it
-    stands. A replacement is ordered at the notice, so a reclaim hurts only for the part of a boot that the notice
-    does not cover. And a reclaim strikes one region, so the last pod of a large pool needs more than the first of a
-    small one.
+    Two things can leave a fleet short before a new pod could boot: demand above its forecast, and a reclaim of
+    spot pods. They seldom come together, so one reserve covers both, in whichever region pods are cheap. How much
+    of it a spot pod needs depends on its region. A replacement is ordered at the notice, so a reclaim hurts only
+    for the part of a boot that the notice does not cover. And a reclaim strikes one region, so the last pod of a
+    large pool needs more than the first of a small one.
 
-    The work that a fleet is expected to miss, in standard pods, with deep shortages counted as worse.
-
-    A reclaim has two phases. First the pods are lacking, and their cache too. Then, if their replacements were
-    quick, only the cache is. The arrays that are by phase have a row for each, and a column for each region.
+    A reclaim has two phases. First the pods are lacking, and their KV cache too. Then, if their replacements were
+    quick, only the KV cache is. The arrays that are by phase have a row for each, and a column for each region.
     """
 
     demand_pods: float
@@ -339,8 +340,8 @@ class Shortfall:
     exposure: Vector  # By phase: the share of all time that is spent in it.
     depth_weight: Vector  # By phase, on a shortfall's square: less where the shortage is brief.
     calm: Vector  # By headroom: the harm while nothing is lacking.
-    mean: Vector  # By headroom: the shortfall, and its square, when some other reclaim may overlap.
-    square: Vector
+    mean: Vector  # By headroom: the mean shortfall, when some other reclaim may overlap.
+    square: Vector  # The mean of that shortfall's square.
 
     @classmethod
     def expected(

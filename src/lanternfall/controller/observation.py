@@ -28,9 +28,9 @@ FRESH_S = 4.0
 _FORGET_S = 600.0
 _MAX_OFFERED_PER_S = 50_000  # At one scheduler: far beyond what a process can parse.
 _MAX_WAITING_S = 600.0  # Of work for each lane: no request waits longer.
-_LUMP_S = 30.0  # A lane may book an iteration's time all at once.
+_LUMP_S = 30.0  # A lane may report an iteration's time all at once.
 _HEARD_FRACTION = 0.75
-_EJECTED_S = 10.0  # A bad pod is let back in now and then, and it takes seconds to eject it again.
+_EJECTED_S = 10.0  # A bad pod is readmitted now and then, and it takes seconds to eject it again.
 
 
 @dataclass(slots=True)
@@ -46,11 +46,11 @@ class _ReportedTotals:
 
 
 class Telemetry:
-    """Turns the totals that pods and schedulers report into each region's rates, and says when to doubt them.
+    """Turns the totals that pods and schedulers report into each region's rates, and says when to reject them.
 
     One report a second comes from each node, whatever the request rate. Every replica listens, so that a new
-    leader starts with a full window. A report that cannot be true is dropped, which makes its sender look silent;
-    so there is one failure to handle, silence, and it is handled by doubt.
+    leader starts with a full window. A report that cannot be true is dropped, which makes its sender look silent.
+    So silence is the only failure to handle, and a region with too much of it has its rates rejected.
     """
 
     def __init__(self, fleet: Fleet) -> None:
@@ -76,7 +76,7 @@ class Telemetry:
             return
         if (last := self._usage.get(pod.name)) and last[1].incarnation == usage.incarnation:
             gap_s = usage.uptime_s - last[1].uptime_s
-            if gap_s <= 0 and now_s - last[0] < FRESH_S:  # Repeated, or passed by a later one.
+            if gap_s <= 0 and now_s - last[0] < FRESH_S:  # Repeated, or overtaken by a later one.
                 return
             prefill_s = usage.prefill_lane_s - last[1].prefill_lane_s
             decode_s = usage.decode_lane_s - last[1].decode_lane_s
@@ -136,7 +136,7 @@ class Telemetry:
         return any(now_s - at_s < FRESH_S for at_s in self._schedulers_heard_s[region].values())
 
     def is_ejected(self, now_s: float, region: str, pod: str) -> bool:
-        """By at least half of its region's schedulers, since the fault may be one scheduler's own."""
+        """Whether at least half of its region's schedulers have ejected it. One alone may itself be at fault."""
         votes = sum(now_s - at_s < _EJECTED_S for at_s in self._ejections.get(pod, {}).values())
         if not votes:
             return False
@@ -147,8 +147,8 @@ class Telemetry:
         """Whether we have listened long enough to know a rate."""
         return self._span_s() >= self._fleet.sizing.slot_s / 2
 
-    def doubt(self, now_s: float, region: str, serving: Collection[str]) -> str | None:
-        """Why the region's traffic cannot be believed, if it cannot."""
+    def reason_to_reject(self, now_s: float, region: str, serving: Collection[str]) -> str | None:
+        """Why the region's reported traffic must be rejected, or `None` if it can be believed."""
         if self._fleet.region_named[region].schedulers and not self.hears_schedulers(now_s, region):
             return "no believable report from its schedulers"
         heard = sum(self.usage_of(now_s, name) is not None for name in serving)
@@ -201,7 +201,7 @@ Phase = Literal["booting", "serving", "leaving"]
 class Rented:
     order: LaunchOrder
     phase: Phase
-    role: PodRole  # The one that it has, or is turning to.
+    role: PodRole  # The one that it has, or is changing to.
     usage: Usage | None = None  # None if it is silent.
     booted: bool = False
     is_unhealthy: bool = False  # It should be serving, but is ejected or silent, or its engine has failed.
@@ -219,9 +219,9 @@ def size_of(pods: Iterable[Rented]) -> Size:
 
 
 class Inventory:
-    """Every pod that is rented or ordered: the provider's listing, our intents and the pods' own word, merged.
+    """Every pod that is rented or ordered: the provider's listing, our intents and the pods' own reports, merged.
 
-    Lives for one term. Its timers start again under a new leader, which only makes that one patient.
+    It lives for one term. Its timers start again under a new leader, which only makes that leader wait longer.
     """
 
     def __init__(self, telemetry: Telemetry) -> None:
@@ -241,7 +241,7 @@ class Inventory:
         return sum(pod.usage is not None and not pod.usage.draining for pod in leaving)
 
     def update(self, now_s: float, listing: Listing, intents: Intents) -> tuple[Intents, bool]:
-        """Answers the intents still to be carried out, and whether a pod that we counted on was lost."""
+        """Returns the intents still to be carried out, and whether a pod that we counted on was lost."""
         listed = {instance.order.name: instance for instance in listing.instances}
         self._ordered_s = {o.name: self._ordered_s.get(o.name, now_s) for o in intents.launch}
         launch = tuple(
@@ -281,7 +281,7 @@ class Inventory:
         return "booting" if is_starting else "serving"
 
     def _lost(self, pods: dict[str, Rented], intents: Intents) -> list[LaunchOrder]:
-        """Those that we counted on until now, and that are gone or going through no wish of ours."""
+        """The pods that we counted on until now, and that are gone or going without our having retired them."""
         return [
             pod.order
             for name, pod in self.pods.items()
@@ -314,13 +314,13 @@ _MIN_STEP_PODS = 2
 
 
 class Observer:
-    """Builds the sizer's view from inputs that may be missing or absurd, and bounds what the sizer answers.
+    """Builds the sizer's observation from inputs that may be missing or absurd, and bounds its plan.
 
-    What cannot be believed is replaced by the last value that could, and named as a doubt. While telemetry is in
-    doubt anywhere, no region shrinks; and no plan ever takes a region below its minimum, above its quota, or to
+    A rejected input is replaced by the last believable value, and is listed in `doubts`. While any region's
+    telemetry is rejected, no region shrinks. No plan ever takes a region below its minimum, above its quota, or to
     more than double its size in one step. So bad inputs can neither empty the fleet nor make it run away.
 
-    Lives for one term.
+    It lives for one term.
     """
 
     def __init__(
@@ -330,7 +330,7 @@ class Observer:
         self._last = last
         self._sold_out_until_s: dict[str, float] = {}
         self.doubts: list[str] = []
-        self.blind = False  # Some region's telemetry is in doubt.
+        self.blind = False  # Some region's telemetry is rejected.
 
     def note_refusals(self, now_s: float, listing: Listing) -> None:
         """Call before the inventory drops the orders that this listing refuses."""
@@ -382,10 +382,10 @@ class Observer:
         return max(min(step, region.quota_pods - listed), 0)
 
     def _traffic(self, now_s: float, region: Region, serving: list[str]) -> Traffic:
-        doubt = self._telemetry.doubt(now_s, region.name, serving)
-        if doubt is None:
+        reason = self._telemetry.reason_to_reject(now_s, region.name, serving)
+        if reason is None:
             return self._telemetry.traffic(now_s, region.name, serving)
-        self.doubts.append(f"{region.name}: {doubt}")
+        self.doubts.append(f"{region.name}: {reason}")
         self.blind = True
         last = self._last.get(region.name)
         # Old refusals are not counted again, or the queues would grow on no evidence.

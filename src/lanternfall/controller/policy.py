@@ -29,7 +29,7 @@ class Traffic(Struct, frozen=True):
     decode_load_pods: float = 0.0  # The part that only decode pods can carry.
     waiting_pod_s: float = 0.0  # Prefill work in queues now, at pods or at admission.
     forwarded_per_s: float = 0.0  # Placed in another region.
-    prompt_tokens_per_s: float = 0.0  # Of accepted requests, as are the cached tokens.
+    prompt_tokens_per_s: float = 0.0  # Both token rates count only accepted requests.
     cached_tokens_per_s: float = 0.0
 
     @property
@@ -50,7 +50,7 @@ class RegionObservation(Struct, frozen=True):
     traffic: Traffic
     rented: Size  # Ordered, booting or serving; not those on their way out.
     booting: Size  # The part of `rented` that does not serve yet.
-    preempted_pods: int  # Since the last view.
+    preempted_pods: int  # Since the last observation.
     spot_usd_per_hour: float
     on_demand_usd_per_hour: float
     spot_in_stock: bool
@@ -69,7 +69,7 @@ class RegionObservation(Struct, frozen=True):
 
 
 class Observation(Struct, frozen=True):
-    elapsed_s: float  # Since the last view: a slot, or less if pods were lost meanwhile.
+    elapsed_s: float  # Since the last observation: a slot, or less if pods were lost meanwhile.
     regions: dict[str, RegionObservation]
 
     @property
@@ -78,7 +78,7 @@ class Observation(Struct, frozen=True):
 
     @property
     def decode_share(self) -> float:
-        """Of all load."""
+        """Decode's share of all load."""
         load_pods = sum(region.traffic.load_pods for region in self.regions.values())
         return sum(r.traffic.decode_load_pods for r in self.regions.values()) / max(load_pods, 1e-9)
 
@@ -106,7 +106,7 @@ def lane_factor(fleet: Fleet, region: str, usd_per_pod_hour: float) -> float:
 
 
 def recall(memory: bytes, kind: type[Memory]) -> Memory:
-    """A blank one if there is none, or if another sizer or version left it."""
+    """Decodes a sizer's stored memory. It is blank if there is none, or if another sizer or version left it."""
     try:
         return msgspec.json.decode(memory, type=kind)
     except msgspec.DecodeError:
@@ -132,7 +132,7 @@ KEPT_DECISIONS = 40
 class Decision(Struct, frozen=True):
     slot: int
     actions: list[str]
-    doubts: list[str]  # Inputs that were not believed.
+    doubts: list[str]  # Inputs that were rejected.
 
 
 class Snapshot(Struct, frozen=True):
@@ -154,7 +154,7 @@ class Intents(Struct, frozen=True):
 class State(Struct, frozen=True):
     """What the leader keeps in the store: what it means to do, and what it lately decided.
 
-    An intent is written before it is acted on, and every act is harmless to repeat. So a new leader simply
+    An intent is written before it is acted on, and every action is harmless to repeat. So a new leader simply
     carries out whatever it finds here. What is *rented* is not kept at all: the provider's listing says that.
     """
 
@@ -164,4 +164,4 @@ class State(Struct, frozen=True):
     sizer_memory: bytes = b""
     prices: Prices = field(default_factory=lambda: NO_PRICES)
     snapshot: Snapshot = field(default_factory=Snapshot)
-    account: int = 0  # The provider's, which all of this is about.
+    account: int = 0  # The provider's account, to which all of this refers.

@@ -45,7 +45,7 @@ class Provider(Protocol):
 
 
 def list_prices(fleet: Fleet) -> dict[str, Quote]:
-    """For a provider that publishes no prices: the fleet file's stand."""
+    """The fleet file's prices, for a provider that publishes none."""
     quotes = {}
     for region in fleet.regions:
         profile = fleet.profile_of(region.name, "decode")
@@ -59,7 +59,8 @@ class EmulatedProvider:
 
     def __init__(self, node: Node) -> None:
         self._io = node.io
-        self._asked = self._answered = node.io.rng.getrandbits(60)  # Not an earlier incarnation's numbers.
+        # Random, so as not to repeat an earlier incarnation's.
+        self._asked = self._answered = node.io.rng.getrandbits(60)
         self._term = 0
         self._then: Callable[[Listing], None] | None = None
 
@@ -82,23 +83,23 @@ class EmulatedProvider:
             self._then(listing)
 
 
-# Decode pods, as multiples of those that decode would fill.
+# The least and the usual number of decode pods, as multiples of those that decode would fill.
 _MIN_DECODE, _USUAL_DECODE = 1.5, 3.0
 _FULL = 0.9  # Roles are planned for a region at least this busy, since others may forward to it at any time.
-_BUSY = 0.5  # Below this the split matters only if decode is tight.
+_BUSY = 0.5  # Below this load, roles change only if decode is short of pods.
 _TELLING = 0.1  # Below this the measured mix means little.
-_TURNING_FRACTION = 0.05  # Of a region's pods at once, or half of those it can spare: they serve nothing.
+# The share of a region's pods that may change role at once, or half of its idle ones if that is more. They serve
+# nothing meanwhile.
+_TURNING_FRACTION = 0.05
 
 
 class Reconciler:
-    """From a region's wanted size to named steps: which pods to order, which to retire, and which to turn.
+    """Adds one slot's steps to the intents: which pods to order, which to retire, and which are to change role.
 
     Roles are chosen here, the same way for every sizer. A decode pod prefills on the lanes that decode leaves
-    free, so too many decode pods cost nothing and too few cost a lot. The split therefore leans to decode,
-    follows the load through the roles of pods that come and go anyway, and turns a serving pod only when decode
+    free, so too many decode pods cost nothing and too few cost a lot. The ratio therefore leans to decode, follows
+    the load through the roles of pods that come and go anyway, and changes a serving pod's role only when decode
     is short.
-
-    Adds one slot's steps to the intents, and describes them.
     """
 
     def __init__(self, intents: Intents, change_roles: bool) -> None:
@@ -135,7 +136,7 @@ class Reconciler:
         self.actions.append(f"launch {order.name} ({role}, {'spot' if spot else 'on demand'})")
 
     def _retire(self, region: Region, pods: list[Rented], spot: bool, role: PodRole) -> None:
-        """The pod whose leaving loses least: one that does not serve, or else the one with least cache."""
+        """Retires the pod that is least missed: one that does not serve, or else the one with least KV cache."""
         serving = [pod for pod in pods if pod.phase == "serving"]
         floors = {"prefill": region.min_prefill_pods, "decode": max(region.min_decode_pods, len(pods) > 1)}
         candidates = [

@@ -1,7 +1,7 @@
 """The transfers that a gate has promised to carry over one link, earliest deadline first.
 
 One test both admits and revokes: lay the transfers end to end at the link's present rate, and see whether
-each arrives in time. A newcomer is admitted only if it does and makes nobody else late.
+each arrives in time. A new transfer is admitted only if it does and makes nobody else late.
 """
 
 import math
@@ -13,7 +13,7 @@ from lanternfall.protocol.control_messages import CREDIT_VALID_S, MAX_BACKLOG_S
 
 _MAX_TRANSFERS = 512
 _SILENT_S = 3.0
-_DOOMED_S = 0.35  # Late for this long, and it is not just a hiccup in the estimate.
+_DOOMED_S = 0.35  # A transfer that is late for this long is not just the victim of a noisy estimate.
 _ASK_FRESH_S = 0.9 * CREDIT_VALID_S
 
 
@@ -25,13 +25,13 @@ class Transfer:
     ready_at_s: float
     due_at_s: float
     heard_at_s: float
-    # The plan was chosen for the wait that was promised. With a far longer one it is better made again.
+    # The plan was chosen for the wait that was promised. After a far longer wait it is better to plan again.
     timeout_s: float = MAX_BACKLOG_S
     late_since_s: float = math.inf
-    sent_bytes: int = 0  # Counting the last send credit as spent, until the sender says otherwise.
-    last_credit: int = -1  # Its number.
+    sent_bytes: int = 0  # The last send credit counts as spent, until the sender says otherwise.
+    last_credit: int = -1  # The number of the last send credit.
     ask_number: int = -1
-    asked_bytes: int = 0  # 0 once that ask is answered.
+    asked_bytes: int = 0  # What its sender last asked for, or 0 once that is answered.
 
 
 class Backlog:
@@ -39,7 +39,10 @@ class Backlog:
         self._transfers: list[Transfer] = []
 
     def admit(self, new: Transfer, now_s: float, bytes_per_s: float, lead_s: float) -> float | None:
-        """In how long its last byte will arrive, or `None`. Any byte takes `lead_s` once it has a send credit."""
+        """Queues the transfer, and returns how long until its last byte arrives, or `None` if it is refused.
+
+        Any byte takes `lead_s` to arrive once it has a send credit.
+        """
         if not bytes_per_s or len(self._transfers) >= _MAX_TRANSFERS:
             return None
         place = bisect_right(self._transfers, new.due_at_s, key=lambda transfer: transfer.due_at_s)
@@ -59,7 +62,7 @@ class Backlog:
         self._transfers.remove(transfer)
 
     def next_to_serve(self, now_s: float) -> Transfer | None:
-        """The most urgent with bytes ready. One that is waiting for its prefill holds up nobody."""
+        """The most urgent transfer with bytes ready. One that is waiting for its prefill holds up nobody."""
         for transfer in self._transfers:
             if transfer.asked_bytes and now_s < transfer.heard_at_s + _ASK_FRESH_S:
                 return transfer
@@ -69,9 +72,9 @@ class Backlog:
         return sum(t.size_bytes - t.sent_bytes for t in self._transfers if t.due_at_s <= due_by_s)
 
     def hopeless(self, now_s: float, bytes_per_s: float, lead_s: float) -> list[Transfer]:
-        """Those whose senders have gone silent, and those that can no longer arrive in time.
+        """The transfers whose senders have gone silent, and those that can no longer arrive in time.
 
-        One that is all sent counts too: its last send credits may be stranded in the link's queue.
+        One that is all sent counts too, since its last bytes may be stuck in the link's queue.
         """
         found, ahead_s = [], 0.0
         for transfer in self._transfers:

@@ -11,45 +11,47 @@ from dataclasses import dataclass
 from enum import Enum, auto
 
 CREDIT_S = 0.025  # Long enough to time on a busy machine, and still under a second after a 25-fold fall.
-CONFIRMED_S = 0.03  # A gap this long between the acks of a pair is taken for the link's doing.
+CONFIRMED_S = 0.03  # A gap this long between the acks of a probe pair confirms that the link is slow.
 _MIN_CREDIT_BYTES = 40_000  # An emulated link charges about this much for the framing alone.
 _NARROW_BYTES_PER_S = _MIN_CREDIT_BYTES / CREDIT_S
 _MEMORY_S = 0.12  # Older evidence fades by a factor of e in this time.
-_MAX_GROWTH = 4.0  # For one ack, since a parcel that crossed in no time says little about how fast.
-_MOVED = 1.25
+_MAX_GROWTH = 4.0  # The most that one ack may raise the estimate, since a very short transfer is timed badly.
+_NOTABLE_CHANGE = 1.25  # An estimate that changes by this factor is measured again.
 _MIN_NOISE_S = 0.0005
 _OVERDUE_S = 0.15
 _COLLAPSED_S = 0.5  # By then a later probe would have overtaken one that was merely lost.
 _CUT_S = 3.0
 _CUT_BYTES_PER_S = _MIN_CREDIT_BYTES / _CUT_S  # A link this slow is not told apart from one that is cut.
-_QUEUE_S = 0.1  # What may be in flight beyond a round trip's worth. It is all that a fall can strand.
+_QUEUE_S = 0.1  # What may be in flight beyond a round trip's worth. No more can be stuck if capacity falls.
 _FORGET_S = 10.0
 
 
 class ParcelKind(Enum):
-    CREDIT = auto()  # Of cache, or a full probe in its place.
-    TINY = auto()  # Gauges the round trip, and is late after a deep fall.
+    CREDIT = auto()  # One send credit's KV cache, or a full probe of that size.
+    TINY = auto()  # Measures the round trip, and is late if capacity has fallen far.
     MARKER = auto()  # Only its place among the acks matters.
     CONFIRMING = auto()  # Timed from the ack of the marker just ahead of it.
 
 
 @dataclass(slots=True)
 class _Parcel:
+    """One burst of bytes that is acked as a whole: a send credit's KV cache, or a probe."""
+
     kind: ParcelKind
     size_bytes: int
     sent_at_s: float
-    timeable: bool  # Large enough that its time on the wire stands out from noise.
+    timeable: bool  # Large enough that its transmission time stands out from noise.
 
 
 class CapacityEstimator:
     """Estimates what a link can really carry, from nothing but the acks for what was sent over it.
 
-    A parcel (a send credit or a probe) is written in one burst, so it crosses at the link's full speed however
-    slowly parcels are paced. Its time on the wire ends at its ack, and starts a round trip after it was sent or
-    at the ack before it, whichever is later. Recent bytes over recent time on the wire is the capacity.
+    A parcel is written in one burst, so it crosses at the link's full speed however slowly parcels are paced. Its
+    transmission time ends at its ack, and starts a round trip after it was sent or at the ack before it, whichever
+    is later. Recent bytes over recent transmission time is the capacity.
 
-    After a fall no ack comes for a long while, so silence counts too: a link that has not finished a parcel
-    in some time is slower than that parcel over that time.
+    After capacity falls no ack comes for a long while, so silence counts too: a link that has not finished a
+    parcel in some time is slower than that parcel over that time.
 
     A parcel too small to be timed still says something if it is late: it gives a *suspected* rate. That changes no
     estimate until a larger probe has confirmed it (see `Probing`).
@@ -57,9 +59,9 @@ class CapacityEstimator:
 
     def __init__(self, ceiling_bytes_per_s: float, round_trip_s: float) -> None:
         self.measured_bytes_per_s = max(ceiling_bytes_per_s / _MAX_GROWTH**2, _NARROW_BYTES_PER_S)
-        self.measured_at_s = -math.inf  # Until then, the figure above only sizes the first probe.
+        self.measured_at_s = -math.inf  # Before the first measurement, the rate only sizes the first probe.
         self.heard_at_s = -math.inf
-        self.doubted = True  # Something suggests that the estimate is wrong, so measure again.
+        self.needs_measuring = True  # Something suggests that the estimate is wrong, so measure again.
         self.suspected_bytes_per_s: float | None = None
         self.flying_bytes = 0
         self._ceiling_bytes_per_s = ceiling_bytes_per_s
@@ -72,7 +74,7 @@ class CapacityEstimator:
 
     @property
     def credit_bytes(self) -> int:
-        """Where acks are noisy, send credits must be longer to be timed. The pace counts on the ceiling."""
+        """The size of a send credit. Noisy acks need larger ones, up to the limit that `CreditPacer` allows for."""
         wire_s = min(max(CREDIT_S, 4 * self._jitter_s), 4 * CREDIT_S)
         return int(min(self.sizing_bytes_per_s * wire_s, self._ceiling_bytes_per_s * CREDIT_S))
 
@@ -134,7 +136,7 @@ class CapacityEstimator:
             self.flying_bytes -= parcel.size_bytes
 
     def review_stragglers(self, now_s: float) -> None:
-        """However small, a parcel that is very late can be timed. It stays, as the evidence of a cut.
+        """Makes the oldest parcel count as a measurement if it is very late, however small, as evidence of a cut.
 
         The other small ones are forgotten in the end, which bounds what a long cut leaves in flight.
         """
@@ -146,7 +148,7 @@ class CapacityEstimator:
                 self.forget(key)
 
     def delivered(self, key: Hashable, now_s: float) -> bool:
-        """Returns whether that parcel was in flight on this link."""
+        """Takes a parcel's ack. Returns whether that parcel was in flight on this link."""
         parcel = self._flying.get(key)
         if parcel is None:
             return False
@@ -157,7 +159,7 @@ class CapacityEstimator:
         self.forget(key)
         self.suspected_bytes_per_s = None
         if overtook:
-            self.doubted = True
+            self.needs_measuring = True
         elif parcel.kind is ParcelKind.CONFIRMING and now_s - self._start_s(parcel) > CONFIRMED_S:
             parcel.timeable, self._faded_at_s = True, -math.inf  # What came before the fall is no guide.
             self._measure(parcel, now_s)
@@ -177,7 +179,7 @@ class CapacityEstimator:
         return now_s - self._start_s(parcel) - parcel.size_bytes / self.measured_bytes_per_s
 
     def _measure(self, parcel: _Parcel, now_s: float) -> None:
-        self._falling = self._lateness_s(parcel, now_s) > _OVERDUE_S  # Then the past is no guide at all.
+        self._falling = self._lateness_s(parcel, now_s) > _OVERDUE_S  # If so, earlier evidence is discarded.
         fade = 0.0 if self._falling else math.exp((self._faded_at_s - now_s) / _MEMORY_S)
         wire_s = max(now_s - self._start_s(parcel), 1e-6)
         # The length of a cut counts for this ack alone. It would swamp those from the mended link.
@@ -190,7 +192,9 @@ class CapacityEstimator:
         most = min(self.sizing_bytes_per_s * _MAX_GROWTH, self._ceiling_bytes_per_s)
         seen = min(self._recent_bytes / self._recent_wire_s, most)
         self.measured_bytes_per_s, self.measured_at_s = max(seen, _CUT_BYTES_PER_S), now_s
-        self.doubted = not before / _MOVED < self.measured_bytes_per_s < before * _MOVED
+        self.needs_measuring = (
+            not before / _NOTABLE_CHANGE < self.measured_bytes_per_s < before * _NOTABLE_CHANGE
+        )
 
     def _watch(self, parcel: _Parcel, now_s: float) -> None:
         """A small parcel on an idle link cannot give the capacity, but it is late if that has collapsed."""
@@ -210,7 +214,7 @@ _NARROW_TINY_EVERY_S = 1.0  # On a narrow link even a probe's framing is worth s
 _NOTICED_FALL = 10
 _MAX_TINY_WIRE_S = 0.0008
 _MARKER_BYTES = 100
-_FRESH_S = 0.11  # An ack is still fresh at the gate's next tick, in case the pace allows nothing sooner.
+_FRESH_S = 0.11  # An ack is still fresh at the gate's next tick, in case the pacer allows nothing sooner.
 _FULL_EVERY_S = 5.0
 _MIN_FULL_INTERVAL_S = 2.5  # On average. A pair counts as its share of a full probe.
 _FULL_IN_A_ROW = 8  # Enough to climb from the smallest send credit to the largest.
@@ -219,7 +223,7 @@ Probes = tuple[tuple[ParcelKind, int], ...]  # Each with its size in bytes.
 
 
 class Probing:
-    """Decides when to probe a link that cache is not measuring, and with how much.
+    """Decides when to probe a link that KV cache is not measuring, and with how much.
 
     Bytes in the network cannot be recalled. A probe that takes a millisecond at 10 Gb/s takes five seconds once the
     link has fallen to 2 Mb/s, and prompts must share the link with it. So the only probe that is sent without fresh
@@ -228,8 +232,8 @@ class Probing:
     - A *tiny* probe goes often. It is just large enough to be noticeably late after a tenfold fall.
     - A *pair* follows a late one: a marker, and behind it what the suspected rate would carry in 60 ms. The gap
       between their acks confirms the fall. A busy process delays both alike, and so cannot fake one.
-    - A *full* probe, the size of a send credit, gives the capacity. It goes rarely, or when there is cause for
-      doubt.
+    - A *full* probe, the size of a send credit, gives the capacity. It goes rarely, or when the estimate looks
+      wrong.
 
     Probes cost egress. Together they take under 1% of an idle link, and under 1.5% however noisy the acks are.
     A link so narrow that even the smallest send credit takes it a long time gives up more.
@@ -263,7 +267,7 @@ class Probing:
         if capacity.suspected_bytes_per_s is not None:
             size_bytes = min(size_bytes, math.ceil(capacity.suspected_bytes_per_s * 2 * CONFIRMED_S))
             probes: Probes = (ParcelKind.MARKER, _MARKER_BYTES), (ParcelKind.CONFIRMING, size_bytes)
-        elif capacity.doubted or now_s > capacity.measured_at_s + _FULL_EVERY_S:
+        elif capacity.needs_measuring or now_s > capacity.measured_at_s + _FULL_EVERY_S:
             probes = ((ParcelKind.CREDIT, size_bytes),)
         else:
             return ()

@@ -31,7 +31,7 @@ _USE_MEMORY_S = 1.0
 
 
 class OutboundLink:
-    """One link, for as long as one gate owns it: admits transfers, deals out send credits and keeps measuring."""
+    """One link, for as long as one gate owns it: admits transfers, grants send credits and keeps measuring."""
 
     capacity_kind = CapacityEstimator
 
@@ -47,10 +47,10 @@ class OutboundLink:
 
     def admit(self, transfer: Transfer) -> float | None:
         """In how long its last byte will arrive, or `None` if it is refused."""
-        return self.backlog.admit(transfer, *self._outlook())
+        return self.backlog.admit(transfer, *self._conditions())
 
     def wait_s(self, transfer: Transfer) -> float | None:
-        now_s, bytes_per_s, lead_s = self._outlook()
+        now_s, bytes_per_s, lead_s = self._conditions()
         return self.backlog.wait_s(transfer, now_s, bytes_per_s, lead_s) if bytes_per_s else None
 
     def has_arrived(self, transfer: Transfer) -> bool:
@@ -58,7 +58,7 @@ class OutboundLink:
         return transfer.sent_bytes == transfer.size_bytes and not self.capacity.is_flying(last)
 
     def hopeless(self) -> list[Transfer]:
-        return self.backlog.hopeless(*self._outlook())
+        return self.backlog.hopeless(*self._conditions())
 
     def on_credit_ask(self, transfer: Transfer, ask: CreditAsk) -> None:
         if ask.number <= transfer.ask_number:
@@ -73,7 +73,7 @@ class OutboundLink:
         self.serve()
 
     def serve(self) -> None:
-        """Grants what the pace allows. Send credits do not wait for acks until a round trip's worth is out."""
+        """Grants what the pacer allows. Credits do not wait for acks until a round trip's worth is in flight."""
         now_s = self._io.now_s()
         while (transfer := self.backlog.next_to_serve(now_s)) and self.capacity.has_room(now_s):
             if now_s < self._credit_pacer.free_at_s:
@@ -97,16 +97,18 @@ class OutboundLink:
         if not remote_gates or now_s < self._credit_pacer.free_at_s or not self._owned():
             return
         if probes := self._probing.next_probes(now_s):
-            self._remote_gate += self.capacity.overdue(now_s)  # It may be that gate, not the link.
+            # The remote gate may be at fault, so try the next.
+            self._remote_gate += self.capacity.overdue(now_s)
             self._credit_pacer.take(sum(size for _, size in probes), self.capacity.sizing_bytes_per_s, now_s)
         for kind, size_bytes in probes:
-            number = self._io.rng.getrandbits(48)  # So that no ack for an earlier owner's probe fits.
+            # Random, so that no ack for an earlier owner's probe matches.
+            number = self._io.rng.getrandbits(48)
             self.capacity.sent(number, size_bytes, now_s, kind)
             self._io.send(remote_gates[self._remote_gate % len(remote_gates)], Probe(size_bytes, number))
 
     def state(self) -> LinkState | None:
         """`None` until the first probe has either come back or been given up on."""
-        now_s, leased_bytes_per_s, lead_s = self._outlook()
+        now_s, leased_bytes_per_s, lead_s = self._conditions()
         capacity_bytes_per_s = self.capacity.bytes_per_s(now_s)
         if not capacity_bytes_per_s:
             return LinkState(self._link.target, 0.0, 0.0, 0.0, 0.0)
@@ -123,7 +125,7 @@ class OutboundLink:
             queued_s + self.backlog.unsent_bytes(now_s + URGENT_S) / leased_bytes_per_s,
         )
 
-    def _outlook(self) -> tuple[float, float, float]:
+    def _conditions(self) -> tuple[float, float, float]:
         """The time, the rate for KV cache, and how long a byte that is granted now will take to arrive."""
         now_s = self._io.now_s()
         capacity_bytes_per_s = self.capacity.bytes_per_s(now_s)
@@ -145,7 +147,7 @@ class OutboundLink:
 TERM_S = 12.0  # Renewed every 2 s, so it outlasts the 5 to 8 s that the store takes to elect a leader.
 _TICK_S = 0.1
 _REPORT_S = 0.5
-_NEWS = 1.5  # A capacity that has moved by this factor is reported without waiting.
+_REPORTED_CHANGE = 1.5  # A capacity that has changed by this factor is reported at once.
 
 
 class Gate(Node):
@@ -153,8 +155,8 @@ class Gate(Node):
 
     Thirty schedulers may believe the same stale figure; their pods all ask here, and here the figure is fresh.
     Ownership is a lease, and the other gates of the region stand by. A gate keeps nothing on disk: a new owner
-    waits until the old one's send credits have left every one-second window, starts with no transfers, and measures
-    again. Senders learn that theirs is gone from the refusal of their next ask.
+    waits until the old one's send credits have left every one-second window, starts with no transfers, and
+    measures again. A sender learns that its transfer is gone when its next request for credit is refused.
     """
 
     link_kind = OutboundLink
@@ -221,11 +223,11 @@ class Gate(Node):
     def _report(self) -> None:
         states, now_s = self.states(), self.io.now_s()
         capacities = {state.to_region: state.capacity_bytes_per_s for state in states}
-        news = any(
-            not capacity / _NEWS <= self._reported.get(region, -1.0) <= capacity * _NEWS
+        has_changed = any(
+            not capacity / _REPORTED_CHANGE <= self._reported.get(region, -1.0) <= capacity * _REPORTED_CHANGE
             for region, capacity in capacities.items()
         )
-        if news or now_s >= self._reported_at_s + _REPORT_S - _TICK_S / 2:
+        if has_changed or now_s >= self._reported_at_s + _REPORT_S - _TICK_S / 2:
             self._reported, self._reported_at_s = capacities, now_s
             self.io.broadcast(self._listeners, LinkReport(states))
 
@@ -259,7 +261,7 @@ class Gate(Node):
         self._on_delivery((ack.sender, ack.transfer, ack.number))
 
     def _on_delivery(self, parcel: Hashable) -> None:
-        """Parcels outlive their transfers, and membership may not list the receiver, so every link looks."""
+        """Tries the ack on every link, since it may outlive its transfer, and its receiver may not be a member."""
         for region, link in self.links.items():
             if link.capacity.delivered(parcel, self.io.now_s()):
                 link.serve()

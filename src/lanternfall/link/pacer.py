@@ -17,8 +17,8 @@ from lanternfall.protocol.node import CLOCK_RATE_MARGIN, Lease, NodeIO
 SPAN_S = 1.0 + CREDIT_VALID_S
 _FILL = 0.9  # Of the true capacity. The rest keeps the link's queue short for prompts and tokens.
 _CATCH_UP_S = 0.01  # A timer that fires this late costs no throughput.
-_FRAMING_REAL_BYTES = 200  # For each parcel. The link charges them as if they were shrunk cache.
-# The parcel that ends a span, and two whose senders were frozen between checking a send credit and writing it.
+_FRAMING_REAL_BYTES = 200  # For each parcel. An emulated link scales these up, as it does KV cache.
+# Headroom for the parcel that ends a span, and for two whose senders froze between checking a credit and writing.
 _SPARE_CREDITS = 3
 
 
@@ -26,7 +26,7 @@ class CreditPacer:
     """Spaces a gate's send credits and probes, so that the leased part of the share holds in every second.
 
     A send credit is spent within `CREDIT_VALID_S` of its grant or not at all. So what enters the link in one
-    second was granted within one second and that much more, and the pace lets no more than the leased bytes be
+    second was granted within one second and that much more, and the pacer lets no more than the leased bytes be
     granted in such a span. This holds whatever the estimate of capacity says.
     """
 
@@ -48,7 +48,7 @@ class CreditPacer:
         )
 
 
-TERM_S = 12.0  # As a gate's: it outlasts an election in the store.
+TERM_S = 12.0  # As long as a gate's lease, so that it outlasts an election in the store.
 _STAGGER_S = 1.0  # So that a dynamic node has usually won one quota lease before it would try the next.
 
 
@@ -73,9 +73,9 @@ class QuotaLease:
     def is_held(self) -> bool:
         return any(lease.held for lease in self._leases)
 
-    def _wants(self, quota_lease: int) -> bool:
+    def _wants(self, index: int) -> bool:
         """A dynamic node that has won two lets the later one lapse."""
-        return next((n for n, lease in enumerate(self._leases) if lease.held), quota_lease) == quota_lease
+        return next((n for n, lease in enumerate(self._leases) if lease.held), index) == index
 
 
 FRAMING_BYTES = 64  # A length prefix and a TLS record, for each message.
@@ -84,12 +84,11 @@ _MIN_WAIT_S = 0.001
 
 
 class Pacer:
-    """Keeps one sender within its fixed sender quota on one link.
+    """Keeps one sender within its quota on one link.
 
-    It is a token bucket. In any second a bucket lets through its burst and a second of its rate. A sender may
-    also be frozen between passing the bucket and writing to its socket, and then write that burst along with a
-    fresh one. So the rate is the sender quota less *two* bursts. The bucket starts empty, so restarting earns
-    nothing.
+    It is a token bucket. In any second a bucket lets through its burst and a second of its rate. A sender may also
+    be frozen between passing the bucket and writing to its socket, and then write that burst along with a fresh
+    one. So the rate is the quota less *two* bursts. The bucket starts empty, so restarting earns nothing.
     """
 
     def __init__(
@@ -101,8 +100,8 @@ class Pacer:
         quota_lease: QuotaLease | None = None,
     ) -> None:
         """A dynamic node has a `quota_lease`, and sends nothing while that is not held."""
-        shares = LinkQuotas(fleet, fleet.link_between[io.me.region, to_region])
-        sender_quota = shares.sender_quota("guest" if quota_lease else io.me.role)
+        quotas = LinkQuotas(fleet, fleet.link_between[io.me.region, to_region])
+        sender_quota = quotas.sender_quota("guest" if quota_lease else io.me.role)
         self.burst_bytes = sender_quota.burst_bytes
         self.bytes_per_s = (sender_quota.bytes_per_s - 2 * sender_quota.burst_bytes) / CLOCK_RATE_MARGIN
         self.dropped = 0

@@ -9,7 +9,7 @@ from lanternfall.native.mixing import POSITION_STEP, POSITION_WORDS, mix_words
 Table = NDArray[np.int64]  # One row for each slot, with these columns. An owner of 0 marks a free slot.
 ATTEMPT, OWNER, CONTEXT, MADE, LAST, ENDING, NATURAL, STEP, ROOM, STATE = range(COLUMNS := 10)
 
-Frames = list[tuple[int, bytes]]  # An owner and its packed `protocol.request`.
+Frames = list[tuple[int, bytes]]  # An owner and its packed token rows.
 Endings = list[tuple[int, int]]  # A slot and why its reply ended.
 
 NATURAL_STOP_ODDS = 300
@@ -31,7 +31,7 @@ def short_of_room(table: Table) -> list[int]:
 def step_to(
     table: Table, replies: list[bytearray], alphabet: NDArray[np.uint32], step: int
 ) -> tuple[Frames, int, Endings]:
-    """Runs every stream up to that step, and adds to its reply. The number is of the tokens made in all."""
+    """Runs every stream up to that step. Returns the frames, how many tokens were made, and the endings."""
     owed = np.minimum(step - table[:, STEP], table[:, ROOM] - table[:, CONTEXT])
     slots = ((owed > 0) & (table[:, OWNER] != 0)).nonzero()[0]
     if not len(slots):

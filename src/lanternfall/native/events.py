@@ -1,4 +1,4 @@
-"""Spells, signs and writes the events of streams, some seventy for each request.
+"""Encodes, signs and writes server-sent events, of which a request has about seventy.
 
 Bytes go out only through `SseEncoder.write`, which is a transport's own method. So nothing here knows of sockets,
 and closing, TLS and back-pressure are the event loop's business as ever.
@@ -63,7 +63,7 @@ class SseEncoder:
         self.write: Callable[[bytes], None] | None = None  # Only while `write_rows` may use it.
 
     def event(self, tokens: "array[int]", text: bytes, end: int, now_s: float) -> bytes:
-        """Moves on past the tokens."""
+        """The event for these tokens. The stream's position and digest advance past them."""
         self.position, self.written_s = self.position + len(tokens), now_s
         self.digest = digest_of(tokens.tobytes(), self._digest_key, self.digest)
         left_ms = int(min(max(self.deadline_s - now_s, 0.0) * 1000, _MAX_LEFT_MS))

@@ -1,7 +1,6 @@
-"""The reference model's hash, and its sums over many tokens. See `protocol.reference` and
-`engine.simulated.kv_chunks`.
+"""The reference model's hash, and its sums over many tokens.
 
-All arithmetic is modulo 2**64.
+See `protocol.reference` and `engine.simulated.kv_chunks`. All arithmetic is modulo 2**64.
 """
 
 import struct
@@ -56,7 +55,7 @@ def sum_of_terms(tokens: bytes, position: int) -> int:
 
 @compiled
 def compute(tokens: bytes, position: int, earlier: bytes) -> bytes:
-    """The rows of cache that cover `tokens`, of which there is at least one, from the block of `position` on.
+    """The KV rows that cover `tokens`, of which there is at least one, from the block of `position` on.
 
     `earlier` ends with the row that holds the token before `position`. If that block is partly filled, the
     first row returned replaces it.

@@ -1,4 +1,4 @@
-/* One row of model/token_rows.py. */
+/* One token row, as in protocol/request.py. */
 
 #include <stddef.h>
 #include <stdint.h>

@@ -18,8 +18,8 @@ def accept_in_order(
 ) -> tuple[list[int], list[tuple[int, int, int]]]:
     """Takes at most one token row for each slot: one of its attempt, that continues its reply.
 
-    The rest is by slot, and `last_rows` is scratch space. A row that is taken joins its reply, and the next is
-    expected within its patience. Returns the indexes of the rows not taken, and the slot, position and
+    The other arrays are by slot, and `last_rows` is scratch space. A row that is taken joins its reply, and the
+    next is expected within its `timeout_s`. Returns the indexes of the rows not taken, and the slot, position and
     end of each that was taken and is a reply's first or last.
     """
     heads, awaited = rows[:, :5].tolist(), serials.take(rows[:, 0], mode="clip").tolist()

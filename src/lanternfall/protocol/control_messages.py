@@ -7,8 +7,8 @@ one scheduler there. Serving carries on without the controller.
 KV cache crosses a link only with credits from that link's gate:
 
 pod ─ LinkAsk ─▶ gate ─ LinkGrant or LinkRefusal ─▶ pod
-pod ─ CreditAsk ─▶ gate ─ SendCredit ─▶ pod ═ Cache ═▶ remote pod ─ Ack ─▶ gate      (until `LinkDone`)
-gate ═ Probe ═▶ remote gate ─ ProbeAck ─▶ gate                                 (while no KV cache flows)
+pod ─ CreditAsk ─▶ gate ─ SendCredit ─▶ pod ═ RemoteBlocks ═▶ remote pod ─ Ack ─▶ gate   (until `LinkDone`)
+gate ═ Probe ═▶ remote gate ─ ProbeAck ─▶ gate                                           (while no KV cache flows)
 """
 
 from typing import Annotated, Literal
@@ -16,6 +16,8 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from lanternfall.protocol.messages import Amount, Bulk, Id, Message, Quantity, Seconds
+
+# Links.
 
 # A send credit may be spent only this long after it was *asked* for, by the sender's own clock. So a sender that
 # was paused cannot wake and spend old send credits, and no two clocks need agree.
@@ -59,7 +61,7 @@ class SendCredit(Message, tag="Slice"):
 
 
 class Ack(Message, tag="Receipt"):
-    """From the receiver of a send credit to the gate that granted it."""
+    """From the pod that received a send credit's bytes, to the gate that granted it."""
 
     sender: str
     transfer: Id
@@ -87,7 +89,7 @@ class ProbeAck(Message, tag="ProbeReceipt"):
 class LinkState(Struct, frozen=True, array_like=True, gc=False):
     to_region: str
     capacity_bytes_per_s: Quantity  # As measured, and never above the reserved share. 0 if cut off.
-    leased_bytes_per_s: Quantity  # The rate at which the gate would pace cache now.
+    leased_bytes_per_s: Quantity  # The rate at which the gate would pace KV cache now.
     backlog_s: Quantity  # How long a transfer granted now would wait for its first send credit.
     used_bytes_per_s: Quantity
     urgent_backlog_s: Quantity = 0.0  # The same wait, for a transfer that is due within `URGENT_S`.
@@ -99,9 +101,12 @@ class LinkReport(Message):
     links: list[LinkState]
 
 
+# Status reports, and what schedulers tell each other.
+
 MAX_SLACK_S = 100.0
 STATUS_INTERVAL_S = 0.2
-MAX_STATUS_GAP_S = 0.21  # A pod promises this. The rest is time to share a write with its frames.
+# A pod reports at least this often. The extra time lets it share a write with its frames.
+MAX_STATUS_GAP_S = 0.21
 
 
 class Load(Struct, frozen=True, array_like=True, gc=False):
@@ -109,42 +114,42 @@ class Load(Struct, frozen=True, array_like=True, gc=False):
     incarnation: Id
     decodes: bool
     open: bool  # False while it drains or changes role; it still supplies what it has cached.
-    prefill_lanes: Amount  # Those that decode leaves over.
-    busy_lanes: Amount  # Of those, the ones running an iteration.
-    next_lane_s: Quantity  # Until one is free.
+    prefill_lanes: Amount  # The lanes that decode leaves over.
+    busy_lanes: Amount  # How many of those are running an iteration.
+    next_lane_s: Quantity  # The time until one of them is free.
     queued_s: Quantity  # Prefill work that has not started, in lane seconds.
     decode_fill: Quantity  # The share of its lanes that its streams need, counting those still in prefill.
-    memory_fill: Quantity  # The share that cannot be evicted.
+    memory_fill: Quantity  # The share of GPU memory that cannot be evicted.
     slowdown: Annotated[float, Meta(ge=1e-6, le=1e18)]  # Measured time over modelled time.
-    waiting: Amount  # Requests in the prefill queue,
-    queued_tokens: Amount  # and their tokens still to compute.
+    waiting: Amount  # Requests in the prefill queue.
+    queued_tokens: Amount  # The tokens that those requests have still to compute.
     streams: Amount
     context_tokens: Amount  # Summed over its streams.
-    transfers: bool = True  # Whether its engine can send and receive cache.
+    transfers: bool = True  # Whether its engine can send and receive KV cache.
     turned_away: Quantity = 0.0  # Prefill that it has lately declined, as a share of all its lanes' time.
-    crosses_links: bool = True  # Whether it can do so with another region.
+    crosses_links: bool = True  # Whether it can transfer KV cache to and from another region.
     deferrable_s: Quantity = 0.0  # The part of `queued_s` that need not start within `URGENT_S`.
     window_tokens: Amount = 0  # A real engine's context window, once it has told us.
     fault: str = ""  # Why its engine cannot serve, if it cannot.
     # With one lane: how long a new prefill could run ahead of all that waits.
     slack_s: Quantity = MAX_SLACK_S
     host_fill: Quantity = 0.0  # The share of its host memory that holds KV cache.
-    by_layer: bool = True  # This and the next are its engine's `Capabilities`.
+    by_layer: bool = True  # Both this and `exports_at_once` are as in the engine's `Capabilities`.
     exports_at_once: bool = True
     fabric_fill: Quantity = 0.0  # The share of its fabric that receiving KV cache has lately taken.
     replicates: bool = False  # Whether it can send and hold replicas of running contexts.
     ejected: bool = False  # Set by a scheduler of its region, with `open` and `fault`, and never by the pod.
-    lent_s: Quantity = 0.0  # What its streams' lead adds to the spare time of each decode step.
+    lent_s: Quantity = 0.0  # What its streams' slack adds to the spare time of each decode step.
 
 
 class KeyChanges(Struct, frozen=True, array_like=True, gc=False):
-    """Block hashes that one region's schedulers should start, then stop, finding at one pod."""
+    """Block hashes that one pod has added and removed, for one region's schedulers. Removals apply last."""
 
     pod: str
     subscribers: str
     added: bytes
     removed: bytes
-    on_host: bool = False  # Which of its memories they are about.
+    on_host: bool = False  # Whether they are in host memory, and not GPU memory.
 
 
 class Status(Message):
@@ -169,9 +174,9 @@ class Follow(Message):
 
 class Summary(Message):
     number: Id
-    loads: list[Load]  # Every pod there that is answering.
+    loads: list[Load]  # Every pod of that region that is reporting.
     changes: list[KeyChanges]
-    links: list[LinkState]  # Outbound from there.
+    links: list[LinkState]  # That region's outbound links.
 
 
 class TenantUsage(Message):
@@ -195,16 +200,18 @@ class AskHealth(Message):
 
 
 class TellHealth(Message):
-    stalled_share: Quantity  # Of the last few seconds, the part by which its timers were late.
+    stalled_share: Quantity  # The share of the last few seconds by which its timers were late.
 
+
+# The controller.
 
 NOTICE_DRAIN_S = 30.0  # A pod takes new streams until this much of a preemption notice is left.
-NOTICE_MIGRATIONS_S = 12.0  # With this much left, it has the streams that are still running moved elsewhere.
+NOTICE_MIGRATIONS_S = 12.0  # With this much left, it migrates the streams that are still running.
 _NOTICE_PREFILL_S = 6.0  # Enough to finish the prefills that it has taken, and to hand them on.
 
 
 def prefills_for_s(notice_s: float) -> float:
-    """How long a pod goes on prefilling for its neighbours after a notice. That leaves nothing to move.
+    """How long a pod goes on prefilling for its neighbours after a notice. Prefills leave nothing to migrate.
 
     Only a long notice is worth working through, since only that can cover its replacement's boot.
     """
@@ -233,16 +240,14 @@ class Demand(Message):
     uptime_s: Quantity
     offered: Amount
     refused: Amount
-    late: Amount  # Accepted, but the first token missed its limit.
+    late: Amount  # Accepted, but missed the TTFT SLO.
     forwarded: Amount  # Placed in another region.
-    prompt_tokens: Amount  # Of accepted requests, as are the next three.
+    prompt_tokens: Amount  # The token counts and `first_token_s` cover only accepted requests.
     cached_tokens: Amount
     output_tokens: Amount
-    first_token_s: Quantity  # Summed.
+    first_token_s: Quantity  # The sum of their TTFTs.
     ejected: tuple[str, ...] = ()  # The pods of its own region that it gives no work now.
-    waiting_s: Quantity = (
-        0.0  # The cold prefill, in lane seconds, of the requests that wait at admission now.
-    )
+    waiting_s: Quantity = 0.0  # The cold prefill, in lane seconds, of the requests waiting for admission.
 
 
 class Prices(Message):
@@ -250,13 +255,14 @@ class Prices(Message):
 
     term: Id  # Of the leadership. Receivers ignore an older one.
     factors: dict[str, Quantity]  # By region: dollars and queue price of a lane, as a multiple of base spot.
-    delay_factor: Quantity = 1.0  # The latency debt: how much dearer than usual a second of delay is.
+    # From the latency debt: how many times its usual cost a second of delay has.
+    delay_factor: Quantity = 1.0
     # What a lane second now costs, as a multiple of base spot. Delay, memory and forwarding are priced in those.
     unit_factor: Quantity = 1.0
 
 
 class Drain(Message):
-    """Take no new work, and move or finish what is running. Repeats are harmless.
+    """Take no new work, and migrate or finish what is running. Repeats are harmless.
 
     A preemption notice is a `Drain` from the cloud, with term 0, which every pod obeys.
     """
@@ -266,6 +272,8 @@ class Drain(Message):
     then_role: Literal["prefill", "decode"] | None = None  # Serve again in this role, once drained.
 
 
+# The cloud.
+
 CLOUD_NODE = "world"  # The node that answers for the emulated cloud.
 
 PodRole = Literal["prefill", "decode"]
@@ -273,12 +281,11 @@ Ending = Literal["ended", "preempted", "stock-out", "quota", "boot-failure"]
 
 
 class LaunchOrder(Struct, frozen=True, array_like=True, gc=False):
-    """Between the leading controller and the cloud that rents it pods.
+    """A pod to rent. Its name is the launch's id: a name is launched once, however often it is ordered.
 
     Orders get no reply. Their outcome shows in the next `Listing`, which is the only truth about what is rented.
-    Every message carries the leader's term, and the cloud ignores orders from a term older than any it has seen.
-
-    A pod to rent. Its name is the launch's id: a name is launched once, however often it is ordered.
+    Every message to the cloud carries the leader's term, and the cloud ignores orders from a term older than any
+    it has seen.
     """
 
     name: str
@@ -316,13 +323,13 @@ class Terminate(Message):
 
 
 class Listing(Message):
-    number: Id  # Of the ask.
+    number: Id  # That of the `AskListing` which this answers.
     term: Id  # The highest that the cloud has seen.
     instances: list[Instance]
     endings: dict[str, Ending]  # By name: pods that lately ended, and orders that were lately refused.
     quotes: dict[str, Quote]  # By region.
-    account: Id = 0  # A new one has nothing to do with what was rented before, whatever the names.
-    troubles: tuple[str, ...] = ()  # Phrases for an operator.
+    account: Id = 0  # A new account's pods are unrelated to earlier ones, whatever their names.
+    troubles: tuple[str, ...] = ()  # Problems to show to an operator.
 
 
 class Reading(Struct, frozen=True):

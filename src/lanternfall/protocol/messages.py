@@ -8,8 +8,7 @@ on the route has set its part aside, and KV cache flows back the way the offer c
     scheduler ◀ Granted ─ decode ◀ Granted ─ prefill ◀ Granted ─ source
     scheduler ◀ TokenFrame ─ decode ◀═ Blocks ═ prefill ◀═ Blocks ═ source
 
-The messages from `Render` on are of two further kinds. Some are sent only when the engines are real. With the
-rest, API servers ask each other for the time, and for the outcome of a request that the store does not have.
+API servers ask each other for the time, and for the outcome of a request that the store does not have.
 
 A message's wire tag is its class's name, unless it declares one. Those that declare one were renamed, and keep
 their older tag so that the bytes on the wire stay the same.
@@ -43,14 +42,14 @@ class Bulk(Message):
 
 TokenCount = Annotated[int, Meta(ge=0, le=MAX_CONTEXT_TOKENS)]
 
-EXPIRY_GRACE_S = 2.0  # What a pod holds for an offer outlasts the scheduler's patience by this much.
+EXPIRY_GRACE_S = 2.0  # What a pod holds for an offer outlasts the scheduler's timeout by this much.
 
 
 class Urgency(IntEnum):
     RECOVERY = 0  # An accepted stream that has stopped. It goes first, and may use the headroom.
     MIGRATE = 1  # An accepted stream that is still running elsewhere.
     NEW = 2
-    # Taken only where it is in nobody's way: it is late already, or its tenant is over its share.
+    # Taken only where it delays nobody: it has missed its SLO already, or its tenant is over its share.
     BEST_EFFORT = 3
 
 
@@ -61,7 +60,7 @@ class DeclineReason(IntEnum):
     LINK = 3
     STALE = 4  # The prefix that the plan counted on is gone.
     CLOSED = 5  # Draining, or not in that role.
-    BROKEN = 6  # A transfer failed its check, a hold expired, or an engine failed.
+    BROKEN = 6  # A transfer failed its checksum, a job expired, or an engine failed.
 
 
 class Hop(Struct, frozen=True, array_like=True, gc=False):
@@ -69,8 +68,8 @@ class Hop(Struct, frozen=True, array_like=True, gc=False):
     computes: bool  # Whether the prefill runs here.
     expected_blocks: TokenCount = 0  # What the plan believes that it holds.
     layered: bool = False  # It sends each layer as it is made, rather than all at the end.
-    transfer_s: Quantity = 0.0  # How long after its prefill the last of its cache should land.
-    gives_up: bool = False  # Another pod is to keep the conversation, so this one's copy is spare afterwards.
+    transfer_s: Quantity = 0.0  # How long after its prefill the last of its KV cache should land.
+    gives_up: bool = False  # Another pod is to be the KV owner, so this one's copy becomes a duplicate.
     takes_over: Id = 0  # An attempt that is decoding there, and that this one replaces.
 
 
@@ -91,34 +90,33 @@ class Reply(Struct, frozen=True, array_like=True, gc=False):
 
 
 class Offer(Message):
-    attempt: Id  # Names every hold and transfer made for this offer. Never used again.
+    attempt: Id  # Names every allocation and transfer made for this offer. Never used again.
     scheduler: str
-    route: Annotated[tuple[Hop, ...], Meta(min_length=1, max_length=3)]  # The first leg is the recipient's.
+    route: Annotated[tuple[Hop, ...], Meta(min_length=1, max_length=3)]  # The first hop is the recipient's.
     root: bytes
     hashes: bytes
     context_tokens: TokenCount
-    first_block: TokenCount  # The plan counts on this many blocks being cached,
-    tokens: bytes  # so only the tokens after them are sent.
+    first_block: TokenCount  # The plan counts on this many blocks being cached.
+    tokens: bytes  # Only the tokens from `first_block` on.
     urgency: Urgency
     due_in_s: Seconds  # When the recipient's part should be done.
     timeout_s: Seconds  # How far past that, or past its own quote, the scheduler will wait.
     reply: Reply | None = None  # For the decode pod only.
     have_blocks: TokenCount = 0  # What the sender has, and need not be sent.
-    alternates: tuple[
-        str, ...
-    ] = ()  # Other prefill pods, for the decode pod to try in turn if the route's is full.
+    # Other prefill pods, for the decode pod to try in turn if the route's is full.
+    alternates: tuple[str, ...] = ()
     adapter: str = ""  # The LoRA adapter that computes its KV cache, if any.
 
 
 class Granted(Message):
     attempt: Id
     ready_in_s: Seconds
-    supplies_blocks: TokenCount  # The sender's cache will reach this far.
+    supplies_blocks: TokenCount  # The sender's KV cache will reach this far.
     cached_tokens: TokenCount  # What nobody has to compute.
     reused_tokens: TokenCount = 0  # What the sender itself held.
     fetched: bool = False  # Whether the plan's source pod was needed.
-    ahead: bytes = b""  # In a takeover: tokens made beyond the offer's context, and their cache.
-    ahead_cache: bytes = b""
+    ahead: bytes = b""  # In a migration: the tokens made beyond the offer's context.
+    ahead_cache: bytes = b""  # The KV cache of those tokens.
     host_tokens: TokenCount = 0  # The part of `cached_tokens` that is loaded from host memory.
     estimated: bool = False  # The counts of cached tokens are the pod's guess at what its engine has.
     prefill_pod: str = ""  # Set if the decode pod chose another than the plan's: an alternate, or itself.
@@ -129,7 +127,7 @@ class Declined(Message):
     """Instead of `Granted`, or after it if the attempt cannot go on. The sender holds nothing for it now."""
 
     attempt: Id
-    pod: str  # Who was short.
+    pod: str  # The pod that could not take it.
     decline_reason: DeclineReason
     hit_blocks: TokenCount = 0
     failure: EngineFailure | None = None  # If a real engine rejected or failed the request.
@@ -145,11 +143,11 @@ class KvChunk(Struct, frozen=True, array_like=True, gc=False):
     first_block: TokenCount
     layer_group: int  # Or -1 for all of them.
     data: bytes
-    checksum: int  # A checksum over the data and the blocks' hashes.
+    checksum: int  # Covers the data and the blocks' hashes.
 
 
 class Blocks(Message):
-    """Cache moving inside a region, where the fabric's time is modelled."""
+    """KV cache sent inside a region, where the fabric's time is modelled."""
 
     attempt: Id
     kv_chunk: KvChunk
@@ -157,7 +155,7 @@ class Blocks(Message):
 
 
 class RemoteBlocks(Bulk, tag="FarBlocks"):
-    """One slice of cache crossing a link, with the KV chunks that it completes."""
+    """One send credit's bytes crossing a link, with the KV chunks that they complete."""
 
     attempt: Id
     kv_chunks: list[KvChunk]
@@ -190,7 +188,7 @@ class CacheTargets(Message):
 
 
 class Replicate(Message):
-    """Names a running context to its replica holder, with its newest blocks, if any."""
+    """Gives a running context's hashes to its replica holder, with its newest blocks, if any."""
 
     replica: Id
     blocks: Keep
@@ -223,7 +221,7 @@ class TokenFrame(Message):
 
 
 class Listening(Message):
-    """The answer that a frame wanted."""
+    """A scheduler's answer to a `TokenFrame` with `wants_answer`."""
 
 
 class Attach(Message):
@@ -251,7 +249,7 @@ class Claimed(Message):
 
 
 class DrainStreams(Message, tag="Evacuate"):
-    """The sender has ejected this pod, and wants its own streams moved as fast as they can go."""
+    """The sender has ejected this pod, and wants its own streams migrated as fast as they can go."""
 
 
 class Migrate(Message, tag="Move"):
@@ -259,6 +257,8 @@ class Migrate(Message, tag="Move"):
 
     attempts: list[Id]
 
+
+# Real engines.
 
 _DELTAS_PER_MESSAGE = 256
 
@@ -278,7 +278,7 @@ class Rendered(Message):
 
 
 class Working(Message):
-    """A reply is under way with no new token to deliver: it is being made again, or the engine gives it whole."""
+    """A reply is under way with no token to deliver: it is being made again, or it is not streamed."""
 
     attempt: Id
 
@@ -297,8 +297,8 @@ class PassthroughDeltas(Message, tag="Relayed"):
     """
 
     attempt: Id
-    first: Amount  # How many deltas of this attempt came before these,
-    position: Amount  # and how many tokens those had.
+    first: Amount  # How many deltas of this attempt came before these.
+    position: Amount  # How many tokens those earlier deltas had.
     deltas: list[Delta]
     end: Annotated[int, Meta(ge=0, le=2)]  # As in a token row.
 
@@ -314,11 +314,14 @@ def passthrough_messages(
         position += sum([len(delta.tokens) for delta in run]) // TOKEN_BYTES
 
 
+# Between API servers.
+
+
 class AskOutcome(Message):
     question: Id
     request_id: Annotated[str, Meta(max_length=64)]
     from_disk: bool  # The store is away, so answer only once the records would survive a power cut.
-    from_ms: Id = 0  # With the next, the time in which the request could be served.
+    from_ms: Id = 0  # From then to `until_ms` is when the request could have been served.
     until_ms: Id = 0
 
 
@@ -326,7 +329,7 @@ class TellOutcome(Message):
     question: Id
     records: bytes  # Empty if the request was never here.
     unused: Quantity = 0.0  # Fields go by position, and earlier releases send a number here.
-    is_complete: bool = False  # All that the teller wrote in that time is here, or in the store.
+    is_complete: bool = False  # All that the sender wrote in that time is here, or in the store.
 
 
 class AskTime(Message):

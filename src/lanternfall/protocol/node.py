@@ -4,7 +4,7 @@ A core (scheduler, pod, gate or controller) has no sockets, clock or global rand
 `NodeIO`, and a runtime calls it with one event at a time. The socket runtime makes each core a process; the
 simulator runs the same code in virtual time.
 
-The network promises little. A message may be lost, late, repeated or passed by a later one, and may reach a
+The network promises little. A message may be lost, late, repeated or overtaken by a later one, and may reach a
 later incarnation of the node that it was sent to. Clocks agree on the length of a second and nothing else,
 so messages carry durations, never times.
 """
@@ -30,8 +30,8 @@ class Member(Struct, frozen=True):
     region: str
     incarnation: int  # New at each start. Nothing known about one incarnation holds for the next.
     address: str = ""  # host:port for messages. Only the socket runtime reads it.
-    url: str = ""  # Of its HTTP port, for operators, as is the next.
-    fleet_digest: str = ""  # Of what it read from the fleet file as it started.
+    url: str = ""  # Its admin HTTP server, for operators.
+    fleet_digest: str = ""  # Identifies the fleet file that it read as it started.
 
 
 @dataclass(frozen=True)
@@ -77,7 +77,7 @@ class NodeIO(Protocol):
     def broadcast(self, to: Iterable[str], message: Message) -> None: ...
 
     def ready_for_bulk(self, to: str) -> bool:
-        """Whether `Bulk` for that far node would enter the link at once. If not, it connects."""
+        """Whether `Bulk` for that remote node would enter the link at once. If not, this starts connecting."""
 
     def call_at(self, at_s: float, callback: Callable[..., None], *args: Any) -> None:
         """Timers cannot be cancelled; a callback checks whether it still matters."""
@@ -100,7 +100,7 @@ class Node:
             handler(sender, message)
 
     def on_members(self, members: Mapping[str, Member]) -> None:
-        """The whole last known membership. It may list the dead, and stands still while the store is away."""
+        """Takes the latest member list. It may list dead nodes, and does not change while the store is away."""
         self.members = members
 
     def reconfigure(self, fleet: Fleet) -> None:
@@ -140,12 +140,12 @@ def starting_nodes(fleet: Fleet) -> list[tuple[str, Role, str]]:
 
 
 def engine_urls(fleet: Fleet) -> dict[str, str]:
-    """By the name of the pod that wraps each."""
+    """Each real engine's URL, by the name of the pod that wraps it."""
     return {f"{place.name}-pod-{n}": url for place in fleet.regions for n, url in enumerate(place.engines)}
 
 
 def store_regions(fleet: Fleet) -> list[str]:
-    """Where each store node stands."""
+    """The region of each store node."""
     return [fleet.regions[n % len(fleet.regions)].name for n in range(fleet.stores)]
 
 
@@ -183,7 +183,7 @@ class Lease:
 
     @property
     def held(self) -> bool:
-        """Ask again before each act: the answer goes stale."""
+        """Whether this node is the owner now. Ask again before each action, since the answer goes stale."""
         return self._io.now_s() < self._held_until_s
 
     def start(self) -> None:

@@ -2,7 +2,7 @@
 
 The next token is a hash of every token so far and its position, so any lost, repeated or misplaced piece
 of context changes the rest of the reply. The hash is a sum, so it can be cut into blocks and layers the way
-a real cache is. All arithmetic is modulo 2**64.
+real KV cache is. All arithmetic is modulo 2**64.
 """
 
 from collections.abc import Iterator, Sequence

@@ -26,8 +26,10 @@ from lanternfall.native.mixing import BLOCK_TOKENS as BLOCK_TOKENS
 from lanternfall.native.mixing import LAYER_GROUPS as LAYER_GROUPS
 from lanternfall.native.narrowing import narrow, widen
 
+# Blocks and their hashes.
+
 TOKEN_BYTES = 4  # Tokens travel as little-endian uint32.
-BLOCK_BYTES = BLOCK_TOKENS * TOKEN_BYTES  # Of a block's token ids, not of its cache.
+BLOCK_BYTES = BLOCK_TOKENS * TOKEN_BYTES  # Of a block's token ids, not of its KV cache.
 
 
 def blocks_for(tokens: int) -> int:
@@ -36,12 +38,12 @@ def blocks_for(tokens: int) -> int:
 
 
 def reusable_blocks(context_tokens: int) -> int:
-    """The most that a context can take from a cache. As in real engines, its last token is always computed."""
+    """The most that a context can take from a prefix cache. As in vLLM, its last token is always computed."""
     return (context_tokens - 1) // BLOCK_TOKENS
 
 
 class PrefixHasher:
-    """Names for prefixes.
+    """Computes the block hashes that identify prefixes.
 
     A prompt is cut into blocks, and each block's hash covers everything before it, so one comparison tells
     whether two prompts agree up to there. The hash is SHA-256 under the cluster's secret: a client that cannot
@@ -93,6 +95,8 @@ def grown(array: NDArray[np.generic], length: int) -> NDArray:  # type: ignore[t
     return longer
 
 
+# Token rows.
+
 Rows = NDArray[np.uint32]
 
 SLOT = 0  # With SERIAL, the attempt: `serial << 32 | slot`.
@@ -128,6 +132,9 @@ def attempt_of(packed: bytes, row: int) -> int:
     return int(_HEAD.unpack_from(packed, row * ROW_BYTES)[0])
 
 
+# What only real engines need.
+
+
 class RenderedPrompt(Struct, frozen=True, array_like=True, gc=False):
     """What an engine makes of a request's text."""
 
@@ -149,7 +156,7 @@ class Passthrough(Struct, frozen=True, array_like=True, gc=False):
 
 
 class Delta(Struct, frozen=True, array_like=True, gc=False):
-    """One event of a passthrough reply. The deltas of a whole reply join into one line of JSON for each choice."""
+    """One event of a passthrough reply. An unstreamed reply's deltas join into a line of JSON for each choice."""
 
     tokens: bytes
     choice: bytes  # The JSON of its one choice.
@@ -183,8 +190,8 @@ class Sampling(Struct, frozen=True, array_like=True, gc=False):
         """Whether an engine that is given the prompt and part of the reply would make the rest of that reply.
 
         An engine seeds its random numbers once for each request, so a sampled reply can only be made again
-        from its start. So can a passthrough one: grammars, parsers and penalties all tell the reply from the
-        prompt.
+        from its start. The same goes for a passthrough reply, since grammars, parsers and penalties all treat the
+        reply differently from the prompt.
         """
         return self.temperature == 0 and self.passthrough is None
 
@@ -209,6 +216,8 @@ DIVERGED = EngineFailure(
     "The engine was lost, and the reply that another made differs from what was delivered.",
 )
 
+# The request, and the two interfaces that it crosses.
+
 Transport = Literal["reuse", "recompute", "ship", "stream"]
 # Whether a real engine reused or recomputed a prompt is unknown until it says how much it had cached.
 ReportedTransport = Transport | Literal["unknown"]
@@ -219,7 +228,7 @@ QUIET_S, HEARTBEAT_S = 0.25, 0.4
 # A short deadline has a short margin, so its client must notice sooner. That costs a write between frames.
 FAST_QUIET_S, FAST_HEARTBEAT_S = 0.1, 0.2
 _SHORT_DEADLINE_S = 7.0
-ANY_OTHER = "*"  # A hint that names no region: any other scheduler would do better.
+ANY_OTHER = "*"  # A redirect hint that names no region: any other scheduler would do better.
 
 
 @dataclass(slots=True, frozen=True)
@@ -229,8 +238,8 @@ class Resume:
     position: int  # How many tokens the client has.
     digest: int  # Of those tokens. A continuation that differs is an error.
     digest_key: int
-    decode_pod: str  # Who probably still has them.
-    spent_s: float = 0.0  # Of the time that the request was allowed.
+    decode_pod: str  # The pod that probably still has them.
+    spent_s: float = 0.0  # How much of its allowed time the request has used.
     tokens: bytes = b""  # Those that the client has, packed, if it sent them back and they match.
 
     def matches(self, tokens: bytes) -> bool:
@@ -246,7 +255,7 @@ def deadline_margin_s(allowed_s: float) -> float:
     The scheduler may freeze just before then. From a deadline of 2 s up, the margin covers a missed heartbeat
     and two round trips across the world: one to find a running scheduler, and one to hear the ending from it.
     """
-    if allowed_s < 1.0:  # There is no time to move, so the margin is only for the error's way back.
+    if allowed_s < 1.0:  # There is no time to resume elsewhere, so this only covers the error's way back.
         return 0.15 * allowed_s
     return min(0.5 * allowed_s, 0.75 + 0.045 * allowed_s, 1.25)
 
@@ -289,7 +298,7 @@ class Request:
     sim_output_tokens: int = 0  # Passed to the simulated engine, and read by nothing else. 0 is none.
     flex: bool = False
     resume: Resume | None = None
-    client: Any = None  # The API server's own.
+    client: Any = None  # For the API server's own use.
     sampling: Sampling | None = None  # Only where the engines are real.
     follows_hints: bool = False  # Its client would rather be sent to another region at once than wait here.
     adapter: str = ""  # The LoRA adapter that it names, if any. Its `root` then depends on that.
@@ -332,10 +341,11 @@ class Placement(Struct, frozen=True, gc=False):
     decode_pod: str
     transport: ReportedTransport
     cached_tokens: int  # Prompt tokens that nobody computed for this attempt.
-    reused_tokens: int  # This and the next two add up to the context: already at the decode pod,
-    moved_tokens: int  # moved there,
-    recomputed_tokens: int  # or computed there.
-    predicted_s: float  # Time to the first token.
+    # The next three add up to the context.
+    reused_tokens: int  # Already at the decode pod.
+    moved_tokens: int  # Transferred to the decode pod.
+    recomputed_tokens: int  # Computed at the decode pod.
+    predicted_s: float  # The predicted TTFT.
     cost_usd: float  # The planner's objective: lane time at congestion prices, egress and delay.
     reason: str
     offers: int  # How many offers this request has taken so far.
@@ -344,9 +354,8 @@ class Placement(Struct, frozen=True, gc=False):
     estimated: bool = False  # A real engine has not said what it had, so the counts of tokens are estimates.
     # The part of `cached_tokens` that was loaded from host memory. A real engine does not say.
     host_tokens: int | None = None
-    awaits_prefix: bool = (
-        False  # `cached_tokens` counts on another request's prefill, which may be cancelled.
-    )
+    # Whether `cached_tokens` counts on another request's prefill, which may be cancelled.
+    awaits_prefix: bool = False
 
     @property
     def is_hit_known(self) -> bool:
@@ -390,7 +399,10 @@ class Ending(Enum):
 
 
 class ApiServerInterface(Protocol):
-    """Gets, for each request, `refused`, or else `accepted`, tokens and `ended`; after `cancel`, nothing.
+    """The API server, as the scheduler core sees it.
+
+    For each request it gets `refused`, or else `accepted`, tokens and `ended`. After `cancel` it gets nothing.
+    The methods that only `return` are optional.
 
     Any of these may be called before `submit` returns. A resume is accepted at once, and never refused.
     """
@@ -401,7 +413,7 @@ class ApiServerInterface(Protocol):
         """`slot` is a small number that names the stream in `deliver`. It is reused after the stream ends."""
 
     def placed(self, request: Request, placement: Placement) -> None:
-        """Just before a new request's `accepted`, and again after each failover or move."""
+        """Just before a new request's `accepted`, and again after each failover or migration."""
 
     def deliver(self, rows: Rows) -> None:
         """The next tokens of many streams: in order, never repeated, and at most one row for each.
@@ -412,8 +424,9 @@ class ApiServerInterface(Protocol):
     def ended(self, request: Request, ending: Ending) -> None: ...
 
     def hint(self, request: Request, move_to: str) -> None:
-        """Its client would be served better in that region, or by `ANY_OTHER`. Before `accepted`, it is
-        only passed on if the request is refused.
+        """Suggests that the client go to that region, or to `ANY_OTHER` scheduler.
+
+        Before `accepted`, the hint is passed on only if the request is refused.
         """
         return
 
@@ -422,12 +435,12 @@ class ApiServerInterface(Protocol):
         return
 
     def started(self, request: Request) -> None:
-        """The engine has made the first token of a reply that it will give whole."""
+        """The engine has made the first token of a reply that is not streamed."""
         return
 
     def measured(self, request: Request, cached_tokens: int) -> None:
         """How much of the context was really cached, if its placement did not know or was wrong."""
-        return  # An API server that needs none of this and those below inherits them.
+        return
 
     def pass_through(self, request: Request, deltas: list[Delta], *, from_start: bool) -> None:
         """The next deltas of a passthrough reply, or the first of another attempt.
@@ -441,7 +454,7 @@ class ApiServerInterface(Protocol):
         return True
 
     def start_afresh(self, request: Request) -> None:
-        """Only if its client has none. The tokens so far are forgotten, and `deliver` begins again."""
+        """Forgets the tokens so far, of which the client has none. `deliver` then begins again."""
         return
 
     def failed(self, request: Request, failure: EngineFailure) -> None:
@@ -452,7 +465,7 @@ class ApiServerInterface(Protocol):
 class SchedulerInterface(Protocol):
     """The scheduler core, as an API server sees it.
 
-    Both calls are safe from inside a `ApiServerInterface` callback.
+    Both calls are safe from inside an `ApiServerInterface` callback.
     """
 
     def submit(self, request: Request) -> None: ...
