@@ -11,7 +11,7 @@ import pytest
 from msgspec import structs
 
 from lanternfall.api import http
-from lanternfall.dashboard.text import print_story
+from lanternfall.dashboard.text import print_request
 from lanternfall.protocol.request import Ending, Refusal
 from tests.api.rig import PLACEMENT, TOKENIZER, completion, eventually, expected
 from tests.engine.vllm.agents import CALL, HISTORY, TOOLS
@@ -368,7 +368,7 @@ async def test_a_hit_in_host_memory_shows_in_the_outcome_in_explain_and_in_the_m
     monkeypatch.setattr("tests.api.rig.PLACEMENT", structs.replace(PLACEMENT, host_tokens=1))
     site = await rig.start()
     story = (await site.look_up((await site.run(completion(3))).id)).json()
-    print_story(story)
+    print_request(story)
     assert story["plan"]["host_tokens"] == 1
     assert "1 of 2 cached tokens came from host memory" in capsys.readouterr().out
     metrics = (await site.http.get(f"{site.url}/metrics")).text

@@ -26,7 +26,7 @@ def test_each_machine_holds_one_region_and_an_even_share_of_it(machines):
 
 def test_wires_can_have_machines_of_their_own_on_which_no_later_pod_is_put():
     plan = lay_out(FLEET, [f"host-{n}" for n in range(27)], count(10_000).__next__, wire_machines=15)
-    assert sorted(wire.machine for wire in plan.wires) == list(range(12, 27))
+    assert sorted(wire.machine for wire in plan.link_emulators) == list(range(12, 27))
     assert {spec.machine for spec in plan.nodes if not spec.far_region} == set(range(12))
     later = {plan.machine_of_pod(f"new-{n}", region) for n in range(50) for region in FLEET.region_named}
     assert later == set(range(12))
@@ -67,4 +67,4 @@ def test_only_a_node_that_the_shares_do_not_already_allow_for_needs_a_quota_leas
 
 def test_stores_take_the_machines_that_the_wires_leave():
     layout = lay_out(load_fleet("laptop"), [f"host-{n}" for n in range(9)], count(10_000).__next__, 6)
-    assert sorted(spec.machine for spec in (*layout.stores, *layout.wires)) == [3, 4, 5, 6, 7, 8]
+    assert sorted(spec.machine for spec in (*layout.stores, *layout.link_emulators)) == [3, 4, 5, 6, 7, 8]

@@ -58,9 +58,9 @@ def test_a_reply_streams_exactly_through_a_degraded_link_a_preemption_and_dead_s
     page.locator("#matrix [data-link='eu-west → us-west']").click()
     page.get_by_role("button", name="Degrade to a tenth").click()
 
-    expect(page.locator("#verdict")).to_contain_text("Exact: 800 tokens")
+    expect(page.locator("#chat-result")).to_contain_text("Exact: 800 tokens")
     expect(page.locator(".timeline")).to_contain_text(re.compile("resumed.*completed", re.DOTALL))
-    expect(page.locator("#link-actions")).to_contain_text(re.compile(r"estimated 0\.\d+, truly 0\.38"))
+    expect(page.locator("#link-actions")).to_contain_text(re.compile(r"estimated 0\.\d+, true 0\.38"))
     expect(page.locator("#controller")).to_contain_text("launch")
     expect(page.locator("#pools .pod.booting")).to_have_count(1)
     expect(page.locator(".figure").first).to_have_text(re.compile(r"^[1-9]"))
@@ -75,7 +75,7 @@ def test_without_the_key_it_is_read_only_until_the_operators_is_pasted(cluster, 
     page.goto(link_to(cluster).partition("#")[0])
     expect(page.locator("#pools .pod")).to_have_count(9)
     expect(page.get_by_role("button", name="Cut", exact=True)).to_be_disabled()
-    expect(page.locator("#engine-tally")).to_contain_text("9 simulated engines")
+    expect(page.locator("#engine-counts")).to_contain_text("9 simulated engines")
     expect(page.locator("#tenants")).to_contain_text("only with the key")
     page.locator("#key").fill(read_manifest(cluster.path).operator_key)
     page.get_by_role("button", name="Unlock").click()
@@ -91,7 +91,7 @@ def test_480_pods_fit_one_screen_and_no_name_is_taken_for_markup(cluster, page):
     launches = [f"launch us-east-pod-{serial} (decode, spot)" for serial in range(80, 120)]
     decisions = Decision(1, launches, []), Decision(2, [], ["<img src=x>"])
     snapshot = replace(
-        SnapshotBuilder(fleet).paint(with_a_failing_pod(answers_of(fleet))),
+        SnapshotBuilder(fleet).build(with_a_failing_pod(answers_of(fleet))),
         controller=Snapshot("c", {}, {}, decisions),
     )
     body = msgspec.json.encode(asdict(snapshot) | {"history": [history_point(snapshot)], "unlocked": True})

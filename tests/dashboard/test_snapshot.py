@@ -47,8 +47,8 @@ def test_quantiles_come_from_within_their_bucket():
 
 def test_dollars_are_a_rate_and_a_price_for_good_requests():
     snapshot_builder = SnapshotBuilder(LAPTOP)
-    snapshot_builder.paint(answers_of(LAPTOP, 100))
-    snapshot = snapshot_builder.paint(answers_of(LAPTOP, 102))
+    snapshot_builder.build(answers_of(LAPTOP, 100))
+    snapshot = snapshot_builder.build(answers_of(LAPTOP, 102))
     assert snapshot.usd_per_hour == pytest.approx(9 * 360)
     assert snapshot.usd_per_million_good == pytest.approx(1e6 * 0.9 / 60)
 
@@ -58,7 +58,7 @@ def test_a_link_shows_the_gates_belief_beside_the_truth():
     for at_s in (0, 2):
         answers = answers_of(LAPTOP, at_s)
         answers.readings = [Reading("us-east", "eu-west", 3.0, False, 125_000_000 * at_s, 0, 0, 0, 0, 0)]
-        link = snapshot_builder.paint(answers).links[0]
+        link = snapshot_builder.build(answers).links[0]
     assert (link.estimated_gbps, link.true_gbps, link.used_gbps, link.cache_gbps) == (4, 3, 1, 0.8)
 
 
@@ -72,13 +72,13 @@ def test_a_pod_is_what_the_cloud_and_its_schedulers_say_together():
     rented.append(Instance(LaunchOrder("us-east-pod-10", "us-east", "decode", False), "booting", 1))
     heard[1] = replace(heard[1], answering=False)
     heard.append(replace(heard[1], name="long-gone"))
-    pods = SnapshotBuilder(LAPTOP).paint(answers).regions[0].pods
+    pods = SnapshotBuilder(LAPTOP).build(answers).regions[0].pods
     assert [pod.state for pod in pods] == ["leaving", "silent", "serving", "booting"]
 
 
 def test_a_store_that_takes_no_writes_and_a_full_disk_are_named(capsys):
     def troubles():
-        return SnapshotBuilder(LAPTOP).paint(answers).storage_troubles
+        return SnapshotBuilder(LAPTOP).build(answers).storage_troubles
 
     answers = answers_of(LAPTOP)
     assert not troubles()
@@ -90,7 +90,7 @@ def test_a_store_that_takes_no_writes_and_a_full_disk_are_named(capsys):
     answers.snapshots = {
         name: replace(each, store_writable=False) for name, each in answers.snapshots.items()
     }
-    print_status(SnapshotBuilder(LAPTOP).paint(answers))
+    print_status(SnapshotBuilder(LAPTOP).build(answers))
     assert "The store takes no writes\n" in capsys.readouterr().out
 
 
@@ -100,14 +100,14 @@ def test_a_request_that_completed_after_a_resume_is_not_listed_as_cancelled():
         answers.snapshots.items(), ("cancelled", "completed", "unknown"), strict=False
     ):
         each.requests.append(RequestStats("one", 0, name, status, 3, 0, "reuse", False))
-    assert [request.status for request in SnapshotBuilder(LAPTOP).paint(answers).requests] == ["completed"]
+    assert [request.status for request in SnapshotBuilder(LAPTOP).build(answers).requests] == ["completed"]
 
 
 def test_when_nothing_answers_nothing_old_is_shown(capsys):
     snapshot_builder, earlier = SnapshotBuilder(LAPTOP), answers_of(LAPTOP, 1)
-    snapshot_builder.paint(answers_of(LAPTOP))
-    snapshot_builder.paint(earlier)
-    snapshot = snapshot_builder.paint(Answers(2, earlier.nodes, silent=set(earlier.snapshots)))
+    snapshot_builder.build(answers_of(LAPTOP))
+    snapshot_builder.build(earlier)
+    snapshot = snapshot_builder.build(Answers(2, earlier.nodes, silent=set(earlier.snapshots)))
     assert (snapshot.figures.good_per_s, snapshot.usd_per_hour, snapshot.links[0].estimated_gbps) == (
         0,
         None,
@@ -118,7 +118,7 @@ def test_when_nothing_answers_nothing_old_is_shown(capsys):
 
 
 def test_a_pod_whose_engine_cannot_serve_is_failing_and_says_why(capsys):
-    snapshot = SnapshotBuilder(LAPTOP).paint(with_a_failing_pod(answers_of(LAPTOP)))
+    snapshot = SnapshotBuilder(LAPTOP).build(with_a_failing_pod(answers_of(LAPTOP)))
     assert [pod.state for pod in snapshot.regions[0].pods].count("failing") == 1
     print_status(snapshot)
     assert "us-east-pod-0 cannot serve: its engine is away" in capsys.readouterr().out
@@ -141,7 +141,7 @@ def test_status_names_the_servers_that_decode_now_in_one_line_a_region(capsys):
                 replace(pod, streams=40 * (n < 12 or n == 20), is_prefilling=n < 30, host_fraction=0.25)
                 for n, pod in enumerate(view.pods)
             ]
-    print_status(SnapshotBuilder(fleet).paint(answers))
+    print_status(SnapshotBuilder(fleet).build(answers))
     said = capsys.readouterr().out
     assert "  us-east-pod-[0-11,20]\n" in said and len(said.splitlines()) < 45
     assert "us-east 2 13 17 6 50% 25%" in " ".join(said.split())
@@ -152,7 +152,7 @@ def test_a_pod_whose_engine_is_still_loading_is_booting_and_one_behind_its_profi
     answers.listing.instances[0] = replace(answers.listing.instances[0], state="booting")
     heard = answers.snapshots["us-east-scheduler-1"].regions["us-east"].pods
     heard[1] = replace(heard[1], slowdown=2.5)
-    snapshot = SnapshotBuilder(LAPTOP).paint(answers)
+    snapshot = SnapshotBuilder(LAPTOP).build(answers)
     assert [pod.state for pod in snapshot.regions[0].pods] == ["booting", "slow", "serving"]
     print_status(snapshot)
     assert "by up to 2.5 times: us-east-pod-1" in capsys.readouterr().out

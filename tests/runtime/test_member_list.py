@@ -1,7 +1,7 @@
 from msgspec.structs import replace
 
 from lanternfall.protocol.node import Member
-from lanternfall.runtime.membership import DOUBT_S, MemberList
+from lanternfall.runtime.membership import SUSPECT_S, MemberList
 
 ME, POD = Member("me", "scheduler", "east", 1), Member("pod", "decode", "east", 5)
 
@@ -29,15 +29,15 @@ def test_an_expiry_waits_in_case_the_member_rejoins():
         view.expired("pod", 100)
         assert members_after(view, 101) == [POD]
     back.joined(POD, 102)
-    assert members_after(gone, 101 + DOUBT_S) == []
-    assert members_after(back, 101 + DOUBT_S) == [POD]
+    assert members_after(gone, 101 + SUSPECT_S) == []
+    assert members_after(back, 101 + SUSPECT_S) == [POD]
 
 
 def test_an_expiry_is_not_believed_while_the_member_still_talks_to_us():
     view = member_list(heard_at_s=199)
     view.expired("pod", 100)
     assert members_after(view, 200) == [POD]
-    assert members_after(view, 200 + DOUBT_S) == []
+    assert members_after(view, 200 + SUSPECT_S) == []
 
 
 def test_time_in_which_nobody_could_rejoin_does_not_count_against_them():
@@ -45,7 +45,7 @@ def test_time_in_which_nobody_could_rejoin_does_not_count_against_them():
     view.expired("pod", 100)
     view.back_in_touch(108)  # An election took this long.
     assert members_after(view, 108) == [POD]
-    assert members_after(view, 109 + DOUBT_S) == []
+    assert members_after(view, 109 + SUSPECT_S) == []
 
 
 def test_a_handshake_outranks_a_store_that_is_behind():
@@ -58,14 +58,14 @@ def test_a_handshake_outranks_a_store_that_is_behind():
 def test_a_node_that_restarts_with_its_clock_set_back_replaces_its_silent_self():
     view, restarted = member_list(), replace(POD, incarnation=1, address="elsewhere:1")
     view.joined(restarted, 100)
-    assert members_after(view, 101 + DOUBT_S) == [restarted]
+    assert members_after(view, 101 + SUSPECT_S) == [restarted]
 
 
 def test_an_empty_store_drops_nobody_who_rejoins_in_time_and_never_me():
     view = member_list()
     view.listed([], 100)
-    assert members_after(view, 100 + 2 * DOUBT_S) == [POD]
-    assert members_after(view, 101 + 3 * DOUBT_S) == []
+    assert members_after(view, 100 + 2 * SUSPECT_S) == [POD]
+    assert members_after(view, 101 + 3 * SUSPECT_S) == []
     assert ME in view.members.values()
 
 
@@ -74,5 +74,5 @@ def test_a_node_that_was_itself_expired_gives_its_neighbours_longer_to_come_back
     view.expired(POD.name, 100)
     view.expired(ME.name, 100)
     view.back_in_touch(100)
-    assert members_after(view, 100 + 2 * DOUBT_S) == [POD]
-    assert members_after(view, 101 + 3 * DOUBT_S) == []
+    assert members_after(view, 100 + 2 * SUSPECT_S) == [POD]
+    assert members_after(view, 101 + 3 * SUSPECT_S) == []

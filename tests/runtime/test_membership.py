@@ -5,7 +5,7 @@ from unittest.mock import AsyncMock
 
 from lanternfall.protocol.node import Member
 from lanternfall.runtime import membership
-from lanternfall.runtime.membership import DOUBT_S, MemberList
+from lanternfall.runtime.membership import SUSPECT_S, MemberList
 from lanternfall.runtime.store import StoreAway
 
 ME, POD = Member("me", "scheduler", "east", 1), Member("pod", "decode", "east", 5)
@@ -32,4 +32,4 @@ async def test_an_election_does_not_count_against_an_expired_member_though_polls
     member_list.expired(POD.name, now_s)
     with suppress(asyncio.CancelledError):
         await membership.Membership(ME, table, member_list, lambda: None).follow()
-    assert DOUBT_S - 1.5 < now_s - elected_at_s <= DOUBT_S + 3  # Polls are up to 1.5 s apart.
+    assert SUSPECT_S - 1.5 < now_s - elected_at_s <= SUSPECT_S + 3  # Polls are up to 1.5 s apart.

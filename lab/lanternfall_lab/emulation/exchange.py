@@ -17,7 +17,7 @@ from time import monotonic
 
 from msgspec import Struct
 
-from lanternfall.runtime.connection import is_local_exhaustion, notice_silence
+from lanternfall.runtime.connection import is_local_exhaustion, set_tcp_timeouts
 from lanternfall.runtime.tls import signed_line
 from lanternfall_lab.emulation.relay import Direction, End, Sockets
 
@@ -121,7 +121,7 @@ class CallExchange:
             async with asyncio.timeout(_DIAL_TIMEOUT_S):
                 transport, _ = await asyncio.get_running_loop().create_connection(lambda: far, host, port)
             if not transport.is_closing():
-                notice_silence(transport.get_extra_info("socket"))
+                set_tcp_timeouts(transport.get_extra_info("socket"))
         except (OSError, OverflowError, ValueError) as error:
             self._refused_calls += is_local_exhaustion(error)
             far.connection_lost(error)  # The refusal travels back over the link, like any other news.

@@ -74,9 +74,9 @@ class LiveFaults:
         victims = await self._pick(event) if isinstance(event, OnNodes) else []
         match event:
             case SetLink():
-                self.deliver(url_of(layout.wire_between(event.source, event.target)), "event", event)
+                self.deliver(url_of(layout.emulator_between(event.source, event.target)), "event", event)
             case Partition():
-                for wire in {layout.wire_between(*link) for link in links_cut_by(event, layout.fleet)}:
+                for wire in {layout.emulator_between(*link) for link in links_cut_by(event, layout.fleet)}:
                     self.deliver(url_of(wire), "event", event)
             case Evict():
                 pods = [node for node in self.nodes() if node.role in POD_ROLES and node.running]

@@ -147,7 +147,7 @@ class Cluster:
         return Bill(sum(self._call(self._manifest.world, "bill").values()), egress_usd)
 
     def links(self) -> list[Reading]:
-        wires = [node for node in self.nodes() if node.is_wire]
+        wires = [node for node in self.nodes() if node.is_link_emulator]
         return [
             reading for wire in wires for reading in self._call(wire.url, "readings", None, list[Reading])
         ]

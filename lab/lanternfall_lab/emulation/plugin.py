@@ -7,8 +7,8 @@ import psutil
 from lanternfall.cluster.admin import AdminServer
 from lanternfall.cluster.config_sync import Reconfigure
 from lanternfall.cluster.layout import Setup, Spec
-from lanternfall.cluster.roles import Duty, Emulation
-from lanternfall.cluster.supervisor import Line, Supervisor
+from lanternfall.cluster.roles import BackgroundJob, Emulation
+from lanternfall.cluster.supervisor import Supervisor, SupervisorPipe
 from lanternfall.pod.agent import Pod
 from lanternfall.protocol.node import Node, NodeIO
 from lanternfall.runtime.node import NodeRuntime
@@ -23,7 +23,9 @@ class LabEmulation(Emulation):
     def run_links(self, setup: Setup, spec: Spec, admin: AdminServer) -> AbstractAsyncContextManager[None]:
         return LinkProcess(setup, spec, admin).running()
 
-    def build_cloud(self, setup: Setup, runtime: NodeRuntime, admin: AdminServer) -> tuple[Node, Duty]:
+    def build_cloud(
+        self, setup: Setup, runtime: NodeRuntime, admin: AdminServer
+    ) -> tuple[Node, BackgroundJob]:
         world = CloudProcess(setup, runtime, admin)
         return world.cloud_api, world.run()
 
@@ -33,7 +35,7 @@ class LabEmulation(Emulation):
         admin.app.add_routes(vllm_frontend.routes())
         return scheduler.pod, vllm_frontend.reconfigure
 
-    def audit_pod(self, setup: Setup, pod: Pod, admin: AdminServer, line: Line) -> Duty:
+    def audit_pod(self, setup: Setup, pod: Pod, admin: AdminServer, line: SupervisorPipe) -> BackgroundJob:
         return PodAuditor(setup, pod, admin, line).run()
 
     def meter_machine(self, setup: Setup, supervisor: Supervisor, admin: AdminServer) -> None:
@@ -43,7 +45,7 @@ class LabEmulation(Emulation):
 def _measure_machine(setup: Setup, supervisor: Supervisor) -> MachineUsage:
     usage = MachineUsage(dict(supervisor.spent_cpu_s), {}, {})
     for name, child in supervisor.children.items():
-        if child.line:
+        if child.pipe:
             with suppress(psutil.Error):
                 process = psutil.Process(child.pid)
                 # Its relay shards.

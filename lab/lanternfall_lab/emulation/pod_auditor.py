@@ -6,7 +6,7 @@ from time import monotonic
 
 from lanternfall.cluster.admin import AdminServer
 from lanternfall.cluster.layout import Setup
-from lanternfall.cluster.supervisor import Line
+from lanternfall.cluster.supervisor import SupervisorPipe
 from lanternfall.pod.agent import Pod
 from lanternfall_lab.emulation.accounts import read_counters
 from lanternfall_lab.emulation.events import Evict, Slow
@@ -18,7 +18,7 @@ _AUDIT_S = 0.25
 
 
 class PodAuditor:
-    def __init__(self, setup: Setup, pod: Pod, admin: AdminServer, line: Line) -> None:
+    def __init__(self, setup: Setup, pod: Pod, admin: AdminServer, line: SupervisorPipe) -> None:
         self._pod, self._line = pod, line
         self._counters_file = setup.directory("tallies") / pod.io.me.name
         self._slowdowns: list[float] = []

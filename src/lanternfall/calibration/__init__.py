@@ -1,1 +1,1 @@
-"""Fits the cost model to timings of a real engine, and says how well it predicts those that it has not seen."""
+"""Fits the cost model to timings of a real engine, and reports its error on held-out timings."""

@@ -35,20 +35,28 @@ from lanternfall.engine.vllm.errors import EngineError
 from lanternfall.engine.vllm.health import cache_metrics
 from lanternfall.protocol.request import BLOCK_TOKENS, Sampling
 
-Many = Annotated[float, Meta(ge=1, le=1e12)]
+_ASSUMED_KV_BYTES_PER_TOKEN = 131_072  # Llama-3.1-8B in 16 bits.
+_ASSUMED_FABRIC_BYTES_PER_S = 1.25e9
+_ASSUMED_USD_PER_HOUR = 1.0
+_TRANSFERS = 5
+_REQUEST_ROUNDS, _REQUESTS_A_ROUND = 5, 6
+_MAX_TRANSFER_S = 60.0
+_SALT = b"calibrate"
+
+AtLeastOne = Annotated[float, Meta(ge=1, le=1e12)]
 Milliseconds = Annotated[float, Meta(ge=1e-6, le=1e12)]
 
 
 class PrefillPoint(Struct, frozen=True, kw_only=True):
-    batch: Many = 1
-    new_tokens: Many  # This and the next are for each request.
-    cached_tokens: Annotated[float, Meta(ge=0, le=1e12)] = 0
+    batch: AtLeastOne = 1
+    new_tokens: AtLeastOne  # For each request.
+    cached_tokens: Annotated[float, Meta(ge=0, le=1e12)] = 0  # For each request.
     latency_ms: Milliseconds
 
 
 class DecodePoint(Struct, frozen=True, kw_only=True):
-    batch: Many
-    context_tokens: Many  # Summed over the batch.
+    batch: AtLeastOne
+    context_tokens: AtLeastOne  # Summed over the batch.
     step_ms: Milliseconds
 
 
@@ -105,15 +113,6 @@ def _read(path: Path, by_config: dict[str, Points]) -> None:
         raise InputError(f"{path}, line {rows.line_num}: {error}") from None
 
 
-_ASSUMED_KV_BYTES_PER_TOKEN = 131_072  # Llama-3.1-8B in 16 bits.
-_ASSUMED_FABRIC_BYTES_PER_S = 1.25e9
-_ASSUMED_USD_PER_HOUR = 1.0
-_TRANSFERS = 5
-_REQUEST_ROUNDS, _REQUESTS_A_ROUND = 5, 6
-_MAX_TRANSFER_S = 60.0
-_SALT = b"calibrate"
-
-
 class ProfileSetting(NamedTuple):
     key: str
     value: str | float
@@ -128,7 +127,7 @@ async def describe(
     kv_bytes_per_token: int | None,
     usd_per_hour: float | None,
 ) -> list[ProfileSetting]:
-    """Empty for an engine whose metrics do not give the size of its KV cache."""
+    """The settings that timings cannot give. Empty if the engine's metrics lack the size of its KV cache."""
     async with aclosing(_client(url, key)) as engine:
         metrics = cache_metrics(await engine.metrics())
         if not (tokens := metrics.capacity_tokens):
@@ -146,14 +145,14 @@ async def describe(
         if peer_url:
             async with aclosing(_client(peer_url, key)) as peer:
                 tokens_per_s = await _time_transfers(peer, engine, max_context)
-            fabric = float(f"{tokens_per_s * token_bytes:.3g}"), "Measured, with the request that fetches."
+            fabric = float(f"{tokens_per_s * token_bytes:.3g}"), "Measured, with the request's own overhead."
         request_ms = await _time_request_ms(engine, max_context // 2) if metrics.caches_prefixes else 0.0
     price = (
         (usd_per_hour, "Given.") if usd_per_hour else (_ASSUMED_USD_PER_HOUR, "Assumed. See --usd-per-hour.")
     )
     return [
-        ProfileSetting("engine", "server", "A stock engine,"),
-        ProfileSetting("lanes", 1, "which runs one batch at a time."),
+        ProfileSetting("engine", "server", "A stock engine."),
+        ProfileSetting("lanes", 1, "It runs one batch at a time."),
         ProfileSetting("kv_bytes_per_token", token_bytes, source),
         ProfileSetting(
             "memory_bytes", tokens * token_bytes, f"The engine reports room for {tokens:,} tokens."
@@ -172,7 +171,7 @@ def _client(url: str, key: str | None) -> VllmClient:
 
 
 async def _time_request_ms(engine: VllmClient, prompt_tokens: int) -> float:
-    """Times a stream alone, and then beside one-token requests on a cached prompt, as an agent's slices are.
+    """Times a stream alone, and then beside one-token requests on a cached prompt, like prefill chunks.
 
     A request's own latency would not do. With cores to spare, an engine parses one while it runs the others.
     """
@@ -276,13 +275,15 @@ def fit_phases(points: Points) -> dict[str, Fit]:
 
 
 def cautions(fits: dict[str, Fit]) -> list[str]:
-    said = [f"No {phase} timings were given." for phase in ("prefill", "decode") if phase not in fits]
+    warnings = [f"No {phase} timings were given." for phase in ("prefill", "decode") if phase not in fits]
     poor = [phase for phase, fit in fits.items() if fit.held_out_mean_pct > _POOR_ERROR_PCT]
-    said += [f"The model fits {phase} poorly, so plans will mispredict it." for phase in poor]
+    warnings += [f"The model fits {phase} poorly, so plans will mispredict it." for phase in poor]
     tpot_ms = Objectives().tpot_ms
     if "decode" in fits and fits["decode"].coefficients["decode_d_ms"] >= tpot_ms:
-        said.append(f"A decode step is too slow for {tpot_ms:g} ms a token, so raise `objectives.tpot_ms`.")
-    return said
+        warnings.append(
+            f"A decode step is too slow for {tpot_ms:g} ms a token, so raise `objectives.tpot_ms`."
+        )
+    return warnings
 
 
 def as_toml(name: str, fits: dict[str, Fit], settings: Sequence[ProfileSetting] = ()) -> str:
@@ -308,12 +309,12 @@ def as_toml(name: str, fits: dict[str, Fit], settings: Sequence[ProfileSetting] 
 def _fit(phase: str, letters: str, rows: list[tuple[int, float, float, float]]) -> Fit:
     """Each row is the three terms of the model, and then the time that they took."""
     table = np.array(rows, np.float64)
-    terms = table[:, :3] / table[:, 3:]  # So that every row should come to 1.
+    terms = table[:, :3] / table[:, 3:]  # A perfect fit then gives 1 for every row, so errors are relative.
     if len(rows) < FOLDS or np.linalg.matrix_rank(terms / terms.max(axis=0)) < 3:
         raise InputError(
             f"{phase} needs at least {FOLDS} timings, at sizes that vary enough to fit three terms"
         )
-    # Repeats of one size share a fold, or each would be predicted from its own twin.
+    # Repeats of one size share a fold, or each would be predicted from a copy of itself.
     sizes, size_of = np.unique(table[:, :3], axis=0, return_inverse=True)
     fold_of = np.random.default_rng(0).permutation(len(sizes))[size_of.ravel()] % FOLDS
     errors_pct = np.empty(len(rows))
@@ -328,7 +329,7 @@ def _fit(phase: str, letters: str, rows: list[tuple[int, float, float, float]]) 
 
 
 def _solve(terms: Array) -> Array:
-    """Exact, by trying each of the seven sets of terms that might be the ones above zero."""
+    """Non-negative least squares, solved exactly by trying all seven sets of terms that might be positive."""
     scale, candidates = terms.max(axis=0), []
     for used in (list(used) for size in (1, 2, 3) for used in combinations(range(3), size)):
         solution = np.zeros(3)

@@ -1,7 +1,7 @@
 """Measures running vLLM servers from outside, and writes a fleet file for them.
 
 A router's predictions are only as good as its cost model, so the model comes from the engines that it will drive.
-They are asked for all that they can tell, and engines that could not stand in for one another are refused.
+They are asked for all that they can report, and engines that could not stand in for one another are refused.
 """
 
 import asyncio
@@ -47,7 +47,7 @@ class _Stream:
     deliveries: list[tuple[float, int]] = field(default_factory=list)  # When, and how many tokens by then.
 
     def since(self, start_s: float) -> tuple[float, int, int]:
-        """Between whole deliveries: the seconds, the tokens, and the context half way."""
+        """The seconds and tokens between the first and last deliveries since then, and the mean context."""
         later = [delivery for delivery in self.deliveries if delivery[0] >= start_s] or [(0.0, 0)]
         (first_s, first), (last_s, last) = later[0], later[-1]
         return last_s - first_s, last - first, len(self.prompt) + (first + last) // 2
@@ -82,7 +82,7 @@ class ProbedEngine:
         return sorted(timings, key=lambda timing: timing.latency_ms)[_REPEATS // 2]
 
     async def time_decode(self, batch: int, prompt_tokens: int, max_tokens: int) -> DecodePoint | None:
-        """Only while every stream decodes. `None` if the engine would not run them all at once."""
+        """Times the steps in which every stream decodes. `None` if the engine would not run them all at once."""
         streams = [_Stream(self._fresh(prompt_tokens)) for _ in range(batch)]
 
         async def follow(stream: _Stream) -> None:
@@ -152,7 +152,7 @@ async def measure(
     model: str | None,
     max_context: int,
     max_batch: int,
-    tell: Callable[[str], None],
+    report: Callable[[str], None],
     temperature: float | None = None,
 ) -> Points:
     base = url.partition("?")[0].rstrip("/").removesuffix("/v1") + "/v1"
@@ -169,7 +169,7 @@ async def measure(
             card = next((card for card in listed if card["id"] == model), listed[0])
             engine = ProbedEngine(session, base, model or card["id"], temperature)
             context = min(max_context, card.get("max_model_len") or max_context)
-            return await _time_everything(engine, context, max_batch, tell)
+            return await _time_everything(engine, context, max_batch, report)
     except (aiohttp.ClientError, OSError) as error:
         raise InputError(f"--engine {url}: {error}") from None
     except (LookupError, TypeError, ValueError) as error:
@@ -177,19 +177,19 @@ async def measure(
 
 
 async def _time_everything(
-    engine: ProbedEngine, context: int, max_batch: int, tell: Callable[[str], None]
+    engine: ProbedEngine, context: int, max_batch: int, report: Callable[[str], None]
 ) -> Points:
     points = Points()
     await engine.time_prefill(context // 16)  # The first requests pay for warming up.
     for new, prefix in _PREFILL_SIZES:
         if prefill := await engine.time_prefill(context * new // 32, context * prefix // 32):
             points.prefill.append(prefill)
-            tell(f"{prefill.new_tokens} new tokens on {prefill.cached_tokens}: {prefill.latency_ms:.1f} ms")
+            report(f"{prefill.new_tokens} new tokens on {prefill.cached_tokens}: {prefill.latency_ms:.1f} ms")
     for batch in sorted({1, max_batch // 4 or 1, max_batch // 2, max_batch}):
         for prompt in (context // 32, context // 8, context // 2):
             if decode := await engine.time_decode(batch, prompt, min(context // 2, _MAX_REPLY_TOKENS)):
                 points.decode.append(decode)
-                tell(f"{batch} streams on {decode.context_tokens} tokens: {decode.step_ms:.2f} ms a step")
+                report(f"{batch} streams on {decode.context_tokens} tokens: {decode.step_ms:.2f} ms a step")
     return points
 
 
@@ -209,7 +209,7 @@ def _tokens_in(chunk: dict[str, Any]) -> int:
 
 # Less than `calibrate` times by default, since somebody is waiting for a first reply.
 _MAX_CONTEXT_TOKENS, _MAX_BATCH = 4096, 16
-_SPELLED_TOKENS = 200
+_CHECKED_TOKENS = 200
 _FLEET = """# `lanternfall up --engine` writes this anew each time. To change it, copy it and use --fleet.
 name = "engines"
 model = {model}
@@ -245,13 +245,13 @@ class _Detokenized(Struct):
     prompt: str
 
 
-async def fleet_file_for(urls: list[str], tokenizer: Path | None, tell: Callable[[str], None]) -> str:
-    """In TOML. The first engine is timed, and should be idle."""
+async def fleet_file_for(urls: list[str], tokenizer: Path | None, report: Callable[[str], None]) -> str:
+    """A fleet file in TOML. The first engine is timed, and should be idle."""
     urls, key = [_without_v1(url) for url in urls], os.environ.get(KEY_VARIABLE)
     engines = [await _examine(url, tokenizer) for url in urls]
     _check_alike(engines)
     first, hands_off = engines[0], len(engines) > 1 and all(engine.hands_off for engine in engines)
-    tell(f"Timing {first.model} at {first.url}. That can take a minute.")
+    report(f"Timing {first.model} at {first.url}. That can take a minute.")
     peer = urls[1] if hands_off else None
     settings = await describe(urls[0], peer, key, _MAX_CONTEXT_TOKENS, None, None)
     if not settings:
@@ -263,8 +263,8 @@ async def fleet_file_for(urls: list[str], tokenizer: Path | None, tell: Callable
     )
     values = {"model": first.model, "adapters": first.adapters, "tokenizer": str(first.tokenizer)}
     facts = values | {"pods": len(urls), "engines": urls, "hands_off": hands_off} | _objectives_for(fits)
-    spelled = {name: msgspec.json.encode(value).decode() for name, value in facts.items()}
-    return _FLEET.format(**spelled) + as_toml("default", fits, settings) + "\n"
+    in_toml = {name: msgspec.json.encode(value).decode() for name, value in facts.items()}
+    return _FLEET.format(**in_toml) + as_toml("default", fits, settings) + "\n"
 
 
 def _without_v1(url: str) -> str:
@@ -280,9 +280,10 @@ async def _examine(url: str, tokenizer: Path | None) -> _Engine:
     async with aclosing(VllmClient(url)) as client:
         try:
             await client.check()
-            # It is not resolved: in Hugging Face's cache it is a link, away from the files that belong with it.
+            # The path is not resolved: in Hugging Face's cache it is a symlink, away from the files that belong
+            # with it.
             tokenizer = (tokenizer or _find_tokenizer(client.model_source)).absolute()
-            await _check_spelling(client, tokenizer)
+            await _check_tokenizer(client, tokenizer)
             hands_off = await client.probe(ask_for_handoff=True)
         except EngineError as error:
             hint = f". Set ${KEY_VARIABLE} to its key" if error.status == HTTPStatus.UNAUTHORIZED else ""
@@ -317,10 +318,10 @@ def _find_tokenizer(source: str) -> Path:
     )
 
 
-async def _check_spelling(engine: VllmClient, path: Path) -> None:
-    """Schedulers spell the replies, so with another model's tokenizer every one would be nonsense."""
+async def _check_tokenizer(engine: VllmClient, path: Path) -> None:
+    """Schedulers detokenise the replies, so with another model's tokenizer every one would be nonsense."""
     tokenizer = load_tokenizer(str(path))
-    tokens = Random(0).choices(tokenizer.alphabet.tolist(), k=_SPELLED_TOKENS)
+    tokens = Random(0).choices(tokenizer.alphabet.tolist(), k=_CHECKED_TOKENS)
     answer = await engine.post("/detokenize", {"tokens": tokens}, _Detokenized)
     if answer.prompt.split() != tokenizer.decode(tokens).split():
         raise InputError(f"{path} is not the tokenizer of {engine.url}. Name the right one with --tokenizer")

@@ -1,4 +1,4 @@
-"""The `lanternfall` command. Each subcommand is a thin module that imports what it needs only when run."""
+"""The `lanternfall` command: the list of subcommands, the lab's among them, and how an input error is shown."""
 
 import os
 import sys
@@ -19,7 +19,7 @@ app = typer.Typer(
     pretty_exceptions_enable=False,  # They print local variables, which may hold keys.
 )
 
-# A command that is given by its name is the lab's.
+# A string names a command of the lab, which is loaded from its entry point.
 _COMMANDS: dict[str, list[Callable[..., None] | str]] = {
     "Run a cluster": ["demo", serve.up, serve.node, serve.keys, serve.store, serve.publish],
     "Operate one": [

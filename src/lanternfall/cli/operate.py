@@ -9,7 +9,6 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import msgspec
-import typer
 from typer import Argument, Option
 
 from lanternfall.cli.options import (
@@ -23,7 +22,7 @@ from lanternfall.cli.options import (
     failure,
     find_cluster,
     print_json,
-    watching,
+    with_poller,
 )
 from lanternfall.config.fleet import InputError
 from lanternfall.protocol.node import POD_ROLES
@@ -52,7 +51,7 @@ def status(
         await asyncio.sleep(seconds)
         return await poller.snapshot()
 
-    snapshot = watching(find_cluster(state, store, secret_file, tls), look_twice)
+    snapshot = with_poller(find_cluster(state, store, secret_file, tls), look_twice)
     (print_json if as_json else print_status)(snapshot)
     if not any(region.schedulers for region in snapshot.regions):
         raise failure("no scheduler answers")
@@ -67,16 +66,18 @@ def explain(
     as_json: Json = False,
 ) -> None:
     """Show what happened to a request, the plan that won, and those that lost."""
-    from lanternfall.dashboard.text import print_story
+    from lanternfall.dashboard.text import print_request
 
-    story = watching(find_cluster(state, store, secret_file, tls), lambda poller: poller.look_up(request_id))
-    (print_json if as_json else print_story)(story)
+    record = with_poller(
+        find_cluster(state, store, secret_file, tls), lambda poller: poller.look_up(request_id)
+    )
+    (print_json if as_json else print_request)(record)
 
 
 def drain(
-    name: Annotated[str, Argument(metavar="NODE", help="A pod, scheduler, gate or controller.")],
-    within: Annotated[float, Option(min=0, max=3600, help="The seconds that a pod is given.")] = 30.0,
-    force: Annotated[bool, Option("--force", help="Even the last decode pod or scheduler.")] = False,
+    name: Annotated[str, Argument(metavar="NODE", help="A pod, scheduler, link gate or controller.")],
+    within: Annotated[float, Option(min=0, max=3600, help="Seconds that a pod has to drain.")] = 30.0,
+    force: Annotated[bool, Option("--force", help="Drain even the last decode pod or scheduler.")] = False,
     state: RunningState = DEFAULT_STATE,
     store: Store = None,
     secret_file: ClusterSecret = None,
@@ -94,7 +95,7 @@ def drain(
         took_s = round(time.monotonic() - started_s, 1)
         return {"node": name, "role": node.role, "outcome": outcome, "took_s": took_s}
 
-    done = watching(find_cluster(state, store, secret_file, tls), run)
+    done = with_poller(find_cluster(state, store, secret_file, tls), run)
     if as_json:
         print_json(done)
     else:
@@ -102,9 +103,9 @@ def drain(
 
 
 def chat(
-    message: Annotated[str | None, Argument(help="Without one, a conversation: a message a line.")] = None,
+    message: Annotated[str | None, Argument(help="If omitted, each line of input is a turn.")] = None,
     region: Annotated[str | None, Option(help="Start at this region's schedulers.")] = None,
-    max_tokens: Annotated[int, Option(min=1, max=128_000)] = 256,
+    max_tokens: Annotated[int, Option(min=1, max=128_000, help="The reply's token limit.")] = 256,
     ignore_eos: Annotated[bool, Option("--ignore-eos", help="Never stop before the limit.")] = False,
     state: RunningState = DEFAULT_STATE,
     store: Store = None,
@@ -115,19 +116,19 @@ def chat(
     """Talk to a running cluster. A reply carries on if its pod or its scheduler dies."""
     from functools import partial
 
-    from lanternfall.dashboard.server import ChatRequest, Said
+    from lanternfall.dashboard.server import ChatRequest, ChatTurn
 
     def prompted() -> str | None:
         print("> " if sys.stdin.isatty() else "", end="", file=sys.stderr, flush=True)
         return sys.stdin.readline() or None
 
     where = find_cluster(state, store, secret_file, tls)
-    said: list[Said] = []
+    turns: list[ChatTurn] = []
     for line in iter(prompted, None) if message is None else [message]:
         if line.strip():
-            said.append(Said("user", line.removesuffix("\n")))
-            reply = partial(_print_reply, ChatRequest(said, region, max_tokens, ignore_eos), as_json)
-            said.append(Said("assistant", watching(where, reply)))
+            turns.append(ChatTurn("user", line.removesuffix("\n")))
+            reply = partial(_print_reply, ChatRequest(turns, region, max_tokens, ignore_eos), as_json)
+            turns.append(ChatTurn("assistant", with_poller(where, reply)))
 
 
 async def _print_reply(ask: "ChatRequest", as_json: bool, poller: "Poller") -> str:
@@ -158,24 +159,26 @@ def calibrate(
     files: Annotated[
         list[Path] | None, Argument(metavar="[CSV]...", help="Timings, or a directory of *_points.csv.")
     ] = None,
-    config: Annotated[str | None, Option(help="Which rows, if the `config` column has several.")] = None,
+    config: Annotated[str | None, Option(help="The value of the `config` column to fit.")] = None,
     engine: Annotated[
         str | None, Option(metavar="URL", help="Measure this engine instead. Its key is $OPENAI_API_KEY.")
     ] = None,
-    model: Annotated[str | None, Option(help="By default the engine's first.")] = None,
+    model: Annotated[str | None, Option(help="The model to time. By default the engine's first.")] = None,
     max_context: Annotated[int, Option(min=256, max=128_000, help="The longest context to time.")] = 8192,
     max_batch: Annotated[int, Option(min=2, max=1024, help="The most streams to time at once.")] = 32,
     temperature: Annotated[
-        float | None, Option(min=0, help="To decode with. By default the engine's own.")
+        float | None, Option(min=0, help="The sampling temperature. By default the engine's own.")
     ] = None,
     peer: Annotated[
         str | None,
         Option(metavar="URL", help="A second engine, to time a transfer of KV cache to the first."),
     ] = None,
-    kv_bytes_per_token: Annotated[int | None, Option(min=1, help="If the engine does not report it.")] = None,
+    kv_bytes_per_token: Annotated[
+        int | None, Option(min=1, help="KV cache size, if the engine does not report it.")
+    ] = None,
     usd_per_hour: Annotated[float | None, Option(min=1e-6, help="What the engine's machine costs.")] = None,
     save: Annotated[Path | None, Option(metavar="DIR", help="Keep the timings there, as CSV.")] = None,
-    name: Annotated[str, Option(help="Of the profile.")] = "default",
+    name: Annotated[str, Option(help="The profile's name.")] = "default",
     as_json: Json = False,
 ) -> None:
     """Fit a pod profile to timings, and print it for a fleet file, with its held-out error."""
@@ -228,13 +231,11 @@ def calibrate(
 
 
 def reference(
-    alphabet: Annotated[
-        bool, typer.Option("--alphabet", help="Print the ids that replies are made of.")
-    ] = False,
-    prompt: Annotated[str | None, typer.Option(help="Print the reply to this text.")] = None,
-    chat: Annotated[bool, typer.Option("--chat", help="Take the prompt as a user's chat message.")] = False,
-    max_tokens: Annotated[int, typer.Option(min=1, max=128_000)] = 16,
-    ignore_eos: Annotated[bool, typer.Option("--ignore-eos", help="Never stop before the limit.")] = False,
+    alphabet: Annotated[bool, Option("--alphabet", help="Print the ids that replies are made of.")] = False,
+    prompt: Annotated[str | None, Option(help="Print the reply to this text.")] = None,
+    chat: Annotated[bool, Option("--chat", help="Take the prompt as a user's chat message.")] = False,
+    max_tokens: Annotated[int, Option(min=1, max=128_000, help="The reply's token limit.")] = 16,
+    ignore_eos: Annotated[bool, Option("--ignore-eos", help="Never stop before the limit.")] = False,
     fleet: Fleet = "laptop",
 ) -> None:
     """Print, as JSON, what one machine with no faults would reply."""

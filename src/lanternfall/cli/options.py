@@ -14,6 +14,11 @@ from lanternfall.config.fleet import InputError
 if TYPE_CHECKING:
     from lanternfall.dashboard.poller import Poller, Where
 
+DEFAULT_STATE = Path(".lanternfall")
+
+
+T = TypeVar("T")
+
 
 Fleet = Annotated[str, Option(help="A fleet file, or a built-in fleet (docs/fleet-file.md).")]
 Shed = Annotated[
@@ -21,7 +26,7 @@ Shed = Annotated[
     Option(help="The largest share of requests that may be shed. By default the fleet file's, or 1."),
 ]
 State = Annotated[Path, Option(metavar="DIR", help="Where disks, logs and cluster.json go.")]
-Sizer = Annotated[str, Option(help="How pools are sized, with any settings: dpp,v=2.")]
+Sizer = Annotated[str, Option(help="The autoscaling policy, with any settings, such as dpp,v=2.")]
 Stores = Annotated[
     str,
     Option(
@@ -34,17 +39,6 @@ TlsDirectory = Annotated[
     Path | None,
     Option(metavar="DIR", help="Use TLS on every hop, with DIR's ca.pem, cert.pem and key.pem."),
 ]
-
-DEFAULT_STATE = Path(".lanternfall")
-
-
-def store_addresses(option: str) -> list[str]:
-    if not all(re.fullmatch(r"[\w.-]+:\d{1,5}", address) for address in option.split(",")):
-        raise InputError(f"--store must be HOST:PORT, or several with commas between, not {option}")
-    return option.split(",")
-
-
-T = TypeVar("T")
 
 RunningState = Annotated[
     Path,
@@ -63,12 +57,18 @@ ClusterSecret = Annotated[
 Json = Annotated[bool, Option("--json", help="Print JSON.")]
 
 
+def store_addresses(option: str) -> list[str]:
+    if not all(re.fullmatch(r"[\w.-]+:\d{1,5}", address) for address in option.split(",")):
+        raise InputError(f"--store must be HOST:PORT, or several with commas between, not {option}")
+    return option.split(",")
+
+
 def print_json(value: object) -> None:
     print(msgspec.json.format(msgspec.json.encode(value)).decode())
 
 
 def find_cluster(state: Path, store: str | None, secret_file: Path | None, tls: Path | None) -> "Where":
-    """Its store, if one is named, and otherwise its `cluster.json`."""
+    """Through the cluster's store, if one is named, and otherwise through its `cluster.json`."""
     from lanternfall.cluster.layout import read_secret
     from lanternfall.cluster.manifest import StoreAccess
     from lanternfall.runtime.tls import Tls
@@ -80,13 +80,13 @@ def find_cluster(state: Path, store: str | None, secret_file: Path | None, tls: 
     return StoreAccess(store_addresses(store), read_secret(secret_file), Tls(tls) if tls else None)
 
 
-def watching(where: "Where", act: Callable[["Poller"], Awaitable[T]]) -> T:
+def with_poller(where: "Where", act: Callable[["Poller"], Awaitable[T]]) -> T:
     import asyncio
 
-    from lanternfall.dashboard.poller import NoAnswer, open_watch
+    from lanternfall.dashboard.poller import NoAnswer, open_poller
 
     async def run() -> T:
-        async with open_watch(where) as poller:
+        async with open_poller(where) as poller:
             return await act(poller)
 
     try:

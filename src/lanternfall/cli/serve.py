@@ -41,32 +41,42 @@ if TYPE_CHECKING:
 _DEFAULT_BASE_PORT = 10_000
 
 
+SecretFile = Annotated[
+    Path, Option(metavar="FILE", envvar="LANTERNFALL_SECRET_FILE", help="The cluster's secret.")
+]
+
+
 def up(
     fleet: Annotated[
         str | None, Option(metavar="NAME|FILE", help="A built-in fleet, or a fleet file. By default laptop.")
     ] = None,
     engine: Annotated[
         list[str] | None,
-        Option(metavar="URL", help="A running vLLM server, in place of --fleet. Give it for each."),
+        Option(metavar="URL", help="A running vLLM server, in place of --fleet. Repeat it for more."),
     ] = None,
     scale: Annotated[float, Option(help="Shrinks or grows pods and schedulers.")] = 1.0,
     state: State = DEFAULT_STATE,
-    policy: Annotated[str, Option(help="How requests are placed. The lab has the others.")] = "lanternfall",
+    policy: Annotated[str, Option(help="The routing policy. Baselines need the lab.")] = "lanternfall",
     sizer: Sizer = "dpp",
     shed: Shed = None,
-    schedulers: Annotated[str, Option(metavar="N[,N...]", help="In every region, or in each in turn.")] = "",
+    schedulers: Annotated[
+        str, Option(metavar="N[,N...]", help="Schedulers in every region, or a number for each.")
+    ] = "",
     tokenizer: Annotated[Path | None, Option(metavar="FILE", help="A tokenizer.json.")] = None,
     tls: TlsDirectory = None,
     machines: Annotated[str, Option(metavar="HOST,...", help="Every machine of the cluster.")] = "127.0.0.1",
-    machine: Annotated[int, Option(min=0, help="Which of them this is, from 0.")] = 0,
+    machine: Annotated[int, Option(min=0, help="This machine's index in --machines, from 0.")] = 0,
     wire_machines: Annotated[
         int,
-        Option(min=0, help="How many of the last run only link emulators (and, given enough, the stores)."),
+        Option(min=0, help="Keep the last N machines for link emulators and, given enough, the store."),
     ] = 0,
     base_port: Annotated[
-        int | None, Option(min=1, max=65535, help="Count ports from here. 10000 with several machines.")
+        int | None,
+        Option(min=1, max=65535, help="The first port. By default any, or 10000 on several machines."),
     ] = None,
-    secret_file: Annotated[Path | None, Option(metavar="FILE", help="The same on every machine.")] = None,
+    secret_file: Annotated[
+        Path | None, Option(metavar="FILE", help="The cluster's secret, the same on every machine.")
+    ] = None,
     until_stdin_closes: Annotated[bool, Option(hidden=True)] = False,
 ) -> None:
     """Run a cluster, or this machine's share of one, until interrupted."""
@@ -134,7 +144,6 @@ def up(
 
 def _write_fleet_file(urls: list[str], tokenizer: Path | None, state: Path) -> Path:
     import asyncio
-    from functools import partial
 
     from lanternfall.calibration.probe import fleet_file_for
 
@@ -160,14 +169,14 @@ def _with_schedulers(fleet: "Fleet", option: str) -> "Fleet":
 def node(
     role: Annotated[str, Argument(help="scheduler, prefill, decode, link or controller.")],
     store: Stores,
-    region: Annotated[str, Option(help="Where this node stands.")],
+    region: Annotated[str, Option(help="The region that this node is in.")],
     secret_file: Annotated[
-        Path, Option(metavar="FILE", envvar="LANTERNFALL_SECRET_FILE", help="The cluster's.")
+        Path, Option(metavar="FILE", envvar="LANTERNFALL_SECRET_FILE", help="The cluster's secret.")
     ] = DEFAULT_STATE / "secret",
     name: Annotated[str | None, Option(help="By default REGION-ROLE-HOSTNAME.")] = None,
     host: Annotated[str, Option(help="How other nodes reach this machine.")] = "127.0.0.1",
-    port: Annotated[int, Option(min=0, max=65535, help="For other nodes. 0 is any.")] = 0,
-    http_port: Annotated[int, Option(min=0, max=65535, help="For HTTP. 0 is any.")] = 0,
+    port: Annotated[int, Option(min=0, max=65535, help="The port for other nodes. 0 is any.")] = 0,
+    http_port: Annotated[int, Option(min=0, max=65535, help="The HTTP port. 0 is any.")] = 0,
     state: State = DEFAULT_STATE,
     sizer: Sizer = "dpp",
     tls: TlsDirectory = None,
@@ -178,9 +187,11 @@ def node(
         Path | None, Option(metavar="FILE", help="For a controller: the commands that start and stop a pod.")
     ] = None,
     rented: Annotated[
-        bool, Option("--rented", help="For a pod that such a controller made, within its quota.")
+        bool, Option("--rented", help="For a pod that a controller started, within its region's quota.")
     ] = False,
-    log_to_stdout: Annotated[bool, Option("--log-to-stdout", help="As well as to its file.")] = False,
+    log_to_stdout: Annotated[
+        bool, Option("--log-to-stdout", help="Log to stdout as well as to the file.")
+    ] = False,
     engine: Annotated[str | None, Option(metavar="URL", help="The vLLM server that a pod wraps.")] = None,
 ) -> None:
     """Add one node to a running cluster, until interrupted."""
@@ -194,7 +205,7 @@ def node(
     roles: dict[str, Role] = {each: each for each in launch.ROLES_STARTED_ALONE}
     if role not in roles:
         raise InputError(
-            f"ROLE must be one of {', '.join(roles)}; `up --machines` places stores and the world"
+            f"ROLE must be one of {', '.join(roles)}; `up --machines` places the store and the emulation"
         )
     if (kubernetes or commands) and (role != "controller" or (kubernetes and commands)):
         raise InputError("--kubernetes and --commands are for a controller, which takes one of them")
@@ -235,13 +246,8 @@ def node(
     )
 
 
-SecretFile = Annotated[
-    Path, Option(metavar="FILE", envvar="LANTERNFALL_SECRET_FILE", help="The cluster's secret.")
-]
-
-
 def keys(secret_file: SecretFile) -> None:
-    """Print the credentials that follow from a secret, as NAME=VALUE lines."""
+    """Print the credentials derived from a secret, as NAME=VALUE lines."""
     from lanternfall.cluster.layout import read_secret
     from lanternfall.runtime.tls import key_for
 
@@ -256,12 +262,14 @@ def store(
         str,
         Option(metavar="HOST:PORT,...", help="Every store node, this one first. All must spell them alike."),
     ],
-    name: Annotated[str, Option(help="This node's own, for good: its successor on a new disk takes it too.")],
+    name: Annotated[
+        str, Option(help="This node's permanent name. A replacement on a new disk takes it too.")
+    ],
     secret_file: SecretFile,
-    state: Annotated[Path, Option(metavar="DIR", help="Its disk.")],
+    state: Annotated[Path, Option(metavar="DIR", help="Where its data goes.")],
     monitor_port: Annotated[
         int | None,
-        Option(min=1, max=65535, help="For NATS's monitor and its /healthz, which ask for no key."),
+        Option(min=1, max=65535, help="The port of NATS's monitor and /healthz, which need no key."),
     ] = None,
     tls: TlsDirectory = None,
 ) -> None:
@@ -280,13 +288,13 @@ def publish(
     store: Store = None,
     secret_file: ClusterSecret = None,
     tls: TlsDirectory = None,
-    scale: Annotated[float, Option(help="As `up` was given it.")] = 1.0,
+    scale: Annotated[float, Option(help="The --scale that `up` was given.")] = 1.0,
     check: Annotated[bool, Option("--check", help="Only say what would happen.")] = False,
     force: Annotated[
-        bool, Option("--force", help="The nodes that the store lists have all stopped.")
+        bool, Option("--force", help="Assume that the nodes the store lists have all stopped.")
     ] = False,
 ) -> None:
-    """Write a fleet to the store. Running nodes take up its tenants, keys, limits and objectives at once."""
+    """Write a fleet to the store. Running nodes apply its tenants, keys, limits and SLOs at once."""
     from lanternfall.cluster import config_sync
     from lanternfall.cluster.layout import read_secret
     from lanternfall.cluster.manifest import StoreAccess, read_users_manifest
@@ -326,13 +334,11 @@ def dashboard(
     store: Stores,
     secret_file: SecretFile,
     host: Annotated[str, Option(help="The name or address that browsers use.")] = "127.0.0.1",
-    port: Annotated[int, Option(min=0, max=65535, help="0 is any.")] = 0,
+    port: Annotated[int, Option(min=0, max=65535, help="The HTTP port. 0 is any.")] = 0,
     state: Annotated[Path, Option(metavar="DIR", help="Where its log goes.")] = DEFAULT_STATE,
     tls: TlsDirectory = None,
 ) -> None:
     """Serve the dashboard of a cluster that `up` does not run, until interrupted."""
-    import sys
-
     from lanternfall.cluster.layout import make_state_directory, read_secret
     from lanternfall.cluster.manifest import StoreAccess
     from lanternfall.dashboard.server import run_alone

@@ -128,7 +128,7 @@ class AdminServer:
         return json_response(facts, 200 if facts["status"] == "ok" else 503)
 
     async def _get_metrics(self, request: web.Request) -> web.Response:
-        """A pod's lanes run on this loop too, so a flood of scrapes gets the last rendering again."""
+        """A pod's lanes run on this loop too, so a flood of scrapes gets the last response again."""
         started_s = time.monotonic()
         if self._scrapes.is_free(started_s):
             self._rendered_metrics = generate_latest(self._registry)
@@ -144,7 +144,7 @@ class Unreachable(Exception):
 
 
 class _Resolver(AbstractResolver):
-    """Looks names up without a thread, which a process that forks must not have."""
+    """Resolves names without a thread, which a process that forks must not have."""
 
     async def resolve(self, host: str, port: int = 0, family: int = socket.AF_INET) -> list[ResolveResult]:
         address = socket.gethostbyname(host)
@@ -157,7 +157,7 @@ class _Resolver(AbstractResolver):
 
 
 class Operator(Protocol):
-    """What it takes to call a node."""
+    """The credentials that an admin call needs."""
 
     @property
     def operator_key(self) -> str: ...
@@ -200,7 +200,7 @@ async def _return_http_errors(request: web.Request, handler: Handler) -> web.Str
 
 
 async def _get_live(request: web.Request) -> web.Response:
-    """Unlike `/health`, it depends on no engine or store, since restarting this process would mend neither."""
+    """Unlike `/health`, it depends on no engine or store, since restarting this process would fix neither."""
     return web.Response()
 
 

@@ -17,7 +17,13 @@ import msgspec
 from lanternfall.api.tokenizer import load_tokenizer
 from lanternfall.cluster.admin import AdminClient, Unreachable
 from lanternfall.cluster.layout import Layout, Setup
-from lanternfall.cluster.manifest import BOOTSTRAP_KEY, BootstrapConfig, StoreAccess, decode_bootstrap, insist
+from lanternfall.cluster.manifest import (
+    BOOTSTRAP_KEY,
+    BootstrapConfig,
+    StoreAccess,
+    decode_bootstrap,
+    retry_in_store,
+)
 from lanternfall.config.fleet import Fleet, InputError
 from lanternfall.config.loader import (
     LIVE_KEYS,
@@ -39,7 +45,10 @@ log = logging.getLogger(__name__)
 SETTINGS_KEY = "settings"
 _POLL_S = 1.5
 
-# It may raise `InputError`, but only before it has changed anything.
+
+_AWAIT_ELECTION_S, _AWAIT_NODES_S = 60.0, 15.0
+
+# Applies new settings. It may raise `InputError`, but only before it has changed anything.
 Reconfigure = Callable[[Fleet], Awaitable[None]]
 
 
@@ -77,7 +86,7 @@ class SettingsFollower:
             await rest(_POLL_S * (0.5 + random()))
 
     async def _take(self, content: bytes) -> bool:
-        """Whether these are in force now, and were not before."""
+        """Applies the settings if they are newer and valid, and returns whether it did."""
         serial = 0
         try:
             settings = msgspec.msgpack.decode(content, type=Settings)
@@ -100,18 +109,9 @@ class SettingsFollower:
         return True
 
 
-_AWAIT_ELECTION_S, _AWAIT_NODES_S = 60.0, 15.0
-
-
 @dataclass
 class Publication:
-    """Writes a fleet file to the store, if the cluster that is running can take it, and sees who has taken it up.
-
-    There are two writes. The bootstrap config has the whole fleet, for nodes that start later. The live settings
-    are small, and every running node follows them. Both carry one serial number, and a node keeps the highest
-    that it has seen. So a publication that is cut short, or races another, leaves no node on older settings than
-    it had.
-    """
+    """What `publish` changed, and what the running nodes made of it."""
 
     serial: int
     changed_keys: list[str]  # Against what was published before.
@@ -123,21 +123,26 @@ class Publication:
 
 
 def publish(fleet: Fleet, access: StoreAccess, *, force: bool = False, check: bool = False) -> Publication:
-    """Returns once a majority has it on disk, and the running nodes have said what they made of it.
+    """Writes a fleet to the store, if the running cluster can take it, and waits for the nodes to confirm it.
 
-    With `check`, it only refuses what it would refuse. With `force`, it takes the listed nodes to be stopped.
+    There are two writes. The bootstrap config has the whole fleet, for nodes that start later. The live settings
+    are small, and every running node follows them. Both carry one serial number, and a node keeps the highest
+    that it has seen. So a publication that is cut short, or races another, leaves no node on older settings than
+    it had.
+
+    With `check`, it only validates. With `force`, it assumes that the listed nodes have stopped.
     """
     alphabet = load_tokenizer(fleet.tokenizer).alphabet.tobytes()
 
     async def write(table: Table) -> Publication | None:
-        invited, settled = await table.get(BOOTSTRAP_KEY), await table.get(SETTINGS_KEY)
+        stored_bootstrap, stored_settings = await table.get(BOOTSTRAP_KEY), await table.get(SETTINGS_KEY)
         records = await read_members(Table(table.connection, MEMBERS_TABLE)) or []
         members = [record.member for record in records if record.state == "joined"]
-        before = _published(invited.value, force)
+        before = _published(stored_bootstrap.value, force)
         layout = before.layout if before and before.layout.nodes else Layout(fleet, (), (), (), {})
         old_fleet, old_serial = (before.layout.fleet, before.serial) if before else (fleet, 0)
         with suppress(msgspec.DecodeError):
-            old = msgspec.msgpack.decode(settled.value, type=Settings)
+            old = msgspec.msgpack.decode(stored_settings.value, type=Settings)
             old_serial = max(old_serial, old.serial)
             old_fleet = old.over(old_fleet) if old.basis == layout.settings_basis else old_fleet
         if layout.nodes or not force:
@@ -154,16 +159,18 @@ def publish(fleet: Fleet, access: StoreAccess, *, force: bool = False, check: bo
         if check:
             return publication
         bootstrap = msgspec.msgpack.encode(BootstrapConfig(layout, alphabet, serial))
-        if not layout.nodes and not await table.put(BOOTSTRAP_KEY, bootstrap, revision=invited.revision):
+        if not layout.nodes and not await table.put(
+            BOOTSTRAP_KEY, bootstrap, revision=stored_bootstrap.revision
+        ):
             return None
         settings = Settings(serial, layout.settings_basis, fleet.tenants, fleet.objectives)
         is_written = await table.put(
-            SETTINGS_KEY, msgspec.msgpack.encode(settings), revision=settled.revision
+            SETTINGS_KEY, msgspec.msgpack.encode(settings), revision=stored_settings.revision
         )
         return publication if is_written else None
 
     async def run() -> Publication:
-        publication = await insist(access.connection(fleet.stores), write, _AWAIT_ELECTION_S)
+        publication = await retry_in_store(access.connection(fleet.stores), write, _AWAIT_ELECTION_S)
         if publication is None:
             raise access.complaint(f"no store of {fleet.stores} nodes there takes writes with this secret")
         if not check:
@@ -174,7 +181,7 @@ def publish(fleet: Fleet, access: StoreAccess, *, force: bool = False, check: bo
 
 
 def _schedulers_out_of_touch(fleet: Fleet, records: Sequence[MemberRecord]) -> list[str]:
-    """A scheduler that is cut off still takes keys. One that the fleet file names may even start that way."""
+    """A scheduler that is cut off still accepts the old keys. One in the fleet file may even start that way."""
     if all(record.state == "left" for record in records):
         return []  # The cluster has not started, or has stopped.
     named = {name for name, role, _ in starting_nodes(fleet) if role == "scheduler"}
@@ -193,7 +200,7 @@ def _published(content: bytes, force: bool) -> BootstrapConfig | None:
 
 
 def _require_same_first_tenant(old: Fleet, new: Fleet) -> None:
-    """Or whoever holds the cluster's own API key would become another tenant, and could read its records."""
+    """Otherwise whoever holds the cluster's own API key would become another tenant, and could read its records."""
     if (name := old.tenants[0].name) != new.tenants[0].name:
         raise InputError(
             f"`tenants` must begin with {name}, since the cluster's own API key is the first tenant's"

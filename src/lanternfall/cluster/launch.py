@@ -48,7 +48,7 @@ from lanternfall.cluster.manifest import MANIFEST_FILE, ClusterManifest, NodeEnt
 from lanternfall.cluster.roles import check_up_can_run, find_emulation, run_core, run_node, vllm_pod
 from lanternfall.cluster.store.disk import require_capacity, vouch_if_all_new
 from lanternfall.cluster.store.server import store_admin
-from lanternfall.cluster.supervisor import Fault, Line, Supervisor
+from lanternfall.cluster.supervisor import Fault, Supervisor, SupervisorPipe
 from lanternfall.config.fleet import Fleet, InputError
 from lanternfall.native import describe_missing
 from lanternfall.protocol.node import POD_ROLES, Role, engine_urls, starting_nodes
@@ -66,25 +66,19 @@ from lanternfall.runtime.tls import Tls, key_for
 log = logging.getLogger(__name__)
 
 
-def tls_from(directory: Path, hosts: Iterable[str]) -> Tls:
-    """Fills the directory if it is empty or missing. The authority's key is not kept, so it signs no more."""
-    tls = Tls(directory.resolve())
-    try:
-        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        if not any(directory.iterdir()):
-            authority = trustme.CA(organization_name="Lanternfall")
-            leaf = authority.issue_cert(*{"localhost", "127.0.0.1", *hosts}, organization_name="Lanternfall")
-            write_atomically(tls.key_file, leaf.private_key_pem.bytes())
-            write_atomically(tls.cert_file, leaf.cert_chain_pems[0].bytes())
-            write_atomically(tls.ca_file, authority.cert_pem.bytes())
-    except OSError as error:
-        raise InputError(f"--tls {directory}: {error.strerror}") from None
-    _ = tls.dialling  # Bad files are reported now, and once.
-    return tls
+ROLES_STARTED_ALONE: tuple[Role, ...] = ("scheduler", "prefill", "decode", "link", "controller")
 
 
 AWAIT_OTHERS_S = 30.0  # Then the cluster manifest is written without the machines that are missing.
 _REPORT_S, _LOST_S = 1.0, 5.0
+
+
+_DRAIN_S = 6.0
+_EXIT_S = 1.5
+_SETTLE_S = 0.5  # After all nodes know of each other, for pods to send schedulers their first status.
+
+# Passed down, since the dashboard is built on this package.
+RunDashboard = Callable[[Setup, SupervisorPipe], None]
 
 
 class MachineReport(Struct):
@@ -96,7 +90,7 @@ class ManifestWriter:
     """Keeps this machine's `cluster.json` current.
 
     Each machine reports its nodes to the first, which answers with everyone's. So every machine's file lists the
-    whole cluster, and nothing but the world's events depends on the first being up.
+    whole cluster, and nothing but the emulation's events depends on the first being up.
     """
 
     def __init__(
@@ -109,13 +103,13 @@ class ManifestWriter:
         self.serving = False  # From `run` until the machine starts to stop. The file is written only then.
         self._setup, self._own_nodes = setup, own_nodes
         self._on_serving: Callable[[ClusterManifest], None] | None = on_serving
-        self._elsewhere: dict[int, list[NodeEntry]] = {}  # By machine, as is the next.
-        self._reported_at_s: dict[int, float] = {}
+        self._elsewhere: dict[int, list[NodeEntry]] = {}  # By machine.
+        self._reported_at_s: dict[int, float] = {}  # By machine.
         self._await_others_until_s = 0.0
         self._is_due = False
 
     async def run(self) -> None:
-        """From when this machine's nodes all serve, until it is cancelled."""
+        """Call once this machine's nodes all serve. It runs until it is cancelled."""
         self.serving, self._await_others_until_s = True, monotonic() + AWAIT_OTHERS_S
         self._write()
         asyncio.get_running_loop().call_later(AWAIT_OTHERS_S + 0.1, self.write_soon)
@@ -128,7 +122,7 @@ class ManifestWriter:
             asyncio.get_running_loop().call_soon(self._write_until_written)
 
     def on_report(self, report: MachineReport) -> dict[int, list[NodeEntry]]:
-        """At the first machine."""
+        """Called on the first machine, which answers with every machine's nodes."""
         self._reported_at_s[report.machine] = monotonic()
         if self._elsewhere.get(report.machine) != report.nodes:
             self._elsewhere[report.machine] = report.nodes
@@ -162,7 +156,7 @@ class ManifestWriter:
             self._write()
             self._is_due = False
         except OSError as error:
-            log.error("could not write the roster: %s", error)
+            log.error("could not write cluster.json: %s", error)
             asyncio.get_running_loop().call_later(_REPORT_S, self._write_until_written)
 
     def _write(self) -> None:
@@ -188,13 +182,6 @@ class ManifestWriter:
             on_serving(manifest)
 
 
-_DRAIN_S = 6.0
-_EXIT_S = 1.5
-_SETTLE_S = 0.5  # Once all know of each other, for pods to introduce themselves to schedulers.
-
-RunDashboard = Callable[[Setup, Line], None]  # Passed down, since the dashboard is built on this package.
-
-
 class Machine:
     """One machine's share of a cluster, from the first fork to the last exit: the body of `lanternfall up`."""
 
@@ -205,11 +192,11 @@ class Machine:
         run_dashboard: RunDashboard,
         on_serving: Callable[[ClusterManifest], None],
     ) -> None:
-        def run(setup: Setup, spec: Spec, line: Line) -> None:
+        def run(setup: Setup, spec: Spec, pipe: SupervisorPipe) -> None:
             if spec.name == DASHBOARD_NODE:
-                run_dashboard(setup, line)
+                run_dashboard(setup, pipe)
             else:
-                run_node(setup, spec, line)
+                run_node(setup, spec, pipe)
 
         self._setup, self._ports = setup, ports
         self._manifest = ManifestWriter(setup, lambda: self._supervisor.entries(), on_serving)
@@ -237,7 +224,7 @@ class Machine:
     async def _open_admin_servers(self, admin_servers: AsyncExitStack) -> None:
         setup, supervisor = self._setup, self._supervisor
         admin = AdminServer(setup)
-        admin.offer("fault", supervisor.inflict, Fault)
+        admin.offer("fault", supervisor.inject, Fault)
         admin.offer("retire", supervisor.retire, str)
         admin.offer("pods", self._run_only, list[PodOrder])
         admin.offer("nodes", self._manifest.on_report, MachineReport)
@@ -259,7 +246,8 @@ class Machine:
         for spec in mine:
             if spec.far_region:
                 supervisor.start(spec)
-        await self._until_ready()  # A store that finds its wire closed waits a second to try again.
+        # A store node that finds its link emulator closed waits a second to try again.
+        await self._until_ready()
         if len(setup.layout.hosts) == 1:
             vouch_if_all_new([setup.directory("disks", store.name) for store in setup.layout.stores])
         for spec in reversed(mine):  # Each store dials those after it.
@@ -293,7 +281,7 @@ class Machine:
             await asyncio.sleep(0.02)
 
     async def _stop(self) -> None:
-        """Schedulers drain while pods still serve, and all say goodbye while the store still listens."""
+        """Schedulers drain while pods still serve, and all leave the membership while the store still listens."""
         self._manifest.serving = False
         children = list(self._supervisor.children.values())
         for child in children:
@@ -306,7 +294,7 @@ class Machine:
         await self._supervisor.stop(children, _EXIT_S)
 
     def _run_only(self, orders: list[PodOrder]) -> None:
-        """Starts and ends pods, to match the whole list that the world sends each second."""
+        """Starts and ends pods, to match the whole list that the emulated cloud sends each second."""
         if not self._manifest.serving:
             return
         supervisor, wanted = self._supervisor, {order.name for order in orders}
@@ -330,7 +318,21 @@ def _read_stdin(closed: asyncio.Event) -> None:
         closed.set()
 
 
-ROLES_STARTED_ALONE: tuple[Role, ...] = ("scheduler", "prefill", "decode", "link", "controller")
+def tls_from(directory: Path, hosts: Iterable[str]) -> Tls:
+    """Makes certificates if the directory is empty or missing. The CA's key is then thrown away."""
+    tls = Tls(directory.resolve())
+    try:
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        if not any(directory.iterdir()):
+            authority = trustme.CA(organization_name="Lanternfall")
+            leaf = authority.issue_cert(*{"localhost", "127.0.0.1", *hosts}, organization_name="Lanternfall")
+            write_atomically(tls.key_file, leaf.private_key_pem.bytes())
+            write_atomically(tls.cert_file, leaf.cert_chain_pems[0].bytes())
+            write_atomically(tls.ca_file, authority.cert_pem.bytes())
+    except OSError as error:
+        raise InputError(f"--tls {directory}: {error.strerror}") from None
+    _ = tls.dialling  # Bad files are reported now, and once.
+    return tls
 
 
 def up(
@@ -348,7 +350,7 @@ def up(
     on_serving: Callable[[ClusterManifest], None],
     until_stdin_closes: bool,
 ) -> None:
-    """Returns when told to stop, and every node has."""
+    """Runs this machine's nodes until it is told to stop, and returns once they have all exited."""
     if fleet.rents_engines:
         raise InputError(
             "`rents_engines` needs a cluster of `store`, `publish` and `node`, since its engines would outlive `up`"
@@ -389,7 +391,7 @@ def _warn_of_missing_native_modules() -> None:
 
 
 def _begin_run(state: Path, layout: Layout) -> Path:
-    """Clears away the last run's world, unless this machine crashed and is rejoining the same cluster.
+    """Clears the last run's emulation state, unless this machine crashed and is rejoining the same cluster.
 
     Returns the file that marks this run as unfinished.
     """
@@ -444,13 +446,13 @@ def node(
     _warn_of_missing_native_modules()
     on_starting(setup.url_of(spec))
     try:
-        run_core(setup, spec, Line())
+        run_core(setup, spec, SupervisorPipe())
     except* (OSError, InputError) as errors:
         raise InputError(f"{name} could not run: {errors.exceptions[0]}") from None
 
 
 def _is_dynamic(layout: Layout, name: str, role: Role, region: str, rented: bool) -> bool:
-    """Whether it needs a quota lease. The links' shares have a part for each of the fleet's own names already."""
+    """Whether it needs a quota lease. Nodes that the fleet file names already have a quota on each link."""
     fleet = layout.fleet
     if region not in fleet.region_named:
         raise InputError(f"--region must be one of {', '.join(fleet.region_named)}, not {region}")
@@ -461,12 +463,10 @@ def _is_dynamic(layout: Layout, name: str, role: Role, region: str, rented: bool
     if fleet.rents_engines and role in POD_ROLES and is_rented_name(name, region) and not rented:
         raise InputError(f"--name {name} is for the controller's pods, which it may stop; choose another")
     own = starting_nodes(fleet)
-    # Every region's shares allow for every controller, so those may stand anywhere.
+    # Every region's link quotas allow for every controller, so those may run anywhere.
     is_own_controller = role == "controller" and any(node[:2] == (name, role) for node in own)
     if rented or is_own_controller or (name, role, region) in own:
         return False
     if fleet.links and not fleet.region_named[region].guests:
-        raise InputError(
-            f"the links' shares have no part for {name}: give {region} some `guests` in the fleet file"
-        )
+        raise InputError(f"the links have no quota for {name}: give {region} some `guests` in the fleet file")
     return bool(fleet.links)

@@ -35,6 +35,12 @@ from lanternfall.runtime.node import Site
 from lanternfall.runtime.process import write_atomically
 from lanternfall.runtime.tls import Tls, key_for
 
+DASHBOARD_NODE = "dashboard"
+
+
+LOOPBACK = "127.0.0.1"
+_MIN_SECRET_BYTES = 16
+
 
 class FreePorts:
     """Ports that the system picks.
@@ -84,9 +90,6 @@ class CountedPorts:
         self._ports = iter(range(self.take() + machine, 65536, machines))
 
 
-DASHBOARD_NODE = "dashboard"
-
-
 class Spec(Struct, frozen=True):
     """One process."""
 
@@ -94,10 +97,11 @@ class Spec(Struct, frozen=True):
     role: Role
     region: str
     machine: int
-    port: int  # For its peers; a store's, for its clients.
+    port: int  # For other nodes. On a store node, for NATS clients.
     http_port: int
-    route_port: int = 0  # A store's, for other stores.
-    far_region: str | None = None  # Set for a wire: the emulator of both links between two regions.
+    route_port: int = 0  # On a store node, for the other store nodes.
+    # Set only for a link emulator (a `wire-` node), which carries both directions between `region` and this one.
+    far_region: str | None = None
 
 
 class PodOrder(Struct, frozen=True):
@@ -109,7 +113,7 @@ class PodOrder(Struct, frozen=True):
 
 
 class Forward(Struct, frozen=True):
-    """A port of a wire that leads to one fixed place, since NATS cannot tell a wire where it wants to go."""
+    """A link emulator's port that leads to one fixed address, since NATS cannot name its destination to one."""
 
     source: str
     port: int
@@ -121,19 +125,21 @@ class Layout(Struct, frozen=True, dict=True):
     hosts: tuple[str, ...]  # One for each machine.
     supervisor_ports: tuple[int, ...]
     nodes: tuple[Spec, ...]
-    forwards: dict[str, list[Forward]]  # By wire.
-    wire_machines: int = 0  # The last so many hosts run wires, and the stores too if there are enough.
+    forwards: dict[str, list[Forward]]  # By link emulator.
+    # This many hosts, at the end, run the link emulators, and the store too if there are enough.
+    wire_machines: int = 0
 
     @cached_property
     def stores(self) -> list[Spec]:
         return [spec for spec in self.nodes if spec.role == "store"]
 
     @cached_property
-    def wires(self) -> list[Spec]:
+    def link_emulators(self) -> list[Spec]:
         return [spec for spec in self.nodes if spec.far_region]
 
     @cached_property
     def world(self) -> Spec:
+        """The emulated cloud's node."""
         return next(spec for spec in self.nodes if spec.name == CLOUD_NODE)
 
     @cached_property
@@ -148,25 +154,29 @@ class Layout(Struct, frozen=True, dict=True):
     def address(self, spec: Spec, port: int | None = None) -> str:
         return f"{self.hosts[spec.machine]}:{port or spec.port}"
 
-    def wire_between(self, one: str, other: str) -> Spec:
-        return next(wire for wire in self.wires if {wire.region, wire.far_region} == {one, other})
+    def emulator_between(self, one: str, other: str) -> Spec:
+        return next(
+            emulator
+            for emulator in self.link_emulators
+            if {emulator.region, emulator.far_region} == {one, other}
+        )
 
     def via(self, region: str) -> dict[str, str]:
-        others = self.fleet.region_named.keys() - {region} if self.wires else set()
-        return {other: self.address(self.wire_between(region, other)) for other in others}
+        others = self.fleet.region_named.keys() - {region} if self.link_emulators else set()
+        return {other: self.address(self.emulator_between(region, other)) for other in others}
 
-    def way_to_store(self, region: str, store: Spec, port: int) -> str:
+    def route_to_store(self, region: str, store: Spec, port: int) -> str:
         address = self.address(store, port)
         if store.region == region:
             return address
-        wire = self.wire_between(region, store.region)
-        ports = {(forward.source, forward.target): forward.port for forward in self.forwards[wire.name]}
-        return self.address(wire, ports[region, address])
+        emulator = self.emulator_between(region, store.region)
+        ports = {(forward.source, forward.target): forward.port for forward in self.forwards[emulator.name]}
+        return self.address(emulator, ports[region, address])
 
     def stores_from(self, region: str) -> list[str]:
         """Nearest first."""
         stores = sorted(self.stores, key=lambda store: self.fleet.rtt_s(region, store.region))
-        return [self.way_to_store(region, store, store.port) for store in stores]
+        return [self.route_to_store(region, store, store.port) for store in stores]
 
     def machine_of_pod(self, name: str, region: str) -> int:
         if name in self._machine_of:
@@ -182,46 +192,47 @@ class Layout(Struct, frozen=True, dict=True):
 def lay_out(
     fleet: Fleet, hosts: Sequence[str], next_port: Callable[[], int], wire_machines: int = 0
 ) -> Layout:
-    """Each region has machines of its own if there are enough, and deals its nodes round them."""
-    dealt: Counter[str] = Counter()
-    first_for_wires = len(hosts) - wire_machines
-    machines_of = {region: _machines_of(region, fleet, first_for_wires) for region in fleet.region_named}
+    """Each region has machines of its own if there are enough, and spreads its nodes over them in turn."""
+    placed: Counter[str] = Counter()
+    first_for_emulators = len(hosts) - wire_machines
+    machines_of = {region: _machines_of(region, fleet, first_for_emulators) for region in fleet.region_named}
 
-    for_wires = list(range(first_for_wires, len(hosts)))
+    for_emulators = list(range(first_for_emulators, len(hosts)))
 
-    # A store node is as busy as a scheduler, so stores take any of those machines that the wires leave.
+    # A store node is as busy as a scheduler, so stores take any of those machines that the link emulators leave.
     stores_stand_apart = wire_machines >= comb(len(fleet.regions), 2) + fleet.stores
 
     def place(name: str, role: Role, region: str, far_region: str | None = None) -> Spec:
-        is_apart = for_wires and (far_region or (role == "store" and stores_stand_apart))
-        machines, hand = (for_wires, "") if is_apart else (machines_of[region], region)
-        machine = machines[dealt[hand] % len(machines)]
-        dealt[hand] += 1
+        is_apart = for_emulators and (far_region or (role == "store" and stores_stand_apart))
+        machines, group = (for_emulators, "") if is_apart else (machines_of[region], region)
+        machine = machines[placed[group] % len(machines)]
+        placed[group] += 1
         route_port = next_port() if role == "store" else 0
         return Spec(name, role, region, machine, next_port(), next_port(), route_port, far_region)
 
     supervisor_ports = tuple(next_port() for _ in hosts)
-    world = place(CLOUD_NODE, "world", fleet.regions[0].name)
+    # The emulated cloud, the link emulators and the dashboard all have the role `world`.
+    cloud = place(CLOUD_NODE, "world", fleet.regions[0].name)
     stores = [place(f"store-{n}", "store", region) for n, region in enumerate(store_regions(fleet))]
-    wires, forwards = [], dict[str, list[Forward]]()
+    link_emulators, forwards = [], dict[str, list[Forward]]()
     for index, pair in enumerate(combinations(fleet.region_named, 2)):
-        near, far = pair if index % 2 == 0 else pair[::-1]
-        wire = place(f"wire-{pair[0]}--{pair[1]}", "world", near, far)
-        wires.append(wire)
-        forwards[wire.name] = [
+        one, other = pair if index % 2 == 0 else pair[::-1]
+        emulator = place(f"wire-{pair[0]}--{pair[1]}", "world", one, other)
+        link_emulators.append(emulator)
+        forwards[emulator.name] = [
             Forward(source, next_port(), f"{hosts[store.machine]}:{port}")
-            for source, target in ((near, far), (far, near))
+            for source, target in ((one, other), (other, one))
             for store in stores
             if store.region == target
             for port in (store.port, store.route_port)
         ]
     cores = [place(*node) for node in starting_nodes(fleet)]
-    dashboard = place(DASHBOARD_NODE, "world", min(fleet.region_named, key=dealt.__getitem__))
+    dashboard = place(DASHBOARD_NODE, "world", min(fleet.region_named, key=placed.__getitem__))
     return Layout(
         fleet,
         tuple(hosts),
         supervisor_ports,
-        (*cores, *stores, world, *wires, dashboard),
+        (*cores, *stores, cloud, *link_emulators, dashboard),
         forwards,
         wire_machines,
     )
@@ -237,10 +248,6 @@ def _machines_of(region: str, fleet: Fleet, machines: int) -> list[int]:
     return [machine for machine, owner in enumerate(owners) if owner.name == region]
 
 
-LOOPBACK = "127.0.0.1"
-_MIN_SECRET_BYTES = 16
-
-
 @dataclass(frozen=True)
 class Setup:
     """What every process on one machine is told, and where it keeps its files.
@@ -251,8 +258,8 @@ class Setup:
     STATE/disks/NAME/     each node's own disk, which a `wipe` erases
     STATE/logs/NAME.log
     STATE/settings/NAME   the tenants and objectives that a node last took up
-    STATE/tallies/NAME    what was counted about a node, out of reach of its faults
-    STATE/world/          the state of the emulated world, which is new at each `up` that does not follow a crash
+    STATE/tallies/NAME    the lab's counters for a node, which its faults cannot erase
+    STATE/world/          the state of the emulation, which is new at each `up` that does not follow a crash
     """
 
     layout: Layout
@@ -271,7 +278,7 @@ class Setup:
         return ClusterConfig(self.with_api_key(self.layout.fleet), self.secret, self.alphabet)
 
     def with_api_key(self, fleet: Fleet) -> Fleet:
-        """The key that follows from the secret belongs to the first tenant."""
+        """The API key that is derived from the secret belongs to the first tenant."""
         first, *others = fleet.tenants
         digest = hashlib.sha256(key_for("api", self.secret).encode()).hexdigest()
         return replace(fleet, tenants=(replace(first, key_sha256=(*first.key_sha256, digest)), *others))

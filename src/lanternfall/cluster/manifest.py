@@ -29,6 +29,16 @@ MANIFEST_FILE = "cluster.json"
 TARGETS_FILE = "targets.json"  # For Prometheus's `file_sd_configs`.
 
 
+T = TypeVar("T")
+
+BOOTSTRAP_KEY = "invitation"
+_AWAIT_BOOTSTRAP_S, _AWAIT_NEWER_S = 20.0, 10.0
+_CHECK_S, _RETRY_S = 30.0, 0.25
+
+
+_AWAIT_STORE_S = 5.0
+
+
 class NodeEntry(Struct, frozen=True):
     """One process."""
 
@@ -40,7 +50,7 @@ class NodeEntry(Struct, frozen=True):
     machine: int = 0
     # False while a fault holds it down, or its machine is silent; `pid` is then its last.
     running: bool = True
-    # These two are known only of a node that was found through the store, whose `pid` is not.
+    # The last two are known only for a node that was found through the store. Its `pid` is then 0.
     incarnation: int = 0
     needs_restart: bool = False  # It started before a change that nodes read only as they start.
 
@@ -52,7 +62,7 @@ class NodeEntry(Struct, frozen=True):
         return {"targets": [address], "labels": labels}
 
     @property
-    def is_wire(self) -> bool:
+    def is_link_emulator(self) -> bool:
         return self.role == "world" and self.name.startswith("wire-")
 
 
@@ -63,7 +73,7 @@ class ClusterManifest(Struct, frozen=True):
     dashboard: str
     nodes: list[NodeEntry]
     operator_key: str
-    world: str  # The URL that takes events. Empty if nothing is emulated.
+    world: str  # The URL of the emulation, which takes fault events. Empty if nothing is emulated.
     supervisors: list[str]  # A URL for each machine.
     stores: list[str]  # Addresses, for `lanternfall node`.
     ca_file: str | None
@@ -103,18 +113,11 @@ def read_users_manifest(path: Path) -> ClusterManifest:
         raise InputError(f"cluster {path}: {getattr(error, 'strerror', error)}") from None
 
 
-T = TypeVar("T")
-
-BOOTSTRAP_KEY = "invitation"
-_AWAIT_BOOTSTRAP_S, _AWAIT_NEWER_S = 20.0, 10.0
-_CHECK_S, _RETRY_S = 30.0, 0.25
-
-
 class BootstrapConfig(Struct):
     """What the store tells a node that starts alone: all that it needs, besides the secret.
 
-    Under `up` the world writes it, with the places of the emulated links. With a store that someone else runs,
-    `publish` does, and the layout is bare: nodes dial each other directly.
+    Under `up` the emulated cloud's node writes it, with the addresses of the link emulators. With a store that
+    someone else runs, `publish` does, and the layout is bare: nodes dial each other directly.
     """
 
     layout: Layout
@@ -134,14 +137,14 @@ async def keep_published(table: Table, bootstrap: BootstrapConfig) -> None:
 
 
 def fetch(stores: Sequence[str], secret: bytes, tls: Tls | None, copy: Path) -> BootstrapConfig:
-    """From the store, which gets time for an election; or else as it was last time."""
+    """Reads it from the store, allowing time for an election, or else from the copy that was last saved."""
 
     async def read(table: Table) -> bytes:
         return (await table.get(BOOTSTRAP_KEY)).value
 
     saved = read_if_present(copy)
     within_s = _AWAIT_NEWER_S if saved else _AWAIT_BOOTSTRAP_S
-    content = asyncio.run(insist(StoreConnection(stores, secret, 1, tls), read, within_s)) or saved
+    content = asyncio.run(retry_in_store(StoreConnection(stores, secret, 1, tls), read, within_s)) or saved
     if not content:
         raise InputError(
             f"--store {','.join(stores)}: no store there answers to this secret, or no fleet is published in it"
@@ -150,7 +153,7 @@ def fetch(stores: Sequence[str], secret: bytes, tls: Tls | None, copy: Path) -> 
     return decode_bootstrap(content)
 
 
-async def insist(
+async def retry_in_store(
     connection: StoreConnection, act: Callable[[Table], Awaitable[T | None]], within_s: float
 ) -> T | None:
     """Repeats `act` on the control table until it gives something true, or the time is up."""
@@ -170,9 +173,6 @@ def decode_bootstrap(content: bytes) -> BootstrapConfig:
         return msgspec.msgpack.decode(content, type=BootstrapConfig)
     except msgspec.DecodeError as error:
         raise InputError(f"the published fleet is from another release: {error}") from None
-
-
-_AWAIT_STORE_S = 5.0
 
 
 @dataclass(frozen=True)

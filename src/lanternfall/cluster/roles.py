@@ -25,7 +25,7 @@ from lanternfall.cluster.layout import Setup, Spec
 from lanternfall.cluster.manifest import BootstrapConfig, keep_published
 from lanternfall.cluster.store.rejoin import become_store
 from lanternfall.cluster.store.server import store_site
-from lanternfall.cluster.supervisor import HURRY, Line, Supervisor
+from lanternfall.cluster.supervisor import HURRY, Supervisor, SupervisorPipe
 from lanternfall.config import plugins
 from lanternfall.config.fleet import Fleet
 from lanternfall.controller.controller import Controller
@@ -40,28 +40,39 @@ from lanternfall.runtime.telemetry import CoreMetrics, RuntimeMetrics
 
 log = logging.getLogger(__name__)
 
-Duty = Coroutine[None, None, None]  # It runs beside a node's core, until it is cancelled.
+BackgroundJob = Coroutine[None, None, None]  # It runs beside a node's core, until it is cancelled.
+
+
+# Each signal that stops a node, and how long its streams then have to finish or migrate.
+_DRAIN_S = {signal.SIGTERM: 15.0, signal.SIGINT: 2.0, HURRY: 2.0}
+_MIGRATION_S = 8.0  # The rest of a pod's drain time is for the migrations that need a second try.
+_LAST_FRAMES_S = 0.3
+_MIN_HAND_OVER_S = 3.0  # With less, a pod is stopping with its whole cluster, and just goes.
+_AWAIT_PEERS_S = 5.0  # After joining. Some may never come, if this machine starts long after the rest.
+
+Stopping = asyncio.Future[float]
 
 
 class Emulation(Protocol):
     """What `up` asks of the lab, which emulates the links between regions and the cloud that rents pods.
 
     Without the lab, `up` runs only a fleet that needs neither: real engines that are already running, in one
-    region.
-
-    Each method is called in the process that it is about, and may add operations to that process's `admin`.
+    region. Each method is called in the process that it is about, and may add operations to that process's
+    `admin`.
     """
 
     def run_links(self, setup: Setup, spec: Spec, admin: AdminServer) -> AbstractAsyncContextManager[None]:
         """Carries the traffic between two regions, while it is entered."""
 
-    def build_cloud(self, setup: Setup, runtime: NodeRuntime, admin: AdminServer) -> tuple[Node, Duty]: ...
+    def build_cloud(
+        self, setup: Setup, runtime: NodeRuntime, admin: AdminServer
+    ) -> tuple[Node, BackgroundJob]: ...
 
-    def build_pod(self, setup: Setup, port: NodeIO, admin: AdminServer) -> tuple[Node, Reconfigure | None]:
+    def build_pod(self, setup: Setup, io: NodeIO, admin: AdminServer) -> tuple[Node, Reconfigure | None]:
         """A pod that also serves vLLM's API, and how that API takes up new tenants."""
 
-    def audit_pod(self, setup: Setup, pod: Pod, admin: AdminServer, line: Line) -> Duty:
-        """Checks a simulated engine's memory, and does to it what only hardware could."""
+    def audit_pod(self, setup: Setup, pod: Pod, admin: AdminServer, pipe: SupervisorPipe) -> BackgroundJob:
+        """Checks a simulated engine's memory, and injects hardware faults into it."""
 
     def meter_machine(self, setup: Setup, supervisor: Supervisor, admin: AdminServer) -> None:
         """Lets a benchmark ask what each node has used."""
@@ -93,9 +104,9 @@ def vllm_pod(io: NodeIO, config: ClusterConfig, url: str) -> Pod:
 
 
 def build_pod(
-    setup: Setup, io: NodeIO, admin: AdminServer, line: Line
-) -> tuple[Node, list[Duty], Reconfigure | None]:
-    """The core, the duties that must run beside it, and how its own API takes up new tenants, if it has one."""
+    setup: Setup, io: NodeIO, admin: AdminServer, pipe: SupervisorPipe
+) -> tuple[Node, list[BackgroundJob], Reconfigure | None]:
+    """The core, the tasks that must run beside it, and how its own API takes up new tenants, if it has one."""
     config = setup.config
     node: Node
     reconfigure_frontend = None
@@ -112,35 +123,26 @@ def build_pod(
     if isinstance(pod.engine, VllmEngine):
         return pod, [pod.engine.watch(pod.reporter.send_status)], None
     emulation = find_emulation()
-    return pod, [emulation.audit_pod(setup, pod, admin, line)] if emulation else [], reconfigure_frontend
+    return pod, [emulation.audit_pod(setup, pod, admin, pipe)] if emulation else [], reconfigure_frontend
 
 
-# Each signal that stops a node, and how long its streams then have to finish or move.
-_DRAIN_S = {signal.SIGTERM: 15.0, signal.SIGINT: 2.0, HURRY: 2.0}
-_MOVES_S, _LAST_FRAMES_S = 8.0, 0.3  # What is left of a pod's time is for the moves that need a second try.
-_MIN_HAND_OVER_S = 3.0  # With less, a pod is stopping with its whole cluster, and just goes.
-_AWAIT_PEERS_S = 5.0  # After joining. Some may never come, if this machine starts long after the rest.
-
-Stopping = asyncio.Future[float]
-
-
-def run_node(setup: Setup, spec: Spec, line: Line) -> None:
+def run_node(setup: Setup, spec: Spec, pipe: SupervisorPipe) -> None:
     log_to(setup.directory("logs") / f"{spec.name}.log", spec.name)
     if spec.role == "store":
         become_store(store_site(setup, spec))
-    run_core(setup, spec, line)
+    run_core(setup, spec, pipe)
 
 
-def run_core(setup: Setup, spec: Spec, line: Line) -> None:
-    uvloop.run(_run(setup, spec, line))
+def run_core(setup: Setup, spec: Spec, pipe: SupervisorPipe) -> None:
+    uvloop.run(_run(setup, spec, pipe))
 
 
-async def _run(setup: Setup, spec: Spec, line: Line) -> None:
+async def _run(setup: Setup, spec: Spec, pipe: SupervisorPipe) -> None:
     stopping: Stopping = asyncio.Future()
     for number, drain_s in _DRAIN_S.items():
         if signal.getsignal(number) != signal.SIG_IGN:  # A supervised node leaves Ctrl-C to the supervisor.
             asyncio.get_running_loop().add_signal_handler(number, _stop, stopping, drain_s)
-    line.exit_when_cut()
+    pipe.exit_when_closed()
     log.info("starting", extra={"role": spec.role, "region": spec.region})
     if spec.far_region:
         server = AdminServer(setup)
@@ -149,7 +151,7 @@ async def _run(setup: Setup, spec: Spec, line: Line) -> None:
             server.open(spec.http_port),
         ):
             tune_garbage_collector()
-            line.report("ready")
+            pipe.report("ready")
             await stopping
         return
     runtime = NodeRuntime(setup.site(spec), setup.config)
@@ -157,7 +159,7 @@ async def _run(setup: Setup, spec: Spec, line: Line) -> None:
     if not await _unless_stopped(runtime.take_quota_lease(), stopping):
         return
     run = _run_scheduler if spec.role == "scheduler" else _run_behind_admin_server
-    await run(setup, runtime, line, stopping)
+    await run(setup, runtime, pipe, stopping)
     log.info("stopped")
 
 
@@ -188,7 +190,9 @@ async def _unless_stopped(step: Coroutine[None, None, None], stopping: Stopping)
     return True
 
 
-async def _run_scheduler(setup: Setup, runtime: NodeRuntime, line: Line, stopping: Stopping) -> None:
+async def _run_scheduler(
+    setup: Setup, runtime: NodeRuntime, pipe: SupervisorPipe, stopping: Stopping
+) -> None:
     scheduler = setup.cores.scheduler(runtime.io, setup.config)
     site = runtime.site
     REGISTRY.register(CoreMetrics(scheduler))
@@ -199,7 +203,7 @@ async def _run_scheduler(setup: Setup, runtime: NodeRuntime, line: Line, stoppin
 
     async def wait_until_connected() -> None:
         await server.wait_until_connected()
-        await settings.catch_up()  # Or it would honour a key that was revoked while it was down.
+        await settings.catch_up()  # Otherwise it would honour a key that was revoked while it was down.
 
     await settings.load_copy()
     async with runtime.running(scheduler):
@@ -207,13 +211,13 @@ async def _run_scheduler(setup: Setup, runtime: NodeRuntime, line: Line, stoppin
             return
         await server.start(site.bind_host, site.http_port, site.tls.for_http if site.tls else None)
         tune_garbage_collector()
-        async with _meanwhile(settings.follow(), _report_ready(runtime, line)):
+        async with _in_background(settings.follow(), _report_ready(runtime, pipe)):
             within_s = await stopping
         await server.drain(within_s)
 
 
 async def _run_behind_admin_server(
-    setup: Setup, runtime: NodeRuntime, line: Line, stopping: Stopping
+    setup: Setup, runtime: NodeRuntime, pipe: SupervisorPipe, stopping: Stopping
 ) -> None:
     def health() -> dict[str, Any]:
         members = len(runtime.io.member_list.members)
@@ -227,18 +231,18 @@ async def _run_behind_admin_server(
         return facts | {"store": runtime.membership.in_touch}
 
     me, server = runtime.io.me, AdminServer(setup, health)
-    duties: list[Duty] = []
+    jobs: list[BackgroundJob] = []
     node: Node
     reconfigure_frontend = None
     if me.role == "world":
-        duties = [keep_published(runtime.control, BootstrapConfig(setup.layout, setup.alphabet.tobytes()))]
+        jobs = [keep_published(runtime.control, BootstrapConfig(setup.layout, setup.alphabet.tobytes()))]
         if emulation := find_emulation():
-            node, duty = emulation.build_cloud(setup, runtime, server)
-            duties.append(duty)
+            node, job = emulation.build_cloud(setup, runtime, server)
+            jobs.append(job)
         else:
             node = Node(runtime.io, setup.config)
     elif me.role in POD_ROLES:
-        node, duties, reconfigure_frontend = build_pod(setup, runtime.io, server, line)
+        node, jobs, reconfigure_frontend = build_pod(setup, runtime.io, server, pipe)
     else:
         node = setup.cores.for_role(me.role)(runtime.io, setup.config)
     REGISTRY.register(CoreMetrics(node))
@@ -251,7 +255,7 @@ async def _run_behind_admin_server(
     async with (
         runtime.running(node),
         server.open(runtime.site.http_port),
-        _meanwhile(*duties, settings.follow(), _report_ready(runtime, line)),
+        _in_background(*jobs, settings.follow(), _report_ready(runtime, pipe)),
     ):
         tune_garbage_collector()
         within_s = await stopping
@@ -260,29 +264,29 @@ async def _run_behind_admin_server(
 
 
 async def _hand_over(pod: Pod, within_s: float) -> None:
-    """As on a preemption notice too short to work through: it closes, and asks for its streams to be moved."""
+    """Drains as on a short preemption notice: the pod takes no new work, and has its streams migrated."""
     give_up_at_s = monotonic() + within_s - _LAST_FRAMES_S
-    pod.on_message(CLOUD_NODE, Drain(term=0, within_s=min(within_s, _MOVES_S)))
+    pod.on_message(CLOUD_NODE, Drain(term=0, within_s=min(within_s, _MIGRATION_S)))
     while pod.jobs_now and monotonic() < give_up_at_s:
         await asyncio.sleep(0.05)
     log.info("drained", extra={"jobs_left": pod.jobs_now})
     await asyncio.sleep(_LAST_FRAMES_S)
 
 
-async def _report_ready(runtime: NodeRuntime, line: Line) -> None:
+async def _report_ready(runtime: NodeRuntime, pipe: SupervisorPipe) -> None:
     while not runtime.membership.in_touch:
         await asyncio.sleep(0.05)
     expected = {name for name, _, _ in starting_nodes(runtime.config.fleet)}
     give_up_at_s = monotonic() + _AWAIT_PEERS_S
     while expected - runtime.io.member_list.members.keys() and monotonic() < give_up_at_s:
         await asyncio.sleep(0.05)
-    line.report("ready")
+    pipe.report("ready")
 
 
 @asynccontextmanager
-async def _meanwhile(*duties: Duty) -> AsyncIterator[None]:
+async def _in_background(*jobs: BackgroundJob) -> AsyncIterator[None]:
     async with asyncio.TaskGroup() as group:
-        tasks = [group.create_task(duty) for duty in duties]
+        tasks = [group.create_task(job) for job in jobs]
         yield
         for task in tasks:
             task.cancel()

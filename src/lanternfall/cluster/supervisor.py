@@ -36,31 +36,34 @@ from lanternfall.protocol.node import POD_ROLES
 
 log = logging.getLogger(__name__)
 
-HURRY = signal.SIGUSR1  # As SIGTERM, but the whole machine is stopping, so there is nowhere to drain to.
+HURRY = signal.SIGUSR1  # Like SIGTERM, but the whole machine is stopping, so there is nowhere to drain to.
 
 _PR_SET_PDEATHSIG = 1
-_LINE_FD = 3
+_PIPE_FD = 3
 _HANDLED = {signal.SIGINT, signal.SIGTERM, signal.SIGHUP}
 
 
-class Line:
-    """The child's end. A node that was started by hand has a line to nowhere."""
+_AFTER_FAILURE_S = 1.0  # A node that was killed restarts at once; one that failed might only fail again.
+
+
+class SupervisorPipe:
+    """The child's end of its socket to the supervisor. For a node that was started by hand, it does nothing."""
 
     def __init__(self, sock: socket.socket | None = None) -> None:
         self._sock = sock
 
-    def report(self, word: str, detail: str = "") -> None:
+    def report(self, kind: str, detail: str = "") -> None:
         if self._sock:
             with suppress(OSError):
-                self._sock.send(f"{word} {detail}\n".encode())
+                self._sock.send(f"{kind} {detail}\n".encode())
 
-    def exit_when_cut(self) -> None:
+    def exit_when_closed(self) -> None:
         if self._sock:
             asyncio.get_running_loop().add_reader(self._sock, os._exit, 1)
 
 
-def fork(run: Callable[[Line], None], stderr: Path) -> tuple[int, socket.socket]:
-    """The child's pid, and the parent's end of the line."""
+def fork(run: Callable[[SupervisorPipe], None], stderr: Path) -> tuple[int, socket.socket]:
+    """The child's pid, and the parent's end of the socket."""
     ours, theirs = socket.socketpair()
     parent = os.getpid()
     # Until it has dropped our handlers, a signal for the child would be taken for one of ours.
@@ -68,7 +71,7 @@ def fork(run: Callable[[Line], None], stderr: Path) -> tuple[int, socket.socket]
     try:
         pid = os.fork()
         if pid == 0:
-            _live(run, theirs, parent, stderr)
+            _run_child(run, theirs, parent, stderr)
     finally:
         signal.pthread_sigmask(signal.SIG_UNBLOCK, _HANDLED)
         theirs.close()
@@ -76,7 +79,9 @@ def fork(run: Callable[[Line], None], stderr: Path) -> tuple[int, socket.socket]
     return pid, ours
 
 
-def _live(run: Callable[[Line], None], end: socket.socket, parent: int, stderr: Path) -> NoReturn:
+def _run_child(
+    run: Callable[[SupervisorPipe], None], end: socket.socket, parent: int, stderr: Path
+) -> NoReturn:
     status = 1
     try:
         gc.freeze()  # The parent's objects must never be finalised here: they would close our descriptors.
@@ -86,21 +91,21 @@ def _live(run: Callable[[Line], None], end: socket.socket, parent: int, stderr: 
         for number in (signal.SIGINT, signal.SIGHUP):  # A terminal sends them to all; the supervisor acts.
             signal.signal(number, signal.SIG_IGN)
         signal.pthread_sigmask(signal.SIG_UNBLOCK, _HANDLED)
-        line = Line(_keep_only(end, stderr))
+        pipe = SupervisorPipe(_keep_only(end, stderr))
         try:
-            run(line)
+            run(pipe)
             status = 0
         except Exception as error:
             log.exception("the node failed")
             while isinstance(error, ExceptionGroup):
                 error = error.exceptions[0]
-            line.report("failed", (str(error) if isinstance(error, InputError) else repr(error))[:500])
+            pipe.report("failed", (str(error) if isinstance(error, InputError) else repr(error))[:500])
     finally:
         os._exit(status)
 
 
 def die_with(parent: int) -> None:
-    """The kernel does this even for a child that is paused, or has become another program."""
+    """Has the kernel kill this process when its parent dies, even while it is paused or after an `exec`."""
     if sys.platform == "linux":
         ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
     if os.getppid() != parent:
@@ -113,16 +118,13 @@ def _keep_only(end: socket.socket, stderr: Path) -> socket.socket:
     output = os.open(stderr, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
     os.dup2(output, 1)
     os.dup2(output, 2)
-    os.dup2(end.fileno(), _LINE_FD)
-    os.closerange(_LINE_FD + 1, resource.getrlimit(resource.RLIMIT_NOFILE)[0])
-    return socket.socket(fileno=_LINE_FD)
-
-
-_AFTER_FAILURE_S = 1.0  # A node that was killed restarts at once; one that failed might only fail again.
+    os.dup2(end.fileno(), _PIPE_FD)
+    os.closerange(_PIPE_FD + 1, resource.getrlimit(resource.RLIMIT_NOFILE)[0])
+    return socket.socket(fileno=_PIPE_FD)
 
 
 class Fault(Struct, frozen=True):
-    act: Literal["kill", "pause", "wipe", "drain"]  # The last asks where the first insists.
+    act: Literal["kill", "pause", "wipe", "drain"]  # `kill` sends SIGKILL, and `drain` SIGTERM.
     names: list[str]
     for_s: float
 
@@ -131,7 +133,7 @@ class Fault(Struct, frozen=True):
 class Child:
     spec: Spec
     pid: int = 0
-    line: socket.socket | None = None  # None while it is down.
+    pipe: socket.socket | None = None  # None while it is down.
     ready: bool = False
     failure: str | None = None
     wanted: bool = True
@@ -141,36 +143,40 @@ class Child:
     exited: asyncio.Event = field(default_factory=asyncio.Event)
 
     def signal(self, number: int) -> None:
-        if self.line:  # Not yet reaped, so the pid is still its own.
+        if self.pipe:  # Not yet reaped, so the pid is still its own.
             os.kill(self.pid, number)
 
 
 class Supervisor:
-    """Keeps one machine's nodes running, and does to them what a fault says."""
+    """Keeps one machine's nodes running, and injects faults into them."""
 
     def __init__(
-        self, setup: Setup, run_node: Callable[[Setup, Spec, Line], None], on_change: Callable[[], None]
+        self,
+        setup: Setup,
+        run_node: Callable[[Setup, Spec, SupervisorPipe], None],
+        on_change: Callable[[], None],
     ) -> None:
         self._setup, self._run_node, self._on_change = setup, run_node, on_change
         self._loop = asyncio.get_running_loop()
-        self.spent_cpu_s: defaultdict[str, float] = defaultdict(float)  # By incarnations that have ended.
+        # By node, over its processes that have exited.
+        self.spent_cpu_s: defaultdict[str, float] = defaultdict(float)
         self.children: dict[str, Child] = {}
 
     def entries(self) -> list[NodeEntry]:
         def entry(child: Child) -> NodeEntry:
             spec, url = child.spec, self._setup.url_of(child.spec)
             return NodeEntry(
-                spec.name, spec.role, spec.region, child.pid, url, spec.machine, bool(child.line)
+                spec.name, spec.role, spec.region, child.pid, url, spec.machine, bool(child.pipe)
             )
 
         return [entry(child) for _, child in sorted(self.children.items()) if child.pid]
 
     def start(self, spec: Spec) -> None:
         child = self.children[spec.name] = Child(spec)
-        self._revive(child)
+        self._restart(child)
 
     def end(self, name: str) -> None:
-        """At once, and for good."""
+        """Kills the node, erases its disk, and never restarts it."""
         child = self.children.pop(name)
         child.wanted, child.wipe = False, True
         child.signal(signal.SIGKILL)
@@ -181,7 +187,7 @@ class Supervisor:
         if child := self.children.get(name):
             child.wanted = False
 
-    def inflict(self, fault: Fault) -> None:
+    def inject(self, fault: Fault) -> None:
         until_s = monotonic() + fault.for_s
         for child in filter(None, map(self.children.get, fault.names)):
             log.info("fault", extra={"act": fault.act, "target": child.spec.name, "for_s": fault.for_s})
@@ -195,13 +201,13 @@ class Supervisor:
                 child.signal(signal.SIGTERM if fault.act == "drain" else signal.SIGKILL)
 
     async def stop(self, children: Iterable[Child], within_s: float) -> None:
-        """Asks first, and then insists."""
+        """Signals the nodes to stop, and kills any that is still running after `within_s`."""
         children = list(children)
         for child in children:
             child.wanted = False
             child.signal(HURRY if child.spec.role in ("scheduler", *POD_ROLES) else signal.SIGTERM)
             child.signal(signal.SIGCONT)
-        exits = [asyncio.create_task(child.exited.wait()) for child in children if child.line]
+        exits = [asyncio.create_task(child.exited.wait()) for child in children if child.pipe]
         if exits:
             await asyncio.wait(exits, timeout=within_s)
             for child in children:
@@ -212,7 +218,7 @@ class Supervisor:
         if child.paused_until_s == until_s:
             child.signal(signal.SIGCONT)
 
-    def _revive(self, child: Child) -> None:
+    def _restart(self, child: Child) -> None:
         setup, spec = self._setup, child.spec
         if child.wipe:
             child.wipe = False
@@ -221,24 +227,24 @@ class Supervisor:
             self._on_change()
             return
         if (wait_s := child.down_until_s - monotonic()) > 0:
-            self._loop.call_later(wait_s, self._revive, child)
+            self._loop.call_later(wait_s, self._restart, child)
         else:
             try:
                 stderr = setup.directory("logs") / f"{spec.name}.stderr"
-                child.pid, child.line = fork(lambda line: self._run_node(setup, spec, line), stderr)
+                child.pid, child.pipe = fork(lambda pipe: self._run_node(setup, spec, pipe), stderr)
             except OSError as error:
                 log.error("could not start a node: %s", error, extra={"target": spec.name})
                 child.failure = repr(error)
-                self._loop.call_later(_AFTER_FAILURE_S, self._revive, child)
+                self._loop.call_later(_AFTER_FAILURE_S, self._restart, child)
                 return
             child.exited.clear()
-            self._loop.add_reader(child.line, self._hear, child, child.line)
+            self._loop.add_reader(child.pipe, self._on_report, child, child.pipe)
         self._on_change()
 
-    def _hear(self, child: Child, line: socket.socket) -> None:
-        reports = line.recv(65536)
+    def _on_report(self, child: Child, pipe: socket.socket) -> None:
+        reports = pipe.recv(65536)
         if not reports:
-            self._bury(child, line)
+            self._reap(child, pipe)
         for report in reports.decode(errors="replace").splitlines():
             match report.split(" ", 1):
                 case ["ready", _]:
@@ -249,12 +255,12 @@ class Supervisor:
                 case ["failed", why]:
                     child.failure = why
 
-    def _bury(self, child: Child, line: socket.socket) -> None:
-        self._loop.remove_reader(line)
-        line.close()
+    def _reap(self, child: Child, pipe: socket.socket) -> None:
+        self._loop.remove_reader(pipe)
+        pipe.close()
         _, status, spent = os.wait4(child.pid, 0)
         self.spent_cpu_s[child.spec.name] += spent.ru_utime + spent.ru_stime
-        child.line = None
+        child.pipe = None
         child.exited.set()
         code = os.waitstatus_to_exitcode(status)
         if child.wanted:
@@ -262,4 +268,4 @@ class Supervisor:
         if code > 0:
             child.failure = child.failure or f"exit status {code}"
             child.down_until_s = max(child.down_until_s, monotonic() + _AFTER_FAILURE_S)
-        self._revive(child)
+        self._restart(child)

@@ -1,4 +1,4 @@
-"""What work costs on one lane of a pod.
+"""What work costs on one lane of a pod. A lane is a group of GPUs that runs one batch at a time.
 
 One iteration of a lane takes, in milliseconds:
 
@@ -30,9 +30,8 @@ class Profile(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     kv_bytes_per_token: Count = 516_096
     memory_bytes: Count = 9_288_000_000_000
     fabric_bytes_per_s: Positive = 1.8e12
-    host_memory_bytes: Annotated[int, Meta(ge=0)] = (
-        0  # A second tier of KV cache, which cannot be computed on.
-    )
+    # A second tier of KV cache, which cannot be computed on.
+    host_memory_bytes: Annotated[int, Meta(ge=0)] = 0
     host_read_bytes_per_s: Positive = 3.6e12
     host_write_bytes_per_s: Positive = 2.88e12
     host_load_ms: NotNegative = 25.0  # Added to each load from host memory.
@@ -61,7 +60,7 @@ class Profile(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
         return self.prefill_a_ms / 1000 + self.work_s(new_tokens, cached_tokens)
 
     def host_load_s(self, tokens: float) -> float:
-        """Loading that many tokens' KV cache from host memory, with the link free."""
+        """Loading that many tokens' KV cache from host memory, with no other load in progress."""
         return self.host_load_ms / 1000 + tokens * self.kv_bytes_per_token / self.host_read_bytes_per_s
 
     def decode_load_s(self, streams: float, context_tokens: float) -> float:

@@ -20,41 +20,13 @@ class InputError(Exception):
     """A file or an option is wrong. The message names the field or line, and is shown with no traceback."""
 
 
-class EngineEndpoints(NamedTuple):
-    """An engine's URL may also say what the engine itself does not tell: its device, and where its
-    KV events are.
-    """
+BYTES_PER_S_PER_GBPS = 125_000_000
+DEFAULT_PROFILE = "default"
+_REAL_ENGINES_ADMISSION_WAIT_S = 60.0
 
-    events: str | None
-    replay: str | None
-
-
-def _settings_in(url: str) -> dict[str, str]:
-    return {
-        name: values[-1] for name, values in parse_qs(urlsplit(url).query, keep_blank_values=True).items()
-    }
-
-
-def device_in(url: str) -> str | None:
-    """From `http://host:8000?device=cpu`."""
-    if (device := _settings_in(url).get("device")) not in ("cpu", "gpu", None):
-        raise InputError(f"`device` of engine {url} must be `cpu` or `gpu`")
-    return device
-
-
-def endpoints_in(url: str) -> EngineEndpoints:
-    """From `http://host:8000?kv_events=5557&kv_replay=5558`. Each is a port on that host, or a ZeroMQ address."""
-    parts = urlsplit(url)
-    given = {name: value for name, value in _settings_in(url).items() if name != "device"}
-    host = f"[{parts.hostname}]" if ":" in (parts.hostname or "") else parts.hostname
-    for name, value in given.items():
-        if name not in ("kv_events", "kv_replay") or "kv_events" not in given:
-            raise InputError(f"engine {url} may have only `kv_events`, `kv_replay` with that, and `device`")
-        if value.isdecimal():
-            given[name] = f"tcp://{host}:{value}"
-        elif not value.startswith(("tcp://", "ipc://")):
-            raise InputError(f"`{name}` of engine {url} must be a port, or start with tcp:// or ipc://")
-    return EngineEndpoints(given.get("kv_events"), given.get("kv_replay"))
+Name = Annotated[str, Meta(pattern=r"^[a-z0-9][a-z0-9-]{0,31}$")]
+Url = Annotated[str, Meta(pattern=r"^https?://\S+$")]
+Size = Annotated[int, Meta(ge=0)]
 
 
 Milliseconds = Annotated[float, Meta(gt=0, le=3_600_000)]
@@ -76,12 +48,13 @@ class Objectives(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
 
     ttft_base_ms: Milliseconds = 500.0
     ttft_prefill_factor: Factor = 2.0  # Times the prompt's cold prefill time, added to the base.
-    # From its arrival, for a request that no pod can serve on time. By default: see `Fleet.admission_wait_s`.
+    # How long a request that no pod can serve on time may queue. For the default, see `Fleet.admission_wait_s`.
     admission_wait_ms: Wait | None = None
     tpot_ms: Milliseconds = 50.0
     # A busy pod sends a stream its tokens this often. Silence is also how a lost pod is noticed.
     delivery_interval_ms: Annotated[float, Meta(ge=1, le=1000)] = 200.0
-    # Where engines can, a running context this long has a replica, and so survives its pod with a short pause.
+    # Where engines support it, a running context this long has its KV cache replicated, so that a failover is
+    # quick.
     replicate_from_tokens: Annotated[int, Meta(ge=0)] = 0
     shed: Share = 1.0  # The largest share of requests that may be refused to make room for cheaper ones.
     shed_length_factor: Factor = 4.0  # Prompts of any one length may lose this many times that share.
@@ -115,8 +88,9 @@ class Objectives(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     def max_queue_s(self, slack_s: float, work_s: float) -> float:
         """How long a queue a new prefill may join, given how long it could wait and still be on time.
 
-        The slack that a long prefill has for being long is kept for the more urgent ones that will pass it. If that
-        were used up too, queues would fill with prefills that nothing can pass, and only more of those would fit.
+        A long prompt has a looser TTFT SLO, and that extra slack is kept for the more urgent prefills that will
+        overtake it. If it were spent on queueing too, queues would fill with prefills that nothing can overtake,
+        and only more long ones would fit.
         """
         return max(self.ttft_base_ms / 1000, slack_s - work_s)
 
@@ -127,7 +101,7 @@ class Objectives(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
 
 
 def pays_to_split(profile: Profile, objectives: Objectives, servers: int) -> bool:
-    """Only if the fixed costs of all the servers' decode steps add up to at least one server's time.
+    """Disaggregation pays only if the fixed costs of all the decode steps add up to one server's time or more.
 
     That is the most that a split can save, and it has costs of its own: transfers, second copies, and shorter lists
     of servers to choose from. Otherwise each server does both jobs, and KV cache moves only when that is cheaper.
@@ -136,7 +110,7 @@ def pays_to_split(profile: Profile, objectives: Objectives, servers: int) -> boo
 
 
 class TenantObjectives(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
-    """What a tenant leaves out is as for the whole fleet."""
+    """One tenant's overrides of the fleet's `Objectives`."""
 
     ttft_base_ms: Milliseconds | None = None
     ttft_prefill_factor: Factor | None = None
@@ -147,15 +121,6 @@ class TenantObjectives(Struct, frozen=True, forbid_unknown_fields=True, kw_only=
         return replace(usual, **{key: value for key, value in asdict(self).items() if value is not None})
 
 
-BYTES_PER_S_PER_GBPS = 125_000_000
-DEFAULT_PROFILE = "default"
-_REAL_ENGINES_ADMISSION_WAIT_S = 60.0
-
-Name = Annotated[str, Meta(pattern=r"^[a-z0-9][a-z0-9-]{0,31}$")]
-Url = Annotated[str, Meta(pattern=r"^https?://\S+$")]
-Size = Annotated[int, Meta(ge=0)]
-
-
 class Region(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     name: Name
     cloud: str
@@ -163,7 +128,7 @@ class Region(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     decode_pods: Size
     schedulers: Size = 2
     gates: Count = 2  # One owns the region's outbound links; the rest stand by.
-    # Quota leases in the links' shares, for nodes started by hand.
+    # How many nodes may be started by hand here. Each needs a quota lease on the region's links.
     guests: Annotated[int, Meta(ge=0, le=16)] = 0
     min_prefill_pods: Size = 0
     min_decode_pods: Size = 0
@@ -174,7 +139,8 @@ class Region(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     preemption_notice_s: NotNegative = 30.0
     utc_offset_h: float = 0.0
     engines: tuple[Url, ...] = ()  # A vLLM server for each pod, prefill pods first. Else they are simulated.
-    engines_hand_off: bool = False  # Whether they can pass cache to each other, with `kv_transfer_params`.
+    # Whether they can transfer KV cache to each other, with `kv_transfer_params`.
+    engines_hand_off: bool = False
 
     @property
     def pods(self) -> int:
@@ -192,7 +158,7 @@ class Region(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
 
     @property
     def planned_pods(self) -> int:
-        """As many as it should be arranged for. No sizer adds to engines that are listed by name."""
+        """The size that the region's pools are planned for. No sizer adds to engines that are listed by name."""
         return self.max_pods or len(self.engines) or self.quota_pods
 
 
@@ -204,7 +170,7 @@ class Link(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     reserved_gbps: Annotated[float, Meta(ge=0.1)]  # Our share: never exceeded in any one second.
     rtt_ms: NotNegative
     egress_usd_per_gb: NotNegative = 0.0
-    emulated_gbps: Positive | None = None  # True capacity at the start. Only the emulated world reads it.
+    emulated_gbps: Positive | None = None  # True capacity at the start. Only the link emulator reads it.
 
     @property
     def reserved_bytes_per_s(self) -> float:
@@ -231,10 +197,11 @@ class Sizing(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     v: Positive = 1.5  # Higher saves dollars, lower saves delay.
     slot_s: Annotated[float, Meta(ge=1)] = 15.0
     preemptions_per_pod_hour: NotNegative = 0.44  # What to expect of spot pods, until it has been measured.
-    surge_share: NotNegative = 0.5  # The largest sudden rise in demand that room is ever kept for.
-    surge_trial_s: NotNegative = 600.0  # All of that room is kept for this long at first, and half for ever.
+    surge_share: NotNegative = 0.5  # The largest sudden rise in demand that headroom is ever kept for.
+    # All of that headroom is kept for this long after the start, and half of it from then on.
+    surge_trial_s: NotNegative = 600.0
     miss_share: Annotated[float, Meta(gt=0, le=0.02)] = 0.005  # Of requests: more than this builds up debt.
-    # A shortage that misses this share of a minute's requests costs twice its misses, and a deeper one more.
+    # When this share of a minute's requests miss their SLO, each miss counts twice, and more in a deeper shortage.
     miss_share_in_a_minute: Annotated[float, Meta(gt=0, le=1)] = 0.05
 
 
@@ -248,7 +215,7 @@ class Fleet(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True, dict=
     tokenizer: str | None = None  # The path of a tokenizer.json.
     chat_template: str | None = None  # The path of a Jinja template.
     adapters: tuple[str, ...] = ()  # LoRA adapters that clients may name, as the real engines name them.
-    engines_parse_reasoning: bool = False  # They run with a reasoning parser, so every chat is relayed.
+    engines_parse_reasoning: bool = False  # They run with a reasoning parser, so every chat is a passthrough.
     stores: Count = 3
     controllers: Size = 2
     boot_s: NotNegative = 120.0
@@ -257,7 +224,8 @@ class Fleet(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True, dict=
     sizing: Sizing = Sizing()
     rents_engines: bool = False  # Whether pods have real engines that the controller starts and stops.
     pod_doors: bool = False  # Whether simulated pods also serve vLLM's HTTP dialect, for other routers.
-    cache_shrink: Count = 1000  # Cache crosses a link as this many times fewer real bytes than it is charged.
+    # Simulated KV cache is sent as this many times fewer real bytes than the link is charged for.
+    cache_shrink: Count = 1000
     scale: Positive = 1.0  # What this fleet has been scaled by. Built-in workloads scale their rates with it.
 
     @cached_property
@@ -336,17 +304,17 @@ def _scale_region(region: Region, factor: float) -> Region:
 
 
 _USUAL_FIXED_FRACTION = 0.15
-# Beyond every sender's least. Without it, a large region's schedulers have too little to report on its pods.
+# Added to the senders' minimums. Without it, a large region's schedulers have too little to report on its pods.
 _MIN_SPARE_FRACTION = 0.05
 _MAX_FIXED_FRACTION = 0.75
-# The least sender quota is this many of the sender's largest messages: two for bursts, one for the steady rate.
+# The minimum sender quota is this many of the sender's largest messages: two for bursts, one for the steady rate.
 _MIN_MESSAGES = 3
 
 
 @dataclass(frozen=True)
 class _SenderKind:
     largest_message_bytes: int
-    weight: float  # This kind's claim on what is left once every sender has its least.
+    weight: float  # This kind's claim on what is left once every sender has its minimum.
 
 
 _KINDS = {
@@ -369,10 +337,10 @@ class SenderQuota:
 class LinkQuotas:
     """How a link's reserved share is divided, by the fleet file alone.
 
-    A fixed part goes to everything that could ever send from the link's region, each sender getting its own
-    sender quota. That needs no lease, so prompts and tokens flow with every gate and the store gone. The rest is
-    the gate's to lease out for KV cache. The parts add up to the share, so whoever keeps to theirs keeps the link
-    within it.
+    A fixed part goes to everything that could ever send from the link's region, each with its own quota. That
+    needs no lease, so prompts and tokens flow with every gate and the store gone. The rest is the gate's to lease
+    out for KV cache. The parts add up to the share, so the link stays within it as long as every sender keeps to
+    its part.
     """
 
     def __init__(self, fleet: Fleet, link: Link) -> None:
@@ -385,14 +353,14 @@ class LinkQuotas:
             "store": 1,
         }
         share = link.reserved_bytes_per_s
-        least = _MIN_MESSAGES * sum(n * _KINDS[k].largest_message_bytes for k, n in self._senders.items())
-        self.min_reserved_bytes_per_s = least / _MAX_FIXED_FRACTION
-        wanted = max(least + share * _MIN_SPARE_FRACTION, share * _USUAL_FIXED_FRACTION)
+        minimum = _MIN_MESSAGES * sum(n * _KINDS[k].largest_message_bytes for k, n in self._senders.items())
+        self.min_reserved_bytes_per_s = minimum / _MAX_FIXED_FRACTION
+        wanted = max(minimum + share * _MIN_SPARE_FRACTION, share * _USUAL_FIXED_FRACTION)
         self.fixed_bytes_per_s = min(wanted, share * _MAX_FIXED_FRACTION)
         self.leased_bytes_per_s = share - self.fixed_bytes_per_s
-        self._squeeze = min(1.0, self.fixed_bytes_per_s / least)  # Below 1 only where loading would refuse.
+        self._squeeze = min(1.0, self.fixed_bytes_per_s / minimum)  # Below 1 only where loading would refuse.
         weights = sum(_KINDS[kind].weight for kind, senders in self._senders.items() if senders)
-        self._spare_per_weight = max(0.0, self.fixed_bytes_per_s - least) / weights
+        self._spare_per_weight = max(0.0, self.fixed_bytes_per_s - minimum) / weights
 
     def sender_quota(self, role: str) -> SenderQuota:
         """What one node of that role may send without a lease. Nothing, if the fleet file has none there."""
@@ -403,3 +371,38 @@ class LinkQuotas:
         largest_bytes = kind.largest_message_bytes * self._squeeze
         spare = self._spare_per_weight * kind.weight / senders
         return SenderQuota(_MIN_MESSAGES * largest_bytes + spare, largest_bytes + spare / 10)
+
+
+class EngineEndpoints(NamedTuple):
+    """Where an engine publishes and replays its KV events. It does not report these, so its URL names them."""
+
+    events: str | None
+    replay: str | None
+
+
+def _settings_in(url: str) -> dict[str, str]:
+    return {
+        name: values[-1] for name, values in parse_qs(urlsplit(url).query, keep_blank_values=True).items()
+    }
+
+
+def device_in(url: str) -> str | None:
+    """From `http://host:8000?device=cpu`."""
+    if (device := _settings_in(url).get("device")) not in ("cpu", "gpu", None):
+        raise InputError(f"`device` of engine {url} must be `cpu` or `gpu`")
+    return device
+
+
+def endpoints_in(url: str) -> EngineEndpoints:
+    """From `http://host:8000?kv_events=5557&kv_replay=5558`. Each is a port on that host, or a ZeroMQ address."""
+    parts = urlsplit(url)
+    given = {name: value for name, value in _settings_in(url).items() if name != "device"}
+    host = f"[{parts.hostname}]" if ":" in (parts.hostname or "") else parts.hostname
+    for name, value in given.items():
+        if name not in ("kv_events", "kv_replay") or "kv_events" not in given:
+            raise InputError(f"engine {url} may have only `kv_events`, `kv_replay` with that, and `device`")
+        if value.isdecimal():
+            given[name] = f"tcp://{host}:{value}"
+        elif not value.startswith(("tcp://", "ipc://")):
+            raise InputError(f"`{name}` of engine {url} must be a port, or start with tcp:// or ipc://")
+    return EngineEndpoints(given.get("kv_events"), given.get("kv_replay"))

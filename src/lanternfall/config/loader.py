@@ -28,65 +28,14 @@ from lanternfall.config.fleet import (
     endpoints_in,
 )
 
+BUILT_IN = {path.stem: path for path in sorted(Path(__file__).with_name("fleets").glob("*.toml"))}
+
 BASE = "lanternfall"
 
 _SERVER_FABRIC_BYTES_PER_S = 100e9
-_MIN_SERVERS = 8  # In a region. Fewer cannot part prefill from decode, and make its own requests late.
+# In a region. Fewer cannot disaggregate prefill from decode, and make the region's own requests late.
+_MIN_SERVERS = 8
 _RACK_HOST_MEMORY_BYTES = 11_000_000_000_000
-
-
-def with_host_memory(racks: Fleet) -> Fleet:
-    profile = replace(racks.default_profile, host_memory_bytes=_RACK_HOST_MEMORY_BYTES)
-    return replace(racks, profiles={DEFAULT_PROFILE: profile})
-
-
-def as_servers(racks: Fleet) -> Fleet:
-    """Runs each lane as a pod of its own, which can do both prefill and decode."""
-    rack = racks.default_profile
-    lanes = rack.lanes
-    server = replace(
-        rack,
-        engine="server",
-        lanes=1,
-        memory_bytes=rack.memory_bytes // lanes,
-        fabric_bytes_per_s=_SERVER_FABRIC_BYTES_PER_S,
-        host_memory_bytes=rack.host_memory_bytes // lanes,
-        host_read_bytes_per_s=rack.host_read_bytes_per_s / lanes,
-        host_write_bytes_per_s=rack.host_write_bytes_per_s / lanes,
-        on_demand_usd_per_hour=rack.on_demand_usd_per_hour / lanes,
-        spot_usd_per_hour=rack.spot_usd_per_hour / lanes,
-    )
-    regions = tuple(
-        replace(
-            region,
-            prefill_pods=0,
-            decode_pods=lanes * region.pods,
-            min_prefill_pods=0,
-            min_decode_pods=lanes * region.min_pods,
-            max_pods=region.max_pods and lanes * region.max_pods,
-        )
-        for region in racks.regions
-    )
-    return replace(racks, regions=regions, profiles={DEFAULT_PROFILE: server})
-
-
-DERIVED: dict[str, Callable[[Fleet], Fleet]] = {
-    "lanternfall-tiered": with_host_memory,
-    "servers": as_servers,
-    "servers-tiered": lambda racks: as_servers(with_host_memory(racks)),
-}
-
-
-def derived_fleet(name: str, base: Fleet, scale: float) -> Fleet:
-    """Minimums are scaled after deriving, since rounding one up to a whole rack could pin half of a region."""
-    derive = DERIVED[name]
-    fleet, exact = derive(base.scaled(scale)), derive(base).scaled(scale)
-    floor = _MIN_SERVERS if fleet.default_profile.engine == "server" else 0
-    regions = tuple(
-        replace(region, min_decode_pods=min(max(other.min_decode_pods, floor), region.decode_pods))
-        for region, other in zip(fleet.regions, exact.regions, strict=True)
-    )
-    return replace(fleet, name=name, regions=regions)
 
 
 LIVE_KEYS = ("tenants", "objectives")
@@ -99,59 +48,6 @@ _FIXED_KEYS = (
     "adapters",
     "engines_parse_reasoning",
 )
-
-
-class Settings(Struct, frozen=True):
-    """Which changes to a fleet file a running cluster takes up, which need restarts, and which it cannot survive.
-
-    Tenants and objectives only steer decisions, so nodes that briefly disagree about them still give right answers.
-    They are the *live settings*. Most other keys size something at a node's start, such as its part of a link. A
-    few decide what a token or a stored record means, and nodes that disagree about those must never run
-    together.
-    """
-
-    serial: int  # Rises with each publication, so an old copy or a lagging replica never undoes a newer one.
-    # Under `up`, a digest of the fleet that it was started with. An `up` with another fleet file ignores these.
-    basis: str
-    tenants: tuple[Tenant, ...]
-    objectives: Objectives
-
-    def over(self, fleet: Fleet) -> Fleet:
-        return replace(fleet, tenants=self.tenants, objectives=self.objectives)
-
-
-class SettingsStatus(Struct, frozen=True):
-    """What one node says of its live settings."""
-
-    serial: int  # Of those in force.
-    refused_serial: int = 0
-    refusal: str = ""  # Why it could not take up newer ones.
-
-
-def digest(fleet: Fleet) -> str:
-    return blake2s(msgspec.json.encode(fleet, order="sorted"), digest_size=8).hexdigest()
-
-
-def startup_digest(fleet: Fleet) -> str:
-    """Covers all that a node reads only as it starts."""
-    return digest(replace(fleet, tenants=(), objectives=Objectives()))
-
-
-def changed_keys(old: Fleet, new: Fleet) -> list[str]:
-    return [key for key in Fleet.__struct_fields__ if getattr(old, key) != getattr(new, key)]
-
-
-def incompatibilities(old: Fleet, new: Fleet) -> Iterator[str]:
-    """Why a node of the new fleet could not run beside one of the old."""
-    yield from (f"`{key}`" for key in changed_keys(old, new) if key in _FIXED_KEYS)
-    for key in ("kv_bytes_per_token", "layers"):
-        if getattr(old.default_profile, key) != getattr(new.default_profile, key):
-            yield f"`profiles.default.{key}`"
-    if old.has_real_engines != new.has_real_engines:
-        yield "whether its engines are real"
-
-
-BUILT_IN = {path.stem: path for path in sorted(Path(__file__).with_name("fleets").glob("*.toml"))}
 
 
 def load_fleet(name_or_path: str, scale: float = 1.0) -> Fleet:
@@ -178,7 +74,7 @@ def load_fleet(name_or_path: str, scale: float = 1.0) -> Fleet:
 
 
 def checked(fleet: Fleet, source: str) -> Fleet:
-    """The same fleet, if it can run. Call it after any change of size. A complaint begins with `source`."""
+    """The same fleet, if it can run. Call it after any change of size. An error begins with `source`."""
     if problem := next(problems(fleet), None) or next(_narrow_links(fleet), None):
         raise InputError(f"{source}: {problem}")
     return fleet
@@ -298,3 +194,106 @@ def _narrow_links(fleet: Fleet) -> Iterator[str]:
 
 def _repeats(key: str, names: Iterable[str]) -> Iterator[str]:
     return (f"`{key}` lists {name} twice" for name, times in Counter(names).items() if times > 1)
+
+
+class Settings(Struct, frozen=True):
+    """The *live settings*, tenants and SLOs, which a running cluster takes up with no restart.
+
+    They only steer decisions, so nodes that briefly disagree about them still give right answers. Most other keys
+    of a fleet file size something at a node's start, such as its quota on a link. A few (`_FIXED_KEYS`) decide
+    what a token or a stored record means, and nodes that disagree about those must never run together.
+    """
+
+    serial: int  # Rises with each publication, so an old copy or a lagging replica never undoes a newer one.
+    # Under `up`, a digest of the fleet that it was started with. An `up` with another fleet file ignores these.
+    basis: str
+    tenants: tuple[Tenant, ...]
+    objectives: Objectives
+
+    def over(self, fleet: Fleet) -> Fleet:
+        return replace(fleet, tenants=self.tenants, objectives=self.objectives)
+
+
+class SettingsStatus(Struct, frozen=True):
+    """What one node says of its live settings."""
+
+    serial: int  # Of the settings in force.
+    refused_serial: int = 0
+    refusal: str = ""  # Why it could not take up newer ones.
+
+
+def digest(fleet: Fleet) -> str:
+    return blake2s(msgspec.json.encode(fleet, order="sorted"), digest_size=8).hexdigest()
+
+
+def startup_digest(fleet: Fleet) -> str:
+    """Covers all that a node reads only as it starts."""
+    return digest(replace(fleet, tenants=(), objectives=Objectives()))
+
+
+def changed_keys(old: Fleet, new: Fleet) -> list[str]:
+    return [key for key in Fleet.__struct_fields__ if getattr(old, key) != getattr(new, key)]
+
+
+def incompatibilities(old: Fleet, new: Fleet) -> Iterator[str]:
+    """Why a node of the new fleet could not run beside one of the old."""
+    yield from (f"`{key}`" for key in changed_keys(old, new) if key in _FIXED_KEYS)
+    for key in ("kv_bytes_per_token", "layers"):
+        if getattr(old.default_profile, key) != getattr(new.default_profile, key):
+            yield f"`profiles.default.{key}`"
+    if old.has_real_engines != new.has_real_engines:
+        yield "whether its engines are real"
+
+
+def with_host_memory(racks: Fleet) -> Fleet:
+    profile = replace(racks.default_profile, host_memory_bytes=_RACK_HOST_MEMORY_BYTES)
+    return replace(racks, profiles={DEFAULT_PROFILE: profile})
+
+
+def as_servers(racks: Fleet) -> Fleet:
+    """Runs each lane as a pod of its own, which can do both prefill and decode."""
+    rack = racks.default_profile
+    lanes = rack.lanes
+    server = replace(
+        rack,
+        engine="server",
+        lanes=1,
+        memory_bytes=rack.memory_bytes // lanes,
+        fabric_bytes_per_s=_SERVER_FABRIC_BYTES_PER_S,
+        host_memory_bytes=rack.host_memory_bytes // lanes,
+        host_read_bytes_per_s=rack.host_read_bytes_per_s / lanes,
+        host_write_bytes_per_s=rack.host_write_bytes_per_s / lanes,
+        on_demand_usd_per_hour=rack.on_demand_usd_per_hour / lanes,
+        spot_usd_per_hour=rack.spot_usd_per_hour / lanes,
+    )
+    regions = tuple(
+        replace(
+            region,
+            prefill_pods=0,
+            decode_pods=lanes * region.pods,
+            min_prefill_pods=0,
+            min_decode_pods=lanes * region.min_pods,
+            max_pods=region.max_pods and lanes * region.max_pods,
+        )
+        for region in racks.regions
+    )
+    return replace(racks, regions=regions, profiles={DEFAULT_PROFILE: server})
+
+
+DERIVED: dict[str, Callable[[Fleet], Fleet]] = {
+    "lanternfall-tiered": with_host_memory,
+    "servers": as_servers,
+    "servers-tiered": lambda racks: as_servers(with_host_memory(racks)),
+}
+
+
+def derived_fleet(name: str, base: Fleet, scale: float) -> Fleet:
+    """Minimums are scaled after deriving, since rounding one up to a whole rack could pin half of a region."""
+    derive = DERIVED[name]
+    fleet, exact = derive(base.scaled(scale)), derive(base).scaled(scale)
+    floor = _MIN_SERVERS if fleet.default_profile.engine == "server" else 0
+    regions = tuple(
+        replace(region, min_decode_pods=min(max(other.min_decode_pods, floor), region.decode_pods))
+        for region, other in zip(fleet.regions, exact.regions, strict=True)
+    )
+    return replace(fleet, name=name, regions=regions)

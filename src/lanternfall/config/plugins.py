@@ -12,7 +12,7 @@ from lanternfall.config.fleet import InputError
 COMMANDS = "lanternfall.commands"  # Each is a function for typer.
 POLICIES = "lanternfall.policies"  # Each makes `Cores` from the value of `--policy`.
 SIZERS = "lanternfall.sizers"  # Each is a dataclass that is a `Sizer`, with a fleet and then its settings.
-EMULATION = "lanternfall.emulation"  # It is a class that is an `Emulation`.
+EMULATION = "lanternfall.emulation"  # A class that implements `Emulation`.
 
 
 @cache

@@ -40,6 +40,12 @@ _STORE_WRITE = aiohttp.ClientTimeout(total=2.0)  # As long as any node waits for
 Where = Path | StoreAccess  # A cluster is found through its `cluster.json`, or through its store.
 
 
+_RESTART_S = 45.0
+_POLL_S = 0.2
+
+Outcome = Literal["ended", "restarted", "stopped"]
+
+
 class NoAnswer(Exception):
     """Its text is for the operator."""
 
@@ -96,10 +102,10 @@ class Poller:
 
         await asyncio.gather(*(ask(node) for node in answers.nodes if node.running))
         self._silent = answers.silent
-        return self._snapshot_builder.paint(answers)
+        return self._snapshot_builder.build(answers)
 
     async def look_up(self, request_id: str) -> dict[str, Any]:
-        """Any tenant's. Any scheduler can say."""
+        """The record of any tenant's request, from whichever scheduler answers first."""
         unknown = InputError("no accepted request has that id")
         if not (request_id.isascii() and request_id.replace("-", "").replace("_", "").isalnum()):
             raise unknown
@@ -112,9 +118,9 @@ class Poller:
                         return dict(await response.json())
             except (aiohttp.ClientError, OSError):
                 continue
-        raise NoAnswer("no scheduler can say just now")
+        raise NoAnswer("no scheduler can look it up just now")
 
-    async def tell_world(self, name: str, body: bytes) -> None:
+    async def tell_emulation(self, name: str, body: bytes) -> None:
         if not self.manifest.is_emulated:
             raise InputError("this cluster's links and cloud are real, so nothing can be broken from here")
         try:
@@ -122,7 +128,7 @@ class Poller:
                 if response.status != 200:
                     raise InputError((await response.json())["error"])
         except (aiohttp.ClientError, OSError):
-            raise NoAnswer("the emulated world does not answer") from None
+            raise NoAnswer("the emulation does not answer") from None
 
     async def _is_unwritable(self, store: NodeEntry) -> bool:
         try:
@@ -151,7 +157,7 @@ class Poller:
         elif node.role == "store":
             if await self._is_unwritable(node):
                 answers.unwritable_stores.add(node.name)
-        elif node.is_wire:
+        elif node.is_link_emulator:
             readings = await call(url, "readings", None, list[Reading])
             answers.readings += readings
         elif node.name == CLOUD_NODE and answers.is_emulated:
@@ -161,7 +167,7 @@ class Poller:
 
 
 @asynccontextmanager
-async def open_watch(where: Where) -> AsyncIterator[Poller]:
+async def open_poller(where: Where) -> AsyncIterator[Poller]:
     async with AsyncExitStack() as stack:
         if isinstance(where, StoreAccess):
             connection = where.connection()
@@ -176,12 +182,6 @@ async def open_watch(where: Where) -> AsyncIterator[Poller]:
 
             poller = Poller(where, await read_manifest(), read_manifest)
         yield await stack.enter_async_context(aclosing(poller))
-
-
-_RESTART_S = 45.0
-_POLL_S = 0.2
-
-Outcome = Literal["ended", "restarted", "stopped"]
 
 
 async def check_drain(poller: Poller, name: str, force: bool) -> NodeEntry:
@@ -199,7 +199,7 @@ async def check_drain(poller: Poller, name: str, force: bool) -> NodeEntry:
     schedulers = [n.name for n in nodes.values() if n.role == "scheduler" and n.name not in snapshot.down]
     if [name] in (decoders, schedulers) and not force:
         raise InputError(
-            f"{name} is the last of its kind, so its streams have nowhere to go; --force insists"
+            f"{name} is the last of its kind, so its streams have nowhere to go; --force drains it anyway"
         )
     return node
 
@@ -209,9 +209,7 @@ async def drain_node(poller: Poller, node: NodeEntry, within_s: float) -> Outcom
 
     Under `up`, a pod goes for good, by a notice from the emulated cloud if there is one, and the supervisor
     restarts any other node. Elsewhere the node is asked to drain and exit, and whatever started it decides if it
-    comes back.
-
-    `within_s` is for a pod.
+    comes back. `within_s` applies only to a pod.
     """
     is_pod = node.role in POD_ROLES
     give_up_s = time.monotonic() + _RESTART_S + is_pod * within_s
@@ -234,7 +232,7 @@ async def drain_node(poller: Poller, node: NodeEntry, within_s: float) -> Outcom
 async def _begin_drain(poller: Poller, node: NodeEntry, within_s: float) -> None:
     manifest, call, is_pod = poller.manifest, poller.admin.call, node.role in POD_ROLES
     if is_pod and manifest.is_emulated:
-        await poller.tell_world("preempt", msgspec.json.encode({"pod": node.name, "notice_s": within_s}))
+        await poller.tell_emulation("preempt", msgspec.json.encode({"pod": node.name, "notice_s": within_s}))
         return
     try:
         if not manifest.is_supervised:

@@ -34,10 +34,10 @@ from lanternfall.client import AsyncResumingTransport
 from lanternfall.cluster.admin import AdminServer, json_response
 from lanternfall.cluster.layout import DASHBOARD_NODE, LOOPBACK, FreePorts, Setup
 from lanternfall.cluster.manifest import MANIFEST_FILE, StoreAccess, fetch
-from lanternfall.cluster.supervisor import Line
+from lanternfall.cluster.supervisor import SupervisorPipe
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
 from lanternfall.config.fleet import InputError
-from lanternfall.dashboard.poller import NoAnswer, Poller, Where, open_watch
+from lanternfall.dashboard.poller import NoAnswer, Poller, Where, open_poller
 from lanternfall.dashboard.snapshot import ClusterSnapshot
 from lanternfall.protocol import reference
 from lanternfall.protocol.reference import Tokens
@@ -45,14 +45,27 @@ from lanternfall.runtime.cores import Cores
 from lanternfall.runtime.process import log_to, tune_garbage_collector
 from lanternfall.runtime.tls import key_for
 
+PAGE = Path(__file__).parent / "page"
+HISTORY_S = 180.0
+_WATCHED_POLL_S, _UNWATCHED_POLL_S = 1.0, 5.0
+_WATCHED_FOR_S = 30.0
+_HEADERS = {
+    "Content-Security-Policy": "default-src 'self'; style-src 'self' 'unsafe-inline'; frame-ancestors 'none'",
+    "X-Content-Type-Options": "nosniff",
+    "Referrer-Policy": "no-referrer",
+    "Cache-Control": "no-store",
+}
 
-class Said(Struct, frozen=True):
+Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
+
+
+class ChatTurn(Struct, frozen=True):
     role: Literal["user", "assistant"]
     content: str
 
 
 class ChatRequest(Struct, frozen=True):
-    messages: list[Said]
+    messages: list[ChatTurn]
     region: str | None = None  # Where the user is.
     max_tokens: Annotated[int, Meta(ge=1, le=MAX_CONTEXT_TOKENS)] = 256
     ignore_eos: bool = False
@@ -122,7 +135,7 @@ async def converse(
 
 async def _prompt_of(poller: Poller, ask: ChatRequest) -> list[int] | None:
     url, body = f"{poller.schedulers()[0].url}/tokenize", {"messages": to_builtins(ask.messages)}
-    # Keeps its words in its own cache domain.
+    # With the key, the text is tokenised in its tenant's cache domain.
     headers = {"Authorization": f"Bearer {poller.manifest.api_key}"}
     try:
         async with poller.session.post(url, json=body, headers=headers, raise_for_status=True) as response:
@@ -187,23 +200,9 @@ class BackgroundTraffic:
                 await response.read()
 
 
-PAGE = Path(__file__).parent / "page"
-HISTORY_S = 180.0
-_WATCHED_POLL_S, _UNWATCHED_POLL_S = 1.0, 5.0
-_WATCHED_FOR_S = 30.0
-_HEADERS = {
-    "Content-Security-Policy": "default-src 'self'; style-src 'self' 'unsafe-inline'; frame-ancestors 'none'",
-    "X-Content-Type-Options": "nosniff",
-    "Referrer-Policy": "no-referrer",
-    "Cache-Control": "no-store",
-}
-
-Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
-
-
-def run_dashboard(setup: Setup, line: Line) -> None:
+def run_dashboard(setup: Setup, pipe: SupervisorPipe) -> None:
     """Under `up`."""
-    _run(setup, setup.state / MANIFEST_FILE, setup.layout.dashboard.http_port, line)
+    _run(setup, setup.state / MANIFEST_FILE, setup.layout.dashboard.http_port, pipe)
 
 
 def run_alone(
@@ -219,14 +218,14 @@ def run_alone(
     port = port or FreePorts(setup.bind_host).take()
     on_starting(f"{setup.url(0, port)}/#key={key_for('dashboard', access.secret)}")
     try:
-        _run(setup, access, port, Line())
+        _run(setup, access, port, SupervisorPipe())
     except OSError as error:
         raise InputError(f"the dashboard could not run: {error}") from None
 
 
-def _run(setup: Setup, where: Where, port: int, line: Line) -> None:
+def _run(setup: Setup, where: Where, port: int, pipe: SupervisorPipe) -> None:
     async def run() -> None:
-        line.exit_when_cut()
+        pipe.exit_when_closed()
         admin = AdminServer(setup)
         polling = asyncio.create_task(Dashboard(setup, where, admin.app).run())
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, polling.cancel)
@@ -241,7 +240,8 @@ def _run(setup: Setup, where: Where, port: int, line: Line) -> None:
 
 
 class Dashboard:
-    _poller: Poller  # These two exist once there is a snapshot.
+    # These two exist once there is a snapshot.
+    _poller: Poller
     _traffic: BackgroundTraffic
 
     def __init__(self, setup: Setup, where: Where, app: web.Application) -> None:
@@ -258,7 +258,7 @@ class Dashboard:
                 web.static("/page", PAGE),
                 web.get("/api/picture", self._guarded(self._show_snapshot, needs_key=False)),
                 web.get("/api/requests/{id}", self._guarded(self._show_request)),
-                web.post("/api/{order:event|preempt}", self._guarded(self._tell_world)),
+                web.post("/api/{order:event|preempt}", self._guarded(self._tell_emulation)),
                 web.post("/api/traffic", self._guarded(self._switch_traffic)),
                 web.post("/api/chat", self._guarded(self._chat)),
             ]
@@ -267,7 +267,7 @@ class Dashboard:
     async def run(self) -> None:
         while isinstance(self._where, Path) and not self._where.exists():
             await asyncio.sleep(0.1)
-        async with open_watch(self._where) as self._poller, asyncio.TaskGroup() as group:
+        async with open_poller(self._where) as self._poller, asyncio.TaskGroup() as group:
             self._traffic = BackgroundTraffic(self._poller, self._setup.alphabet)
             group.create_task(self._traffic.run())
             while True:
@@ -316,8 +316,8 @@ class Dashboard:
     async def _show_request(self, request: web.Request) -> web.Response:
         return json_response(await self._poller.look_up(request.match_info["id"]))
 
-    async def _tell_world(self, request: web.Request) -> web.Response:
-        await self._poller.tell_world(request.match_info["order"], await request.read())
+    async def _tell_emulation(self, request: web.Request) -> web.Response:
+        await self._poller.tell_emulation(request.match_info["order"], await request.read())
         return json_response({})
 
     async def _switch_traffic(self, request: web.Request) -> web.Response:
@@ -327,8 +327,6 @@ class Dashboard:
         return json_response({})
 
     async def _chat(self, request: web.Request) -> web.StreamResponse:
-        # Here, since the SDK takes a second to load, which `up` need not wait for.
-
         ask = msgspec.json.decode(await request.read(), type=ChatRequest)
         response = web.StreamResponse(headers={"Content-Type": "application/x-ndjson"})
         alphabet = None if self._poller.manifest.fleet.has_real_engines else self._setup.alphabet

@@ -25,6 +25,10 @@ from lanternfall.protocol.node import POD_ROLES
 
 WINDOW_S = 10.0
 
+
+_LISTED_REQUESTS = 12
+_SLOW = 1.5  # Times what its profile says, as for the alert `PodSlow`.
+
 Key = TypeVar("Key", bound=str)
 
 
@@ -52,13 +56,13 @@ class Figures(Struct, frozen=True):
 class TenantFigures(Struct, frozen=True):
     name: str
     weight: float
-    max_requests_per_s: float | None  # At each scheduler, as is the next.
-    max_streams: int | None
+    max_requests_per_s: float | None  # At each scheduler.
+    max_streams: int | None  # At each scheduler.
     streams: int
     offered_per_s: float
     completed_per_s: float
     rate_limited_per_s: float  # Refused by its own limits.
-    refused_per_s: float  # Not accepted, though within them.
+    refused_per_s: float  # Within its limits, but not accepted.
     prompt_tokens_per_s: float
     output_tokens_per_s: float
     mean_ttft_ms: float | None
@@ -66,12 +70,10 @@ class TenantFigures(Struct, frozen=True):
 
 @dataclass
 class RateWindow:
-    """Turns schedulers' running totals into figures for the last few seconds.
+    """One scheduler's stats snapshots, from just before the window to now, which turn its totals into rates.
 
     Each scheduler is differenced against itself, on its own clock. So one that restarts, or misses a poll, makes
     neither a spike nor a negative rate.
-
-    One scheduler's stats snapshots, from just before the window to now.
     """
 
     snapshots: deque[StatsSnapshot] = field(default_factory=deque)
@@ -185,9 +187,6 @@ def _share(part: float, whole: float) -> float | None:
     return min(part / whole, 1.0) if whole else None
 
 
-_LISTED_REQUESTS = 12
-_SLOW = 1.5  # Times what its profile says, as for the alert `PodSlow`.
-
 PodState = Literal["serving", "slow", "booting", "leaving", "failing", "silent"]
 # A pod that may do both jobs decodes if it holds streams at this moment, whatever its role.
 Activity = Literal["decode", "prefill", "idle"]
@@ -195,6 +194,8 @@ Activity = Literal["decode", "prefill", "idle"]
 
 @dataclass
 class Answers:
+    """What the cluster's processes said in one round of polling."""
+
     at_s: float
     nodes: list[NodeEntry]
     snapshots: dict[str, StatsSnapshot] = field(default_factory=dict)  # By scheduler.
@@ -217,7 +218,7 @@ class PodSnapshot(Struct, frozen=True):
     memory_fraction: float = 0.0
     streams: int = 0
     fault: str = ""  # Why a pod that is failing cannot serve.
-    activity: Activity | None = None  # Not known unless it is heard.
+    activity: Activity | None = None  # Not known unless a scheduler hears from it.
     waiting: int = 0  # Requests in its prefill queue.
     host_fraction: float | None = None  # How full its host memory is, if it has any.
     slowdown: float | None = None  # Its engine's measured time over its profile's.
@@ -238,8 +239,8 @@ class LinkSnapshot(Struct, frozen=True):
     target: str
     reserved_gbps: float
     usual_gbps: float  # The emulated capacity at the start.
-    estimated_gbps: float | None  # By the gate, which is told nothing and has to measure.
-    used_gbps: float | None  # Prompts, tokens, probes and cache, as the emulator counts them.
+    estimated_gbps: float | None  # The link gate's own measurement.
+    used_gbps: float | None  # Prompts, tokens, probes and KV cache, as the emulator counts them.
     cache_gbps: float | None
     backlog_s: float | None
     true_gbps: float | None  # 0 when cut.
@@ -260,11 +261,9 @@ class ClusterSnapshot(Struct, frozen=True):
     storage_troubles: list[str]  # Each is a phrase for an operator.
     requests: list[RequestStats]  # Newest first.
     tenants: list[TenantFigures]
-    settings_troubles: list[str]  # Phrases, as for storage.
-    provider_troubles: list[str]
-    needs_restart: list[
-        str
-    ]  # Nodes that started before the fleet's last change, other than to its live settings.
+    settings_troubles: list[str]  # Each is a phrase for an operator.
+    provider_troubles: list[str]  # Each is a phrase for an operator.
+    needs_restart: list[str]  # Nodes that started before the last change to more than the live settings.
     is_emulated: bool  # Whether links and cloud are `up`'s, which can be broken from the page.
     has_real_engines: bool
     nodes: dict[str, str]  # Each one's URL.
@@ -274,14 +273,15 @@ class SnapshotBuilder:
     def __init__(self, fleet: Fleet) -> None:
         self._fleet = fleet
         self._windows: dict[str, RateWindow] = {}
-        self._egress_usd: dict[tuple[str, str], float] = {}  # A silent wire has not refunded anything.
+        # Kept, so that the total does not fall while a link emulator is silent.
+        self._egress_usd: dict[tuple[str, str], float] = {}
         self._spending = Slope()
         self._carrying = {(link.source, link.target): Slope() for link in fleet.links}
 
-    def paint(self, answers: Answers) -> ClusterSnapshot:
+    def build(self, answers: Answers) -> ClusterSnapshot:
         for name, stats in answers.snapshots.items():
             self._windows.setdefault(name, RateWindow()).add(stats)
-        seen = _views_by_region(answers)
+        seen = _stats_by_region(answers)
         readings = {(reading.source, reading.target): reading for reading in answers.readings}
         self._egress_usd |= {link: reading.egress_usd for link, reading in readings.items()}
         carried = {k: self._carrying[k].add(answers.at_s, each.carried_bytes) for k, each in readings.items()}
@@ -324,10 +324,10 @@ class SnapshotBuilder:
         usd = answers.pods_usd + sum(self._egress_usd.values())
         return usd, self._spending.add(answers.at_s, usd)
 
-    def _region(self, region: Region, view: RegionStats | None, answers: Answers) -> RegionSnapshot:
+    def _region(self, region: Region, region_stats: RegionStats | None, answers: Answers) -> RegionSnapshot:
         listing, here = answers.listing, [node for node in answers.nodes if node.region == region.name]
         schedulers = [node.name for node in here if node.name in answers.snapshots]
-        heard = {pod.name: pod for pod in view.pods} if view else {}
+        heard = {pod.name: pod for pod in region_stats.pods} if region_stats else {}
         instances = listing.instances if listing else []
         rented = {each.order.name: each for each in instances if each.order.region == region.name}
         # Schedulers remember a pod for a while after it has gone, and know of some that were started by hand.
@@ -370,17 +370,20 @@ def _settings_troubles(settings: dict[str, SettingsStatus]) -> list[str]:
     return sorted(troubles) + [f"Older tenants and objectives at {', '.join(behind)}"] * bool(behind)
 
 
-def _views_by_region(answers: Answers) -> dict[str, RegionStats]:
-    return {name: view for stats in answers.snapshots.values() for name, view in stats.regions.items()}
+def _stats_by_region(answers: Answers) -> dict[str, RegionStats]:
+    return {
+        name: region_stats
+        for stats in answers.snapshots.values()
+        for name, region_stats in stats.regions.items()
+    }
 
 
 def _pod(name: str, rented: Instance | None, heard: PodStats | None) -> PodSnapshot:
     on_demand = bool(rented and not rented.order.spot)
     role = ("decode" if heard.decodes else "prefill") if heard else rented.order.role if rented else "decode"
     is_booting = rented is not None and rented.state == "booting"
-    if not (heard and heard.answering) or (
-        is_booting and heard.fault
-    ):  # A pod may join before its engine is up.
+    # A pod may join before its engine is up.
+    if not (heard and heard.answering) or (is_booting and heard.fault):
         return PodSnapshot(name, role, "booting" if is_booting else "silent", on_demand)
     if heard.fault:
         return PodSnapshot(name, role, "failing", on_demand, streams=heard.streams, fault=heard.fault)
@@ -403,9 +406,13 @@ def _pod(name: str, rented: Instance | None, heard: PodStats | None) -> PodSnaps
 
 
 def _link(
-    link: Link, view: RegionStats | None, reading: Reading | None, carried_bytes_per_s: float | None
+    link: Link, region_stats: RegionStats | None, reading: Reading | None, carried_bytes_per_s: float | None
 ) -> LinkSnapshot:
-    state = next((state for state in view.links if state.to_region == link.target), None) if view else None
+    state = (
+        next((state for state in region_stats.links if state.to_region == link.target), None)
+        if region_stats
+        else None
+    )
     return LinkSnapshot(
         link.source,
         link.target,

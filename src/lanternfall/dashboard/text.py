@@ -1,4 +1,4 @@
-"""The page's snapshot and a request's story, for a terminal."""
+"""A cluster's snapshot and a request's record, printed for a terminal."""
 
 from collections import Counter
 from itertools import groupby
@@ -13,7 +13,7 @@ from lanternfall.dashboard.snapshot import ClusterSnapshot, LinkSnapshot, Region
 _LISTED_DECISIONS = 5
 _LISTED_ACTIONS = 3
 _LISTED_TENANTS = 8
-_MAX_WHOLE_NAMES = 3  # So few like names are spelled out, for `grep`.
+_MAX_WHOLE_NAMES = 3  # Up to this many names with one stem are spelled out, for `grep`.
 
 
 def print_status(snapshot: ClusterSnapshot) -> None:
@@ -48,11 +48,11 @@ def print_status(snapshot: ClusterSnapshot) -> None:
         f"\nGoodput      {figures.good_per_s:,.1f} requests/s ({_or_dash(figures.good_fraction, '{:.1%}')} good); "
         f"{figures.offered_per_s:,.1f} offered, {figures.refused_per_s:,.1f} refused\n"
         f"Streams      {figures.streams:,} open, {figures.output_tokens_per_s:,.0f} tokens/s\n"
-        f"First token  median {_or_dash(figures.ttft_p50_ms, '{:,.0f} ms')}, "
+        f"TTFT         median {_or_dash(figures.ttft_p50_ms, '{:,.0f} ms')}, "
         f"p99 about {_or_dash(figures.ttft_p99_ms, '{:,.0f} ms')}\n"
         f"Inter-token  median {_or_dash(figures.itl_p50_ms, '{:,.0f} ms')}, "
-        f"p99 about {_or_dash(figures.itl_p99_ms, '{:,.0f} ms')}; objective {objective}\n"
-        f"Cache        {_or_dash(figures.hit_ratio, '{:.0%}')} hit{from_host}; {', '.join(mix) or 'no plans'}\n"
+        f"p99 about {_or_dash(figures.itl_p99_ms, '{:,.0f} ms')}; SLO {objective}\n"
+        f"Prefix cache {_or_dash(figures.hit_ratio, '{:.0%}')} hit{from_host}; {', '.join(mix) or 'no plans'}\n"
         f"Cost         {_or_dash(snapshot.usd_per_hour, '${:,.0f}')} an hour, "
         f"{_or_dash(snapshot.usd_per_million_good, '${:,.0f}')} per million good, "
         f"{_or_dash(snapshot.spent_usd, '${:,.2f}')} so far"
@@ -60,9 +60,8 @@ def print_status(snapshot: ClusterSnapshot) -> None:
     _print_pools(console, regions, is_tiered)
     _print_tenants(console, snapshot.tenants)
     if snapshot.links:
-        used = (
-            "in use" if snapshot.is_emulated else "carrying KV cache"
-        )  # Only the emulator counts every byte.
+        # Only the emulator counts every byte.
+        used = "in use" if snapshot.is_emulated else "carrying KV cache"
         console.print(f"Links in Gb/s: {used} / estimated / reserved", style="bold")
         names, links = (
             [r.name for r in regions],
@@ -75,17 +74,17 @@ def print_status(snapshot: ClusterSnapshot) -> None:
     _print_controller(console, snapshot)
 
 
-def print_story(story: dict[str, Any]) -> None:
-    """`story` is the answer to `GET /v1/requests/{id}`."""
-    console, usage, steps = _console(), story["usage"], story["timeline"]
-    ending = story["finish_reason"] or story["error"]
-    console.print(f"{story['id']}: {story['status']}" + (f" ({ending})" if ending else ""), style="bold")
+def print_request(record: dict[str, Any]) -> None:
+    """`record` is the answer to `GET /v1/requests/{id}`."""
+    console, usage, steps = _console(), record["usage"], record["timeline"]
+    ending = record["finish_reason"] or record["error"]
+    console.print(f"{record['id']}: {record['status']}" + (f" ({ending})" if ending else ""), style="bold")
     if usage:
         cached = usage["prompt_tokens_details"]["cached_tokens"]
         hit = "cache hit unknown" if cached is None else f"{cached:,} of them cached"
         console.print(f"{usage['prompt_tokens']:,} tokens in, {hit}; {usage['completion_tokens']:,} out\n")
     else:
-        console.print(f"Records may be missing from {', '.join(story['unaccounted_for']) or 'the store'}\n")
+        console.print(f"Records may be missing from {', '.join(record['unaccounted_for']) or 'the store'}\n")
     for step in steps:
         where = [
             f"{words} {step[key]}"
@@ -96,11 +95,13 @@ def print_story(story: dict[str, Any]) -> None:
             f"{step['at'] - steps[0]['at']:9.3f} s  {step['event'].replace('_', ' '):12}{', '.join(where)}"
         )
     console.print()
-    for index, won in enumerate([*story["earlier_plans"], story["plan"]] if story["plan"] else []):
-        console.print(f"{'After it moved' if index else 'Plan'}: {won['reason']}", style="bold")
+    for index, won in enumerate([*record["earlier_plans"], record["plan"]] if record["plan"] else []):
+        console.print(
+            f"{'After a failover or migration' if index else 'Plan'}: {won['reason']}", style="bold"
+        )
         fetched = f"; its prefix came from {won['source_pod']}" if won["source_pod"] else ""
         console.print(
-            f"At the decode pod, {won['reused_tokens']:,} tokens were held, {won['moved_tokens']:,} moved "
+            f"At the decode pod, {won['reused_tokens']:,} tokens were cached, {won['moved_tokens']:,} transferred "
             f"and {won['recomputed_tokens']:,} computed{fetched}"
             + (" (estimated)" if won.get("estimated") else "")
         )
@@ -126,10 +127,10 @@ def _print_controller(console: Console, snapshot: ClusterSnapshot) -> None:
     for name, value in controller.gauges.items():
         console.print(f"  {name} = {value:,.2f}")
     for decision in controller.decisions[-_LISTED_DECISIONS:]:
-        said = [*decision.actions, *(f"not believed: {doubt}" for doubt in decision.doubts)]
-        more = f"; and {len(said) - _LISTED_ACTIONS} more" if len(said) > _LISTED_ACTIONS else ""
+        phrases = [*decision.actions, *(f"rejected input: {each}" for each in decision.doubts)]
+        more = f"; and {len(phrases) - _LISTED_ACTIONS} more" if len(phrases) > _LISTED_ACTIONS else ""
         console.print(
-            f"  slot {decision.slot}: {'; '.join(said[:_LISTED_ACTIONS]) or 'no more doubts'}{more}"
+            f"  slot {decision.slot}: {'; '.join(phrases[:_LISTED_ACTIONS]) or 'all inputs accepted again'}{more}"
         )
 
 
@@ -188,13 +189,13 @@ def in_runs(names: list[str]) -> str:
             numbers.setdefault(f"{stem}-", []).append(int(last))
         else:
             numbers[name] = []
-    said = []
+    phrases = []
     for stem, found in numbers.items():
         # Within a run, a number and its place in the list differ by the same amount.
         runs = [[n for _, n in run] for _, run in groupby(enumerate(sorted(found)), lambda at: at[1] - at[0])]
         listed = ",".join(f"{run[0]}-{run[-1]}" if len(run) > 1 else str(run[0]) for run in runs)
-        said.append(f"{stem}[{listed}]" if len(found) > 1 else stem + listed)
-    return ", ".join(said)
+        phrases.append(f"{stem}[{listed}]" if len(found) > 1 else stem + listed)
+    return ", ".join(phrases)
 
 
 def _mean(values: list[float]) -> float | None:

@@ -32,8 +32,16 @@ from lanternfall.runtime.tls import Tls
 
 log = logging.getLogger(__name__)
 
+
+DESIRED_KEY = "controller.engines"
+SOLD_OUT_STATUS = os.EX_TEMPFAIL
+RETRY_STOP_S = 10.0
+_PROBE = aiohttp.ClientTimeout(total=1.0)
+_LOGGED_OUTPUT_BYTES = 2000
+
 _KEPT_ENDINGS = 200
-# After its membership has lapsed. By then the rest of its region would have lapsed too, had a link been at fault.
+# How long a pod may be absent after its membership has lapsed. By then the rest of its region would have lapsed
+# too, had a link been at fault.
 _ABSENT_S = 10.0
 _MEMBERSHIP_LAPSES_S = 60.0  # A pod that was killed is listed for less than this.
 _MIN_BACKOFF_S, _MAX_BACKOFF_S = 5.0, 300.0
@@ -49,10 +57,11 @@ class RentalStage(Enum):
 
 class EngineRental(Struct):
     order: LaunchOrder
-    ordered_at: float  # Unix time, as are the next two.
+    ordered_at: float  # All times here are Unix times.
     stage: RentalStage = RentalStage.ORDERED
     staged_at: float = 0.0
-    start_ends_by: float = 0.0  # Until then its `start` may be running somewhere, and a `stop` could pass it.
+    # Until then its `start` may be running somewhere, and a `stop` could overtake it.
+    start_ends_by: float = 0.0
     starter: int = 0  # The incarnation of the controller that is to run `start`.
     absent_since: float | None = None
 
@@ -69,31 +78,31 @@ class EngineFindings:
 
     members: Mapping[str, Member]
     healthy: Collection[str] = ()
-    starts: Mapping[str, Ending | None] = field(default_factory=dict)  # Each that ended, and how it failed.
+    # Each `start` that has exited, with its failure if it had one.
+    starts: Mapping[str, Ending | None] = field(default_factory=dict)
     stopped: Collection[str] = ()
 
 
 class DesiredEngines(Struct):
-    """Which engines should exist, what each still needs done, and the newest term that has ordered any.
+    """The desired state: which engines should exist, each one's stage, and the newest term that has written it.
 
-    A shell command cannot be fenced, and says nothing afterwards about what it started. So the desired state is
-    kept in the store, is written by compare-and-set with the term in it, and no command runs before the desired
-    state asks for it:
+    A shell command cannot be fenced, and says nothing afterwards about what it started. So this is kept in the
+    store and written by compare-and-set, and no command runs before it asks for one:
 
         ORDERED ─▶ STARTING ─▶ BOOTING ─▶ RUNNING ─▶ STOPPING ─▶ gone
                    (start runs) (until its pod       (stop runs until it succeeds;
                                  is healthy)          every state can lead here)
 
-    `start` is run at most once for a name, and `stop` at least once. A leader that dies during a `start` leaves its
-    successor unsure, so that waits for the pod, and stops it if it does not come. Whether a pod exists is judged
-    by the cluster's own membership, which also finds those that the desired state has lost or never stopped.
-    Nothing here does I/O.
+    `start` is run at most once for a name, and `stop` at least once. A leader that dies during a `start` leaves
+    its successor unsure, so the successor waits for the pod, and stops it if it does not come. Whether a pod
+    exists is judged by the cluster's own membership, which also finds those that the desired state has lost or
+    never stopped. Nothing here does I/O.
     """
 
     term: int = 0
     rentals: dict[str, EngineRental] = struct_field(default_factory=dict)
     endings: dict[str, Ending] = struct_field(default_factory=dict)
-    stopped_at: dict[str, float] = struct_field(default_factory=dict)  # Of those same pods.
+    stopped_at: dict[str, float] = struct_field(default_factory=dict)  # By pod.
     # By region: how many starts have failed in a row, and when the last did.
     failures: dict[str, tuple[int, float]] = struct_field(default_factory=dict)
 
@@ -138,7 +147,7 @@ class DesiredEngines(Struct):
                     self.end(name, "boot-failure", now)
 
     def adopt(self, members: Mapping[str, Member], now: float) -> None:
-        """Takes in pods that the store has forgotten, and has those stopped again that should have gone."""
+        """Adopts running pods that the store has lost, and stops again those that should have gone."""
         for name, member in members.items():
             if name in self.rentals or not (member.role in POD_ROLES and is_rented_name(name, member.region)):
                 continue
@@ -197,20 +206,14 @@ def is_rented_name(name: str, region: str) -> bool:
     return bool(re.fullmatch(rf"{region}-pod-\d+", name))
 
 
-DESIRED_KEY = "controller.engines"
-SOLD_OUT_STATUS = os.EX_TEMPFAIL
-RETRY_STOP_S = 10.0
-_PROBE = aiohttp.ClientTimeout(total=1.0)
-_LOGGED_OUTPUT_BYTES = 2000
-
 Command = Annotated[str, Meta(min_length=1)]
 
 
 class Commands(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     start: Command
     stop: Command
-    timeout_s: Positive = 300.0  # For either to exit.
-    boot_timeout_s: Positive = 900.0  # From then, for the pod to be healthy.
+    timeout_s: Positive = 300.0  # For either command to exit.
+    boot_timeout_s: Positive = 900.0  # From the exit of `start`, for the pod to be healthy.
     env: dict[str, str] = {}
 
 
@@ -222,8 +225,7 @@ def read_commands(path: Path) -> Commands:
 
 
 class CommandProvider:
-    """The controller's `Provider` for real engines: it keeps the `DesiredEngines`, and runs the commands that the
-    desired state asks for.
+    """The controller's `Provider` for real engines. It runs the commands that `DesiredEngines` asks for.
 
     Each round reads the desired state, adds what has happened since, writes it, and only then runs commands. A
     deposed leader's write fails, so it begins no new one. Commands run beside the rounds, so a slow one holds up
@@ -239,16 +241,14 @@ class CommandProvider:
         self._timeouts = Timeouts(commands.timeout_s, commands.boot_timeout_s)
         self._term = self._number = 0
         self._round: asyncio.Task[None] | None = None
-        # Until the next round. The controller repeats what is lost.
+        # Orders are kept only until the next round. The controller repeats any that is lost.
         self._launches: dict[str, LaunchOrder] = {}
         self._terminations: set[str] = set()
         self._running: dict[str, asyncio.Task[None]] = {}  # At most one command for each pod.
         # These two are kept until the desired state has them, so that no outcome is lost with a write.
         self._starts: dict[str, Ending | None] = {}
         self._stopped: set[str] = set()
-        self._troubles: dict[
-            tuple[str, str], str
-        ] = {}  # By command and region, until it next succeeds there.
+        self._troubles: dict[tuple[str, str], str] = {}  # By command and region, until it succeeds there.
         self._booting: list[str] = []
 
     def ask_listing(self, term: int, then: Callable[[Listing], None]) -> None:
@@ -347,7 +347,7 @@ class CommandProvider:
             "LANTERNFALL_MARKET": "spot" if order.spot else "on-demand",
         }
         log.info("running the %s command", what, extra={"pod": order.name})
-        status, said = None, b""
+        status, printed = None, b""
         try:
             # Not a pipe, which anything that the command leaves running would hold open.
             with TemporaryFile() as output:
@@ -366,13 +366,13 @@ class CommandProvider:
                     os.killpg(process.pid, signal.SIGKILL)
                     await process.wait()
                 output.seek(max(output.seek(0, os.SEEK_END) - _LOGGED_OUTPUT_BYTES, 0))
-                said = output.read()
+                printed = output.read()
         except OSError as error:
-            said = str(error).encode()
+            printed = str(error).encode()
         self._troubles.pop((what, order.region), None)
         if status != 0:
             how = "did not finish" if status is None else f"exited with {status}"
             self._troubles[what, order.region] = f"The {what} command for {order.name} {how}"
-            facts = {"pod": order.name, "status": status, "output": said.decode(errors="replace")}
+            facts = {"pod": order.name, "status": status, "output": printed.decode(errors="replace")}
             log.error("the %s command failed", what, extra=facts)
         return status

@@ -39,8 +39,11 @@ _KINDS = {
 }
 
 
+AWAIT_FENCE_S = 15.0
+
+
 class Place(Struct, frozen=True, forbid_unknown_fields=True):
-    """By default, the cluster that this process runs in."""
+    """Where one region's pods are rented. By default, the Kubernetes cluster that this process runs in."""
 
     server: str = "https://kubernetes.default.svc"
     namespace: str = "lanternfall"
@@ -72,7 +75,7 @@ class ApiFailure(Exception):
 
 
 class Api:
-    """The five calls that we make of a Kubernetes API server, and the file that says where each region's is.
+    """The five calls that we make of a Kubernetes API server.
 
     Objects stay plain dictionaries, so that a pod's template keeps fields that lightkube's models lack.
     """
@@ -129,7 +132,7 @@ class Api:
 
 
 _KEPT_ENDINGS = 200
-# In boot times. An autoscaler gets that long to find a node, and the pod that much longer to be ready.
+# From the order, in boot times: how long a node autoscaler has to schedule a pod, and the pod to be ready.
 _SCHEDULE_BOOTS, _READY_BOOTS = 2, 5
 _MIN_BOOT_S = 60.0
 
@@ -170,12 +173,14 @@ class DesiredPods(Struct):
             self.end(name, "preempted")
         for name in self.rentals.keys() & pods.keys():
             rental, status = self.rentals[name], pods[name].get("status", {})
-            holds = {condition["type"]: condition["status"] for condition in status.get("conditions", ())}
-            rental.made, rental.booted = True, rental.booted or holds.get("Ready") == "True"
+            conditions = {
+                condition["type"]: condition["status"] for condition in status.get("conditions", ())
+            }
+            rental.made, rental.booted = True, rental.booted or conditions.get("Ready") == "True"
             boots = 0.0 if rental.booted else (now - rental.ordered_at) / max(boot_s, _MIN_BOOT_S)
             if status.get("phase") in ("Failed", "Succeeded"):
                 self.end(name, "preempted" if rental.booted else "boot-failure")
-            elif boots > _SCHEDULE_BOOTS and holds.get("PodScheduled") == "False":
+            elif boots > _SCHEDULE_BOOTS and conditions.get("PodScheduled") == "False":
                 self.end(name, "stock-out" if rental.order.spot else "boot-failure")
             elif boots > _READY_BOOTS:
                 self.end(name, "boot-failure")
@@ -183,19 +188,19 @@ class DesiredPods(Struct):
     def instances(self, pods: Mapping[str, Object], now: float) -> list[Instance]:
         def instance(rental: PodRental) -> Instance:
             age_s = max(now - rental.ordered_at, 0.0)
-            if is_going(pods.get(rental.order.name)):
+            if is_terminating(pods.get(rental.order.name)):
                 return Instance(rental.order, "noticed", age_s)
             return Instance(rental.order, "running" if rental.booted else "booting", age_s)
 
         return [instance(rental) for rental in self.rentals.values()]
 
 
-def is_going(pod: Object | None) -> bool:
+def is_terminating(pod: Object | None) -> bool:
     """It has been deleted or evicted, and is in its grace period."""
     return pod is not None and "deletionTimestamp" in pod["metadata"]
 
 
-DESIRED, TEMPLATE = "pod-book", "pod"
+CONFIG_MAP, TEMPLATE = "pod-book", "pod"
 RENTED_LABEL, ROLE_LABEL = "lanternfall/rented", "lanternfall/first-role"
 _MAX_CALLS = 20  # In one round, so that a large order does not hold up the listing.
 
@@ -236,7 +241,7 @@ class RegionPool:
                 desired.end(name, ending)
             for name in terminations:
                 desired.end(name, "ended")
-            # One that is still draining uses its part of the links' shares, and so of the quota.
+            # One that is still draining uses its link quota, and so counts against the region's.
             room = self._region.quota_pods - len(pods.keys() - desired.rentals.keys())
             for order in launches:
                 desired.launch(order, room, now)
@@ -246,27 +251,28 @@ class RegionPool:
         self.term, self.instances, self.endings = desired.term, desired.instances(pods, now), desired.endings
         if leading:
             await self._delete(
-                [n for n, pod in pods.items() if n not in desired.rentals and not is_going(pod)]
+                [n for n, pod in pods.items() if n not in desired.rentals and not is_terminating(pod)]
             )
             await self._make([rental.order for rental in desired.rentals.values() if not rental.made])
 
     async def _read(self) -> tuple[DesiredPods, str | None]:
         try:
-            stored = await self._api.get("configmaps", DESIRED)
+            stored = await self._api.get("configmaps", CONFIG_MAP)
         except ApiFailure as failure:
             if failure.status != 404:
                 raise
             return DesiredPods(), None
-        return msgspec.json.decode(stored["data"]["book"], type=DesiredPods), stored["metadata"][
-            "resourceVersion"
-        ]
+        desired = msgspec.json.decode(stored["data"]["book"], type=DesiredPods)
+        return desired, stored["metadata"]["resourceVersion"]
 
     async def _write(self, desired: bytes, version: str | None) -> None:
         content = {"apiVersion": "v1", "kind": "ConfigMap", "data": {"book": desired.decode()}}
         if version is None:
-            await self._api.create("configmaps", content | {"metadata": {"name": DESIRED}})
+            await self._api.create("configmaps", content | {"metadata": {"name": CONFIG_MAP}})
         else:
-            await self._api.patch("configmaps", DESIRED, content | {"metadata": {"resourceVersion": version}})
+            await self._api.patch(
+                "configmaps", CONFIG_MAP, content | {"metadata": {"resourceVersion": version}}
+            )
 
     async def _delete(self, names: list[str]) -> None:
         for name in names[:_MAX_CALLS]:
@@ -302,15 +308,12 @@ class RegionPool:
         }
 
 
-AWAIT_FENCE_S = 15.0
-
-
 class KubernetesProvider:
     """The controller's `Provider`, over every region's `RegionPool`.
 
     Each region has at most one round in flight, and never waits for another region's. A listing is put together
-    from their latest. In a new term it waits until every region's desired state carries that term, which is the
-    fence.
+    from each one's latest round. In a new term it waits until every region's desired state carries that term,
+    which is the fence.
 
     The exception is a region whose API server stays away. Waiting for it would leave the rest unable to grow just
     when they must carry its traffic. So after a while listings go on without it, with its pods as last seen. An
@@ -331,7 +334,7 @@ class KubernetesProvider:
         self._failing: set[str] = set()
         self._term, self._term_since_s, self._number = 0, 0.0, 0
         self._fenced: set[str] = set()
-        # Until the next ask. The controller repeats what is lost.
+        # Orders are kept only until the next listing. The controller repeats any that is lost.
         self._launches: dict[str, LaunchOrder] = {}
         self._terminations: set[str] = set()
         self._closing = asyncio.create_task(self._close_with_the_loop())
@@ -374,7 +377,7 @@ class KubernetesProvider:
             self._failing.discard(region)
             if term == self._term:
                 self._fenced.add(region)
-        # The last two: the desired state was edited by hand.
+        # A `KeyError` or a `ValueError` means that the ConfigMap was edited by hand.
         except (ApiFailure, KeyError, ValueError) as error:
             if region not in self._failing:
                 log.warning("cannot manage pods: %r", error, extra={"region": region})
@@ -390,6 +393,6 @@ class KubernetesProvider:
             max(pool.term for pool in pools),
             [instance for pool in pools for instance in pool.instances],
             {name: ending for pool in pools for name, ending in pool.endings.items()},
-            # With no quote the controller records a doubt, which is how an operator hears of this.
+            # With no quote the controller records a rejected input, which is how an operator hears of this.
             {region: quote for region, quote in self._quotes.items() if region not in self._failing},
         )

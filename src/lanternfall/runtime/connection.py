@@ -39,7 +39,7 @@ def frame(body: bytes) -> bytes:
 
 
 def padded(framed: bytes, size_bytes: int) -> bytes:
-    """Padding goes first, so that the message arrives only when all that it stands for has."""
+    """Padding stands in for simulated KV cache. It goes first, so that the message arrives only after it has."""
     padding_bytes = size_bytes - len(framed) - _HEADER_BYTES
     if padding_bytes < 0:
         return framed
@@ -103,7 +103,7 @@ class _Hello(Struct):
 
 
 class Handshake:
-    """Two nodes prove to each other that they hold the cluster's secret, without sending it.
+    """One side of the exchange in which two nodes prove that they hold the cluster's secret, without sending it.
 
         caller ─ hello ─▶ listener        each greeting: version, who I am, whom I mean, a fresh nonce
         caller ◀─ hello, proof ─ listener
@@ -111,8 +111,6 @@ class Handshake:
 
     A proof is a keyed hash of both greetings and its maker's side, so it cannot be replayed, reflected or passed
     on to a third node. It does not protect the bytes that follow from someone on the path: TLS does.
-
-    One side of one connection. The caller knows whom it wants; the listener does not.
     """
 
     def __init__(self, key: bytes, me: Member, calling: str | None = None) -> None:
@@ -156,18 +154,18 @@ class Handshake:
 
 
 HANDSHAKE_S = 5.0
-_GIVE_UP_S = 10  # On a silent machine. TCP's own retries would grow too far apart to notice its return.
+# How long a silent peer is waited for. TCP's own retries would grow too far apart to notice its return.
+_GIVE_UP_S = 10
 # Most connections carry a few small frames a second, so a lost one waits for a timeout. With the usual doubling,
 # three losses in a row would look like a dead pod.
 _TCP_THIN_LINEAR_TIMEOUTS = 16
 
 
 class Channel(asyncio.Protocol):
-    """The two ends of a connection between nodes. Messages flow one way, from the caller to the listener.
+    """One end of a connection. After the handshake, each frame goes to `on_frame`, which may raise `ProtocolError`.
 
-    One way is simpler than two: nodes that dial each other at once need not agree on which connection to keep.
-
-    Shakes hands, and then passes each frame to `on_frame`, which may raise `ProtocolError`.
+    Messages flow one way, from the caller to the listener. One way is simpler than two: nodes that dial each
+    other at once need not agree on which connection to keep.
     """
 
     def __init__(
@@ -188,7 +186,7 @@ class Channel(asyncio.Protocol):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
         self._deadline = asyncio.get_running_loop().call_later(HANDSHAKE_S, self.drop, TimeoutError())
-        notice_silence(transport.get_extra_info("socket"))
+        set_tcp_timeouts(transport.get_extra_info("socket"))
         if self._why_dropped:
             self.transport.abort()
         else:
@@ -204,12 +202,11 @@ class Channel(asyncio.Protocol):
                 else:
                     on_frame(peer.name, body)
         except ProtocolError as error:
-            self.drop(
-                ProtocolError(*error.args)
-            )  # A copy has no traceback to lead back here, and to the data.
+            # A copy has no traceback, which would be a reference cycle that holds the data.
+            self.drop(ProtocolError(*error.args))
 
     def connection_lost(self, error: Exception | None) -> None:
-        if self.transport:  # It is not, if TLS failed.
+        if self.transport:  # There is none if TLS failed.
             self._deadline.cancel()
         self._on_lost(self, self._why_dropped or error)
 
@@ -229,7 +226,7 @@ class Channel(asyncio.Protocol):
         return self.peer
 
 
-def notice_silence(sock: socket.socket) -> None:
+def set_tcp_timeouts(sock: socket.socket) -> None:
     options = {"TCP_USER_TIMEOUT": _GIVE_UP_S * 1000, "TCP_KEEPIDLE": _GIVE_UP_S, "TCP_KEEPINTVL": 2}
     try:
         sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)

@@ -1,4 +1,7 @@
-"""Which core runs each role. Baselines and planted bugs are other sets of cores, never switches in these."""
+"""Which core runs each role. A core is a node's logic, with no I/O, so the simulator runs the same one.
+
+Baselines and planted bugs are other sets of cores, never switches in these.
+"""
 
 import dataclasses
 from collections.abc import Callable, Collection
@@ -62,7 +65,7 @@ _MAY_BE_ZERO = (
 
 
 def tuned(fleet: Fleet, settings: dict[str, float]) -> tuple[Fleet, Tuning]:
-    """What `dpp` is built from."""
+    """Splits the settings of `dpp` into overrides of the fleet file, and its own tuning."""
     sizing = structs.replace(
         fleet.sizing, **{key: value for key, value in settings.items() if key in _OF_THE_FLEET}
     )
@@ -94,7 +97,7 @@ def _sizer_named(name: str) -> tuple[Callable[..., Sizer], list[str]]:
 
 
 def read_settings(variant: str, known: Collection[str]) -> dict[str, float]:
-    """Those that follow the name in a word such as `dpp,v=2`. Each must be `known`."""
+    """The settings that follow the name in an option such as `dpp,v=2`. Each must be `known`."""
     name, *pairs = variant.split(",")
     try:
         settings = {key: float(value) for key, value in (pair.split("=") for pair in pairs)}

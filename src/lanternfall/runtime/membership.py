@@ -23,15 +23,28 @@ from lanternfall.runtime.store import TIMEOUT_S, StoreAway, Table
 
 log = logging.getLogger(__name__)
 
-DOUBT_S = 5.0
+SUSPECT_S = 5.0
+
+
+_POLL_S = 1.0
+_EAGER_POLL_S, _EAGER_FOR_S = 0.3, 10.0  # A node that has just started is seldom the only one.
+_BEAT_S = 2.0
+_SILENCE_S = 10.0  # With `SUSPECT_S`, a member is gone some 15 s after its last heartbeat.
+_REREAD_S = 600.0  # Well within the time that departures are kept.
+# Every node rereads every record, so beyond this many they do it less often. At worst, the dead stay listed longer.
+_REREAD_MEMBERS = 1000
+_KEEP_DEPARTURES_S = 3600
+_KEEP_SILENT_SCHEDULERS_S = 48 * 3600  # One may be serving still, which whoever revokes a key must be told.
+_BATCH = 1000
+_BEATS = "beats"
 
 
 class MemberList:
-    """One node's view of who is in the cluster: the store's word, weighed against what it hears for itself.
+    """One node's view of who is in the cluster: what the store says, checked against what it hears itself.
 
-    Good news counts at once. Word that a member has expired waits a little, since it may be about to rejoin, and
-    is not believed while that member is still talking to us. So when a partition heals, a region that was cut off
-    does not forget its own pods on the say of those who could not hear them.
+    A join counts at once. A member that the store has expired is only a suspect for a while, since it may be
+    about to rejoin, and is kept for as long as it still talks to us. So when a partition heals, a region that was
+    cut off does not forget its own pods because other regions could not hear them.
     """
 
     def __init__(
@@ -46,15 +59,16 @@ class MemberList:
         self.members = {member.name: member for member in known} | {me.name: me}
         self.changes = 0
         self._me, self._heard_at_s = me, heard_at_s
-        self._doubts: dict[str, tuple[Member | None, float]] = {}  # What the store says instead, since when.
-        self._in_touch_since_s = self._patient_until_s = 0.0
+        # By name: what the store lists instead, and since when.
+        self._suspects: dict[str, tuple[Member | None, float]] = {}
+        self._in_touch_since_s = self._grace_until_s = 0.0
 
     @property
-    def has_doubts(self) -> bool:
-        return bool(self._doubts)
+    def has_suspects(self) -> bool:
+        return bool(self._suspects)
 
     def met(self, member: Member) -> None:
-        """It proved itself in a handshake."""
+        """The member has completed a handshake with us."""
         known = self.members.get(member.name)
         if member.name != self._me.name and (known is None or member.incarnation > known.incarnation):
             self._set(member.name, member)
@@ -64,58 +78,45 @@ class MemberList:
             return
         self.met(member)
         if self.members[member.name] == member:
-            self._doubts.pop(member.name, None)
-        elif member.name != self._me.name:  # Old news, or else a new start with its clock set back.
-            self._doubts[member.name] = member, now_s
+            self._suspects.pop(member.name, None)
+        elif member.name != self._me.name:  # A stale record, or else a new start with its clock set back.
+            self._suspects[member.name] = member, now_s
 
     def left(self, member: Member) -> None:
-        """It said goodbye."""
+        """The member shut down in good order."""
         if self.members.get(member.name) == member != self._me:
             self._set(member.name, None)
 
     def expired(self, name: str, now_s: float) -> None:
         if name == self._me.name:
             # This node was cut off, and those cut off with it may take longer to find the store again.
-            self._patient_until_s = now_s + 2 * DOUBT_S
+            self._grace_until_s = now_s + 2 * SUSPECT_S
         elif name in self.members:
-            self._doubts[name] = None, now_s
+            self._suspects[name] = None, now_s
 
     def listed(self, names: Collection[str], now_s: float) -> None:
         """The store holds only these. The rest get longer than usual: the store may have lost its disks."""
-        for name in self.members.keys() - names - self._doubts.keys() - {self._me.name}:
-            self.expired(name, now_s + 2 * DOUBT_S)
+        for name in self.members.keys() - names - self._suspects.keys() - {self._me.name}:
+            self.expired(name, now_s + 2 * SUSPECT_S)
 
     def back_in_touch(self, now_s: float) -> None:
-        """Doubts start afresh: until now those whom they concern could not have rejoined either."""
+        """Restarts every suspect's time, since until now it could not have rejoined either."""
         self._in_touch_since_s = now_s
 
     def settle(self, now_s: float) -> None:
-        """Call only while in touch with the store."""
-        from_s = max(self._in_touch_since_s, self._patient_until_s)
-        for name, (instead, since_s) in list(self._doubts.items()):
-            if now_s - max(since_s, from_s, self._heard_at_s(self.members[name])) > DOUBT_S:
+        """Drops the suspects whose time is up. Call it only while the store answers."""
+        from_s = max(self._in_touch_since_s, self._grace_until_s)
+        for name, (instead, since_s) in list(self._suspects.items()):
+            if now_s - max(since_s, from_s, self._heard_at_s(self.members[name])) > SUSPECT_S:
                 self._set(name, instead)
 
     def _set(self, name: str, member: Member | None) -> None:
-        self._doubts.pop(name, None)
+        self._suspects.pop(name, None)
         self.changes += 1
         if member is None:
             del self.members[name]
         else:
             self.members[name] = member
-
-
-_POLL_S = 1.0
-_EAGER_POLL_S, _EAGER_FOR_S = 0.3, 10.0  # A node that has just started is seldom the only one.
-_BEAT_S = 2.0
-_SILENCE_S = 10.0  # With the member list's doubt, a member is gone some 15 s after its last heartbeat.
-_REREAD_S = 600.0  # Well within the time that departures are kept.
-# Every node rereads every record, so beyond this many they do it less often. At worst, the dead stay listed longer.
-_REREAD_MEMBERS = 1000
-_KEEP_DEPARTURES_S = 3600
-_KEEP_SILENT_SCHEDULERS_S = 48 * 3600  # One may be serving still, which whoever revokes a key must be told.
-_BATCH = 1000
-_BEATS = "beats"
 
 
 class MemberRecord(Struct, array_like=True):
@@ -165,14 +166,16 @@ class Membership:
     """
 
     def __init__(
-        self, me: Member, table: Table, member_list: MemberList, on_news: Callable[[], None]
+        self, me: Member, table: Table, member_list: MemberList, on_change: Callable[[], None]
     ) -> None:
-        self._me, self._table, self._member_list, self._on_news = me, table, member_list, on_news
+        self._me, self._table, self._member_list, self._on_change = me, table, member_list, on_change
         self._connection = table.connection
         self._revisions: dict[str, int] = {}  # Of the record of each member that the store lists.
         self._next_sequence = 1
         self._reread_at_s = 0.0
-        self._read_on = 0  # Which connection. The store cannot have lost its disks while that one lasts.
+        # The number of the connection that the table was read on. The store cannot lose its disks while that
+        # lasts.
+        self._read_on = 0
         self._joined_revision = 0
         self.in_touch = False  # Joined, and the last poll was answered.
 
@@ -187,12 +190,12 @@ class Membership:
                 if not self.in_touch:
                     self.in_touch = True
                     self._member_list.back_in_touch(monotonic())
-                elif self._member_list.has_doubts and not await self._has_leader():
+                elif self._member_list.has_suspects and not await self._has_leader():
                     self._member_list.back_in_touch(monotonic())
                 self._member_list.settle(monotonic())
             except StoreAway:
                 self.in_touch = False
-            self._on_news()
+            self._on_change()
             settled = self.in_touch and monotonic() > eager_until_s
             await rest((_POLL_S if settled else _EAGER_POLL_S) * (0.5 + random()))
 
@@ -206,8 +209,8 @@ class Membership:
         with suppress(StoreAway):
             await self._write(self._me, "left", self._joined_revision)
 
-    async def keep_watch(self, proof: Table) -> None:
-        """Expires the silent. Silence counts only while this failure detector's own writes reach a majority."""
+    async def detect_failures(self, proof: Table) -> None:
+        """Expires silent members. Silence counts only while this node's own writes reach a majority."""
         heard_at_s: dict[str, float] = {}
         listening_on, proven_at_s = 0, 0.0
 
@@ -221,7 +224,7 @@ class Membership:
                     await self._connection.client.subscribe(_BEATS, cb=on_beat, pending_msgs_limit=10_000)
                     listening_on = count
                     heard_at_s.clear()
-                await proof.put("warden", b"")
+                await proof.put("warden", b"")  # Any write will do, and nothing reads this key.
                 now_s = monotonic()
                 if now_s - proven_at_s > _BEAT_S + TIMEOUT_S:  # The store, or this process, was away.
                     heard_at_s.clear()

@@ -1,4 +1,4 @@
-"""Puts one core on the air: its sockets, its store and its place in the membership.
+"""Runs one core as a live node, with its sockets, its store and its place in the membership.
 
 A node runtime waits for none of them to answer. It starts its core on the members that it knew when it last ran,
 so a node that restarts while the store is away still serves.
@@ -26,12 +26,12 @@ log = logging.getLogger(__name__)
 
 CONTROL_TABLE, MEMBERS_TABLE = "control", "members"
 _SAVE_MEMBERS_S = 2.0
-_GOODBYE_S = _INTRODUCE_S = 1.0
+_LEAVE_S = _INTRODUCE_S = 1.0
 
 
 @dataclass(frozen=True)
 class Site:
-    """Where one node stands, and what it can reach from there."""
+    """Where one node runs, and how it reaches the others."""
 
     name: str
     role: Role
@@ -41,9 +41,10 @@ class Site:
     http_port: int
     disk: Path
     stores: Sequence[str]  # Nearest first.
-    via: Mapping[str, str] = field(default_factory=dict)  # By region: the relay to go through, if any.
+    # By region: the link emulator to go through, if any.
+    via: Mapping[str, str] = field(default_factory=dict)
     tls: Tls | None = None
-    is_dynamic: bool = False  # The fleet file has no part of the links' shares for this node by name.
+    is_dynamic: bool = False  # The fleet file does not name this node, so it must lease its link quota.
     url: str = ""  # Of its HTTP port, as operators dial it.
 
 
@@ -52,7 +53,7 @@ class NodeRuntime:
         self.site, self.config = site, config
         self._members_file = site.disk / "members.json"
         known = self._last_known()
-        # The clock, for a node with an empty disk; the disk, for one whose clock went back.
+        # The incarnation must rise. The clock ensures that on an empty disk, and the disk if the clock went back.
         incarnation = max(
             [time.time_ns() // 1000, *(m.incarnation + 1 for m in known if m.name == site.name)]
         )
@@ -72,13 +73,10 @@ class NodeRuntime:
         self.membership = Membership(me, members, self.io.member_list, self.io.notify_members)
 
     async def take_quota_lease(self) -> None:
-        """A dynamic node waits here for its quota lease.
-
-        Joining without one would draw work that it could not answer.
-        """
+        """A dynamic node waits here, since joining without a lease would draw work that it could not answer."""
         if (quota_lease := self.io.quota_lease) is None:
             return
-        log.info("waiting for a guest's seat")
+        log.info("waiting for a quota lease on the region's links (see `guests` in the fleet file)")
         quota_lease.start()
         async with self.connection.kept():
             while not quota_lease.is_held():
@@ -86,19 +84,19 @@ class NodeRuntime:
 
     @asynccontextmanager
     async def running(self, node: Node) -> AsyncIterator[None]:
-        """A failure of any background duty ends the node: it is better restarted than half alive."""
+        """A failure of any background task ends the node: it is better restarted than half alive."""
         await self.io.open(node, self.site.bind_host)
-        duties = [self.connection.keep(), self.membership.follow(), self.membership.beat(), self._remember()]
+        jobs = [self.connection.keep(), self.membership.follow(), self.membership.beat(), self._remember()]
         if self.site.role == "scheduler":
-            duties.append(self._introduce_without_store())
+            jobs.append(self._introduce_without_store())
         if self._is_failure_detector():
-            duties.append(self.membership.keep_watch(self.control))
+            jobs.append(self.membership.detect_failures(self.control))
         try:
             async with asyncio.TaskGroup() as group:
-                tasks = [group.create_task(duty) for duty in duties]
+                tasks = [group.create_task(job) for job in jobs]
                 yield
-                tasks[1].cancel()  # Or it would see its own departure, and rejoin.
-                await asyncio.wait([group.create_task(self.membership.leave())], timeout=_GOODBYE_S)
+                tasks[1].cancel()  # Otherwise it would see its own departure, and rejoin.
+                await asyncio.wait([group.create_task(self.membership.leave())], timeout=_LEAVE_S)
                 for task in tasks:
                     task.cancel()
         finally:

@@ -186,12 +186,12 @@ class GrowthWatch:
     """Decides when a node collects reference cycles: when its memory has grown, and otherwise hardly ever.
 
     Python starts a collection by counting objects. That is too often for a scheduler, which holds hundreds of
-    thousands and stands still while they are scanned. It is also too seldom for a cycle of a few objects that
+    thousands and stalls while they are scanned. It is also too seldom for a cycle of a few objects that
     holds a request's body. Every exception that is kept in a variable can make such a cycle, in our code or in a
     library's, so finding them one at a time is not enough.
 
     So a node watches its own size, and collects in full when it has grown by more than its number of objects
-    explains. Honest load brings many objects for its bytes, so it causes no pause. Leaked bodies bring few, and
+    explains. Normal load brings many objects for its bytes, so it causes no pause. Leaked bodies bring few, and
     soon go. Cycles of many small objects are left to Python's own count.
     """
 
@@ -215,7 +215,7 @@ class GrowthWatch:
             return
         started_s = time.thread_time()
         if garbage := gc.collect():
-            return_free_memory()  # Or the floor would rise by what was just freed.
+            return_free_memory()  # Otherwise the floor would rise by what was just freed.
         self._floor_bytes = self._process.memory_info().rss
         facts = {"objects": objects, "garbage": garbage, "size_mib": self._floor_bytes >> 20}
         pause_ms = round(1000 * (time.thread_time() - started_s), 1)

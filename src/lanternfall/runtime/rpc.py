@@ -106,8 +106,8 @@ _FIRST_WAIT_S, _LONGEST_WAIT_S = 0.02, 0.5
 
 
 @dataclass(frozen=True)
-class Way:
-    """How to reach a peer: straight, or through a relay that is first told where to go."""
+class Route:
+    """How to reach a peer: directly, or through a link emulator that is first told where to go."""
 
     address: str
     preamble: bytes = b""
@@ -136,8 +136,8 @@ class Outbox:
     is lost, as the network allows: the core hears that the peer is down and decides what is still worth saying.
     """
 
-    def __init__(self, caller: Caller, peer: Member, way: Way) -> None:
-        self._caller, self._way = caller, way
+    def __init__(self, caller: Caller, peer: Member, route: Route) -> None:
+        self._caller, self._route = caller, route
         self.peer = peer
         self.frames: list[bytes] = []
         self.queued_bytes = 0  # Here, and in the transport when last looked at.
@@ -192,8 +192,8 @@ class Outbox:
             async with asyncio.timeout(HANDSHAKE_S):
                 sock = socket.socket()
                 sock.setblocking(False)
-                await loop.sock_connect(sock, split_address(self._way.address))
-                sock.send(self._way.preamble)  # Outside TLS, for the relay to read.
+                await loop.sock_connect(sock, split_address(self._route.address))
+                sock.send(self._route.preamble)  # Outside TLS, for the link emulator to read.
                 host = split_address(self.peer.address)[0] if caller.tls else None
                 await loop.create_connection(lambda: channel, sock=sock, ssl=caller.tls, server_hostname=host)
                 sock = None
@@ -232,7 +232,8 @@ def _refuse_frame(sender: str, body: memoryview) -> None:
     raise ProtocolError("a listener spoke after the handshake")
 
 
-_MAX_STRANGERS = 1024  # Connections that have not yet proved themselves. The oldest makes way.
+# Connections that have not finished the handshake. Beyond this the oldest is dropped.
+_MAX_UNAUTHENTICATED = 1024
 _DIAL_ROUND_TRIPS, _DIAL_SLACK_S = 3, 0.2
 _UNKNOWN_TAG = re.compile(r"Invalid value '\w+' - at `\$\[0\]`")
 
@@ -262,16 +263,15 @@ class SocketIO:
         self._fleet, self._via, self._tls = config.fleet, via or {}, tls
         self._secret = config.secret
         self._loop = asyncio.get_running_loop()
-        self._timers = Timers(
-            self._on_core_error, self._flush
-        )  # So an answer never waits for a timer's work.
+        # Messages are flushed before timers run, so that an answer never waits for a timer's work.
+        self._timers = Timers(self._on_core_error, self._flush)
         self._encode = msgspec.msgpack.Encoder().encode
         kinds: Any = Union[tuple(all_kinds())]  # noqa: UP007
         self._decode: Callable[[memoryview], Message] = msgspec.msgpack.Decoder(kinds).decode
         key = key_for("peers", config.secret).encode()
         self._caller = Caller(me, key, tls.dialling if tls else None, self._on_open, self._on_down)
         self._outboxes: dict[str, Outbox] = {}
-        self._bulk_outboxes: dict[str, Outbox] = {}  # Apart, so that tokens never wait behind cache.
+        self._bulk_outboxes: dict[str, Outbox] = {}  # Apart, so that tokens never wait behind KV cache.
         remote_regions = self._fleet.region_named.keys() - {me.region}
         self.quota_lease = QuotaLease(self, self._fleet) if is_dynamic else None
         self.pacers = {
@@ -279,7 +279,7 @@ class SocketIO:
             for region in remote_regions
         }
         self._unflushed: list[Outbox] = []
-        self._strangers: dict[Channel, None] = {}
+        self._unauthenticated: dict[Channel, None] = {}
         self._callers: dict[str, set[Channel]] = {}
         self._changes_told = 0
         self._closed = False
@@ -311,7 +311,10 @@ class SocketIO:
         self._server.close()
         for outbox in (*self._outboxes.values(), *self._bulk_outboxes.values()):
             outbox.close()
-        for channel in (*self._strangers, *(c for channels in self._callers.values() for c in channels)):
+        for channel in (
+            *self._unauthenticated,
+            *(c for channels in self._callers.values() for c in channels),
+        ):
             channel.drop(ConnectionAbortedError())
 
     def call_at(self, at_s: float, callback: Callable[..., None], *args: Any) -> None:
@@ -402,32 +405,34 @@ class SocketIO:
         peer = self.member_list.members.get(name)
         if peer is None:
             return None
-        way = Way(peer.address)
-        if relay := self._via.get(peer.region):
+        route = Route(peer.address)
+        if emulator := self._via.get(peer.region):
             host, port = split_address(peer.address)
-            way = Way(relay, signed_line(f"{self.me.region} {host} {port} {weight}".encode(), self._secret))
-        outboxes[name] = Outbox(self._caller, peer, way)
+            route = Route(
+                emulator, signed_line(f"{self.me.region} {host} {port} {weight}".encode(), self._secret)
+            )
+        outboxes[name] = Outbox(self._caller, peer, route)
         return outboxes[name]
 
     def _accept(self) -> Channel:
-        if len(self._strangers) >= _MAX_STRANGERS:
-            oldest = next(iter(self._strangers))
-            del self._strangers[oldest]
+        if len(self._unauthenticated) >= _MAX_UNAUTHENTICATED:
+            oldest = next(iter(self._unauthenticated))
+            del self._unauthenticated[oldest]
             oldest.drop(TimeoutError())
         handshake = Handshake(self._caller.key, self.me)
         channel = Channel(handshake, self._on_caller_proven, self._on_frame, self._on_caller_lost)
-        self._strangers[channel] = None
+        self._unauthenticated[channel] = None
         return channel
 
     def _on_caller_proven(self, channel: Channel, peer: Member) -> None:
-        self._strangers.pop(channel, None)
+        self._unauthenticated.pop(channel, None)
         if peer.region not in self._fleet.region_named:
             raise ProtocolError(f"this fleet has no region {peer.region}")
         self._callers.setdefault(peer.name, set()).add(channel)
         self._on_met(peer)
 
     def _on_caller_lost(self, channel: Channel, why: Exception | None) -> None:
-        self._strangers.pop(channel, None)
+        self._unauthenticated.pop(channel, None)
         if channel.peer and (channels := self._callers.get(channel.peer.name)):
             channels.discard(channel)
             if not channels:
@@ -456,7 +461,7 @@ class SocketIO:
         usual_dial_s = _DIAL_ROUND_TRIPS * self._fleet.rtt_s(self.me.region, peer.region) + _DIAL_SLACK_S
         for framed in held:
             if is_bulk and self.now_s() - outbox.dialled_at_s > usual_dial_s:
-                self.troubles["stale_bulk"] += 1  # Its slice of the link has long since lapsed.
+                self.troubles["stale_bulk"] += 1  # Its send credit has long since expired.
             elif is_bulk or peer.region == self.me.region:
                 self._post(outbox, framed)
             else:

@@ -30,7 +30,7 @@ T = TypeVar("T")
 
 TIMEOUT_S = 2.0
 _RETRY_S = 0.2
-_GO_HOME_S = 30.0
+_RETRY_NEAREST_S = 30.0
 _WRONG_LAST_SEQUENCE, NO_MESSAGE, _NO_STREAM = 10071, 10037, 10059
 
 
@@ -53,7 +53,8 @@ class StoreConnection:
         logging.getLogger("asyncio").addFilter(_is_worth_logging)
         self._client: Client | None = None
         self.name = secrets.token_hex(8)  # By which the servers' advisories refer to it.
-        self.count = 0  # Of connections made. Subscriptions end with the one that they were made on.
+        # How many connections have been made. Subscriptions end with the one that they were made on.
+        self.count = 0
 
     @property
     def is_up(self) -> bool:
@@ -70,7 +71,7 @@ class StoreConnection:
         try:
             for address in cycle(self._addresses):
                 if await self._move_to(address):
-                    await self._while_up(at_home=address == self._addresses[0])
+                    await self._while_up(is_nearest=address == self._addresses[0])
                     log.warning("lost the store")
                 await rest(_RETRY_S)
         finally:
@@ -94,7 +95,7 @@ class StoreConnection:
         except (OSError, NatsError):
             raise StoreAway from None
         finally:
-            stop_if_cancelled()  # Or its caller would go on to the next write.
+            stop_if_cancelled()  # Otherwise its caller would go on to the next write.
         return msgspec.json.decode(reply.data, type=dict[str, Any])
 
     @asynccontextmanager
@@ -103,7 +104,7 @@ class StoreConnection:
     ) -> AsyncIterator[Callable[[], Awaitable[Msg]]]:
         """Gives a function that waits that long for the next reply. There are at most `batch`, and a status.
 
-        A subscription without a callback is a reference cycle of 3 KB, and our collector seldom runs.
+        A subscription without a callback is a reference cycle of 3 KB, and our garbage collector seldom runs.
         """
         client, replies = self.client, asyncio.Queue[Msg](query["batch"] + 1)
         inbox = await client.subscribe(
@@ -116,14 +117,14 @@ class StoreConnection:
             with suppress(NatsError):
                 await inbox.unsubscribe()
 
-    async def _while_up(self, at_home: bool) -> None:
+    async def _while_up(self, is_nearest: bool) -> None:
         """Goes back to the nearest server when it can, or one crash would load a link for ever."""
-        try_at_s = time.monotonic() + _GO_HOME_S
+        try_at_s = time.monotonic() + _RETRY_NEAREST_S
         while self.is_up:
             await rest(_RETRY_S)
-            if not at_home and time.monotonic() > try_at_s:
-                at_home = await self._move_to(self._addresses[0])
-                try_at_s = time.monotonic() + _GO_HOME_S
+            if not is_nearest and time.monotonic() > try_at_s:
+                is_nearest = await self._move_to(self._addresses[0])
+                try_at_s = time.monotonic() + _RETRY_NEAREST_S
 
     async def _move_to(self, address: str) -> bool:
         async def on_error(error: Exception) -> None:
@@ -264,7 +265,7 @@ class NatsStore:
             except StoreAway:
                 await rest(_RETRY_S)  # A core that retries at once must not spin.
             except Exception:
-                log.exception("the store's answer made no sense")
+                log.exception("the store's answer could not be read")
             asyncio.get_running_loop().call_soon(then, answer)
 
         task = asyncio.create_task(run())

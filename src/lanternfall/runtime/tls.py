@@ -18,6 +18,10 @@ from typing import Literal
 
 from lanternfall.config.fleet import InputError
 
+_HANDSHAKE_S = 10.0
+_BACKLOG = 4096
+_ACCEPTS_PER_TURN = 32
+
 Purpose = Literal["api", "operator", "dashboard", "peers", "store-client", "store-route"]
 
 
@@ -26,7 +30,7 @@ def key_for(purpose: Purpose, secret: bytes) -> str:
 
 
 def signed_line(line: bytes, secret: bytes) -> bytes:
-    """Asks a relay for one connection. Someone who overhears it can reach that address, and no other."""
+    """Asks a link emulator for one connection. Someone who overhears it can reach that address, and no other."""
     return b"%b %b\n" % (line, hmac.new(secret, b"relay " + line, "sha256").hexdigest()[:32].encode())
 
 
@@ -73,15 +77,10 @@ class Tls:
         return context
 
 
-_HANDSHAKE_S = 10.0
-_BACKLOG = 4096
-_ACCEPTS_PER_TURN = 32
-
-
 async def listen(
     accept: Callable[[], asyncio.Protocol], host: str, port: int, ssl: SSLContext | None, max_handshakes: int
 ) -> tuple["Acceptor", int]:
-    """Gives what to close, and the port. The name is looked up without a thread, in case the process forks."""
+    """Returns the acceptor and its port. The host is resolved without a thread, in case the process forks."""
     family, *_, address = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
     listening = socket.create_server(address, family=family, backlog=_BACKLOG)
     return Acceptor(listening, accept, ssl, max_handshakes if ssl else _BACKLOG), listening.getsockname()[1]
@@ -94,7 +93,7 @@ class Acceptor:
     queue in the kernel, where they get no heartbeat. Their clients then give up and connect again, and the queue
     never ends.
 
-    It also shows a TLS connection to nobody until its handshake is done, so unauthenticated callers who connect and
+    It also hides a TLS connection from us until its handshake is done, so unauthenticated callers who connect and
     say nothing could take every descriptor. Here the oldest unfinished handshake makes way for a new one.
     """
 

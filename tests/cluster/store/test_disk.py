@@ -73,7 +73,7 @@ async def examined(
         StoreSite("store-0", 0, nowhere, nowhere, "127.0.0.1", 1, 1, disk, b"secret")
     )
     groups = [path.parent.name for path in disk.glob("*/$SYS/*/*/meta.inf") if stream in path.read_text()]
-    return me.standing, me.positions.get(groups[0]) if groups else None, replicas.get(stream)
+    return me.disk_status, me.positions.get(groups[0]) if groups else None, replicas.get(stream)
 
 
 @pytest.mark.live

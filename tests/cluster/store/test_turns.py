@@ -63,7 +63,7 @@ TURNS = {
 
 
 def goes_first(me: PeerStatus, peers: list[PeerStatus]) -> bool:
-    return may_learn_first(peers) if me.standing == DiskStatus.BLANK else bool(groups_to_join(me, peers))
+    return may_learn_first(peers) if me.disk_status == DiskStatus.BLANK else bool(groups_to_join(me, peers))
 
 
 @pytest.mark.parametrize(("nodes", "expected"), TURNS.values(), ids=TURNS)

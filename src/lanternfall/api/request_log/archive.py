@@ -73,7 +73,7 @@ class Archive:
     """The request log's pages in JetStream: one subject for each page, spread over one stream for each store node.
 
     Any replica may be read, since what it has is always a prefix of the page. The stream's leader is asked
-    only how far that page goes. A fleet with several tenants has as many streams again for the reserve
+    only how far that page goes. A fleet with several tenants has a second set of streams, for the reserve
     (see `Pages`).
     """
 

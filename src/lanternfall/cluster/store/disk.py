@@ -2,10 +2,11 @@
 
 Nothing on a disk can prove that it is the latest, since a snapshot of it is just as consistent. So this only
 describes the disk, for `rejoin` to compare with the other nodes, and never looks at a date. NATS has no
-way to ask a stopped node, so its files are parsed here. `tests/cluster/store/test_disk.py` holds that to what
+way to ask a stopped node, so its files are parsed here. `tests/cluster/store/test_disk.py` checks that against what
 the installed server writes.
 
-A node that has caught up leaves a seal on its disk. Without one, the disk counts as blank.
+A node that has caught up writes the file `sealed`. Without it, the disk counts as blank. The file `vouched` says
+that an operator, or `up` on a new store, knows the disk to be current, so that the node need not wait.
 
 A disk that could never hold the request log is refused at the start. One that is full for now is waited for,
 since a server that was started on it would fail again at its first write.
@@ -36,15 +37,20 @@ _GROUPS, _STREAMS = f"{_DATA}/$SYS/_js_", f"{_DATA}/$G/streams"
 _LEARNING = b"learning"  # In place of a seal.
 
 _RECORD = struct.Struct("<IQ8xH")  # Its length, its sequence number, and the length of its subject.
-_HAS_HEADERS, _NOT_A_MESSAGE = 1 << 31, 3 << 62  # Flags in the first two. The second marks a deletion.
+# A flag in a record's length, and the flags in its sequence number that mark a deletion.
+_HAS_HEADERS, _NOT_A_MESSAGE = 1 << 31, 3 << 62
 _HEADERS_BYTES = 256  # More than ours take, at the start of a record's body.
 _LOG_ENTRY = struct.Struct("<8xQ")  # Its term.
 _SNAPSHOT = struct.Struct("<QQI")  # Its term, its index, and the length of the list of peers that follows.
 _STREAM_STATE = b"\x2a\x01"  # Then varints: the count of messages, their bytes, the first and the last.
 
 
+MIN_FREE_BYTES = 32 * 2**20  # For a server to recover its streams, and begin a new block of each.
+_POLL_S = 0.5
+
+
 class LogPosition(NamedTuple):
-    """Of one replica in its Raft group. A greater one has everything confirmed that a lesser one has."""
+    """One replica's place in its Raft group's log. A greater one has every confirmed write of a lesser one."""
 
     looks_whole: bool = False
     term: int = 0
@@ -56,15 +62,15 @@ class Replica:
     """The messages that one stream has on this disk."""
 
     is_table: bool = False
-    count: int = 0  # In a table, of keys.
+    count: int = 0  # Messages, or keys in a table.
     last_seq: int = 0
-    gaps: list[range] = field(default_factory=list)  # Of numbers that were deleted, or else have been lost.
-    # The last number of each of a table's keys, by `key_digest`. Those in the second have no time to live.
+    gaps: list[range] = field(default_factory=list)  # Sequence numbers that were deleted or lost.
+    # In a table: each key's last sequence number, by `key_digest`.
     keys: dict[str, int] = field(default_factory=dict)
-    lasting_keys: dict[str, int] = field(default_factory=dict)
+    lasting_keys: dict[str, int] = field(default_factory=dict)  # The same, for the keys with no TTL.
 
     def lacks_any(self, lasting_keys: dict[str, int]) -> bool:
-        """Of another replica's, whether that one is ahead or behind. Only a later value can replace these."""
+        """Whether it lacks a key of another replica, ahead or behind. Only a later value can replace those."""
         return any(self.keys.get(key, 0) < seq <= self.last_seq for key, seq in lasting_keys.items())
 
 
@@ -144,7 +150,7 @@ def _read_snapshot(group: Path) -> tuple[int, int, bytes]:
 
 
 def _records(folder: Path) -> Iterator[tuple[int, bytes, memoryview]]:
-    """The number, subject and body of each, as far in each file as they are complete."""
+    """Each record's sequence number, subject and body, up to the first incomplete one in each file."""
     for path in _blocks(folder):
         content, at = memoryview(path.read_bytes()), 0
         while at + _RECORD.size <= len(content):
@@ -177,7 +183,7 @@ def closed_block_sizes(disk: Path) -> dict[Path, int]:
 
 
 def streams_cut_short(sizes: dict[Path, int]) -> set[str]:
-    """Those with a file that was empty when `sizes` was taken, or has become shorter since."""
+    """The streams with a file that was empty when `sizes` was taken, or has become shorter since."""
     return {
         path.parents[1].name
         for path, size in sizes.items()
@@ -190,7 +196,7 @@ def is_sealed(disk: Path) -> bool:
 
 
 def seal(disk: Path) -> None:
-    """Also uses up a voucher, so that no snapshot of a running node holds one."""
+    """Marks the disk as caught up. It removes `vouched`, so that no snapshot of a running node holds that."""
     (disk / _VOUCHER).unlink(missing_ok=True)
     damage_note(disk).unlink(missing_ok=True)
     if not is_sealed(disk):
@@ -210,7 +216,7 @@ def is_vouched_for(disk: Path) -> bool:
 
 
 def drop_old_voucher(disk: Path) -> None:
-    """One that was left beside a server's data says nothing of what has happened to the disk since."""
+    """A `vouched` file that was left beside a server's data says nothing of what has happened to the disk since."""
     if (disk / _DATA).exists():
         (disk / _VOUCHER).unlink(missing_ok=True)
 
@@ -223,7 +229,7 @@ def vouch_if_all_new(disks: list[Path]) -> None:
 
 
 def note_learning(disk: Path) -> None:
-    """Only if it is empty. Data that merely lacks a seal may be whole, and must never be set aside."""
+    """Marks an empty disk as copying. Data that merely lacks a seal may be whole, and must never be set aside."""
     if not (disk / _DATA).exists():
         write_atomically(disk / _SEAL, _LEARNING, durably=True)
 
@@ -236,10 +242,6 @@ def set_aside(disk: Path, label: str) -> None:
     with suppress(FileNotFoundError):
         (disk / _DATA).rename(disk / f"{label}-{time.time():.0f}")
     (disk / _SEAL).unlink()
-
-
-MIN_FREE_BYTES = 32 * 2**20  # For a server to recover its streams, and begin a new block of each.
-_POLL_S = 0.5
 
 
 def require_capacity(disk: Path, retained_bytes: int) -> None:

@@ -38,6 +38,9 @@ _GO_SETTINGS = {"GOMAXPROCS": "4", "GOGC": "25"}
 _POLL_S = 0.05
 
 
+_PROBE_S, _REUSE_S = 3.0, 1.0
+
+
 @dataclass(frozen=True)
 class StoreSite:
     name: str
@@ -65,7 +68,7 @@ def become_server(site: StoreSite) -> NoReturn:
 
 
 @dataclass(frozen=True)
-class Apprentice:
+class RestrictedServer:
     """A server in a child process, which no client can find."""
 
     site: StoreSite
@@ -97,10 +100,10 @@ class Apprentice:
         raise InputError(f"nats-server exited with status {self.process.returncode}")
 
 
-def apprentice(
+def restricted_server(
     site: StoreSite, *, can_be_dialled: bool, deaf_to: Collection[str] = ()
-) -> AbstractAsyncContextManager[Apprentice]:
-    """One that cannot be dialled dials every peer. So two such never meet, and cannot elect each other.
+) -> AbstractAsyncContextManager[RestrictedServer]:
+    """Runs one. If it cannot be dialled it dials every peer, so two such never meet, or elect each other.
 
     Its routes carry no message of the Raft groups in `deaf_to`, where it is as good as switched off.
     """
@@ -122,12 +125,12 @@ async def verify_checksums(site: StoreSite) -> None:
 @asynccontextmanager
 async def _child_server(
     site: StoreSite, settings: dict[str, Any], can_be_dialled: bool
-) -> AsyncIterator[Apprentice]:
+) -> AsyncIterator[RestrictedServer]:
     ports = FreePorts(LOOPBACK)
     settings |= {"listen": f"{LOOPBACK}:{ports.take()}", "http": f"{LOOPBACK}:{ports.take()}"}
     if not can_be_dialled:
         settings["cluster"]["listen"] = f"{LOOPBACK}:{ports.take()}"
-    # It keeps our line to the supervisor open, so that nothing is restarted on this disk while it lives.
+    # It keeps our socket to the supervisor open, so that nothing is restarted on this disk while it lives.
     server = subprocess.Popen(
         _command(site, settings),
         env=_GO_SETTINGS | os.environ,
@@ -135,7 +138,7 @@ async def _child_server(
         preexec_fn=partial(die_with, os.getpid()),
     )
     try:
-        yield Apprentice(site, server, settings["listen"], settings["http"])
+        yield RestrictedServer(site, server, settings["listen"], settings["http"])
     finally:
         server.terminate()
         server.wait()  # Without yielding, or a cancellation could leave two servers on one disk.
@@ -178,7 +181,8 @@ def _settings(site: StoreSite, dials_all: bool = False) -> dict[str, Any]:
         "listen": f"{site.bind_host}:{site.route_port}",
         "authorization": {"user": "route", "password": route_key, "timeout": 5},
         "routes": [f"nats-route://route:{route_key}@{address}" for address in routes],
-        # Servers dial the addresses that they hear of, which would bypass the wires. This one leads nowhere.
+        # Servers dial the addresses that they hear of, which would bypass the link emulators. This one leads
+        # nowhere.
         "advertise": f"{LOOPBACK}:1",
         "no_advertise": True,
         "pool_size": -1,
@@ -192,16 +196,13 @@ def _settings(site: StoreSite, dials_all: bool = False) -> dict[str, Any]:
     return settings | ({"cluster": cluster} if site.peers else {})
 
 
-_PROBE_S, _REUSE_S = 3.0, 1.0
-
-
 def store_site(setup: Setup, spec: Spec) -> StoreSite:
     layout, stores = setup.layout, setup.layout.stores
     return StoreSite(
         spec.name,
         stores.index(spec),
-        [layout.way_to_store(spec.region, store, store.port) for store in stores],
-        [layout.way_to_store(spec.region, store, store.route_port) for store in stores],
+        [layout.route_to_store(spec.region, store, store.port) for store in stores],
+        [layout.route_to_store(spec.region, store, store.route_port) for store in stores],
         setup.bind_host,
         spec.port,
         spec.route_port,
@@ -213,10 +214,12 @@ def store_site(setup: Setup, spec: Spec) -> StoreSite:
 
 
 def store_admin(setup: Setup, spec: Spec, pid: Callable[[], int]) -> AdminServer:
-    """The supervisor answers for a store: NATS's own monitor has no lock, and tells a great deal."""
+    """The supervisor answers for a store: NATS's own monitor has no authentication, and reveals a great deal."""
     probe, registry = WriteProbe(setup, spec), CollectorRegistry()
     ProcessCollector(pid=pid, registry=registry)
-    free = Gauge("lanternfall_store_disk_free_bytes", "On this store node's disk.", registry=registry)
+    free = Gauge(
+        "lanternfall_store_disk_free_bytes", "Free space on the store node's disk.", registry=registry
+    )
     free.set_function(probe.free_bytes)
     return AdminServer(setup, probe.health, registry)
 

@@ -17,7 +17,7 @@ from contextlib import suppress
 from pathlib import Path
 
 _MAX_LOG_BYTES = 16 * 2**20
-# Only the storage layer's own lines count. Those about a client begin with its address, and may quote a stranger.
+# Only the storage layer's own lines count. Those about a client begin with its address, and may quote its input.
 _WRITE_FAILED = re.compile(
     rb"\[\d+\] \S+ \S+ \[(?:WRN|ERR|FTL)\] (?:Filestore|JetStream|RAFT|Error)"
     rb".*(?:[Cc]ritical write error|will be DISABLED|no space left on device|disk quota exceeded)"
@@ -49,7 +49,7 @@ def _watch(pid: int, log_file: str, damage_note: str) -> None:
         if (is_corrupt or is_write_failure(line)) and os.getppid() == pid:
             with suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGKILL)
-                os.kill(pid, signal.SIGTERM)  # A container's first process is immune to the other.
+                os.kill(pid, signal.SIGTERM)  # A container's first process is immune to that SIGKILL.
         with suppress(OSError):
             _append(line, log_file)
 

@@ -2,7 +2,7 @@
 
 import { byId } from "./draw.js";
 
-const PATIENCE_MS = 10_000;
+const TIMEOUT_MS = 10_000;
 const TOAST_MS = 4000;
 let toastTimer;
 
@@ -15,7 +15,7 @@ export function takeKeyFromLink() {
   history.replaceState(null, "", location.pathname);
 }
 
-export async function call(path, body, signal = AbortSignal.timeout(PATIENCE_MS)) {
+export async function call(path, body, signal = AbortSignal.timeout(TIMEOUT_MS)) {
   const response = await fetch(`api/${path}`, {
     method: body === undefined ? "GET" : "POST",
     headers: { Authorization: `Bearer ${sessionStorage.getItem("key")}` },

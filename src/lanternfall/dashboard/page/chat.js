@@ -52,7 +52,7 @@ function write(...content) {
   if (following) reply.scrollTop = reply.scrollHeight;
 }
 
-const say = (tone, text) => draw("verdict", html`<span class="${tone}">${text}</span>`);
+const say = (tone, text) => draw("chat-result", html`<span class="${tone}">${text}</span>`);
 
 function conclude({ tokens, exact, longest_gap_s }) {
   const facts = `${count(tokens, "token")}, longest pause ${duration(longest_gap_s)}.`;

@@ -2,12 +2,12 @@
 
 import { dollars, draw, duration, html, number, percent, sum, whole } from "./draw.js";
 
-const LEAST_SPAN_S = 30;
+const MIN_SPAN_S = 30;
 const TRANSPORTS = {
   reuse: "Most of the context was already at the decode pod",
   recompute: "The decode pod computed it",
-  ship: "A finished cache was moved to the decode pod",
-  stream: "The cache was moved while it was being computed",
+  ship: "A finished KV cache was transferred to the decode pod",
+  stream: "The KV cache was transferred while it was being computed",
 };
 
 export function drawFigures({ figures, history, ...snapshot }) {
@@ -24,9 +24,9 @@ export function drawFigures({ figures, history, ...snapshot }) {
       spark(history, "--blue", "ttft_p50_ms", "ttft_p99_ms")),
     card("Inter-token latency", seconds(figures.itl_p50_ms), "median",
       figures.itl_p50_ms == null ? "No reply ended in the last ten seconds"
-        : `p99 about ${seconds(figures.itl_p99_ms)} · objective ${seconds(snapshot.tpot_objective_ms)}`,
+        : `p99 about ${seconds(figures.itl_p99_ms)} · SLO ${seconds(snapshot.tpot_objective_ms)}`,
       spark(history, "--blue", "itl_p50_ms", "itl_p99_ms")),
-    card("Cache hit ratio", percent(figures.hit_ratio), "of prompt tokens",
+    card("Prefix cache hit ratio", percent(figures.hit_ratio), "of prompt tokens",
       idle || html`${tiered && `${percent(figures.host_hit_ratio)} from host memory · `}
         ${percent(figures.forwarded_fraction)} of requests go to another region`,
       spark(history, "--violet", "hit_ratio", tiered && "host_hit_ratio")),
@@ -44,7 +44,7 @@ const card = (title, figure, unit, note, chart) => html`
 function mix({ transports, streams, output_tokens_per_s }) {
   const total = sum(Object.values(transports));
   const shares = Object.keys(TRANSPORTS).map((name) => [name, total ? (transports[name] ?? 0) / total : null]);
-  return html`<section><h2>Transport mix</h2>
+  return html`<section><h2>KV transport mix</h2>
     <div class="stack">${shares.map(([name, share]) => share > 0 && html`<span class="${name}" style="flex:${share}"></span>`)}</div>
     <div class="mix">${shares.map(([name, share]) => html`
       <span title="${TRANSPORTS[name]}"><b>${percent(share)}</b><i class="${name}"></i>${name}</span>`)}</div>
@@ -54,7 +54,7 @@ function mix({ transports, streams, output_tokens_per_s }) {
 /** From zero up. A second series is dashed. */
 function spark(history, colour, first, second) {
   const end = history.at(-1).at_s;
-  const span = Math.max(end - history[0].at_s, LEAST_SPAN_S);
+  const span = Math.max(end - history[0].at_s, MIN_SPAN_S);
   const top = Math.max(...history.flatMap((point) => [point[first] ?? 0, point[second] ?? 0])) || 1;
   const x = (point) => (100 - (100 * (end - point.at_s)) / span).toFixed(2);
   const runs = (name) => {

@@ -4,12 +4,12 @@ import { draw, duration, html, number } from "./draw.js";
 
 const DEGRADED_SHARE = 0.1;
 const NARROW_SHARE = 0.5; // Of its usual capacity.
-const LEAST_FLOW_GBPS = 0.01;
+const MIN_FLOW_GBPS = 0.01;
 const MAP = { width: 340, height: 220, bow: 9 };
 
 const idOf = (link) => `${link.source} → ${link.target}`;
 
-/** By what the gate believes, since that is what plans are made from. */
+/** By the link gate's estimate, since that is what plans are made from. */
 function toneOf({ estimated_gbps, usual_gbps, reserved_gbps }) {
   if (estimated_gbps == null) return "dim";
   if (estimated_gbps === 0) return "bad";
@@ -17,8 +17,8 @@ function toneOf({ estimated_gbps, usual_gbps, reserved_gbps }) {
 }
 
 const describe = (link) =>
-  `estimated ${number(link.estimated_gbps)}, ${link.true_gbps == null ? "" : `truly ${number(link.true_gbps)}, `}` +
-  `reserved ${number(link.reserved_gbps)}, ${link.used_gbps == null ? "" : `using ${number(link.used_gbps)}, `}cache ${number(link.cache_gbps)}` +
+  `estimated ${number(link.estimated_gbps)}, ${link.true_gbps == null ? "" : `true ${number(link.true_gbps)}, `}` +
+  `reserved ${number(link.reserved_gbps)}, ${link.used_gbps == null ? "" : `using ${number(link.used_gbps)}, `}KV cache ${number(link.cache_gbps)}` +
   (link.backlog_s > 0 ? ` · backlog ${duration(link.backlog_s)}` : "");
 
 export function drawLinks({ regions, links }, picked) {
@@ -64,7 +64,7 @@ function map(regions, links, chosen) {
     const thickness = 1 + ((regions.length > 4 ? 2 : 4) * (link.estimated_gbps ?? 0)) / widest;
     return html`<g><path d="${d}" stroke-width="${thickness.toFixed(1)}" data-link="${idOf(link)}"
       class="${toneOf(link)} ${link === chosen && "picked"}"><title>${idOf(link)}: ${describe(link)}</title></path>
-      ${link.cache_gbps > LEAST_FLOW_GBPS && html`<path class="flow" d="${d}" stroke-width="2"/>`}</g>`;
+      ${link.cache_gbps > MIN_FLOW_GBPS && html`<path class="flow" d="${d}" stroke-width="2"/>`}</g>`;
   };
   const place = ({ name, figures }) => html`<g transform="translate(${places.get(name).join(" ")})">
     <rect x="-39" y="-17" width="78" height="34" rx="9"/><text y="-2">${name}</text>

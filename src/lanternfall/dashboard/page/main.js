@@ -11,13 +11,13 @@ import { drawEngines, drawTenants } from "./tables.js";
 
 const POLL_MS = 1000;
 const KILLED_FOR_S = 5;
-const MOST_NAMED_DOWN = 3;
-const LEAST_GOOD = 0.95;
+const MAX_NAMED_DOWN = 3;
+const MIN_GOOD = 0.95;
 
 const picked = { pod: null, link: null, request: null };
 let snapshot = null;
 let switchedAtMs = -Infinity; // A snapshot asked for before then must not flip the traffic switch back.
-let settled = null; // The request whose story has been drawn, and can no longer change.
+let settled = null; // The request whose record has been drawn, and can no longer change.
 
 function redraw() {
   drawChat();
@@ -48,17 +48,17 @@ function redraw() {
 function drawHealth(snapshot, pods) {
   const down = [...new Set([...snapshot.down, ...pods.filter((pod) => pod.state === "silent").map((pod) => pod.name)])];
   const cut = snapshot.links.filter((link) => link.estimated_gbps === 0).length;
-  const who = down.length > MOST_NAMED_DOWN ? count(down.length, "node") : down.join(", ");
+  const who = down.length > MAX_NAMED_DOWN ? count(down.length, "node") : down.join(", ");
   const failing = pods.filter((pod) => pod.state === "failing");
   const troubles = [
     down.length && `Not answering: ${who}`,
-    failing.length && `Cannot serve: ${failing.length > MOST_NAMED_DOWN ? count(failing.length, "pod") : failing.map((pod) => pod.name).join(", ")}`,
+    failing.length && `Cannot serve: ${failing.length > MAX_NAMED_DOWN ? count(failing.length, "pod") : failing.map((pod) => pod.name).join(", ")}`,
     !pods.some(isServing) && "No pod is serving",
     ...snapshot.storage_troubles,
     ...snapshot.settings_troubles.slice(0, 1),
     ...snapshot.provider_troubles,
     cut && `${count(cut, "link")} cut`,
-    (snapshot.figures.good_fraction ?? 1) < LEAST_GOOD && "Requests are refused, late or unfinished",
+    (snapshot.figures.good_fraction ?? 1) < MIN_GOOD && "Requests are refused, late or unfinished",
   ].filter(Boolean);
   draw("health", html`<span class="pill ${troubles.length ? "bad" : "good"}" title="${[...down, ...failing.map((pod) => `${pod.name}: ${pod.fault}`)].join("\n")}">
     ● ${troubles.join(" · ") || "Healthy"}</span>
@@ -66,7 +66,7 @@ function drawHealth(snapshot, pods) {
       ${count(snapshot.needs_restart.length, "node")} to restart for the published fleet</span>`}`);
 }
 
-async function refreshPicture() {
+async function refreshSnapshot() {
   try {
     snapshot = await get("picture");
   } catch (error) {
@@ -83,11 +83,11 @@ async function refreshRequests() {
   const wanted = new Set([picked.request !== settled && picked.request, chat.stop && chat.id].filter(Boolean));
   for (const id of wanted) {
     try {
-      const story = await get(`requests/${encodeURIComponent(id)}`);
-      if (id === chat.id && chat.stop) chat.pod = story.decode_pod;
+      const record = await get(`requests/${encodeURIComponent(id)}`);
+      if (id === chat.id && chat.stop) chat.pod = record.decode_pod;
       if (id !== picked.request) continue;
-      drawRequest(story);
-      if (story.final) settled = id;
+      drawRequest(record);
+      if (record.final) settled = id;
     } catch (error) {
       if (id !== picked.request || error.status !== 400) continue; // It is asked for again.
       drawNoRequest("No accepted request has that id.");
@@ -144,7 +144,7 @@ const SUBMITS = {
   async unlock() {
     setKey(byId("key").value);
     byId("key").value = "";
-    await refreshPicture();
+    await refreshSnapshot();
     if (!snapshot?.unlocked) toast("That is not this cluster's operator key.", "bad");
   },
 };
@@ -165,5 +165,5 @@ takeKeyFromLink();
 addEventListener("hashchange", takeKeyFromLink);
 drawNoRequest("Send a chat message or pick a recent request, to see its timeline and the plans that lost.");
 drawChat();
-keepDoing(refreshPicture);
+keepDoing(refreshSnapshot);
 keepDoing(refreshRequests);

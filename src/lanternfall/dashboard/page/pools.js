@@ -3,9 +3,9 @@
 import { count, dollars, draw, html, number, percent, sum, whole } from "./draw.js";
 
 // By the pods of the largest region: up to here each has a label, and then ever smaller squares.
-const MOST_LABELLED_PODS = 6;
-const MOST_LARGE_PODS = 30;
-const MOST_MEDIUM_PODS = 72;
+const MAX_LABELLED_PODS = 6;
+const MAX_LARGE_PODS = 30;
+const MAX_MEDIUM_PODS = 72;
 const NOTICE_S = 30;
 
 export const isServing = (pod) => pod.state === "serving" || pod.state === "slow";
@@ -13,8 +13,8 @@ export const isServing = (pod) => pod.state === "serving" || pod.state === "slow
 export function drawPools({ regions, is_emulated }, picked, chatting) {
   const pods = regions.flatMap((region) => region.pods);
   const most = Math.max(...regions.map((region) => region.pods.length));
-  const size = most <= MOST_LABELLED_PODS ? "labelled" : most <= MOST_LARGE_PODS ? "large"
-    : most <= MOST_MEDIUM_PODS ? "medium" : "small";
+  const size = most <= MAX_LABELLED_PODS ? "labelled" : most <= MAX_LARGE_PODS ? "large"
+    : most <= MAX_MEDIUM_PODS ? "medium" : "small";
   const tiered = pods.some((pod) => pod.host_fraction != null);
   const label = (pod) => html`${pod.name.replace(/.*-(?=\w+-\d+$)/, "")}<small>${pod.state === "serving"
     ? pod.streams ? count(pod.streams, "stream") : pod.activity : pod.state}</small>`;
@@ -42,7 +42,7 @@ export function drawPools({ regions, is_emulated }, picked, chatting) {
   const button = (notice_s, label) => html`<button class="danger" data-preempt="${chosen?.name}"
     data-notice="${notice_s}" ${!chosen && "disabled"}>${label}</button>`;
   draw("pod-actions", html`
-    <p><b>${chosen?.name}</b> <span class="dim">${chosen ? describe(chosen) : `Pick a pod to look at it${is_emulated ? ", or to take it away" : ". To take one out, use lanternfall drain"}.`}</span></p>
+    <p><b>${chosen?.name}</b> <span class="dim">${chosen ? describe(chosen) : `Pick a pod to look at it${is_emulated ? ", or to preempt it" : ". To take one out, use lanternfall drain"}.`}</span></p>
     ${button(0, "Preempt now")}${button(NOTICE_S, `Preempt in ${NOTICE_S} s`)}`);
 }
 
@@ -67,8 +67,8 @@ export function drawController({ controller }) {
     <td>${number(gauges[`queue_pod_s/${name}`])}`;
   const decision = ({ slot, actions, doubts }) => html`<li><span class="dim">slot ${slot}</span>
     <span title="${actions.join("\n")}">${summarise(actions)}
-      <span class="warn">${doubts.length > 0 && `Not believed: ${doubts.join("; ")}`}</span>
-      ${!actions.length && !doubts.length && "Every input is believed again"}</span>`;
+      <span class="warn">${doubts.length > 0 && `Rejected inputs: ${doubts.join("; ")}`}</span>
+      ${!actions.length && !doubts.length && "All inputs are accepted again"}</span>`;
   draw("controller", html`<div class="scrolls"><table>
     <thead><tr><th>Region<th title="How many pods the work would keep busy">Load, pods<th>Spot<th>On demand<th>Booting
       <th title="Work that the region has been too small for">Queue, pod·s</thead>

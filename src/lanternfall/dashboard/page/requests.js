@@ -1,4 +1,4 @@
-// The latest requests, and one request's story: what happened when, the plan that won, and those that lost.
+// The latest requests, and one request's record: what happened when, the plan that won, and those that lost.
 
 import { count, dollars, draw, duration, html, percent, whole } from "./draw.js";
 
@@ -41,16 +41,16 @@ function detail({ event, scheduler, source_pod, decode_pod, reason }) {
 }
 
 function choice(won, index) {
-  const parts = [["reuse", won.reused_tokens, "held"], ["ship", won.moved_tokens, "moved"], ["recompute", won.recomputed_tokens, "computed"]];
+  const parts = [["reuse", won.reused_tokens, "cached"], ["ship", won.moved_tokens, "transferred"], ["recompute", won.recomputed_tokens, "computed"]];
   const row = (plan) => html`<tr><td>${plan.prefill_pod !== plan.decode_pod && `${plan.prefill_pod} → `}${plan.decode_pod}
       <span class="dim"><i class="${plan.transport}"></i>${plan.transport}</span>
     <td>${duration(plan.predicted_s)}<td>${dollars(plan.cost_usd)}
     <td>${plan === won ? html`<b class="good">won</b>` : won.cost_usd > 0 && `+${percent(Math.max(plan.cost_usd / won.cost_usd - 1, 0))}`}`;
-  return html`<h3>${index ? "The plan after it moved" : "The plan, and those that lost"}</h3><p>${won.reason[0]?.toUpperCase()}${won.reason.slice(1)}.</p>
+  return html`<h3>${index ? "The plan after a failover or migration" : "The plan, and those that lost"}</h3><p>${won.reason[0]?.toUpperCase()}${won.reason.slice(1)}.</p>
     <table class="plans"><thead><tr><th>Prefill → decode<th title="For the next token, as predicted">Wait
       <th title="Lane time at congestion prices, egress and delay">Cost<th></thead>
       <tbody>${[won, ...won.alternatives].map(row)}</tbody></table>
     <div class="stack">${parts.map(([kind, tokens]) => tokens > 0 && html`<span class="${kind}" style="flex:${tokens}"></span>`)}</div>
-    <p class="legend">At the decode pod, ${won.estimated && "estimated "}tokens: ${parts.map(([kind, tokens, words]) => html`<span><i class="${kind}"></i>${whole(tokens)} ${words}</span>`)}</p>
+    <p class="legend">Context${won.estimated && " (estimated)"}: ${parts.map(([kind, tokens, words]) => html`<span><i class="${kind}"></i>${whole(tokens)} ${words}</span>`)}</p>
     ${won.host_tokens > 0 && html`<p class="legend">${whole(won.host_tokens)} of ${whole(won.cached_tokens)} cached tokens came from host memory</p>`}`;
 }

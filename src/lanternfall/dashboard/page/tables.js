@@ -1,4 +1,4 @@
-// Two tables that put the few rows worth reading first: engines by how unwell they are, and tenants by their traffic.
+// Two tables that put the few rows worth reading first: engines by their health, and tenants by their traffic.
 
 import { count, draw, duration, html, number, percent, whole } from "./draw.js";
 
@@ -10,9 +10,9 @@ export function drawEngines({ regions, has_real_engines }, picked) {
   const states = Object.keys(STATE_TONES);
   const pods = regions.flatMap((region) => region.pods).sort((one, other) =>
     states.indexOf(one.state) - states.indexOf(other.state) || Math.round(10 * other.memory_fraction) - Math.round(10 * one.memory_fraction));
-  const tally = (state) => pods.filter((pod) => pod.state === state).length;
-  draw("engine-tally", html`<span>${count(pods.length, has_real_engines ? "vLLM engine" : "simulated engine")}</span>
-    ${states.filter(tally).map((state) => html`<span class="${STATE_TONES[state]}">${tally(state)} ${state}</span>`)}`);
+  const inState = (state) => pods.filter((pod) => pod.state === state).length;
+  draw("engine-counts", html`<span>${count(pods.length, has_real_engines ? "vLLM engine" : "simulated engine")}</span>
+    ${states.filter(inState).map((state) => html`<span class="${STATE_TONES[state]}">${inState(state)} ${state}</span>`)}`);
   const row = (pod) => html`<tr data-pod="${pod.name}" class="${pod.name === picked && "picked"}"><td>${pod.name}
     <td class="left ${STATE_TONES[pod.state]}">${pod.state}${pod.slowdown == null
       ? html`<td colspan="4" class="left fault">${pod.fault || (pod.state === "silent" && "No scheduler hears from it")}`
