@@ -23,13 +23,16 @@ from lanternfall.scheduler.sequencer import TokenSequencer
 from lanternfall.scheduler.stream import SchedulerCounters
 
 _FAIRNESS_DECAY = 0.7  # Of what each tenant asked, and of the share served, from one second to the next.
-_SHORT = 0.05  # The share of ordinary requests refused at which the fleet counts as full.
-# These two scale the ordinary part each second, which in a flood is small: a step of the whole would swamp it.
+_FULL_REFUSED_SHARE = (
+    0.05  # The fleet counts as full once this share of ordinary (unthrottled) requests is refused.
+)
+# These two multiply the unthrottled share each second. In a flood that share is small, so fixed steps would swamp
+# it.
 _EASING = 1.03
 _HARDEST_CUT = 0.3
 _MAX_THROTTLED = 0.97
-# Ordinary traffic is never less than this share of what is served, and a smaller share in a deeper overload.
-# Holding back knows less of costs than shedding does, and left to overshoot it kept an overload going.
+# Unthrottled traffic is never less than this share of what is served, and a smaller share in a deeper overload.
+# Throttling knows less of costs than shedding does, and left to overshoot it kept an overload going.
 _MIN_ORDINARY = 0.9
 _MEAN_WEIGHT = 0.02
 _FLOOD_SHARE = 0.7  # Of all tokens asked for. Ordinary traffic is uneven, and one tenant may well have half.
@@ -38,13 +41,14 @@ _FLOOD_SHARE = 0.7  # Of all tokens asked for. Ordinary traffic is uneven, and o
 class Fairness:
     """Shares a full fleet between tenants by weight, without knowing how much it can hold.
 
-    While ordinary requests are being refused, a growing part of the traffic is *held back*: pods take it only
-    where it is in nobody's way. That part comes off the top of the tenants who ask most for their weight, so the
-    others find room, and no capacity is wasted. It shrinks again as soon as ordinary requests get in.
+    While ordinary requests are being refused, a growing part of the traffic is *throttled*: it becomes best
+    effort, which pods take only where it delays nobody. That part comes off the top of the tenants who ask most
+    for their weight, so the others find room, and no capacity is wasted. It shrinks again as soon as ordinary
+    requests get in.
 
-    While `LoadShedder` is coping with an overload, it takes this job over, since it knows more of costs. It
-    needs many seconds to catch up with a flood, so a tenant that asks for most of the fleet is let go only at
-    the usual pace.
+    While `LoadShedder` is coping with an overload, it takes this job over, since it knows more of costs. It needs
+    many seconds to catch up with a flood, so a tenant that asks for most of the fleet stays throttled until that
+    eases in the usual way.
     """
 
     def __init__(self, fleet: Fleet, rng: Random) -> None:
@@ -52,7 +56,7 @@ class Fairness:
         self.reconfigure(fleet)
         self._asked_tokens: defaultdict[str, float] = defaultdict(float)
         self._mean_cold_tokens: dict[str, float] = {}
-        self._asked = self._refused = self._stranded = 0  # In this second.
+        self._asked = self._refused = self._stranded = 0  # Counts for the current second.
         self._served = 1.0  # As a share of requests.
         self._throttled = 0.0  # As a share of all tokens asked for.
         self._odds: dict[str, float] = {}
@@ -61,25 +65,25 @@ class Fairness:
         self._weights = {tenant.name: tenant.weight for tenant in fleet.tenants}
 
     def note_asked(self, tenant: str, tokens: int) -> bool:
-        """Told of each new request. True if its tenant is over its share, so that it may be held back."""
+        """Counts a new request. True if its tenant is over its share, so that it may be throttled."""
         self._asked_tokens[tenant] += tokens
         self._asked += 1
-        return self.is_rationed(tenant)
+        return self.is_over_share(tenant)
 
-    def is_rationed(self, tenant: str) -> bool:
+    def is_over_share(self, tenant: str) -> bool:
         return tenant in self._odds
 
     def is_flooding(self, tenant: str) -> bool:
         return self._asked_tokens[tenant] > _FLOOD_SHARE * sum(self._asked_tokens.values())
 
-    def holds_back(self, tenant: str, cold_tokens: int) -> bool:
-        """A tenant's costliest go first. To refuse a cached follow-up frees little, and it comes back cold."""
+    def throttles(self, tenant: str, cold_tokens: int) -> bool:
+        """Picks a tenant's costliest first. Refusing a cached follow-up frees little, and it comes back cold."""
         mean = self._mean_cold_tokens.get(tenant, cold_tokens)
         mean = self._mean_cold_tokens[tenant] = mean + (cold_tokens - mean) * _MEAN_WEIGHT
         return bool(self._rng.random() < self._odds[tenant] ** (mean / cold_tokens))
 
     def note_refused(self, *, is_stranded: bool) -> None:
-        """A stranded request is an ordinary one that found no room."""
+        """Counts a refusal. `is_stranded` means that the request was not throttled, and still found no room."""
         self._refused += 1
         self._stranded += is_stranded
 
@@ -89,7 +93,7 @@ class Fairness:
         self._served = _FAIRNESS_DECAY * self._served + (1 - _FAIRNESS_DECAY) * (
             served := 1 - self._refused / asked
         )
-        if self._stranded > max(_SHORT * asked * ordinary, 0 if self._throttled else 1):
+        if self._stranded > max(_FULL_REFUSED_SHARE * asked * ordinary, 0 if self._throttled else 1):
             ordinary = max(ordinary - self._stranded / asked, ordinary * _HARDEST_CUT)
         else:
             ordinary = min(ordinary * _EASING, 1.0)
@@ -106,9 +110,9 @@ class Fairness:
 def shortfalls(
     asked: dict[str, float], weights: dict[str, float], allowed_share: float, served_share: float
 ) -> dict[str, float]:
-    """Deals out a share of all that is asked, by weight, from the smallest tenant up. Gives what each is short by.
+    """Divides a share of all that is asked by weight (max-min fairness), and gives what each tenant is short by.
 
-    One that asks for less than its share of what is being served is never short.
+    A tenant that asks for less than its share of what is being served is never short.
     """
     weights = {tenant: weights.get(tenant, 1.0) for tenant in asked}
     left, left_weight = sum(asked.values()) * allowed_share, sum(weights.values())
@@ -127,7 +131,7 @@ def shortfalls(
 
 # With the pressure x past the point where shedding starts, a share of exp(-x) of the work asked for is let in.
 _MAX_EXCESS = 3.0
-_GAIN = 0.4  # Each second. Queues take a few seconds to answer, which a higher gain would not wait for.
+_GAIN = 0.4  # Per second. Queues take a few seconds to respond, which a higher gain would not wait for.
 _TOLERATED_NO_ROOM = 0.02  # A fleet in which every request finds room has lanes to spare.
 _RELEASE = 0.004  # For each second of calm so far, so that even the highest pressure is gone within a minute.
 _LEAK = 0.01  # It keeps schedulers that see the same trouble at the same pressure.
@@ -136,7 +140,7 @@ _MAX_NO_ROOM_WEIGHT, _MIN_SAMPLE_REQUESTS = 5.0, 50
 _BUSY_OCCUPANCY = 0.6  # Below this, whatever keeps a request from being placed, it is not other requests.
 
 _LENGTH_FLOOR = 0.6  # Prompts of each length are served at least this many times as often as all prompts.
-_MAX_SAVED_REQUESTS = 4.0  # In a bucket that has not been spent.
+_MAX_SAVED_REQUESTS = 4.0  # The depth of each token bucket.
 _WINDOW_REQUESTS = 400
 _SHEDDING_DECAY = 0.8  # Of the totals, from one second to the next.
 _TIE_BREAK = 0.02  # Costs are blurred by this share, so that a part of many equal requests can be shed.
@@ -144,7 +148,7 @@ _TIE_BREAK = 0.02  # Costs are blurred by this share, so that a part of many equ
 
 @dataclass(slots=True)
 class _Totals:
-    """Of the last few seconds. A request that was shed counts as refused too."""
+    """Decaying totals for the last few seconds. A request that was shed counts as refused too."""
 
     asked: float = 0.0
     asked_s: float = 0.0
@@ -167,7 +171,7 @@ class _Tenant:
     recent: deque[tuple[float, int]] = field(default_factory=lambda: deque(maxlen=_WINDOW_REQUESTS))
     threshold_s: float = math.inf  # Its requests that cost this much are shed.
 
-    def aim(self, share_of_work: float, limit: float, starved_lengths: set[int]) -> bool:
+    def set_threshold(self, share_of_work: float, limit: float, starved_lengths: set[int]) -> bool:
         """Sets the threshold that would have shed that much of its work. False if the limit is in the way."""
         excess_s, allowed = (
             share_of_work * sum([cost_s for cost_s, _ in self.recent]),
@@ -209,7 +213,7 @@ class LoadShedder:
         self._admitted, self._no_room = 0, 0.0  # In this second.
         # The rest is kept up only from a request that finds no room until the pressure is back at zero.
         self._is_watching = self._has_refused = False
-        # It stands still meanwhile. Were it to fall, every new request would cost less than the threshold.
+        # This is frozen meanwhile. Were it to fall, every new request would cost less than the threshold.
         self._mean_reply_tokens = counters.mean_reply_tokens
         self._totals = _Totals()
         self._tenants: defaultdict[str, _Tenant] = defaultdict(_Tenant)
@@ -219,7 +223,7 @@ class LoadShedder:
         self._allowed: defaultdict[tuple[float, int], float] = defaultdict(float)
 
     def sheds(self, request: Request) -> bool:
-        """Asked once about each new request."""
+        """Whether to shed a new request. Call it once for each."""
         is_shed = self._is_watching and self._judge(request)
         self._admitted += not is_shed
         return is_shed
@@ -259,7 +263,7 @@ class LoadShedder:
             self._mean_reply_tokens = self._counters.mean_reply_tokens
 
     def _excess(self) -> float:
-        """The less that may be shed, the less harm a false start can do, and so the less pressure it takes."""
+        """The pressure beyond where shedding starts: sooner if little may be shed, as a false start is cheap."""
         return max(self._pressure - self._cluster_state.fleet.max_shed, 0.0)
 
     def _set_thresholds(self) -> None:
@@ -274,7 +278,9 @@ class LoadShedder:
         starved = {length for length, spare in self._spare.items() if spare < 0}
         for name, tenant in self._tenants.items():
             tenant.threshold_s = math.inf
-            if name in short and not tenant.aim(short[name], fleet.objectives_of(name).shed, starved):
+            if name in short and not tenant.set_threshold(
+                short[name], fleet.objectives_of(name).shed, starved
+            ):
                 self.is_coping = False
 
     def _judge(self, request: Request) -> bool:
@@ -331,17 +337,18 @@ def _length_of(request: Request) -> int:
 # A tenant's prefill is a leaky bucket that drains at its share of the lanes. These are in seconds of draining.
 _BURST_S, _MAX_BACKLOG_S = 1.0, 30.0
 _SHORT_PREFILL_S = 0.6
-_ACTIVE_S = 60.0  # A tenant that asked for something this lately is expected back.
+_ACTIVE_S = 60.0  # A tenant that asked for something this recently is expected back.
 _REPORT_LASTS_S, _MIN_REPORT_GAP_S = 3.0, 0.5
 _SAMPLED_STREAMS = 500  # To add up all of a busy scheduler's would stall it for milliseconds.
-# Times a tenant's share by weight against the heaviest other. Between equals that is 70% of the fleet: ordinary
-# traffic is uneven, and a tenant with half of it is left to `Fairness`, which holds back no more than it must.
+# A tenant may have this many times its weighted share against its heaviest rival. Between equals that is 70% of
+# the fleet: ordinary traffic is uneven, and a tenant with half of it is left to `Fairness`, which throttles no
+# more than it must.
 _TOLERANCE = 1.4
 _SCARCE = 0.7  # The share of all lanes that streams may fill before any tenant is refused more of them.
 
 
 class QuotaStatus(Enum):
-    UNRIVALLED = auto()  # No other tenant is active.
+    UNCONTESTED = auto()  # No other tenant is active.
     WITHIN_SHARE = auto()
     DOMINANT = auto()
     FULL = auto()  # It may start no more streams.
@@ -364,7 +371,7 @@ class FairShareLimiter:
     Otherwise a large tenant would lose turns of its conversations at random, and those would come back cold and
     costlier.
 
-    Work is charged when it is granted, so hanging up does not undo it. Lost reports only make the figures low.
+    Work is charged when it is granted, so disconnecting does not undo it. Lost reports only make the figures low.
     """
 
     def __init__(self, node: Node, cluster_state: ClusterState, sequencer: TokenSequencer) -> None:
@@ -381,22 +388,20 @@ class FairShareLimiter:
         self._decode_lanes: defaultdict[str, float] = defaultdict(float)
         self._reviewed_s = node.io.now_s()
         self._lanes = self._prefill_lanes = 1
-        self._room_lanes = (
-            1.0  # How many lanes' worth of streams would fill the decode pods, or their memory.
-        )
+        # How many lanes' worth of streams would fill the decode pods, or their memory.
+        self._room_lanes = 1.0
 
     def reconfigure(self, fleet: Fleet) -> None:
         self._lane_room_s = fleet.objectives.decode_room_s(self._profile)
         self._weights = {tenant.name: tenant.weight for tenant in fleet.tenants}
-        self._max_shares: dict[
-            str, float
-        ] = {}  # Only of tenants that have a rival. The next review fills it.
+        # Only tenants that have a rival have one. The next review fills it in.
+        self._max_shares: dict[str, float] = {}
 
     def quota_status(self, tenant: str, prefill_s: float = float("inf")) -> QuotaStatus:
-        """For a request with that much to prefill."""
+        """The tenant's status, for a request with that much to prefill."""
         share = self._max_shares.get(tenant)
         if share is None:
-            return QuotaStatus.UNRIVALLED
+            return QuotaStatus.UNCONTESTED
         decode_lanes = self._decode_lanes[tenant]
         if decode_lanes > share * self._lanes and sum(self._decode_lanes.values()) > _SCARCE * self._lanes:
             return QuotaStatus.FULL
@@ -424,7 +429,7 @@ class FairShareLimiter:
             return
         now_s = self._reviewed_s = self._node.io.now_s()
         self._report(now_s)
-        self._size_up_fleet()
+        self._measure_fleet()
         # With no pod in sight there is nothing to share, and a refusal must give that reason.
         self._max_shares = self._shares_of_rivals(now_s) if self._lanes else {}
         for granted_s in (self._prefill_s, self._short_prefill_s):
@@ -468,7 +473,7 @@ class FairShareLimiter:
         rivals = {tenant: next((other for other in heaviest if other != tenant), None) for tenant in weights}
         return {t: _TOLERANCE * weights[t] / (weights[t] + weights[r]) for t, r in rivals.items() if r}
 
-    def _size_up_fleet(self) -> None:
+    def _measure_fleet(self) -> None:
         pods = [pod for region in self._cluster_state.regions.values() for pod in region.pods]
         decoders = [pod for pod in pods if pod.load.decodes]
         self._lanes = sum([pod.profile.lanes for pod in pods])

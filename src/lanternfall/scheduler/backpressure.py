@@ -1,4 +1,4 @@
-"""The way to one remote region, and how much of a prompt may be sent along it now.
+"""Backpressure on offers to one remote region: how much of a prompt may be sent there now.
 
 A link's share says what we may send, and not what it can carry. When it carries less, prompts queue there, and
 the tokens behind them stall. That feeds itself: stalled streams fail over and send their prompts again, and the
@@ -9,8 +9,9 @@ in proportion to the lateness and to the prompt's size. The longer the queue, th
 settles short however many schedulers share the link. Small offers fit soonest, and those are mostly the ones
 whose prefix is cached over there. What does not fit is served elsewhere, waits, or is refused.
 
-A sudden flood makes the pause far too long. But while a scheduler's offers stand in the queue, they are answered at
-the pace of its share of the link. So once that queue has gone, the pause need be no longer than keeps to that pace.
+A sudden flood makes the pause far too long. But while a scheduler's offers wait in the link's queue, they are
+answered at the rate of its share of the link. So once that queue has gone, the pause is cut to what keeps to that
+rate.
 """
 
 from dataclasses import dataclass
@@ -19,22 +20,23 @@ from math import inf
 
 from lanternfall.protocol.messages import Urgency
 
-_USUAL_LATENESS_S = 0.1  # Busy processes cause this much.
-_GAIN = 4.0  # Seconds of pause for each second of lateness beyond that,
-_PAUSE_TOKENS = 8000  # before an offer of this size.
+_USUAL_LATENESS_S = 0.1  # Busy processes alone make answers this late.
+_GAIN = 4.0  # Seconds of pause for each second of lateness beyond the usual.
+_PAUSE_TOKENS = 8000  # The pause is for an offer of this size, and in proportion for others.
 _OVERHEAD_TOKENS = 500  # Stands for an offer's hashes, and for the frames that it brings back.
-_RECOVERY_SHARE = 0.25  # Of the pause.
+_RECOVERY_SHARE = 0.25  # Recoveries and migrations wait only this share of the pause.
 _HALF_LIFE_S = 1.5
-_MAX_ONCE_CLEAR_S = 0.5  # After an answer on time, or the link would stand idle for seconds after a bad jam.
+# The longest pause after an answer on time. More would idle the link for seconds after bad congestion.
+_MAX_ONCE_CLEAR_S = 0.5
 _MIN_PAUSE_S = 0.01
-_MAX_PAUSE_S = 4.0  # Then anything may go, since only an answer can show that the way is clear again.
+_MAX_PAUSE_S = 4.0  # After this any offer may go, since only an answer can show that the link is clear again.
 _MAX_UNANSWERED = 1000
-_MIN_DRAIN_S = 0.5  # Over less, a burst of offers is answered at the pace of the whole link.
+_MIN_DRAIN_S = 0.5  # Over a shorter time, a burst of offers is answered at the rate of the whole link.
 
 
 @dataclass(slots=True)
 class _Pending:
-    due_s: float  # For its answer.
+    due_s: float  # When its answer is due.
     tokens: int
 
 
@@ -44,7 +46,7 @@ class RegionBackpressure:
         self._last_late_s = 0.0
         self._pause_s, self._answered_s = 0.0, -inf
         self._offered_s = self._recovered_s = -inf
-        self._drain_s, self._drain_tokens = 0.0, 0  # Of the queued offers since the last answer on time.
+        self._drain_s, self._drain_tokens = 0.0, 0  # For queued offers, since the last timely answer.
 
     def pause_s(self, now_s: float) -> float:
         """0 unless two offers in a row were late. One alone may have lost a packet, or met a frozen pod."""
@@ -77,7 +79,7 @@ class RegionBackpressure:
             self._recovered_s = now_s
 
     def note_answer(self, attempt: int, now_s: float) -> None:
-        """Even one too late to be of use. Earlier offers that it has passed are not held up by the link."""
+        """Times an answer, even one too late to be of use. Offers that it overtook were lost, and not queued."""
         if attempt not in self._pending:
             return
         while (first := next(iter(self._pending))) != attempt:

@@ -37,7 +37,7 @@ class PrefixIndex:
 
     Each key goes in a bucket of four words, each a fingerprint and a pod's number. Looking up a whole prompt is
     one call to `native.buckets`, and so are a tick's additions from all pods. A full bucket overwrites, and a lost
-    removal lingers; either costs one recompute or one more offer, because the pod has the last word.
+    removal leaves a stale entry; either costs one recompute or one more offer, because the pod has the last word.
     """
 
     def __init__(self, expected_keys: int) -> None:
@@ -64,7 +64,7 @@ class PrefixIndex:
             self._removed = []
 
     def forget(self, pod: int, keys: bytes) -> None:
-        """At once: the pod has just said that it does not have these."""
+        """Removes keys at once, since the pod has just said that it does not have them."""
         buckets.remove(self._table, [(pod, keys)])
 
     def holders(self, hashes: bytes) -> dict[int, int]:
@@ -76,8 +76,8 @@ _TARGET_FILL = 0.98  # The rest absorbs the streams that schedulers send before 
 FULL_MEMORY = 0.95  # A pod takes no new stream beyond this.
 _BUSY_FABRIC = 0.6  # Beyond this, transfers slow each other enough to make first tokens late.
 
-# Packing is worth its risks only while prefill could use the servers that it frees. With a greater share of those
-# idle than this, the pool is left looser, which also makes tokens come sooner.
+# Packing streams tightly is worth its risks only while prefill could use the servers that it frees. If a greater
+# share of those is idle than this, the pool is left looser, which also makes tokens come sooner.
 _BUSY_IDLE = 0.12
 _MIN_TARGET_FILL = 0.8
 _IDLE_POOL_SHARE = 0.12  # Of idle servers, so that traffic which starts at once does not swamp one fabric.
@@ -101,7 +101,7 @@ class CurrentRole(Enum):
     would halve its prefill speed for as long as it ran.
     """
 
-    BOTH = auto()  # For a rack, which parts the jobs among its lanes, or a pod that cannot move KV cache.
+    BOTH = auto()  # A rack divides its own lanes, and a pod that cannot transfer KV cache has no choice.
     DECODE = auto()
     STANDBY = auto()
     PREFILL = auto()
@@ -112,7 +112,7 @@ class CurrentRole(Enum):
 
 
 def current_roles(loads: list[Load], idle: float) -> dict[str, CurrentRole]:
-    """For servers that can decode, in the order in which they take streams.
+    """The roles of the servers that can decode, in the order in which they take streams.
 
     `idle` is the share of the servers with no stream that have nothing to do.
     """
@@ -141,7 +141,7 @@ def _servers_needed(decoding: list[Load]) -> float:
 _FREE_OCCUPANCY = 0.55  # Below this nobody waits, so there is nothing to price.
 _FREE_REGION_OCCUPANCY = 0.7  # Higher, or noise alone would send requests to another region.
 _REGION_SLOPE = 2.0
-_POD_SLOPE = 0.7  # Steeper, a pod's passing queue outbids the cache that it holds.
+_POD_SLOPE = 0.7  # With a steeper slope, a pod's brief queue would outweigh the prefix that it holds.
 _QUEUE_SCALE_S = 0.5  # A queue this long on every lane weighs as much as every lane being busy.
 # A pod's queue stops growing once it declines, so the queue alone cannot tell full from overrun.
 _TURNED_AWAY_WEIGHT = 10.0
@@ -153,10 +153,10 @@ _SERVER_QUEUE_SCALE_S, _SERVER_MAX_OCCUPANCY = 1.0, 5.0
 _MAX_FABRIC_FILL = 0.8
 # Of a context. The rest is likely to be a prefix that the pod holds for other streams.
 _OWN_MEMORY_SHARE = 0.75
-# Their queues swing more, and a steeper price sends requests to another region for nothing.
+# Servers' queues swing more, and a steeper price would send requests to another region for nothing.
 _SERVER_REGION_SLOPE = 0.8
 _MIN_PREFILL_SERVERS = 4  # With fewer, long prompts need the standby and the decode pool too.
-_KEYS_PER_BLOCK = 0.6  # Of one region, with what it hears of the others.
+_KEYS_PER_BLOCK = 0.6  # Index keys for each of a region's blocks, including those heard from other regions.
 
 
 @dataclass(slots=True, eq=False)
@@ -175,7 +175,7 @@ class RegionState:
     prefill_idle: float = 1.0  # The share of its servers with no stream that have nothing to do.
     congestion: float = 1.0
     price_factor: float = 1.0  # From the controller.
-    usd_per_lane_s: float = 0.0  # A typical pod's here, all factors included.
+    usd_per_lane_s: float = 0.0  # A typical pod's price here, all factors included.
     links: dict[str, LinkState] = field(default_factory=dict)  # Outbound.
     links_heard_s: float = float("-inf")
     backpressure: RegionBackpressure = field(default_factory=RegionBackpressure)
@@ -184,7 +184,7 @@ class RegionState:
 @dataclass(slots=True, eq=False)
 class PodState:
     name: str
-    # In the prefix index, and even: its host memory is the next. A new incarnation gets a new one.
+    # Its even number in the prefix index. The next stands for its host memory. A new incarnation gets a new one.
     number: int
     region: RegionState
     load: Load
@@ -193,7 +193,7 @@ class PodState:
     status_number: int = 0
     resynced_s: float = float("-inf")
     up: bool = True
-    has_answered: bool = False  # Any offer of ours. If so, there are connections both ways.
+    has_answered: bool = False  # Once it has answered an offer of ours, there are connections both ways.
     partner: "PodState | None" = None  # Where its requests decode by preference, so that they share prefixes.
     profile: Profile = field(init=False)
     base_usd_per_lane_s: float = 0.0
@@ -211,7 +211,7 @@ class PodState:
         return self.up and self.load.open
 
     def has_room(self, context_tokens: int) -> bool:
-        """For a stream of that length. A long one needs more than most servers in a pool have left."""
+        """Whether a stream of that length fits. A long one needs more than most servers in a pool have left."""
         load = self.load
         memory_fill = (
             load.memory_fill
@@ -240,7 +240,7 @@ class PodState:
 
     @property
     def urgent_wait_s(self) -> float:
-        """The wait of a prefill that is due within `URGENT_S`. It passes all that can wait longer."""
+        """The wait of a prefill that is due within `URGENT_S`. It overtakes all that can wait longer."""
         return self.wait_s - self.load.deferrable_s * self.load.slowdown / max(self.load.prefill_lanes, 1)
 
     @property
@@ -316,9 +316,8 @@ class ClusterState:
         pod.decode_fill, pod.slack_s = load.decode_fill, load.slack_s
         if pod.is_server:
             pod.wait_s = load.next_lane_s + load.queued_s * pod.prefill_stretch
-            pod.occupancy = (
-                1.0 if pod.wait_s else min(load.decode_fill, 1.0)
-            ) + pod.wait_s / _SERVER_QUEUE_SCALE_S
+            busy = 1.0 if pod.wait_s else min(load.decode_fill, 1.0)
+            pod.occupancy = busy + pod.wait_s / _SERVER_QUEUE_SCALE_S
             return pod
         pod.occupancy = (
             min(load.decode_fill, 1.5) + load.busy_lanes / pod.profile.lanes + queue_s / _QUEUE_SCALE_S
@@ -335,13 +334,12 @@ class ClusterState:
 
     def window_tokens(self) -> int:
         """The smallest context window that a pod has reported, so that any stream can fail over to any pod."""
-        windows = list(
-            self._pods_by_window.items()
-        )  # A copy, because long prompts are checked on another thread.
+        # A copy, because long prompts are checked on another thread.
+        windows = list(self._pods_by_window.items())
         return min([MAX_CONTEXT_TOKENS, *[tokens for tokens, pods in windows if tokens and pods]])
 
     def room_tokens(self, urgency: Urgency, now_s: float) -> dict[RegionState, float]:
-        """The most that an offer may carry to each region whose road is congested."""
+        """The most that an offer may carry to each region that is under backpressure."""
         rooms = {region: region.backpressure.room_tokens(urgency, now_s) for region in self.regions.values()}
         return {region: tokens for region, tokens in rooms.items() if tokens < MAX_CONTEXT_TOKENS}
 
@@ -352,7 +350,7 @@ class ClusterState:
         return dialling_s + sum([self.fleet.rtt_s(*hop) for hop in pairwise(regions)])
 
     def drop(self, pod: PodState) -> None:
-        """Its prefix index entries die with its number."""
+        """Forgets a pod. Its entries in the prefix index no longer match any pod's number."""
         pod.up = False
         self._pods_by_window[pod.load.window_tokens] -= 1
         del self.pods[pod.name], self.by_number[pod.number], self.by_number[pod.number + 1]
@@ -361,7 +359,7 @@ class ClusterState:
         """Redraws a region's short lists and prices from all of its pods."""
         region.pods = usable = [pod for pod in pods if pod.up and pod.load.open]
         region.decoders = decoders = [pod for pod in usable if pod.load.decodes]
-        prefillers = self._split(region)
+        prefillers = self._assign_roles(region)
         region.light_pods = _lightest(prefillers, "occupancy")
         if not usable:
             self._weigh_regions()
@@ -382,13 +380,13 @@ class ClusterState:
             pod.partner = decoders[index % len(decoders)] if decoders else None
         self._weigh_regions()
 
-    def _split(self, region: RegionState) -> list[PodState]:
-        """Gives each server its duty, and lists the region's decoders. Returns the pods that should prefill."""
-        current_role_of = self.current_roles(
+    def _assign_roles(self, region: RegionState) -> list[PodState]:
+        """Gives each server its role, and lists the decoders. Returns the pods that should prefill."""
+        role_of = self.current_roles(
             [pod.load for pod in region.decoders if pod.is_server], region.prefill_idle
         )
-        servers = [self.pods[name] for name in current_role_of]
-        for pod, current_role in zip(servers, current_role_of.values(), strict=True):
+        servers = [self.pods[name] for name in role_of]
+        for pod, current_role in zip(servers, role_of.values(), strict=True):
             pod.current_role = current_role
         region.decoders = [pod for pod in region.decoders if not pod.is_server] + servers
         both = [pod for pod in region.decoders if pod.current_role is CurrentRole.BOTH]
@@ -409,7 +407,7 @@ class ClusterState:
         self.idle = sum([region.idle * len(region.pods) for region in regions]) / pods
 
     def set_prices(self, prices: Prices) -> None:
-        """They are bounded, so that a controller's mistake cannot stop a region from being used."""
+        """Takes the controller's prices, within bounds, so that a mistake cannot stop a region from being used."""
         self.delay_factor = min(max(prices.delay_factor, 0.1), 100.0)
         self.unit_factor = _bounded(prices.unit_factor)
         for name, region in self.regions.items():

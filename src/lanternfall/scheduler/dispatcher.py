@@ -104,14 +104,14 @@ class Dispatcher:
         """Places a new request."""
         request = stream.request
         tokens = len(request.tokens) // TOKEN_BYTES
-        is_rationed = self.fairness.note_asked(request.tenant, tokens)
+        is_over_share = self.fairness.note_asked(request.tenant, tokens)
         self.fair_share.note_asked(request.tenant)
         if self.has_pods() and self.shedder.sheds(request):
             self.refuse(stream, is_shed=True)
             return
-        if is_rationed and (not self.shedder.is_coping or self.fairness.is_flooding(request.tenant)):
+        if is_over_share and (not self.shedder.is_coping or self.fairness.is_flooding(request.tenant)):
             cold_tokens = tokens - cached_tokens_of(self._cluster_state, request)
-            stream.throttled = self.fairness.holds_back(request.tenant, cold_tokens)
+            stream.throttled = self.fairness.throttles(request.tenant, cold_tokens)
         if (quota_status := self.fair_share.quota_status(request.tenant)) is QuotaStatus.DOMINANT:
             cached_tokens = cached_tokens_of(self._cluster_state, request)
             prefill_s = self._cluster_state.fleet.default_profile.work_s(
@@ -119,8 +119,8 @@ class Dispatcher:
             )
             quota_status = self.fair_share.quota_status(request.tenant, prefill_s)
         # A short prefill commits no lane for long, so where either is at work, its finer choice stands.
-        is_rationed |= self.shedder.is_coping
-        if quota_status is QuotaStatus.DOMINANT and not (is_rationed and tokens <= _SHORT_PROMPT_TOKENS):
+        is_over_share |= self.shedder.is_coping
+        if quota_status is QuotaStatus.DOMINANT and not (is_over_share and tokens <= _SHORT_PROMPT_TOKENS):
             stream.throttled = True
         if quota_status is QuotaStatus.FULL:
             self.refuse(stream)
@@ -443,7 +443,7 @@ class Dispatcher:
         tenant, fairness = stream.request.tenant, self.fairness
         if self._retry_debt[tenant] <= _MAX_RETRY_DEBT / 2 or stream.request.flex:
             return False
-        return stream.throttled or not (fairness.is_rationed(tenant) and fairness.is_flooding(tenant))
+        return stream.throttled or not (fairness.is_over_share(tenant) and fairness.is_flooding(tenant))
 
     def _max_offers(self, stream: Stream) -> int:
         return _FEW_OFFERS if self._has_few_retries(stream) else _MAX_OFFERS + 2 * stream.missed_slo

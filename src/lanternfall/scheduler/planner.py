@@ -2,8 +2,8 @@
 
 Choosing them one after another would miss plans in which a slightly worse pod saves a transfer of KV cache.
 Candidates are few whatever the fleet's size: the prefix's holders, two lightly loaded pods in the local region,
-and two in one cheaper region. Only when none of those will do does it look at every region, and at moving KV
-cache between them; it does that sooner where links are so cheap that cache beats recomputing. A long context
+and two in one cheaper region. Only when none of those will do does it look at every region, and at transferring KV
+cache between them; it does that sooner where links are so cheap that a transfer beats recomputing. A long context
 that a server holds is not computed again for want of room while the request can still wait.
 
 The winner becomes a `Plan`, which records why it won and what lost. The plan becomes an offer to its pods, and
@@ -47,7 +47,7 @@ _LOSERS_KEPT = 2
 def plan_from(
     options: list[Option], context_tokens: int, local: RegionState, *, decode_keeps: bool = False
 ) -> Plan:
-    """`options` are cheapest first. With `decode_keeps`, the conversation is to rest on the decode pod."""
+    """`options` are cheapest first. With `decode_keeps`, the decode pod is to be the KV owner."""
     best = options[0]
     pod, decode = best.prefill.pod, best.decode
     return Plan(
@@ -105,9 +105,8 @@ def _reason(options: list[Option], local: RegionState) -> str:
 
 _USUAL_DECODE_LANE_S = 0.1
 _ALTERNATE_CACHED_SHARE = 0.2
-_POOL_SERVERS_A_NEWCOMER = (
-    40  # A large pool grows by several servers at once, or the newcomer's fabric is swamped.
-)
+# A large pool grows by several servers at once, or the one new server's fabric would be swamped.
+_POOL_SERVERS_PER_NEW_SERVER = 40
 
 
 class JointPlanner(Planner):
@@ -163,7 +162,7 @@ class JointPlanner(Planner):
         return plan
 
     def _decode_keeps(self, routing: RoutingRequest, option: Option) -> bool:
-        """Whether the conversation should rest in its decode server's host memory, which would otherwise be empty.
+        """Whether the conversation should be kept in its decode server's host memory, which is otherwise empty.
 
         The decode pool takes its share of the conversations that are not yet on their prefill server, so that all
         the region's host memory turns over at about the same rate.
@@ -190,14 +189,14 @@ class JointPlanner(Planner):
         return tuple([name for name in able if name != pod.name and name not in routing.avoid])
 
     def _some(self, pods: list[PodState]) -> list[PodState]:
-        """Two at random, so that replicas with the same view do not all pick the same."""
+        """Two at random, so that schedulers with the same cluster state do not all pick the same pod."""
         if len(pods) <= 2:
             return pods
         random = self.rng.random
         return [pods[int(random() * len(pods))], pods[int(random() * len(pods))]]
 
     def _cheaper_region(self, routing: RoutingRequest, overlap: OverlapScores) -> RegionState | None:
-        """One where this request's saving would repay the round trip. So large, cold requests leave first."""
+        """A remote region where the saving would repay the round trip. So large, cold requests leave first."""
         local, delay_usd_per_s = self.cluster_state.local, self.pricing.delay_usd_per_s
         cached_blocks = overlap.deepest_blocks(local)
         cold_tokens = routing.context_tokens - cached_blocks * BLOCK_TOKENS
@@ -221,7 +220,7 @@ class JointPlanner(Planner):
     def _options(
         self, routing: RoutingRequest, overlap: OverlapScores, pods: list[PodState], *, across: bool
     ) -> list[Option]:
-        """Every way to prefill on one of those pods. With `across`, cache may cross between regions."""
+        """Every way to prefill on one of those pods. With `across`, KV cache may cross between regions."""
         prefills = self._prefills(routing, overlap, pods, across=across)
         regions = (
             [pod.region for pod in pods] + [self.cluster_state.local]
@@ -269,10 +268,10 @@ class JointPlanner(Planner):
         return [way for way in ways if way]
 
     def _decoder(self, routing: RoutingRequest, region: RegionState) -> PodState | None:
-        """The cheaper of two, or else another with room, or else one of the first in line.
+        """A decode pod: the cheaper of two, or else another with room, or else one of the first on standby.
 
         A large pool always has some servers that only just seem to have room, and have none by now. A long context
-        would use up its offers on those, so each time that the pool declines, the next must have room for one more.
+        would use up its offers on those, so after each decline the next server must have room for one more of it.
         """
         if routing.urgency is Urgency.RECOVERY and (chosen := self._recovery.decoder(routing, region)):
             return chosen
@@ -290,7 +289,9 @@ class JointPlanner(Planner):
         if pod := next(filter(fits, drawn), None):
             return pod
         line = region.decoders if routing.urgency is Urgency.RECOVERY else region.next_decoders
-        if first := list(islice(filter(fits, line), 1 + len(region.decode_pool) // _POOL_SERVERS_A_NEWCOMER)):
+        if first := list(
+            islice(filter(fits, line), 1 + len(region.decode_pool) // _POOL_SERVERS_PER_NEW_SERVER)
+        ):
             return self.rng.choice(first) if len(first) > 1 else first[0]
         return next((pod for pod in chain(drawn, line) if _decodes(routing, pod)), None)
 
@@ -426,7 +427,7 @@ class ReplicaHolders:
             plan.replica_holder = self._draw(self._cluster_state.pods[plan.route[0].pod])
 
     def replace(self, streams: Iterable[Stream], lost: str) -> None:
-        """Finds those streams that relied on a lost pod another replica holder."""
+        """Gives a new replica holder to each stream whose holder was the lost pod."""
         for stream in streams:
             if (
                 stream.replica_holder == lost
@@ -437,7 +438,7 @@ class ReplicaHolders:
                 self._io.send(decode.name, ChangeReplicaHolder(stream.live, stream.replica_holder))
 
     def _draw(self, decode: PodState) -> str:
-        """At random, so that a lost pod's streams start again all over its region."""
+        """Picks a holder at random, so that a lost pod's streams start again all over its region."""
         pods = decode.region.decoders if decode.load.replicates else []
         for pod in self._rng.sample(pods, min(len(pods), _HOLDER_DRAWS)):
             if pod is not decode and pod.usable and pod.load.replicates:
@@ -445,8 +446,9 @@ class ReplicaHolders:
         return ""
 
     def recall(self, stream: Stream) -> None:
-        """If the replica is not there after all, the replica holder says so, and the key is forgotten like any
-        other.
+        """Enters the stream's replica in the prefix index, now that the stream needs it.
+
+        If the replica is not there after all, its holder says so, and the key is forgotten like any other.
         """
         if pod := self._cluster_state.pods.get(stream.replica_holder):
             blocks = reusable_blocks(len(stream.request.tokens) // TOKEN_BYTES)

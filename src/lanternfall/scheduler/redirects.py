@@ -59,7 +59,7 @@ class SchedulerHealth:
         self._io.call_at(self._ticked_s + _HEALTH_TICK_S, self._tick)
 
     def may_be_losing_clients(self) -> bool:
-        """Whether a client that hangs up now is likely to resume elsewhere."""
+        """Whether a client that disconnects now is likely to resume elsewhere."""
         now_s = self._io.now_s()
         is_waking = now_s - self._ticked_s - _HEALTH_TICK_S > _CLIENTS_LEAVE_AFTER_S
         return is_waking or now_s - max(self._long_stall_s, self._hinted_s) < _RECOVERY_S
@@ -138,8 +138,9 @@ _PARTITION_TICK_S = 0.05
 _PING_AFTER_S = 0.08  # Of silence, and between pings.
 _CUT_AFTER_S = 0.24  # Of silence. A pod's frames come every 0.2 s.
 _PONG_SLACK_S = 0.06  # Beyond the round trip.
-# A cut that heals at once was a stall, and moved streams for nothing. That link is then given longer, for a while.
-_STALL_S, _PATIENT_FOR_S = 1.0, 120.0
+# A cut that heals at once was a stall, and moved streams for nothing. That link then gets a longer timeout, for a
+# while.
+_STALL_S, _LONG_TIMEOUT_FOR_S = 1.0, 120.0
 _IN_USE_S = 1.0  # A region that has sent no tokens for this long is not pinged, unless another is cut.
 _PARTITION_HINT_EVERY_S = 0.25
 # How long a cut-off scheduler waits before it looks whether a request has found a pod.
@@ -157,16 +158,16 @@ class _Contact:
     unanswered_since_s: float = inf
     is_cut: bool = False
     cut_s: float = -inf
-    patient_until_s: float = -inf
+    long_timeout_until_s: float = -inf
 
     def hear(self, now_s: float) -> None:
         if self.is_cut and now_s - self.cut_s < _STALL_S:
-            self.patient_until_s = now_s + _PATIENT_FOR_S
+            self.long_timeout_until_s = now_s + _LONG_TIMEOUT_FOR_S
         self.heard_s, self.unanswered_since_s, self.is_cut = now_s, inf, False
 
 
 class PartitionDetector:
-    """Notices that a region has been cut off, and sends clients round the cut.
+    """Notices that a region has been cut off, and sends clients around the cut.
 
     Clients reach every region over the internet, even when our own links cannot. A stream whose decode pod is
     across the cut is still running there, with its KV cache. If its client resumes in that region, nothing is
@@ -257,7 +258,7 @@ class PartitionDetector:
         self._unreachable = [c.region for c in known if c.is_cut or not c.region.pods]
         if any(contact.is_cut for contact in contacts) and now_s - self._hinted_s > _PARTITION_HINT_EVERY_S:
             self._hinted_s = now_s
-            self._route_round_cuts()
+            self._route_around_cuts()
 
     def _check(self, contact: _Contact, now_s: float) -> None:
         region, silent_s = contact.region, now_s - contact.heard_s
@@ -269,7 +270,7 @@ class PartitionDetector:
                 contact.unanswered_since_s = min(contact.unanswered_since_s, now_s)
                 self._io.broadcast(sorted({names[(self._pings + n) % len(names)] for n in (0, 1)}), Ping())
         is_overdue = now_s - contact.unanswered_since_s > region.rtt_s + _PONG_SLACK_S
-        cut_after_s = _STALL_S if now_s < contact.patient_until_s else _CUT_AFTER_S
+        cut_after_s = _STALL_S if now_s < contact.long_timeout_until_s else _CUT_AFTER_S
         if is_overdue and silent_s > cut_after_s and not contact.is_cut:
             contact.is_cut, contact.cut_s, self._hinted_s = True, now_s, -inf
             self._on_cut(region.spec.name)
@@ -283,11 +284,10 @@ class PartitionDetector:
                     self._dispatcher.fail_over(stream, stream.pending.plan.route[0].pod)
                     self.watch_admission(stream)
 
-    def _route_round_cuts(self) -> None:
+    def _route_around_cuts(self) -> None:
         for request, stream in list(self._sequencer.by_request.items()):
-            pods = (
-                stream.hedge.pods if stream.hedge else stream.pods
-            )  # A hedged stream still runs on its first.
+            # A hedged stream still runs on its first pod.
+            pods = stream.hedge.pods if stream.hedge else stream.pods
             contact = self._contact_of(pods[0]) if stream.accepted and pods else None
             if contact and contact.is_cut and self._sequencer.holds(stream):
                 self._sequencer.api_server.hint(request, contact.region.spec.name)

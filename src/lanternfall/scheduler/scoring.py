@@ -28,13 +28,14 @@ from lanternfall.scheduler.cluster_state import ClusterState, CurrentRole, PodSt
 from lanternfall.scheduler.stream import RoutingRequest
 
 _FABRIC_SHARING = 1.5  # A transfer takes about this many times longer than it would on an idle fabric.
-# A server's fabric is narrow, and whole caches come in bursts that delay others.
+# A server's fabric is narrow, and whole contexts come in bursts that delay others.
 _SERVER_STREAM_IF_SAVES_S = 0.02
-_STREAM_IF_SAVES_S = 0.045  # Less is a tie: even a complete cache has one short iteration left to overlap.
+# Less is a tie: even a fully cached prompt has one short iteration left to overlap.
+_STREAM_IF_SAVES_S = 0.045
 
 
 class TransferCost(Struct, frozen=True, gc=False):
-    """Cache moving from one pod to another."""
+    """The time and cost of moving KV cache from one pod to another."""
 
     seconds: float  # From when the last of it exists until it has landed.
     usd: float
@@ -49,7 +50,7 @@ class PrefillOption(Struct, gc=False):
     pod: PodState
     source: PodState | None
     own_blocks: int
-    cached_blocks: int  # With the source's.
+    cached_blocks: int  # Including what is fetched from the source.
     work_s: float
     fetch: TransferCost
     soonest_s: float  # If it went to the head of the pod's queue.
@@ -90,15 +91,11 @@ def transfer_cost(
     budget_s: float,
     prefill_s: float = 0.0,
 ) -> TransferCost | None:
-    """Moving that many tokens' cache, which takes `prefill_s` to make. `None` if no link can carry it."""
+    """The cost of moving that many tokens' KV, which takes `prefill_s` to make. `None` if no link can carry it."""
     size_bytes = tokens * sender.profile.kv_bytes_per_token
     if sender.region is receiver.region:
-        send_s, wait_s, delay_s, usd = (
-            _FABRIC_SHARING * size_bytes / sender.profile.fabric_bytes_per_s,
-            0.0,
-            0.0,
-            0.0,
-        )
+        send_s = _FABRIC_SHARING * size_bytes / sender.profile.fabric_bytes_per_s
+        wait_s = delay_s = usd = 0.0
     else:
         pair = sender.region.spec.name, receiver.region.spec.name
         state, link = sender.region.links.get(pair[1]), cluster_state.fleet.link_between[pair]
@@ -126,7 +123,7 @@ _MAX_HOLDERS = 3
 
 
 class OverlapScores:
-    """Who is believed to hold how much of one context."""
+    """How many blocks of one context each pod is believed to hold."""
 
     def __init__(self, cluster_state: ClusterState, hashes: bytes) -> None:
         self.blocks: dict[PodState, int] = {}  # Deepest first, as are the lists.
@@ -148,10 +145,7 @@ class OverlapScores:
         return self.blocks[self.by_region[region][0]] if region in self.by_region else 0
 
     def best_from(self, local: RegionState) -> list[PodState]:
-        """The deepest holders.
-
-        One in another region counts only if it has clearly more than any in the local region.
-        """
+        """The pods with the most blocks. A remote one counts only if it has clearly more than any local one."""
         min_blocks = self.deepest_blocks(local) + WORTH_FETCHING_BLOCKS
         worth_it = [pod for pod, blocks in self.blocks.items() if pod.region is local or blocks >= min_blocks]
         return worth_it[:_MAX_HOLDERS]
@@ -164,16 +158,16 @@ def cached_tokens_of(cluster_state: ClusterState, request: Request) -> int:
 
 
 _DELAY_PRICE = 0.15  # Lane seconds, for each second that the first token takes.
-# In a large fleet a far stream has a connection to itself, and five packets a second, so fewer and larger
-# requests should travel. In a small one they share frames, and cost a link next to nothing.
+# In a large fleet a remote stream has a connection to itself, and five packets a second, so fewer and larger
+# requests should leave their region. In a small one they share frames, and cost a link next to nothing.
 _CROSS_REGION_PENALTY_S = 0.3  # Lane seconds.
-# News of a far server's one lane is stale, so requests that travel are often declined, and a small one has no time
-# to ask again. For the others the cross-region penalty is low, so that conversations leave a busy region at
-# their start.
+# Reports of a remote server's one lane are stale, so forwarded requests are often declined, and one with little
+# time cannot ask again. For the others the penalty is low, so that conversations leave a busy region at their
+# start.
 _SERVER_CROSS_REGION_PENALTY_S, _HURRIED_SERVER_CROSS_REGION_PENALTY_S = 0.1, 0.5
 _HURRIED_S = 0.75
 _CROSS_REGION_PENALTY_FROM_PODS, _WHOLE_CROSS_REGION_PENALTY_PODS = 100, 400
-# As shares of the time to recompute a token. A second copy pushes out cache that would have been hit.
+# As shares of the time to recompute a token. A second copy pushes out blocks that would have been hit.
 _DUPLICATION_COST = 1.0  # Kept for a cache lifetime.
 _REMOTE_DUPLICATION_COST = 0.5  # Less, since recomputing it in this region would make a copy too.
 _TRANSIT_DUPLICATION_COST = 0.15  # Held while one reply is decoded.
@@ -186,18 +180,19 @@ _DECODE_POOL_DUPLICATION_COST = 0.5
 _SHORT_PREFILL_S = 0.3  # A server that is soon to decode takes nothing longer.
 _EXPORT_WAIT_S, _EXPORT_LANE_S = 0.08, 0.01  # For the one-token request with which a server exports a prefix.
 _BLOCKED_SHARE = 0.5  # Of a server's wait for a prefix. Other work arrives to fill the rest.
-_SERVER_QUEUE_AHEAD = 0.8  # A prefill that cannot go first still passes some of the queue.
-_QUEUE_JUMPED = 0.7  # Pods order by slack, so a request in a hurry passes about this share of a queue.
+_SERVER_QUEUE_AHEAD = 0.8  # A prefill that cannot go first still overtakes some of the queue.
+_QUEUE_JUMPED = 0.7  # Pods order by slack, so a request in a hurry overtakes about this share of a queue.
 _QUEUE_MET = 0.5  # One that is in no hurry waits for at least about this share.
 _BEST_EFFORT_WAIT_S = 0.1
-_MAX_PASSTHROUGH_TOKENS = 100_000 // TOKEN_BYTES  # A pod's fixed share of a link carries no longer a prompt.
+# A pod's fixed quota on a link cannot carry a longer prompt.
+_MAX_FORWARDED_TOKENS = 100_000 // TOKEN_BYTES
 _NOTICED_ON_FABRIC_TOKENS = 16_000  # Less crosses a fabric too quickly to matter.
 
 
 class Pricing:
     """What a plan costs: its prefill first, and then that joined to a decode pod.
 
-        lane seconds x their congestion price  +  egress  +  rent on duplicated memory  +  delay x its price
+        lane seconds x their congestion price  +  egress  +  duplication cost  +  delay x its price
         +  a cross-region penalty, if it leaves the client's region
 
     Either half is `None` if it cannot be on time, needs a transfer that its pods or links cannot make, or would
@@ -210,22 +205,12 @@ class Pricing:
         self._lane_usd_per_s = profile.spot_usd_per_hour / 3600 / profile.lanes
         self._block_usd = profile.work_s(BLOCK_TOKENS, 0) * self._lane_usd_per_s  # To recompute one.
         pods = sum(region.pods for region in cluster_state.fleet.regions)
-        share_of_cross_region_penalty = min(
-            max(
-                (pods - _CROSS_REGION_PENALTY_FROM_PODS)
-                / (_WHOLE_CROSS_REGION_PENALTY_PODS - _CROSS_REGION_PENALTY_FROM_PODS),
-                0.0,
-            ),
-            1.0,
-        )
-        self._cross_region_penalty_s = self._hurried_cross_region_penalty_s = (
-            share_of_cross_region_penalty * _CROSS_REGION_PENALTY_S
-        )
+        ramp_pods = _WHOLE_CROSS_REGION_PENALTY_PODS - _CROSS_REGION_PENALTY_FROM_PODS
+        share = min(max((pods - _CROSS_REGION_PENALTY_FROM_PODS) / ramp_pods, 0.0), 1.0)
+        self._penalty_s = self._hurried_penalty_s = share * _CROSS_REGION_PENALTY_S
         if profile.lanes == 1:
-            self._cross_region_penalty_s, self._hurried_cross_region_penalty_s = (
-                max(self._cross_region_penalty_s, _SERVER_CROSS_REGION_PENALTY_S),
-                _HURRIED_SERVER_CROSS_REGION_PENALTY_S,
-            )
+            self._penalty_s = max(self._penalty_s, _SERVER_CROSS_REGION_PENALTY_S)
+            self._hurried_penalty_s = _HURRIED_SERVER_CROSS_REGION_PENALTY_S
         block_gb = profile.kv_bytes_per_token * BLOCK_TOKENS / 1e9
         egress_usd = [link.egress_usd_per_gb * block_gb for link in cluster_state.fleet.links]
         self.links_are_cheap = any(usd < 3 * self._block_usd for usd in egress_usd)
@@ -240,29 +225,25 @@ class Pricing:
         )
 
     def cross_region_penalty_usd(self, routing: RoutingRequest) -> float:
-        """For being served in another region. A recovery goes wherever there is room."""
+        """The penalty for being served in another region. A recovery has none, and goes wherever there is room."""
         if routing.urgency is Urgency.RECOVERY:
             return 0.0
-        cross_region_penalty_s = (
-            self._hurried_cross_region_penalty_s
-            if routing.budget_s < _HURRIED_S
-            else self._cross_region_penalty_s
-        )
-        return cross_region_penalty_s * self._lane_usd_per_s * self._cluster_state.unit_factor
+        penalty_s = self._hurried_penalty_s if routing.budget_s < _HURRIED_S else self._penalty_s
+        return penalty_s * self._lane_usd_per_s * self._cluster_state.unit_factor
 
     def _memory_usd(self, blocks: float) -> float:
-        """For filling a pod's memory with cache that pushes out as much as would take `blocks` to recompute."""
+        """The cost of evicting as much KV cache as would take `blocks` to recompute."""
         return blocks * self._block_usd * self._cluster_state.unit_factor
 
     def prefill(
         self, routing: RoutingRequest, overlap: OverlapScores, pod: PodState, source: PodState | None
     ) -> PrefillOption | None:
-        """On that pod, with whatever more of the prefix `source` holds."""
+        """Prices a prefill on that pod, after fetching whatever more of the prefix `source` holds."""
         cached_blocks = own_blocks = overlap.blocks.get(pod, 0)
         fetch, usd = NO_TRANSFER, 0.0
         if source:
             cached_blocks = overlap.blocks[source]
-            if cached_blocks - own_blocks < WORTH_FETCHING_BLOCKS or not _can_move(source, pod):
+            if cached_blocks - own_blocks < WORTH_FETCHING_BLOCKS or not _can_transfer(source, pod):
                 return None
             if (way := self._fetch(routing, overlap, source, pod, cached_blocks - own_blocks)) is None:
                 return None
@@ -293,7 +274,7 @@ class Pricing:
     def _server_usd(
         self, routing: RoutingRequest, overlap: OverlapScores, pod: PodState, ready_s: float
     ) -> float:
-        """For the copy that it makes, by fetching or by computing, and for standing idle until its prefix comes."""
+        """A server's extra cost: the duplicate that it makes, and standing idle until its prefix comes."""
         duplication_cost = (
             _TRANSIT_DUPLICATION_COST if routing.urgency is Urgency.RECOVERY else _SERVER_DUPLICATION_COST
         )
@@ -358,8 +339,8 @@ class Pricing:
     ) -> TransferCost | None:
         pod, moved_tokens = prefill.pod, routing.context_tokens - held_blocks * BLOCK_TOKENS
         is_remote = pod.region is not decode.region
-        passthrough_tokens = routing.context_tokens - prefill.cached_blocks * BLOCK_TOKENS
-        if not _can_move(pod, decode) or (is_remote and passthrough_tokens > _MAX_PASSTHROUGH_TOKENS):
+        forwarded_tokens = routing.context_tokens - prefill.cached_blocks * BLOCK_TOKENS
+        if not _can_transfer(pod, decode) or (is_remote and forwarded_tokens > _MAX_FORWARDED_TOKENS):
             return None
         way: TransferCost | None = NO_TRANSFER
         if is_remote or pod.is_server or moved_tokens > _NOTICED_ON_FABRIC_TOKENS:
@@ -408,7 +389,7 @@ def _decodes_soon(pod: PodState) -> bool:
     return pod.current_role in (CurrentRole.DECODE, CurrentRole.STANDBY) and pod.region.has_prefill_pool
 
 
-def _can_move(sender: PodState, receiver: PodState) -> bool:
+def _can_transfer(sender: PodState, receiver: PodState) -> bool:
     is_in_reach = sender.region is receiver.region or (
         sender.load.crosses_links and receiver.load.crosses_links
     )
@@ -425,7 +406,9 @@ _PREFILL_SERVER_PENALTY_S = 0.15  # A stream halves such a server's prefill spee
 
 @dataclass(slots=True)
 class RecoveryBacklog:
-    since_s: float  # The report that it follows.
+    """The time that recoveries have asked of one pod since its last report."""
+
+    since_s: float  # When that report came.
     lanes_s: float = 0.0
     host_link_s: float = 0.0
     fabric_in_s: float = 0.0
@@ -445,7 +428,7 @@ class Recovery:
         self._backlogs: dict[int, RecoveryBacklog] = {}  # By the pod's number, which bounds it.
 
     def decoder(self, routing: RoutingRequest, region: RegionState) -> PodState | None:
-        """Of a few that decode already, the one that is being sent the least. It may be filled past its TPOT."""
+        """Of a few pods that decode already, the one that is being sent least. It may be filled past its TPOT."""
         pods = [
             pod
             for pod in region.decoders
@@ -458,7 +441,7 @@ class Recovery:
         return min(pods, key=lambda pod: (self._of(pod).fabric_in_s, pod.decode_fill), default=None)
 
     def choose(self, routing: RoutingRequest, overlap: OverlapScores, options: list[Option]) -> None:
-        """Puts the best first."""
+        """Sorts the options with the best first, and adds the best to its pods' backlogs."""
         options.sort(key=lambda option: self._score_s(routing, overlap, option))
         best = options[0]
         prefill, pod = best.prefill, best.prefill.pod

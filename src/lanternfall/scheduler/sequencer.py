@@ -3,8 +3,9 @@
 Once its client has a token, a stream's next position only ever rises, and a token is released only if it
 stands exactly there. So a token that comes twice, late, or from an attempt that was given up can never repeat,
 skip or change what a client has.
+
 Rows that simply continue their stream, which is nearly all of them, are checked together by `accept_in_order`;
-the rest take `take`, one at a time.
+the rest go through `take`, one at a time.
 """
 
 from collections import deque
@@ -37,14 +38,15 @@ class TokenSequencer:
 
     def __init__(self, on_ended: Callable[[Stream, Ending], None]) -> None:
         self.streams: list[Stream | None] = []  # By slot.
-        self._replies: list[bytearray] = []  # So far, and so its length is the position.
+        self._replies: list[bytearray] = []  # Each reply so far, whose length is its stream's position.
         self.by_request: dict[Request, Stream] = {}
-        self.late = 0  # These three are totals.
+        # Totals since the scheduler started.
+        self.late = 0
         self.first_token_s = 0.0
         self.output_tokens = 0
         self._on_ended = on_ended
         self._free: deque[int] = deque()
-        self._serial = np.zeros(0, np.uint32)  # The attempt whose rows may take the quick way; 0 for none.
+        self._serial = np.zeros(0, np.uint32)  # The attempt whose rows may take the fast path, or 0 for none.
         self._last_row = np.zeros(0, np.int64)
         self._timeout_s = np.zeros(0)
         self._expect_by_s = np.zeros(0)
@@ -97,7 +99,7 @@ class TokenSequencer:
         self.api_server.start_afresh(stream.request)
 
     def listen_to(self, stream: Stream, attempt: int, timeout_s: float) -> None:
-        """From now on each row of that attempt renews the stream's watch for that long."""
+        """From now on, each row of that attempt puts the stream's timeout off by that long."""
         self._serial[stream.slot] = 0 if stream.silent_until else attempt >> 32
         self._timeout_s[stream.slot] = timeout_s
 
@@ -143,7 +145,7 @@ class TokenSequencer:
         return others
 
     def take(self, stream: Stream, position: int, tokens: bytes, end: int, now_s: float) -> bool:
-        """Any run of a stream's tokens. False if some before it are missing."""
+        """Takes any run of a stream's tokens, by the slow path. False if some before it are missing."""
         slot, known = stream.slot, self.position(stream)
         if position > known:
             return False
@@ -203,23 +205,25 @@ def _ending(end: int) -> Ending:
 Table = dict[str, bytes]  # Rows by sender, so that no stream is likely to have two.
 
 _GATHER_S = 0.006
-# Then tokens go before all else, so no flood of requests can hold them back. Any shorter, and the writing of a
-# few large frames would itself take this long, and end in one stall.
+# A frame that has waited this long goes before all else, so no flood of requests can hold tokens back. With a
+# shorter limit, writing a few large frames would itself exceed it, and end in one stall.
 _MAX_WAIT_S = 0.15
 
 
 class FrameBatcher:
     """Frames of tokens that wait to be released, for a moment at most.
 
-    Each table has a fixed cost, so frames that come soon after one are gathered into the next. A large frame
-    becomes several, one for each turn, so that a new request or a first token never waits for a thousand writes.
+    Releasing a table of rows has a fixed cost, so frames that come soon after one are gathered into the next. A
+    large frame is split over several turns of the event loop, so that a new request or a first token never waits
+    for a thousand writes.
     """
 
     def __init__(self, io: NodeIO, release: Callable[[Table], None]) -> None:
-        self.table_rows = 512  # An API server whose rows take real time asks for fewer.
+        # The live HTTP server lowers this, so that one large frame cannot stall the event loop.
+        self.table_rows = 512
         self._io, self._release = io, release
         self._tables: deque[tuple[float, Table]] = deque()  # Each with the time that it was begun.
-        self._room_bytes = 0  # In the last.
+        self._room_bytes = 0  # How much more the last table can take.
         self._turn_s, self._released_s = float("inf"), float("-inf")
 
     def add(self, sender: str, rows: bytes) -> None:

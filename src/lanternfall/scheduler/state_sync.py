@@ -1,7 +1,7 @@
-"""Keeps a scheduler's view fresh, from its own region's pods and from one scheduler in each other region.
+"""Keeps the cluster state fresh, from the local region's pods and from one scheduler in each other region.
 
 A pod is believed alive only on direct evidence, never because the store lists it, so serving goes on without
-the store. A scheduler picks its own informant in another region, and picks another when that one goes quiet.
+the store. A scheduler subscribes to one scheduler in each other region, and to another when that one goes quiet.
 """
 
 from collections import defaultdict
@@ -31,7 +31,7 @@ _POD_SILENT_S = 1.0
 _REGION_SILENT_S = 2.0
 _FORGET_POD_S = 120.0
 _MIN_RESYNC_INTERVAL_S = 20.0
-_MAX_PASSTHROUGH_BYTES = 400_000  # A summary must fit the sender's share of the link. Keys are only hints.
+_MAX_FORWARDED_BYTES = 400_000  # A summary must fit the sender's quota on the link. Keys are only hints.
 
 
 class StateSync:
@@ -44,19 +44,16 @@ class StateSync:
         on_ejected: Callable[[PodState], None],
     ) -> None:
         self._pod_health, self._on_ejected = pod_health, on_ejected
-        self._node, self._io, self._cluster_state, self._on_pod_lost = (
-            node,
-            node.io,
-            cluster_state,
-            on_pod_lost,
-        )
+        self._node, self._io, self._cluster_state = node, node.io, cluster_state
+        self._on_pod_lost = on_pod_lost
         self._direct: dict[str, dict[str, PodState]] = defaultdict(dict)  # Pods that report here, by region.
         self._summarised: dict[str, list[PodState]] = {}
-        self._informants: dict[str, tuple[str, float]] = {}  # By region: who, and since when.
+        # By region: the scheduler that we follow, and since when.
+        self._followed: dict[str, tuple[str, float]] = {}
         self._summary_heard_s: dict[str, float] = {}
         self._summary_numbers: dict[str, tuple[str, int]] = {}
-        self._followers: dict[str, float] = {}  # Until when.
-        self._to_pass_through: dict[str, list[KeyChanges]] = defaultdict(list)
+        self._followers: dict[str, float] = {}  # When each follower's subscription ends.
+        self._to_forward: dict[str, list[KeyChanges]] = defaultdict(list)
         self._summaries_sent = 0
         self._has_bad_news = False
         self._checked_s = node.io.now_s()
@@ -68,7 +65,7 @@ class StateSync:
         self._node.every(_SUMMARY_INTERVAL_S, self._send_summaries)
 
     def lose(self, pod: PodState, *, is_certain: bool = False) -> None:
-        """Until it is heard from again. Silence alone is never certain."""
+        """Marks a pod as down until it is heard from again. Silence alone is never certain."""
         if pod.up:
             pod.up = False
             self._on_pod_lost(pod.name, is_certain)
@@ -111,7 +108,7 @@ class StateSync:
             if changes.subscribers == self._io.me.region:
                 cluster_state.prefix_index.note(pod.number + changes.on_host, changes.added, changes.removed)
             elif changes.subscribers in cluster_state.regions:
-                self._to_pass_through[changes.subscribers].append(changes)
+                self._to_forward[changes.subscribers].append(changes)
 
     def on_all_keys(self, sender: str, keys: AllKeys) -> None:
         if (pod := self._cluster_state.pods.get(sender)) and pod.load.incarnation == keys.incarnation:
@@ -119,7 +116,7 @@ class StateSync:
             self._cluster_state.prefix_index.note(pod.number + 1, keys.host_keys, b"")
 
     def on_ask_cache_targets(self, sender: str, _: AskCacheTargets) -> None:
-        """Pods that are leaving too take no streams, and a decode pool would soon push the cache out."""
+        """Names pods to take a leaving pod's KV cache. It avoids the decode pool, which would soon evict it."""
         pods = [pod for pod in self._cluster_state.local.decoders if pod.usable and pod.load.transfers]
         pods = [pod for pod in pods if pod.current_role in (CurrentRole.BOTH, CurrentRole.PREFILL)] or pods
         self._io.send(sender, CacheTargets([pod.name for pod in pods]))
@@ -132,7 +129,7 @@ class StateSync:
 
     def _check(self) -> None:
         cluster_state, now_s = self._cluster_state, self._io.now_s()
-        # Silence means nothing if it was this scheduler that stood still.
+        # Silence means nothing if it was this scheduler that was stalled.
         was_awake, self._checked_s = now_s - self._checked_s < 3 * _RANK_INTERVAL_S, now_s
         cluster_state.prefix_index.apply()
         if not was_awake:
@@ -151,18 +148,18 @@ class StateSync:
     def _follow(self) -> None:
         cluster_state, now_s = self._cluster_state, self._io.now_s()
         for name, region in cluster_state.regions.items():
-            informant, since_s = self._informants.get(name, ("", float("-inf")))
+            followed, since_s = self._followed.get(name, ("", float("-inf")))
             if region is cluster_state.local:
                 continue
             if now_s - max(since_s, self._summary_heard_s.get(name, since_s)) > 0.9 + region.rtt_s:
                 schedulers = self._node.names_of("scheduler", name)
                 if not schedulers:
                     continue
-                informant = self._io.rng.choice(
-                    [other for other in schedulers if other != informant] or schedulers
+                followed = self._io.rng.choice(
+                    [other for other in schedulers if other != followed] or schedulers
                 )
-                self._informants[name] = informant, now_s
-            self._io.send(informant, Follow())
+                self._followed[name] = followed, now_s
+            self._io.send(followed, Follow())
         if self._io.rng.random() < 0.05:
             for pod in [pod for pod in cluster_state.pods.values() if now_s - pod.heard_s > _FORGET_POD_S]:
                 cluster_state.drop(pod)
@@ -180,20 +177,21 @@ class StateSync:
         self._has_bad_news = False
         for follower in self._followers:
             if member := self._node.members.get(follower):
-                changes = self._to_pass_through[member.region]
-                if sum([len(each.added) + len(each.removed) for each in changes]) > _MAX_PASSTHROUGH_BYTES:
+                changes = self._to_forward[member.region]
+                if sum([len(each.added) + len(each.removed) for each in changes]) > _MAX_FORWARDED_BYTES:
                     changes = []
                 self._io.send(
                     follower, Summary(self._summaries_sent, loads, changes, list(local.links.values()))
                 )
-        self._to_pass_through = defaultdict(list)
+        self._to_forward = defaultdict(list)
 
     def on_summary(self, sender: str, summary: Summary) -> None:
         cluster_state, member, now_s = self._cluster_state, self._node.members.get(sender), self._io.now_s()
-        if member is None or self._informants.get(member.region, ("",))[0] != sender:
+        if member is None or self._followed.get(member.region, ("",))[0] != sender:
             return
         last_sender, last_number = self._summary_numbers.get(member.region, ("", 0))
-        if sender == last_sender and 0 <= last_number - summary.number < 5:  # Far lower is a restart.
+        # A far lower number means that the sender restarted.
+        if sender == last_sender and 0 <= last_number - summary.number < 5:
             return
         self._summary_numbers[member.region] = sender, summary.number
         region = cluster_state.regions[member.region]
