@@ -1,6 +1,6 @@
 """Judges each request, and then the load.
 
-A `ScoreCounters` holds only counts, so the tallies of many processes and machines add up exactly.
+A `ScoreCounters` holds only counts, so the counters of many processes and machines add up exactly.
 """
 
 from bisect import bisect
@@ -45,7 +45,8 @@ def judge_timing(*, flex: bool, first_late_s: float, worst_late_s: float, longes
 
 class ScoreCounters(Struct):
     measure_from_s: float
-    cells: dict[str, int] = {}  # By "verdict/region/minute/band". This and the rest leave the warm-up out,
+    # All but `verdicts` and `resumes` leave out the warm-up.
+    cells: dict[str, int] = {}  # By "verdict/region/minute/band".
     transports: dict[str, int] = {}
     ttft_ms: Histogram = {}
     gap_ms: Histogram = {}
@@ -60,7 +61,7 @@ class ScoreCounters(Struct):
     prompt_tokens: int = 0
     cached_tokens: int = 0
     gone_hits: int = 0
-    verdicts: dict[str, int] = {}  # except for these two.
+    verdicts: dict[str, int] = {}
     resumes: int = 0
 
     def count(
@@ -146,7 +147,7 @@ Counters = dict[tuple[str, int], dict[str, int]]  # By scheduler and incarnation
 
 
 class Books(Struct, kw_only=True):
-    """What the world saw of a run, which its clients could not."""
+    """What the emulation saw of a run, which its clients could not."""
 
     usd: float = 0.0  # After the warm-up, egress included.
     limit_violations: int = 0
@@ -189,9 +190,8 @@ class Result(Struct, kw_only=True):
     seconds: float
     offered_per_s: float
     good_per_s: float
-    conversations_served_share: float | None = (
-        None  # Those with every turn completed. None if there were none.
-    )
+    # The share of conversations with every turn completed, or `None` if there were none.
+    conversations_served_share: float | None = None
     failovers: int = 0
     false_alarms: int = 0
     ejections: int = 0

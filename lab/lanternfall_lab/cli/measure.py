@@ -148,7 +148,7 @@ def campaign(
     from lanternfall_lab.policies import cores_for
 
     cores_for(policy)
-    logging.disable(logging.WARNING)  # Nodes rightly complain all through a storm.
+    logging.disable(logging.WARNING)  # Nodes rightly complain while faults are injected.
     failures, seen = 0, Counter[str]()
     options = f" --policy {policy}" * (policy != "lanternfall") + " --hostile" * hostile
     with ProcessPoolExecutor(1 if seeds == 1 else processes) as pool:

@@ -74,7 +74,7 @@ class Cloud:
     meets the same market, and a trace meets none.
 
     All that the cloud knows is in its `_Books`, which are saved before any machine is touched. A cloud that
-    restarts from them repeats its last acts, which are harmless to repeat, and so neither loses a pod nor starts
+    restarts from them repeats its last actions, which are harmless to repeat, and so neither loses a pod nor starts
     one twice.
     """
 

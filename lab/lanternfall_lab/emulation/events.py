@@ -96,7 +96,10 @@ Event = SetLink | MarketEvent | Preempt | Kill | Pause | Wipe | Slow | Evict | P
 
 
 def candidates(event: OnNodes, nodes: Iterable[tuple[str, str, str]], rng: Random) -> list[str]:
-    """Of nodes given as name, role and region, those it could fall on, shuffled. The world only if named."""
+    """The nodes that the event could hit, shuffled. Each is given as its name, role and region.
+
+    The `world` process is among them only if the event names it.
+    """
     names = [
         name
         for name, role, region in nodes
@@ -112,7 +115,7 @@ def does_both_jobs(role: str, region: str, fleet: Fleet) -> bool:
     """Whether that node is a server whose job the schedulers choose, so that its declared role says nothing.
 
     For an event, it is `decode` while it holds streams, and `prefill` otherwise. A rack keeps its declared role,
-    since it parts the two jobs among its own lanes.
+    since it divides the two jobs among its own lanes.
     """
     if role != "decode":
         return False

@@ -1,7 +1,7 @@
 """Makes events happen to a live cluster, by handing each to the process that can do it and time it.
 
-Supervisors kill, pause and wipe; wires change and cut links; pods slow down and evict. A process that cannot
-be reached is tried again for a while, so an event does not miss a wire that happened to be restarting.
+Supervisors kill, pause and wipe; link emulators change and cut links; pods slow down and evict. A process that
+cannot be reached is tried again for a while, so an event does not miss one that happened to be restarting.
 """
 
 import asyncio

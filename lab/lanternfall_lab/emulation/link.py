@@ -78,7 +78,7 @@ class _Queue:
     items: deque[tuple[int, float, tuple[Any, ...]]] = field(default_factory=deque)
     size_bytes: int = 0
     head_sent_bytes: float = 0.0
-    done_at_s: float = float("-inf")  # When its last item left the wire.
+    done_at_s: float = float("-inf")  # When its last item had been transmitted.
 
 
 class EmulatedLink:
@@ -117,7 +117,7 @@ class EmulatedLink:
         if not bulk and not self._small.items and self._bytes_per_s:
             start_s = self._free_at_s if self._free_at_s > now_s else now_s
             end_s = start_s + size_bytes / self._bytes_per_s
-            # After a late timer, the wire's past belongs to the cache that was waiting for it.
+            # After a late timer, the time that the link stood idle goes to the KV cache that was waiting for it.
             if end_s - now_s < _COMMITTED_S and not (self._turn_due and self._free_at_s < now_s):
                 self._free_at_s = end_s
                 self.carried_bytes += size_bytes

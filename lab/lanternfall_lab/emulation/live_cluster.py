@@ -110,7 +110,7 @@ class Cluster:
         return [node for node in nodes if role in (None, node.role) and region in (None, node.region)]
 
     def apply(self, event: Event) -> list[str]:
-        """Acts now, whatever `at_s` says, or once the world is back. Returns the nodes that it picked."""
+        """Acts now, whatever `at_s` says, or once the `world` process is back. Returns the nodes it picked."""
         names: list[str] = self._call(self._manifest.world, "event", event, list[str])
         return names
 

@@ -7,7 +7,7 @@ from lanternfall_lab.native.weighing import total_length
 
 
 def is_over_its_memory(engine: SimulatedEngine) -> bool:
-    """Counts the data that is really in each memory, without the ledgers that are meant to bound it."""
+    """Counts the data that is really in each memory, without trusting the accounts that should bound it."""
     nodes, block_bytes = engine.memory.cache.nodes, engine.memory.block_bytes
     blocks = total_length(nodes, RadixNode, "rows") / ROW_BYTES + engine.count_uncached_blocks()
     host_blocks = total_length(nodes, RadixNode, "host_rows") / ROW_BYTES

@@ -1,4 +1,4 @@
-"""The world's hand inside a pod's process: it audits the pod's memory, and does what only hardware could."""
+"""The emulation's part in a pod's process: it audits the pod's memory, and injects hardware faults."""
 
 import asyncio
 import logging
@@ -39,7 +39,7 @@ class PodAuditor:
                 self._line.report("role", role)
 
     def _slow(self, event: Slow) -> None:
-        """Of slowdowns that overlap, the worst holds."""
+        """Of slowdowns that overlap, the worst applies."""
 
         def recover() -> None:
             self._slowdowns.remove(event.factor)

@@ -37,7 +37,7 @@ class Crossing(Protocol):
 
 
 def hand_back(at_s: float, launch: Callable[..., None], *rest: Any) -> None:
-    """What a crossing does with an item once it knows when that will arrive."""
+    """Called once a link knows when an item will arrive, to have it delivered then."""
     launch(at_s, *rest)
 
 

@@ -37,7 +37,7 @@ class Orders(Struct, frozen=True):
 
 
 class Parcel(Struct, array_like=True):
-    """One piece of cache, or the small messages of one millisecond. They cross together."""
+    """One piece of KV cache, or the small messages of one millisecond. They cross together."""
 
     bulk: bool
     size_bytes: int

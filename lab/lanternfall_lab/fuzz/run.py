@@ -1,4 +1,4 @@
-"""Runs one seed: fault schedule, healing, verdict."""
+"""Runs one seed: injects its faults, heals them, and checks every promise."""
 
 import signal
 import traceback
@@ -63,7 +63,7 @@ def run_seed(seed: int, policy: str = "lanternfall", *, hostile: bool = False) -
 
 def _settle(stage: Stage, fault_schedule: FaultSchedule) -> list[str]:
     fault_schedule.heal()
-    quiet_s = stage.clock.now_s + MAX_LATE_S  # Until then, an offer that was held up may still take a hold.
+    quiet_s = stage.clock.now_s + MAX_LATE_S  # Until then, a delayed offer may still allocate memory.
     while stage.clients.open:
         stage.run_for(0.25)
         fault_schedule.heal()

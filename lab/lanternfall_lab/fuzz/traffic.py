@@ -1,4 +1,4 @@
-"""Requests at the edges: of a block, of a reply, of a deadline, and of a client's patience."""
+"""Requests at the edges: of a block, of a reply, of a deadline, and of a client's timeout."""
 
 from dataclasses import dataclass, field
 from random import Random
@@ -27,7 +27,8 @@ class Ask:
     ignore_eos: bool = True
     sim_output_tokens: int = 0
     flex: bool = False
-    deadline_s: float = GENEROUS_DEADLINE_S  # This and the next two count from `at_s`.
+    # This, `cancels_after_s` and `reconnects_after_s` count from `at_s`.
+    deadline_s: float = GENEROUS_DEADLINE_S
     cancels_after_s: float | None = None
     reconnects_after_s: tuple[float, ...] = ()  # Its connection breaks, with the last few tokens still in it.
     reply: list[int] = field(init=False)

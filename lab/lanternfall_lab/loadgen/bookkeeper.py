@@ -1,4 +1,4 @@
-"""Stands for the world in a live run: applies the events on time, and reads the bill and the meters."""
+"""Applies a live run's events on time, and reads the cloud's bill and the links' meters."""
 
 import asyncio
 import time

@@ -59,7 +59,7 @@ class Client:
     hinted_s: float = 0.0
     has_moved: asyncio.Event | None = None  # Set at the status line that follows a hinted move.
     fell_silent: bool = False
-    turn: asyncio.Semaphore | None = None  # That its resume holds.
+    turn: asyncio.Semaphore | None = None  # Held while it resumes.
     moving_to: Endpoint | None = None  # Set while its connection is closed in order to follow a hint.
     failures: int = 0  # Since it last had a token.
     searched_until_s: float = 0.0  # The last moment at which it knew of no scheduler that answers.

@@ -46,8 +46,8 @@ class Brief(Struct, kw_only=True):
     frames: list[bytes]
     schedulers: list[tuple[str, str]]  # URL and region.
     keys: dict[str, str]  # By tenant.
-    region: str | None = None  # If given, only that region's requests are sent,
-    nearby: list[str] = []  # and to these schedulers while any of them answers.
+    region: str | None = None  # If given, only that region's requests are sent.
+    nearby: list[str] = []  # That region's requests go to these schedulers while any of them answers.
     ca_file: str | None = None  # Who signs the schedulers' certificates, if not a public authority.
     history: str | None = None
     ramp_s: float = 0.0  # Until then some requests are left out: half at first, and fewer and fewer.

@@ -56,7 +56,7 @@ class Alphabet(Struct, tag="alphabet", tag_field="kind"):
 
 
 class Limits(Struct, tag="limits", tag_field="kind"):
-    """What the memory tallies and link meters counted, which clients cannot see."""
+    """What the memory audits and link meters counted, which clients cannot see."""
 
     violations: int
 

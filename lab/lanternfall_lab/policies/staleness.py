@@ -1,4 +1,4 @@
-"""For the `stale-directory` scenario: late updates, pods that do not confirm a hit, and a yardstick."""
+"""For the `stale-directory` scenario: late KV events, pods that do not confirm a hit, and a reference policy."""
 
 import dataclasses
 from random import Random
@@ -39,7 +39,7 @@ class _Late(PrefixIndex):
 
 
 def with_lag(cores: Cores) -> Cores:
-    """Holds back the updates of any policy's prefix index, except the yardstick's."""
+    """Delays the updates to any policy's prefix index, except the reference policy's."""
 
     def build(io: NodeIO, config: ClusterConfig) -> Scheduler:
         scheduler = cores.scheduler(io, config)

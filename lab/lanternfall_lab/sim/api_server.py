@@ -37,8 +37,8 @@ class VirtualClient:
     decode_pod: str = ""
     plans: tuple[tuple[float, Placement], ...] = ()  # Each with its time.
     delay_s: float = 0.0  # From its present scheduler.
-    slot: int = 0  # At that scheduler,
-    stream: int = NO_STREAM  # and in the `StreamTable`, once it has been accepted there.
+    slot: int = 0  # Its slot at that scheduler.
+    stream: int = NO_STREAM  # Its row in the `StreamTable`, once that scheduler has accepted it.
     ending: Ending | Refusal | None = None  # Stays None if it heard none.
     ended_s: float = 0.0
     endpoint: Endpoint | None = None  # Its present scheduler.

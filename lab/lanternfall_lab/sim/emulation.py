@@ -1,4 +1,4 @@
-"""What surrounds a virtual cluster: the cloud that it rents from, and a tally of what its pods hold."""
+"""What surrounds a virtual cluster: the cloud that it rents from, and an audit of its pods' memory."""
 
 from collections.abc import Callable
 from random import Random

@@ -23,7 +23,7 @@ class Census:
     requests_per_s: float
     mean_prompt_tokens: float
     mean_reply_tokens: float
-    bands: dict[str, float]  # Shares of requests, as are the next.
+    bands: dict[str, float]  # Both this and `regions` are shares of requests.
     regions: dict[str, float]
     reusable: dict[str, float]  # Shares of prompt tokens, by where they come from.
     hits: dict[float, float]  # If a prefix is forgotten that many seconds after its last use.

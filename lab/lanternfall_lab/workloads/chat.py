@@ -1,6 +1,6 @@
 """Conversations: people open them at random, read each reply, think, and sometimes write again.
 
-The load is open: a next turn follows the moment at which the reply would have ended at the promised pace,
+The load is open: a next turn follows the moment at which the reply would have ended at the promised rate,
 whatever the system really did.
 
 It is also steady from the first second. In the steady state follow-ups arrive at a known rate, and one that

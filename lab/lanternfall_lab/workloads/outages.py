@@ -18,10 +18,8 @@ def outages(setting: Setting) -> Scenario:
     preempt_s, pause_s, partition_s = (
         setting.warmup_s + setting.seconds * at_s / 300 for at_s in (70, 130, 190)
     )
-    busiest, cut_off = (
-        regions[0],
-        regions[1 % len(regions)],
-    )  # These are us-east and eu-west in the built-in fleets.
+    # These are us-east and eu-west in the built-in fleets.
+    busiest, cut_off = regions[0], regions[1 % len(regions)]
     count = math.ceil(busiest.pods / 10)
     events: list[Event] = [
         Preempt(at_s=preempt_s, region=busiest.name, role="decode", count=count, pick="busiest"),

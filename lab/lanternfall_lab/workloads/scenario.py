@@ -1,4 +1,4 @@
-"""What a workload is: requests in outline, with no tokens yet, and the world that they arrive in.
+"""What a workload is: requests in outline, with no tokens yet, and the fleet and events that they meet.
 
 An outline is a few integers, so a run can keep millions of conversations waiting for their next turn.
 `lanternfall_lab.workloads.compose` turns outlines into tokens just before they are sent.

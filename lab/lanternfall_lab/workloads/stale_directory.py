@@ -1,4 +1,4 @@
-"""`stale-directory`: `peak`, while pods keep losing cache and schedulers hear of every change 5 s late."""
+"""`stale-directory`: `peak`, while pods keep losing KV cache and schedulers hear of every change 5 s late."""
 
 from dataclasses import replace
 

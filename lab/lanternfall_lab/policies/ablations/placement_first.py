@@ -1,4 +1,4 @@
-"""Ours in two steps: pods are chosen by what each holds and how busy it is, and then how cache moves."""
+"""Ours in two steps: pods are chosen by what each holds and how busy it is, and then how KV cache moves."""
 
 from operator import attrgetter
 

@@ -35,8 +35,8 @@ class _Sent:
     """To one pod, since its last report."""
 
     load: Load
-    free_at_s: float  # With one lane: when all that it had, and all of this, will be done,
-    deferred_s: float  # but for this much at a low priority.
+    free_at_s: float  # With one lane: when its reported queue, and all that was sent since, will be done.
+    deferred_s: float  # The part of that work which has a low priority.
     prefills: int = 0
     prefill_tokens: int = 0
     decode_tokens: int = 0
@@ -44,7 +44,7 @@ class _Sent:
 
 @dataclass(slots=True)
 class _Pools:
-    pods: list[PodState]  # The view's list, which is a new one after each round of reports.
+    pods: list[PodState]  # The cluster state's list, which is replaced after each round of reports.
     prefill: list[PodState]
     pressure: float
 
@@ -81,7 +81,7 @@ class Router(Planner):
         return None
 
     def _regions(self, routing: RoutingRequest, hits: dict[RegionState, int]) -> Iterator[RegionState]:
-        """The best of home, the prefix's region and one with room; then the rest, nearest first."""
+        """First the best of the local region, the prefix's and one with room. Then the rest, nearest first."""
         rule, local = self._rule, self.cluster_state.local
         pressures = {
             region: self._pools_of(region).pressure for region in self.cluster_state.regions.values()
@@ -238,7 +238,7 @@ class Router(Planner):
 
 
 def _occupancy(pod: PodState) -> float:
-    """Worked out here, so that tuning our own planner's view cannot put a baseline out of tune."""
+    """Computed here, so that tuning our own planner's occupancy cannot put a baseline out of tune."""
     load = pod.load
     queue_s = load.queued_s * load.slowdown / max(load.prefill_lanes, 1)
     busy = min(load.decode_fill, 1.5) + load.busy_lanes / pod.profile.lanes

@@ -32,15 +32,15 @@ class Rule:
     """The settings that all share. `Router` and `stock_pod` use them. A switch is 0 or 1."""
 
     prefill_share: float = 0.0  # Of a region's pods. With none, each pod prefills its own requests.
-    most_wait_s: float = 0.1  # A pod with a longer queue is passed over,
-    patience: float = 2.0  # unless the extra wait is under this many times what its cache saves.
-    refuse_wait_s: float = 0.5  # The same two, as the pod applies them to its true queue.
+    most_wait_s: float = 0.1  # A pod with a longer queue is skipped, unless `patience` allows it.
+    patience: float = 2.0  # The extra wait may be up to this many times what the pod's cache hit saves.
+    refuse_wait_s: float = 0.5  # As `most_wait_s`, but applied by the pod to its true queue.
     refuses_late: float = 0.0  # Whether a pod also refuses a prefill that its queue would make late.
     takes_turns: float = 1.0  # 1 for `TakingTurns`, 0 for `FirstCome`.
     flex_last: float = 0.0  # Whether a server runs work that can wait at a lower priority, as vLLM can.
     chunk_s: float = 0.3  # The longest iteration of a server: vLLM's token budget, in seconds of work.
-    overflow_from: float = 0.6  # The occupancy above which a region's lanes start to look dear,
-    overflow_slope: float = 0.0  # and how fast.
+    overflow_from: float = 0.6  # The occupancy above which a region's lanes start to look expensive.
+    overflow_slope: float = 0.0  # How fast their price then rises.
     decode_slope: float = 0.0  # A region looks this much more occupied for each share of decode above 75%.
     abroad_wait_s: float = 0.0  # Added to the wait at another region's pod, whose report is older.
     local_tokens: float = 0.0  # A prefill shorter than this stays on the decode pod.

@@ -67,8 +67,8 @@ class BloomIndex(PrefixIndex):
         super().__init__(0)
         self._living = living
         self._chunks = np.zeros((_MAX_BITS, 0), np.uint8)
-        self._pods: list[int] = []  # For each column,
-        self._filters: list[NDArray[np.uint8]] = []  # and what it holds, so that only changes are written.
+        self._pods: list[int] = []  # The pod of each column.
+        self._filters: list[NDArray[np.uint8]] = []  # Each column's filter, so that only changes are written.
 
     def note(self, pod: int, added: bytes, removed: bytes) -> None:
         if not removed or _MAX_BITS // 8 % len(removed):

@@ -1,4 +1,4 @@
-"""A rival with no prefix index: rendezvous hashing gives each prefix a home in each region.
+"""A rival with no prefix index: rendezvous hashing gives each prefix a home pod in each region.
 
 The key is a prompt's first block that is not hot, so a popular system prompt spreads its conversations over
 all pods. Nobody knows what the home really has, so a plan guesses, and counts on nothing.

@@ -1,7 +1,7 @@
 """The highest load that any policy could hold, with an ideal cache and perfect packing.
 
 All lanes of all regions are one pool that is never idle. Prefill pays no fixed cost, every decode lane is
-full at 50 ms a step, and nothing waits or travels. The dearest 1% of requests are refused, up to 5% of each
+full at 50 ms a step, and nothing waits or travels. The costliest 1% of requests are refused, up to 5% of each
 band.
 
 The cache is either infinite, or the fleet's memory pooled. The pooled one knows the future: each reuse costs

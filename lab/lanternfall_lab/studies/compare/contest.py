@@ -79,7 +79,7 @@ class Contest:
             path.unlink()
 
     def run(self, cases: Sequence[Options], policies: Sequence[str], seeds: Sequence[int]) -> list[Race]:
-        # A process for each run, since a simulation leaves gigabytes in pieces.
+        # A process for each run, since a simulation leaves gigabytes of fragmented heap.
         hush = partial(logging.disable, logging.WARNING)  # Nodes rightly complain of the events' faults.
         with ProcessPoolExecutor(self._jobs, get_context("spawn"), hush, max_tasks_per_child=1) as pool:
             try:

@@ -32,8 +32,8 @@ class LoadProbe(Struct, frozen=True):
 class _Timing(ScoreCounters):
     ideal_s: dict[tuple[float, str], float] = {}  # noqa: RUF012 (a Struct copies its defaults)
     extra_ms: Histogram = {}  # noqa: RUF012
-    missed: int = 0  # After the warm-up,
-    missed_warming: int = 0  # and in its last third.
+    missed: int = 0  # After the warm-up.
+    missed_warming: int = 0  # In the last third of the warm-up.
 
     def count(
         self, verdict: Verdict, at_s: float, region: str, prompt_tokens: int, ttft_s: float | None

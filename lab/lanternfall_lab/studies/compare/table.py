@@ -19,10 +19,10 @@ class Row(Struct, kw_only=True):
     goodput: float
     to_best_baseline: float | None
     to_bound: float  # With the pooled cache.
-    hit_ratio: float | None  # This and the next two are at its own goodput,
+    hit_ratio: float | None  # This, the cost and the lane time are at its own goodput.
     usd_per_million_good: float | None
     lane_time: dict[str, float]
-    extra_ttft_p99_ms: float | None  # and this is at the best baseline's.
+    extra_ttft_p99_ms: float | None  # At the best baseline's goodput.
     runs: int
     cpu_s: float
 

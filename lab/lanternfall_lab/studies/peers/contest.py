@@ -72,7 +72,7 @@ def plan(trials: Sequence[str], modes: Sequence[str], contenders: Sequence[str],
         if trial == "stairs":
             return CONTENDERS[name].router != "dynamo"  # Its mocker does not follow our cost model.
         if trial == "busy":
-            return name == "lanternfall"  # Behind a router, the pods' own doors would be the limit.
+            return name == "lanternfall"  # Behind a router, the pods' vLLM frontends would be the limit.
         return CONTENDERS[name].policy == "lanternfall"
 
     return [

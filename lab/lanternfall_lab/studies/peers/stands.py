@@ -48,7 +48,7 @@ class Stand:
     key: str
     pid: int  # Of what is at the first.
     kill_pod: Callable[[], object]
-    pod_url: str | None = None  # A decode pod's own door.
+    pod_url: str | None = None  # A decode pod's own vLLM frontend.
     exact: bool = True  # Whether replies are the reference model's.
 
     def kill_router(self) -> None:

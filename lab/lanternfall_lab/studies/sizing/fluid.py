@@ -45,10 +45,10 @@ class Serving:
     hit_ratio: float = 0.6
     cold_work: float = 0.55  # The extra work, as a share, while caches are empty.
     warming_s: float = 80.0
-    usable: float = 0.99  # The share of lanes in use at which requests begin to miss,
-    softness: float = 0.01  # and how gradually.
+    usable: float = 0.99  # The share of lanes in use at which requests begin to miss.
+    softness: float = 0.01  # How gradually they begin to.
     forwarding_cost: float = 0.05  # Forwarding a share `s` adds this times `s**2 / 2` to a region's work.
-    # Requests follow their cache in another region, however much room they have at home.
+    # Requests follow their KV cache to another region, however much room their own has.
     min_forwarded: float = 0.06
     forwarding_misses: float = 0.0  # The share of the other forwarded requests that miss.
 
@@ -250,7 +250,7 @@ class FluidFleet:
 def _share_out(
     demand: dict[str, float], pods: dict[str, float], prices: dict[str, float]
 ) -> dict[str, float]:
-    """The load in each region, once work has moved until no lane is much dearer than another."""
+    """The load in each region, once work has moved until no lane costs much more than another."""
 
     def loads(price: float) -> dict[str, float]:
         def filled(region: str, lane_price: float) -> float:
