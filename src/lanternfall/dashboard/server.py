@@ -21,16 +21,13 @@ from random import Random
 from typing import Annotated, Any, Literal
 
 import aiohttp
-import httpx2
 import msgspec
 import numpy as np
-import openai
 import uvloop
 from aiohttp import web
 from msgspec import Meta, Struct, to_builtins
 from msgspec.structs import asdict, replace
 
-from lanternfall.client import AsyncResumingTransport
 from lanternfall.cluster.admin import AdminServer, json_response
 from lanternfall.cluster.layout import DASHBOARD_NODE, LOOPBACK, FreePorts, Setup
 from lanternfall.cluster.manifest import MANIFEST_FILE, StoreAccess, fetch
@@ -94,6 +91,12 @@ async def converse(
     poller: Poller, ask: ChatRequest, alphabet: reference.Tokens | None = None
 ) -> AsyncGenerator[Began | Text | Ended | Failed, None]:
     """With an `alphabet`, the reply is checked against the reference."""
+    # These are imported late because the SDK takes a second to load, which `up` need not wait for.
+    import httpx2
+    import openai
+
+    from lanternfall.client import AsyncResumingTransport
+
     manifest = poller.manifest
     if ask.region not in (None, *manifest.fleet.region_named):
         raise InputError(f"the region must be one of {', '.join(manifest.fleet.region_named)}")
