@@ -5,7 +5,7 @@ import fastokens
 import numpy as np
 import pytest
 import tokenizers
-from hypothesis import given
+from hypothesis import example, given
 from hypothesis import strategies as st
 
 from lanternfall.api.chat_template import ChatTemplate
@@ -93,13 +93,21 @@ PIECES = ["a", "b", "ab", "ba", "aab", "c"]
     st.lists(st.text("abc", min_size=1, max_size=6), min_size=1, max_size=3),
     st.booleans(),
 )
+@example([[2, 1]], ["bb", "abb"], False)
+@example([[4]], ["aab", "a"], False)
 def test_stops_match_as_if_token_by_token_whatever_the_batches_and_resumes(batches, stops, forgetful):
     wanted, text = [], ""
     for token in (token for batch in batches for token in batch):
         wanted.append(token)
         text += PIECES[token]
-        if found := [text.find(stop) for stop in stops if stop in text]:
-            text = text[: min(found)]
+        # vLLM's rule: the stop that is completed first, and then the one that is listed first.
+        if found := [
+            text[: end - len(stop)]
+            for end in range(len(text) + 1)
+            for stop in stops
+            if text[:end].endswith(stop)
+        ]:
+            text = found[0]
             break
     matcher, released, fed = StopMatcher(stops, IncrementalDetokenizer(PIECES, {})), [], []
     for number, batch in enumerate(batches):
