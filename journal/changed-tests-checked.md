@@ -59,3 +59,19 @@ tell 0.102 from 0.100. That change is the checker's own.
 Someone who did not write it read the last form of the small tenant's test. For the small tenant it is stricter than at `30afe4a`: the old bound on seed 0 stands, with two more over
 64 seeds. For the large tenant the old bound now applies to the mean and not to seed 0, and the number of seeds was raised after that mean had failed it by less than 0.001.
 That half is therefore not shown to be as strict.
+
+## The later changes
+
+The changes that the check above did not cover were read in the same way, up to 2569c77. Two of them needed tightening.
+
+| Test | Was the old one wrong? | Verdict | Evidence |
+|---|---|---|---|
+| `test_tokenizer.py`, stop strings | Yes. Its oracle chose the stop that starts first, and vLLM chooses the one that is completed first | As strict, but it could miss a bug. One example added | Of 200,000 random cases, the old oracle differs from vLLM's `check_stop_strings` on 927, and the new one on none. The matcher passes them all, and 10,000 from Hypothesis. Planted: the earliest start, the last listed in a tie, and no holding back each fail. Always taking the first listed passed, hence the example |
+| `test_a_long_prompt_is_tokenised_aside...` | Yes. It held up another tenant's encoder | The same assertions, without the race | Planted: tokenising on the event loop fails |
+| `test_a_node_that_grows_with_its_load...` | Yes. It depended on earlier tests' garbage | The same assertion and sizes | After 300,000 dead cycles, the old form fails and the new one passes. Planted: with no allowance for objects, it fails |
+| The audit's opening id (d0f4ff8) | Yes. It wanted an id from streams that must have none | As strict for every stream that asks for ids | By reading |
+| The audit's null `cached_tokens` (505f094) | In part. The contract wants an unknown figure to be reported as unknown | **Weaker than the documents.** Tightened | It excused every resume, even one that forgot a hit that was known. It now excuses only a resume from before the first token, and later resumes of that request. A new test shows both sides |
+| The reshaping and rewording, with 24105e0 and 36a2afd | No. Names and labels changed | As strict | The edits of those two commits were read. A comparison of syntax trees with 505f094 found no number or operator changed in any test but those above |
+
+The live audit passed with the tighter rule, in one run. The overload in which 2 of 998 completions had a null hit was not run again, so it is not shown that the rule excuses those two.
+The tests that were added meanwhile, of a request's states, of flex work that loses its pod and of the demo's load, were read, and each can fail.

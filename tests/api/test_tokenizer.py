@@ -95,6 +95,7 @@ PIECES = ["a", "b", "ab", "ba", "aab", "c"]
 )
 @example([[2, 1]], ["bb", "abb"], False)
 @example([[4]], ["aab", "a"], False)
+@example([[5, 4]], ["caab", "a"], False)
 def test_stops_match_as_if_token_by_token_whatever_the_batches_and_resumes(batches, stops, forgetful):
     wanted, text = [], ""
     for token in (token for batch in batches for token in batch):

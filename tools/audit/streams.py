@@ -32,6 +32,13 @@ def delivered(made: Attempt) -> tuple[slice, list[int], slice, str]:
     return slice(token_at, token_at + len(tokens)), tokens, slice(text_at, text_at + len(text)), text
 
 
+def may_not_know_its_hit(exchange: Exchange, made: Attempt) -> bool:
+    """Whether it is a resume from before the first token, or follows one. Later events know the cache hit."""
+    return bool(made.after) and any(
+        other.after and not other.after.tokens and other.sent_s <= made.sent_s for other in exchange.attempts
+    )
+
+
 def exact(record: Record, exchange: Exchange) -> Iterator[str]:
     """1. A completed reply is the reference's, with its finish reason, stop strings and usage."""
     reply = exchange.expected
@@ -44,7 +51,7 @@ def exact(record: Record, exchange: Exchange) -> Iterator[str]:
         usage = made.usage or {}
         counts = usage.get("prompt_tokens"), usage.get("completion_tokens")
         cached = usage.get("prompt_tokens_details", {}).get("cached_tokens", -1)
-        if cached is None and made.after:
+        if cached is None and may_not_know_its_hit(exchange, made):
             cached = 0
             yield EXCUSED + "a resume did not know the cache hit"
         if counts != (exchange.prompt_tokens, len(reply.tokens)) or cached not in range(
