@@ -24,6 +24,7 @@ from lanternfall.api.ids import FleetClock, RequestId
 from lanternfall.api.output import OutputProcessor
 from lanternfall.api.request_log.archive import RETENTION_S, Archive
 from lanternfall.api.request_log.records import (
+    Outline,
     Record,
     all_have_ended,
     decisive,
@@ -249,17 +250,29 @@ def _plans(in_order: list[Record]) -> list[Placement]:
     return plans
 
 
+def _unrecorded_plan(in_order: list[Record], plans: list[Placement]) -> Outline | None:
+    """The latest plan, if only a resume shows it, because the scheduler that made it has not shipped its record."""
+    recorded = {(plan.prefill_pod, plan.decode_pod) for plan in plans}
+    for record in reversed(in_order):
+        if record.placement:
+            break
+        if (outline := record.inherited) and (outline.prefill_pod, outline.decode_pod) not in recorded:
+            return outline
+    return None
+
+
 def _response(signed_id: RequestId, records: list[Record], is_final: bool = False) -> dict[str, Any]:
     outcome = summarize(records) or Record(signed_id.id, signed_id.page, "accepted", signed_id.arrived_ms)
     in_order = sorted(dict.fromkeys(records), key=lambda record: (record.connection_number, record.at_ms))
     plans = _plans(in_order)
-    plan = plans[-1] if plans else None
+    inherited = _unrecorded_plan(in_order, plans)
+    plan = plans[-1] if plans and not inherited else None
     hit_tokens = outcome.cached_tokens if len(plans) == 1 and _has_acceptance(records) else None
     if plan and hit_tokens is not None and (not plan.is_hit_known or hit_tokens != plan.cached_tokens):
         plan = plan.with_cache_hit(hit_tokens)
     elif plan and plan.awaits_prefix and not plan.is_disaggregated:
         plan = msgspec.structs.replace(plan, transport="unknown")
-    outline = plan or next((record.inherited for record in reversed(in_order) if record.inherited), None)
+    outline = plan or inherited
     return {
         "id": signed_id.id,
         "object": "request",
@@ -275,6 +288,6 @@ def _response(signed_id: RequestId, records: list[Record], is_final: bool = Fals
             for name in ("prefill_pod", "decode_pod", "transport", "reason")
         },
         "plan": plan,
-        "earlier_plans": plans[:-1],
+        "earlier_plans": plans if inherited else plans[:-1],
         "timeline": [{"event": "arrived", "at": signed_id.arrived_ms / 1000}, *timeline(records)],
     }
