@@ -162,6 +162,16 @@ def test_a_wiped_disk_may_leave_an_outcome_unknown_but_never_excuses_a_false_one
     assert judged(before_shipping, final=False) == {outcomes.is_known.__doc__}
 
 
+def test_a_restart_excuses_an_unknown_outcome_only_until_the_scheduler_answers_again():
+    record = honest()
+    record.faults = [Fault("wipe scheduler", -4, -1, ["b"])]
+    record.exchanges[0].attempts[1].done = False
+    record.pulses["b"].insert(0, -0.5)
+    assert not outcomes.may_stay_unknown(record, record.exchanges[0])
+    del record.pulses["b"][:5]
+    assert outcomes.may_stay_unknown(record, record.exchanges[0])
+
+
 @pytest.mark.parametrize("closed", ["silent", "broken"])
 @pytest.mark.parametrize("error", [DEADLINE, {"code": "resume_mismatch"}, RESUME_TIMED_OUT])
 def test_a_completion_is_named_if_its_client_heard_that_the_request_failed(closed, error):

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from math import ceil, inf
 
-from tools.audit.record import Exchange, Record
+from tools.audit.record import Exchange, Fault, Record
 from tools.audit.streams import awake
 from tools.audit.traffic import REQUEST_LOG_DUE_S
 
@@ -34,7 +34,16 @@ def may_stay_unknown(record: Record, exchange: Exchange) -> bool:
         # A completion needs no other witness, and is on its scheduler's disk before the client hears of it.
         stops = [f for f in stops if f.what == "wipe scheduler" and ending.scheduler in f.victims]
         from_s = closed_s = ending.closed_s
-    return any(stop.until_s >= from_s and never_calm(record, closed_s, stop.from_s) for stop in stops)
+    return any(back_s(record, stop) >= from_s and never_calm(record, closed_s, stop.from_s) for stop in stops)
+
+
+def back_s(record: Record, stop: Fault) -> float:
+    """A scheduler that is started again takes seconds more to run, and vouches for nothing before then."""
+    firsts_s = [
+        next((at_s for at_s in record.pulses.get(name, ()) if at_s > stop.until_s), stop.until_s)
+        for name in stop.victims
+    ]
+    return max([stop.until_s, *firsts_s])
 
 
 def never_calm(record: Record, from_s: float, until_s: float) -> bool:
