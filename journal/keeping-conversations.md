@@ -6,6 +6,36 @@ of it recomputed KV cache that the fleet had had, and half of that was still hel
 All figures are simulated, with `--shed 0` unless they say otherwise, and are one run each. *Half fleet* is `us-east`, `eu-west` and `us-west` at scale 0.025
 (108 servers, with half the traffic), and its rates are doubled here so that they compare with the whole. Near the limit, half a point of good requests is noise.
 
+## Where it stands
+
+The whole fleet at scale 0.025, at commit `505f094`, on **one** new seed (202), and not the three that were asked for. Runs marked † were cut short for lack of
+machine time: they give the share that was good so far and the nominal rate, and were not checked by region, minute or band.
+
+| Traffic | Before | Requests/s: good | Scored for | Target |
+|---|--:|---|---|---|
+| `tool-loops`, `servers` | 841 | 875: 99.98%†. 910: 98.93%† | 540 s; 420 s | 1,000: **missed** |
+| `tool-loops`, `servers-tiered` | 753 | 954: 99.95%†. 989: 99.69%† | 420 s | 1,050: **not reached**. The half fleet gave 98.2% at 1,000 |
+| `peak`, `servers` | 530 | 538: 99.18%, held | 600 s | 560: **missed** |
+| `peak`, `servers-tiered` | 604 | 644: 99.86%† | 420 s | 660: **not shown**. The half fleet gave 97.3% at 668 |
+| The sessions trace, `servers` | N = 430: 98.32% | N = 430: 99.39%, held. 450: 97.25% | 240 s | 500: **missed** |
+
+**What limits it.** Without host memory, a running context is held twice, and a stock engine cannot be told to evict the spare copy first. So a prefill server's cache lasts only
+17 s on `tool-loops`, 30 s on sessions and 59 s on `peak`, and recomputing what was evicted takes 7%, 15% and over 20% of lane time. With host memory `tool-loops` evicts next to nothing, and
+the limit is the decode pool: it takes 48% of the servers where its steps need about 38%, because it runs out of memory first. We estimate that a sixth of that memory is held for prompts that still wait for their prefill.
+
+**Against Mooncake,** with `+noise` on both sides. Half fleet, seed 201, for 60 to 240 s. Each cell is the highest rate held, and the next that was not.
+Mooncake had one split for each workload, near its earlier best, so a better one may exist. Dynamo was far behind on `tool-loops`, and was not run on the rest.
+
+| Traffic | Ours | Mooncake (its `prefill_share`) | Ratio | Target |
+|---|---|---|--:|---|
+| `peak` | 526; 550 | 478; nothing higher on this seed (0.75) | at most 1.10 | 1.1: not established |
+| `tool-loops` | 934; 976 | 910; 940 (0.583) | 1.03 | 1.15: **missed** |
+| `long-documents` | 160; 166 | 142; 148 (0.667) | 1.13 | 1.15: **missed** |
+| Sessions, N | 420; 440 | 400; 420 (0.667) | 1.05 | 1.15: **missed** |
+
+With only what our vLLM adapter can do on both sides (no sending by layer, no returning of replies, no KV cache across regions), we held 526 against 478 on `peak` (1.10),
+and 892 against 838 on `tool-loops` (1.06). Neither side was tried higher, so those are rough.
+
 ## What each change is worth
 
 Half fleet, `tool-loops` at 910 requests/s, seed 1, for 60 s after 150 s. The last three columns are the shares of lane time that recomputed KV cache.
@@ -31,11 +61,12 @@ Half fleet, `tool-loops` at 910 requests/s, seed 1, for 60 s after 150 s. The la
 
 | What is demoted | `peak`, 668/s: good; hits | `peak`, 638/s | `tool-loops`, 1,000/s |
 |---|---|---|---|
-| Everything (`offload-everything`) | | 98.91%; 62.1% |  |
-| Only what prefill servers keep (`no-decode-keeper`) | 96.31%; 63.0% | |  |
+| Everything (`offload-everything`) | | 98.91%; 62.1% | 97.89% |
+| Only what prefill servers keep (`no-decode-keeper`) | 96.31%; 63.0% | | 98.87% |
 | **And the decode pool keeps a share** | **97.29%; 64.0%** | 99.88%; 63.8% | 98.21% |
 
 A decode server that demotes every passing context spends its host link on copies that nobody reads. One that demotes nothing leaves a sixth of the region's memory empty.
+On `tool-loops`, which has no use for more memory, the pool's share may cost half a point.
 The `peak` figures are from before early frames, with frames every 100 ms instead, and those at 638/s drew the share from all requests, not only from new conversations.
 
 ## Traffic between regions
