@@ -43,6 +43,11 @@ class Outcome:
     last_id: str = ""
 
 
+def overheads(times_ms: list[float]) -> dict[str, float]:
+    """Empty if no request was answered, so that one failed trial does not end the whole comparison."""
+    return {f"overhead_p{rank}_ms": float(np.percentile(times_ms, rank)) for rank in (50, 99) if times_ms}
+
+
 class Prober:
     def __init__(self, stand: Stand, model: str, seed: int) -> None:
         self._stand, self._model, self._tokenizer = stand, model, load_tokenizer()
@@ -69,8 +74,7 @@ class Prober:
             await asyncio.sleep(crowd.SETTLE_S)
             outcomes = await self._send(stand, 40 * crowd.MEASURE_S, 40, 2)
             times_ms = [1000 * outcome.first_token_s for outcome in outcomes if outcome.whole]
-            figures = {f"overhead_p{rank}_ms": float(np.percentile(times_ms, rank)) for rank in (50, 99)}
-            return load.result() | figures | {"probe_failures": len(outcomes) - len(times_ms)}
+            return load.result() | overheads(times_ms) | {"probe_failures": len(outcomes) - len(times_ms)}
 
     async def cost_and_survival(self) -> dict[str, float]:
         """On `STEADY_PODS`. The stand is of no use afterwards."""
