@@ -130,6 +130,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [audit-fifth](audit-fifth.md): a completion that its client never saw, and four more ways to shut others out.
 - [keeping-final-answers-true](keeping-final-answers-true.md): a resume that denied a completion, and coverage that outlived its records.
 - [audit-sixth](audit-sixth.md): a rounding error that let a resume add to an ended reply, and what a lost ending still costs.
+- [audit-seventh](audit-seventh.md): real SDKs behind real proxies, on real engines and in an overload; five faults, and what stays `unknown`.
 - [changed-tests-checked](changed-tests-checked.md): whether each changed test is as strict as before, a write that the store lost, and a small tenant that was refused more.
 - [unstreamed-replies](unstreamed-replies.md): vLLM's two kinds of parser disagree, and a last token that left without its ending.
 - [an-attempt-that-is-only-slow](an-attempt-that-is-only-slow.md): failover on engines that do not repeat themselves.
