@@ -75,3 +75,7 @@ The changes that the check above did not cover were read in the same way, up to 
 
 The live audit passed with the tighter rule, in one run. The overload in which 2 of 998 completions had a null hit was not run again, so it is not shown that the rule excuses those two.
 The tests that were added meanwhile, of a request's states, of flex work that loses its pod and of the demo's load, were read, and each can fail.
+
+The audit's old rule for restarts was wrong, since a scheduler vouches for nothing before it runs, but its replacement (1e85e1d) was too wide: start-up also excused an `unknown` for a completion,
+or for a stream without ids, that the new process had itself served. Start-up now counts only for a resumable stream that did not complete, and a new test fails without that change; the live audit was not run again.
+The two tightenings in 93cc202 were read by someone who did not write them, and neither accepts anything that was refused before.

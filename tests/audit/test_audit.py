@@ -172,6 +172,17 @@ def test_a_restart_excuses_an_unknown_outcome_only_until_the_scheduler_answers_a
     assert outcomes.may_stay_unknown(record, record.exchanges[0])
 
 
+@pytest.mark.parametrize("completed", [True, False])
+def test_a_start_up_does_not_excuse_what_the_new_process_alone_can_settle(completed):
+    record = honest()
+    record.faults = [Fault("wipe scheduler", -4, -1, ["a", "b"])]
+    record.pulses = {name: pulses[16:] for name, pulses in record.pulses.items()}
+    exchange = record.exchanges[0]
+    if not completed:
+        exchange.asks_for_ids, exchange.attempts = False, exchange.attempts[:1]
+    assert not outcomes.may_stay_unknown(record, exchange)
+
+
 @pytest.mark.parametrize("closed", ["silent", "broken"])
 @pytest.mark.parametrize("error", [DEADLINE, {"code": "resume_mismatch"}, RESUME_TIMED_OUT])
 def test_a_completion_is_named_if_its_client_heard_that_the_request_failed(closed, error):

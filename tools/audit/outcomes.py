@@ -34,7 +34,13 @@ def may_stay_unknown(record: Record, exchange: Exchange) -> bool:
         # A completion needs no other witness, and is on its scheduler's disk before the client hears of it.
         stops = [f for f in stops if f.what == "wipe scheduler" and ending.scheduler in f.victims]
         from_s = closed_s = ending.closed_s
-    return any(back_s(record, stop) >= from_s and never_calm(record, closed_s, stop.from_s) for stop in stops)
+    # A process that served the request had started by then, however late its first pulse came.
+    needs_every_scheduler = exchange.asks_for_ids and not ending
+    return any(
+        (back_s(record, stop) if needs_every_scheduler else stop.until_s) >= from_s
+        and never_calm(record, closed_s, stop.from_s)
+        for stop in stops
+    )
 
 
 def back_s(record: Record, stop: Fault) -> float:
