@@ -94,7 +94,8 @@ def test_replies_equal_the_engines_own_for_each_sampling_option(engines, wrap, n
             assert ours == essence(post(list(engines)[number], asked | settings)), settings
             replies.add(ours[1])
     assert len(replies) >= 2 * len(SETTINGS) - 4  # Or the options would not be shown to do anything.
-    unseeded = [essence(post(cluster, {"prompt": "Once"}))[0] for _ in range(2)]
+    # A random seed may rightly draw EOS, which would end the reply before the default limit.
+    unseeded = [essence(post(cluster, {"prompt": "Once", "ignore_eos": True}))[0] for _ in range(2)]
     assert unseeded[0] != unseeded[1] and len(unseeded[0]) == 16
 
 
