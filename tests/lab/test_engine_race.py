@@ -6,7 +6,8 @@ from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import Objectives, pays_to_split
 from lanternfall.pod.prefill_scheduler import PrefillScheduler
 from lanternfall_lab.score import Result
-from lanternfall_lab.studies.engine_race.traffic import Stairs, arrivals, predict
+from lanternfall_lab.studies.engine_race import replies
+from lanternfall_lab.studies.engine_race.traffic import Stairs, arrivals, contexts_in_use_tokens, predict
 from lanternfall_lab.studies.peers.stands import one_region
 
 PROFILE = Profile(
@@ -54,3 +55,23 @@ def test_four_engines_that_are_listed_by_name_are_not_parted_as_if_they_could_be
 def test_no_turn_has_the_reply_that_a_simulated_engine_gave_to_the_last():
     turns = [each for each in arrivals(STAIRS, FLEET) if each.thread]
     assert len({id(each.thread) for each in turns}) == len(turns) > 100
+
+
+def test_the_contexts_in_use_overflow_a_small_cache_and_grow_with_the_rate():
+    low, high = contexts_in_use_tokens(Stairs("agents", [2.5, 2.5, 10.0], 45.0, 1), FLEET)
+    assert 2 * 57_344 < low < high
+
+
+def test_a_reply_that_differs_is_named_with_its_position_and_how_far_it_is_from_the_best(monkeypatch):
+    asked = []
+    monkeypatch.setattr(replies, "_next_logprobs", lambda *args: asked.append(args) or {7: -1.0, 8: -1.5})
+    same = replies.Reply(b"first", [1, 2])
+    ours = {0: same, 1: replies.Reply(b"second", [5, 8, 3]), 2: same}
+    theirs = {0: same, 1: replies.Reply(b"second", [5, 7, 4])}
+    assert list(replies.differences([("ours", ours), ("theirs", theirs)], "url")) == [
+        "request 1 differs at token 1 of 3",
+        "  ours: token 8, whose logprob is 5.0e-01 below the best; reply [5, 8, 3]",
+        "  theirs: token 7, whose logprob is 0.0e+00 below the best; reply [5, 7, 4]",
+        "1 of 2 requests had replies that differ",
+    ]
+    assert asked == [("url", b"second", [5])]

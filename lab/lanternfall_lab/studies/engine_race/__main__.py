@@ -27,10 +27,12 @@ from lanternfall.protocol.node import POD_ROLES
 from lanternfall_lab.emulation.live_cluster import Cluster
 from lanternfall_lab.score import Result
 from lanternfall_lab.studies.engine_race.client import Climb
+from lanternfall_lab.studies.engine_race.replies import Reply, differences
 from lanternfall_lab.studies.engine_race.traffic import (
     WINDOW_TOKENS,
     Stairs,
     Traffic,
+    contexts_in_use_tokens,
     goodput_per_s,
     predict,
     scaled_to_overload,
@@ -42,6 +44,7 @@ from lanternfall_lab.studies.peers.tiny_model import write_model
 
 _SETTLE_S = 3.0
 _WARM_UP_TOKENS = 2048
+_BLOCK_TOKENS = 128  # In vLLM's CPU build.
 # With so few streams, frequent deliveries cost little, and the wait for one comes out of the time to first token.
 _OBJECTIVES = Objectives(delivery_interval_ms=50)
 _CONTENDER = "lanternfall[,hands-off=0], or smg or vllm-router with any of ,prefill=N and ,FLAG=VALUE."
@@ -58,6 +61,10 @@ def race(
     loads: Annotated[
         str, typer.Option(help="Of each step, where 1 is well past what a simulation holds.")
     ] = "0.35,0.46,0.58,0.71,0.85,1",
+    rates: Annotated[str | None, typer.Option(help="Requests/s of each step, in place of --loads.")] = None,
+    kv_cache_tokens: Annotated[
+        int, typer.Option(help="Of each engine.", min=2 * WINDOW_TOKENS, max=2**19)
+    ] = 2**19,
     profile_file: Annotated[
         Path | None, typer.Option(help="Keeps the calibration, so that a later race has the same limits.")
     ] = None,
@@ -66,30 +73,34 @@ def race(
     cores = sorted(os.sched_getaffinity(0))
     if len(cores) <= engines:
         raise typer.BadParameter(f"{engines} engines need {engines + 1} cores")
-    with TemporaryDirectory() as name, _engines(tools, Path(name), cores[:engines]) as pids:
+    with TemporaryDirectory() as name, _engines(tools, Path(name), cores[:engines], kv_cache_tokens) as pids:
         os.sched_setaffinity(0, cores[engines:])
         urls, log = list(pids), Path(name) / "log"
         if profile_file and profile_file.exists():
-            asyncio.run(_calibrated(urls, _WARM_UP_TOKENS))
+            asyncio.run(_calibrated(urls, _WARM_UP_TOKENS, kv_cache_tokens))
             profile = msgspec.json.decode(profile_file.read_bytes(), type=Profile)
         else:
-            profile = asyncio.run(_calibrated(urls, WINDOW_TOKENS))
+            profile = asyncio.run(_calibrated(urls, WINDOW_TOKENS, kv_cache_tokens))
         if profile_file:
             profile_file.write_bytes(msgspec.json.encode(profile))
         print("profile", msgspec.json.encode(profile).decode(), flush=True)
         fleet = one_region(0, engines, profile)
         region = replace(fleet.regions[0], engines=tuple(urls), engines_hand_off=True)
         fleet = replace(fleet, regions=(region,), model=MODEL_NAME, objectives=_OBJECTIVES)
-        stairs = scaled_to_overload(
-            Stairs(traffic, [float(x) for x in loads.split(",")], step_s, seed), fleet
-        )
+        stairs = Stairs(traffic, [float(x) for x in (rates or loads).split(",")], step_s, seed)
+        stairs = stairs if rates else scaled_to_overload(stairs, fleet)
+        print("tokens of the contexts in use:", *contexts_in_use_tokens(stairs, fleet))
         _report("predicted", predict(stairs, fleet))
-        first_replies: dict[int, int] = {}
+        replies: list[tuple[str, dict[int, Reply]]] = []
         for contender in contenders:
             climb = _take_turn(contender, stairs, fleet, list(pids.values()), tools, log)
-            differ = sum(first_replies.setdefault(n, crc) != crc for n, crc in climb.replies.items())
-            print(f"  {differ} of {len(climb.replies)} replies differ from an earlier contender's", end="; ")
-            print(f"worst send lag {climb.worst_send_lag_s:.2f} s", flush=True)
+            replies.append((contender, climb.replies))
+            print(
+                f"  {len(climb.replies)} replies; worst send lag {climb.worst_send_lag_s:.2f} s", flush=True
+            )
+        _empty_cache(urls[0])
+        for line in differences(replies, urls[0].partition("?")[0]):
+            print(line, flush=True)
 
 
 def _take_turn(
@@ -130,7 +141,7 @@ def _cpu_s(part_of_pid: dict[int, str], engine_pids: list[int]) -> Counter[str]:
 
 
 @contextmanager
-def _engines(tools: Path, folder: Path, cores: list[int]) -> Iterator[dict[str, int]]:
+def _engines(tools: Path, folder: Path, cores: list[int], kv_cache_tokens: int) -> Iterator[dict[str, int]]:
     """Yields each one's URL and process id."""
     flags, queries = [], []
     for number in range(len(cores)):
@@ -141,6 +152,7 @@ def _engines(tools: Path, folder: Path, cores: list[int]) -> Iterator[dict[str, 
                 CONNECTOR,
                 f"--kv-events-config={config}",
                 f"--max-model-len={WINDOW_TOKENS}",
+                f"--num-gpu-blocks-override={kv_cache_tokens // _BLOCK_TOKENS}",
                 "--enable-prompt-tokens-details",
             ]
         )
@@ -149,10 +161,12 @@ def _engines(tools: Path, folder: Path, cores: list[int]) -> Iterator[dict[str, 
         yield {url + query: pids[url] for url, query in zip(pids, queries, strict=True)}
 
 
-async def _calibrated(urls: list[str], context_tokens: int) -> Profile:
-    """All are timed at once, since they share a machine."""
+async def _calibrated(urls: list[str], context_tokens: int, kv_cache_tokens: int) -> Profile:
+    """All are timed at once, since they share a machine, and only in batches that fit their KV cache."""
+    stream_tokens = context_tokens // 2 + 1024  # The longest prompt that is timed, and room for its reply.
+    max_batch = min(32, kv_cache_tokens // stream_tokens)
     timings = await asyncio.gather(
-        *[measure(url, None, None, context_tokens, 32, lambda _: None, 0) for url in urls]
+        *[measure(url, None, None, context_tokens, max_batch, lambda _: None, 0) for url in urls]
     )
     pooled = Points(
         [p for each in timings for p in each.prefill], [p for each in timings for p in each.decode]

@@ -17,6 +17,7 @@ from lanternfall.config.fleet import Fleet
 from lanternfall_lab.limits import TPOT_LIMIT_S, ttft_limit_s
 from lanternfall_lab.loadgen.speech import Speech, template_frames
 from lanternfall_lab.score import ScoreCounters, Verdict, judge_timing, record
+from lanternfall_lab.studies.engine_race.replies import Reply
 from lanternfall_lab.studies.engine_race.traffic import Stairs, arrivals
 from lanternfall_lab.workloads.compose import Call
 
@@ -27,7 +28,7 @@ _HOPELESS_SHARE = 0.15  # Once this much of a step is not good, higher ones are 
 class Climb:
     def __init__(self, stairs: Stairs, fleet: Fleet, url: str, key: str) -> None:
         self.tallies = [ScoreCounters(0.0) for _ in stairs.rates_per_s]
-        self.replies: dict[int, int] = {}  # A checksum of each that completed, by its request's number.
+        self.replies: dict[int, Reply] = {}  # Those that completed, by their request's number.
         self.worst_send_lag_s = 0.0
         self._stairs, self._fleet, self._url, self._key = stairs, fleet, url, key
         self._speech = Speech(fleet, template_frames(fleet), exact=False)
@@ -86,7 +87,7 @@ class Climb:
                         known_tokens = 0 if cached_tokens is None else call.prompt_tokens
                         counters.count_plan(0.0, transport, None, known_tokens, cached_tokens or 0)
         if len(tokens) == len(call.reply):
-            self.replies[number] = crc32(repr(tokens).encode())
+            self.replies[number] = Reply(body, tokens)
             limit_s = due_s + ttft_limit_s(self._fleet.default_profile, call.prompt_tokens)
             verdict = _judge(deliveries, limit_s, counters)
         ttft_s = deliveries[0][0] - due_s if deliveries else None

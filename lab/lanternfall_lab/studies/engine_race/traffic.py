@@ -91,6 +91,26 @@ def arrivals(stairs: Stairs, fleet: Fleet) -> Iterator[Arrival]:
             yield dataclasses.replace(each, tenant=TENANT, thread=Thread(past) if past else None)
 
 
+def contexts_in_use_tokens(stairs: Stairs, fleet: Fleet) -> list[int]:
+    """Halfway through each step after the warm-up, in conversations that have begun and will have another turn.
+
+    A system prompt that several share counts once.
+    """
+    longer = stairs._replace(rates_per_s=stairs.rates_per_s + stairs.rates_per_s[-1:] * 3)
+    turns, totals = list(arrivals(longer, fleet)), []
+    for step in range(1, len(stairs.rates_per_s)):
+        at_s = (step + 0.5) * stairs.step_s
+        returning = {turn.conversation for turn in turns if turn.at_s > at_s}
+        latest = {t.conversation: t for t in turns if t.at_s <= at_s and t.conversation in returning}.values()
+        pasts = [exchange for turn in latest if turn.thread for exchange in turn.thread.history]
+        totals.append(
+            sum(tokens for _, tokens in {passage for turn in latest for passage in turn.context})
+            + sum(length_of(turn.message) for turn in latest)
+            + sum(length_of(message) + reply[2] for message, reply in pasts)
+        )
+    return totals
+
+
 def _mix(traffic: Traffic, setting: Setting) -> Mix:
     if traffic == "agents":
         return _AGENTS
