@@ -1,7 +1,7 @@
 # The race on real vLLM
 
 We aimed to hold 15% more than the best router on real engines, and to be within 15% of the simulator's prediction.
-**Both aims were missed.** The race found three faults of ours, and they are mended. After that no lead is shown, we
+**Both aims were missed.** The race found three faults of ours, and they are mended. After that no lead is shown, we lose when caches overflow, we
 fall harder than a router past the limit, and the simulator is still too hopeful. [docs/peers.md](../docs/peers.md#on-real-vllm)
 has the tables. All engines here are vLLM 0.32's CPU build with a two-layer model, four of them, on one core each.
 
@@ -82,6 +82,29 @@ I ran six races side by side on one quiet 32-core machine, with no pilot there. 
 times slower for each stream, than those I had developed on. I do not know whether that was its CPU or the 24 engines' contention. A step then
 held 45 to 170 requests, so one late request decided whether it was held, and the steps began too high for the routers. Two of `smg`'s runs were lost
 to the time limit. **The race resolves neither a lead nor a loss of 15%.** It needs steps of some minutes, and lower ones.
+
+## With caches that overflow
+
+The engines had 524,288 tokens of KV cache each, and the conversations under way hold only 100,000 to 200,000 at such rates. So we ran
+seeds 1 to 3 again with 57,344, live, on a machine with two to three times as much work as cores. **We lost:** to `smg` on `peak`, where it was level in one step
+and ahead in all the others, and to `consistent_hash` on agents, in every seed. Every contender had a very bad run, probably when the machine was busiest, so the size of the loss is not known. No one held a step of agents, so we ran
+them once more at a lower rate, as the machine grew quieter. All three then had 100% good, which is a tie that says little.
+
+The hits depend less on the machine. Ours were below `smg`'s in seven runs of nine, and on agents below those of plain hashing in five of six. The simulator
+predicted ours within 8 points, so this can be studied there. My guess, untested, is that moving a conversation leaves a second copy of its KV cache, which costs
+nothing until the caches are full. We changed nothing in the scheduler for this race.
+
+## The replies that differed
+
+The first race counted five, and kept only checksums. It also counted a request once for each later contender, so they may have been fewer requests. It now keeps
+the tokens, and asks an engine alone about the first that differs. What we have points to the engine's rounding, and not to a wrong answer:
+
+- One request in 2,384 differed, at token 58 of 111 (agents at the lower rate, seed 2). Ours was the odd one, with a token whose logprob was 1.1e-5 below the best.
+- One engine, with nothing in front, was given 144 prompts alone, again from its cache, and in batches of four. No reply changed, but the gap between its two
+  best logits moved by up to 3e-5, even in float32, and that gap was under 1e-4 for 7 tokens of 21,600. That makes about one changed token in a million.
+- In an earlier race of routers only, one reply of 428 differed too.
+
+Our slices cut a prompt in more places than a router does, so we may meet such ties more often. One case cannot show that.
 
 ## What is left
 
