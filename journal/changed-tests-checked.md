@@ -79,3 +79,6 @@ The tests that were added meanwhile, of a request's states, of flex work that lo
 The audit's old rule for restarts was wrong, since a scheduler vouches for nothing before it runs, but its replacement (1e85e1d) was too wide: start-up also excused an `unknown` for a completion,
 or for a stream without ids, that the new process had itself served. Start-up now counts only for a resumable stream that did not complete, and a new test fails without that change; the live audit was not run again.
 The two tightenings in 93cc202 were read by someone who did not write them, and neither accepts anything that was refused before.
+
+The real-engine test of unseeded replies was wrong to demand 16 tokens, since a random seed may rightly draw EOS; with `ignore_eos` (f8040c4) its assertions are the same and as strict, because neither the seed nor the default limit depends on that option.
+That change and 453896b, which excuses no outcome that was refused before, were checked by reading only, by someone who wrote neither.
