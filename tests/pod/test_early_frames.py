@@ -12,11 +12,11 @@ TOKENS, REGULAR_DELIVERIES = 200, 52
 class Story:
     """A pod whose steps are at the TPOT SLO, so that a stream keeps the slack that it starts with."""
 
-    def __init__(self):
+    def __init__(self, delay_s=0.0):
         self.rig = Rig(decode=1, decode_d_ms=49, decode_e_ms=0.001)
         self.rig.tamper = self._tamper
         self.late_slots = set()
-        self._due_s, self._taken_s = {}, 0.0
+        self._due_s, self._taken_s, self._delay_s = {}, 0.0, delay_s
         self.start(40, slack_taken_s=0.0, tokens=2 * TOKENS)
 
     def start(self, count, slack_taken_s, tokens=TOKENS):
@@ -35,7 +35,7 @@ class Story:
             return replace(message, reply=reply)
         if isinstance(message, TokenFrame):
             for slot, position in unpack_rows(message.rows)[:, [SLOT, POSITION]].tolist():
-                if now_s > self._due_s[slot] + 0.05 * position:
+                if now_s + self._delay_s > self._due_s[slot] + 0.05 * position:
                     self.late_slots.add(slot)
         return message
 
@@ -62,3 +62,10 @@ def test_when_most_streams_are_short_of_slack_early_deliveries_stay_a_small_shar
     early = sum([len(client.deliveries_s) - REGULAR_DELIVERIES for client in hurried])
     assert 0 < early < 0.25 * 240 * REGULAR_DELIVERIES
     assert story.late_slots
+
+
+def test_a_stream_that_is_only_just_on_time_is_given_room_for_a_delay_on_the_way():
+    story = Story(delay_s=0.08)
+    story.start(3, slack_taken_s=0.25)
+    story.rig.finish()
+    assert not story.late_slots

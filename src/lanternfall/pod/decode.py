@@ -131,6 +131,7 @@ class OwningSchedulers:
 
 
 _SEND_AHEAD_S = 0.015  # For a late timer here, and for the scheduler's gathering of frames.
+_JITTER_S = 0.1  # What busy machines and a real network now and then add to a token's way to its client.
 _MAX_EARLY_SHARE = 0.25  # Early deliveries are limited to this share of those in the last regular frames.
 _ROUNDING_S = 1e-6
 
@@ -145,6 +146,9 @@ class EarlyFrames:
     last moment is ahead by just that interval, and a few slow steps would make a token late that the engine had
     made in good time. So such a stream, and no other, is also sent its tokens between frames, as late as still
     keeps them on time.
+
+    The last moment leaves no room for a delay on the way. So every stream that the regular frames would keep only
+    just on time is also sent its tokens halfway between them, which adds at most one frame for each scheduler.
 
     That is extra work when a pod is behind, so it is bounded. A stream that has missed its SLO gets no more early
     frames, and early deliveries are limited to a share of the regular ones.
@@ -180,7 +184,15 @@ class EarlyFrames:
 
     def take(self, regular_s: float) -> list[DecodeStream]:
         """The streams to send tokens to now. They all go together, so that they share frames."""
-        streams = list(self._cannot_wait(regular_s))
+        return self._spend(list(self._cannot_wait(regular_s)))
+
+    def take_halfway(self, regular_s: float) -> list[DecodeStream]:
+        """The streams that a little jitter would make late, if they waited for the regular frames."""
+        # Half of the deliveries are kept for the streams that cannot wait at all.
+        count = min(self._count_due_before(regular_s + _JITTER_S), int(self._deliveries_left / 2))
+        return self._spend(self._streams[:count])
+
+    def _spend(self, streams: list[DecodeStream]) -> list[DecodeStream]:
         self._deliveries_left -= len(streams)
         for stream in streams:
             stream.polled_early_s = self._pod.io.now_s() + _ROUNDING_S
@@ -194,11 +206,9 @@ class EarlyFrames:
         )
 
     def _cannot_wait(self, regular_s: float) -> dict[DecodeStream, float]:
-        tpot_s, now_s = self._pod.objectives.tpot_s, self._pod.io.now_s()
-        # A rank counts fractions of a step, so it can be one step out.
-        end = bisect_left(self._streams, regular_s - (self._polled_steps - 1) * tpot_s, key=_rank)
+        now_s = self._pod.io.now_s()
         found: dict[DecodeStream, float] = {}
-        for stream in self._streams[:end]:
+        for stream in self._streams[: self._count_due_before(regular_s)]:
             if len(found) + 1 > self._deliveries_left:
                 break
             send_by_s = self._send_by_s(stream)
@@ -207,6 +217,11 @@ class EarlyFrames:
             elif stream.polled_early_s < send_by_s < regular_s:  # An empty poll is not repeated.
                 found[stream] = send_by_s
         return found
+
+    def _count_due_before(self, at_s: float) -> int:
+        """It may be a few too many: a rank counts fractions of a step, so it can be one step out."""
+        rank_s = at_s - (self._polled_steps - 1) * self._pod.objectives.tpot_s
+        return bisect_left(self._streams, rank_s, key=_rank)
 
     def _send_by_s(self, stream: DecodeStream) -> float:
         """When its next token must leave."""
@@ -337,6 +352,8 @@ class DecodeStreams:
             self._plan_tick(last_s)
             self.early_frames.on_regular_frames(len(self.by_attempt))
             self._plan_early_frames()
+            if self._tick_s - self._io.now_s() > 2 * _QUIET_INTERVAL_S:
+                self._io.call_at((self._io.now_s() + self._tick_s) / 2, self._send_halfway_frames)
 
     def _plan_early_frames(self) -> None:
         at_s = max(self.early_frames.next_s(self._tick_s), self._io.now_s())
@@ -348,7 +365,13 @@ class DecodeStreams:
         if planned_s != self._early_s:
             return
         self._early_s = inf
-        if streams := self.early_frames.take(self._tick_s):
+        self._send_early(self.early_frames.take(self._tick_s))
+
+    def _send_halfway_frames(self) -> None:
+        self._send_early(self.early_frames.take_halfway(self._tick_s))
+
+    def _send_early(self, streams: list[DecodeStream]) -> None:
+        if streams:
             progress = self._engine.poll([stream.sequence for stream in streams])
             self._send_tokens(progress)
             if progress.ended:
