@@ -2,6 +2,8 @@
 
 import asyncio
 import logging
+import subprocess
+import sys
 from collections import Counter
 from contextlib import suppress
 
@@ -11,9 +13,9 @@ from aiohttp.test_utils import TestServer as Server
 from msgspec.structs import replace
 from opentelemetry.proto.collector.trace.v1.trace_service_pb2 import ExportTraceServiceRequest
 
-from lanternfall.api import tracing as posting
+from lanternfall.api import otlp
 from lanternfall.api.metrics import Durations
-from lanternfall.api.tracing import MAX_LINES, MAX_TRACES, is_sampled
+from lanternfall.api.tracing import MAX_LINES, MAX_TRACES, collector_from, is_sampled
 from lanternfall.config.fleet import InputError
 from lanternfall.protocol.request import Ending, Refusal
 from tests.api.rig import PLACEMENT, completion, eventually, expected
@@ -114,7 +116,15 @@ def test_a_later_version_of_traceparent_is_honoured():
 )
 def test_a_bad_setting_is_refused_by_name(name, value):
     with pytest.raises(InputError, match=name):
-        posting.collector_from({"OTEL_EXPORTER_OTLP_ENDPOINT": "http://a:4318", name: value})
+        collector_from({"OTEL_EXPORTER_OTLP_ENDPOINT": "http://a:4318", name: value})
+
+
+def test_a_node_with_no_collector_does_not_load_opentelemetry():
+    script = (
+        "import sys, lanternfall.cluster.launch as launch; launch.collector_from({}); print(*sys.modules)"
+    )
+    modules = subprocess.run([sys.executable, "-c", script], capture_output=True, check=True).stdout.split()
+    assert b"lanternfall.api.tracing" in modules and b"opentelemetry" not in modules
 
 
 @pytest.mark.parametrize("fault", ["dead", "hangs", "babbles"])
@@ -129,7 +139,7 @@ async def test_a_broken_collector_costs_only_traces(fault, rig, monkeypatch):
     monkeypatch.setenv(
         "OTEL_EXPORTER_OTLP_ENDPOINT", f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
     )
-    monkeypatch.setattr(posting, "_POST_S", 3600)  # So serving is seen to go on while a post is stuck.
+    monkeypatch.setattr(otlp, "_POST_S", 3600)  # So serving is seen to go on while a post is stuck.
     if fault == "dead":
         server.close()
     site = await rig.start()
