@@ -27,6 +27,7 @@ from lanternfall.protocol.messages import (
     KvChunk,
     Offer,
     PassthroughDeltas,
+    Render,
     Working,
 )
 from lanternfall.protocol.request import Delta, EngineFailure
@@ -111,6 +112,8 @@ class Engine(ABC, Generic[S]):
     profile: Profile
     capabilities: Capabilities
     replication: Replication[S] | None = None
+    # If it turns text into prompts itself, this takes a scheduler's name and question, and sends the answer.
+    on_render: Callable[[str, Render], None] | None = None
     fault = ""  # Why it cannot serve now, if it cannot.
     window_tokens = 0  # A real engine's context window, once it has reported one.
 

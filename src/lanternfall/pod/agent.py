@@ -10,7 +10,6 @@ from typing import Any
 
 from lanternfall.engine.simulated.engine import SimulatedEngine
 from lanternfall.engine.simulated.kinds import simulated_engine
-from lanternfall.engine.vllm.engine import VllmEngine
 from lanternfall.pod.admission import Admission
 from lanternfall.pod.decode import DecodeStreams
 from lanternfall.pod.jobs import Jobs
@@ -246,8 +245,8 @@ class Pod(PodNode):
                 ReplicaWanted: replicas.on_wanted,
                 DropReplica: replicas.on_drop,
             }
-        if isinstance(self.engine, VllmEngine):
-            handlers[Render] = self.engine.renderer.on_render
+        if on_render := self.engine.on_render:
+            handlers[Render] = on_render
         return handlers
 
     @property

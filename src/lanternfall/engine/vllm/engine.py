@@ -88,7 +88,8 @@ class VllmEngine(Engine[VllmSequence]):
         self._cache_index = CacheIndex(kv_publisher, self._memory.engine_blocks)
         self._index = BlockIndex(self._cache_index, self._hasher, self._local_bit)
         self._events = EventSubscriber(endpoints_in(url), self._index.apply)
-        self.renderer = Renderer(self._client, io)
+        self._renderer = Renderer(self._client, io)
+        self.on_render = self._renderer.on_render
         self._health = EngineHealth(
             self._client,
             expects_handoff=config.fleet.region_named[io.me.region].engines_hand_off,
@@ -123,7 +124,7 @@ class VllmEngine(Engine[VllmSequence]):
 
     def _on_restart(self) -> None:
         self._events.start_again()
-        self.renderer.forget()
+        self._renderer.forget()
 
     def _on_metrics(self, metrics: CacheMetrics) -> None:
         self._memory.note_metrics(metrics)
