@@ -52,28 +52,34 @@ async def test_a_request_that_waits_for_cpu_time_halfway_through_its_body_gets_h
     writer.close()
 
 
-def test_a_queue_of_new_connections_takes_few_turns_of_the_event_loop():
+async def turns_to_accept(count, max_unauthenticated, turn_s):
     accepted = []
 
     class Counted(asyncio.Protocol):
         def connection_made(self, transport):
             accepted.append(transport)
 
-    async def turns_for(count):
-        server, port = await listen(Counted, "127.0.0.1", 0, None, 1)
-        with ExitStack() as sockets:
-            for _ in range(count):
-                sockets.enter_context(socket.create_connection(("127.0.0.1", port)))
-            turns = 0
-            while len(accepted) < count:
-                await asyncio.sleep(0)
-                turns += 1
-        server.close()
-        for transport in accepted:
-            transport.abort()
-        return turns
+    server, port = await listen(Counted, "127.0.0.1", 0, None, max_unauthenticated)
+    with ExitStack() as sockets:
+        for _ in range(count):
+            sockets.enter_context(socket.create_connection(("127.0.0.1", port)))
+        turns = 0
+        while len(accepted) < count:
+            time.sleep(turn_s)
+            await asyncio.sleep(0)
+            turns += 1
+    server.close()
+    for transport in accepted:
+        transport.abort()
+    return turns
 
-    assert uvloop.run(turns_for(200)) < 20
+
+def test_a_queue_of_new_connections_takes_few_turns_of_the_event_loop():
+    assert uvloop.run(turns_to_accept(200, 1, turn_s=0)) < 20
+
+
+def test_the_longer_the_turns_the_more_connections_each_accepts():
+    assert uvloop.run(turns_to_accept(400, 4096, turn_s=0.2)) < 8
 
 
 async def test_streams_that_lose_their_scheduler_together_resume_a_few_at_a_time(rig):

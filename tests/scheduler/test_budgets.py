@@ -75,3 +75,15 @@ def test_a_fleet_whose_pods_keep_stalling_fails_few_streams_over():
         clock.call_at(at_s + 0.65, host.wake)
     result = simulation.run()
     assert result.kept_promises and 0 < result.false_alarms < result.failovers < 0.1 * result.offered
+
+
+def test_streams_whose_frames_wait_for_the_schedulers_own_cpu_do_not_fail_over():
+    rig, _, counters = busy_rig(20)
+    (scheduler,) = rig.schedulers()
+    batcher, take_turn = scheduler.frame_batcher, scheduler.frame_batcher._take_turn
+    batcher._take_turn = lambda: setattr(batcher, "_cut_short_s", 0.0)
+    rig.run_for(3)
+    del batcher._take_turn
+    take_turn()
+    rig.finish()
+    assert counters.failovers == 0

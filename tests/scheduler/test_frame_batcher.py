@@ -55,3 +55,22 @@ def test_slow_turns_do_not_hold_a_large_frame_back_for_one_turn_a_slice():
     stage.time_s += 0.155
     stage.turn()
     assert b"".join(table["a"] for table in stage.tables) == frame(1000)
+
+
+def test_a_backlog_that_would_take_seconds_is_released_in_order_over_many_turns():
+    def release_slowly(table):
+        stage.tables.append(table)
+        stage.time_s += 0.1
+
+    stage = Stage()
+    stage.frame_batcher._release = release_slowly
+    stage.frame_batcher.add("a", frame(1000))
+    stage.time_s += 0.155
+    stage.turn()
+    stage.frame_batcher.add("a", frame(40, position=2))
+    assert len(stage.tables) == 3 and stage.frame_batcher.behind_s == stage.time_s
+    stage.time_s += 0.45  # Tokens get as long as that other work took.
+    stage.turn()
+    assert len(stage.tables) == 8
+    assert b"".join(table["a"] for table in stage.settle()) == frame(1000) + frame(40, position=2)
+    assert stage.frame_batcher.behind_s == 0

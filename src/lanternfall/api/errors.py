@@ -75,6 +75,9 @@ NO_PODS = ApiError(503, "no_pods", "No pod is in service. Try again shortly.")
 OVER_QUOTA = ApiError(
     429, "overloaded", "This caller is using its whole share of this scheduler. Try again.", move_to=ANY_OTHER
 )
+SATURATED = ApiError(
+    429, "overloaded", "This scheduler has no CPU time to spare. Try again.", move_to=ANY_OTHER
+)
 CROWDED = ApiError(503, "scheduler_busy", "This scheduler has too many requests of this kind. Try again.")
 UNREAD = ApiError(503, "reply_not_read", "This key has left too much unread here. Read faster, or resume.")
 DRAINING = ApiError(503, "scheduler_draining", "This scheduler is shutting down. Retry or resume at another.")

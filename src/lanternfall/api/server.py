@@ -101,6 +101,41 @@ class EarlyHeartbeats:
         return now_s - self._stalled_s <= _BACKLOG_S and connection.has_hung_up()
 
 
+_LATE_SWEEP_S = 2 * SWEEP_S  # Since the one before.
+_MIN_BUSY_CPU_S = (
+    0.005  # Between two sweeps. With less, the loop was only paused, and refusing would not help.
+)
+# A burst of requests, or catching up after a pause, is over sooner than the first of these.
+_LATE_SWEEPS_TO_SATURATE, _LATE_SWEEPS_TO_RELAPSE, _RELAPSE_S = 8, 2, 5.0
+
+
+class LoopSaturation:
+    """Whether the event loop has more work than CPU time, as told by its sweeps coming late, one after another.
+
+    Pods decline what they have no room for, but nothing else protects a scheduler's own CPU. Each stream that it
+    accepts commits it to many writes, so past its limit it would fall ever further behind with all of them. It
+    refuses new requests instead, until a sweep is on time again.
+    """
+
+    def __init__(self, now_s: float, cpu_s: float) -> None:
+        self._swept_s, self._cpu_s = now_s, cpu_s
+        self._late_sweeps, self._saturated_s = 0.0, -inf
+
+    def is_saturated(self, cpu_s: float) -> bool:
+        """A flood of requests is read in one long turn, so the sweeps that it is holding up count too."""
+        is_recent = self._swept_s - self._saturated_s < _RELAPSE_S
+        limit = _LATE_SWEEPS_TO_RELAPSE if is_recent else _LATE_SWEEPS_TO_SATURATE
+        return self._late_sweeps + (cpu_s - self._cpu_s) / _LATE_SWEEP_S >= limit
+
+    def sweep(self, now_s: float, cpu_s: float) -> None:
+        used_s = cpu_s - self._cpu_s
+        is_late = now_s - self._swept_s > _LATE_SWEEP_S and used_s > _MIN_BUSY_CPU_S
+        self._late_sweeps = self._late_sweeps + max(used_s / _LATE_SWEEP_S, 1) if is_late else 0
+        self._swept_s, self._cpu_s = now_s, cpu_s
+        if self.is_saturated(cpu_s):
+            self._saturated_s = now_s
+
+
 # For pods, peers, the write-ahead log, and the 1,024 unauthenticated callers that the peer port allows.
 _SPARE_DESCRIPTORS = 1536
 _CONNECT_S, _FLUSH_LOG_S = 1.5, 2.0
@@ -157,6 +192,8 @@ class ApiServer:
         self.listener = Listener(self._route, self._metrics.count_response, quotas)
         self._metrics.connections = lambda: len(self.listener.connections)
         self._heartbeats = EarlyHeartbeats(time.monotonic())
+        self._extra_sweep_at_s = time.monotonic() + _LATE_SWEEP_S
+        self._saturation = LoopSaturation(time.monotonic(), time.thread_time())
         self._region_header = b"X-Lanternfall-Region: %b\r\n" % scheduler.io.me.region.encode()
         self.listener.on_queued = self._heartbeats.watch
         self._background_tasks: list[asyncio.Task[None]] = []
@@ -257,18 +294,21 @@ class ApiServer:
         while True:
             for _ in range(round(1 / SWEEP_S)):
                 await asyncio.sleep(SWEEP_S)
+                self._saturation.sweep(time.monotonic(), time.thread_time())
                 self._send_heartbeats(time.monotonic())
             self.listener.sweep(time.monotonic())
 
     def _send_heartbeats(self, now_s: float) -> None:
         self._heartbeats.sweep(now_s)
         self.streams.sweep(now_s)
+        # On a starved scheduler a sweep can outlast its interval, and must not then be repeated for each request.
+        self._extra_sweep_at_s = now_s + max(_LATE_SWEEP_S, 2 * (time.monotonic() - now_s))
 
     def _is_wanted(self, connection: HttpConnection, http: HttpRequest) -> bool:
         """Keeps a request's client informed until its status line, unless the client has already gone."""
         now_s = time.monotonic()
         # A frozen neighbour's clients all arrive in one turn of the loop, which must not delay our own heartbeats.
-        if now_s - self._heartbeats.swept_s > 2 * SWEEP_S:
+        if now_s > self._extra_sweep_at_s:
             self._send_heartbeats(now_s)
         if self._heartbeats.is_abandoned(connection, now_s):
             connection.transport.abort()
@@ -335,6 +375,7 @@ class ApiServer:
             return
         if not http.headers.get(b"last-event-id"):
             account.admit(time.monotonic())  # Before tokenising, so that a refusal costs little.
+            self._check_cpu_time(account)
         begin = partial(self._begin, connection, http)
         if self._rendering:
             parsed = partial(self._rendering.parse, connection, http, account, chat)
@@ -343,6 +384,14 @@ class ApiServer:
             self._task_pool.read(
                 connection, len(http.body), partial(self._preprocessor.parse, http, account, chat), begin
             )
+
+    def _check_cpu_time(self, account: Account) -> None:
+        """Only the tenants with the most streams here are refused, so that one cannot shut the others out."""
+        if self._saturation.is_saturated(time.thread_time()) and all(
+            2 * account.open_streams >= other.open_streams for other in self._keyring.accounts.values()
+        ):
+            account.totals.refused += 1
+            raise replace(errors.SATURATED)
 
     def _list_models(self, account: Account | None, connection: HttpConnection, http: HttpRequest) -> None:
         cards = [self._model_card(name) for name in ("", *self._adapters)]

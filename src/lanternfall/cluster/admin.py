@@ -98,7 +98,7 @@ class AdminServer:
             limit = min(MAX_IDLE_CONNECTIONS, files // 4) if files > 0 else MAX_IDLE_CONNECTIONS
             assert runner.server
             accept = partial(self._accept, runner.server, limit)
-            server, _ = await listen(accept, setup.bind_host, port, tls, max_handshakes=limit)
+            server, _ = await listen(accept, setup.bind_host, port, tls, max_unauthenticated=limit)
             with closing(server):
                 yield
         finally:

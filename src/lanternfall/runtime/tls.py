@@ -14,13 +14,15 @@ from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
 from ssl import SSLContext
+from time import monotonic
 from typing import Literal
 
 from lanternfall.config.fleet import InputError
 
 _HANDSHAKE_S = 10.0
 _BACKLOG = 4096
-_ACCEPTS_PER_TURN = 32
+# A turn accepts more the longer the last one took. With no bound, a flood of connections would take the whole loop.
+_MIN_ACCEPTS_PER_TURN, _ACCEPTS_PER_S = 32, 2000
 
 Purpose = Literal["api", "operator", "dashboard", "peers", "store-client", "store-route"]
 
@@ -78,12 +80,16 @@ class Tls:
 
 
 async def listen(
-    accept: Callable[[], asyncio.Protocol], host: str, port: int, ssl: SSLContext | None, max_handshakes: int
+    accept: Callable[[], asyncio.Protocol],
+    host: str,
+    port: int,
+    ssl: SSLContext | None,
+    max_unauthenticated: int,
 ) -> tuple["Acceptor", int]:
     """Returns the acceptor and its port. The host is resolved without a thread, in case the process forks."""
     family, *_, address = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
     listening = socket.create_server(address, family=family, backlog=_BACKLOG)
-    return Acceptor(listening, accept, ssl, max_handshakes if ssl else _BACKLOG), listening.getsockname()[1]
+    return Acceptor(listening, accept, ssl, max_unauthenticated), listening.getsockname()[1]
 
 
 class Acceptor:
@@ -104,7 +110,12 @@ class Acceptor:
         ssl: SSLContext | None,
         limit: int,
     ) -> None:
-        self._listening, self._accept, self._ssl, self._limit = listening, accept, ssl, limit
+        """`limit` is how many connections may be open that have not yet shown a key."""
+        self._listening, self._accept, self._ssl = listening, accept, ssl
+        self._limit = limit if ssl else _BACKLOG
+        # A connection takes a few turns to show its key, and those accepted meanwhile must not displace it.
+        self._max_per_turn = max(limit // 4, _MIN_ACCEPTS_PER_TURN)
+        self._accepted_s = monotonic()
         self._handshakes: dict[asyncio.Task[None], None] = {}  # Oldest first.
         self._loop = asyncio.get_running_loop()
         listening.setblocking(False)
@@ -118,8 +129,10 @@ class Acceptor:
             handshake.cancel()
 
     def _on_connection(self) -> None:
+        before_s, self._accepted_s = self._accepted_s, monotonic()
+        count = _MIN_ACCEPTS_PER_TURN + int(_ACCEPTS_PER_S * (self._accepted_s - before_s))
         with suppress(OSError):  # There are no more, or the client has already gone.
-            for _ in range(_ACCEPTS_PER_TURN):
+            for _ in range(min(count, self._max_per_turn)):
                 self._begin(self._listening.accept()[0])
 
     def _begin(self, client: socket.socket) -> None:

@@ -403,7 +403,8 @@ class Scheduler(Node):
         # The error is timed exactly, since its client needs all of the margin before the deadline.
         for stream in self.sequencer.out_of_time(now_s + _WATCH_INTERVAL_S):
             self.io.call_at(max(stream.request.give_up_s, now_s), self._run_out, stream)
-        for stream in self.sequencer.overdue(now_s):
+        # A stream whose tokens are waiting here has not been let down by its pod.
+        for stream in self.sequencer.overdue(now_s - self.frame_batcher.behind_s):
             if self.sequencer.holds(stream):
                 self._on_overdue(stream, now_s)
 

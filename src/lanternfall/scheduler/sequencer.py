@@ -208,6 +208,9 @@ _GATHER_S = 0.006
 # A frame that has waited this long goes before all else, so no flood of requests can hold tokens back. With a
 # shorter limit, writing a few large frames would itself exceed it, and end in one stall.
 _MAX_WAIT_S = 0.15
+# Even so, a scheduler that is short of CPU must go on reading its sockets. A turn then releases for as long as all
+# other work has taken since the last, within these bounds.
+_MIN_TURN_S, _MAX_TURN_S = 0.15, 0.5
 
 
 class FrameBatcher:
@@ -225,6 +228,7 @@ class FrameBatcher:
         self._tables: deque[tuple[float, Table]] = deque()  # Each with the time that it was begun.
         self._room_bytes = 0  # How much more the last table can take.
         self._turn_s, self._released_s = float("inf"), float("-inf")
+        self._cut_short_s: float | None = None  # When the last turn ran out of time, if it did.
 
     def add(self, sender: str, rows: bytes) -> None:
         if starts_a_reply(rows):
@@ -237,10 +241,15 @@ class FrameBatcher:
                 self._room_bytes = self.table_rows * ROW_BYTES
             part = tables[-1][1][sender] = rows[: self._room_bytes]
             rows, self._room_bytes = rows[len(part) :], self._room_bytes - len(part)
-        if now_s >= self._released_s + _GATHER_S:
+        if now_s >= self._released_s + _GATHER_S and self._cut_short_s is None:
             self._take_turn()
         else:
             self._plan_turn()
+
+    @property
+    def behind_s(self) -> float:
+        """How long the oldest frame has waited for CPU time, or 0 while there is enough."""
+        return 0.0 if self._cut_short_s is None else self._io.now_s() - self._tables[0][0]
 
     def _plan_turn(self) -> None:
         at_s = self._released_s + (0.0 if len(self._tables) > 1 else _GATHER_S)
@@ -253,10 +262,17 @@ class FrameBatcher:
             self._take_turn()
 
     def _take_turn(self) -> None:
-        tables, due = self._tables, list[Table]()
+        tables, due = self._tables, deque[tuple[float, Table]]()
         self._turn_s, self._released_s = float("inf"), self._io.now_s()
+        others_s = 0.0 if self._cut_short_s is None else self._released_s - self._cut_short_s
+        until_s, self._cut_short_s = self._released_s + min(max(others_s, _MIN_TURN_S), _MAX_TURN_S), None
         while tables and (not due or tables[0][0] < self._released_s - _MAX_WAIT_S):
-            due.append(tables.popleft()[1])
+            due.append(tables.popleft())
         self._plan_turn()  # First, so that an exception cannot strand the rest.
-        for table in due:
-            self._release(table)
+        while due:
+            self._release(due.popleft()[1])
+            if due and self._io.now_s() > until_s:
+                tables.extendleft(reversed(due))
+                self._cut_short_s = self._io.now_s()
+                self._plan_turn()
+                return
