@@ -10,7 +10,7 @@ from rich.console import Console
 from rich.progress import BarColumn, Progress, TextColumn, TimeElapsedColumn
 
 from lanternfall.config.fleet import InputError
-from lanternfall_lab.score import Result
+from lanternfall_lab.score import Flex, Result
 
 ShowProgress = Callable[[float, Mapping[str, int]], None]  # Takes seconds into the run, and verdicts so far.
 
@@ -64,6 +64,7 @@ def show_result(result: Result, costs: Mapping[str, Any]) -> None:
         f"stall p50 {w.stall_p50_ms:,} ms, p99 {w.stall_p99_ms:,} ms, longest {w.stall_max_ms:,} ms"
         if (w := r.watched)
         else "",
+        **(_flex_rows(r.flex) if r.flex else {}),
         "prefix hits": f"{r.prefix_hit_ratio:.1%}",
         "gone hits": f"{r.gone_hits:,} requests started on one" if r.gone_hits else "",
         "transports": _listed(r.transports, ","),
@@ -85,6 +86,17 @@ def show_result(result: Result, costs: Mapping[str, Any]) -> None:
     for name, text in rows.items():
         if text:
             console.print(f"[dim]{name.replace('_', ' '):{width}}[/]  {text}", soft_wrap=True)
+
+
+def _flex_rows(flex: Flex) -> dict[str, str]:
+    share, failings = flex.urgent_good_share, "; ".join(flex.urgent_not_held_because[:6])
+    return {
+        "flex work": f"{flex.good:,} of {flex.offered:,} good; "
+        f"first token p50 {flex.ttft_p50_ms:,} ms, p99 {flex.ttft_p99_ms:,} ms",
+        "urgent work": ""
+        if share is None
+        else f"{share:.2%} good" + f"; alone, not held: {failings}" * bool(failings),
+    }
 
 
 def write_result(path: Path, result: Result, more: Mapping[str, Any]) -> None:

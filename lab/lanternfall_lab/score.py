@@ -5,7 +5,7 @@ A `ScoreCounters` holds only counts, so the counters of many processes and machi
 
 from bisect import bisect
 from collections.abc import Iterable
-from math import ceil
+from math import ceil, floor
 from typing import Any, Literal, get_args
 
 from msgspec import Struct, field
@@ -47,6 +47,10 @@ class ScoreCounters(Struct):
     measure_from_s: float
     # All but `verdicts` and `resumes` leave out the warm-up.
     cells: dict[str, int] = {}  # By "verdict/region/minute/band".
+    flex_cells: dict[str, int] = {}  # The part of `cells` that is flex work.
+    flex_ttft_ms: Histogram = {}
+    # Flex requests by the second of the measurement in which their first token came, whenever they were sent.
+    flex_starts: dict[int, int] = {}
     transports: dict[str, int] = {}
     ttft_ms: Histogram = {}
     gap_ms: Histogram = {}
@@ -65,15 +69,27 @@ class ScoreCounters(Struct):
     resumes: int = 0
 
     def count(
-        self, verdict: Verdict, at_s: float, region: str, prompt_tokens: int, ttft_s: float | None
+        self,
+        verdict: Verdict,
+        at_s: float,
+        region: str,
+        prompt_tokens: int,
+        ttft_s: float | None,
+        flex: bool = False,
     ) -> None:
         self.verdicts[verdict] = self.verdicts.get(verdict, 0) + 1
+        if flex and ttft_s is not None:
+            add_counts(self.flex_starts, [(floor(at_s + ttft_s - self.measure_from_s), 1)])
         if at_s >= self.measure_from_s:
             minute = int((at_s - self.measure_from_s) // 60)
             cell = f"{verdict}/{region}/{minute}/{band_of(prompt_tokens)}"
             self.cells[cell] = self.cells.get(cell, 0) + 1
             if ttft_s is not None:
                 record(self.ttft_ms, ttft_s)
+            if flex:
+                add_counts(self.flex_cells, [(cell, 1)])
+                if ttft_s is not None:
+                    record(self.flex_ttft_ms, ttft_s)
 
     def count_turn(self, verdict: Verdict, arrival: Arrival) -> None:
         if arrival.at_s >= self.measure_from_s:
@@ -113,7 +129,8 @@ class ScoreCounters(Struct):
         self.shed += at_s >= self.measure_from_s
 
     def add(self, other: "ScoreCounters") -> None:
-        for name in ("cells", "transports", "ttft_ms", "gap_ms", "stall_ms", "pause_ms", "verdicts"):
+        tables = ("cells", "transports", "ttft_ms", "gap_ms", "stall_ms", "pause_ms", "verdicts")
+        for name in (*tables, "flex_cells", "flex_ttft_ms", "flex_starts"):
             add_counts(getattr(self, name), getattr(other, name).items())
         self.prompt_tokens += other.prompt_tokens
         self.cached_tokens += other.cached_tokens
@@ -150,6 +167,7 @@ class Books(Struct, kw_only=True):
     """What the emulation saw of a run, which its clients could not."""
 
     usd: float = 0.0  # After the warm-up, egress included.
+    egress_usd: float = 0.0
     limit_violations: int = 0
     lane_time: dict[str, float] = {}  # Shares of all lanes' time after the warm-up.
     events_without_effect: list[dict[str, object]] = []
@@ -164,6 +182,21 @@ class Watched(Struct):
     stall_p50_ms: int
     stall_p99_ms: int
     stall_max_ms: int
+
+
+class Flex(Struct):
+    """Flex work and urgent work apart, since flex requests that are never late would hide the others' misses."""
+
+    offered: int
+    good: int
+    # In the measured time. Fewer than were offered means that some were left for pods that the bill leaves out.
+    started: int
+    ttft_p50_ms: int
+    ttft_p99_ms: int
+    ttft_max_ms: int
+    urgent_good_share: float | None  # None if there was no other work.
+    urgent_good_by_minute: dict[str, float]
+    urgent_not_held_because: list[str]
 
 
 class Result(Struct, kw_only=True):
@@ -184,6 +217,7 @@ class Result(Struct, kw_only=True):
     gap_p99_ms: float
     prefix_hit_ratio: float
     usd: float
+    egress_usd: float = 0.0  # Part of `usd`. The rest is rent.
     usd_per_million_good: float | None  # None when nothing was good.
     transports: dict[str, int]
     disaggregated_share: float | None  # Of accepted requests. None when no plan is known.
@@ -206,6 +240,7 @@ class Result(Struct, kw_only=True):
     good_by_band: dict[str, float]
     lane_time: dict[str, float]
     watched: Watched | None = None
+    flex: Flex | None = None
     gone_hits: int | None = None  # Requests that started with less cached than planned. Simulated runs only.
 
     @property
@@ -224,18 +259,13 @@ def score(
     verdicts = dict.fromkeys(get_args(Verdict), 0)
     add_counts(verdicts, ((parts[0], count) for parts, count in cells))
     offered, good = sum(verdicts.values()), verdicts["good"]
-    by_region = dict(sorted(_good_shares(cells, 1).items()))
-    by_minute = dict(sorted(_good_shares(cells, 2).items(), key=lambda item: int(item[0])))
-    by_band = dict(sorted(_good_shares(cells, 3).items(), key=lambda item: BANDS.index(item[0])))
+    by_part = _good_by_part(cells)
     wrong, lost = counters.verdicts.get("wrong", 0), counters.verdicts.get("lost", 0)
     plans = counters.disaggregated + counters.colocated
     gap_p99_ms = percentile(counters.gap_ms, 0.99)
 
     failings = ["a promise was broken"] if wrong or lost or books.limit_violations else []
-    if (share := good / max(offered, 1)) < HELD_OVERALL:
-        failings.append(f"{share:.2%} good overall")
-    for kind, shares in {"region": by_region, "minute": by_minute, "band": by_band}.items():
-        failings += [f"{s:.1%} good in {kind} {part}" for part, s in shares.items() if s < HELD_IN_EACH_PART]
+    failings += _too_few_good(good / max(offered, 1), by_part)
     if gap_p99_ms > HELD_GAP_P99_MS:
         failings.append(f"p99 gap of {gap_p99_ms} ms")
     return Result(
@@ -256,6 +286,7 @@ def score(
         gap_p99_ms=gap_p99_ms,
         prefix_hit_ratio=counters.cached_tokens / max(counters.prompt_tokens, 1),
         usd=books.usd,
+        egress_usd=books.egress_usd,
         usd_per_million_good=books.usd / good * 1e6 if good else None,
         transports=dict.fromkeys(get_args(Transport), 0) | counters.transports,
         disaggregated_share=counters.disaggregated / plans if plans else None,
@@ -271,12 +302,46 @@ def score(
         events_without_effect=books.events_without_effect,
         truncated=truncated,
         not_good={verdict: count for verdict, count in verdicts.items() if count and verdict != "good"},
-        good_by_region=by_region,
-        good_by_minute=by_minute,
-        good_by_band=by_band,
+        good_by_region=by_part["region"],
+        good_by_minute=by_part["minute"],
+        good_by_band=by_part["band"],
         lane_time=books.lane_time,
         watched=_watched(counters) if counters.watched else None,
+        flex=_flex(counters, seconds) if counters.flex_cells else None,
         gone_hits=counters.gone_hits if runtime == "simulated" else None,
+    )
+
+
+def _good_by_part(cells: list[tuple[list[str], int]]) -> dict[str, dict[str, float]]:
+    return {
+        "region": dict(sorted(_good_shares(cells, 1).items())),
+        "minute": dict(sorted(_good_shares(cells, 2).items(), key=lambda item: int(item[0]))),
+        "band": dict(sorted(_good_shares(cells, 3).items(), key=lambda item: BANDS.index(item[0]))),
+    }
+
+
+def _too_few_good(share: float, by_part: dict[str, dict[str, float]]) -> list[str]:
+    failings = [f"{share:.2%} good overall"] if share < HELD_OVERALL else []
+    for kind, shares in by_part.items():
+        failings += [f"{s:.1%} good in {kind} {part}" for part, s in shares.items() if s < HELD_IN_EACH_PART]
+    return failings
+
+
+def _flex(counters: ScoreCounters, seconds: float) -> Flex:
+    counts = {cell: count - counters.flex_cells.get(cell, 0) for cell, count in counters.cells.items()}
+    urgent = [(cell.split("/"), count) for cell, count in counts.items() if count]
+    good = sum(count for parts, count in urgent if parts[0] == "good")
+    share, by_part = good / sum(counts.values()) if urgent else None, _good_by_part(urgent)
+    return Flex(
+        offered=sum(counters.flex_cells.values()),
+        good=sum(count for cell, count in counters.flex_cells.items() if cell.startswith("good/")),
+        started=sum(count for second, count in counters.flex_starts.items() if 0 <= second < seconds),
+        ttft_p50_ms=percentile(counters.flex_ttft_ms, 0.5),
+        ttft_p99_ms=percentile(counters.flex_ttft_ms, 0.99),
+        ttft_max_ms=percentile(counters.flex_ttft_ms, 1.0),
+        urgent_good_share=share,
+        urgent_good_by_minute=by_part["minute"],
+        urgent_not_held_because=[] if share is None else _too_few_good(share, by_part),
     )
 
 

@@ -22,6 +22,7 @@ class _Reading:
     rss_bytes: dict[str, int]
     roles: dict[str, str]
     usd: float
+    egress_usd: float
     lane_s: dict[tuple[str, int], dict[str, float]]  # By pod and incarnation.
     counters: Counters
 
@@ -46,6 +47,7 @@ class Bookkeeper:
         violations = await asyncio.to_thread(self._cluster.violations) - violations_before
         self.books = Books(
             usd=closing.usd - first.usd,
+            egress_usd=closing.egress_usd - first.egress_usd,
             limit_violations=violations,
             lane_time=_lane_time(first, closing),
             events_without_effect=self._events.without_effect(),
@@ -92,7 +94,7 @@ class Bookkeeper:
             for node, values in cluster.scheduler_metrics()
         }
         usd = bill.pods_usd + bill.egress_usd
-        return _Reading(at_s, cpu_s, cluster.rss_bytes(), roles, usd, lane_s, counters)
+        return _Reading(at_s, cpu_s, cluster.rss_bytes(), roles, usd, bill.egress_usd, lane_s, counters)
 
 
 def _lane_time(first: _Reading, last: _Reading) -> dict[str, float]:

@@ -69,7 +69,7 @@ class Judge:
             verdict = "error"
 
         ttft_s = deliveries[0][0] - client.due_s if deliveries else None
-        self.counters.count(verdict, arrival.at_s, arrival.region, call.prompt_tokens, ttft_s)
+        self.counters.count(verdict, arrival.at_s, arrival.region, call.prompt_tokens, ttft_s, arrival.flex)
         self.counters.count_turn(verdict, arrival)
         if arrival.watched:
             self.counters.count_watched(verdict, _longest_gap_s(deliveries))

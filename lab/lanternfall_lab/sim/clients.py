@@ -127,7 +127,12 @@ class VirtualClients:
                 client.no_scheduler_ran = self._none_ran_s[moments - 1] > client.deadline_s - REACH_S
             ttft_s = seen.first_s - client.sent_s if seen.tokens else None
             self.counters.count(
-                client.verdict(), call.arrival.at_s, call.arrival.region, call.prompt_tokens, ttft_s
+                client.verdict(),
+                call.arrival.at_s,
+                call.arrival.region,
+                call.prompt_tokens,
+                ttft_s,
+                call.arrival.flex,
             )
             self.counters.count_turn(client.verdict(), call.arrival)
             if call.arrival.watched:

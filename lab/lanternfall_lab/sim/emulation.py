@@ -38,8 +38,10 @@ class VirtualEmulation:
 
     def usd(self) -> float:
         """Since the start."""
-        egress_usd = sum(link.egress_usd for link in self.cluster.network.readings())
-        return sum(self.cloud.bill_usd().values()) + egress_usd
+        return sum(self.cloud.bill_usd().values()) + self.egress_usd()
+
+    def egress_usd(self) -> float:
+        return sum(link.egress_usd for link in self.cluster.network.readings())
 
     def lane_s(self) -> dict[str, float]:
         """Since the start: lane time spent on `prefill` and `decode`, and `all` that there was."""

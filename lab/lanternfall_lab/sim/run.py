@@ -3,6 +3,7 @@
 import gc
 from collections.abc import Callable
 from random import Random
+from typing import NamedTuple
 
 from lanternfall.protocol.node import ClusterConfig, Role
 from lanternfall.runtime.cores import Cores, controller_for
@@ -32,6 +33,13 @@ READY_S = 10.0  # Time for nodes to meet, and for gates to be elected and to mea
 _SECONDS_BETWEEN_COLLECTIONS = 120
 
 Watcher = Callable[[float, ScoreCounters], None]  # Told, each second, how far into the scenario the run is.
+
+
+class _Reading(NamedTuple):
+    usd: float
+    egress_usd: float
+    lane_s: dict[str, float]
+    counters: Counters
 
 
 class Simulation:
@@ -69,7 +77,7 @@ class Simulation:
     def run(self, watcher: Watcher | None = None) -> Result:
         """Until every request is judged. The cluster can be run on afterwards, to see it settle."""
         clock, scenario, clients = self.cluster.clock, self.scenario, self.clients
-        readings: list[tuple[float, dict[str, float], Counters]] = []
+        readings: list[_Reading] = []
         for at_s in (self.counters.measure_from_s, scenario.duration_s):
             clock.call_at(READY_S + at_s, lambda: readings.append(self._reading()))
         events = EventLog(scenario)
@@ -93,18 +101,19 @@ class Simulation:
             if collecting:
                 gc.enable()
 
-        (usd_before, lanes_before, counted_before), (usd_after, lanes_after, counted_after) = readings
+        before, after = readings
         books = Books(
-            usd=usd_after - usd_before,
+            usd=after.usd - before.usd,
+            egress_usd=after.egress_usd - before.egress_usd,
             limit_violations=self.world.limit_violations,
-            lane_time=lane_shares(lanes_before, lanes_after),
+            lane_time=lane_shares(before.lane_s, after.lane_s),
             events_without_effect=events.without_effect(),
-            reactions=Reactions.between(counted_before, counted_after),
+            reactions=Reactions.between(before.counters, after.counters),
         )
         seconds = scenario.duration_s - self.counters.measure_from_s
         return score(self.counters, books, "simulated", seconds, scenario.truncated)
 
-    def _reading(self) -> tuple[float, dict[str, float], Counters]:
+    def _reading(self) -> _Reading:
         counters = {
             (host.me.name, host.me.incarnation): {
                 name: getattr(host.node.counters, name) for name in REACTIONS
@@ -112,7 +121,7 @@ class Simulation:
             for host in self.cluster.hosts.values()
             if isinstance(host.node, Scheduler)
         }
-        return self.world.usd(), self.world.lane_s(), counters
+        return _Reading(self.world.usd(), self.world.egress_usd(), self.world.lane_s(), counters)
 
 
 def simulate(options: Options) -> Result:

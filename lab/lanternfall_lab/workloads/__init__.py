@@ -8,7 +8,7 @@ a request is sent, `compose` gives it tokens, and `replies` the answer that it m
 from collections.abc import Callable
 from functools import partial
 
-from lanternfall_lab.workloads.demand import DEMAND_SHAPES, on_spot_market
+from lanternfall_lab.workloads.demand import DEMAND_SHAPES, flex_day, on_spot_market
 from lanternfall_lab.workloads.herding import herding
 from lanternfall_lab.workloads.others import (
     flash_crowd,
@@ -37,6 +37,7 @@ WORKLOADS: dict[str, Callable[[Setting], Scenario]] = {
     "mixed": mixed,
     "flash-crowd": flash_crowd,
     "flex-batch": flex_batch,
+    "flex-day": flex_day,
     "surge": surge,
     "light": light,
     "outages": outages,

@@ -8,9 +8,11 @@ the starting fleet is what one would rent to serve that level everywhere. A shap
 seconds. Boots, notices and preemption rates are not, so following the sun is far harder here than in life.
 """
 
+import dataclasses
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial
+from heapq import merge
 
 import numpy as np
 from msgspec.structs import replace
@@ -18,7 +20,7 @@ from msgspec.structs import replace
 from lanternfall_lab.emulation.market import market_events
 from lanternfall_lab.workloads.chat import Rates, conversations
 from lanternfall_lab.workloads.peak import REQUESTS_PER_S, chat_mix
-from lanternfall_lab.workloads.scenario import Scenario, Setting
+from lanternfall_lab.workloads.scenario import Arrival, Scenario, Setting, Shard
 from lanternfall_lab.workloads.weather import wandering_links
 
 # A region's level at an hour of the measured day, which starts at midnight UTC. The warm-up comes before 0.
@@ -108,3 +110,16 @@ def on_spot_market(shape: Shape, setting: Setting) -> Scenario:
     sizing = replace(setting.fleet.sizing, preemptions_per_pod_hour=setting.preemptions_per_pod_hour)
     fleet = replace(setting.fleet, sizing=sizing)
     return Scenario(fleet, setting.duration_s, arrivals, [*wandering_links(setting), *market])
+
+
+def flex_day(setting: Setting) -> Scenario:
+    """`day`, in which a fifth of the requests are single `flex` turns that can wait an hour."""
+    chat, rates = chat_mix(setting), rates_of(day, setting)
+    flex = dataclasses.replace(chat, name="flex", follow_up_odds=0, flex=True, deadline_s=3600)
+
+    def arrivals(shard: Shard) -> Iterator[Arrival]:
+        urgent = conversations(chat, lambda region, at_s: 0.8 * rates(region, at_s), setting, shard)
+        waiting = conversations(flex, lambda region, at_s: 0.2 * rates(region, at_s), setting, shard)
+        return iter(merge(urgent, waiting, key=lambda arrival: arrival.at_s))
+
+    return dataclasses.replace(on_spot_market(day, setting), arrivals=arrivals)

@@ -36,9 +36,15 @@ class _Timing(ScoreCounters):
     missed_warming: int = 0  # In the last third of the warm-up.
 
     def count(
-        self, verdict: Verdict, at_s: float, region: str, prompt_tokens: int, ttft_s: float | None
+        self,
+        verdict: Verdict,
+        at_s: float,
+        region: str,
+        prompt_tokens: int,
+        ttft_s: float | None,
+        flex: bool = False,
     ) -> None:
-        super().count(verdict, at_s, region, prompt_tokens, ttft_s)
+        super().count(verdict, at_s, region, prompt_tokens, ttft_s, flex)
         if at_s >= self.measure_from_s:
             self.missed += verdict != "good"
             if ttft_s is not None:

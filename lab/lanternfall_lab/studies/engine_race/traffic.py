@@ -144,10 +144,16 @@ def predict(stairs: Stairs, fleet: Fleet, policy: str = "lanternfall+noise") -> 
 
     class ByStep(ScoreCounters):
         def count(
-            self, verdict: Verdict, at_s: float, region: str, prompt_tokens: int, ttft_s: float | None
+            self,
+            verdict: Verdict,
+            at_s: float,
+            region: str,
+            prompt_tokens: int,
+            ttft_s: float | None,
+            flex: bool = False,
         ) -> None:
-            super().count(verdict, at_s, region, prompt_tokens, ttft_s)
-            tallies[stairs.step_at(at_s)].count(verdict, at_s, region, prompt_tokens, ttft_s)
+            super().count(verdict, at_s, region, prompt_tokens, ttft_s, flex)
+            tallies[stairs.step_at(at_s)].count(verdict, at_s, region, prompt_tokens, ttft_s, flex)
 
         def count_plan(self, at_s: float, *plan: Any) -> None:
             tallies[stairs.step_at(at_s)].count_plan(at_s, *plan)
