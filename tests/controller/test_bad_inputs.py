@@ -3,7 +3,7 @@ import math
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.protocol.control_messages import Quote
+from lanternfall.protocol.control_messages import FlexLoad, Quote
 from tests.controller.rig import Rig
 
 
@@ -72,3 +72,11 @@ def test_demand_that_is_false_but_possible_grows_the_fleet_by_steps_and_only_to_
         assert all(pods <= min(2 * before[region] + 2, 16) for region, pods in rig.rented().items())
         before = rig.rented()
     assert rig.total() == 96
+
+
+def test_flex_load_beyond_all_that_the_pods_report_is_not_taken_off_the_demand():
+    rig, before = settled()
+    for _ in range(300):
+        schedulers(rig)[0].report(FlexLoad(dict.fromkeys(before, 1e6)))
+        rig.run(1)
+    assert rig.rented() == before

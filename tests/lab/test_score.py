@@ -79,3 +79,14 @@ def test_a_conversation_is_served_only_if_every_turn_after_the_warm_up_completed
         for at_s, verdict in turns:
             counters.count_turn(verdict, Arrival(at_s, "a", "any", (), (), 1, conversation=conversation))
     assert scored(counters).conversations_served_share == 0.5
+
+
+def test_flex_work_does_not_hide_the_misses_of_urgent_work_or_its_own_backlog():
+    counters = ScoreCounters(10)
+    for verdict in ["good"] * 98 + ["refused"] * 2:
+        counters.count(verdict, 11, "a", 100, 0.1)
+    for ttft_s in [1.0] * 150 + [90.0] * 50:
+        counters.count("good", 11, "a", 100, ttft_s, flex=True)
+    result = score(counters, Books(), "simulated", 60, 0)
+    assert result.held and result.flex.urgent_not_held_because == ["98.00% good overall"]
+    assert (result.flex.good, result.flex.started, result.flex.ttft_p99_ms) == (200, 150, 90_000)

@@ -21,7 +21,7 @@ from lanternfall.controller.policy import (
     State,
 )
 from lanternfall.controller.reconciler import EmulatedProvider, Provider, Reconciler
-from lanternfall.protocol.control_messages import Demand, Drain, Listing, Usage
+from lanternfall.protocol.control_messages import Demand, Drain, FlexLoad, Listing, Usage
 from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Lease, Node, NodeIO, StoreEntry
 
 _log = logging.getLogger(__name__)
@@ -192,7 +192,7 @@ class Controller(Node):
         self._leader: Leader | None = None
         self._taking_over = False
         self._ticks = 0
-        self.handlers = {Usage: self._on_usage, Demand: self._on_demand}
+        self.handlers = {Usage: self._on_usage, Demand: self._on_demand, FlexLoad: self._on_flex_load}
         if isinstance(self._provider, EmulatedProvider):  # Real providers answer through their own APIs.
             self.handlers[Listing] = self._provider.on_listing
 
@@ -215,6 +215,10 @@ class Controller(Node):
     def _on_demand(self, sender: str, demand: Demand) -> None:
         if member := self.members.get(sender):
             self._telemetry.on_demand(self.io.now_s(), member, demand)
+
+    def _on_flex_load(self, sender: str, load: FlexLoad) -> None:
+        if member := self.members.get(sender):
+            self._telemetry.on_flex_load(self.io.now_s(), member, load)
 
     def _tick(self) -> None:
         self._telemetry.tick(self.io.now_s())

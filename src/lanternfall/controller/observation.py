@@ -15,6 +15,7 @@ from lanternfall.config.fleet import Fleet, Region
 from lanternfall.controller.policy import Intents, Observation, RegionObservation, Size, Traffic
 from lanternfall.protocol.control_messages import (
     Demand,
+    FlexLoad,
     Instance,
     LaunchOrder,
     Listing,
@@ -29,6 +30,8 @@ _FORGET_S = 600.0
 _MAX_OFFERED_PER_S = 50_000  # At one scheduler: far beyond what a process can parse.
 _MAX_WAITING_S = 600.0  # Of work for each lane: no request waits longer.
 _LUMP_S = 30.0  # A lane may report an iteration's time all at once.
+_MAX_FLEX_SHARE = 1.5  # Of the load that pods report. Schedulers only estimate it, but more is not believed.
+_FLEX_LASTS_S = 1.5
 _HEARD_FRACTION = 0.75
 _EJECTED_S = 10.0  # A bad pod is readmitted now and then, and it takes seconds to eject it again.
 
@@ -43,6 +46,7 @@ class _ReportedTotals:
     cached_tokens: float = 0.0
     prefill_pod_s: float = 0.0
     decode_pod_s: float = 0.0
+    flex_pod_s: float = 0.0  # The part of those two that was deferred flex work.
 
 
 class Telemetry:
@@ -57,6 +61,7 @@ class Telemetry:
         self._fleet = fleet
         self._usage: dict[str, tuple[float, Usage]] = {}
         self._demand: dict[str, tuple[float, Demand]] = {}
+        self._flex: dict[str, tuple[float, FlexLoad]] = {}
         self._ejections: dict[str, dict[str, float]] = {}  # By pod: when each scheduler last reported one.
         self._schedulers_heard_s: dict[str, dict[str, float]] = {region: {} for region in fleet.region_named}
         self._open = self._blank()
@@ -110,12 +115,16 @@ class Telemetry:
                     self._ejections.setdefault(name, {})[scheduler.name] = now_s
         self._demand[scheduler.name] = now_s, demand
 
+    def on_flex_load(self, now_s: float, scheduler: Member, load: FlexLoad) -> None:
+        self._flex[scheduler.name] = now_s, load
+
     def tick(self, now_s: float) -> None:
         length_s, self._ticked_s = now_s - self._ticked_s, now_s
         if length_s > FRESH_S:  # We have just started or woken, and what piled up meanwhile is not a rate.
             self._window.clear()
             self._listening_from_s = now_s + 1.5
         elif now_s - length_s >= self._listening_from_s:
+            self._add_flex_load(now_s, length_s)
             self._window.append((length_s, self._open))
             while self._span_s() - self._window[0][0] >= self._fleet.sizing.slot_s - 0.01:
                 self._window.popleft()
@@ -126,6 +135,13 @@ class Telemetry:
         self._ejections = {
             name: times for name, times in self._ejections.items() if now_s - max(times.values()) < _EJECTED_S
         }
+
+    def _add_flex_load(self, now_s: float, length_s: float) -> None:
+        """A report that is lost counts as none, which can only make the fleet larger."""
+        self._flex = {name: last for name, last in self._flex.items() if now_s - last[0] < _FLEX_LASTS_S}
+        for _, load in self._flex.values():
+            for region, totals in self._open.items():
+                totals.flex_pod_s += length_s * load.pods.get(region, 0.0)
 
     def usage_of(self, now_s: float, name: str) -> Usage | None:
         """The pod's last report, unless it has gone silent."""
@@ -170,12 +186,17 @@ class Telemetry:
         for name, heard_s in self._schedulers_heard_s[region].items():
             if now_s - heard_s < FRESH_S:
                 waiting_pod_s += self._demand[name][1].waiting_s / self._fleet.default_profile.lanes
+        load_pods, flex_pods = (
+            max(prefill_pods + decode_pods, held_by_decode),
+            sum(t.flex_pod_s for t in ticks) / span_s,
+        )
+        counted = max(1 - flex_pods / load_pods, 0.0) if flex_pods < _MAX_FLEX_SHARE * load_pods else 1.0
         return Traffic(
             offered_per_s=sum(t.offered for t in ticks) / span_s,
             refused_per_s=sum(t.refused for t in ticks) / span_s,
             late_per_s=sum(t.late for t in ticks) / span_s,
-            load_pods=max(prefill_pods + decode_pods, held_by_decode),
-            decode_load_pods=max(decode_pods, held_by_decode),
+            load_pods=counted * load_pods,
+            decode_load_pods=counted * max(decode_pods, held_by_decode),
             waiting_pod_s=waiting_pod_s,
             forwarded_per_s=sum(t.forwarded for t in ticks) / span_s,
             prompt_tokens_per_s=sum(t.prompt_tokens for t in ticks) / span_s,

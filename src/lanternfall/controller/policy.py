@@ -20,7 +20,10 @@ NO_PRICES = Prices(0, {})
 
 
 class Traffic(Struct, frozen=True):
-    """One region over the last slot. Requests count where they arrived, load where it ran."""
+    """One region over the last slot. Requests count where they arrived, load where it ran.
+
+    Flex work that is deferred to idle pods is left out, so that no sizer rents pods for it.
+    """
 
     offered_per_s: float = 0.0
     refused_per_s: float = 0.0

@@ -250,6 +250,15 @@ class Demand(Message):
     waiting_s: Quantity = 0.0  # The cold prefill, in lane seconds, of the requests waiting for admission.
 
 
+class FlexLoad(Message):
+    """From a scheduler to every controller, each second in which it has deferred flex work running.
+
+    Pods report that load with the rest, and no pod should be rented for it. `Demand` leaves its requests out.
+    """
+
+    pods: dict[str, Quantity]  # By the region in which it runs: how many pods it keeps busy.
+
+
 class Prices(Message):
     """From the leading controller to every scheduler."""
 

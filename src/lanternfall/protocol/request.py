@@ -228,6 +228,7 @@ QUIET_S, HEARTBEAT_S = 0.25, 0.4
 # A short deadline has a short margin, so its client must notice sooner. That costs a write between frames.
 FAST_QUIET_S, FAST_HEARTBEAT_S = 0.1, 0.2
 _SHORT_DEADLINE_S = 7.0
+_DEFERRABLE_DEADLINE_S = 900.0  # Well above the default, so that only a client who asks is kept waiting.
 ANY_OTHER = "*"  # A redirect hint that names no region: any other scheduler would do better.
 
 
@@ -306,6 +307,11 @@ class Request:
     @property
     def is_passthrough(self) -> bool:
         return self.sampling is not None and self.sampling.passthrough is not None
+
+    @property
+    def is_deferrable(self) -> bool:
+        """Whether it is flex work whose client has said that it can wait for minutes."""
+        return self.flex and self.allowed_s >= _DEFERRABLE_DEADLINE_S
 
     @property
     def allowed_s(self) -> float:

@@ -74,6 +74,8 @@ def _of_scheduler(scheduler: Scheduler) -> Iterator[Metric]:
         "scheduler_late", "Accepted requests that missed their TTFT SLO.", scheduler.sequencer.late
     )
     yield _counter("scheduler_forwarded", "Requests placed in another region.", counters.forwarded)
+    waiting = len(scheduler.dispatcher.flex.waiting)
+    yield _gauge("scheduler_flex_waiting", "Flex requests that are waiting for idle pods.", waiting)
     yield _counter("scheduler_offers", "Offers sent to pods.", counters.offers)
     yield _counter("scheduler_failovers", "Accepted streams that lost their pod.", counters.failovers)
     yield _counter(

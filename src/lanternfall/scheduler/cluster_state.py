@@ -217,7 +217,7 @@ class PodState:
             load.memory_fill
             + context_tokens * self.profile.kv_bytes_per_token / self.profile.memory_bytes * _OWN_MEMORY_SHARE
         )
-        decode_fill = self.decode_fill + self._share_for(context_tokens)
+        decode_fill = self.decode_fill + self.share_for(context_tokens)
         return decode_fill <= 1 and memory_fill < FULL_MEMORY and load.fabric_fill < _MAX_FABRIC_FILL
 
     @property
@@ -273,9 +273,10 @@ class PodState:
             self.decode_fill = max(self.decode_fill, 1.0 if self.is_server else 0.96)
 
     def add_stream(self, context_tokens: int) -> None:
-        self.decode_fill += self._share_for(context_tokens)
+        self.decode_fill += self.share_for(context_tokens)
 
-    def _share_for(self, context_tokens: int) -> float:
+    def share_for(self, context_tokens: int) -> float:
+        """How much of the pod it takes to decode a stream of that length."""
         return (
             self.profile.decode_load_s(1, context_tokens)
             / self.objectives.decode_room_s(self.profile)

@@ -20,6 +20,7 @@ from lanternfall.protocol.request import (
     reusable_blocks,
 )
 from lanternfall.scheduler.admission import Fairness, FairShareLimiter, LoadShedder, QuotaStatus
+from lanternfall.scheduler.flex import FlexQueue
 from lanternfall.scheduler.planner import ReplicaHolders, offer_for, placement_of, with_prefill_on
 from lanternfall.scheduler.scoring import cached_tokens_of
 from lanternfall.scheduler.sequencer import TokenSequencer
@@ -74,6 +75,7 @@ class Dispatcher:
         self._objectives = node.config.fleet.objectives
         self._retry_debt: defaultdict[str, float] = defaultdict(float)  # By tenant.
         self.fair_share = FairShareLimiter(node, planner.cluster_state, sequencer)
+        self.flex = FlexQueue(node, planner.cluster_state, sequencer, self.fair_share, self.place, self.admit)
         self._io, self.planner, self._cluster_state = node.io, planner, planner.cluster_state
         self._sequencer, self._counters = sequencer, counters
         self.replica_holders = self.replica_holders_kind(planner.cluster_state, node.io)
@@ -95,6 +97,7 @@ class Dispatcher:
         self.shedder.review()
         self.fairness.review()
         self.fair_share.review()
+        self.flex.review()
         debts = {
             tenant: debt * _DEBT_KEPT_EACH_SECOND for tenant, debt in self._retry_debt.items() if debt > 1
         }
@@ -145,6 +148,8 @@ class Dispatcher:
         if stream.accepted:
             stream.avoid.clear()
             self._wait(stream, now_s + _WAIT_S * min(1.5**stream.waits, 8) * (0.5 + self._io.rng.random()))
+        elif stream.is_deferred:
+            return  # Its queue asks again.
         elif self._awaits_news():
             self._wait(stream, now_s + 0.2)
         elif self._is_patient(stream):
@@ -233,7 +238,7 @@ class Dispatcher:
             due_s = min(stream.limit_s - margin_s, request.deadline_s)
         if self._is_starving(stream, now_s):  # A pod may not keep it waiting for longer than we would.
             return Urgency.NEW, min(due_s, stream.wait_until_s + stream.limit_s - request.arrived_s)
-        is_best_effort = stream.missed_slo or stream.throttled
+        is_best_effort = stream.missed_slo or stream.throttled or stream.is_deferred
         return Urgency.BEST_EFFORT if is_best_effort else Urgency.NEW, due_s
 
     def _terms_of_resume(
@@ -273,6 +278,11 @@ class Dispatcher:
             request, length, reusable, due_s - now_s, urgency, stream.avoid, output_tokens, now_s
         )
         routing.room_tokens = self._cluster_state.room_tokens(urgency, now_s)
+        if request.is_deferrable and not stream.accepted:
+            # Egress can cost a hundred times the prefill, so work that can wait pays it only to avoid a refusal.
+            routing.may_pay_egress = stream.missed_slo
+        if stream.is_deferred and urgency is Urgency.BEST_EFFORT:
+            routing.room_tokens |= dict.fromkeys(self.flex.busy_regions(), -1.0)
         routing.can_wait = self._is_patient(stream)
         plan = self._plan(stream, routing)
         if plan is None:
@@ -347,11 +357,10 @@ class Dispatcher:
             tenant = stream.request.tenant
             self._retry_debt[tenant] = max(self._retry_debt[tenant] - _FORGIVEN_BY_A_GRANT, 0.0)
             decode = self._cluster_state.pods.get(sender)
-            self._counters.note_accepted(
-                pending.context_tokens,
-                placement,
-                bool(decode and decode.region is not self._cluster_state.local),
-            )
+            is_forwarded = bool(decode and decode.region is not self._cluster_state.local)
+            self._counters.note_accepted(pending.context_tokens, placement, is_forwarded)
+            if stream.is_deferred:
+                self.flex.note_accepted(stream, placement, is_forwarded)
             self._sequencer.api_server.accepted(stream.request, stream.slot)
 
     def on_declined(self, sender: str, declined: Declined) -> None:
@@ -428,6 +437,8 @@ class Dispatcher:
             self._io.call_at(
                 self._io.now_s() + (0 if stream.waits < _MAX_OFFERS else _WAIT_S), self.place, stream
             )
+        elif stream.is_deferred:
+            return  # Its queue asks again.
         elif self._is_patient(stream) and not stream.offers % _PATIENT_OFFERS:
             self._wait_patiently(stream)
         elif stream.offers - stream.patient_offers < self._max_offers(stream) or self._awaits_news():
@@ -510,6 +521,7 @@ class Dispatcher:
         self.abandon(stream)
         self._sequencer.remove(stream)
         self._counters.refused += 1
+        self.flex.counters.refused += stream.is_deferred
         self._counters.shed += is_shed
         if stream.engine_failure:  # To say that the fleet is busy would hide the reason.
             self._sequencer.api_server.failed(stream.request, stream.engine_failure)

@@ -137,7 +137,8 @@ class JointPlanner(Planner):
                 if region in tried_in:  # Only then, since the list grows with the fleet.
                     untried = [pod for pod in untried if pod.name not in routing.avoid]
                 pods += self._some(untried or region.pods)
-            options = self._options(routing, overlap, pods, across=True)
+            across = routing.may_pay_egress or self.pricing.links_are_cheap
+            options = self._options(routing, overlap, pods, across=across)
         return self._choose(routing, overlap, options)
 
     def plan_on(self, routing: RoutingRequest, pods: list[PodState]) -> Plan | None:

@@ -179,6 +179,8 @@ class Scheduler(Node):
             self.io.call_at(request.give_up_s, self._run_out, stream)
         if request.resume is None:
             self.counters.offered += 1
+            if request.flex and self.has_pods() and self.dispatcher.flex.defers(stream):
+                return
             self.partitions.watch_admission(stream)
             self.dispatcher.admit(stream)
             return
@@ -428,7 +430,7 @@ class Scheduler(Node):
 
     def _each_second(self) -> None:
         self.dispatcher.review()
-        counters, sequencer = self.counters, self.sequencer
+        counters, deferred, sequencer = self.counters, self.dispatcher.flex.counters, self.sequencer
         for budget in (self._hedges, self._timeouts):
             budget.refill(counters.offered - self._budgeted_requests, self.open_streams)
         self._budgeted_requests = counters.offered
@@ -436,12 +438,12 @@ class Scheduler(Node):
         demand = Demand(
             incarnation=self.io.me.incarnation,
             uptime_s=self.io.now_s() - self.started_s,
-            offered=counters.offered,
-            refused=counters.refused,
+            offered=counters.offered - deferred.offered,
+            refused=counters.refused - deferred.refused,
             late=sequencer.late,
-            forwarded=counters.forwarded,
-            prompt_tokens=counters.prompt_tokens,
-            cached_tokens=counters.cached_tokens,
+            forwarded=counters.forwarded - deferred.forwarded,
+            prompt_tokens=counters.prompt_tokens - deferred.prompt_tokens,
+            cached_tokens=counters.cached_tokens - deferred.cached_tokens,
             output_tokens=sequencer.output_tokens,
             first_token_s=sequencer.first_token_s,
             waiting_s=self.dispatcher.waiting_prefill_s(),

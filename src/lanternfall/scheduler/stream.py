@@ -60,8 +60,11 @@ class RoutingRequest:
     avoid: set[str]  # Pods that have declined or failed it.
     expected_output_tokens: float  # From recent replies; never from the request's simulated length.
     now_s: float = 0.0
-    room_tokens: dict[RegionState, float] = field(default_factory=dict)  # Only of congested regions.
+    room_tokens: dict[RegionState, float] = field(
+        default_factory=dict
+    )  # Only of regions that it may not freely use.
     can_wait: bool = False  # If there is no plan now, it will be asked for again while it still has slack.
+    may_pay_egress: bool = True  # For moving KV cache between regions, if no other plan will do.
 
     def can_reach(self, region: RegionState, cached_tokens: int) -> bool:
         """Whether that region's link has room for the part of the context that is not cached there."""
@@ -213,6 +216,7 @@ class Stream:
     engine_failure: EngineFailure | None = None  # The latest.
     engine_failures: int = 0  # How many there have been while the reply stood at `failed_at_position`.
     failed_at_position: int = 0
+    is_deferred: bool = False  # It is flex work that waits for idle pods, or that started on them.
     throttled: bool = False  # Its tenant is over its share.
     was_granted: bool = False  # A pod has taken it on, or kept it, for this connection.
     yields_until_s: float = -inf  # Until then, it asks for no more than a new request would.

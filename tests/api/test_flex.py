@@ -1,0 +1,93 @@
+"""Flex work with a distant deadline, from the shipped client to a cluster of real processes."""
+
+import asyncio
+import json
+import time
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from lanternfall.client import connect_async
+from lanternfall.config.cost_model import Profile
+from lanternfall.config.fleet import Fleet, Region, Sizing
+from tests.api.rig import TOKENIZER, expected
+from tests.cluster.live import eventually, fetch
+
+pytestmark = [pytest.mark.live, pytest.mark.filterwarnings("ignore:deprecated")]  # The SDK's `completions`.
+
+REGION = Region(name="east", cloud="aws", prefill_pods=0, decode_pods=1, schedulers=2, max_pods=4)
+FLEET = Fleet(
+    name="tiny",
+    regions=(REGION,),
+    profiles={"default": Profile(lanes=3, prefill_b_ms=1.0)},  # A thousand tokens take a lane for a second.
+    stores=1,
+    controllers=1,
+    boot_s=1,
+    sizing=Sizing(slot_s=4, preemptions_per_pod_hour=0),
+)
+
+
+def prompt_of(tokens, seed):
+    return Random(seed).choices(range(1000, 50_000), k=tokens)
+
+
+async def ask(client, prompt, deadline_s):
+    """Checks the reply. Returns its last chunk, and when the `200` came."""
+    stream = await client.completions.create(
+        model="lanternfall",
+        prompt=prompt,
+        max_tokens=5,
+        stream=True,
+        stream_options={"include_usage": True},
+        extra_body={"service_tier": "flex", "ignore_eos": True},
+        extra_headers={"X-Deadline-Ms": str(1000 * deadline_s)},
+    )
+    accepted_s = time.monotonic()
+    *chunks, last = [chunk async for chunk in stream]
+    assert "".join(chunk.choices[0].text for chunk in chunks) == TOKENIZER.decode(expected(prompt, 5))
+    return last, accepted_s
+
+
+def connect(cluster):
+    return connect_async([node.url for node in cluster.nodes("scheduler")], cluster.api_key, max_retries=0)
+
+
+def metric(cluster, name):
+    texts = [fetch(cluster, f"{node.url}/metrics").decode() for node in cluster.nodes("scheduler")]
+    return sum(
+        float(line.split()[-1]) for text in texts for line in text.splitlines() if line.startswith(name)
+    )
+
+
+async def test_it_waits_for_idle_lanes_before_its_200_and_its_usage_and_record_are_true(start_cluster):
+    cluster = start_cluster(replace(FLEET, regions=(replace(REGION, max_pods=1),)))
+    prompt = prompt_of(1100, seed=0)
+    async with connect(cluster) as client:
+        await ask(client, prompt, 600)
+        began_s = time.monotonic()
+        blockers = asyncio.gather(*[ask(client, prompt_of(10_000, seed), 600) for seed in (1, 2, 3)])
+        await asyncio.sleep(4)
+        waiting = asyncio.create_task(ask(client, prompt, 3600))
+        await asyncio.to_thread(eventually, lambda: metric(cluster, "lanternfall_scheduler_flex_waiting"))
+        last, accepted_s = await waiting
+        await blockers
+    assert accepted_s - began_s > 9  # Each lane had ten seconds of work.
+    assert metric(cluster, "lanternfall_scheduler_offered_total") == 5  # The client never left.
+    assert last.usage.prompt_tokens_details.cached_tokens == 1024
+    for node in cluster.nodes("scheduler"):
+        record = json.loads(fetch(cluster, f"{node.url}/v1/requests/{last.id}"))
+        assert (record["status"], record["transport"]) == ("completed", "reuse")
+        assert record["usage"]["prompt_tokens_details"]["cached_tokens"] == 1024
+
+
+async def test_the_sizer_rents_no_pod_for_it_and_does_for_the_same_work_with_a_near_deadline(start_cluster):
+    cluster = start_cluster(FLEET, sizer="threshold,target=0.4")
+
+    async def pods_after_a_batch(seeds, deadline_s):
+        await asyncio.gather(*[ask(client, prompt_of(1000, seed), deadline_s) for seed in seeds])
+        return len(cluster.nodes("decode") + cluster.nodes("prefill"))
+
+    async with connect(cluster) as client:
+        assert await pods_after_a_batch(range(15), 3600) == 1
+        assert await pods_after_a_batch(range(30, 55), 600) > 1
