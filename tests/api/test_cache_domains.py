@@ -1,5 +1,7 @@
 """No domain's text may pass through anything that remembers another's. Timing it would be flaky, so we watch."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
@@ -70,6 +72,21 @@ def test_the_heaviest_domain_has_the_fastest_engine_and_the_first_wins_a_tie(enc
     assert isinstance(
         TOKENIZER.encoders_for(replace(FLEET, tenants=FLEET.tenants[:2]))["tenant ada"], Fastokens
     )
+
+
+def test_other_threads_use_neither_fastokens_nor_another_domains_engine(encoders, monkeypatch):
+    def watched(self, *how, encode=HuggingFace._encode):
+        used.add(self)
+        return encode(self, *how)
+
+    heaviest, used = encoders["domain ada"], set()
+    ids = heaviest.encode(TEXT)
+    monkeypatch.delattr(heaviest, "engine")
+    monkeypatch.setattr(HuggingFace, "_encode", watched)
+    with ThreadPoolExecutor(1) as thread:
+        assert thread.submit(heaviest.encode, TEXT).result() == ids
+        assert thread.submit(heaviest.encode_untrusted, [TEXT]).result() == [ids]
+    assert used and used.isdisjoint(encoders.values())
 
 
 PIECES = [" ", "\r\n", "the", "'s", "1234", "東京", "<think>", "<｜User｜>"]  # noqa: RUF001

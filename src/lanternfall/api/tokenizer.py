@@ -15,7 +15,7 @@ from functools import cache, cached_property, partial
 from importlib.util import find_spec
 from itertools import pairwise
 from pathlib import Path
-from threading import Lock
+from threading import Lock, current_thread, main_thread
 from typing import Any
 
 import msgspec
@@ -40,23 +40,29 @@ class Encoder(ABC):
 
     fastokens is the faster, but each of its instances takes 100 MB, and a thread that alternates between five of
     them spends 3 ms on every switch. So only the first encoder is of that kind, and the rest are Hugging Face's.
+    It also keeps a cache of 18 to 150 MB for each thread that calls it. An API server has a thread for each
+    tenant's large bodies, so it gives those to a second encoder of the same domain.
 
     Ids stay packed as little-endian uint32 from here to the pod: a list of 6,000 Python ints costs as much as
     the tokenising does.
     """
 
     engine: Any
+    for_other_threads: "Encoder | None" = None
 
     def encode(self, text: str, *, add_special_tokens: bool = False) -> bytes:
         """Packed ids. Control tokens spelled out in the text become control tokens.
 
         `add_special_tokens` adds those that the tokenizer's file puts around any text, such as BOS.
         """
-        return self._encode([text], False, add_special_tokens)[0]
+        return self._for_this_thread()._encode([text], False, add_special_tokens)[0]
 
     def encode_untrusted(self, texts: list[str]) -> list[bytes]:
         """Packed ids for each text alone. Nothing in them can become a control token."""
-        return self._encode(texts, True, False)
+        return self._for_this_thread()._encode(texts, True, False)
+
+    def _for_this_thread(self) -> "Encoder":
+        return self if current_thread() is main_thread() else self.for_other_threads or self
 
     @abstractmethod
     def _encode(self, texts: list[str], untrusted: bool, add_special_tokens: bool) -> list[bytes]: ...
@@ -289,7 +295,9 @@ class Tokenizer:
     def encoders_for(self, fleet: Fleet) -> dict[str, Encoder]:
         """One for each cache domain. The fastest goes to the domain whose tenants have the most weight."""
         domains = cache_domains(fleet)
-        return dict(zip(domains, self._first_encoders(len(domains)), strict=True))
+        fastest, second, *others = self._first_encoders(len(domains) + 1)
+        fastest.for_other_threads = second
+        return dict(zip(domains, [fastest, *others], strict=True))
 
     def new_encoders(self, count: int) -> list[Encoder]:
         """For cache domains that are added later. Their word caches are empty."""
