@@ -31,8 +31,8 @@ _KEPT_IDLE = 0.1  # Of each region's lanes, for the bursts of urgent work that c
 _DEMAND_AGES_S = 180.0, 540.0
 # A deferral ends between these shares of the time allowed, at random, so that a batch does not stampede.
 _DEFERRAL_SHARES = 0.5, 0.75
-# Each holds a connection and its prompt. Beyond these a request is admitted or refused at once.
-_MAX_WAITING, _MAX_WAITING_BYTES = 20_000, 512 * 2**20
+# Beyond these a request is admitted or refused at once. Heartbeats to this many clients take a quarter of a core.
+_MAX_WAITING, _MAX_WAITING_BYTES = 5000, 512 * 2**20
 _TICK_S = 0.2  # Idle lanes are counted this often.
 _MAX_OFFERS_PER_TICK = 64
 _RETRY_S = 1.0  # So that a prompt which fits nowhere does not hold up the others.
