@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import Fleet, Region, Sizing
-from lanternfall.protocol.control_messages import Demand
+from lanternfall.protocol.control_messages import Demand, Prices
 from lanternfall.scheduler import flex
 from lanternfall_lab.options import Options
 from lanternfall_lab.sim.run import simulate
@@ -66,13 +66,15 @@ def test_flex_work_with_the_default_deadline_is_not_kept_waiting():
     assert client.accepted
 
 
-def test_it_goes_to_a_region_with_idle_lanes():
-    rig = Rig(decode=1, regions=2, lanes=1, engine="server")
-    rig.ask(100_000, 1, flex=True)  # Its own region is busy for half a minute.
-    rig.run_for(8)
-    client = rig.ask(3000, **CAN_WAIT)
+def test_it_leaves_a_busy_regions_last_lanes_to_urgent_work_although_they_are_cheaper():
+    rig = Rig(decode=1, regions=2, lanes=40, prefill_b_ms=2.0)
+    rig.schedulers()[0].cluster_state.set_prices(Prices(0, {"r0": 0.05, "r1": 20}))
+    for _ in range(37):
+        rig.ask(10_000, 1, flex=True)
+    rig.run_for(10)
+    deferred, at_once = rig.ask(300, **CAN_WAIT), rig.ask(300, flex=True)
     rig.run_for(3)
-    assert client.outcome == "length" and "r1" in pod_of(client)
+    assert "r1" in pod_of(deferred) and "r0" in pod_of(at_once)
 
 
 @pytest.mark.parametrize(("waited_s", "fewest", "most"), [(1, 0, 0), (25, 8, 32), (50, 40, 40)])
