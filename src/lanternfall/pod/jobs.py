@@ -162,6 +162,8 @@ class Jobs:
         due_s = job.due_s - job.offer.route[0].transfer_s
         task = Prefill(job.sequence, cached_tokens, end_tokens, work_s, due_s, partial(self._finish, job))
         task.urgent = job.offer.urgency is Urgency.RECOVERY
+        if job.offer.needed_in_s is not None:
+            task.needed_s = job.offered_s + job.offer.needed_in_s
         return task
 
     def _export_task_for(self, job: Job, end_tokens: int) -> Prefill | None:

@@ -28,6 +28,7 @@ class Prefill:
     on_chunk: Callable[[], None] | None = None  # After each chunk but the last.
     on_layer: Callable[[int, int], None] | None = None  # As in `PrefillChunk`.
     urgent: bool = False  # It goes ahead of every task that is not urgent.
+    needed_s: float | None = None  # A recovery that ends after this may miss its deadline.
     exports: bool = False  # It is only a one-token request, too small to be held back for the sake of decode.
     rank_s: float = 0.0
     ready: bool = False  # Until its prefix is here, it only holds its place.
@@ -51,8 +52,11 @@ class PrefillQueue:
         """`lead_s` is how long before its due time the task must start, or 0 to order by due times.
 
         Recoveries are all late already, so the shortest goes first, and one long one does not hold up fifty.
+        Before them go those that could miss their deadlines, in the order in which they are needed.
         """
-        return task.work_s - 1e6 if task.urgent else task.due_s - lead_s
+        if not task.urgent:
+            return task.due_s - lead_s
+        return task.work_s - 1e6 if task.needed_s is None else task.needed_s - 1e10
 
     def add(self, task: Prefill, lead_s: float) -> None:
         task.rank_s = self.order_of(task, lead_s)

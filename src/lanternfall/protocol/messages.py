@@ -106,6 +106,8 @@ class Offer(Message):
     # Other prefill pods, for the decode pod to try in turn if the route's is full.
     alternates: tuple[str, ...] = ()
     adapter: str = ""  # The LoRA adapter that computes its KV cache, if any.
+    # If its deadline is near: it must be decoding within this long to be sure of finishing.
+    needed_in_s: Seconds | None = None
 
 
 class Granted(Message):

@@ -26,6 +26,7 @@ from lanternfall.scheduler.scoring import cached_tokens_of
 from lanternfall.scheduler.sequencer import TokenSequencer
 from lanternfall.scheduler.stream import (
     LONG_CONTEXT_TOKENS,
+    NEAR_DEADLINE_S,
     PendingOffer,
     Plan,
     Planner,
@@ -50,6 +51,9 @@ _ANSWER_S = 1.0  # Beyond the round trips, for an offer to be answered.
 _TIMEOUT_S = 1.0  # For a running stream's next frame. It doubles with each failover, in case all are slow.
 _MAX_TIMEOUT_S = 16.0
 _MAX_QUEUED_S = 20.0  # Work that can wait still has a due time, so that a lost attempt is noticed.
+# Of the time to a near deadline. The rest is for the reply, and for failures: each may mean waiting for a pod,
+# computing the context again, and making the reply again for a client that resumes.
+_MAX_QUEUED_SHARE = 0.04
 # A scheduler that has just started, or just lost its last pod, may simply not have heard of the others yet.
 _AWAIT_NEWS_S = 3.0
 # The first token must beat its objective by a delivery interval, for which later tokens wait, and by this.
@@ -236,10 +240,22 @@ class Dispatcher:
             lag_margin_s = min(_LAGS_ON_THE_WAY * self.lag_s, _MAX_LAG_MARGIN_S)
             margin_s = self._objectives.delivery_interval_s + _DELIVERY_MARGIN_S + lag_margin_s
             due_s = min(stream.limit_s - margin_s, request.deadline_s)
+        if (queued_s := max(left_s - NEAR_DEADLINE_S, _MAX_QUEUED_SHARE * left_s)) < due_s - now_s:
+            due_s = min(due_s, now_s + queued_s + self._prefill_allowance_s(stream))
         if self._is_starving(stream, now_s):  # A pod may not keep it waiting for longer than we would.
             return Urgency.NEW, min(due_s, stream.wait_until_s + stream.limit_s - request.arrived_s)
         is_best_effort = stream.missed_slo or stream.throttled or stream.is_deferred
         return Urgency.BEST_EFFORT if is_best_effort else Urgency.NEW, due_s
+
+    def _prefill_allowance_s(self, stream: Stream) -> float:
+        """Its TTFT SLO, less what that allows for the cached part of its prompt, which would be spent in a queue.
+
+        Late work gets the whole SLO, so that an idle pod may compute it all if the holder has no room.
+        """
+        request, fleet = stream.request, self._cluster_state.fleet
+        cached_tokens = 0 if stream.missed_slo else cached_tokens_of(self._cluster_state, request)
+        saved_s = fleet.ttft_s(request.tenant, cached_tokens) - fleet.ttft_s(request.tenant, 0)
+        return stream.limit_s - request.arrived_s - saved_s
 
     def _terms_of_resume(
         self, stream: Stream, quota_status: QuotaStatus, now_s: float
@@ -288,7 +304,9 @@ class Dispatcher:
         if plan is None:
             return False
         if urgency <= Urgency.MIGRATE:
-            due_s = now_s + plan.predicted_s + _ANSWER_S / 2
+            # A prediction for a server that decodes may be minutes too long, so beyond this its own quote counts.
+            longest_s = stream.limit_s - request.arrived_s + _ANSWER_S
+            due_s = now_s + min(plan.predicted_s, longest_s) + _ANSWER_S / 2
         self.replica_holders.protect(plan, length)
         pending = stream.pending = PendingOffer(self._next_attempt(stream), plan, urgency, length, due_s)
         stream.offers += 1
@@ -307,6 +325,7 @@ class Dispatcher:
             due_in_s=due_in_s,
             rtt_s=rtts_s[0],
             timeout_s=timeout_s,
+            tpot_s=self._objectives.tpot_s,
             now_s=now_s,
         )
         self._io.send(plan.route[0].pod, offer)

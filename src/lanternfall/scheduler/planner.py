@@ -28,12 +28,14 @@ from lanternfall.protocol.request import (
     TOKEN_BYTES,
     Alternative,
     Placement,
+    Request,
     reusable_blocks,
 )
 from lanternfall.scheduler.cluster_state import ClusterState, CurrentRole, PodState, RegionState
 from lanternfall.scheduler.scoring import Option, OverlapScores, PrefillOption, Pricing, Recovery, name_of
 from lanternfall.scheduler.stream import (
     LONG_CONTEXT_TOKENS,
+    NEAR_DEADLINE_S,
     PendingOffer,
     Plan,
     Planner,
@@ -327,6 +329,7 @@ def offer_for(
     due_in_s: float,
     rtt_s: float,
     timeout_s: float,
+    tpot_s: float,
     now_s: float,
 ) -> Offer:
     request, plan = stream.request, pending.plan
@@ -359,7 +362,19 @@ def offer_for(
         reply,
         alternates=plan.alternates,
         adapter=request.adapter,
+        needed_in_s=_needed_in_s(request, len(so_far) // TOKEN_BYTES, tpot_s, now_s),
     )
+
+
+def _needed_in_s(request: Request, position: int, tpot_s: float, now_s: float) -> float | None:
+    """If its deadline is near, how soon it must be decoding.
+
+    Most replies end long before `max_tokens`, so a large one counts for only part of the time that is left.
+    """
+    left_s = request.deadline_s - now_s
+    if left_s > NEAR_DEADLINE_S:
+        return None
+    return max(left_s - (request.max_tokens - position) * tpot_s, left_s / 4)
 
 
 def with_prefill_on(plan: Plan, pod: str) -> Plan:

@@ -48,6 +48,7 @@ class SchedulerCounters:
 
 _POOL_DRAWS = 12  # If none of so many servers in a decode pool has room, it should grow.
 LONG_CONTEXT_TOKENS = 6000  # Half a second to compute again.
+NEAR_DEADLINE_S = 60.0  # With less time left than this, a failure or two could use it all.
 
 
 @dataclass(slots=True)
