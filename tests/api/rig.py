@@ -204,6 +204,11 @@ class Site:
         return await self.http.get(f"{self.url}/v1/requests/{request_id}", headers=_bearer(key))
 
 
+def ignore_saturation(api_server: ApiServer) -> None:
+    """A test's own clients share the server's event loop, and their CPU time would be taken for its overload."""
+    api_server._check_cpu_time = lambda account: None
+
+
 class Rig:
     def __init__(self, folder: Path) -> None:
         self.store = StoreConnection([], b"", 1)  # Away, unless a test replaces it.
@@ -218,6 +223,7 @@ class Rig:
         for each in self._cores.values():
             each.on_members({peer.me.name: peer.me for peer in self._cores.values()})
         api_server = ApiServer(core, self.store, self._folder / name)
+        ignore_saturation(api_server)
         site = self._sites[name] = Site(core, api_server, await api_server.start("127.0.0.1", 0), self.http)
         return site
 

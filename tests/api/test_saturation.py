@@ -58,6 +58,7 @@ async def test_a_slow_round_of_keep_alives_is_not_repeated_for_each_request_that
 
 async def test_a_saturated_scheduler_refuses_only_its_largest_tenants_new_requests(rig, monkeypatch):
     site, reply = await rig.start(stepping=True), expected([1, 2, 3], 20)
+    del site.api_server._check_cpu_time  # The rig turns it off.
     running = await site.open(completion())
     site.core.emit(7)
     await running.until(lambda heard: heard.tokens)

@@ -22,7 +22,7 @@ from lanternfall.protocol.node import ClusterConfig, Member, Node, engine_urls, 
 from lanternfall.runtime.store import StoreConnection
 from lanternfall.scheduler import dispatcher
 from lanternfall.scheduler.scheduler import Scheduler
-from tests.api.rig import TENANTS, TOKENIZER, Heard, Site, completion, eventually
+from tests.api.rig import TENANTS, TOKENIZER, Heard, Site, completion, eventually, ignore_saturation
 from tests.engine.vllm.fake_vllm import CPU_CONFIG, GPU_CONFIG, WINDOW_TOKENS, FakeVllm, reply_to
 from tests.engine.vllm.rig import wrapping
 
@@ -70,6 +70,7 @@ class Rig:
             if me.role == "scheduler":
                 node = Scheduler(io, config)
                 api_server = ApiServer(node, StoreConnection([], b"", 1), self._folder / name)
+                ignore_saturation(api_server)
                 self.sites.append(Site(node, api_server, await api_server.start("127.0.0.1", 0), self._http))
             else:
                 self.pods.append(node := vllm_pod(io, config, engine_urls(fleet)[name]))
