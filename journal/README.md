@@ -53,6 +53,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [recovering-from-a-lost-pod](recovering-from-a-lost-pod.md): moving 3,000 live streams at once.
 - [noticing-a-bad-pod](noticing-a-bad-pod.md): hedging after a third of a second, ejecting outliers, and false alarms.
 - [never-amplifying-trouble](never-amplifying-trouble.md): what collapsed the full-size runs, and a budget for every reaction.
+- [a-scheduler-out-of-cpu](a-scheduler-out-of-cpu.md): why a starved scheduler kept newcomers waiting for a minute, and when it now refuses them.
 - [a-second-copy](a-second-copy.md): replicas against the prefill pod's copy, and what each failure now costs.
 
 ## Links
@@ -82,6 +83,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [charging-every-caller](charging-every-caller.md): keeping one tenant, or a stranger, from shutting out the rest.
 - [leaving-a-bad-scheduler](leaving-a-bad-scheduler.md): heartbeats, margins and hints that move clients off a frozen, slow or cut-off scheduler.
 - [a-cheaper-scheduler](a-cheaper-scheduler.md): native delivery, shelved prompts, and first tokens at 70% CPU.
+- [where-a-schedulers-cpu-went](where-a-schedulers-cpu-went.md): a profile against `8471fd1`, and a tokenizer's cache for each thread.
 - [native-code-and-libraries](native-code-and-libraries.md): what each C module saves alone, and what a library's hashes, exporter and Kubernetes client cost.
 - [a-tokenizer-for-each-domain](a-tokenizer-for-each-domain.md): closing a timing leak inside a library.
 - [the-outcome-ledger](the-outcome-ledger.md): one final answer for each request, without a write for each.

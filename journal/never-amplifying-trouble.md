@@ -41,7 +41,7 @@ made pods look silent, and their streams were hedged.
 
 | Reaction | Before | Now |
 |---|---|---|
-| Accepting connections | One a turn | 32 a turn |
+| Accepting connections | One a turn | 32 a turn, and [later more](a-scheduler-out-of-cpu.md) |
 | Retrying a declined request | Up to 8 offers and 4 waits | [Throttled](past-the-limit.md) |
 | A client's timeout | Ejects the scheduler | Not while its other streams flow, or if the client was paused |
 | The rest of a tier | Takes all the load | At most 1.4 times its share; and if most are merely slow, nobody moves |
@@ -78,7 +78,7 @@ That is why it took 72 machines where `4062ffa` took 48, and that run was held o
 
 ## What is left
 
-- A scheduler takes 4.5 to 4.8 ms of CPU a request at full size, and over 40% of that is writing to clients' sockets. In `make bench` it takes 22% more than at `8471fd1`.
+- A scheduler takes 4.5 to 4.8 ms of CPU a request at full size, and over 40% of that is writing to clients' sockets. In `make bench` it takes [22% more](where-a-schedulers-cpu-went.md) than at `8471fd1`.
 - Nearly all failovers on a healthy fleet are still false alarms: 9,926 of 10,032 in the third attempt's ten minutes. The budget bounds them, and does not prevent them.
 - 432 servers did not hold `outages` live ([97.88%](../docs/benchmarks.md#on-servers-live)), where the simulator had held a smaller fleet at 99.35%.
 - With several tenants, every scheduler tells every other its usage once a second. At 216 schedulers that would be 46,000 messages a second. No full-size run has had more than one tenant.
