@@ -225,6 +225,30 @@ async def test_an_outcome_names_the_latest_pods_though_the_store_has_only_an_ear
     assert [plan["decode_pod"] for plan in answer["earlier_plans"]] == [PLACEMENT.decode_pod]
 
 
+@pytest.mark.parametrize(("hit_tokens", "transport"), [(0, "recompute"), (None, "unknown")])
+async def test_a_resume_supplies_the_transport_whose_record_was_cut_off_but_never_a_guess(
+    rig, hit_tokens, transport
+):
+    first, second = await rig.start("a", stepping=True), await rig.start("b")
+    heard = await begun(first)
+    split = {"cached_tokens": 2, "reused_tokens": 2, "moved_tokens": 0, "recomputed_tokens": 1}
+    pods = {"prefill_pod": "successor", "decode_pod": "successor"}
+    follower = replace(PLACEMENT, transport="reuse", awaits_prefix=True, **pods, **split)
+    first.api_server.streams.placed(first.core.last, follower)
+    await shipped(first)
+    first.api_server._background_tasks[1].cancel()
+    if hit_tokens is not None:
+        first.api_server.streams.measured(first.core.last, hit_tokens)
+    first.core.emit(5)
+    await heard.until(lambda heard: heard.tokens)
+    rig.kill(first)
+    second.api_server.streams.placed = lambda *_: None
+    await second.run(completion(), last_event_id=heard.marks[-1][0])
+    await shipped(second)
+    answer = (await second.look_up(heard.id)).json()
+    assert (answer["final"], answer["decode_pod"], answer["transport"]) == (True, "successor", transport)
+
+
 async def test_what_the_store_has_is_soon_forgotten_but_nothing_else(rig, store, monkeypatch):
     monkeypatch.setattr(writer, "RECENT_S", 0)
     monkeypatch.setattr(writer, "KEPT_REQUESTS", 0)

@@ -216,9 +216,9 @@ class ResponseStream:
         if placement.is_hit_known and not (self.accepted or self.parsed.resume_token):
             self.cached_tokens = min(placement.cached_tokens, self.prompt_tokens)
         self._placement = placement
-        self._outline = Outline(
-            placement.prefill_pod, placement.decode_pod, placement.transport, placement.reason
-        )
+        is_guess = placement.awaits_prefix and not placement.is_disaggregated
+        transport = "unknown" if is_guess else placement.transport
+        self._outline = Outline(placement.prefill_pod, placement.decode_pod, transport, placement.reason)
         self.plans.append((time.monotonic(), placement))
         if self.accepted:
             self._owner.request_log.write(self.record("moved", placement=placement))
@@ -228,7 +228,6 @@ class ResponseStream:
         """The engine's own figure. After a failover it may include some of the reply, which is left out."""
         self.cached_tokens = min(cached_tokens, self.prompt_tokens)
         self.correct_plan(cached_tokens)
-        self._sign()
 
     def correct_plan(self, cached_tokens: int) -> None:
         """Puts the measured hit in the current plan. The first needs no new record: its hit is the request's."""
@@ -238,6 +237,7 @@ class ResponseStream:
             self.plans[-1] = self.plans[-1][0], self._placement
             if granted.awaits_prefix and (len(self.plans) > 1 or self.parsed.resume_token):
                 self._owner.request_log.write(self.record("measured", placement=self._placement))
+        self._sign()
 
     def accept(self) -> None:
         parsed, resumed, plan = self.parsed, self.parsed.resume_token, self._placement

@@ -261,6 +261,18 @@ def _unrecorded_plan(in_order: list[Record], plans: list[Placement]) -> Outline 
     return None
 
 
+def _inherited_transport(in_order: list[Record], plan: Placement) -> str:
+    """The record of the latest plan's cache hit may be cut off, but a resume since then carries the result."""
+    for record in reversed(in_order):
+        if record.placement:
+            break
+        outline = record.inherited
+        is_same = outline and (outline.prefill_pod, outline.decode_pod) == (plan.prefill_pod, plan.decode_pod)
+        if outline and is_same and outline.transport != "unknown":
+            return outline.transport
+    return "unknown"
+
+
 def _response(signed_id: RequestId, records: list[Record], is_final: bool = False) -> dict[str, Any]:
     outcome = summarize(records) or Record(signed_id.id, signed_id.page, "accepted", signed_id.arrived_ms)
     in_order = sorted(dict.fromkeys(records), key=lambda record: (record.connection_number, record.at_ms))
@@ -271,7 +283,7 @@ def _response(signed_id: RequestId, records: list[Record], is_final: bool = Fals
     if plan and hit_tokens is not None and (not plan.is_hit_known or hit_tokens != plan.cached_tokens):
         plan = plan.with_cache_hit(hit_tokens)
     elif plan and plan.awaits_prefix and not plan.is_disaggregated:
-        plan = msgspec.structs.replace(plan, transport="unknown")
+        plan = msgspec.structs.replace(plan, transport=_inherited_transport(in_order, plan))
     outline = plan or inherited
     return {
         "id": signed_id.id,
