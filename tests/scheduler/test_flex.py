@@ -112,6 +112,16 @@ def test_a_full_queue_admits_at_once_and_those_who_hang_up_leave_it(monkeypatch)
     assert not later.accepted
 
 
+def test_one_tenants_batch_takes_neither_the_whole_queue_nor_every_turn(monkeypatch):
+    monkeypatch.setattr(flex, "_MAX_WAITING", 40)
+    rig = busy_rig()
+    batch = [rig.ask(3000, 1, **CAN_WAIT) for _ in range(40)]
+    other = rig.ask(3000, 1, tenant="small", **CAN_WAIT)
+    assert len(rig.schedulers()[0].dispatcher.flex.waiting) == 31
+    rig.finish()
+    assert other.outcome == "length" and sum(each.ended_s < other.ended_s for each in batch[:30]) < 5
+
+
 def test_once_accepted_it_survives_its_pod():
     rig = Rig()
     client = rig.ask(3000, 200, **CAN_WAIT)

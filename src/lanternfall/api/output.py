@@ -64,13 +64,17 @@ class StreamLimits:
 
     A new request beyond either is refused. A resume is owed an ending, so beyond `max_streams` it gets its `200`
     and keep-alives, and waits for one of its tenant's streams to end. The scheduler core hears nothing of it
-    until then, so hanging up and resuming buys no more work than the limit allows.
+    until then, so hanging up and resuming buys no more work than the limit allows. A deferred flex request
+    could hold its place for hours, and was promised nothing, so it is refused to make way for a resume.
     """
 
     def __init__(self, scheduler: SchedulerInterface) -> None:
         self._scheduler = scheduler
         # Resumes in order of arrival, each with the timer that ends it before its deadline.
         self._waiting: defaultdict[Account, dict[ResponseStream, asyncio.TimerHandle]] = defaultdict(dict)
+        self._deferrable: defaultdict[Account, dict[ResponseStream, None]] = defaultdict(
+            dict
+        )  # Oldest first.
 
     def open(self, parsed: ParsedRequest) -> None:
         """Counts a stream until `close`, or raises its refusal."""
@@ -85,7 +89,10 @@ class StreamLimits:
     def submit(self, stream: ResponseStream) -> None:
         account, request = stream.parsed.account, stream.parsed.request
         limit = account.tenant.max_streams
-        if not limit or account.open_streams - len(self._waiting[account]) <= limit:
+        if request.is_deferrable and not request.resume:
+            self._deferrable[account][stream] = None
+        is_within_limit = not limit or account.open_streams - len(self._waiting[account]) <= limit
+        if is_within_limit or self._refuse_newest_deferred(account):
             self._scheduler.submit(request)
             return
         left_s = request.give_up_s - time.monotonic()
@@ -97,6 +104,7 @@ class StreamLimits:
         account = stream.parsed.account
         account.quota.prompt_bytes.add(-len(stream.parsed.request.tokens))
         account.open_streams -= 1
+        self._deferrable[account].pop(stream, None)
         if waiting := self._waiting.get(account):
             if timer := waiting.pop(stream, None):
                 timer.cancel()
@@ -107,6 +115,13 @@ class StreamLimits:
         """Starts the waiting resumes that changed limits now allow."""
         for account in list(self._waiting):
             self._start_next(account)
+
+    def _refuse_newest_deferred(self, account: Account) -> bool:
+        newest = next((each for each in reversed(self._deferrable[account]) if not each.accepted), None)
+        if newest:
+            problem = "This key is at its limit of open requests here, and one that was under way came first."
+            newest.fail(errors.ApiError(429, "rate_limit_exceeded", problem))
+        return newest is not None
 
     def _start_next(self, account: Account) -> None:
         waiting = self._waiting[account]

@@ -13,14 +13,14 @@ come and go as a surge. They go on giving way meanwhile. Only one that is still 
 becomes an ordinary flex request, which competes with urgent ones and may be refused.
 """
 
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from math import ceil
 
 from lanternfall.protocol.control_messages import FlexLoad
 from lanternfall.protocol.node import Node
-from lanternfall.protocol.request import TOKEN_BYTES, Placement
+from lanternfall.protocol.request import TOKEN_BYTES, Placement, Request
 from lanternfall.scheduler.admission import FairShareLimiter, QuotaStatus
 from lanternfall.scheduler.cluster_state import ClusterState, RegionState
 from lanternfall.scheduler.sequencer import TokenSequencer
@@ -33,6 +33,9 @@ _DEMAND_AGES_S = 180.0, 540.0
 _DEFERRAL_SHARES = 0.5, 0.75
 # Beyond these a request is admitted or refused at once. Heartbeats to this many clients take a quarter of a core.
 _MAX_WAITING, _MAX_WAITING_BYTES = 5000, 512 * 2**20
+_MAX_HELD_PER_FREE = (
+    3  # So one tenant can take three quarters of either, and some is always left for the next.
+)
 _TICK_S = 0.2  # Idle lanes are counted this often.
 _MAX_OFFERS_PER_TICK = 64
 _RETRY_S = 1.0  # So that a prompt which fits nowhere does not hold up the others.
@@ -42,6 +45,12 @@ _RETRY_S = 1.0  # So that a prompt which fits nowhere does not hold up the other
 class _Waiting:
     until_s: float
     retry_s: float = float("-inf")
+
+
+@dataclass(slots=True)
+class _Backlog:
+    streams: dict[Stream, None] = field(default_factory=dict)  # Oldest first.
+    size_bytes: int = 0
 
 
 class FlexQueue:
@@ -55,7 +64,8 @@ class FlexQueue:
         admit: Callable[[Stream], None],
     ) -> None:
         self.counters = SchedulerCounters()  # The part of the scheduler's own that is not demand.
-        self.waiting: dict[Stream, _Waiting] = {}  # Oldest first.
+        self.waiting: dict[Stream, _Waiting] = {}
+        self._backlogs: dict[str, _Backlog] = {}  # By tenant, in the order of their turns.
         self._node, self._io, self._cluster_state, self._sequencer = node, node.io, cluster_state, sequencer
         self._fair_share, self._place, self._admit = fair_share, place, admit
         self._waiting_bytes = 0
@@ -67,12 +77,13 @@ class FlexQueue:
     def defers(self, stream: Stream) -> bool:
         """Takes a new request, if it can wait and the queue has room."""
         request = stream.request
-        if not request.is_deferrable or len(self.waiting) >= _MAX_WAITING:
-            return False
-        if self._waiting_bytes + len(request.tokens) > _MAX_WAITING_BYTES:
+        if not (request.is_deferrable and self._has_room(request)):
             return False
         deferral_s = request.allowed_s * self._io.rng.uniform(*_DEFERRAL_SHARES)
         self.waiting[stream], stream.is_deferred = _Waiting(request.arrived_s + deferral_s), True
+        backlog = self._backlogs.setdefault(request.tenant, _Backlog())
+        backlog.streams[stream] = None
+        backlog.size_bytes += len(request.tokens)
         self._waiting_bytes += len(request.tokens)
         self.counters.offered += 1
         if not self._is_ticking:
@@ -119,21 +130,39 @@ class FlexQueue:
             max(region.idle - _KEPT_IDLE, 0.0) * sum([pod.profile.lanes for pod in region.pods])
             for region in self._cluster_state.regions.values()
         )
-        for stream in self._oldest_ready(min(ceil(spare_lanes), _MAX_OFFERS_PER_TICK), now_s):
-            self._fair_share.note_asked(stream.request.tenant)
-            if self._fair_share.quota_status(stream.request.tenant) is not QuotaStatus.FULL:
-                stream.avoid.clear()
-                self._place(stream)
+        for stream in self._take_turns(min(ceil(spare_lanes), _MAX_OFFERS_PER_TICK), now_s):
+            self.waiting[stream].retry_s = now_s + _RETRY_S
+            stream.avoid.clear()
+            self._place(stream)
 
-    def _oldest_ready(self, count: int, now_s: float) -> list[Stream]:
+    def _take_turns(self, count: int, now_s: float) -> list[Stream]:
+        """Each tenant's oldest in turn, so that one tenant's batch does not keep the others waiting."""
+        for tenant in self._backlogs:
+            self._fair_share.note_asked(tenant)
+        turns = deque(
+            (tenant, (stream for stream in backlog.streams if self._may_ask(stream, now_s)))
+            for tenant, backlog in self._backlogs.items()
+            if self._fair_share.quota_status(tenant) is not QuotaStatus.FULL
+        )
         streams: list[Stream] = []
-        for stream, waiting in self.waiting.items():
-            if len(streams) == count:
-                break
-            if waiting.retry_s <= now_s < waiting.until_s and not stream.pending:
-                waiting.retry_s = now_s + _RETRY_S
+        while turns and len(streams) < count:
+            tenant, ready = turns.popleft()
+            if stream := next(ready, None):
                 streams.append(stream)
+                turns.append((tenant, ready))
+                self._backlogs[tenant] = self._backlogs.pop(tenant)
         return streams
+
+    def _may_ask(self, stream: Stream, now_s: float) -> bool:
+        waiting = self.waiting[stream]
+        return waiting.retry_s <= now_s < waiting.until_s and not stream.pending
+
+    def _has_room(self, request: Request) -> bool:
+        held = self._backlogs.get(request.tenant) or _Backlog()
+        free, free_bytes = _MAX_WAITING - len(self.waiting), _MAX_WAITING_BYTES - self._waiting_bytes
+        return len(held.streams) < _MAX_HELD_PER_FREE * free and (
+            held.size_bytes < _MAX_HELD_PER_FREE * (free_bytes - len(request.tokens))
+        )
 
     def _end_deferral(self, stream: Stream, now_s: float) -> None:
         """It starts again as if it had just arrived."""
@@ -145,8 +174,12 @@ class FlexQueue:
         self._admit(stream)
 
     def _remove(self, stream: Stream) -> None:
-        del self.waiting[stream]
-        self._waiting_bytes -= len(stream.request.tokens)
+        request, backlog = stream.request, self._backlogs[stream.request.tenant]
+        del self.waiting[stream], backlog.streams[stream]
+        backlog.size_bytes -= len(request.tokens)
+        self._waiting_bytes -= len(request.tokens)
+        if not backlog.streams:
+            del self._backlogs[request.tenant]
 
     def _load_pods(self, now_s: float) -> dict[str, float]:
         """By region: the prefills granted since the last report, and the streams that are decoding now."""
