@@ -70,6 +70,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [sizing-rule](sizing-rule.md): drift plus penalty, and how far it gets.
 - [a-cheaper-reserve](a-cheaper-reserve.md): what the sizer did not know, and what learning it saved.
 - [safe-sizing](safe-sizing.md): room for a surge, a floor for each region, and what they cost.
+- [letting-the-reserve-earn](letting-the-reserve-earn.md): flex work on idle pods, where it waits, and the egress that spoiled the first try.
 - [spot-market](spot-market.md): how hard the market hits, and what a preemption costs.
 - [controller-leadership](controller-leadership.md): spending money safely when the leader can die at any moment.
 - [renting-pods-from-kubernetes](renting-pods-from-kubernetes.md): fencing an old leader with one ConfigMap.

@@ -87,6 +87,7 @@ Rent fell by 13%, and **the bill rose by 6%.** The rest of a bill is egress and 
 shipped from another region, at about 25 cents for 6,000 tokens. About 3,000 requests still waited at the end, which flatters the rent by a further 1%. None of the three held, mostly because of the noise that pods have since learned to absorb.
 
 The next try should forbid such requests to move cache between regions. It must also teach the API's count of cached tokens, and the tenants' limits, about a request that is accepted before any pod has it.
+[That try worked](letting-the-reserve-earn.md).
 
 ## Foresight, and a mistake in it
 
