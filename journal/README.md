@@ -51,6 +51,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [objectives-and-shedding](objectives-and-shedding.md): latency objectives in the fleet file, and shedding as a limit.
 - [past-the-limit](past-the-limit.md): why more load gave fewer good requests, and the queue bound, retry throttle and shedding that cure it.
 - [recovering-from-a-lost-pod](recovering-from-a-lost-pod.md): moving 3,000 live streams at once.
+- [time-in-hand](time-in-hand.md): why accepted requests missed a 40 s deadline when overloaded servers were killed.
 - [noticing-a-bad-pod](noticing-a-bad-pod.md): hedging after a third of a second, ejecting outliers, and false alarms.
 - [never-amplifying-trouble](never-amplifying-trouble.md): what collapsed the full-size runs, and a budget for every reaction.
 - [a-scheduler-out-of-cpu](a-scheduler-out-of-cpu.md): why a starved scheduler kept newcomers waiting for a minute, and when it now refuses them.

@@ -50,3 +50,22 @@ would need the word of every pod that ran meanwhile, with those that were preemp
 A verdict on one pod's word could be contradicted by a client that has the whole reply, so we did not build it.
 
 What does settle them is not being resumable. A stream without `X-Resumable` has no event ids, so any ending on its one connection is final at once.
+
+## The 312, by cause
+
+[The seventh audit](audit-seventh.md) left 312 of 605 unfinished resumable requests `unknown`. We went through their records, and settled none.
+
+| A scheduler cannot vouch for the request's lifetime, because | Requests | Why no answer is safe |
+|---|--:|---|
+| Its disk was wiped meanwhile | 68 | It may have completed a resume, and the only record was on that disk |
+| It was killed meanwhile | 100 | Its next process cannot tell an intact disk from one that lost power or was rolled back |
+| It was stopped in good order meanwhile | 27 | Its last report is whole. But a scheduler serves without the store, so another process may have run and been wiped before the next report |
+| It stopped afterwards, before it could report | 117 | As for a kill. For 109 of them the store was down for a minute, and for six a partition or another fault was in the way |
+
+In 215 cases that scheduler was not one that the client had used, which only the client knows. For 296 an ending is on record: `deadline_exceeded` for 191, and a hang-up for 105. Nine were last seen running, and seven have no record.
+
+So no class has a pod that knows the truth. A pod knows what it made, and the question is what another pod made for another scheduler. Even `deadline_exceeded` settles nothing: a client may leave a
+cut-off scheduler without that scheduler noticing, and complete the reply elsewhere, while the error is written to a dead connection.
+
+The last two rows could be narrowed, though not by a pod. For the third, a restarted scheduler would have to refuse resumes until the store had heard from it, and so would fail clients just when the store is down.
+For the fourth, schedulers could lodge their watermarks and records with one another while the store is away. That is a second replicated log, and we did not build it.
