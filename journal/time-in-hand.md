@@ -62,7 +62,7 @@ Fix 2 made little difference here either, once the others were in. It stays beca
 | The first 14 of those, with ten servers always killed: misses | 292 | **16, in eight runs** |
 
 **The audit's blow is now lighter.** It kills the servers that hold streams. That was eight to ten, and is now six or seven, presumably because fewer recoveries leave stray streams on prefill servers. The last row
-takes that away, and shows that the fix is not enough for it. A tighter timeout for recoveries, and the first two dropped ideas, left 16 to 22 misses there.
+takes that away, and shows that the fix is not enough for it. A tighter timeout for recoveries, and the first two dropped ideas, left 15 to 22 misses there.
 
 **Some misses cannot be ruled out at admission.** A reply of 250 tokens takes 12.5 s. If it loses its pod at 32 s, runs again at 43 s, and loses its scheduler and its pod together at 48 s, it is made again from its
 start, since the audit's clients send no text back. That ends after 62 s, which is too late for anything sent before 23 s. So the audit's rule is likely to be kept in this scenario, and is not guaranteed.
