@@ -2,7 +2,10 @@
 
 import hashlib
 import json
+import os
+import signal
 import socket
+import time
 from contextlib import ExitStack
 from urllib.parse import urlsplit
 
@@ -105,3 +108,24 @@ def test_idle_connections_make_way_at_a_nodes_own_port(cluster):
         assert fetch(cluster, f"{url}/health")
         idle[0].settimeout(3)  # Sooner than any limit on idleness.
         assert idle[0].recv(1) == b""
+
+
+def test_idle_connections_make_way_for_many_that_are_accepted_at_once(cluster):
+    allow_many_files()
+    node = cluster.nodes("decode")[0]
+    address = urlsplit(node.url).hostname, urlsplit(node.url).port
+    with ExitStack() as stack:
+
+        def connect(count):
+            return [stack.enter_context(socket.create_connection(address, 20)) for _ in range(count)]
+
+        idle = connect(MAX_IDLE_CONNECTIONS - 20)
+        assert fetch(cluster, f"{node.url}/health")
+        os.kill(node.pid, signal.SIGSTOP)
+        try:
+            connect(70)
+            time.sleep(0.1)
+        finally:
+            os.kill(node.pid, signal.SIGCONT)
+        idle[40].settimeout(3)
+        assert idle[40].recv(1) == b""

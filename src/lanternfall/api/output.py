@@ -72,9 +72,8 @@ class StreamLimits:
         self._scheduler = scheduler
         # Resumes in order of arrival, each with the timer that ends it before its deadline.
         self._waiting: defaultdict[Account, dict[ResponseStream, asyncio.TimerHandle]] = defaultdict(dict)
-        self._deferrable: defaultdict[Account, dict[ResponseStream, None]] = defaultdict(
-            dict
-        )  # Oldest first.
+        # New requests that may be deferred, oldest first.
+        self._deferrable: defaultdict[Account, dict[ResponseStream, None]] = defaultdict(dict)
 
     def open(self, parsed: ParsedRequest) -> None:
         """Counts a stream until `close`, or raises its refusal."""

@@ -102,9 +102,8 @@ class EarlyHeartbeats:
 
 
 _LATE_SWEEP_S = 2 * SWEEP_S  # Since the one before.
-_MIN_BUSY_CPU_S = (
-    0.005  # Between two sweeps. With less, the loop was only paused, and refusing would not help.
-)
+# With less CPU time than this between two sweeps, the loop was only paused, and refusing would not help.
+_MIN_BUSY_CPU_S = 0.005
 # A burst of requests, or catching up after a pause, is over sooner than the first of these.
 _LATE_SWEEPS_TO_SATURATE, _LATE_SWEEPS_TO_RELAPSE, _RELAPSE_S = 8, 2, 5.0
 

@@ -35,9 +35,15 @@ MAX_IDLE_CONNECTIONS = 1024
 
 
 class _Connection(web.RequestHandler):
-    def __init__(self, server: web.Server) -> None:
+    def __init__(self, server: web.Server, make_way: Callable[[], None]) -> None:
         options: dict[str, Any] = {"access_log": None, "keepalive_timeout": _IDLE_S, "auto_decompress": False}
         super().__init__(server, loop=asyncio.get_running_loop(), **options)
+        self._make_way = make_way
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        """Many are accepted in one turn, and only now has the server counted those that came before this one."""
+        self._make_way()
+        super().connection_made(transport)
 
     def data_received(self, data: bytes) -> None:
         """aiohttp queues a parser's error with its traceback, which is a reference cycle that holds the data."""
@@ -97,20 +103,19 @@ class AdminServer:
             files, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
             limit = min(MAX_IDLE_CONNECTIONS, files // 4) if files > 0 else MAX_IDLE_CONNECTIONS
             assert runner.server
-            accept = partial(self._accept, runner.server, limit)
+            accept = partial(_Connection, runner.server, partial(self._make_way, runner.server, limit))
             server, _ = await listen(accept, setup.bind_host, port, tls, max_unauthenticated=limit)
             with closing(server):
                 yield
         finally:
             await runner.cleanup()
 
-    def _accept(self, server: web.Server, limit: int) -> asyncio.Protocol:
+    def _make_way(self, server: web.Server, limit: int) -> None:
         connections = server.connections  # Oldest first.
         if len(connections) - len(self._keyed) >= limit:
             idle = (each.transport for each in connections if each.transport and each not in self._keyed)
             if oldest := next((transport for transport in idle if not transport.is_closing()), None):
                 oldest.abort()
-        return _Connection(server)
 
     @web.middleware
     async def _note_keyed(self, request: web.Request, handler: Handler) -> web.StreamResponse:

@@ -61,9 +61,8 @@ class RoutingRequest:
     avoid: set[str]  # Pods that have declined or failed it.
     expected_output_tokens: float  # From recent replies; never from the request's simulated length.
     now_s: float = 0.0
-    room_tokens: dict[RegionState, float] = field(
-        default_factory=dict
-    )  # Only of regions that it may not freely use.
+    # Only of the regions that it may not freely use.
+    room_tokens: dict[RegionState, float] = field(default_factory=dict)
     can_wait: bool = False  # If there is no plan now, it will be asked for again while it still has slack.
     may_pay_egress: bool = True  # For moving KV cache between regions, if no other plan will do.
 
