@@ -69,6 +69,13 @@ also had the pods that were rented for `flex` work, whose prefills it could over
 
 **A short run hides a backlog.** Here a third of the `flex` work was left for after the bill had closed. So a result now counts the `flex` requests that `started` in the measured time, and the final figures charge for the rest.
 
+## On seeds that were not tuned on
+
+Over three days of 1,800 s, the bill for a million good requests fell by 13%, or by 11% once the backlog is charged for. Egress did not move. Every day was held, but **urgent requests missed 0.17% of the time, against 0.09% before.**
+In the test above they missed no more often than with no `flex` work at all, so we put that down to the smaller fleet. We did not run that control on these days.
+
+`threshold,target=0.76`, given the same, cost 10% more than `dpp`, and missed a third as often. We did not search for its cheapest setting that holds, nor run it without deferral, nor run days of a full hour.
+
 ## What an audit found
 
 A live audit of the first version found two faults, both from treating a wait of hours like one of seconds. Waiting requests held their tenant's `max_streams` against the resume of an accepted stream, which timed out. And one
