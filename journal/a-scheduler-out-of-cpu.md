@@ -15,14 +15,14 @@ scheduler we pinned it to a core with one or four spinning processes. For these 
 3. **A turn accepted 32 connections,** however long it was. It now accepts 2,000 more for each second that the last one took. To accept all at once would let a flood of
    connections take the loop, or displace callers who have not yet shown their key.
 4. **Keep-alives were repeated for each request.** A request that is read in a long turn first runs the sweep, if the last one *began* over 100 ms ago. With
-   4,000 quiet streams and a fifth of a core, a sweep takes longer than that, so every request paid for one. We had not guessed this. With the other three fixed, `/health` still took 63 s.
+   4,000 quiet streams and a fifth of a core, a sweep takes longer than that, so every request paid for one. We had not guessed this. With the other three fixed, `/health` still took over a minute.
 
 | | Slowest `/health` | Accepted streams |
 |---|--:|---|
 | **Half a core,** the crowd growing to 1,000 requests/s. Before | Over 70 s, for every call from the 18th second on | Not known, since `/metrics` did not answer |
-| Now | 1.2 s | About 170 complete each second, with no failover. The rest were refused, in 0.26 s at the median |
-| **Cut to a fifth of a core** under 4,200 streams and 330 requests/s. Without the fourth fix | 69 s | 190 completed in over a minute, and there were 1,579 failovers |
-| Now | 5.6 s | 3,200 completed in 48 s, with no failover. Nearly all new requests were refused meanwhile, in 0.7 s at the median |
+| Now | 1.2 s | About 180 complete each second, with no failover. The rest were refused, in 0.26 s at the median |
+| **Cut to a fifth of a core** under 4,200 streams and 330 requests/s. Without the fourth fix | 69 s | 280 completed in over a minute, and there were 1,579 failovers |
+| Now | 5.6 s | 3,200 completed in 50 s, with no failover. Nearly all new requests were refused meanwhile, in 0.7 s at the median |
 | The same, with turns of up to 1 s | 5.4 s | All completed in about 44 s. There were 384 failovers as it took new work again |
 
 The last two rows are too close to choose between on one run each. We kept the shorter turns, since the typical wait was 2 to 4 s and not 4 to 5.
@@ -43,7 +43,7 @@ The simulator has no event loop, so none of this acts there, and a seeded run of
 
 ## What is left
 
-- **A refusal costs 0.15 to 0.25 ms.** At 1,000 requests/s that is all of a fifth of a core. In such a run, made before tokens were given a share of each turn, answers took up to 8 s and streams hardly moved.
+- **A refusal costs roughly 0.15 to 0.25 ms.** At 1,000 requests/s that is all of a fifth of a core. In such a run, made before tokens were given a share of each turn, answers took up to 8 s and streams hardly moved.
 - Streams that were accepted before the CPU was taken away are late. Only moving them helps, which [redirects](../docs/failures.md) do if the neighbours are faster.
 - These refusals take no account of a request's cost, and the controller does not count them, since more pods would not help.
 - The trial's own crowd never reuses a connection after a `429`. On a starved scheduler its idle connections therefore fill its tenant's quota within a minute, and the timed requests are refused too.

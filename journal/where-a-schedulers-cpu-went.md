@@ -11,7 +11,7 @@ change we therefore made it in one of each region's two schedulers, and compared
 
 **fastokens keeps a cache for each thread that calls it:** 18 MB at once, and about 130 MB more once it has seen enough different words. Each tenant has a thread for bodies over 256 KB, and the
 benchmark has four tenants. At `8471fd1` fastokens went to the first tenant's cache domain, which the benchmark does not use. It now goes to the heaviest, which exposed this. With many tenants in
-one domain it would have been gigabytes. We first suspected the event loop's own cache of words, but the benchmark's few words never make that grow.
+one domain it would have been gigabytes. We first suspected the main thread's cache, but the benchmark's few words never make that grow.
 
 | Option | The three busiest schedulers, MB | CPU ms a request | |
 |---|---|---|---|
