@@ -13,7 +13,7 @@ scheduler we pinned it to a core with one or four spinning processes. For these 
 2. **A turn of the loop released every frame that had waited 150 ms,** however many there were. With too little CPU each turn was longer than the last. A turn now
    releases for 150 ms, or for as long as other work has just taken, up to 500 ms. A stream whose frames wait here does not time out.
 3. **A turn accepted 32 connections,** however long it was. It now accepts 2,000 more for each second that the last one took. To accept all at once would let a flood of
-   connections take the loop, or displace callers who have not yet shown their key.
+   connections take the loop, or displace callers who have not yet shown their key. Even this much let a burst pass a node's limit of idle connections, which the full test suite caught (`77929d3`).
 4. **Keep-alives were repeated for each request.** A request that is read in a long turn first runs the sweep, if the last one *began* over 100 ms ago. With
    4,000 quiet streams and a fifth of a core, a sweep takes longer than that, so every request paid for one. We had not guessed this. With the other three fixed, `/health` still took over a minute.
 

@@ -2,7 +2,7 @@
 
 **Problem.** In `make bench` a scheduler took 3.69 ms of CPU a request, against 3.02 at `8471fd1`, and 415 to 438 MB against 339 to 349. We had aimed at no more, and had never profiled it.
 
-**Result.** Most of the memory had one cause, which is fixed. The CPU has a dozen, and we took none of it back. [docs/benchmarks.md](../docs/benchmarks.md#a-schedulers-cpu-live) has the final runs.
+**Result.** Most of the memory had one cause, which is fixed, and a scheduler now takes 360 MB. The CPU has a dozen, and we took none of it back: the final runs were 15% above `8471fd1`. [docs/benchmarks.md](../docs/benchmarks.md#a-schedulers-cpu-live) has them.
 
 The runs here are live: `make bench` at half its scale, with the same 12 schedulers, on five cores of a busy machine. Runs of the same code differed by up to 7%. To judge a
 change we therefore made it in one of each region's two schedulers, and compared the halves of one run. Unchanged halves agreed to within 2%.
