@@ -1,0 +1,49 @@
+# Why 432 live servers missed what the simulator held
+
+**Problem.** `servers-tiered` at scale 0.05, with `outages` at load 0.83, was 99.75% good simulated and 97.88% live. Nearly all of the extra misses had fallen behind
+after a timely first token. We had blamed a starved machine, and the lost decode servers. There were two other causes.
+
+## Streams were on time by milliseconds
+
+We recorded every delivery of a live run on a busy machine (216 servers, seed 7). In its calm minutes half of the late streams were late by under 30 ms, nine in ten by
+under 130 ms, and mostly within their first dozen tokens. So we had the simulator report each request's least margin, and not only its verdict.
+
+A prefill may end one delivery interval before its SLO, and decode steps take 98% of the TPOT SLO. Such a stream never gains slack, and each regular frame arrives just in time.
+[Early frames](noisy-engines.md) did not help, since they too aim at the last moment. The simulator has no jitter, so it counted all of these as good.
+
+Simulated, 432 servers, seed 7, 150 s after 150 s, default shedding, one run each. The margins are of streams that no fault touched, as a share of all requests.
+
+| Option | Late, or on time by under 50 ms | By under 100 ms | Good |
+|---|--:|--:|--:|
+| As it was | 1.98% | 9.09% | 99.03% |
+| **A frame halfway between the regular ones, for streams with under 100 ms to spare** | 0.17% | 0.61% | 99.18% |
+| That, and a looser decode pool once 3% of prefill servers idle (now 12%) | 0.13% | 0.38% | 99.30% |
+
+- The halfway frame costs 2% more deliveries and 15 to 19% more frames, on busy servers and racks. It changes no placement.
+- The looser pool also saved a third of the resumed streams that were late, and none of a lost server's. We left it out: it loosens the pool in just the range where goodput is decided,
+  and we did not measure that cost.
+- Sending early frames 100 ms sooner was not built. A stream with less slack than that would be polled again and again, for nothing.
+- Ending prefills sooner was not built. It takes from short prompts the little time that they have to queue in.
+
+## Two schedulers cannot cover for each other
+
+**We expected that frame to be the whole cure, and it was not.** Live on one idle 32-core machine, with all three faults within a minute (seed 7, 120 s after 120 s, alternating):
+
+| | Good | In the calm minute | Longest pause of a resumed stream, p99 |
+|---|---|---|---|
+| `4162fe8` | 96.96, 97.21, 97.10% | 99.2, 99.3, 99.6% | 3.0, 3.1, 2.7 s |
+| With the halfway frame | 96.96, 97.44, 96.59% | 99.9, 99.9, 99.8% | 2.8, 2.2, 3.1 s |
+
+The calm minute improved in every pair, and the total did not. Resumed streams paused for 3 s, where the simulator, in which CPU is free, says 1.1 s. A scaled fleet has two schedulers
+in a region. In `us-east` each takes 145 requests a second, or 70% of its core, so when one freezes the other has more than a core's work, and over a thousand prompts to tokenise again.
+That broke [our own rule](../docs/operations.md) for sizing schedulers, which asks for four there.
+
+A resume could be made cheaper, by tokenising its prompt only if its pod is lost too. We did not try that: the neighbour would still have more than a core's work.
+
+## The result
+
+The same run on 15 machines (seed 41, 300 s after 300 s), with the halfway frame and six schedulers in each region, was **99.42% good, and held**. [The benchmarks](../docs/benchmarks.md#on-servers-live) have the rest.
+
+- Two things changed, and the hosts withheld next to no CPU this time, so that run does not say what each was worth. With the fleet's own two schedulers a region, it is not shown to hold.
+- More schedulers cost CPU: 8.2 ms a request against 4.9, since each reads every pod's reports.
+- What is left is nearly all in `us-east`, which was 98.0% good. The streams of its lost servers and frozen schedulers pause for about a second, and a short prompt has no such slack.
