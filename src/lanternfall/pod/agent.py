@@ -112,13 +112,15 @@ class StatusReporter:
         )
 
     def load(self) -> Load:
-        pod, prefills, me, now_s = self._pod, self._pod.prefills, self._io.me, self._io.now_s()
+        pod, prefills, me = self._pod, self._pod.prefills, self._io.me
         prefill_lanes, tasks, occupancy = (
             prefills.prefill_lanes(),
             prefills.queue.tasks,
             pod.engine.occupancy(),
         )
         streams, context_tokens = pod.engine.decode_batch()
+        free_at_s = min(prefills.free_at_s(prefill_lanes))
+        now_s = self._io.now_s()  # Read last, since a wait of even microseconds marks a server as busy.
         return Load(
             pod=me.name,
             incarnation=me.incarnation,
@@ -126,7 +128,7 @@ class StatusReporter:
             open=pod.open and not pod.engine.fault,
             prefill_lanes=prefill_lanes,
             busy_lanes=len(prefills.running),
-            next_lane_s=max(min(prefills.free_at_s(prefill_lanes)) - now_s, 0.0),
+            next_lane_s=max(free_at_s - now_s, 0.0),
             queued_s=prefills.queued_s() if tasks else 0.0,
             decode_fill=max(prefills.decode_fill(), 0.0),
             memory_fill=occupancy.held,
