@@ -136,6 +136,7 @@ before [the code was reshaped](reshaping.md) name files that have since moved, a
 - [keeping-final-answers-true](keeping-final-answers-true.md): a resume that denied a completion, and coverage that outlived its records.
 - [audit-sixth](audit-sixth.md): a rounding error that let a resume add to an ended reply, and what a lost ending still costs.
 - [audit-seventh](audit-seventh.md): real SDKs behind real proxies, on real engines and in an overload; five faults, and what stays `unknown`.
+- [audit-eighth](audit-eighth.md): real machines, and flex work that waits; four faults, of which one made every live server look busy.
 - [changed-tests-checked](changed-tests-checked.md): whether each changed test is as strict as before, a write that the store lost, and a small tenant that was refused more.
 - [unstreamed-replies](unstreamed-replies.md): vLLM's two kinds of parser disagree, and a last token that left without its ending.
 - [an-attempt-that-is-only-slow](an-attempt-that-is-only-slow.md): failover on engines that do not repeat themselves.

@@ -82,3 +82,14 @@ The two tightenings in 93cc202 were read by someone who did not write them, and 
 
 The real-engine test of unseeded replies was wrong to demand 16 tokens, since a random seed may rightly draw EOS; with `ignore_eos` (f8040c4) its assertions are the same and as strict, because neither the seed nor the default limit depends on that option.
 That change and 453896b, which excuses no outcome that was refused before, were checked by reading only, by someone who wrote neither.
+
+## From 4162fe8 to bedb093
+
+These were checked in [the eighth audit](audit-eighth.md), by someone who wrote none of them. No test was removed, no assertion or bound was loosened, and `tools/audit` did not change. The scorer gained figures for `flex` work, and its limits are the same.
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| The API's rig and `test_real_engine_paths.py` turn off the new refusal for lack of CPU | As strict, since that refusal did not exist before. It hides no failure | With the refusal left on, all 317 of those tests pass. `test_saturation.py` turns it on again, and the live audits ran with it |
+| `test_stampede.py`: the test of accepting connections moved into a helper | The same 200 connections, and the same bound of 20 turns | Planted: accepting one in each turn fails |
+| `test_tracing.py`: two names follow the code to `api/otlp.py` | The same assertions | By reading: the patched timeout is the one that the exporter uses |
+| `test_early_frames.py`: its story can add a delay on the way | The same for the older tests, whose delay is 0 | By reading |
