@@ -93,3 +93,13 @@ The next try should forbid such requests to move cache between regions. It must 
 
 `foresight` is `dpp` told all future demand and prices. At first it was worse than `dpp`, and we began to explain why. It was reading a node's clock, which the simulator skews by up to 1,000 s. A test now
 requires it to hold a ramp that `dpp` misses.
+
+## On three new seeds
+
+[The final figures](../docs/controller.md#cost-against-service) corrected two of our beliefs.
+
+- **We had said that `dpp` was only 1% cheaper than a tuned threshold.** That came from one calm day. With three days and three settings, it is the cheapest on every day on servers, and 15% below the only setting that holds them all.
+  But it lost a day that that setting held, so we do not claim the 15%.
+- **On racks a tight threshold is cheaper on a calm day.** `dpp` cost 8% more on three days of half an hour. The fluid model says 4% for the same days, and 2% for days of an hour, of which the threshold lost one.
+
+We changed nothing in response, since a day takes an hour to simulate and these seeds would then have been tuned on. The first thing to try is to count a pod under notice as lost to decode 30 s before it goes.
