@@ -53,7 +53,7 @@ The first pass ran from `01d201a` to `505f094`, as fixes landed. The second ran 
 ## The other failures
 
 - **The overloaded servers still fail** the audit's rule that a short reply with 30 s to spare completes. Each of those 11 to 15 got its error in time, as [promise 4's limit](../docs/guarantees.md) allows. Most are `flex` work that
-  was started late on purpose, and then lost its KV cache. We guessed that recoveries pile up on the survivors, and tried making them wait for a better plan: 69 errors became 71 in five simulated runs, so that was dropped. It has since been [traced, and the scenario passes](time-in-hand.md).
+  was started late on purpose, and then lost its KV cache. We guessed that recoveries pile up on the survivors, and tried making them wait for a better plan: 69 errors became 71 in five simulated runs, so that was dropped. It has since been [traced](time-in-hand.md), and is [better, but not cured](audit-eighth.md).
 - **A starved client.** With five of six schedulers frozen just as 160 streams of one client process were due, that client raised the error itself for 54 of them. In three more tries it did so once (104 streams), and once at
   `30afe4a` (46). In the failing try it ran for 0.54 s and waited 0.66 s for a core, against a margin of 0.98 s; the scheduler ran for 0.11 s. It never happened with 40 or 60 streams, or in the first pass. It is now a stated limit.
 - **The real engines were starved.** Their own logs show about 5 tokens a second for each stream, which cannot make 400 tokens in 40 s. Every ending was explicit and in time.

@@ -72,6 +72,7 @@ Most of the old cost was not the probes but httpx's pool, which walks every conn
 | 1: 72 machines, 216 schedulers | No collapse, but 97–99% good. Four machines were short of CPU: two also ran a store node, and two lost a fifth of it to their hosts. Their schedulers told every stream to move, which saturated their tunnels for 20 s at a time. Stopped after three minutes |
 | 2: stores on machines of their own; moves a few at a time; the panic rule | No episodes, but a steady 97.7%. On three or four machines the schedulers ran for 70–80% of the time and waited for a core for the rest. Giving schedulers priority over the load generators, 220 s into the warm-up, made it 99.8%. The ten scored minutes were 99.93% good, and the outages after them 99.40% |
 | 3: the released code, on machines that were not picked, with that priority from the start | 99.99% good, and 99.81% under outages. At 35,000 requests/s, 31,500 were good. Hosts withheld up to 45% of some machines' CPU, which showed only in the cold first minutes |
+| 4: later code, on machines of 6 cores and not 8, to save money | 99.98% good, and 99.12% under outages. The overload took the last of the machines' CPU, and only 15,400 a second were good. We had judged the size from an earlier run's CPU figures, and read them too low: the fleet used 4.2 cores a machine, and not the 3.4 that we expected |
 
 A real client would have spread a slow machine's load over the region's other 20 to 50 schedulers. Here that means the tunnel, which cannot carry it, so each machine must serve its own share.
 That is why it took 72 machines where `4062ffa` took 48, and that run was held only once in three.
@@ -80,6 +81,6 @@ That is why it took 72 machines where `4062ffa` took 48, and that run was held o
 
 - A scheduler takes 4.5 to 4.8 ms of CPU a request at full size, and over 40% of that is writing to clients' sockets. In `make bench` it takes [22% more](where-a-schedulers-cpu-went.md) than at `8471fd1`.
 - Nearly all failovers on a healthy fleet are still false alarms: 9,926 of 10,032 in the third attempt's ten minutes. The budget bounds them, and does not prevent them.
-- 432 servers did not hold `outages` live ([97.88%](../docs/benchmarks.md#on-servers-live)), where the simulator had held a smaller fleet at 99.35%.
+- 432 servers did not hold `outages` live ([97.88%](../docs/benchmarks.md#on-servers-live)), where the simulator had held a smaller fleet at 99.35%. That has [since been traced](room-for-jitter.md).
 - With several tenants, every scheduler tells every other its usage once a second. At 216 schedulers that would be 46,000 messages a second. No full-size run has had more than one tenant.
 - The simulator has no event loop, so the trigger itself is held by tests on real sockets (`test_stampede.py`), and only the budgets by simulated ones.
