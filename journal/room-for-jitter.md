@@ -47,3 +47,13 @@ The same run on 15 machines (seed 41, 300 s after 300 s), with the halfway frame
 - Two things changed, and the hosts withheld next to no CPU this time, so that run does not say what each was worth. With the fleet's own two schedulers a region, it is not shown to hold.
 - More schedulers cost CPU: 8.2 ms a request against 4.9, since each reads every pod's reports.
 - What is left is nearly all in `us-east`, which was 98.0% good. The streams of its lost servers and frozen schedulers pause for about a second, and a short prompt has no such slack.
+
+The audit then found that [live servers never looked idle](audit-eighth.md#the-faults), which is a third difference from the simulator. We repeated the short runs on one machine, before and after that fix, now with the four schedulers that our rule asks for:
+
+| | Good | Resumed streams' pause, p99 | Seconds that the host withheld a core |
+|---|---|---|---|
+| `77929d3` | 69.89, **98.91, 98.89%** | 2.4, 0.9, 0.9 s | 959, 11, 6 |
+| `bedb093` | 87.15, **98.91**, 77.95% | 2.2, 0.9, 4.8 s | 549, 32, 1,396 |
+
+The three undisturbed runs are in bold. They miss about 1,350 requests where two schedulers a region missed 3,600, so the schedulers were most of it, and the fix shows no effect here. None held, since all the faults come within two scored minutes and not five.
+The other three show what a starved machine does to any of this: the load generators were over a second behind.
