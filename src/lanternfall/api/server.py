@@ -175,7 +175,7 @@ class ApiServer:
         self._window_tokens = (
             scheduler.cluster_state.window_tokens if fleet.has_real_engines else lambda: MAX_CONTEXT_TOKENS
         )
-        archive = Archive(connection, fleet)
+        archive = Archive(connection, fleet, self._clock.now_s)
         self._writer = Writer(scheduler, archive, self._clock, disk / "ledger", self._metrics)
         self._preprocessor = Preprocessor(
             config, tokenizer, self._id_signer, self._clock.now_s, self._window_tokens, self._writer.pages

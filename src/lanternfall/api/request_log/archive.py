@@ -2,12 +2,16 @@
 
 A request's id names its page, so a look-up reads one subject and needs no index. A full store drops its oldest
 records, and the choice of pages keeps a busy tenant from pushing out a quiet one's.
+
+Nothing is deleted for its age. Each store node would judge that by its own clock, and one wrong clock would erase
+the log. So the streams stay full, and readers stop answering for a request after `RETENTION_S`.
 """
 
 import asyncio
 import base64
 import logging
 import os
+import re
 import time
 import zlib
 from collections.abc import Callable, Iterator
@@ -36,7 +40,9 @@ _CACHED_PAGES, _CACHED_BYTES = 1024, 32 * 1024 * 1024
 CACHED_S = 60.0  # Since a page was last read. By size alone, a quiet fleet's memory would grow for hours.
 _READ_MESSAGES = 256
 _NO_MESSAGE, _STREAM_EXISTS, _NO_STREAM = 10037, 10058, 10059
+_NO_ROOM = "insufficient storage"
 _CLOCK_SLACK_S = 60
+_SENT_AT = "Lanternfall-At-Ms"  # A message's header. The store dates messages too, but by its leader's clock.
 _UNWATCHED_S = 1.0  # A store that loses disks is away for longer, so a busier writer sees a call fail.
 
 
@@ -77,7 +83,11 @@ class Archive:
     (see `Pages`).
     """
 
-    def __init__(self, connection: StoreConnection, fleet: Fleet) -> None:
+    def __init__(
+        self, connection: StoreConnection, fleet: Fleet, now_s: Callable[[], float] = time.time
+    ) -> None:
+        """`now_s` is the clock that dates requests' arrivals."""
+        self._now_s = now_s
         self.connection, self._shards = connection, fleet.stores
         self._shard_bytes = RETAINED_BYTES_PER_POD * _pods(fleet) // fleet.stores
         self._reserved_shard_bytes = reserved_bytes(fleet) // fleet.stores
@@ -109,7 +119,8 @@ class Archive:
 
     async def prepare_reserve(self) -> None:
         for shard in range(self._shards, 2 * self._shards):
-            await self._create(shard)
+            if not await self._create(shard):
+                raise StoreAway  # Tenants' parts would add up to more than it holds.
         self.has_reserve = True
 
     async def append(self, page: int, packed: bytes) -> int:
@@ -119,7 +130,8 @@ class Archive:
         await self._verify_if_unwatched(shard)
         with self._errors_as_away():
             message = zlib.compress(packed, 1)
-            reply = await self.connection.ask(self._subject(page), message)
+            headers = {_SENT_AT: str(int(1000 * self._now_s()))}
+            reply = await self.connection.ask(self._subject(page), message, headers)
             if error := reply.get("error"):
                 if error.get("err_code") == _NO_STREAM:
                     await self._create(shard)
@@ -168,18 +180,26 @@ class Archive:
         return find(page.packed, request_id, max_records)
 
     async def may_have_discarded(self, page: int, since_s: float) -> bool:
-        """Whether records written after that wall time might have been dropped to make room."""
-        return await self._may_have_discarded(self.shard_of(page), since_s)
+        """Whether records written after that time might have been dropped to make room."""
+        shard = self.shard_of(page)
+        with self._errors_as_away():
+            if not (discarded := await self._discarded(shard)):
+                return False
+            query = {"seq": discarded.stop, "next_by_subj": f"{self._stream(shard)}.*"}
+            reply = await self._api("MSG.GET", shard, query)
+            if oldest := reply.get("message"):
+                return _sent_at_s(oldest) > since_s - _CLOCK_SLACK_S
+            if reply["error"].get("err_code") != _NO_MESSAGE:
+                raise StoreAway
+        return False  # Making room leaves the newest. These expired, under 0.2.0.
 
-    async def _may_have_discarded(self, shard: int, since_s: float) -> bool:
+    async def _discarded(self, shard: int) -> range:
+        """The sequence numbers that have gone from the start of the stream."""
         with self._errors_as_away():
             reply = await self._api("INFO", shard, {})
             if "error" in reply:
                 raise StoreAway
-        state = reply["state"]
-        if state["bytes"] < 0.9 * reply["config"]["max_bytes"]:
-            return False
-        return datetime.fromisoformat(state["first_ts"]).timestamp() > since_s - _CLOCK_SLACK_S
+        return range(reply["config"].get("first_seq", 1), reply["state"]["first_seq"])
 
     async def has_lost(self, shard: int, confirmed: Confirmed) -> bool:
         reply = await self._api("MSG.GET", shard, {"seq": confirmed.sequence})
@@ -189,8 +209,7 @@ class Archive:
             return True
         if reply["error"].get("err_code") != _NO_MESSAGE:
             raise StoreAway
-        has_expired = time.time() > confirmed.at_s + RETENTION_S - _CLOCK_SLACK_S
-        return not has_expired and not await self._may_have_discarded(shard, confirmed.at_s)
+        return confirmed.sequence not in await self._discarded(shard)
 
     async def _verify_if_unwatched(self, shard: int) -> None:
         """A new message replaces our last as the one to check, which would hide a loss in an unseen outage."""
@@ -244,14 +263,15 @@ class Archive:
                 page.through = int(headers["Nats-Sequence"])
                 page.packed += zlib.decompress(message.data)
 
-    async def _create(self, shard: int) -> None:
-        config = {
+    async def _create(self, shard: int) -> bool:
+        """Makes the stream, or brings it up to date. False if it remains smaller than this fleet needs."""
+        size_bytes = self._shard_bytes if shard < self._shards else self._reserved_shard_bytes
+        config: dict[str, Any] = {
             "name": self._stream(shard),
             "subjects": [f"{self._stream(shard)}.*"],
             "num_replicas": min(3, self._shards),
             "storage": "file",
-            "max_age": RETENTION_S * 10**9,
-            "max_bytes": self._shard_bytes if shard < self._shards else self._reserved_shard_bytes,
+            "max_bytes": size_bytes,
             "allow_direct": True,
         }
         # Numbering from the clock keeps sequence numbers rising even if every disk is lost.
@@ -259,15 +279,30 @@ class Archive:
         if reply.get("error", {}).get("err_code") == _NO_STREAM:
             reply = await self._api("CREATE", shard, config | {"first_seq": time.time_ns() // 1000})
         # Another scheduler may have been quicker, with a first sequence number of its own.
-        if (error := reply.get("error")) and error.get("err_code") != _STREAM_EXISTS:
+        if reply.get("error", {}).get("err_code") == _STREAM_EXISTS:
+            reply = await self._api("INFO", shard, {})
+        config = self._config_in(reply)
+        if config["max_age"]:  # As 0.2.0 made it.
+            config = self._config_in(await self._api("UPDATE", shard, config | {"max_age": 0}))
+        if config["max_bytes"] < size_bytes:  # It never shrinks, which would drop records.
+            reply = await self._api("UPDATE", shard, config | {"max_bytes": size_bytes})
+            if _NO_ROOM in (refusal := reply.get("error", {}).get("description", "")):
+                self._explain(refusal)
+                return False
+            self._config_in(reply)
+        return True
+
+    def _config_in(self, reply: dict[str, Any]) -> dict[str, Any]:
+        if error := reply.get("error"):
             self._explain(error.get("description", "no answer"))
             raise StoreAway
+        return dict(reply["config"])
 
     def _explain(self, refusal: str) -> None:
         if refusal == self._last_refusal:
             return
         self._last_refusal = refusal
-        if "insufficient storage" in refusal:
+        if _NO_ROOM in refusal:
             needed_mib = (self._shard_bytes + self._reserved_shard_bytes) * min(3, self._shards) >> 20
             log.error("a store node's disk is too small for this fleet: each needs up to %d MiB", needed_mib)
         else:
@@ -290,6 +325,12 @@ class Archive:
 
     def _subject(self, page: int) -> str:
         return f"{self._stream(self.shard_of(page))}.{page:x}"
+
+
+def _sent_at_s(message: dict[str, Any]) -> float:
+    if stamp := re.search(rf"{_SENT_AT}: (\d+)".encode(), base64.b64decode(message.get("hdrs", ""))):
+        return int(stamp[1]) / 1000
+    return datetime.fromisoformat(message["time"]).timestamp()  # 0.2.0 wrote it.
 
 
 PAGE_REQUESTS, PAGE_S = 4096, 20.0  # Larger pages make fuller messages, and slower look-ups.

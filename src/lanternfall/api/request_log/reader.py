@@ -49,6 +49,12 @@ USUAL_RECORDS = 64  # Each connection of a request writes two. This many cost ab
 NOT_FOUND = ApiError(
     404, "request_not_found", "This key has no accepted request with that id on record.", "id"
 )
+_EXPIRED = ApiError(
+    404,
+    "request_expired",
+    "Records as old as this request's are no longer kept. It may have completed.",
+    "id",
+)
 _UNKNOWN = ApiError(
     503, "ledger_unavailable", "The store is unavailable, and no scheduler knows the outcome. Try again."
 )
@@ -94,7 +100,7 @@ class Reader:
     async def describe(self, signed_id: RequestId, max_records: float = USUAL_RECORDS) -> dict[str, Any]:
         """Raises `LongHistory`, having done little, if the answer needs more of the store's records than that."""
         if self._clock.now_s() - signed_id.arrived_ms / 1000 > RETENTION_S - 3600:
-            raise replace(NOT_FOUND)
+            raise replace(_EXPIRED)
         if _has_acceptance(
             prefix := final_prefix(self._archive.known(signed_id.page, signed_id.id, max_records))
         ):
@@ -113,7 +119,7 @@ class Reader:
         if lacks_acceptance and await self._archive.may_have_discarded(
             signed_id.page, signed_id.arrived_ms / 1000
         ):
-            raise replace(NOT_FOUND)
+            raise replace(_EXPIRED)
         if prefix:
             return _response(signed_id, prefix, is_final=True)
         question = await self._ask(signed_id)
@@ -130,7 +136,7 @@ class Reader:
         )
         if may_have_discarded:
             if not stored and not told:
-                raise replace(NOT_FOUND)
+                raise replace(_EXPIRED)
             return _unknown(signed_id, stored + told, unaccounted_for - question.complete)
         if not unaccounted_for:
             # The page is read again, since only what was stored before the watermark was read is sure to be there.
