@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from hashlib import sha256
 from itertools import count
 from pathlib import Path
+from ssl import SSLContext
 from typing import Any
 
 import httpx2
@@ -215,7 +216,7 @@ class Rig:
         self.http = httpx2.AsyncClient(timeout=30, trust_env=False)
         self._folder, self._sites, self._cores = folder, {}, {}
 
-    async def start(self, name: str = "a", stepping: bool = False) -> Site:
+    async def start(self, name: str = "a", stepping: bool = False, ssl: SSLContext | None = None) -> Site:
         core = self._cores[name] = ScriptedCore(
             name, ClusterConfig(FLEET, b"secret", TOKENIZER.alphabet), self._cores
         )
@@ -224,7 +225,8 @@ class Rig:
             each.on_members({peer.me.name: peer.me for peer in self._cores.values()})
         api_server = ApiServer(core, self.store, self._folder / name)
         ignore_saturation(api_server)
-        site = self._sites[name] = Site(core, api_server, await api_server.start("127.0.0.1", 0), self.http)
+        url = await api_server.start("127.0.0.1", 0, ssl)
+        site = self._sites[name] = Site(core, api_server, url, self.http)
         return site
 
     def kill(self, site: Site) -> None:

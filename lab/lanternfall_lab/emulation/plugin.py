@@ -33,6 +33,7 @@ class LabEmulation(Emulation):
         scheduler = LocalScheduler(port, setup.config, setup.cores.pod)
         vllm_frontend = VllmFrontend(scheduler)
         admin.app.add_routes(vllm_frontend.routes())
+        admin.key_checks.append(vllm_frontend.keyring.find)
         return scheduler.pod, vllm_frontend.reconfigure
 
     def audit_pod(self, setup: Setup, pod: Pod, admin: AdminServer, line: SupervisorPipe) -> BackgroundJob:

@@ -243,13 +243,13 @@ class VllmFrontend:
         config = scheduler.pod.config
         self._scheduler, self._model = scheduler, config.fleet.model
         self._tokenizer, self._quotas = load_tokenizer(config.fleet.tokenizer), Quotas(config.fleet.tenants)
-        self._keyring = Keyring(config.fleet, self._quotas)
+        self.keyring = Keyring(config.fleet, self._quotas)
         self._preprocessor = Preprocessor(config, self._tokenizer, IdSigner(config.secret))
         self._open = 0
 
     async def reconfigure(self, fleet: Fleet) -> None:
         await self._preprocessor.add_cache_domains(fleet)
-        self._keyring.set_tenants(fleet.tenants)
+        self.keyring.set_tenants(fleet.tenants)
         await self._preprocessor.drop_other_cache_domains(fleet)
 
     def routes(self) -> list[web.RouteDef]:
@@ -271,7 +271,7 @@ class VllmFrontend:
         return _json(to_json({"object": "list", "data": [model]}))
 
     async def _tokenize(self, http: web.Request) -> web.Response:
-        account = self._keyring.find(_authorization(http))
+        account = self.keyring.find(_authorization(http))
         quota = account.quota if account else self._quotas.unauthenticated
         preview = partial(
             self._preprocessor.preview, cache_domain=account.cache_domain if account else UNAUTHENTICATED
@@ -279,13 +279,13 @@ class VllmFrontend:
         return _json(await _work_on_body(http, quota, preview))
 
     async def _complete(self, http: web.Request, chat: bool) -> web.StreamResponse:
-        account = self._keyring.account_for(_authorization(http))
+        account = self.keyring.account_for(_authorization(http))
 
         def read(asked: HttpRequest) -> tuple[ParsedRequest, Handoff]:
             return self._preprocessor.parse(asked, account, chat, _ROUTERS_FIELDS), _read_handoff(asked.body)
 
         parsed, handoff = await _work_on_body(http, account.quota, read)
-        self._keyring.account_for(_authorization(http))  # It may have been revoked while the body came.
+        self.keyring.account_for(_authorization(http))  # It may have been revoked while the body came.
         if parsed.stops:
             raise invalid("stop", "is not supported at a pod's own door", "unsupported_parameter")
         if self._open >= _MAX_REQUESTS:

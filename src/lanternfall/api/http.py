@@ -10,11 +10,13 @@ served nor read beyond a request's headers.
 """
 
 import asyncio
+import fcntl
 import logging
 import random
 import socket
 import struct
 import sys
+import termios
 import time
 from collections import deque
 from collections.abc import Callable
@@ -26,12 +28,15 @@ import httptools
 
 from lanternfall.api.errors import BUG, CROWDED, OVER_QUOTA, ApiError
 from lanternfall.api.tenants import PoolUsage, Quota, Quotas
+from lanternfall.runtime.inlet import read_at_s
 
 log = logging.getLogger(__name__)
 
 MAX_HEAD_BYTES, MAX_HEADERS = 32 * 1024, 128
 MAX_BODY_BYTES = 4 * 1024 * 1024
 MAX_PIPELINED = 16
+_FREE_HEAD_BYTES = 4096
+_HEADER_OVERHEAD_BYTES = 128  # Of the Python objects around a header's name and value.
 CONGESTED_BYTES = 16 * 1024  # Beyond what the kernel has taken.
 _TICK_MS = 10  # The longest that a kernel tick can be.
 _TCP_ESTABLISHED = 1
@@ -64,6 +69,10 @@ class HttpRequest:
     unread_s: float = 0.0  # How long it waited in the kernel. Measured only if its deadline is short.
     head_bytes: int = 0
 
+    @property
+    def head_held_bytes(self) -> int:
+        return self.head_bytes + len(self.headers) * _HEADER_OVERHEAD_BYTES
+
 
 @dataclass(slots=True)
 class Routed:
@@ -89,6 +98,14 @@ def _unread_s(transport: asyncio.Transport) -> float:
     info = transport.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 56)
     since_data_ms: int = struct.unpack_from("I", info, 52)[0]  # `tcpi_last_data_recv`, in whole ticks.
     return since_data_ms / 1000 if since_data_ms > _TICK_MS else 0.0
+
+
+def _unsent_bytes(transport: asyncio.Transport) -> int:
+    """The kernel's part counts too: it soon gives up on a slow reader once we have closed the socket."""
+    if (size_bytes := transport.get_write_buffer_size()) or sys.platform != "linux" or transport.is_closing():
+        return size_bytes
+    queued = fcntl.ioctl(transport.get_extra_info("socket").fileno(), termios.TIOCOUTQ, bytes(4))
+    return int.from_bytes(queued, sys.byteorder)
 
 
 def reset_on_close(transport: asyncio.BaseTransport, resets: bool = True) -> None:
@@ -150,6 +167,7 @@ class HttpConnection(asyncio.Protocol):
         self.chunked = True
         self.responses = 0  # How many responses have been started.
         self.expires_s = time.monotonic() + IDLE_S
+        self.owed_until_s = 0.0  # The deadline of its latest reply, until which that may be read.
         self.quota = listener.quotas.unauthenticated
         self._listener = listener
         self._parser = httptools.HttpRequestParser(self)
@@ -157,8 +175,9 @@ class HttpConnection(asyncio.Protocol):
         self._waiting: deque[tuple[HttpRequest, Routed]] = deque()
         self._keep_alive = self._head_only = self._receiving = self._ignores_input = self._paused = False
         self._is_new = True
-        self._unparsed_bytes = self._headers = self._body_bytes = self._chunks = 0
-        self._unread: tuple[PoolUsage, int] | None = None  # A whole response that the kernel had no room for.
+        self._unparsed_bytes = self._gathered_bytes = self._headers = self._body_bytes = self._chunks = 0
+        self._unread: tuple[PoolUsage, int] | None = None  # A whole answer that the kernel had no room for.
+        self._heads: tuple[PoolUsage, int] | None = None
 
     def has_hung_up(self) -> bool:
         """Asks the kernel, since a process that was frozen or busy has not yet seen the close."""
@@ -168,6 +187,21 @@ class HttpConnection(asyncio.Protocol):
             return False
         info = self.transport.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)
         return bool(info[0] != _TCP_ESTABLISHED)
+
+    @property
+    def is_owed(self) -> bool:
+        """Whether part of a reply has still to reach a client that has time left to read it."""
+        return time.monotonic() < self.owed_until_s and _unsent_bytes(self.transport) > 0
+
+    def reserve_unread(self, size_bytes: int) -> bool:
+        """Nobody knows whether an answer will be read, so it is charged before it is written."""
+        self._release_unread()
+        if size_bytes <= CONGESTED_BYTES:
+            return True
+        if (usage := self.quota.unread_bytes).has_room(size_bytes):
+            self._unread = usage, size_bytes
+            usage.add(size_bytes)
+        return self._unread is not None
 
     # Responding.
 
@@ -179,11 +213,16 @@ class HttpConnection(asyncio.Protocol):
         headers: bytes = b"",
         content_type: bytes = b"application/json",
     ) -> None:
+        """A reply, which has a `request_id`, is on record by now, and must have reserved its room."""
+        if not (request_id or self.reserve_unread(len(body))):
+            self.refuse(OVER_QUOTA)
+            return
         headers += b"Content-Type: %b\r\nContent-Length: %d\r\n" % (content_type, len(body))
         self._write(self._head(status, request_id, headers) + (b"" if self._head_only else body))
-        if self.congested and not self._unread:
-            self._unread = self.quota.buffered_bytes, len(body)
-            self.quota.buffered_bytes.add(len(body))
+        if self._unread and self.transport.get_write_buffer_size():
+            self.transport.set_write_buffer_limits(0)  # All of it is held until its last byte has gone.
+        else:
+            self._release_unread()
         self._finish()
 
     def refuse(self, error: ApiError, request_id: str = "") -> None:
@@ -213,7 +252,9 @@ class HttpConnection(asyncio.Protocol):
         self._finish()
 
     def expire(self) -> None:
-        if self.closing or self.congested:
+        if self.is_owed:
+            self.expires_s = min(time.monotonic() + CLOSING_S, self.owed_until_s)
+        elif self.closing or self.congested:
             self.transport.abort()
         elif self._waiting:  # It has waited too long for CPU time.
             request, routed = self._waiting[0]
@@ -270,7 +311,9 @@ class HttpConnection(asyncio.Protocol):
             request.keep_alive &= self._is_new
         self._waiting.popleft()
         routed.quota.buffered_bytes.add(-len(request.body))
-        self.busy, self._is_new = True, False
+        if self._heads:
+            self._charge_heads()
+        self.busy, self._is_new, cpu_s = True, False, time.thread_time()
         self._keep_alive, self.chunked = request.keep_alive, request.chunked
         self._head_only = request.method == b"HEAD"
         try:
@@ -284,7 +327,7 @@ class HttpConnection(asyncio.Protocol):
             log.exception("a request could not be handled")
             self._keep_alive = False
             self.refuse(BUG)
-        cpu.charge(started_s, _CALL_S)
+        cpu.charge(started_s, _CALL_S, cpu_s=time.thread_time() - cpu_s)
 
     def _take_turn(self) -> None:
         self._resume_reading()
@@ -323,7 +366,8 @@ class HttpConnection(asyncio.Protocol):
         """Reads nothing more. Requests that came whole are answered first."""
         if error and not self._ignores_input:
             self._waiting.append((HttpRequest(0.0), Routed(self.quota, error)))
-        self._ignores_input = True
+        self._ignores_input, self._unparsed_bytes = True, 0
+        self._parser = httptools.HttpRequestParser(self)  # The old one holds an unfinished header.
         self._drop_incoming()
         self._serve_next()
 
@@ -331,6 +375,24 @@ class HttpConnection(asyncio.Protocol):
         if self._routed:
             self._routed.quota.buffered_bytes.add(-len(self._incoming.body))
         self._incoming, self._routed = HttpRequest(0.0), None
+
+    def _charge_heads(self) -> None:
+        """Connections without a key are few enough to go uncharged, and so cannot keep out one that has a key."""
+        if self._heads:
+            (usage, size_bytes), self._heads = self._heads, None
+            usage.add(-size_bytes)
+        if self.transport.is_closing() or not self.quota.connections:
+            return
+        size_bytes = sum([request.head_held_bytes for request, _ in self._waiting])
+        if self._receiving and not self._ignores_input:
+            size_bytes += self._incoming.head_held_bytes + self._gathered_bytes
+        if size_bytes <= _FREE_HEAD_BYTES:
+            return
+        if (usage := self.quota.head_bytes).has_room(size_bytes):
+            self._heads = usage, size_bytes
+            usage.add(size_bytes)
+        else:
+            self.transport.abort()
 
     def _release_unread(self) -> None:
         if self._unread:
@@ -358,13 +420,15 @@ class HttpConnection(asyncio.Protocol):
         self._listener.add_unauthenticated(self)
 
     def data_received(self, data: bytes) -> None:
-        started_s = time.monotonic()
+        started_s = read_at_s(self.transport)
         if not (self._ignores_input or self.closing):
             self._parse(data)
         self.quota.cpu.charge(started_s, _CALL_S + len(data) * _COPY_S_PER_BYTE)
         # A lone, whole request leaves nothing more to read, and reading on is how a disconnect is seen.
         is_sending = self._routed or self._ignores_input or self.closing or len(self._waiting) + self.busy > 1
         self._serve_next()
+        if self._receiving or self._waiting or self._heads:
+            self._charge_heads()
         if is_sending and not (self.quota.cpu.is_free(started_s) or self.transport.is_closing()):
             self._paused = True
             self.transport.pause_reading()
@@ -383,6 +447,11 @@ class HttpConnection(asyncio.Protocol):
             self._give_up(
                 replace(error.__context__) if isinstance(error.__context__, ApiError) else _MALFORMED
             )
+        if self._unparsed_bytes:
+            self._gathered_bytes += len(data)
+        else:  # A header may have begun anywhere in this read, unless that ended inside a plain body.
+            is_body = self._routed and b"transfer-encoding" not in self._incoming.headers
+            self._gathered_bytes = 0 if is_body or not self._receiving else len(data)
         if self._unparsed_bytes > MAX_HEAD_BYTES:
             self._give_up(_HEAD_TOO_LARGE)
 
@@ -393,7 +462,9 @@ class HttpConnection(asyncio.Protocol):
 
     def resume_writing(self) -> None:
         self.congested = False
-        self._release_unread()
+        if self._unread:
+            self._release_unread()
+            self.transport.set_write_buffer_limits(CONGESTED_BYTES)
         asyncio.get_running_loop().call_soon(self._on_writable)  # uvloop may be inside one of our writes.
 
     def _on_writable(self) -> None:
@@ -410,6 +481,8 @@ class HttpConnection(asyncio.Protocol):
         self._waiting.clear()
         self._drop_incoming()
         self._release_unread()
+        self._receiving = False
+        self._charge_heads()
         del self._parser  # It points back here, and the garbage collector seldom runs.
         responder, self.responder = self.responder, None
         if responder:
@@ -420,7 +493,7 @@ class HttpConnection(asyncio.Protocol):
     def on_message_begin(self) -> None:
         if self._waiting and (
             len(self._waiting) >= MAX_PIPELINED
-            or sum([request.head_bytes for request, _ in self._waiting]) > MAX_HEAD_BYTES
+            or sum([request.head_held_bytes for request, _ in self._waiting]) > MAX_HEAD_BYTES
         ):
             raise ApiError(429, "too_many_pipelined", "Too many requests are waiting on this connection.")
         now_s = time.monotonic()

@@ -278,7 +278,7 @@ class ApiServer:
         listener = self.listener
         listener.draining = True
         self._server.close()
-        await _until(lambda: not self.streams.open and not self._task_pool.tasks, within_s)
+        await _until(self._owes_nothing, within_s)
         self.streams.end_all_for_drain()
         for task in [*self._background_tasks, *self._task_pool.tasks]:
             task.cancel()
@@ -288,6 +288,10 @@ class ApiServer:
         await asyncio.gather(*flushes, _until(lambda: not listener.connections, 1.0))
         for connection in list(listener.connections):
             connection.transport.abort()
+
+    def _owes_nothing(self) -> bool:
+        is_busy = self.streams.open or self._task_pool.tasks
+        return not (is_busy or any(each.is_owed for each in self.listener.connections))
 
     async def _keep_sweeping(self) -> None:
         while True:

@@ -15,7 +15,7 @@ from typing import Any, Protocol
 import msgspec
 from msgspec.structs import replace
 
-from lanternfall.api.errors import BUG, DEADLINE, HUNG_UP, ApiError
+from lanternfall.api.errors import BUG, DEADLINE, HUNG_UP, UNREAD, ApiError
 from lanternfall.api.http import HttpConnection
 from lanternfall.api.ids import IdSigner, event_stem
 from lanternfall.api.preprocessor import ParsedRequest
@@ -242,6 +242,7 @@ class ResponseStream:
     def accept(self) -> None:
         parsed, resumed, plan = self.parsed, self.parsed.resume_token, self._placement
         self.accepted, self.accepted_s = True, time.monotonic()
+        self.connection.owed_until_s = parsed.request.deadline_s
         self._owner.request_log.write(self.record("resumed" if resumed else "accepted", placement=plan))
         if parsed.streamed:
             stem = self._sign()
@@ -355,11 +356,19 @@ class ResponseStream:
                 self._finish_events()
             elif count := self._detokenizer.whole(self._backlog):
                 connection.send(self._event(count, GOES_ON))
+        if self.end and connection.congested and not self.closed:
+            self._reserve_unread(len(self._backlog) * TOKEN_BYTES)
         is_held_up = connection.congested or self._matcher or self._backlog or self._preamble
         is_direct = self.first_token_s and connection.chunked and not self.parsed.with_running_usage
         self.sse_encoder.write = (
             connection.transport.write if is_direct and not (is_held_up or self.end) else None
         )
+
+    def _reserve_unread(self, size_bytes: int) -> bool:
+        """If its tenant has no room, the reply ends with an error, before it is on record as completed."""
+        if not (has_room := self.connection.reserve_unread(size_bytes)):
+            self.fail(UNREAD, "cancelled")
+        return has_room
 
     def _finish_events(self) -> None:
         reason = FINISH_REASON_OF[self.end]
@@ -376,10 +385,13 @@ class ResponseStream:
     def _answer_whole(self) -> None:
         reason = FINISH_REASON_OF[self.end]
         text, token_ids = self._text(self._backlog, self.end), to_json(self._backlog.tolist())[1:-1]
-        self.sse_encoder.position += len(self._backlog)
-        used = usage(self.prompt_tokens, self.cached_tokens, self.sse_encoder.position)
-        self._close("completed", reason)
+        position = self.sse_encoder.position + len(self._backlog)
+        used = usage(self.prompt_tokens, self.cached_tokens, position)
         body = self._formatter.whole(text, token_ids, reason, self._stop_reason(), used)
+        if not self._reserve_unread(len(body)):
+            return
+        self.sse_encoder.position = position
+        self._close("completed", reason)
         self.connection.respond(
             200, body, self.parsed.signed_id.id, self._plan_header() + self._owner.health_headers
         )

@@ -10,7 +10,7 @@ from collections import defaultdict
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field, replace
 from hashlib import sha256
-from math import inf
+from math import exp, inf
 
 from msgspec import Struct
 
@@ -20,7 +20,7 @@ from lanternfall.config.fleet import Fleet, Tenant
 MIB = 1024 * 1024
 MAX_CONNECTIONS, MAX_UNAUTHENTICATED_CONNECTIONS = 50_000, 4096
 MAX_BUFFERED_BYTES, MAX_UNAUTHENTICATED_BYTES = 128 * MIB, 16 * MIB
-MAX_PROMPT_BYTES = 2048 * MIB
+MAX_PROMPT_BYTES, MAX_UNREAD_BYTES, MAX_HEADS_BYTES = 2048 * MIB, 256 * MIB, 64 * MIB
 MAX_LOOKUPS = 2048
 # An engine renders on one thread, so this bounds how far one caller's backlog can delay another's prompts.
 MAX_RENDERS = 16
@@ -28,7 +28,10 @@ MAX_RENDERS = 16
 TENANTS_CPU_SHARE, UNAUTHENTICATED_CPU_SHARE, PROBES_CPU_SHARE, OPERATOR_CPU_SHARE = 0.5, 0.05, 0.05, 0.25
 _BURST_S = 0.05  # Of CPU time, which a caller that has been quiet may use at once.
 _MAX_DELIVERY_DEBT_S, _MAX_DELIVERY_CHARGE_S = 0.25, 0.005
-_MAX_CHARGE_S = 0.1  # Work that seems to take longer was interrupted: the process was paused or preempted.
+_MAX_CHARGE_S = (
+    0.1  # Work that only seems to take longer was interrupted: the process was paused or preempted.
+)
+_RECENT_S = 1.0
 
 
 @dataclass(slots=True)
@@ -64,6 +67,7 @@ class CpuBudget:
         self._backlogged = set() if peers is None else peers
         self._credit_s = self._delivery_credit_s = _BURST_S
         self._updated_s = time.monotonic()
+        self._recent_s = 0.0  # What has been charged, fading with age.
 
     @property
     def share(self) -> float:
@@ -79,17 +83,28 @@ class CpuBudget:
         """Whether new work may run at once."""
         return not self.waiting and (self._min_credit_s > 0 or self._refill(now_s) > 0)
 
-    def charge(self, started_s: float, unmeasured_s: float = 0.0) -> None:
-        """For work from then until now, and for what it costs the kernel or a later turn of the loop."""
+    def recent_use(self, now_s: float) -> float:
+        """The share of a core that it has had in about the last second."""
+        self._refill(now_s)
+        return self._recent_s / _RECENT_S
+
+    def charge(self, started_s: float, unmeasured_s: float = 0.0, *, cpu_s: float = 0.0) -> None:
+        """For work from then until now, and for what it costs the kernel or a later turn of the loop.
+
+        Work that its caller can make long must also give `cpu_s`, the thread's own time for it.
+        """
         self._refill(started_s)
-        now_s = time.monotonic()
-        self._credit_s -= min(now_s - started_s, _MAX_CHARGE_S) + unmeasured_s
+        used_s = max(min(time.monotonic() - started_s, _MAX_CHARGE_S), cpu_s) + unmeasured_s
+        self._credit_s -= used_s
+        self._recent_s += used_s
 
     def charge_delivery(self, started_s: float) -> None:
         """Running streams cannot wait, so their CPU time delays new work instead, by a bounded debt."""
         self._refill(started_s)
+        used_s = min(time.monotonic() - started_s, _MAX_DELIVERY_CHARGE_S)
+        self._recent_s += used_s
         if self._delivery_credit_s > -_MAX_DELIVERY_DEBT_S:
-            self._delivery_credit_s -= min(time.monotonic() - started_s, _MAX_DELIVERY_CHARGE_S)
+            self._delivery_credit_s -= used_s
 
     def wait(self, take_turn: Callable[[], None]) -> None:
         """Calls `take_turn` once there is credit, unless it has been taken out of `waiting` by then."""
@@ -106,6 +121,7 @@ class CpuBudget:
         if (elapsed_s := now_s - self._updated_s) > 0:
             self._credit_s = min(self._credit_s + elapsed_s * self.share, _BURST_S)
             self._delivery_credit_s = min(self._delivery_credit_s + elapsed_s * self._share, _BURST_S)
+            self._recent_s *= exp(-elapsed_s / _RECENT_S)
             self._updated_s = now_s
         return self._min_credit_s
 
@@ -131,11 +147,13 @@ class CpuBudget:
 @dataclass(slots=True, eq=False)
 class Quota:
     cpu: CpuBudget
-    buffered_bytes: PoolUsage  # Bodies not yet dealt with, and whole responses not yet read.
+    buffered_bytes: PoolUsage  # Bodies not yet dealt with, and a passthrough's deltas not yet written.
     # None for unauthenticated callers, whose oldest connection makes way for a new one.
     connections: PoolUsage | None
     prompt_bytes: PoolUsage  # Of open streams.
     lookups: PoolUsage
+    unread_bytes: PoolUsage  # Answers that are complete, and wait for a slow reader.
+    head_bytes: PoolUsage  # Of requests that are unfinished, or wait for their turn.
     renders: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(MAX_RENDERS), init=False)
 
 
@@ -163,11 +181,12 @@ class Quotas:
         self.connections = Pool(min(MAX_CONNECTIONS, descriptors))
         self.buffered_bytes = Pool(MAX_BUFFERED_BYTES)
         self.prompt_bytes, self._lookups = Pool(MAX_PROMPT_BYTES), Pool(MAX_LOOKUPS)
+        self.unread_bytes, self.head_bytes = Pool(MAX_UNREAD_BYTES), Pool(MAX_HEADS_BYTES)
         self._peers: set[CpuBudget] = set()
         self.of_tenant: dict[str, Quota] = {}
         self.set_tenants(tenants)
         self.unauthenticated = _unshared_quota(UNAUTHENTICATED_CPU_SHARE, MAX_UNAUTHENTICATED_BYTES)
-        self.probes = _unshared_quota(PROBES_CPU_SHARE, 0)
+        self.probes = _unshared_quota(PROBES_CPU_SHARE, MAX_UNREAD_BYTES)  # So that no scrape is refused.
         self.operator = _unshared_quota(
             OPERATOR_CPU_SHARE, MAX_UNAUTHENTICATED_BYTES, operator_connections, MAX_LOOKUPS // 2
         )
@@ -178,7 +197,9 @@ class Quotas:
         most, half, cpu_share = (3.0, 1.0, TENANTS_CPU_SHARE) if len(tenants) > 1 else (inf, inf, 1.0)
         self.connections.max_held_per_free = self.prompt_bytes.max_held_per_free = most
         self.buffered_bytes.max_held_per_free = self._lookups.max_held_per_free = half
-        pools = self.buffered_bytes, self.connections, self.prompt_bytes, self._lookups
+        self.unread_bytes.max_held_per_free = self.head_bytes.max_held_per_free = half
+        pools = [self.buffered_bytes, self.connections, self.prompt_bytes, self._lookups]
+        pools += [self.unread_bytes, self.head_bytes]
         for tenant in tenants:
             if quota := self.of_tenant.get(tenant.name):
                 quota.cpu.set_share(cpu_share, tenant.weight)
@@ -197,6 +218,8 @@ def _unshared_quota(
         held,
         PoolUsage(Pool(0)),
         PoolUsage(Pool(lookups)),
+        PoolUsage(Pool(buffered_bytes)),
+        PoolUsage(Pool(buffered_bytes)),
     )
 
 

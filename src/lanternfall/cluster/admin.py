@@ -1,8 +1,9 @@
 """The small HTTP server of every process that is not a scheduler.
 
 `/health`, `/live` and `/metrics` are open. Everything under `/admin/` takes and returns JSON, by POST, and
-needs the operator's key. Connections here take descriptors that the node needs for its peers, so only so many may
-be open without a keyed request in progress, and the oldest of those makes way for a new one.
+needs the operator's key. Connections here take memory, time and descriptors that the node needs for its work. So
+until one has shown a key it may hold only a little, all such together get a small share of the CPU, and the oldest
+of them makes way for a new one.
 """
 
 import asyncio
@@ -14,7 +15,7 @@ import time
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, closing
 from functools import partial
-from typing import Any, Protocol
+from typing import Any, Protocol, cast
 
 import aiohttp
 import msgspec
@@ -24,32 +25,86 @@ from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler
 from prometheus_client import CONTENT_TYPE_LATEST, REGISTRY, CollectorRegistry, generate_latest
 
-from lanternfall.api.tenants import PROBES_CPU_SHARE, CpuBudget
+from lanternfall.api.http import CONGESTED_BYTES, MAX_HEAD_BYTES
+from lanternfall.api.tenants import PROBES_CPU_SHARE, UNAUTHENTICATED_CPU_SHARE, CpuBudget
 from lanternfall.cluster.layout import Setup
 from lanternfall.config.fleet import InputError
-from lanternfall.runtime.tls import Tls, listen
+from lanternfall.runtime.inlet import read_at_s
+from lanternfall.runtime.tls import Tls, key_for, listen
 
 _IDLE_S = 30.0
 _CALL_S = 2.0
 MAX_IDLE_CONNECTIONS = 1024
+_READ_BYTES, _MAX_PIPELINED = 4096, 8
+# What they cost outside the code that is timed, roughly. The dashboard's picture is a long answer.
+_READ_S, _REQUEST_S, _ANSWER_S_PER_BYTE = 20e-6, 200e-6, 50e-9
 
 
 class _Connection(web.RequestHandler):
-    def __init__(self, server: web.Server, make_way: Callable[[], None]) -> None:
+    def __init__(self, server: web.Server, strangers: "_Strangers") -> None:
         options: dict[str, Any] = {"access_log": None, "keepalive_timeout": _IDLE_S, "auto_decompress": False}
-        super().__init__(server, loop=asyncio.get_running_loop(), **options)
-        self._make_way = make_way
+        super().__init__(server, loop=asyncio.get_running_loop(), read_bufsize=_READ_BYTES, **options)
+        self._strangers, self._is_keyed = strangers, False
+        self._held_bytes = 0  # Of heads that have not been answered.
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        """Many are accepted in one turn, and only now has the server counted those that came before this one."""
-        self._make_way()
         super().connection_made(transport)
+        self._transport = cast(asyncio.Transport, transport)  # aiohttp forgets it at a close.
+        self._transport.set_write_buffer_limits(CONGESTED_BYTES)
+        self._strangers.add(self)
+
+    def connection_lost(self, exc: BaseException | None) -> None:
+        self._strangers.remove(self)
+        super().connection_lost(exc)
 
     def data_received(self, data: bytes) -> None:
-        """aiohttp queues a parser's error with its traceback, which is a reference cycle that holds the data."""
+        if self._is_keyed:
+            self._parse(data)
+        else:
+            self._hear_stranger(data)
+
+    def _parse(self, data: bytes) -> list[Any]:
+        """Returns the requests whose headers are now in."""
+        queued = len(self._messages)
         super().data_received(data)
-        if self._messages and (error := getattr(self._messages[-1][0], "exc", None)):
+        requests = [request for request, _ in self._messages][queued:]
+        # aiohttp queues a parser's error with its traceback, which is a reference cycle that holds the data.
+        if requests and (error := getattr(requests[-1], "exc", None)):
             error.__traceback__ = None
+        return requests
+
+    def _hear_stranger(self, data: bytes) -> None:
+        transport, cpu = self._transport, self._strangers.cpu
+        started_s, requests = read_at_s(transport), self._parse(data)
+        if any(map(self._strangers.shows_key, requests)):
+            self._is_keyed = True
+            self._strangers.remove(self)
+            return
+        cpu.charge(started_s, _READ_S + len(requests) * _REQUEST_S)
+        # A body is read only as fast as it is used or thrown away, so its sender can be left to hear the answer.
+        self._held_bytes += len(data) - sum(map(_body_bytes, requests))
+        if self._held_bytes > MAX_HEAD_BYTES or len(self._messages) > _MAX_PIPELINED:
+            transport.abort()
+        elif not (cpu.is_free(started_s) or transport.is_closing()):
+            transport.pause_reading()
+            cpu.wait(self.read_on)
+
+    def drop(self) -> None:
+        self._transport.abort()
+
+    def read_on(self) -> None:
+        if not (self._reading_paused or self._buffer_paused or self._transport.is_closing()):
+            self._transport.resume_reading()
+            self._strangers.cpu.charge(time.monotonic(), _READ_S)
+
+    async def finish_response(
+        self, request: web.BaseRequest, resp: web.StreamResponse, start_time: float | None
+    ) -> tuple[web.StreamResponse, bool]:
+        if not self._messages:
+            self._held_bytes = min(self._held_bytes, 0)
+        if not self._is_keyed and isinstance(resp, web.Response) and isinstance(resp.body, bytes):
+            self._strangers.cpu.charge(time.monotonic(), len(resp.body) * _ANSWER_S_PER_BYTE)
+        return await super().finish_response(request, resp, start_time)
 
     def handle_error(
         self,
@@ -66,14 +121,45 @@ class _Connection(web.RequestHandler):
         return response
 
 
+def _body_bytes(request: Any) -> int:
+    return int(getattr(request, "headers", {}).get("Content-Length", 0))
+
+
+class _Strangers:
+    """The connections of one port that have not shown a key."""
+
+    def __init__(self, limit: int, key_checks: list[Callable[[bytes], object]]) -> None:
+        self.cpu = CpuBudget(UNAUTHENTICATED_CPU_SHARE)
+        self._limit, self._key_checks = limit, key_checks
+        self._connections: dict[_Connection, None] = {}  # Oldest first.
+
+    def shows_key(self, request: Any) -> bool:
+        offered = getattr(request, "headers", {}).get("Authorization", "").encode(errors="replace")
+        return any(is_good(offered) for is_good in self._key_checks)
+
+    def add(self, connection: _Connection) -> None:
+        if len(self._connections) >= self._limit:
+            self.remove(oldest := next(iter(self._connections)))
+            oldest.drop()
+        self._connections[connection] = None
+
+    def remove(self, connection: _Connection) -> None:
+        self._connections.pop(connection, None)
+        self.cpu.waiting.pop(connection.read_on, None)
+
+
 class AdminServer:
     def __init__(
         self, setup: Setup, health: Callable[[], Any] = dict, registry: CollectorRegistry = REGISTRY
     ) -> None:
         self._setup, self._health, self._registry = setup, health, registry
         self._scrapes, self._rendered_metrics = CpuBudget(PROBES_CPU_SHARE), b""
-        self._keyed: set[web.RequestHandler] = set()
-        self.app = web.Application(middlewares=[_return_http_errors, self._note_keyed])
+        # Each is given an `Authorization` header. Whoever adds routes with other keys adds a check for those.
+        self.key_checks: list[Callable[[bytes], object]] = [
+            partial(hmac.compare_digest, f"Bearer {key}".encode())
+            for key in (setup.operator_key, key_for("dashboard", setup.secret))
+        ]
+        self.app = web.Application(middlewares=[_return_http_errors])
         self.app.add_routes([web.get("/health", self._get_health), web.get("/metrics", self._get_metrics)])
         self.app.router.add_get("/live", _get_live)
 
@@ -103,30 +189,12 @@ class AdminServer:
             files, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
             limit = min(MAX_IDLE_CONNECTIONS, files // 4) if files > 0 else MAX_IDLE_CONNECTIONS
             assert runner.server
-            accept = partial(_Connection, runner.server, partial(self._make_way, runner.server, limit))
-            server, _ = await listen(accept, setup.bind_host, port, tls, max_unauthenticated=limit)
+            accept = partial(_Connection, runner.server, _Strangers(limit, self.key_checks))
+            server, _ = await listen(accept, setup.bind_host, port, tls, limit, _READ_BYTES)
             with closing(server):
                 yield
         finally:
             await runner.cleanup()
-
-    def _make_way(self, server: web.Server, limit: int) -> None:
-        connections = server.connections  # Oldest first.
-        if len(connections) - len(self._keyed) >= limit:
-            idle = (each.transport for each in connections if each.transport and each not in self._keyed)
-            if oldest := next((transport for transport in idle if not transport.is_closing()), None):
-                oldest.abort()
-
-    @web.middleware
-    async def _note_keyed(self, request: web.Request, handler: Handler) -> web.StreamResponse:
-        """The key need not be checked here: a handler that is given a wrong one is soon done."""
-        if "Authorization" not in request.headers:
-            return await handler(request)
-        self._keyed.add(request.protocol)
-        try:
-            return await handler(request)
-        finally:
-            self._keyed.discard(request.protocol)
 
     async def _get_health(self, request: web.Request) -> web.Response:
         facts = {"status": "ok"} | await _result_of(self._health)

@@ -24,6 +24,7 @@ from lanternfall.protocol.node import Member
 log = logging.getLogger(__name__)
 
 MAX_FRAME_BYTES = 16 * 2**20
+MAX_GREETING_BYTES = 1024
 
 _HEADER = struct.Struct("<I")
 _HEADER_BYTES = _HEADER.size
@@ -49,7 +50,8 @@ def padded(framed: bytes, size_bytes: int) -> bytes:
 class FrameReader:
     """Cuts a byte stream into frames: four bytes of length, then that many of msgpack.
 
-    A length with its top bit set announces padding instead, which is skipped as it arrives and never held.
+    A length with its top bit set announces padding instead, which is skipped as it arrives and never held. Each
+    piece costs time, so a reader that is limited to greetings takes none.
     """
 
     def __init__(self, max_frame_bytes: int = MAX_FRAME_BYTES) -> None:
@@ -73,7 +75,7 @@ class FrameReader:
             (size,) = unpack(data, at)
             start = at + _HEADER_BYTES
             if size > self.max_frame_bytes:
-                if size < _PADDING_BIT:
+                if size < _PADDING_BIT or self.max_frame_bytes == MAX_GREETING_BYTES:
                     raise ProtocolError(f"a frame of {size} bytes is over the limit")
                 at = start + size - _PADDING_BIT
             elif start + size <= end:
@@ -91,7 +93,6 @@ class FrameReader:
 # change raises VERSION, and OLDEST_VERSION follows a release later, so that neighbours can always be mixed.
 # Version 2 was an exception: it cannot read version 1's prices or tenants' usage.
 VERSION, OLDEST_VERSION = 2, 2
-MAX_GREETING_BYTES = 1024
 
 
 class _Hello(Struct):

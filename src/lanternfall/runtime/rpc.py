@@ -37,7 +37,7 @@ from lanternfall.runtime.connection import (
     padded,
 )
 from lanternfall.runtime.membership import MemberList
-from lanternfall.runtime.tls import Tls, key_for, signed_line
+from lanternfall.runtime.tls import Tls, key_for, listen, signed_line
 
 log = logging.getLogger(__name__)
 
@@ -234,6 +234,7 @@ def _refuse_frame(sender: str, body: memoryview) -> None:
 
 # Connections that have not finished the handshake. Beyond this the oldest is dropped.
 _MAX_UNAUTHENTICATED = 1024
+_READ_BYTES = 256 * 1024
 _DIAL_ROUND_TRIPS, _DIAL_SLACK_S = 3, 0.2
 _UNKNOWN_TAG = re.compile(r"Invalid value '\w+' - at `\$\[0\]`")
 
@@ -290,19 +291,9 @@ class SocketIO:
         """Listens, and starts the core. Until then no peer is heard."""
         self._node = node
         port, tls = split_address(self.me.address)[1], self._tls.for_peers if self._tls else None
-        self._server = await self._loop.create_server(
-            self._accept,
-            bind_host,
-            port,
-            ssl=tls,
-            ssl_handshake_timeout=HANDSHAKE_S if tls else None,
-            backlog=1024,
-            reuse_address=True,
-            start_serving=False,
-        )
+        self._server, _ = await listen(self._accept, bind_host, port, tls, _MAX_UNAUTHENTICATED, _READ_BYTES)
         node.on_members(dict(self.member_list.members))
         node.start()
-        await self._server.start_serving()
 
     def close(self) -> None:
         self._flush()

@@ -1,4 +1,4 @@
-"""A cluster's credentials, TLS for every hop, and the listener that accepts clients' connections.
+"""A cluster's credentials, TLS for every hop, and the listener behind every port.
 
 Every key is derived from the cluster's one secret, so machines need share nothing else. Each is a keyed hash of
 its purpose, so one that leaks reveals neither the secret nor any other key.
@@ -18,8 +18,10 @@ from time import monotonic
 from typing import Literal
 
 from lanternfall.config.fleet import InputError
+from lanternfall.runtime.inlet import RECORD_BYTES, Inlet, TlsInlet
 
 _HANDSHAKE_S = 10.0
+MAX_HANDSHAKES = 512  # A caller can make OpenSSL hold 200 KB for each.
 _BACKLOG = 4096
 # A turn accepts more the longer the last one took. With no bound, a flood of connections would take the whole loop.
 _MIN_ACCEPTS_PER_TURN, _ACCEPTS_PER_S = 32, 2000
@@ -71,6 +73,7 @@ class Tls:
 
     def _context(self, protocol: int) -> ssl.SSLContext:
         context = ssl.SSLContext(protocol)
+        context.options |= ssl.OP_NO_RENEGOTIATION
         try:
             context.load_verify_locations(self.ca_file)
             context.load_cert_chain(self.cert_file, self.key_file)
@@ -85,15 +88,16 @@ async def listen(
     port: int,
     ssl: SSLContext | None,
     max_unauthenticated: int,
+    read_bytes: int = RECORD_BYTES,
 ) -> tuple["Acceptor", int]:
     """Returns the acceptor and its port. The host is resolved without a thread, in case the process forks."""
     family, *_, address = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
     listening = socket.create_server(address, family=family, backlog=_BACKLOG)
-    return Acceptor(listening, accept, ssl, max_unauthenticated), listening.getsockname()[1]
+    return Acceptor(listening, accept, ssl, max_unauthenticated, read_bytes), listening.getsockname()[1]
 
 
 class Acceptor:
-    """Accepts clients' connections, in place of the event loop's own server, which has two faults.
+    """Accepts connections, in place of the event loop's own server, which has two faults.
 
     uvloop accepts one connection in each turn of the loop. A busy scheduler's turns are long, so new connections
     queue in the kernel, where they get no heartbeat. Their clients then give up and connect again, and the queue
@@ -109,9 +113,12 @@ class Acceptor:
         accept: Callable[[], asyncio.Protocol],
         ssl: SSLContext | None,
         limit: int,
+        read_bytes: int = RECORD_BYTES,
     ) -> None:
         """`limit` is how many connections may be open that have not yet shown a key."""
         self._listening, self._accept, self._ssl = listening, accept, ssl
+        self._buffer = memoryview(bytearray(read_bytes))
+        limit = min(limit, MAX_HANDSHAKES) if ssl else limit
         self._limit = limit if ssl else _BACKLOG
         # A connection takes a few turns to show its key, and those accepted meanwhile must not displace it.
         self._max_per_turn = max(limit // 4, _MIN_ACCEPTS_PER_TURN)
@@ -146,6 +153,14 @@ class Acceptor:
 
     async def _shake_hands(self, client: socket.socket) -> None:
         with suppress(OSError):
-            await self._loop.connect_accepted_socket(
-                self._accept, client, ssl=self._ssl, ssl_handshake_timeout=_HANDSHAKE_S if self._ssl else None
-            )
+            if self._ssl is None:
+                await self._loop.connect_accepted_socket(lambda: Inlet(self._accept(), self._buffer), client)
+                return
+            inlet = TlsInlet(self._accept, self._buffer, self._ssl)
+            await self._loop.connect_accepted_socket(lambda: inlet, client)
+            try:
+                async with asyncio.timeout(_HANDSHAKE_S):
+                    await inlet.settled.wait()
+            finally:
+                if not inlet.is_secure:
+                    inlet.abort()

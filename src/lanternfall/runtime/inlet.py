@@ -1,0 +1,176 @@
+"""What stands between an accepted socket and its protocol: reads of a bounded size, and TLS.
+
+The event loop's own transports suit callers who are trusted. They read 256 KB at a time, all of which a parser has
+taken before any limit can be checked. Their TLS keeps buffers of that size for every connection, does not say that
+a large write is stuck, and throws away what is unsent 30 s after a close. Here every write goes straight to the
+socket's transport, so congestion and closing mean the same with TLS as without.
+"""
+
+import asyncio
+import ssl
+from collections.abc import Callable
+from contextlib import suppress
+from time import monotonic
+from typing import Any, cast
+
+RECORD_BYTES = 16 * 1024  # The most that one record of TLS holds.
+_MAX_HANDSHAKE_BYTES = 32 * 1024
+_NOBODY = asyncio.Protocol()
+
+
+class Inlet(asyncio.BufferedProtocol):
+    """Gives a protocol at most one buffer's worth at a time. One buffer serves all connections of a listener."""
+
+    def __init__(self, protocol: asyncio.Protocol, buffer: memoryview) -> None:
+        self._protocol, self._buffer = protocol, buffer
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._protocol.connection_made(transport)
+
+    def get_buffer(self, sizehint: int) -> memoryview:
+        return self._buffer
+
+    def buffer_updated(self, nbytes: int) -> None:
+        self._protocol.data_received(bytes(self._buffer[:nbytes]))
+
+    def pause_writing(self) -> None:
+        self._protocol.pause_writing()
+
+    def resume_writing(self) -> None:
+        self._protocol.resume_writing()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._protocol.connection_lost(exc)
+
+
+def read_at_s(transport: asyncio.BaseTransport | None) -> float:
+    """When work began on the data that has just been received. Its sender decides what decrypting costs."""
+    return (isinstance(transport, TlsInlet) and transport.read_at_s) or monotonic()
+
+
+class TlsInlet(Inlet, asyncio.Transport):
+    """The server's end of TLS, and its protocol's transport. The protocol hears nothing before the handshake ends.
+
+    OpenSSL's memory buffers never shrink, so they are given one record at a time.
+    """
+
+    _raw: asyncio.Transport
+    _tls: ssl.SSLObject
+
+    def __init__(
+        self, accept: Callable[[], asyncio.Protocol], buffer: memoryview, context: ssl.SSLContext
+    ) -> None:
+        self.settled = asyncio.Event()  # The handshake has ended, well or badly.
+        self.is_secure = self._has_ended = False
+        self.read_at_s = 0.0
+        self._accept, self._buffer, self._context = accept, buffer, context
+        self._protocol = _NOBODY
+        self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+        self._handshake_bytes = 0
+
+    # What the event loop calls.
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._raw = cast(asyncio.Transport, transport)
+
+    def get_buffer(self, sizehint: int) -> memoryview:
+        return self._buffer if self.is_secure else self._buffer[:RECORD_BYTES]
+
+    def buffer_updated(self, nbytes: int) -> None:
+        self.read_at_s = monotonic()
+        pieces: list[bytes] = []
+        try:
+            for at in range(0, nbytes, RECORD_BYTES):
+                self._incoming.write(self._buffer[at : min(at + RECORD_BYTES, nbytes)])
+                with suppress(ssl.SSLWantReadError):
+                    if not self.is_secure:
+                        self._shake_hands(nbytes)
+                    while b"" not in pieces[-1:]:  # Which stands for the caller's last word.
+                        pieces.append(self._tls.read(RECORD_BYTES))
+        except ssl.SSLZeroReturnError:
+            pieces.append(b"")
+        except ssl.SSLError:
+            self._flush()  # The alert that says why.
+            self._raw.abort()
+            return
+        self._flush()
+        if not self._raw.is_closing():
+            self._protocol.data_received(b"".join(pieces))  # Even if that is nothing, it has cost time.
+        self.read_at_s = 0.0
+        if b"" in pieces[-1:]:
+            self.close()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.settled.set()
+        protocol, self._protocol = self._protocol, _NOBODY  # It points back here.
+        protocol.connection_lost(exc)
+
+    def _shake_hands(self, nbytes: int) -> None:
+        if not self._handshake_bytes:  # A caller that says nothing needs no state.
+            self._tls = self._context.wrap_bio(self._incoming, self._outgoing, server_side=True)
+        self._handshake_bytes += nbytes
+        if self._handshake_bytes > _MAX_HANDSHAKE_BYTES:
+            raise ssl.SSLError("the handshake is too long")
+        self._tls.do_handshake()
+        self.is_secure, self._protocol = True, self._accept()
+        self.settled.set()
+        self._protocol.connection_made(self)
+
+    def _flush(self) -> None:
+        if (sealed := self._outgoing.read()) and not (self._has_ended or self._raw.is_closing()):
+            self._raw.write(sealed)
+
+    def _say_last_word(self) -> None:
+        if not self._has_ended:
+            with suppress(ssl.SSLError):  # The caller's own is not waited for.
+                self._tls.unwrap()
+            self._flush()
+            self._has_ended = True
+
+    # What the protocol calls.
+
+    def write(self, data: bytes | bytearray | memoryview) -> None:
+        if self._has_ended or self._raw.is_closing():
+            return
+        view, sealed = memoryview(data), []
+        try:
+            for at in range(0, len(view), RECORD_BYTES):
+                self._tls.write(view[at : at + RECORD_BYTES])
+                sealed.append(self._outgoing.read())
+        except ssl.SSLError:
+            self._raw.abort()
+        else:
+            self._raw.write(b"".join(sealed))
+
+    def can_write_eof(self) -> bool:
+        return True
+
+    def write_eof(self) -> None:
+        self._say_last_word()
+        if not self._raw.is_closing():
+            self._raw.write_eof()
+
+    def close(self) -> None:
+        self._say_last_word()
+        self._raw.close()
+
+    def abort(self) -> None:
+        self._raw.abort()
+
+    def is_closing(self) -> bool:
+        return self._raw.is_closing()
+
+    def pause_reading(self) -> None:
+        self._raw.pause_reading()
+
+    def resume_reading(self) -> None:
+        self._raw.resume_reading()
+
+    def get_write_buffer_size(self) -> int:
+        return self._raw.get_write_buffer_size()
+
+    def set_write_buffer_limits(self, high: int | None = None, low: int | None = None) -> None:
+        self._raw.set_write_buffer_limits(high, low)
+
+    def get_extra_info(self, name: str, default: Any = None) -> Any:
+        return self._context if name == "sslcontext" else self._raw.get_extra_info(name, default)

@@ -1,0 +1,124 @@
+"""What a caller with no key can make a node's own ports hold or do, with and without TLS."""
+
+import asyncio
+import time
+from contextlib import suppress
+from types import SimpleNamespace
+
+import pytest
+import uvloop
+
+from lanternfall.cluster import admin
+from lanternfall.cluster.admin import AdminServer
+from lanternfall.cluster.launch import tls_from
+from lanternfall.runtime import tls as listening
+from tests.runtime.test_rpc import PORTS, member, start
+
+LIVE = b"GET /live HTTP/1.1\r\nHost: x\r\n"
+SOONER_THAN_ANY_TIMEOUT_S = 4
+
+
+def pytest_asyncio_loop_factories(config, item):
+    return {"uvloop": uvloop.new_event_loop}
+
+
+@pytest.fixture(params=["plain", "tls"])
+def tls(request, tmp_path):
+    return tls_from(tmp_path / "tls", []) if request.param == "tls" else None
+
+
+@pytest.fixture
+async def call():
+    writers = []
+
+    async def call(port, data=b"", tls=None):
+        reader, writer = await asyncio.open_connection("127.0.0.1", port, ssl=tls and tls.dialling)
+        writers.append(writer)
+        writer.write(data)
+        return reader, writer
+
+    yield call
+    for writer in writers:
+        writer.transport.abort()
+
+
+@pytest.fixture
+async def port(tls):
+    setup = SimpleNamespace(operator_key="key", secret=b"secret", tls=tls, bind_host="127.0.0.1")
+    server = AdminServer(setup)
+    server.offer("count", len, str)
+    async with server.open(port := PORTS.take()):
+        yield port
+
+
+async def until_dropped(connection):
+    async with asyncio.timeout(SOONER_THAN_ANY_TIMEOUT_S):
+        with suppress(OSError):
+            await connection[0].read()
+
+
+def order(key, body):
+    head = b"POST /admin/count HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %b\r\n" % key
+    return head + b"Content-Length: %d\r\n\r\n%b" % (len(body), body)
+
+
+LONG_HEADERS = b"".join(b"X-%d: %b\r\n" % (n, b"x" * 8000) for n in range(10))
+HOARDS = {
+    "headers": LIVE + LONG_HEADERS,
+    "trailers": LIVE + b"Transfer-Encoding: chunked\r\n\r\n0\r\n" + LONG_HEADERS,
+    "pipelined requests": (LIVE + b"\r\n") * 500,
+}
+
+
+@pytest.mark.parametrize("sent", HOARDS.values(), ids=HOARDS)
+async def test_a_node_keeps_little_of_what_a_stranger_sends(port, call, tls, sent):
+    await until_dropped(await call(port, sent, tls))
+
+
+async def test_long_bodies_and_long_lived_connections_are_still_answered(port, call, tls):
+    body = b'"%b"' % (b"x" * 200_000)
+    for key, answer in ((b"key", b"\r\n\r\n200000"), (b"wrong", b"operator's key")):
+        await (await call(port, order(key, body), tls))[0].readuntil(answer)
+    reader, writer = await call(port, b"", tls)
+    for _ in range(20):
+        writer.write(LIVE + b"Cookie: %b\r\n\r\n" % (b"x" * 6000))
+        assert b" 200 " in await reader.readuntil(b"\r\n\r\n")
+
+
+async def test_strangers_keep_to_their_share_of_the_cpu_and_delay_no_probe_or_operator(
+    port, call, tls, monkeypatch
+):
+    monkeypatch.setattr(admin, "_REQUEST_S", 10.0, raising=False)
+    reader, writer = await call(port, b"", tls)
+    answered, until_s = 0, time.monotonic() + 0.5
+    with suppress(TimeoutError):
+        while time.monotonic() < until_s:
+            writer.write(LIVE + b"\r\n")
+            await asyncio.wait_for(reader.readuntil(b"\r\n\r\n"), 0.5)
+            answered += 1
+    assert answered <= 1
+    await (await call(port, LIVE + b"\r\n", tls))[0].readuntil(b"200 OK")
+    reader, writer = await call(port, b"", tls)
+    for _ in range(3):
+        writer.write(order(b"key", b'"abc"'))
+        await reader.readuntil(b"\r\n\r\n3")
+
+
+async def test_padding_is_refused_from_a_caller_that_has_not_shown_the_secret(call, tls):
+    node = await start(member("bob"), tls=tls)
+    await until_dropped(await call(int(node.io.me.address.split(":")[1]), b"\0\0\0\x80" * 100, tls))
+    node.io.close()
+
+
+def record(body):
+    return b"\x16\x03\x01" + len(body).to_bytes(2, "big") + body
+
+
+async def test_unfinished_handshakes_at_the_port_for_nodes_are_few_and_short(call, tmp_path, monkeypatch):
+    monkeypatch.setattr(listening, "MAX_HANDSHAKES", 3, raising=False)
+    node = await start(member("bob"), tls=tls_from(tmp_path / "tls", []))
+    port, long_hello = int(node.io.me.address.split(":")[1]), record(b"\x01\x02\x00\x00\x03\x03" + bytes(100))
+    await until_dropped(await call(port, long_hello + record(bytes(16_000)) * 5))
+    for oldest in [await call(port, long_hello) for _ in range(6)][:3]:
+        await until_dropped(oldest)
+    node.io.close()
