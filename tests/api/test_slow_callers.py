@@ -79,7 +79,7 @@ def responses(site):
     ids=["after a request", "after many tiny headers"],
 )
 async def test_a_header_that_never_ends_is_not_kept(site, send, sent):
-    connections = [await send(b"") for _ in range(20)]
+    connections = [await send(b"\r\n") for _ in range(20)]
     await eventually(lambda: len(site.api_server.listener.connections) == 20)
     tracemalloc.start()
     try:
