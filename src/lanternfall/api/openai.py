@@ -306,6 +306,11 @@ def sampling_for(
     seed = options.seed
     if seed is None or seed == _NO_SEED:
         seed = int.from_bytes(blake2s(request_id.encode(), digest_size=7).digest())
+    # Each further choice is asked for with the next seed, which must be one that vLLM's API takes.
+    if seed < _NO_SEED < seed + options.n or seed + options.n > 2**63:
+        raise invalid(
+            "seed", f"cannot be used with `n` of {options.n}: the seeds that follow it are not valid"
+        )
     return Sampling(
         seed=seed,
         temperature=options.temperature,

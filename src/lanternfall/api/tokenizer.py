@@ -157,13 +157,13 @@ class IncrementalDetokenizer:
 
     def text(self, tokens: Sequence[int]) -> str:
         if self.are_plain(tokens):
-            return "".join(map(self.texts.__getitem__, tokens))
+            return "".join(map(self._text_of, tokens))
         return b"".join(map(self._bytes_of, tokens)).decode(errors="replace")
 
     def pieces(self, tokens: Sequence[int]) -> list[str]:
         """For each token, the characters that it completes."""
         if self.are_plain(tokens):
-            return [self.texts[token] for token in tokens]
+            return list(map(self._text_of, tokens))
         decode = _decoder("replace").decode
         return [decode(self._bytes_of(token)) for token in tokens]
 
@@ -179,7 +179,11 @@ class IncrementalDetokenizer:
         return count
 
     def _bytes_of(self, token: int) -> bytes:
-        return self.fragments.get(token) or self.texts[token].encode()
+        return self.fragments.get(token) or self._text_of(token).encode()
+
+    def _text_of(self, token: int) -> str:
+        """A model may have more tokens than its tokenizer. As in vLLM, those have no text."""
+        return self.texts[token] if token < len(self.texts) else ""
 
 
 class ModelFiles:

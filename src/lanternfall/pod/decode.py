@@ -489,7 +489,8 @@ class DecodeStreams:
             self._io.send(sender, KeepWanted(keep.hashes, keep.kv_chunk.first_block - missing_blocks))
 
     def attach(self, scheduler: str, attach: Attach) -> None:
-        stream = self._by_request.get(attach.request_id)
+        # Two attempts of one request may be running here, and on a real engine their tokens may differ.
+        stream = self.by_attempt.get(attach.attempt) or self._by_request.get(attach.request_id)
         replay_hit_tokens = self.replay_buffer.corrected_hit_tokens.get(attach.request_id)
         if (hit_tokens := stream.corrected_hit_tokens if stream else replay_hit_tokens) is not None:
             self._io.send(scheduler, CacheHit(attach.attempt, hit_tokens))

@@ -121,8 +121,8 @@ class DecodeStream:
 
     @property
     def can_migrate(self) -> bool:
-        """A sampled reply would have to start again, so it stays for as long as it can."""
-        return self.reply.sampling is None or self.reply.sampling.can_continue
+        """A real engine's reply would have to start again, so it stays for as long as it can."""
+        return self.reply.sampling is None
 
 
 _MAX_CONTEXTS = 20_000

@@ -77,7 +77,7 @@ class Reply(Struct, frozen=True, array_like=True, gc=False):
     """What the decode pod is to make. Counts include `so_far`."""
 
     request_id: str
-    so_far: bytes  # What earlier attempts delivered. It ends the context, unless `sampling` cannot continue.
+    so_far: bytes  # What earlier attempts delivered. It ends the context, unless the reply `starts_again`.
     max_tokens: TokenCount
     ignore_eos: bool
     sim_output_tokens: Amount
@@ -87,6 +87,11 @@ class Reply(Struct, frozen=True, array_like=True, gc=False):
     replica_holder: str = ""  # The pod that should hold a replica of its KV cache while it runs.
     # The reply's first token meets the SLO if it leaves the decode pod within this long. Flex work has none.
     slo_in_s: Seconds | None = None
+
+    @property
+    def starts_again(self) -> bool:
+        """Whether it is made from its first token, and `so_far` only checks it. So it is on a real engine."""
+        return self.sampling is not None
 
 
 class Offer(Message):

@@ -185,16 +185,6 @@ class Sampling(Struct, frozen=True, array_like=True, gc=False):
     def is_whole(self) -> bool:
         return self.passthrough is not None and self.passthrough.is_whole
 
-    @property
-    def can_continue(self) -> bool:
-        """Whether an engine that is given the prompt and part of the reply would make the rest of that reply.
-
-        An engine seeds its random numbers once for each request, so a sampled reply can only be made again
-        from its start. The same goes for a passthrough reply, since grammars, parsers and penalties all treat the
-        reply differently from the prompt.
-        """
-        return self.temperature == 0 and self.passthrough is None
-
 
 class EngineFailure(Struct, frozen=True, array_like=True, gc=False):
     """Why an engine did not finish a request, in the terms that its client will be given."""

@@ -278,8 +278,8 @@ class Dispatcher:
         """False if there was no plan, and the stream is still waiting for one."""
         request = stream.request
         so_far = self._sequencer.reply(stream) if stream.accepted else b""
-        # A reply that cannot be continued is made again from its prompt, and `so_far` only checks it.
-        given = so_far if request.sampling is None or request.sampling.can_continue else b""
+        # A real engine makes the reply again from its prompt, and `so_far` only checks it.
+        given = b"" if request.sampling else so_far
         hashes = (
             self._hasher.extend(request.root, request.hashes, bytes(request.tokens) + given)
             if given

@@ -262,8 +262,7 @@ class Scheduler(Node):
             OverlapScores(self.cluster_state, request.hashes).deepest_blocks(pod.region) * BLOCK_TOKENS
         )
         new_tokens = len(request.tokens) // TOKEN_BYTES + self.sequencer.position(stream) - cached_tokens
-        can_continue = request.sampling is None or request.sampling.can_continue
-        return can_continue and pod.profile.work_s(new_tokens, cached_tokens) < _CHEAP_RESTART_S
+        return not request.sampling and pod.profile.work_s(new_tokens, cached_tokens) < _CHEAP_RESTART_S
 
     def _replace_replica_holders(self, name: str) -> None:
         pod = self.cluster_state.pods.get(name)
@@ -295,6 +294,8 @@ class Scheduler(Node):
 
     def _take(self, sender: str, attempt: int, position: int, tokens: bytes, end: int) -> None:
         stream, now_s = self.sequencer.find(attempt), self.io.now_s()
+        if stream and self._is_other_reply(stream, attempt, position, tokens):
+            return
         if stream and (hedge := stream.hedge):
             self.hedging.on_tokens(stream, hedge, attempt, position, tokens, end)
             if stream.hedge and attempt == hedge.attempt:
@@ -307,18 +308,32 @@ class Scheduler(Node):
         elif not self.sequencer.take(stream, position, tokens, end, now_s):
             self._rewind(stream, now_s)
 
+    def _is_other_reply(self, stream: Stream, attempt: int, position: int, tokens: bytes) -> bool:
+        """Gives up an attempt whose pod sends a reply other than the one that is being delivered.
+
+        A pod keeps a reply that has stopped under its request's id, so it may answer with another attempt's.
+        """
+        if not stream.request.sampling or self.sequencer.agrees(stream, position, tokens):
+            return False
+        if stream.hedge and stream.hedge.attempt == attempt:
+            self.hedging.on_replay(stream, stream.hedge, Replay(attempt, position, tokens, GOES_ON, False))
+        elif stream.live == attempt:
+            self.dispatcher.fail_over(stream, None)
+            return True
+        return False
+
     def _rewind(self, stream: Stream, now_s: float) -> None:
-        """Asks its pod for what was lost on the way."""
+        """Asks its pod for what was lost on the way. A real engine's reply comes from its start, to be checked."""
         if now_s - stream.rewound_s > _MIN_REWIND_INTERVAL_S:
             stream.rewound_s = now_s
-            self.io.send(
-                stream.pods[0],
-                Attach(stream.live, stream.request.id, self.sequencer.position(stream), claim=False),
-            )
+            position = 0 if stream.request.sampling else self.sequencer.position(stream)
+            self.io.send(stream.pods[0], Attach(stream.live, stream.request.id, position, claim=False))
 
     def _on_passthrough(self, sender: str, news: PassthroughDeltas) -> None:
         stream, tokens = self.sequencer.find(news.attempt), b"".join([delta.tokens for delta in news.deltas])
         if len(tokens) % TOKEN_BYTES or (stream and not stream.request.is_passthrough):
+            return
+        if stream and self._is_other_reply(stream, news.attempt, news.position, tokens):
             return
         if stream and (hedge := stream.hedge):
             self.hedging.on_tokens(stream, hedge, news.attempt, news.position, tokens, news.end)

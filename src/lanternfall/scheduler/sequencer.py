@@ -84,12 +84,19 @@ class TokenSequencer:
     def reply(self, stream: Stream) -> bytes:
         return bytes(self._replies[stream.slot])
 
+    def agrees(self, stream: Stream, position: int, tokens: bytes) -> bool:
+        """Whether those of the tokens that the stream already has are the same."""
+        known = self._replies[stream.slot][position * TOKEN_BYTES :][: len(tokens)]
+        return tokens.startswith(known)
+
     def restore(self, stream: Stream) -> None:
         """Takes the tokens that a resuming client sent back, so that they are prefilled and not decoded again.
 
         The last is left out. It is made again and checked, and if it ends the reply then the engine says so.
         """
         resume, reply = stream.request.resume, self._replies[stream.slot]
+        if stream.request.sampling:  # It is made again anyway, and all of it must meet the client's digest.
+            return
         if resume and stream.silent_until and len(resume.tokens) - TOKEN_BYTES > len(reply):
             reply[:] = resume.tokens[:-TOKEN_BYTES]
 

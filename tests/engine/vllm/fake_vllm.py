@@ -23,6 +23,7 @@ from aiohttp import web
 
 WINDOW_TOKENS, STEP_TOKENS, BLOCK_TOKENS = 4096, 2048, 128
 EOS, _EOS_AT = 1, 99_000
+SAYS_SPARE_TOKENS, SPARE_TOKENS = 99_001, 200_000  # After that prompt, its ids are beyond any tokenizer's.
 CPU_CONFIG = 'block_size="128",kv_cache_memory_bytes="1073741824",user_specified_block_size="False"'
 GPU_CONFIG = 'block_size="16",kv_cache_memory_bytes="None",user_specified_block_size="False"'
 _QUIRKS = itertools.count(1)
@@ -40,9 +41,11 @@ def reply_to(body: dict[str, Any], quirk: int = 0) -> list[int]:
     context[0] += body.get("model") == "adapter"
     while not (tokens and ending_of(body, tokens)[0]):
         noise = () if body.get("temperature") == 0 else (rng.random(), settings, quirk)
+        if body.get("presence_penalty") or body.get("rounds_prefills"):  # It matters where the prompt ends.
+            noise += (len(tokens),)
         token = 1000 + crc32(repr((sum(context), len(context), noise)).encode()) % 5000
         is_eos = context[:2] == [_EOS_AT, len(context)] and len(tokens) >= body.get("min_tokens", 0)
-        tokens.append(EOS if is_eos else token)
+        tokens.append(EOS if is_eos else token + SPARE_TOKENS * (context[0] == SAYS_SPARE_TOKENS))
         context.append(tokens[-1])
     return tokens
 
@@ -115,6 +118,7 @@ class FakeVllm:
         self.token_s = self.prefill_s = 0.0
         self.prompt_token_s, self._lane = 0.0, asyncio.Lock()  # Unlike `prefill_s`, this is spent in turn.
         self.requests_stop_streams = False  # For `prefill_s`, as when HTTP and the model share a core.
+        self.defaults: dict[str, Any] = {}  # The model's own settings for sampling.
         self.quirk = 0  # Engines with different quirks sample differently.
         self.repeats_itself = True  # If not, each request has a quirk of its own, as in bfloat16.
         self.is_paused = False  # As by SIGSTOP: it answers nothing, and its streams stand still.
@@ -209,7 +213,7 @@ class FakeVllm:
         return web.json_response({"prompt_token_ids": prompt_for(body), "usage": usage})
 
     async def _complete(self, http: web.Request) -> web.StreamResponse:
-        body = await http.json()
+        body = self.defaults | await http.json()
         if http.match_info["chat"] and "kv_transfer_params" not in body:
             return self._answer_greeting(body)
         if http.match_info["chat"]:

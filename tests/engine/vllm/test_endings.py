@@ -47,4 +47,8 @@ async def test_a_reply_that_the_engine_cuts_short_is_finished_by_another_attempt
     site, body = await rig.start(), completion(prompt=ending_after(9), **GREEDY)
     rig.set_all(breaks_after=8, breaks_with=ending)
     heard = await site.run(body)
-    assert (heard.tokens, heard.ending, len(rig.calls)) == (reply_to(body), "stop", 2)
+    assert (heard.tokens, heard.ending, len(rig.calls)) == (
+        reply_to(body),
+        "stop",
+        3,
+    )  # Each engine fails once.

@@ -81,7 +81,7 @@ async def test_a_whole_reply_that_the_engine_cuts_short_is_made_afresh(rig, endi
 
 
 @pytest.mark.parametrize(
-    ("engine_blocks", "device", "reserved_blocks"), [(30, "gpu", 2), (4096, "gpu", 18), (30, "cpu", 18)]
+    ("engine_blocks", "device", "reserved_blocks"), [(30, "gpu", 2), (4096, "gpu", 17), (30, "cpu", 17)]
 )
 async def test_a_whole_reply_reserves_its_limit_unless_the_engine_can_keep_the_declared_memory(
     rig, engine_blocks, device, reserved_blocks

@@ -134,15 +134,13 @@ async def test_sampling_reaches_the_base_model_and_what_was_left_out_stays_out(r
         assert (await site.open(completion(**{name: value}))).response.json()["error"]["param"] == name
 
 
-@pytest.mark.parametrize(("settings", "second_prompt_tokens"), [({"temperature": 0}, 3 + 8), (SAMPLED, 3)])
-async def test_a_greedy_reply_is_continued_and_a_sampled_one_is_made_again(
-    rig, settings, second_prompt_tokens
-):
+@pytest.mark.parametrize("settings", [{"temperature": 0}, SAMPLED])
+async def test_a_reply_is_made_again_from_its_prompt(rig, settings):
     site = await rig.start()
     rig.set_all(breaks_after=8)
     heard = await site.run(completion(15, **settings))
     assert (heard.tokens, heard.ending) == (reply_to(completion(15, **settings)), "length")
-    assert sorted(len(call["prompt"]) for call in rig.calls)[1] == second_prompt_tokens
+    assert [len(call["prompt"]) for call in rig.calls] == [3, 3, 3]  # Each engine fails once.
 
 
 async def test_a_reply_that_comes_out_differently_ends_with_an_error_and_adds_nothing(rig):
@@ -384,7 +382,8 @@ async def test_replies_that_outgrow_the_memory_take_turns_and_stay_exact(rig, de
     bodies = [completion(700, prompt=[first] * 100, temperature=0) for first in range(3)]
     replies = await asyncio.gather(*map(site.run, bodies))
     assert [heard.tokens for heard in replies] == list(map(reply_to, bodies))
-    assert 7 < rig.engines[0].peak_blocks <= 12  # Together they would come to 21.
+    assert rig.engines[0].peak_blocks == 7  # Two at once would come to 14.
+    assert len(rig.calls) == 3
 
 
 async def test_memory_that_somebody_else_holds_in_the_engine_is_not_offered(rig, monkeypatch):
@@ -399,7 +398,7 @@ async def test_memory_that_somebody_else_holds_in_the_engine_is_not_offered(rig,
     await eventually(lambda: not any(pod.load.memory_fill for pod in site.core.cluster_state.pods.values()))
 
 
-async def test_a_draining_pod_hands_over_its_stream_and_supplies_its_prefix(rig):
+async def test_a_draining_pod_keeps_its_stream_and_supplies_its_prefix(rig):
     rig.set_all(has_connector=True, token_s=0.005)
     site = await rig.start(hands_off=True)
     await eventually(lambda: sum(pod.load.transfers for pod in site.core.cluster_state.pods.values()) == 2)
@@ -412,10 +411,11 @@ async def test_a_draining_pod_hands_over_its_stream_and_supplies_its_prefix(rig)
     await eventually(lambda: len(site.core.cluster_state.local.decoders) == 2)
     rig.pods[0].on_message("cloud", Drain(term=0, within_s=NOTICE_MIGRATIONS_S))
     assert (await heard.until()).tokens == reply_to(moving)
+    assert not rig.engines[1].calls
     again = await site.run(kept | {"max_tokens": 3})
     assert again.tokens == reply_to(kept)[:3]
     fetches = [call for call in rig.engines[1].calls if "kv_transfer_params" in call]
-    assert [call["prompt"][0] for call in fetches] == [2, 1]
+    assert [call["prompt"][0] for call in fetches] == [1]
     assert all(call["kv_transfer_params"] == {"prompt_tokens": len(call["prompt"])} for call in fetches)
 
 

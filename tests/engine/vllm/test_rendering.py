@@ -116,4 +116,4 @@ async def test_an_engines_cap_on_max_tokens_counts_from_the_start_of_a_reply_tha
     rig.set_all(max_tokens_cap=20, breaks_after=12, token_s=0.01)
     heard = await site.run(completion(100, temperature=0))
     assert (heard.tokens, heard.ending) == (reply_to(completion(20, temperature=0)), "length")
-    assert max(len(call["prompt"]) for call in rig.calls) > 3
+    assert len(rig.calls) > 1

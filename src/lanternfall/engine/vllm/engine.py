@@ -43,6 +43,7 @@ from lanternfall.protocol.messages import (
     KvChunk,
     Offer,
     PassthroughDeltas,
+    Reply,
     Working,
 )
 from lanternfall.protocol.node import ClusterConfig, NodeIO
@@ -65,10 +66,6 @@ _AHEAD_TOKENS = 64  # The engine may be this far ahead of the tokens that the po
 _MAX_CONTEXT_SHARE = 0.85  # Of memory. Admission would never let a longer context in.
 # An export stays pinned until it is fetched. If that takes longer, the engine's gauge shows it.
 _FETCH_S = 0.5
-
-
-class OutOfMemory(Exception):
-    """A reply has outgrown its reservation, and the declared memory is full."""
 
 
 def _capabilities(*, has_connector: bool) -> Capabilities:
@@ -149,20 +146,29 @@ class VllmEngine(Engine[VllmSequence]):
         offer = sequence.offer
         # The engine finds a block that another request is computing, but not one that another is fetching.
         shared_blocks = sequence.cached_blocks if receives else reusable_blocks(offer.context_tokens)
-        if offer.reply:  # A reply that is made again from its start must not be stopped on the way.
-            end_block += blocks_for(
-                (len(offer.reply.so_far) - len(given_in_context(offer.reply))) // TOKEN_BYTES
-            )
-        passthrough = sampling_of(offer.reply).passthrough if offer.reply else None
-        if passthrough and passthrough.is_whole and not self._engine_may_preempt:
-            # An unstreamed reply cannot be seen to grow, and so cannot be stopped in time.
-            end_block += blocks_for(passthrough.max_tokens)
+        if offer.reply:
+            end_block = max(end_block, blocks_for(offer.context_tokens + self._reserved_tokens(offer.reply)))
         shared = offer.hashes[: shared_blocks * HASH_BYTES] if self._client.caches_prefixes else b""
         end_block = min(end_block, blocks_for(self.window_tokens))
         if (reservation := self._memory.reserve(shared, end_block, max_fraction)) is None:
             return False
         sequence.reservation = reservation
         return True
+
+    def _reserved_tokens(self, reply: Reply) -> int:
+        """How much of the reply has its memory from the start.
+
+        A request cannot be paused, and one that is stopped might not come out the same a second time. So all that
+        it may grow to is reserved, unless the engine can be left to preempt it.
+        """
+        passthrough, given_tokens = (
+            sampling_of(reply).passthrough,
+            len(given_in_context(reply)) // TOKEN_BYTES,
+        )
+        longest_tokens = passthrough.max_tokens if passthrough else reply.max_tokens
+        if self._engine_may_preempt:
+            longest_tokens = min(longest_tokens, len(reply.so_far) // TOKEN_BYTES + _AHEAD_TOKENS)
+        return longest_tokens - given_tokens
 
     def catch_up(self, sequence: VllmSequence) -> None:
         offer = sequence.offer
@@ -191,16 +197,8 @@ class VllmEngine(Engine[VllmSequence]):
         return self._memory.engine_keeps_limit and not self._client.is_cpu
 
     def _grow(self, sequence: VllmSequence, length: int) -> None:
-        """A request cannot be paused, so one that has no room to go on is stopped, and fails over.
-
-        A sampled reply might not come out the same a second time, so if possible the engine preempts it instead.
-        """
-        reply, end_block = sequence.offer.reply, blocks_for(min(length + _AHEAD_TOKENS, self.window_tokens))
-        assert reply is not None
-        if not self._memory.grow(sequence.reservation, end_block) and (
-            sampling_of(reply).can_continue or not self._engine_may_preempt
-        ):
-            raise OutOfMemory
+        """Only a reply that the engine may preempt can outgrow its reservation. It goes on even with no room."""
+        self._memory.grow(sequence.reservation, blocks_for(min(length + _AHEAD_TOKENS, self.window_tokens)))
 
     def _computed_by(self, sequence: VllmSequence) -> bytes:
         """The tokens whose KV cache the sequence has left in the engine. A reply's last token has none."""
@@ -295,7 +293,7 @@ class VllmEngine(Engine[VllmSequence]):
         for chunk in chunks:
             sequence = chunk.sequence
             decodes = chunk.is_last and sequence.offer.reply
-            work = self._generate(sequence, b"") if decodes else self._compute(chunk)
+            work = self._generate(sequence) if decodes else self._compute(chunk)
             self._submit(sequence, work, partial(on_chunk_done, sequence))
 
     async def _compute(self, chunk: PrefillChunk[VllmSequence]) -> None:
@@ -325,9 +323,7 @@ class VllmEngine(Engine[VllmSequence]):
 
     def _on_request_ended(self, sequence: VllmSequence, task: asyncio.Task[None]) -> None:
         raised = None if task.cancelled() else task.exception()
-        if isinstance(raised, OutOfMemory):
-            sequence.give_up(DeclineReason.MEMORY, None)
-        elif raised:
+        if raised:
             is_bug = not isinstance(raised, EngineError)
             log.warning("the engine failed a request: %s", raised, exc_info=raised if is_bug else None)
             error = raised if isinstance(raised, EngineError) else EngineError(repr(raised))
@@ -358,18 +354,17 @@ class VllmEngine(Engine[VllmSequence]):
             self._io.call_at(self._io.now_s(), send_first)
         else:
             assert sequence.offer.reply is not None
-            sequence.sent = sequence.offer.reply.so_far + ahead
-            self._submit(sequence, self._generate(sequence, ahead), send_first)
+            sequence.sent = sequence.offer.reply.so_far
+            self._submit(sequence, self._generate(sequence), send_first)
         return None
 
-    async def _generate(self, sequence: VllmSequence, ahead: bytes) -> None:
+    async def _generate(self, sequence: VllmSequence) -> None:
         offer, export = sequence.offer, sequence.inbound
         assert offer.reply is not None
-        if export is None or ahead or export.end_tokens < offer.context_tokens:
+        if export is None or export.end_tokens < offer.context_tokens:
             await self._fetch(sequence)
             export = None
-        reply = replace(offer.reply, so_far=offer.reply.so_far + ahead)
-        sequence.prompt = sequence.tokens + ahead
+        reply, sequence.prompt = offer.reply, sequence.tokens
         sequence.sent, prompt_tokens = reply.so_far, len(sequence.prompt) // TOKEN_BYTES
         # The engine would count its own cap from here, and not from the reply's start.
         if given_in_context(reply):
@@ -445,18 +440,8 @@ class VllmEngine(Engine[VllmSequence]):
         sequence.attempt, sequence.owner = attempt, owner
 
     def hand_over(self, running: VllmSequence, successor: VllmSequence) -> tuple[bytes, bytes] | None:
-        reply, end_byte = running.offer.reply, successor.offer.context_tokens * TOKEN_BYTES
-        assert reply is not None
-        tokens = running.tokens + running.sent[len(reply.so_far) :]
-        if not sampling_of(reply).can_continue or not len(running.tokens) <= end_byte <= len(tokens):
-            return None
-        self.stop_decoding(running, finished=False, export=False)
-        successor.prefix = tokens[:end_byte]
-        successor.reservation, running.reservation = running.reservation, successor.reservation
-        successor.cached_blocks = reusable_blocks(successor.offer.context_tokens)
-        # vLLM reports a request's cache hit only as it ends, and this one never will.
-        successor.computed_tokens = None
-        return tokens[end_byte:], b""
+        """Never: the next engine would take the reply for a prompt. See `Continuation`."""
+        return None
 
     def stop_decoding(self, sequence: VllmSequence, *, finished: bool, export: bool) -> Keep | None:
         sequence.abort()

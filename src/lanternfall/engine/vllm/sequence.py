@@ -156,7 +156,7 @@ def sampling_of(reply: Reply) -> Sampling:
 
 def given_in_context(reply: Reply) -> bytes:
     """The part of the reply with which the offer's context ends."""
-    return reply.so_far if sampling_of(reply).can_continue else b""
+    return b"" if reply.starts_again else reply.so_far
 
 
 def window_failure(context_tokens: int, window_tokens: int) -> EngineFailure | None:
@@ -170,10 +170,11 @@ def window_failure(context_tokens: int, window_tokens: int) -> EngineFailure | N
 class Continuation:
     """How an engine carries on with a reply of which a client already has some.
 
-    A greedy reply is continued: what was delivered becomes the end of the prompt. A sampled one cannot be, because
-    an engine seeds its random numbers once for each request. It is made again from its start with the same seed,
-    and each token is checked against what was delivered. Nothing new is released until all of those have
-    matched, so the client gets the reply that one undisturbed engine would have made, or an error.
+    What was delivered cannot simply become the end of the prompt, even for a greedy reply. An engine seeds its
+    random numbers once for each request; grammars, parsers and penalties, which the model may have by default,
+    count only the reply; and a prefill rounds differently from the decode steps that it replaces. So the reply is
+    made again from its start, and each token is checked against what was delivered. Nothing new is released until
+    all have matched, so the client gets the reply that one undisturbed engine would have made, or an error.
     """
 
     def __init__(self, reply: Reply, context: bytes, salt: bytes, window_tokens: int) -> None:
@@ -186,7 +187,7 @@ class Continuation:
             self._left_tokens = reply.max_tokens
             self._overrun = EngineError("its choices are too long", _TOO_LONG)
             max_tokens = min(max_tokens, passthrough.max_tokens)
-        sampling = replace(sampling, min_tokens=min(max(sampling.min_tokens - given_tokens, 0), max_tokens))
+        sampling = replace(sampling, min_tokens=max(sampling.min_tokens - given_tokens, 0))
         self.generation = Generation(context, salt, max_tokens, reply.ignore_eos, sampling)
 
     def new_tokens(self, output: Output) -> bytes:
