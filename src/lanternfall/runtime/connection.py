@@ -92,7 +92,8 @@ class FrameReader:
 # Adding a kind of message, or a field with a default at the end of one, leaves both of these alone. Any other
 # change raises VERSION, and OLDEST_VERSION follows a release later, so that neighbours can always be mixed.
 # Version 2 was an exception: it cannot read version 1's prices or tenants' usage.
-VERSION, OLDEST_VERSION = 2, 2
+# So is version 3: its offers to real engines mean something else, and a mixed fleet would give wrong replies.
+VERSION, OLDEST_VERSION = 3, 3
 
 
 class _Hello(Struct):
