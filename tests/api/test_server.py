@@ -263,8 +263,10 @@ async def test_a_slow_reader_is_buffered_as_bare_tokens_and_still_gets_everythin
 
 
 @pytest.mark.parametrize("stop", [None, "!"])
-async def test_a_token_that_cannot_be_spelled_ends_its_own_stream_and_leaves_no_hole_in_another(rig, stop):
-    """A real engine's vocabulary is often padded beyond its tokenizer's."""
+async def test_a_token_that_cannot_be_spelled_ends_its_own_stream_and_leaves_no_hole_in_another(
+    rig, monkeypatch, stop
+):
+    monkeypatch.setattr(TOKENIZER.detokenizer, "_text_of", TOKENIZER.detokenizer.texts.__getitem__)  # A bug.
     site = await rig.start(stepping=True)
     spoiled = await site.open(completion(stop=stop))
     site.core.jobs[site.core.last].left[6] = TOKENIZER.vocabulary_size
