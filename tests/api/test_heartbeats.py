@@ -152,5 +152,5 @@ async def test_a_reply_that_is_not_streamed_outwaits_a_slow_pod_but_not_a_frozen
         await eventually(lambda: first.core.jobs)
         await asyncio.sleep(2)
         assert not second.core.last
-        first.api_server._heartbeats.sweep = lambda now_s: None
+        first.api_server._heartbeats.sweep = first.api_server.streams.sweep = lambda now_s: None
         assert (await asking).choices[0].text and second.core.last

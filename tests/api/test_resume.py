@@ -14,7 +14,6 @@ from lanternfall.api.request_log.records import unpack
 from lanternfall.client import ClientTimeouts, connect, connect_async
 from lanternfall.client.failover import delivered_text_header
 from lanternfall.protocol.request import Ending, Refusal, Resume
-from lanternfall_lab.sim.clients import MAX_SENT_BACK_TOKENS
 from tests.api.rig import PLACEMENT, TOKENIZER, completion, eventually, expected
 
 pytestmark = pytest.mark.filterwarnings("ignore:deprecated")  # The SDK's `completions`.
@@ -36,10 +35,19 @@ async def test_a_stream_resumes_from_every_event_at_a_full_scheduler(rig, fields
     for event_id, position in whole.marks:
         rest = await second.run(dict(reversed(body.items())), last_event_id=event_id)
         assert (rest.id, rest.tokens, rest.ending) == (whole.id, whole.tokens[position:], whole.ending)
+        assert rest.events[-3]["choices"] == whole.events[-3]["choices"]  # With its `stop_reason`.
         assert rest.events[-2]["usage"] == whole.events[-2]["usage"]
         assert whole.text.endswith(rest.text)
     assert second.core.last.resume.decode_pod == PLACEMENT.decode_pod
     assert second.core.last.deadline_s == pytest.approx(first.core.last.deadline_s, abs=0.02)
+
+
+async def test_a_resume_from_the_last_event_names_the_token_that_stopped_the_reply(site, monkeypatch):
+    token = expected([1, 2, 3], 14)[-1]
+    monkeypatch.setitem(TOKENIZER.stop_tokens, token, token)
+    whole = await site.run(completion(sim_output_tokens=14))
+    rest = await site.run(completion(sim_output_tokens=14), last_event_id=whole.marks[-1][0])
+    assert [heard.events[-2]["choices"][0]["stop_reason"] for heard in (whole, rest)] == [token, token]
 
 
 @pytest.mark.parametrize("pool", ["connections", "buffered_bytes", "prompt_bytes"])
@@ -212,8 +220,8 @@ async def test_the_client_resumes_whatever_a_dying_connection_raises(rig, read, 
             fail_once()
 
     if step == "read":
-        spoil(httpx2.Response, "iter_raw", instead_of_the_reset)
-        spoil(httpx2.Response, "aiter_raw", instead_of_the_reset_async)
+        spoil(httpx2.Response, "iter_bytes", instead_of_the_reset)
+        spoil(httpx2.Response, "aiter_bytes", instead_of_the_reset_async)
     reading = asyncio.create_task(read([dying.url, other.url], said, ClientTimeouts(silence_s=100)))
     await eventually(lambda: said)
     if step == "connect":
@@ -268,10 +276,6 @@ def with_same_crc(true, other):
             return [other[n] if n in swaps else own for n, own in enumerate(true)]
         pivots[change.bit_length()] = change, swaps
     raise AssertionError("too few tokens")
-
-
-def test_the_simulator_sends_back_no_more_of_a_reply_than_a_real_client_could():
-    assert delivered_text_header(TOKENIZER.decode(expected([1, 2, 3], MAX_SENT_BACK_TOKENS)))
 
 
 @pytest.mark.parametrize("chat", [False, True])

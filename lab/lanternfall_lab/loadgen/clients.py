@@ -32,6 +32,7 @@ from lanternfall.client.failover import (
     is_worth_moving,
     last_try_s,
     take_turn,
+    with_delivered_text,
 )
 from lanternfall.config.fleet import Fleet
 from lanternfall_lab.loadgen.connection import ReplyTranscript, SseConnection
@@ -180,21 +181,23 @@ class Clients:
 
     def _ask(self, client: Client, endpoint: Endpoint, connection: SseConnection) -> None:
         left_s = max(client.deadline_s - monotonic(), 0.001)
-        head = self._heads[client.call.arrival.tenant]
+        head, body = self._heads[client.call.arrival.tenant], client.body
         if self._can_move and not client.redirects:
             head += b"X-Follows-Hints: 1\r\n"
 
         if event_id := client.transcript.last_event_id:
             head += b"Last-Event-ID: %s\r\n" % event_id.strip()
-            if delivered := delivered_text_header("".join(client.transcript.texts)):
+            if delivered := delivered_text_header(text := "".join(client.transcript.texts)):
                 head += b"X-Delivered-Text: %s\r\n" % delivered.encode()
-        head += b"X-Deadline-Ms: %d\r\nContent-Length: %d\r\n\r\n" % (left_s * 1000, len(client.body))
+            elif text:
+                body = with_delivered_text(body, text)
+        head += b"X-Deadline-Ms: %d\r\nContent-Length: %d\r\n\r\n" % (left_s * 1000, len(body))
         self._asking[connection] = client, endpoint
         connection.wait_s = self._timeouts.first_byte_s(client.timeouts, left_s)
         connection.on_status = client.on_status
         connection.on_hint = self._on_hint if self._can_move else None
         connection.timeouts, connection.deadline_s = self._timeouts, client.deadline_s
-        connection.ask(head, client.body, client.transcript, lambda: self._on_answer(connection))
+        connection.ask(head, body, client.transcript, lambda: self._on_answer(connection))
 
     def _on_answer(self, connection: SseConnection) -> None:
         client, endpoint = self._asking.pop(connection)

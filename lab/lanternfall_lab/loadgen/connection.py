@@ -176,6 +176,8 @@ class SseConnection(asyncio.Protocol):
                 self._attempt.request_id = value.decode()
             case b"x-heartbeat-ms":
                 self._heartbeat_s = int(value) / 1000
+            case b"x-resume-from" if not self._transcript.last_event_id:
+                self._transcript.last_event_id = value
             case b"x-move-to":
                 self._attempt.move_to = value.decode()
             case b"retry-after":

@@ -46,7 +46,6 @@ from lanternfall_lab.workloads.scenario import Scenario, Shard, Text
 _DIGEST_KEY = 0x0123456789ABCDEF  # These clients forge nothing, so it need not be secret.
 _WATCH_S = 0.025
 _RETRY_S = 0.1
-MAX_SENT_BACK_TOKENS = 1400  # As much of a reference reply as fits in `X-Delivered-Text`.
 _SECONDS_BETWEEN_SWEEPS = 10  # For missed deadlines. A late ending is lost too, so these can be rare.
 
 
@@ -262,9 +261,8 @@ class VirtualClients:
         resume = None
         if client.accepted:
             delivered = call.reply[:have].tobytes()
-            sent_back = delivered if have <= MAX_SENT_BACK_TOKENS else b""
             digest, spent_s = digest_of(delivered, _DIGEST_KEY), arrived_s - client.sent_s
-            resume = Resume(have, digest, _DIGEST_KEY, client.decode_pod, spent_s, sent_back)
+            resume = Resume(have, digest, _DIGEST_KEY, client.decode_pod, spent_s, delivered)
         return Request(
             id=client.id,
             tenant=arrival.tenant,

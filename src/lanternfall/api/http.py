@@ -219,10 +219,6 @@ class HttpConnection(asyncio.Protocol):
             return
         headers += b"Content-Type: %b\r\nContent-Length: %d\r\n" % (content_type, len(body))
         self._write(self._head(status, request_id, headers) + (b"" if self._head_only else body))
-        if self._unread and self.transport.get_write_buffer_size():
-            self.transport.set_write_buffer_limits(0)  # All of it is held until its last byte has gone.
-        else:
-            self._release_unread()
         self._finish()
 
     def refuse(self, error: ApiError, request_id: str = "") -> None:
@@ -278,6 +274,10 @@ class HttpConnection(asyncio.Protocol):
             self.transport.write(data)
 
     def _finish(self) -> None:
+        if self._unread and self.transport.get_write_buffer_size():
+            self.transport.set_write_buffer_limits(0)  # All of it is held until its last byte has gone.
+        else:
+            self._release_unread()
         self.busy, self.responder = False, None
         self.expires_s = time.monotonic() + IDLE_S
         if not self._keep_alive:

@@ -36,7 +36,7 @@ _EVENT_ID = re.compile(
     rf"(?P<stem>(?P<request>{_REQUEST_ID_PATTERN})\.(?P<number>[0-9]{{1,9}})\.(?P<cached>[0-9]{{0,9}})"
     r"(?:~(?P<transcript>[A-Za-z0-9_-]+))?\."
     r"(?P<plan>(?:[^/]*/){3}.*)\.)"
-    r"(?P<mark>(?:[0-9a-f]{1,8}\.){2}[012])\.(?P<sealed>[0-9a-f]{36})",
+    r"(?P<mark>(?:[0-9a-f]{1,8}\.){2}[012])\.(?P<sealed>[0-9a-f]{36})(?P<unopened>-)?",
     re.ASCII,
 )
 
@@ -67,7 +67,9 @@ class ResumeToken:
     digest: int  # Of the tokens before `position`.
     left_ms: int  # Until the deadline, when the event was sent. It bounds what a slow clock can add.
     end: int  # Whether and why the reply has ended: `GOES_ON`, `STOPPED` or `AT_LENGTH`.
-    transcript: str = ""  # How much of a passthrough reply's text the client has: see `Transcript.mark`.
+    # What the position leaves unsaid: why the reply stopped, or for a passthrough, `Transcript.mark`.
+    transcript: str = ""
+    is_unopened: bool = False  # The id is from the headers, and the client lacks even the opening event.
 
     def allowed_ms(self, now_ms: int) -> int:
         """How long a resume may run."""
@@ -144,6 +146,7 @@ class IdSigner:
                     left_ms,
                     end,
                     parts["transcript"] or "",
+                    bool(parts["unopened"]),
                 )
         raise _foreign_event_id()
 

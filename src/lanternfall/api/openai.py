@@ -183,6 +183,7 @@ class RequestOptions(Struct):
     documents: list[dict[str, str]] = []
     chat_template_kwargs: dict[str, Any] = {}
     reasoning_effort: str | None = None
+    delivered_text: str = ""  # For a resume, in place of an `X-Delivered-Text` that would be too long.
     # The last two are derived, and are not fields of the body.
     passed_on: dict[str, Any] = {}  # For a passthrough: the fields that a real engine is sent unchanged.
     needs_relay: bool = False  # Whether any of those fields makes the reply a passthrough.

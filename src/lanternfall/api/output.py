@@ -259,7 +259,7 @@ class OutputProcessor:
             # A reply that only waits for a slow reader has left the core, so its deadline is enforced here.
             if stream.sse_encoder.deadline_s < now_s:
                 stream.fail(errors.DEADLINE if stream.accepted else errors.BUSY)
-            elif stream.accepted and stream.parsed.streamed and not stream.connection.congested:
+            elif stream.accepted and stream.parsed.has_events and not stream.connection.congested:
                 stream.sse_encoder.written_s = now_s
                 stream.send_keep_alive()
 

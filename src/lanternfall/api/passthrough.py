@@ -218,11 +218,8 @@ class PassthroughStream(ResponseStream):
             del choice["token_ids"]
         self.sse_encoder.position += len(self._backlog)
         body = b'%b,"usage":%b}' % (self._formatter.of(choices)[:-1], to_json(self._usage()))
-        if not self._reserve_unread(len(body)):
-            return
-        self._close("completed", choices[-1]["finish_reason"])
-        headers = self._plan_header() + self._owner.health_headers
-        self.connection.respond(200, body, self.parsed.signed_id.id, headers)
+        if self._reserve_unread(len(body)):
+            self._send_whole(body, choices[-1]["finish_reason"])
 
     def _note_details(self, delta: Delta) -> None:
         if delta.reasoning_tokens is not None:

@@ -72,6 +72,11 @@ class ParsedRequest:
     traceparent: bytes
     is_resumable: bool  # Whether its events have ids. Common SSE clients cannot parse them.
 
+    @property
+    def has_events(self) -> bool:
+        """A reply that is not streamed can be resumed only if it is sent as the last of some events."""
+        return self.streamed or self.is_resumable
+
 
 class Preprocessor:
     """Validates a request, tokenises and hashes its prompt, and issues its id or verifies its resume token."""
@@ -176,10 +181,13 @@ class Preprocessor:
         facts = (chat, root, hashes[-HASH_BYTES:], unhashed, ending, asked)
         fingerprint = blake2s(msgspec.msgpack.encode(facts)).digest()
         resume_token = resume = None
+        is_resumable = _asks_for_ids(http, "X-Resumable" if options.stream else "X-Resumable-Whole")
         if event_id := http.headers.get(b"last-event-id"):
-            if not options.stream:
+            if not (options.stream or is_resumable):
                 raise invalid("stream", "must be true to resume with Last-Event-ID")
             resume_token = self._id_signer.read_resume_token(account.name, fingerprint, event_id)
+            if not options.stream and (resume_token.position or resume_token.end):
+                raise invalid("stream", "must be true to resume a reply that was streamed")
             signed_id = resume_token.signed_id
             allowed_ms = resume_token.allowed_ms(arrived_ms)
             spent_s = (signed_id.deadline_ms - signed_id.arrived_ms - allowed_ms) / 1000
@@ -187,9 +195,11 @@ class Preprocessor:
             resume = Resume(
                 resume_token.position, resume_token.digest, digest_key, resume_token.plan.decode_pod, spent_s
             )
-            delivered = self._delivered(http.headers.get(b"x-delivered-text", b""), account)
+            delivered = self._delivered(http.headers.get(b"x-delivered-text", b""), options, account)
             if resume.matches(delivered):
                 resume = replace(resume, tokens=delivered)
+        elif b"x-is-resume" in http.headers or options.delivered_text:
+            raise invalid("Last-Event-ID", "is missing from a resume. A proxy may have dropped it")
         else:
             signed_id = self._id_signer.issue(
                 account.name, self._pages.next(account.name, http.arrived_s), arrived_ms, allowed_ms
@@ -215,7 +225,6 @@ class Preprocessor:
         with_running_usage = with_usage and bool(options.stream_options.continuous_usage_stats)
         reply_options = options.stream, options.return_token_ids, with_usage, with_running_usage
         traceparent = http.headers.get(b"traceparent", b"")
-        is_resumable = (_asks_for_ids(http) or resume_token is not None) and options.stream
         stops = [] if passthrough else options.stops  # For a passthrough, the engine matches them.
         caller = account, http.headers.get(b"authorization", b"")
         return ParsedRequest(
@@ -228,16 +237,17 @@ class Preprocessor:
             chat,
             *reply_options,
             traceparent,
-            is_resumable,
+            is_resumable or resume_token is not None,
         )
 
-    def _delivered(self, header: bytes, account: Account) -> bytes:
+    def _delivered(self, header: bytes, options: RequestOptions, account: Account) -> bytes:
         """The tokens of the text that the client says it has. They only save time, so a bad header is no error."""
-        if not header:
+        if not (header or options.delivered_text):
             return b""
         try:
             packed = zlib.decompressobj().decompress(b64decode(header), _MAX_DELIVERED_TEXT_BYTES)
-            return _of_domain(self._encoders, account.cache_domain).encode(packed.decode())
+            encoder = _of_domain(self._encoders, account.cache_domain)
+            return encoder.encode(options.delivered_text or packed.decode())
         except (ValueError, zlib.error):
             return b""
 
@@ -331,10 +341,10 @@ def _one_prompt(prompt: Any) -> Any:
     return prompt
 
 
-def _asks_for_ids(http: HttpRequest) -> bool:
-    value = http.headers.get(b"x-resumable", b"0").strip()
+def _asks_for_ids(http: HttpRequest, header: str) -> bool:
+    value = http.headers.get(header.lower().encode(), b"0").strip()
     if value not in (b"0", b"1"):
-        raise invalid("X-Resumable", "must be 1 or 0")
+        raise invalid(header, "must be 1 or 0")
     return value == b"1"
 
 

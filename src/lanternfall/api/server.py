@@ -66,7 +66,8 @@ class EarlyHeartbeats:
     A stream's keep-alives begin with its `200`, and admission can take seconds. Until then a client cannot tell a
     queueing scheduler from a frozen one. So a client may ask for `102 Processing` lines meanwhile. It asks with
     the token `heartbeat` in its `Connection` header, because that header stops at a proxy, and some proxies take
-    a `102` for the final answer.
+    a `102` for the final answer. Each `102` renews a blocking client's read timeout, so one that must not wait
+    for ever says when they are to stop.
 
     The kernel goes on accepting requests for a frozen process. By the time it wakes, their clients have gone
     elsewhere. To serve them would waste prefill, and a stale resume would take its stream away from the
@@ -76,24 +77,26 @@ class EarlyHeartbeats:
     def __init__(self, now_s: float) -> None:
         self.swept_s = now_s
         self._stalled_s = float("-inf")
-        # For each connection, how many responses it had begun, and when it was last sent a heartbeat.
-        self._waiting: dict[HttpConnection, tuple[int, float]] = {}
+        # For each connection: how many responses it had begun, its last heartbeat, and when those are to stop.
+        self._waiting: dict[HttpConnection, tuple[int, float, float]] = {}
 
     def watch(self, connection: HttpConnection, http: HttpRequest) -> None:
         if asks_for_heartbeats(http):
-            responses, _ = self._waiting.get(connection, (None, 0.0))
+            responses, _, _ = self._waiting.get(connection, (None, 0.0, 0.0))
             if responses != connection.responses:
-                self._waiting[connection] = connection.responses, http.arrived_s
+                for_ms = http.headers.get(b"x-heartbeats-for-ms", b"").strip()
+                until_s = http.arrived_s + (float(for_ms) / 1000 if for_ms.isdigit() else inf)
+                self._waiting[connection] = connection.responses, http.arrived_s, until_s
 
     def sweep(self, now_s: float) -> None:
         if now_s - self.swept_s > _STALL_S:
             self._stalled_s = now_s
         self.swept_s = now_s
-        for connection, (responses, heard_s) in list(self._waiting.items()):
-            if connection.responses != responses or connection.closing:
+        for connection, (responses, heard_s, until_s) in list(self._waiting.items()):
+            if connection.responses != responses or connection.closing or now_s > until_s:
                 del self._waiting[connection]
-            elif now_s - heard_s > QUIET_S and not connection.congested:
-                self._waiting[connection] = responses, now_s
+            elif (now_s - heard_s > QUIET_S or until_s - now_s < 2 * SWEEP_S) and not connection.congested:
+                self._waiting[connection] = responses, now_s, until_s
                 connection.transport.write(_PROCESSING)
 
     def is_abandoned(self, connection: HttpConnection, now_s: float) -> bool:

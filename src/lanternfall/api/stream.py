@@ -207,6 +207,7 @@ class ResponseStream:
         self.plans: list[tuple[float, Placement]] = []  # Each with the time that it took over.
         self._placement: Placement | None = None
         self._outline = resumed.plan if resumed else Outline("", "", "", "")
+        self._stop_mark = resumed.transcript if resumed else ""  # See `_mark_stop`.
 
     @property
     def prompt_tokens(self) -> int:
@@ -222,7 +223,7 @@ class ResponseStream:
         self.plans.append((time.monotonic(), placement))
         if self.accepted:
             self._owner.request_log.write(self.record("moved", placement=placement))
-            self._sign()
+            self._renew_id()
 
     def note_cache_hit(self, cached_tokens: int) -> None:
         """The engine's own figure. After a failover it may include some of the reply, which is left out."""
@@ -237,28 +238,37 @@ class ResponseStream:
             self.plans[-1] = self.plans[-1][0], self._placement
             if granted.awaits_prefix and (len(self.plans) > 1 or self.parsed.resume_token):
                 self._owner.request_log.write(self.record("measured", placement=self._placement))
+        self._renew_id()
+
+    def _renew_id(self) -> None:
+        """A reply that is not streamed has no tokens to carry its new id, so an empty event does."""
         self._sign()
+        is_waiting = self.accepted and not (self.parsed.streamed or self.closed)
+        if is_waiting and self.parsed.is_resumable and not self.connection.congested:
+            self.connection.send(self._event(0, GOES_ON))
 
     def accept(self) -> None:
         parsed, resumed, plan = self.parsed, self.parsed.resume_token, self._placement
         self.accepted, self.accepted_s = True, time.monotonic()
         self.connection.owed_until_s = parsed.request.deadline_s
         self._owner.request_log.write(self.record("resumed" if resumed else "accepted", placement=plan))
-        if parsed.streamed:
-            stem = self._sign()
+        if parsed.has_events:
+            stem, with_role = self._sign(), not resumed or resumed.is_unopened
             # SDKs add up the deltas, so a second role would be appended to the first.
             usual, self.sse_encoder.pattern = (
                 self.sse_encoder.pattern,
-                self._formatter.event_pattern(stem, with_role=not resumed),
+                self._formatter.event_pattern(stem, with_role=with_role),
             )
             opening, self.sse_encoder.pattern = self._event(0, self.end), usual
-            if not parsed.is_resumable:
+            headers = self._plan_header() + self._owner.health_headers
+            headers += b"X-Heartbeat-Ms: %d\r\n" % round(parsed.request.heartbeat_s * 1000)
+            if parsed.is_resumable:  # A client that has its `200` can then resume, whatever else is lost.
+                first_id = opening[len(b"id: ") : opening.index(b"\n")]
+                headers += b"X-Resume-From: %b%b\r\n" % (first_id, b"-" * with_role)
+            else:
                 # Benchmarks time TTFT to the first event, so the role waits for the first token, as in vLLM.
                 self._preamble, opening = opening if parsed.chat else b"", b""
-            heartbeat = b"X-Heartbeat-Ms: %d\r\n" % round(parsed.request.heartbeat_s * 1000)
-            self.connection.begin_events(
-                parsed.signed_id.id, self._plan_header() + self._owner.health_headers + heartbeat, opening
-            )
+            self.connection.begin_events(parsed.signed_id.id, headers, opening)
         self.on_flow()
 
     def take(self, tokens: list[int], end: int) -> None:
@@ -291,9 +301,10 @@ class ResponseStream:
         self._close(event, error.code)
         if not self.accepted:
             self.connection.refuse(error)
-        elif self.parsed.streamed:
+        elif self.parsed.has_events:
             told = error.for_a_resume() if self.parsed.resume_token else error
-            self.connection.end_events(self._with_preamble(b"data: %b\n\n" % told.body))
+            status = b"" if self.parsed.streamed else b"status: %d\n" % told.status
+            self.connection.end_events(self._with_preamble(b"%bdata: %b\n\n" % (status, told.body)))
         else:
             self.connection.refuse(error, self.parsed.signed_id.id)
 
@@ -372,6 +383,7 @@ class ResponseStream:
 
     def _finish_events(self) -> None:
         reason = FINISH_REASON_OF[self.end]
+        self._mark_stop()
         finish = self._formatter.finish_event(reason, self._stop_reason())
         last = self._event(len(self._backlog), self.end) if self._backlog else b""
         last += self._with_preamble(self._with_running_usage(finish))
@@ -387,14 +399,19 @@ class ResponseStream:
         text, token_ids = self._text(self._backlog, self.end), to_json(self._backlog.tolist())[1:-1]
         position = self.sse_encoder.position + len(self._backlog)
         used = usage(self.prompt_tokens, self.cached_tokens, position)
+        self._mark_stop()
         body = self._formatter.whole(text, token_ids, reason, self._stop_reason(), used)
-        if not self._reserve_unread(len(body)):
-            return
-        self.sse_encoder.position = position
+        if self._reserve_unread(len(body)):
+            self.sse_encoder.position = position
+            self._send_whole(body, reason)
+
+    def _send_whole(self, body: bytes, reason: str) -> None:
         self._close("completed", reason)
-        self.connection.respond(
-            200, body, self.parsed.signed_id.id, self._plan_header() + self._owner.health_headers
-        )
+        if self.parsed.is_resumable:
+            self.connection.end_events(b"status: 200\ndata: %b\n\n%b" % (body, DONE))
+        else:
+            headers = self._plan_header() + self._owner.health_headers
+            self.connection.respond(200, body, self.parsed.signed_id.id, headers)
 
     def _plan_header(self) -> bytes:
         if not (plan := self._placement):
@@ -427,10 +444,20 @@ class ResponseStream:
             tokens = tokens[: self._detokenizer.whole(tokens)]
         return to_json(self._detokenizer.text(tokens))[1:-1]
 
-    def _stop_reason(self) -> StopReason:
+    def _mark_stop(self) -> None:
+        """Puts the stop string's index, or the stop token, in the last id. A resume from there sees neither."""
         if self._matcher and self._matcher.matched:
-            return self._matcher.matched
-        return self._stop_tokens.get(self._backlog[-1]) if self.end == STOPPED and self._backlog else None
+            self._stop_mark = f"s{self.parsed.stops.index(self._matcher.matched)}"
+        elif self.end == STOPPED and self._backlog and self._stop_tokens.get(self._backlog[-1]) is not None:
+            self._stop_mark = f"t{self._backlog[-1]}"
+        if self._stop_mark:
+            self._sign()
+
+    def _stop_reason(self) -> StopReason:
+        if not self._stop_mark:
+            return None
+        number = int(self._stop_mark[1:])
+        return self.parsed.stops[number] if self._stop_mark[0] == "s" else self._stop_tokens.get(number)
 
     def _sign(self) -> bytes:
         stem = b""
@@ -447,8 +474,8 @@ class ResponseStream:
         return stem
 
     def _transcript_mark(self) -> str:
-        """Only a passthrough needs one: here the token position says how much the client has."""
-        return ""
+        """Here the token position says how much the client has. For a passthrough it does not."""
+        return self._stop_mark
 
     def _close(self, event: Event, reason: str) -> None:
         self.closed, self.sse_encoder.write = True, None

@@ -18,6 +18,7 @@ scheduler. A stream is moved only once a scheduler that suits the hint has answe
 """
 
 import asyncio
+import json
 import zlib
 from base64 import b64encode
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
@@ -46,6 +47,8 @@ _MIN_PAUSE_S = 0.1
 _AFTER_PAUSE_S = 0.3  # For the timeouts that a pause caused to be raised and handled.
 _HURRY_S = 2.0  # With less time left than this, every scheduler is probed at once.
 _MIN_WAIT_S = 0.3
+_LAST_TURN_S = 0.4  # A round trip across the world, and the client's own work.
+_LAST_RESORT_S = 1.0  # With less time left than this, a scheduler that can only say the ending will do.
 _HINT_SEARCH_S = 0.6
 _MAX_HEADER_BYTES = 8000  # Proxies commonly refuse a header line of over 8 KiB.
 
@@ -56,14 +59,20 @@ def delivered_text_header(text: str) -> str | None:
     return header if text and len(header) <= _MAX_HEADER_BYTES else None
 
 
+def with_delivered_text(body: bytes, text: str) -> bytes:
+    """The body of a resume whose text is too long for that header."""
+    field = json.dumps(text, ensure_ascii=False).encode(errors="replace")
+    return b'%b,"delivered_text":%b}' % (body.rstrip().removesuffix(b"}"), field)
+
+
 def is_worth_moving(left_s: float) -> bool:
     """A hint is not followed so near the deadline that a slow probe could hide the ending."""
     return left_s > _HURRY_S
 
 
 def turn_wait_s(left_s: float) -> float:
-    """The longest that a resume waits for its turn. Near its deadline it goes at once, to hear its ending."""
-    return max(left_s - _HURRY_S, 0.0)
+    """The longest that a resume waits for its turn. Any later, it could not hear its ending in time."""
+    return max(left_s - _LAST_TURN_S, 0.0)
 
 
 def last_try_s(deadline_s: float, allowed_s: float, *, accepted: bool) -> float:
@@ -130,6 +139,7 @@ class Endpoint:
     heard_s: float = float("-inf")  # On any stream.
     failed_s: float = float("-inf")
     is_only_slow: bool = False  # It was ejected on its own advice, and has failed nothing since.
+    can_serve: bool = True  # False if its last answer to a probe was that it has no pod.
     sends_early_heartbeats: bool | None = None  # A probe shows whether a proxy is in the way of those.
 
     def note_timeout(self, now_s: float) -> None:
@@ -157,7 +167,7 @@ class Endpoint:
         can_serve: bool = True,
     ) -> bool:
         """Takes the outcome of a probe, and returns `answered`. A hint in the answer means that it is degraded."""
-        self.region = self.region or region
+        self.region, self.can_serve = self.region or region, can_serve
         if not answered or hint:
             self.eject(now_s, is_only_slow=answered and can_serve)
         else:
@@ -281,7 +291,10 @@ ProbeT = TypeVar("ProbeT", bound=HealthProbe)
 
 
 class Search(Generic[ProbeT]):
-    """Looks for a running scheduler. The caller waits on `pending` as long as `advance` says, and repeats."""
+    """Looks for a running scheduler. The caller waits on `pending` as long as `advance` says, and repeats.
+
+    One that has no pod is the last resort, once the others have had time to answer.
+    """
 
     def __init__(
         self,
@@ -304,13 +317,15 @@ class Search(Generic[ProbeT]):
         self._timeouts, self._probe, self._deadline_s = timeouts, probe, deadline_s
         self._until_s = min(deadline_s, hint.given_s + _HINT_SEARCH_S) if hint else deadline_s
         self._next_wave_s = float("-inf")
+        self._last_resort: Endpoint | None = None
 
     def advance(self, now_s: float) -> float | None:
         """Returns None once a scheduler is found, every probe has failed, or the deadline has passed."""
         while not self.found and (left_s := self._until_s - now_s) > 0:
             if done := next((probe for probe in self.pending if probe.done()), None):
                 endpoint = self.pending.pop(done)
-                self.found = endpoint if done.result() and self._wanted(endpoint) else None
+                if done.result() and self._wanted(endpoint):
+                    self._consider(endpoint, now_s)
             elif self._waves and (now_s >= self._next_wave_s or not self.pending):
                 wave = self._waves.pop(0)
                 self.found = next((e for e in wave if self._wanted(e) and not e.needs_probe(now_s)), None)
@@ -320,7 +335,16 @@ class Search(Generic[ProbeT]):
                 return min(left_s, self._next_wave_s - now_s) if self._waves else min(left_s, PROBE_TIMEOUT_S)
             else:
                 break
+        self.found = self.found or self._last_resort
         return None
+
+    def _consider(self, endpoint: Endpoint, now_s: float) -> None:
+        if endpoint.can_serve:
+            self.found = endpoint
+        elif not self._last_resort:
+            spare_s = max(self._deadline_s - now_s - _LAST_RESORT_S, 0.0)
+            self._last_resort = endpoint
+            self._until_s = min(self._until_s, now_s + min(PROBE_TIMEOUT_S, spare_s / 2))
 
 
 async def finish_search(search: Search[asyncio.Task[bool]]) -> Endpoint | None:
@@ -338,7 +362,7 @@ async def finish_search(search: Search[asyncio.Task[bool]]) -> Endpoint | None:
 
 
 async def take_turn(turns: asyncio.Semaphore, left_s: float) -> bool:
-    """Whether the resume has a turn to give back. If not, it has no more time to wait, and goes without."""
+    """Whether the resume has a turn to give back. If not, it has no more time to wait."""
     try:
         async with asyncio.timeout(turn_wait_s(left_s)):
             return await turns.acquire()

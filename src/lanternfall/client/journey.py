@@ -2,7 +2,10 @@
 
 The SDK is handed only whole events, and only up to one with an id, so it cannot tell where one connection ended
 and the next began. A request has one deadline, however many schedulers and SDK retries it takes, and the SDK
-raises when that passes even if no scheduler is left to say so.
+raises before that passes even if no scheduler is left to say so.
+
+Once a `200` has come, the call is only ever resumed, and never sent as a new request. A reply that is not streamed
+is therefore asked for in events too, and the SDK is handed the JSON of the last.
 """
 
 import json
@@ -13,6 +16,7 @@ import threading
 from collections.abc import Callable
 from contextlib import suppress
 from contextvars import ContextVar
+from dataclasses import dataclass, field
 from time import monotonic
 
 import httpx2
@@ -33,10 +37,15 @@ from lanternfall.client.failover import (
     is_running,
     is_worth_moving,
     last_try_s,
+    with_delivered_text,
 )
 
 _MAX_SDK_BACKOFF_S = 8.0
-_MAX_EVENTS_KEPT = 4096  # The text of more would not fit in a header.
+_MAX_EVENTS_KEPT = 1024  # Then only their text is.
+_RAISING_S, _RAISING_SHARE = 0.05, 0.025  # The end of a deadline is kept for raising in.
+_MIN_TRY_S = 0.15  # With less than this left of the SDK's timeout, another try would only be hung up on.
+# These describe the bytes of one connection, and the SDK is handed others.
+_FRAMING = ("content-encoding", "content-length", "transfer-encoding", "x-resume-from")
 _ASK_FOR_HEARTBEATS = "keep-alive, heartbeat"
 _HINT = re.compile(rb"^: move-to ([!-~]+)\n", re.MULTILINE)
 # The client knows only what it has received. A scheduler may have sent the whole reply.
@@ -45,15 +54,33 @@ _DEADLINE = {
     "code": "deadline_exceeded",
     "request_status": "unknown",
 }
-# The SDK builds a new request for each of its own retries, in the same thread or task as the first.
-_call_began_s: ContextVar[float] = ContextVar("call_began_s")
+
+
+@dataclass
+class _Call:
+    """What outlasts the SDK's own retries. It builds a new request for each, in the same thread or task."""
+
+    began_s: float = field(default_factory=monotonic)
+    retries: int = 0
+    headers: httpx2.Headers | None = None  # Of its first `200`.
+    event_id: bytes = b""
+
+
+_call: ContextVar[_Call] = ContextVar("call")
 
 
 class Journey:
     """One request, across however many connections it takes."""
 
-    def __init__(self, request: httpx2.Request, endpoints: Endpoints, timeouts: ClientTimeouts) -> None:
-        self.over = self.begun = self.fell_silent = False
+    def __init__(
+        self,
+        request: httpx2.Request,
+        endpoints: Endpoints,
+        timeouts: ClientTimeouts,
+        client_closed: threading.Event,
+    ) -> None:
+        self.over = self.fell_silent = self._is_spoiled = self._was_closed = False
+        self._client_closed = client_closed
         self.streamed = _asks_for_stream(request)
         self.endpoint = endpoints.choose()  # If there is none, the transport must probe for one.
         self._waits_for_reply = request.url.path.endswith("/completions") and not self.streamed
@@ -61,27 +88,81 @@ class Journey:
             self.endpoint = None  # Only a probe can say whether silence there would mean anything.
         self.silence_s = timeouts.between_bytes_s(None)
         self._request, self._endpoints, self._timeouts = request, endpoints, timeouts
-        self._allowed_s = _allowed_s(request)
-        self._deadline_s = _first_sent_s(request) + self._allowed_s
+        self._call, self._allowed_s = _call_of(request), _allowed_s(request)
+        self._deadline_s = self._call.began_s + self._allowed_s
+        self._raise_by_s = self._deadline_s - min(_RAISING_S, _RAISING_SHARE * self._allowed_s)
+        # The SDK's `timeout`. As with the stock SDK, it limits a wait for an answer, or for a stream's next bytes.
+        self._patience_s: float = request.extensions.get("timeout", {}).get("read") or math.inf
+        self._patient_until_s = monotonic() + self._patience_s
         self.hint: Hint | None = None  # One that has come, and that the transport has yet to act on.
-        self._failures = self._timeouts_seen = self._redirects = 0
+        self._failures = self._timeouts_seen = self._redirects = self._mute_connections = 0
         self._failing_since_s = 0.0
         self._moves: threading.Semaphore | None = None
-        self._event_id = self._partial = self._unconfirmed = b""
-        self._delivered: list[bytes] = []  # The events passed on so far. Only a resume reads them.
+        self._partial = self._unconfirmed = b""
+        self._resumed_from = b""  # Until the first event has shown that this connection goes on from there.
+        self._text, self._delivered = "", list[bytes]()  # All that was passed on. Only a resume reads them.
+        self._has_text_in_body = self._is_text_refused = False
         self._timeout: dict[str, float | None] = {}
 
     @property
+    def begun(self) -> bool:
+        return self._call.headers is not None
+
+    @property
     def left_s(self) -> float:
-        return self._deadline_s - monotonic()
+        return self._raise_by_s - monotonic()
+
+    @property
+    def wait_s(self) -> float:
+        """The longest that anything may now be waited for."""
+        return min(self._raise_by_s, self._patient_until_s) - monotonic()
 
     @property
     def last_try_s(self) -> float:
-        return last_try_s(self._deadline_s, self._allowed_s, accepted=self.begun)
+        return min(last_try_s(self._deadline_s, self._allowed_s, accepted=self.begun), self._raise_by_s)
+
+    @property
+    def is_closed(self) -> bool:
+        return self._was_closed or self._client_closed.is_set()
+
+    @property
+    def reads_on(self) -> bool:
+        """After an ending, the rest of the response is read so that its connection can be used again."""
+        return not (self.is_closed or self._is_spoiled) and (self.over or self.wait_s > 0)
 
     @property
     def _can_move(self) -> bool:
         return self._timeouts.follows_hints and len(self._endpoints.all) > 1
+
+    def may_try(self) -> bool:
+        """If not, `no_answer` is the answer. Raises where the stock SDK's transport would."""
+        if self.is_closed:
+            raise httpx2.ReadError("the stream or its client was closed")
+        now_s = monotonic()
+        if now_s >= self.last_try_s or (self.begun and not self._call.event_id):
+            return False
+        if now_s + (_MIN_TRY_S if self._failures else 0.0) >= self._patient_until_s:
+            raise httpx2.ReadTimeout("the SDK's timeout has passed")
+        return True
+
+    def may_send(self, has_turn: bool) -> bool:
+        """A resume whose turn has not come in time gives up. To send them all at once would make them all late."""
+        if self.begun and not has_turn:
+            if self._patient_until_s < self._raise_by_s:
+                self._patient_until_s = monotonic()
+            else:
+                self._raise_by_s = monotonic()
+        return not self.is_closed and self.wait_s > 0
+
+    def close(self) -> None:
+        """The application has closed the stream, perhaps from another thread. Its reader raises."""
+        self._was_closed = True
+        self.end_move()
+
+    def no_answer(self) -> httpx2.Response:
+        if self.begun and not self._call.event_id and self.left_s > 0:
+            return httpx2.Response(502, text="it has no event ids, which a proxy may have dropped")
+        return _answer(504, json.dumps({"error": _DEADLINE}).encode())
 
     def may_follow_hint(self, moves: threading.Semaphore) -> bool:
         """A stream that still flows leaves in its turn, which it keeps until `end_move`. Meanwhile it reads on."""
@@ -100,7 +181,8 @@ class Journey:
             moves.release()
 
     def search(self, probe: Callable[[Endpoint], ProbeT]) -> Search[ProbeT]:
-        return Search(self._endpoints, self._timeouts, probe, self.last_try_s, self.hint)
+        until_s = min(self.last_try_s, self._patient_until_s)
+        return Search(self._endpoints, self._timeouts, probe, until_s, self.hint)
 
     def follow_hint(self, found: Endpoint | None) -> bool:
         """Takes the outcome of the search that a hint began. If it found nobody, the request stays where it is."""
@@ -113,36 +195,54 @@ class Journey:
         return found is not None
 
     def next_request(self, endpoint: Endpoint) -> httpx2.Request:
-        first, url, left_s = self._request, httpx2.URL(endpoint.url), max(self.left_s, 0.001)
+        first, url, limit_s = self._request, httpx2.URL(endpoint.url), max(self.wait_s, 0.001)
         self._partial = self._unconfirmed = b""
         headers = first.headers.copy()
         del headers["host"]
-        wait_s = self._timeouts.first_byte_s(self._timeouts_seen, left_s)
+        wait_s = self._timeouts.first_byte_s(self._timeouts_seen, self.left_s)
         limits = {**first.extensions.get("timeout", {}), "connect": max(wait_s, self.silence_s)}
-        if self.streamed:
+        if self.streamed or self._waits_for_reply:
+            # A proxy that compresses events holds them back, and the heartbeats with them.
+            headers["Accept-Encoding"] = "identity"
+            headers["X-Resumable" if self.streamed else "X-Resumable-Whole"] = "1"
+        if self.streamed or (self._waits_for_reply and (endpoint.sends_early_heartbeats or self.begun)):
             limits |= {"connect": wait_s, "read": wait_s, "write": wait_s}
-            headers["Connection"], headers["X-Resumable"] = _ASK_FOR_HEARTBEATS, "1"
-        elif self._waits_for_reply and endpoint.sends_early_heartbeats:
-            # To leave is to start the reply again, so this is more patient than a stream.
-            limits["read"] = max(wait_s, self.silence_s)
             headers["Connection"] = _ASK_FOR_HEARTBEATS
-        if left_s < math.inf:
-            limits |= {step: min(limits.get(step) or left_s, left_s) for step in ("connect", "read", "write")}
-            headers["X-Deadline-Ms"] = str(math.ceil(left_s * 1000))
+            if limit_s < math.inf:  # Each renews the read timeout.
+                headers["X-Heartbeats-For-Ms"] = str(int(max(limit_s - wait_s, 0.0) * 1000))
+        if limit_s < math.inf:
+            limits |= {
+                step: min(limits.get(step) or limit_s, limit_s) for step in ("connect", "read", "write")
+            }
+        if self._deadline_s < math.inf:
+            headers["X-Deadline-Ms"] = str(max(math.ceil((self._deadline_s - monotonic()) * 1000), 1))
         if self._can_move and not self._redirects:
             headers["X-Follows-Hints"] = "1"
-        if self._event_id:
-            headers["Last-Event-ID"] = self._event_id.decode()
-            if delivered := delivered_text_header(_text_of(self._delivered)):
-                headers["X-Delivered-Text"] = delivered
+        content = self._ask_to_resume(headers) if self.begun else first.content
         self._timeout = limits
         return httpx2.Request(
             first.method,
             first.url.copy_with(scheme=url.scheme, netloc=url.netloc),
             headers=headers,
-            content=first.content,
+            content=content,
             extensions={**first.extensions, "timeout": limits},
         )
+
+    def _ask_to_resume(self, headers: httpx2.Headers) -> bytes:
+        """Adds to the headers, and returns the body."""
+        self._resumed_from, text = self._call.event_id, self._delivered_text()
+        headers["Last-Event-ID"], headers["X-Is-Resume"] = self._resumed_from.decode(), "1"
+        if header := delivered_text_header(text):
+            headers["X-Delivered-Text"] = header
+        self._has_text_in_body = bool(text) and not (header or self._is_text_refused)
+        if not self._has_text_in_body:
+            return self._request.content
+        headers.pop("content-length", None)
+        return with_delivered_text(self._request.content, text)
+
+    def _delivered_text(self) -> str:
+        self._text, self._delivered = self._text + _text_of(self._delivered), []
+        return self._text
 
     def takes(self, response: httpx2.Response) -> bool:
         """Whether this is the answer, or another scheduler should be asked."""
@@ -154,19 +254,43 @@ class Journey:
                 self._redirects += 1
                 self.hint = Hint(move_to, self.endpoint, monotonic(), is_refusal=True)
                 return False
+        if self._has_text_in_body and status in (400, 413):  # The text only saves time.
+            self._is_text_refused = True
+            return False
         if self.begun and (status in (408, 429) or status >= 500):
             return False
-        if status == 503 and self._failures + 1 < len(self._endpoints.all):
+        if _is_unavailable(response) and self._failures + 1 < len(self._endpoints.all):
             return False
         if status >= 400 and self.left_s < _MAX_SDK_BACKOFF_S:
             retry_after_s = _seconds(response.headers.get("retry-after-ms")) or _MAX_SDK_BACKOFF_S
             if monotonic() + retry_after_s >= self.last_try_s:  # The SDK would sleep through the deadline.
                 response.headers["X-Should-Retry"] = "false"
-        if self.streamed and status == 200:
-            self.begun = True
-            self.silence_s = self._timeouts.between_bytes_s(_seconds(response.headers.get("x-heartbeat-ms")))
-            self._timeout["read"] = self.silence_s  # Looked up again when the body is first read.
+        has_events = self._waits_for_reply and "event-stream" in response.headers.get("content-type", "")
+        if status == 200 and (self.streamed or self.begun or has_events):
+            self._begin(response.headers)
         return True
+
+    def _begin(self, headers: httpx2.Headers) -> None:
+        if not self.begun:
+            kept = [(name, value) for name, value in headers.multi_items() if name not in _FRAMING]
+            self._call.headers = httpx2.Headers(kept)
+            self._call.event_id = headers.get("x-resume-from", "").encode()
+        if self.streamed:
+            self._patient_until_s = math.inf
+        # If only headers come, a proxy may be holding the events back.
+        silence_s = self._timeouts.between_bytes_s(_seconds(headers.get("x-heartbeat-ms")))
+        self.silence_s = min(silence_s * 2.0 ** min(self._mute_connections, 10), self._patience_s)
+        self._mute_connections += 1
+        self._timeout["read"] = self.silence_s  # Looked up again when the body is first read.
+
+    def stream_of(self, events: httpx2.SyncByteStream | httpx2.AsyncByteStream) -> httpx2.Response:
+        return httpx2.Response(200, headers=self._call.headers, stream=events)
+
+    def whole_of(self, events: bytes) -> httpx2.Response:
+        """The answer to a call that is not streamed. The last event with a status has it."""
+        fields = next((each for each in map(_fields, events.split(b"\n\n")[::-1]) if _ends_whole(each)), None)
+        fields = fields or _fields(_refusal("it ended with no reply"))
+        return _answer(int(fields.get(b"status", 504)), fields[b"data"], self._call.headers)
 
     def leave_reads_untimed(self) -> None:
         """For a transport that keeps to `silence_s` by itself."""
@@ -174,14 +298,18 @@ class Journey:
 
     def move_on(self, error: Exception | None = None, *, was_paused: bool = False) -> float:
         """Leaves the scheduler, and says how long to wait before trying again. Raises if it is time to give up."""
+        if self.is_closed:
+            return 0.0
         count, now_s = len(self._endpoints.all), monotonic()
+        silent_s = self.silence_s if self.fell_silent else 0.0
+        self._patient_until_s = min(self._patient_until_s, now_s - silent_s + self._patience_s)
         if not self._failures:
             self._failing_since_s = now_s
         # A search that found nobody has tried them all.
         self._failures += 1 if self.endpoint else count - self._failures % count
         self._timeouts_seen += isinstance(error, httpx2.TimeoutException)
         is_timeout, self.fell_silent = self.fell_silent or isinstance(error, httpx2.TimeoutException), False
-        if self.endpoint and self.left_s > 0:
+        if self.endpoint and (self.wait_s if self.begun else self.left_s) > 0:
             if not is_timeout:
                 self.endpoint.eject(now_s)
             elif not was_paused:
@@ -190,7 +318,7 @@ class Journey:
         self.endpoint = self.hint = None
         if self.begun:
             gives_up = now_s - self._failing_since_s > self._timeouts.outage_s
-        elif self.streamed and isinstance(error, httpx2.TimeoutException):
+        elif (self.streamed or self._waits_for_reply) and isinstance(error, httpx2.TimeoutException):
             gives_up = now_s - self._failing_since_s > max_silent_s
         else:  # It gets one round, since the SDK has its own retries, unless those could outlast the deadline.
             gives_up = self._failures >= count and self.left_s > _MAX_SDK_BACKOFF_S
@@ -200,10 +328,10 @@ class Journey:
             raise httpx2.ReadError("no scheduler would take the request") from error
         if self._failures % count or self._failures == 1:
             return 0.0
-        return max(min(random.uniform(0.1, 0.5), self.left_s / 8), 0.0)
+        return max(min(random.uniform(0.1, 0.5), self.wait_s / 8), 0.0)
 
     def _max_silent_s(self) -> float:
-        """How long a new stream goes on trying while it hears nothing.
+        """How long a new request goes on trying while it hears nothing.
 
         A proxy passes on no `102`, so behind one a request that waits its turn at admission is just as silent as
         one at a frozen scheduler. It then has as long as it would have with the stock SDK.
@@ -211,29 +339,40 @@ class Journey:
         frozen_s = self._timeouts.outage_s / 4
         if self.endpoint and self.endpoint.sends_early_heartbeats:
             return frozen_s
-        return max(frozen_s, self._request.extensions.get("timeout", {}).get("read") or math.inf)
+        return max(frozen_s, self._patience_s)
 
     def sift(self, data: bytes) -> bytes:
         """What can be passed on, of all that has arrived. An ending is passed on whole or not at all."""
+        self._mute_connections = 0
         if self.endpoint:
             self.endpoint.heard_s = monotonic()
-        if self.endpoint and self._can_move and (hint := _HINT.search(data)) and is_worth_moving(self.left_s):
+        hint = self._can_move and self._call.event_id and _HINT.search(data)
+        if self.endpoint and hint and is_worth_moving(self.left_s):
             self.hint = Hint(hint[1].decode(), self.endpoint, monotonic())
-        *events, self._partial = (self._partial + data).split(b"\n\n")
+        *events, self._partial = (self._partial + data).replace(b"\r\n", b"\n").split(b"\n\n")
         confirmed = b""
         for event in events:
-            fields = dict(line.partition(b": ")[::2] for line in event.split(b"\n"))
-            said = fields.get(b"data", b"")
-            failed = said.startswith(b'{"error"')
-            if failed and json.loads(said)["error"].get("code") == "scheduler_draining":
+            fields = _fields(event)
+            said, event_id = fields.get(b"data", b""), fields.get(b"id", b"")
+            failed = _is_error(said)
+            if failed and b'"scheduler_draining"' in said:
                 break  # The response ends here, and so looks like any other that was cut short.
+            if self._resumed_from and said and not failed:
+                if _place_of(event_id) != _place_of(self._resumed_from):
+                    self.over = self._is_spoiled = True
+                    return _refusal(
+                        "the answer does not go on from `Last-Event-ID`, which a proxy may have dropped"
+                    )
+                self._resumed_from = b""
             self._unconfirmed += event + b"\n\n"
             self.over = self.over or failed or said == b"[DONE]"
-            if self.over or b"id" in fields:
+            if self.over or event_id or not self._call.event_id:  # With no id, nothing will be sent again.
                 confirmed, self._unconfirmed = confirmed + self._unconfirmed, b""
-                self._event_id, self._failures = fields.get(b"id", self._event_id), 0
-        if confirmed and len(self._delivered) < _MAX_EVENTS_KEPT:
+                self._call.event_id, self._failures = event_id or self._call.event_id, 0
+        if confirmed and self.streamed:
             self._delivered.append(confirmed)
+            if len(self._delivered) > _MAX_EVENTS_KEPT:
+                self._delivered_text()
         if self.over:
             self.hint = None
         return confirmed
@@ -264,6 +403,31 @@ def _asks_for_stream(request: httpx2.Request) -> bool:
         return False
 
 
+def _is_unavailable(response: httpx2.Response) -> bool:
+    """A scheduler's own 502 or 504 is about the request. A proxy's is about the schedulers behind it."""
+    is_ours = "x-request-id" in response.headers and "json" in response.headers.get("content-type", "")
+    return response.status_code == 503 or (response.status_code in (502, 504) and not is_ours)
+
+
+def _fields(event: bytes) -> dict[bytes, bytes]:
+    lines = [line.partition(b":") for line in event.split(b"\n")]
+    return {name: value.removeprefix(b" ") for name, _, value in lines}
+
+
+def _is_error(data: bytes) -> bool:
+    return data.startswith(b'{"error"')
+
+
+def _ends_whole(fields: dict[bytes, bytes]) -> bool:
+    return b"status" in fields or _is_error(fields.get(b"data", b""))
+
+
+def _place_of(event_id: bytes) -> list[bytes]:
+    """The request that an id belongs to, and how many of its tokens it covers."""
+    parts = event_id.split(b".")
+    return parts[:1] + parts[-4:-3]
+
+
 def _text_of(events: list[bytes]) -> str:
     lines = [line for line in b"".join(events).split(b"\n") if line.startswith(b"data: {")]
     choices = [choice for line in lines for choice in json.loads(line[6:]).get("choices", ())]
@@ -285,20 +449,33 @@ def _allowed_s(request: httpx2.Request) -> float:
     return DEFAULT_DEADLINE_S if header is None else _seconds(header) or math.inf
 
 
-def _first_sent_s(request: httpx2.Request) -> float:
-    if request.headers.get("x-stainless-retry-count", "0") == "0":
-        _call_began_s.set(monotonic())
-    return _call_began_s.get(monotonic())
+def _call_of(request: httpx2.Request) -> _Call:
+    call = _call.get(None)
+    if call and request.headers.get("x-stainless-retry-count") == str(call.retries + 1):
+        call.retries += 1
+    else:
+        _call.set(call := _Call())
+    return call
 
 
-def out_of_time() -> httpx2.Response:
-    """The answer that a scheduler would have given."""
-    return httpx2.Response(504, headers={"X-Should-Retry": "false"}, json={"error": _DEADLINE})
+def _answer(status: int, body: bytes, headers: httpx2.Headers | None = None) -> httpx2.Response:
+    """As a scheduler would have given it. A retry by the SDK would be a second request."""
+    headers = httpx2.Headers(headers)
+    headers.update({"Content-Type": "application/json", "X-Should-Retry": "false"})
+    return httpx2.Response(status, headers=headers, content=body)
 
 
-def error_event(journey: Journey, body: bytes) -> bytes:
+def _refusal(why: str) -> bytes:
+    message = f"The stream could not be resumed: {why}"
+    return _error_event(502, {"message": message, "code": "resume_refused", "request_status": "unknown"})
+
+
+def _error_event(status: int, error: dict[str, str]) -> bytes:
+    return b"status: %d\ndata: %b\n\n" % (status, json.dumps({"error": error}).encode())
+
+
+def error_event(response: httpx2.Response, body: bytes) -> bytes:
     """Whatever refused a resume, perhaps a proxy, the SDK must raise rather than see a short reply."""
-    message = f"The stream could not be resumed: {body.decode(errors='replace')[:500]}"
-    refused = {"message": message, "code": "resume_refused", "request_status": "unknown"}
-    error = refused if journey.left_s > 0 else _DEADLINE
-    return b"data: %b\n\n" % json.dumps({"error": error}).encode()
+    if response.status_code == 504:
+        return _error_event(504, _DEADLINE)
+    return _refusal(body.decode(errors="replace")[:500])

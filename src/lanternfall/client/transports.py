@@ -11,7 +11,7 @@ import socket
 import threading
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterator, Mapping, Sequence
 from concurrent import futures
-from contextlib import aclosing, contextmanager, suppress
+from contextlib import aclosing, closing, contextmanager, suppress
 from dataclasses import dataclass
 from time import monotonic, sleep
 from typing import TYPE_CHECKING, Any
@@ -30,7 +30,7 @@ from lanternfall.client.failover import (
     take_turn,
     turn_wait_s,
 )
-from lanternfall.client.journey import Journey, error_event, note_probe, out_of_time, probe_request
+from lanternfall.client.journey import Journey, error_event, note_probe, probe_request
 
 if TYPE_CHECKING:
     from openai import AsyncOpenAI, OpenAI
@@ -54,27 +54,32 @@ class ResumingTransport(httpx2.BaseTransport):
         self._inner = inner or httpx2.HTTPTransport(limits=_LIMITS)
         self._threads = futures.ThreadPoolExecutor(len(self._endpoints.all), "lanternfall-probe")
         self._probes: dict[Endpoint, futures.Future[bool]] = {}  # Requests that fail together share them.
-        self.moves = threading.Semaphore(MAX_MOVES_IN_FLIGHT)
+        self.moves, self.is_closed = threading.Semaphore(MAX_MOVES_IN_FLIGHT), threading.Event()
         self._turns = {each: threading.Semaphore(MAX_RESUMES_IN_FLIGHT) for each in self._endpoints.all}
 
     def handle_request(self, request: httpx2.Request) -> httpx2.Response:
         request.read()
         for endpoint in self._endpoints.due_for_probe(monotonic()):
             self._probe(endpoint)
-        journey = Journey(request, self._endpoints, self._timeouts)
+        journey = Journey(request, self._endpoints, self._timeouts, self.is_closed)
         response = self.reach(journey)
-        if not journey.streamed or response.status_code != 200:
+        if not journey.begun:
             return response
-        return httpx2.Response(200, headers=response.headers, stream=_Events(self, journey, response))
+        events = _Events(self, journey, response)
+        if journey.streamed:
+            return journey.stream_of(events)
+        with closing(events):
+            return journey.whole_of(b"".join(events))
 
     def reach(self, journey: Journey) -> httpx2.Response:
-        while monotonic() < journey.last_try_s:
-            endpoint = journey.endpoint = journey.endpoint or self.search(journey)
-            if endpoint is None:
-                sleep(journey.move_on())
+        while journey.may_try():
+            if journey.endpoint is None:
+                journey.endpoint = self.search(journey)
+                if journey.endpoint is None:
+                    sleep(journey.move_on())
                 continue
             try:
-                response = self._send(journey, endpoint)
+                response = self._send(journey, journey.endpoint)
             except Exception as error:
                 sleep(journey.move_on(error))
                 continue
@@ -88,14 +93,14 @@ class ResumingTransport(httpx2.BaseTransport):
                 journey.follow_hint(self.search(journey))
             else:
                 sleep(journey.move_on())
-        return out_of_time()
+        return journey.no_answer()
 
     def _send(self, journey: Journey, endpoint: Endpoint) -> httpx2.Response | None:
         """None if that scheduler failed another request while this one waited for its turn."""
         turns, queued_s = self._turns[endpoint], monotonic()
-        has_turn = journey.begun and turns.acquire(timeout=turn_wait_s(journey.left_s))
+        has_turn = journey.begun and turns.acquire(timeout=turn_wait_s(journey.wait_s))
         try:
-            if endpoint.failed_s > queued_s:
+            if not journey.may_send(has_turn) or endpoint.failed_s > queued_s:
                 return None
             return self._inner.handle_request(journey.next_request(endpoint))
         finally:
@@ -103,6 +108,7 @@ class ResumingTransport(httpx2.BaseTransport):
                 turns.release()
 
     def close(self) -> None:
+        self.is_closed.set()
         self._threads.shutdown(wait=False, cancel_futures=True)
         self._inner.close()
 
@@ -140,25 +146,31 @@ class AsyncResumingTransport(httpx2.AsyncBaseTransport):
         self._probes: dict[Endpoint, asyncio.Task[bool]] = {}
         self._turns = {each: asyncio.Semaphore(MAX_RESUMES_IN_FLIGHT) for each in self._endpoints.all}
         self._ticking_until_s = 0.0
+        self.is_closed = threading.Event()
 
     async def handle_async_request(self, request: httpx2.Request) -> httpx2.Response:
         await request.aread()
         for endpoint in self._endpoints.due_for_probe(monotonic()):
             self._probe(endpoint)
-        journey = Journey(request, self._endpoints, self._timeouts)
+        journey = Journey(request, self._endpoints, self._timeouts, self.is_closed)
         response = await self.reach(journey)
-        if not journey.streamed or response.status_code != 200:
+        if not journey.begun:
             return response
-        return httpx2.Response(200, headers=response.headers, stream=_AsyncEvents(self, journey, response))
+        events = _AsyncEvents(self, journey, response)
+        if journey.streamed:
+            return journey.stream_of(events)
+        async with aclosing(events):
+            return journey.whole_of(b"".join([data async for data in events]))
 
     async def reach(self, journey: Journey) -> httpx2.Response:
-        while monotonic() < journey.last_try_s:
-            endpoint = journey.endpoint = journey.endpoint or await self.search(journey)
-            if endpoint is None:
-                await asyncio.sleep(journey.move_on())
+        while journey.may_try():
+            if journey.endpoint is None:
+                journey.endpoint = await self.search(journey)
+                if journey.endpoint is None:
+                    await asyncio.sleep(journey.move_on())
                 continue
             try:
-                response = await self._send(journey, endpoint)
+                response = await self._send(journey, journey.endpoint)
             except Exception as error:
                 await asyncio.sleep(journey.move_on(error, was_paused=self.pauses.was_paused(monotonic())))
                 continue
@@ -174,14 +186,14 @@ class AsyncResumingTransport(httpx2.AsyncBaseTransport):
                 journey.follow_hint(await self.search(journey))
             else:
                 await asyncio.sleep(journey.move_on())
-        return out_of_time()
+        return journey.no_answer()
 
     async def _send(self, journey: Journey, endpoint: Endpoint) -> httpx2.Response | None:
         """None if that scheduler failed another request while this one waited for its turn."""
         turns, queued_s = self._turns[endpoint], monotonic()
-        has_turn = journey.begun and await take_turn(turns, journey.left_s)
+        has_turn = journey.begun and await take_turn(turns, journey.wait_s)
         try:
-            if endpoint.failed_s > queued_s:
+            if not journey.may_send(has_turn) or endpoint.failed_s > queued_s:
                 return None
             self._watch_for_pauses()
             return await self._inner.handle_async_request(journey.next_request(endpoint))
@@ -203,6 +215,7 @@ class AsyncResumingTransport(httpx2.AsyncBaseTransport):
             self.pauses.due_s = math.inf
 
     async def aclose(self) -> None:
+        self.is_closed.set()
         self._ticking_until_s = 0.0
         for probe in self._probes.values():
             probe.cancel()
@@ -315,17 +328,18 @@ class _Events(httpx2.SyncByteStream):
                 sleep(journey.move_on())
             self.response = self.transport.reach(self.journey)
             journey.end_move()
-        yield error_event(self.journey, b"".join(self._until_broken()))
+        yield error_event(self.response, b"".join(self._until_broken()))
 
     def close(self) -> None:
-        self.journey.end_move()
+        self.journey.close()
         _close(self.response)
 
     def _until_broken(self) -> Iterator[bytes]:
         """A blocking read cannot be shortened once the body has begun, so a timer cuts the last one off."""
-        journey, chunks = self.journey, self.response.iter_raw()
+        journey, chunks = self.journey, self.response.iter_bytes()
         with _until_it_breaks(journey):
-            while (left_s := journey.left_s) > 0 or journey.over:
+            while journey.reads_on:
+                left_s = journey.wait_s
                 if left_s > journey.silence_s or journey.over:
                     yield next(chunks)
                     continue
@@ -366,18 +380,18 @@ class _AsyncEvents(httpx2.AsyncByteStream):
                 await asyncio.sleep(journey.move_on(was_paused=self.transport.pauses.was_paused(monotonic())))
             self.response = await self.transport.reach(self.journey)
             journey.end_move()
-        yield error_event(self.journey, b"".join([data async for data in self._until_broken()]))
+        yield error_event(self.response, b"".join([data async for data in self._until_broken()]))
 
     async def aclose(self) -> None:
-        self.journey.end_move()
+        self.journey.close()
         await _aclose(self.response)
 
     async def _until_broken(self) -> AsyncGenerator[bytes, None]:
         """Silence is judged in two steps. If this process was paused, what came meanwhile is read between them."""
-        journey, chunks, loop = self.journey, self.response.aiter_raw(), asyncio.get_running_loop()
+        journey, chunks, loop = self.journey, self.response.aiter_bytes(), asyncio.get_running_loop()
         with _until_it_breaks(journey):
-            while (left_s := journey.left_s) > 0 or journey.over:
-                wait_s = journey.silence_s if journey.over else min(journey.silence_s, left_s)
+            while journey.reads_on:
+                wait_s = journey.silence_s if journey.over else min(journey.silence_s, journey.wait_s)
                 async with asyncio.timeout(None) as timeout:
                     first_look = loop.call_later(wait_s - _SECOND_LOOK_S, _expire_soon, timeout)
                     try:
