@@ -1,6 +1,7 @@
 """A pod learns what is worth keeping from its own hits."""
 
 from random import Random
+from unittest.mock import Mock
 
 import pytest
 
@@ -9,7 +10,8 @@ from lanternfall.config.loader import load_fleet
 from lanternfall.engine.kv_events import KvEventPublisher
 from lanternfall.engine.simulated.kv_cache_manager import KvCacheManager
 from lanternfall.engine.simulated.kv_chunks import ROW_BYTES
-from lanternfall.engine.simulated.prefix_cache import EvictionPolicy, LearnedEviction
+from lanternfall.engine.simulated.prefix_cache import EvictionPolicy, LearnedEviction, Lru, PrefixCache
+from lanternfall.protocol.request import HASH_BYTES
 from tests.scheduler.rig import memory_of
 
 
@@ -48,3 +50,15 @@ def test_what_is_never_wanted_twice_gives_way_to_what_has_not_been_wanted_yet():
         visits += [(second + after_s, second, 60) for after_s in (0, rng.uniform(30, 60))]
     assert hit_share(EvictionPolicy, 60 * 60, visits) < 0.1
     assert hit_share(LearnedEviction, 60 * 60, visits) > 0.4
+
+
+@pytest.mark.parametrize("second_block", [b"a", b"b"])
+def test_hashes_that_form_no_chain_cannot_spoil_the_tree(second_block):
+    cache = PrefixCache(Lru(Profile()), Mock())
+    first = b"a" * HASH_BYTES + second_block * HASH_BYTES
+    for hashes in (first, b"b" * HASH_BYTES):
+        rows = bytes(len(hashes) // HASH_BYTES * ROW_BYTES)
+        cache.unpin(cache.extend(cache.root, hashes, rows), 0.0, offloads=False)
+    cache.match(first, 1, host=False)
+    cache.evict(100, 1.0)
+    assert (cache.blocks, cache.nodes) == (0, {})

@@ -316,8 +316,10 @@ class PrefixCache:
                 break
             if node.end > limit_blocks or not hashes.startswith(node.hashes, at):
                 shared = shared_blocks(node.hashes, hashes[at : limit_blocks * HASH_BYTES])
-                # Hashes that do not form a chain can mislead the bisection, and must not leave an empty radix node.
-                return self._split(node, shared) if 0 < shared < node.end - node.start else last_node
+                # Hashes that do not form a chain must leave no empty radix node, nor two with one first hash.
+                next_hash = node.hashes[shared * HASH_BYTES :][:HASH_BYTES]
+                can_split = shared and next_hash and next_hash not in self.nodes
+                return self._split(node, shared) if can_split else last_node
             last_node = node
         return last_node
 
