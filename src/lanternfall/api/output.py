@@ -220,6 +220,7 @@ class OutputProcessor:
         totals.completed += event == "completed"
         totals.output_tokens += stream.sse_encoder.position - (resume_token.position if resume_token else 0)
         self.request_log.write(stream.record(event, reason))
+        self._count_cache_hit(stream)
         if stream.cached_tokens is None and not request.resume:
             metrics.transports[stream.plans[0][1].transport] += 1
         metrics.count_ending(event == "completed", reason)
@@ -299,16 +300,10 @@ class OutputProcessor:
             metrics.queue_s.observe(stream.accepted_s - request.arrived_s)
             metrics.prompt_tokens += stream.prompt_tokens
             stream.parsed.account.totals.prompt_tokens += stream.prompt_tokens
-            if stream.cached_tokens is not None:
-                self._count_cache_hit(stream, stream.cached_tokens)
 
     def placed(self, request: Request, placement: Placement) -> None:
         if stream := request.client:
             stream.place(placement)
-            # Its first attempt failed before the hit was known, so this is the one that prefills the prompt.
-            is_unstarted = stream.accepted and not (stream.first_token_s or stream.sse_encoder.position)
-            if is_unstarted and stream.cached_tokens is None and placement.is_hit_known:
-                self.measured(request, placement.cached_tokens)
 
     def deliver(self, rows: Rows) -> None:
         now_s = time.monotonic()
@@ -349,19 +344,10 @@ class OutputProcessor:
             self._first_token(stream, time.monotonic())
 
     def measured(self, request: Request, cached_tokens: int) -> None:
-        if not (stream := request.client):
-            return
-        counted_tokens, hit_tokens = stream.cached_tokens, min(cached_tokens, stream.prompt_tokens)
-        if counted_tokens is None:
+        if stream := request.client:
             stream.note_cache_hit(cached_tokens)
-            if not request.resume:
-                self._count_cache_hit(stream, hit_tokens)
-        # A later attempt would hit the KV cache that the first one computed.
-        elif len(stream.plans) == 1 and not request.resume:
-            stream.note_cache_hit(cached_tokens)
-            self._metrics.cache_hits += max(hit_tokens - counted_tokens, 0)
-        elif stream.plans and stream.plans[-1][1].awaits_prefix:
-            stream.correct_plan(cached_tokens)
+            if stream.first_token_s:
+                self._count_cache_hit(stream)
 
     def pass_through(self, request: Request, deltas: list[Delta], *, from_start: bool) -> None:
         if stream := request.client:
@@ -377,8 +363,11 @@ class OutputProcessor:
         if stream := request.client:
             stream.fail(errors.ApiError(failure.status, failure.code, failure.message, failure.param))
 
-    def _count_cache_hit(self, stream: ResponseStream, cached_tokens: int) -> None:
-        """A request whose hit is unknown adds to neither the hits nor the queries."""
+    def _count_cache_hit(self, stream: ResponseStream) -> None:
+        """Counters cannot fall, so this waits for the prefill. An unknown hit adds to neither hits nor queries."""
+        if (cached_tokens := stream.cached_tokens) is None or stream.is_hit_counted:
+            return
+        stream.is_hit_counted = True
         metrics, placement = self._metrics, stream.plans[-1][1]
         metrics.cache_queries += stream.prompt_tokens
         metrics.cache_hits += cached_tokens
@@ -389,6 +378,7 @@ class OutputProcessor:
 
     def _first_token(self, stream: ResponseStream, now_s: float) -> None:
         stream.first_token_s = now_s
+        self._count_cache_hit(stream)
         if not stream.parsed.resume_token:
             ttft_s, totals = now_s - stream.parsed.request.arrived_s, stream.parsed.account.totals
             self._metrics.first_token_s.observe(ttft_s)

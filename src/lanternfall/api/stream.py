@@ -197,6 +197,10 @@ class ResponseStream:
         self.connection_number, self.cached_tokens = (
             (resumed.connection_number + 1, resumed.cached_tokens) if resumed else (0, None)
         )
+        self.is_hit_counted = resumed is not None  # In the metrics, by this connection or an earlier one.
+        self._is_first_prefill = (
+            True  # Until it is placed. A pod that a resume attaches to tells of no other.
+        )
         self._owner, self._number = owner, next(_connection_numbers)
         self._formatter = ResponseFormatter(parsed, owner.model)
         self._detokenizer = owner.tokenizer.detokenizer
@@ -214,8 +218,12 @@ class ResponseStream:
         return len(self.parsed.request.tokens) // TOKEN_BYTES
 
     def place(self, placement: Placement) -> None:
-        if placement.is_hit_known and not (self.accepted or self.parsed.resume_token):
-            self.cached_tokens = min(placement.cached_tokens, self.prompt_tokens)
+        # The request's hit is that of the attempt which makes its first token. A later one would hit the KV cache
+        # that this one computed, and so does a pod that is handed the whole context.
+        has_begun = self.first_token_s or self.sse_encoder.position
+        self._is_first_prefill = not has_begun and placement.cached_tokens < self.prompt_tokens
+        if self._is_first_prefill:
+            self.cached_tokens = placement.cached_tokens if placement.is_hit_known else None
         self._placement = placement
         is_guess = placement.awaits_prefix and not placement.is_disaggregated
         transport = "unknown" if is_guess else placement.transport
@@ -227,16 +235,17 @@ class ResponseStream:
 
     def note_cache_hit(self, cached_tokens: int) -> None:
         """The engine's own figure. After a failover it may include some of the reply, which is left out."""
-        self.cached_tokens = min(cached_tokens, self.prompt_tokens)
-        self.correct_plan(cached_tokens)
+        if self._is_first_prefill or self.cached_tokens is None:
+            self.cached_tokens = min(cached_tokens, self.prompt_tokens)
+        self._correct_plan(cached_tokens)
 
-    def correct_plan(self, cached_tokens: int) -> None:
+    def _correct_plan(self, cached_tokens: int) -> None:
         """Puts the measured hit in the current plan. The first needs no new record: its hit is the request's."""
         if granted := self._placement:
             self._placement = granted.with_cache_hit(cached_tokens)
             self._outline = replace(self._outline, transport=self._placement.transport)
             self.plans[-1] = self.plans[-1][0], self._placement
-            if granted.awaits_prefix and (len(self.plans) > 1 or self.parsed.resume_token):
+            if self._placement != granted and (len(self.plans) > 1 or self.parsed.resume_token):
                 self._owner.request_log.write(self.record("measured", placement=self._placement))
         self._renew_id()
 

@@ -1,0 +1,44 @@
+"""`cached_tokens` is the hit of the attempt that prefilled the prompt, and each plan's is that of its own."""
+
+import pytest
+from msgspec.structs import replace
+
+from tests.api.rig import PLACEMENT, completion
+
+COLD = replace(PLACEMENT, cached_tokens=0)
+# What follows a grant that quoted a hit of 2: a placement, a measured hit, or `None` for some tokens.
+STORIES = {
+    "the first attempt is given up": ([COLD], 0, 0),
+    "its successor's hit is not known": ([replace(PLACEMENT, awaits_prefix=True)], None, 2),
+    "its successor finds less than it quoted": ([PLACEMENT, 1], 1, 1),
+    "a failover in the reply finds less than it quoted": ([None, PLACEMENT, 1], 2, 1),
+    "it is handed over before its first token": ([0, replace(PLACEMENT, cached_tokens=3)], 0, 3),
+}
+
+
+@pytest.mark.parametrize(("story", "usage_hit", "plan_hit"), STORIES.values(), ids=STORIES)
+async def test_the_hit_is_that_of_the_attempt_that_ran(rig, story, usage_hit, plan_hit):
+    site = await rig.start(stepping=True)
+    heard = await site.open(completion(5, stream_options={"include_usage": True}))
+    core, request = site.core, site.core.last
+    for event in story:
+        if event is None:
+            core.emit(1)
+        else:
+            (core.api_server.measured if isinstance(event, int) else core.api_server.placed)(request, event)
+    core.emit(7)
+    told, kept = (await heard.until()).events[-2], (await site.look_up(heard.id)).json()
+    assert told["usage"] == kept["usage"]
+    assert told["usage"]["prompt_tokens_details"]["cached_tokens"] == usage_hit
+    assert kept["plan"]["cached_tokens"] == plan_hit
+    assert site.api_server.streams._metrics.cache_hits == (usage_hit or 0)
+
+
+async def test_a_resume_takes_its_pods_figure_over_the_one_in_its_event_id(rig):
+    site, body = await rig.start(stepping=True), completion(5, stream_options={"include_usage": True})
+    first = await (await site.open(body)).until(lambda heard: heard.marks)
+    await first.response.aclose()
+    heard = await site.open(body, last_event_id=first.marks[-1][0])
+    site.core.api_server.measured(site.core.last, 0)
+    site.core.emit(7)
+    assert (await heard.until()).events[-2]["usage"]["prompt_tokens_details"]["cached_tokens"] == 0
