@@ -46,7 +46,7 @@ class ReplayBuffer:
         # By request id, oldest first: when the reply expires, its tokens, and how it ended.
         self.replies: OrderedDict[str, tuple[float, bytes, int]] = OrderedDict()
         self._deltas: dict[str, list[Delta]] = {}  # Only passthrough replies have these.
-        self.corrected_hit_tokens: dict[str, int] = {}  # Only where the grant's cache hit was wrong.
+        self.hit_tokens: dict[str, int] = {}  # As in `DecodeStream`.
 
     def keep(
         self, request_id: str, tokens: bytes, end: int, now_s: float, deltas: list[Delta] | None = None
@@ -60,7 +60,7 @@ class ReplayBuffer:
         while self.replies and next(iter(self.replies.values()))[0] < now_s:
             request_id, _ = self.replies.popitem(last=False)
             self._deltas.pop(request_id, None)
-            self.corrected_hit_tokens.pop(request_id, None)
+            self.hit_tokens.pop(request_id, None)
 
     def pass_through_again(self, attach: Attach) -> list[PassthroughDeltas]:
         deltas = self._deltas.get(attach.request_id)
@@ -96,6 +96,7 @@ class OwningSchedulers:
         self._numbers: dict[str, int] = {}
         self._heard_s: dict[str, float] = {}
         self._asked_s: dict[str, float] = {}  # When the oldest unanswered question went out.
+        self._checked_s = pod.io.now_s()
 
     def number_of(self, scheduler: str) -> int:
         if scheduler not in self._numbers:
@@ -118,8 +119,11 @@ class OwningSchedulers:
             self._io.send(scheduler, TokenFrame(packed[start : start + _FRAME_BYTES], wants_answer))
 
     def take_silent(self) -> set[str]:
-        """Schedulers that have stopped listening."""
+        """Schedulers that have stopped listening. Called each second."""
         now_s = self._io.now_s()
+        # If this pod stood still, their answers are probably waiting to be read.
+        stood_still_s, self._checked_s = max(now_s - self._checked_s - 1.0, 0.0), now_s
+        self._asked_s = {name: asked_s + stood_still_s for name, asked_s in self._asked_s.items()}
         silent = {name for name, asked_s in self._asked_s.items() if now_s - asked_s > _SILENT_S}
         for name in silent:
             del self._asked_s[name]
@@ -236,6 +240,7 @@ _MIGRATIONS_PER_TICK = 150
 _GENTLE_MIGRATIONS_PER_TICK = 20
 _ASK_AGAIN_S = 1.0
 _OVERFULL = 1.05
+_MAX_STARVED_S = 1.0  # Long enough for another stream to end, or for this one to migrate.
 # A stream stalls while its KV cache waits for the fabric, so migrations are asked for no faster than the fabric
 # can carry them.
 _MIGRATION_FABRIC_SHARE, _MIGRATION_BACKLOG_S = 0.8, 0.15
@@ -265,6 +270,7 @@ class DecodeStreams:
         self._tick_s = self._early_s = inf  # When the next regular frames go, and the next early ones.
         # When the fabric will have carried the streams that were asked to migrate.
         self._migrations_until_s = 0.0
+        self._starved_since_s: dict[int, float] = {}  # By attempt: those that have no memory to grow into.
         self._on_frames_sent = on_frames_sent
 
     def start(self, job: Job) -> DeclineReason | None:
@@ -285,7 +291,7 @@ class DecodeStreams:
                 offer.context_tokens,
                 deadline_s,
                 inf if offer.reply.slo_in_s is None else job.offered_s + offer.reply.slo_in_s,
-                None if offer.reply.so_far else job.corrected_hit_tokens,
+                job.prompt_hit_tokens,
             )
             self.by_attempt[offer.attempt] = self._by_request[offer.reply.request_id] = stream
             if offer.context_tokens >= _WORTH_RETURNING_TOKENS:  # Its next turn may not wait for the reply.
@@ -321,8 +327,7 @@ class DecodeStreams:
             for s in self.by_attempt.values()
             if s.deadline_s < now_s or (s.scheduler in gone and s.can_migrate)
         ]:
-            self._io.send(stream.scheduler, Declined(stream.attempt, self._io.me.name, DeclineReason.BROKEN))
-            self.cancel(stream.attempt)
+            self._give_up(stream, DeclineReason.BROKEN)
 
     def _on_first_token(self, sequence: Sequence, row: bytes, end: int) -> None:
         stream = self.by_attempt[sequence.attempt]
@@ -340,7 +345,9 @@ class DecodeStreams:
             self._plan_early_frames()
 
     def _tick(self) -> None:
-        self._send_tokens(self._engine.poll())
+        progress = self._engine.poll()
+        self._send_tokens(progress)
+        self._end_a_deadlock(progress.starved)
         self._prefills.on_decode_changed()
         self._ask_to_migrate(self.by_attempt.values(), self._surplus())
         if self.replicas:
@@ -392,6 +399,26 @@ class DecodeStreams:
                 )
                 self._io.send(stream.scheduler, failed)
             self._stop(stream, end)
+
+    def _end_a_deadlock(self, starved: list[Sequence]) -> None:
+        """Streams that all wait for memory would wait for ever. So the one that is cheapest to redo is given up."""
+        now_s = self._io.now_s()
+        since_s = {each.attempt: self._starved_since_s.get(each.attempt, now_s) for each in starved}
+        self._starved_since_s = {
+            attempt: at_s for attempt, at_s in since_s.items() if attempt in self.by_attempt
+        }
+        if now_s - min(self._starved_since_s.values(), default=now_s) > _MAX_STARVED_S:
+            attempt = min(self._starved_since_s, key=self._length_of)
+            self._give_up(self.by_attempt[attempt], DeclineReason.MEMORY)
+
+    def _length_of(self, attempt: int) -> int:
+        stream = self.by_attempt[attempt]
+        made_bytes = len(self._engine.reply_of(stream.sequence)) - len(stream.reply.so_far)
+        return stream.context_tokens + made_bytes // TOKEN_BYTES
+
+    def _give_up(self, stream: DecodeStream, why: DeclineReason) -> None:
+        self._io.send(stream.scheduler, Declined(stream.attempt, self._io.me.name, why))
+        self.cancel(stream.attempt)
 
     def _plan_tick(self, last_s: float) -> None:
         self._tick_s = max(last_s + self._interval_s(), self._io.now_s() + _QUIET_INTERVAL_S / 2)
@@ -474,8 +501,8 @@ class DecodeStreams:
         self.replay_buffer.keep(
             request_id, reply, end, self._io.now_s(), self._engine.deltas_of(stream.sequence)
         )
-        if stream.corrected_hit_tokens is not None:
-            self.replay_buffer.corrected_hit_tokens[request_id] = stream.corrected_hit_tokens
+        if stream.hit_tokens is not None:
+            self.replay_buffer.hit_tokens[request_id] = stream.hit_tokens
         self._engine.close(stream.sequence, stream.subscribers)
 
     def on_change_replica_holder(self, _: str, change: ChangeReplicaHolder) -> None:
@@ -491,8 +518,8 @@ class DecodeStreams:
     def attach(self, scheduler: str, attach: Attach) -> None:
         # Two attempts of one request may be running here, and on a real engine their tokens may differ.
         stream = self.by_attempt.get(attach.attempt) or self._by_request.get(attach.request_id)
-        replay_hit_tokens = self.replay_buffer.corrected_hit_tokens.get(attach.request_id)
-        if (hit_tokens := stream.corrected_hit_tokens if stream else replay_hit_tokens) is not None:
+        replay_hit_tokens = self.replay_buffer.hit_tokens.get(attach.request_id)
+        if (hit_tokens := stream.hit_tokens if stream else replay_hit_tokens) is not None:
             self._io.send(scheduler, CacheHit(attach.attempt, hit_tokens))
         if stream is None:
             for message in (

@@ -319,10 +319,15 @@ class Jobs:
                 self._correct_hit(job, sequence.cached_blocks * BLOCK_TOKENS)
             task.on_chunk = partial(self._in_flight.advance, job)
             if offer.route[0].layered and capabilities.by_layer and not offer.reply:
-                task.on_layer = partial(self.kv_sender.send_layer, job)
+                task.on_layer = partial(self._send_layer, job)
                 if capabilities.exports_at_once:
                     self.kv_sender.send_whole(job, sequence.cached_blocks)
             self._prefills.release(task, sequence.cached_blocks * BLOCK_TOKENS)
+
+    def _send_layer(self, job: Job, end_tokens: int, layer_group: int) -> None:
+        if job.phase is Phase.PREFILLING and end_tokens == job.offer.context_tokens:
+            self._check_hit(job)  # Downstream stops listening once it has the last layer.
+        self.kv_sender.send_layer(job, end_tokens, layer_group)
 
     def _finish(self, job: Job) -> None:
         """Goes on with a job whose whole context is in the engine, or on the fabric."""
@@ -335,9 +340,7 @@ class Jobs:
             self._pod.kept.note(offer.hashes)
             job.pending_blocks = b""
         self._release_followers(job)
-        cached_tokens = max(offer.context_tokens - sequence.prefilled_tokens, 0)
-        if offer.route[0].computes and cached_tokens != job.answer.cached_tokens and not job.answer.estimated:
-            self._correct_hit(job, cached_tokens)
+        self._check_hit(job)
         if offer.reply:
             self._start_stream(job)
             return
@@ -353,10 +356,17 @@ class Jobs:
         if job := self._supplied_by(sender, hit.attempt):
             self._correct_hit(job, hit.cached_tokens)
 
+    def _check_hit(self, job: Job) -> None:
+        """Call once its last chunk has begun. A server may have evicted what the grant counted on."""
+        cached_tokens = max(job.offer.context_tokens - job.sequence.prefilled_tokens, 0)
+        is_measured = job.offer.route[0].computes and not job.answer.estimated
+        if is_measured and cached_tokens != job.answer.cached_tokens:
+            self._correct_hit(job, cached_tokens)
+
     def _correct_hit(self, job: Job, cached_tokens: int) -> None:
         """Tells downstream the true cache hit. Downstream ignores this if it has not had the grant yet."""
         job.answer.awaits_prefix, job.answer.cached_tokens = False, cached_tokens
-        job.corrected_hit_tokens = cached_tokens
+        job.is_hit_measured = True
         self._io.send(job.downstream, CacheHit(job.offer.attempt, cached_tokens))
 
     def _start_stream(self, job: Job) -> None:

@@ -80,7 +80,7 @@ class Job:
     followers: list["Job"] = field(default_factory=list)
     leads_from: bytes = b""  # The hash of the next block that it is bringing into the prefix cache.
     pending_blocks: bytes = b""
-    corrected_hit_tokens: int | None = None  # Set if the grant did not have the true figure.
+    is_hit_measured: bool = False  # The figure in `answer` has been corrected since the grant.
 
     @property
     def due_s(self) -> float:
@@ -89,6 +89,14 @@ class Job:
     @property
     def ready_s(self) -> float:
         return self.offered_s + self.answer.ready_in_s
+
+    @property
+    def prompt_hit_tokens(self) -> int | None:
+        """The request's cache hit, if this attempt is the one that prefills its prompt, and the figure is known."""
+        offer, answer = self.offer, self.answer
+        is_first = offer.reply and not offer.reply.so_far and not offer.route[-1].takes_over
+        is_known = self.is_hit_measured or not (answer.estimated or answer.awaits_prefix)
+        return answer.cached_tokens if is_first and is_known else None
 
     @property
     def only_supplies(self) -> bool:
@@ -107,8 +115,8 @@ class DecodeStream:
     context_tokens: int  # As offered.
     deadline_s: float
     slo_s: float  # Token `i` meets the SLO if it leaves by this time, plus `i` times the TPOT SLO.
-    # Set if the grant's cache hit was wrong. A client may resume from an event id that has the wrong figure.
-    corrected_hit_tokens: int | None = None
+    # The request's cache hit, for a client that resumes from an event id which has an earlier figure.
+    hit_tokens: int | None = None
     rank_s: float = 0.0  # Its place among `EarlyFrames`.
     polled_early_s: float = float("-inf")
     asked_to_migrate_s: float = float("-inf")

@@ -140,6 +140,8 @@ class Load(Struct, frozen=True, array_like=True, gc=False):
     replicates: bool = False  # Whether it can send and hold replicas of running contexts.
     ejected: bool = False  # Set by a scheduler of its region, with `open` and `fault`, and never by the pod.
     lent_s: Quantity = 0.0  # What its streams' slack adds to the spare time of each decode step.
+    # Set by a scheduler of its region: how long its stalls last, while it stands still for more time than it runs.
+    stall_s: Quantity = 0.0
 
 
 class KeyChanges(Struct, frozen=True, array_like=True, gc=False):

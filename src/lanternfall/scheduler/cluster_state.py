@@ -15,6 +15,7 @@ from enum import Enum, auto
 from itertools import pairwise
 from math import ceil
 from operator import attrgetter
+from statistics import median_low
 
 import numpy as np
 
@@ -179,6 +180,12 @@ class RegionState:
     links: dict[str, LinkState] = field(default_factory=dict)  # Outbound.
     links_heard_s: float = float("-inf")
     backpressure: RegionBackpressure = field(default_factory=RegionBackpressure)
+    stall_s: float = 0.0  # How long its pods stand still at a time, while most of them keep doing so.
+
+    @property
+    def is_starved(self) -> bool:
+        """Whether its pods are short of something that they share, such as CPU. One alone judges for itself."""
+        return self.stall_s > 0 and len(self.pods) > 1
 
 
 @dataclass(slots=True, eq=False)
@@ -344,6 +351,9 @@ class ClusterState:
         rooms = {region: region.backpressure.room_tokens(urgency, now_s) for region in self.regions.values()}
         return {region: tokens for region, tokens in rooms.items() if tokens < MAX_CONTEXT_TOKENS}
 
+    def starved_regions(self) -> list[RegionState]:
+        return [region for region in self.regions.values() if region.is_starved]
+
     def answer_s(self, route: list[PodState]) -> float:
         """How long an offer's answer should take, if no link is congested."""
         regions = [self.local.spec.name, *[pod.region.spec.name for pod in route]]
@@ -360,6 +370,7 @@ class ClusterState:
         """Redraws a region's short lists and prices from all of its pods."""
         region.pods = usable = [pod for pod in pods if pod.up and pod.load.open]
         region.decoders = decoders = [pod for pod in usable if pod.load.decodes]
+        region.stall_s = median_low([pod.load.stall_s for pod in pods if pod.up] or [0.0])
         prefillers = self._assign_roles(region)
         region.light_pods = _lightest(prefillers, "occupancy")
         if not usable:

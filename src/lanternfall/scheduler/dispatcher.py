@@ -50,6 +50,7 @@ _FEW_OFFERS = 3  # Servers decline many offers even when they have room, so fewe
 _ANSWER_S = 1.0  # Beyond the round trips, for an offer to be answered.
 _TIMEOUT_S = 1.0  # For a running stream's next frame. It doubles with each failover, in case all are slow.
 _MAX_TIMEOUT_S = 16.0
+_STALLS_ON_A_ROUTE = 4  # An offer and its answer may wait out a stall at each pod, each way.
 _MAX_QUEUED_S = 20.0  # Work that can wait still has a due time, so that a lost attempt is noticed.
 # Of the time to a near deadline. The rest is for the reply, and for failures: each may mean waiting for a pod,
 # computing the context again, and making the reply again for a client that resumes.
@@ -288,7 +289,9 @@ class Dispatcher:
         length = (len(request.tokens) + len(given)) // TOKEN_BYTES
         reusable = hashes[: reusable_blocks(length) * HASH_BYTES]
         output_tokens = self._counters.expected_output_tokens(request)
-        if stream.hedge and request.sampling:  # The same engine would be no quicker with a second attempt.
+        # The same engine would be no quicker with a second attempt, unless the first still waits for another pod.
+        has_begun = stream.has_first_token or request.resume
+        if stream.hedge and request.sampling and (has_begun or len(stream.hedge.pods) == 1):
             stream.avoid.add(stream.hedge.pods[0])
         routing = RoutingRequest(
             request, length, reusable, due_s - now_s, urgency, stream.avoid, output_tokens, now_s
@@ -299,6 +302,8 @@ class Dispatcher:
             routing.may_pay_egress = stream.missed_slo
         if stream.is_deferred and urgency is Urgency.BEST_EFFORT:
             routing.room_tokens |= dict.fromkeys(self.flex.busy_regions(), -1.0)
+        if not stream.accepted:
+            routing.room_tokens |= dict.fromkeys(self._cluster_state.starved_regions(), -1.0)
         routing.can_wait = self._is_patient(stream)
         plan = self._plan(stream, routing)
         if plan is None:
@@ -571,7 +576,9 @@ class Dispatcher:
     def timeout_s(self, stream: Stream) -> float:
         frame_gap_s = self._objectives.delivery_interval_s + self._objectives.tpot_s
         first_s = max(_TIMEOUT_S, 2 * frame_gap_s)
-        return min(first_s * 2.0 ** min(max(stream.failovers - 1, 0), 10), max(_MAX_TIMEOUT_S, first_s))
+        usual_s = min(first_s * 2.0 ** min(max(stream.failovers - 1, 0), 10), max(_MAX_TIMEOUT_S, first_s))
+        pod = self._cluster_state.pods.get(stream.route[0]) if stream.route else None
+        return usual_s + (_STALLS_ON_A_ROUTE * pod.region.stall_s if pod else 0.0)
 
     def _next_attempt(self, stream: Stream) -> int:
         self._serial = self._serial % (2**31 - 1) + 1

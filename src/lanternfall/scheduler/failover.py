@@ -75,8 +75,7 @@ def timeout_budget() -> RetryBudget:
     return RetryBudget(per_request=0.05, per_s=10.0, burst_share=0.05, min_burst=50)
 
 
-_REVIEW_S = 0.7
-_MAX_ASKING_INTERVAL_S = 4.0
+_FIRST_ASKING_INTERVAL_S, _MAX_ASKING_INTERVAL_S = 0.7, 4.0
 _AFRESH_AFTER_FAILOVERS = 3  # By then the first attempt has been quiet for about four seconds.
 
 
@@ -88,10 +87,12 @@ class Hedging:
     stream, and the other is cancelled. If the pod wakes first, the only loss is the work that the second attempt
     had done. The client's record names the second attempt's pods only if they win.
 
-    A real engine may never make the same sampled reply twice, so there the first attempt is worth more than any
-    other. It is raced when it is merely overdue too, and is given up only once a successor has matched it, or it
-    is known to be gone. A successor that fails leaves the stream waiting for the first again, each time for
-    twice as long.
+    That is the only way in which a suspicion ends an attempt: the first is given up once a successor has
+    delivered, or it is known to be gone. A successor is replaced only after a timeout that doubles each time, so
+    pods that are merely slow always get long enough in the end.
+
+    A real engine may never make the same sampled reply twice, so there a successor that fails leaves the stream
+    waiting for the first again.
     """
 
     def __init__(
@@ -101,17 +102,32 @@ class Hedging:
 
     def start(self, streams: list[Stream], suspect: str) -> None:
         """The streams all need that pod."""
-        for stream in streams:
-            if not self._sequencer.holds(stream):
-                continue
-            if stream.state in (StreamState.RUNNING, StreamState.MIGRATING):
-                stream.hedge = Hedge(stream.live, stream.pods, stream.context_made, stream.replica_holder)
-                stream.live = 0  # So that the failover does not cancel it.
-                if stream.request.sampling:
-                    self._ask_after_first(stream, stream.hedge, _REVIEW_S)
-            self._dispatcher.fail_over(stream, suspect)
-        if streams:
-            self._io.call_at(self._io.now_s() + _REVIEW_S, self._review, streams, suspect)
+        for stream in filter(self._sequencer.holds, streams):
+            if stream.hedge and stream.live:
+                at_s = self._io.now_s() + self._dispatcher.timeout_s(stream)
+                self._io.call_at(
+                    at_s, self._replace_if_silent, stream, stream.live, suspect, self._io.now_s()
+                )
+            else:
+                self.race(stream, suspect)
+
+    def race(self, stream: Stream, suspect: str | None) -> None:
+        """Starts another attempt. It replaces any second one, and never the first."""
+        if stream.state in (StreamState.RUNNING, StreamState.MIGRATING):
+            stream.hedge = Hedge(stream.live, stream.pods, stream.context_made, stream.replica_holder)
+            stream.live = 0  # So that the failover does not cancel it.
+            if stream.request.sampling:
+                self._ask_after_first(stream, stream.hedge, _FIRST_ASKING_INTERVAL_S)
+        self._dispatcher.fail_over(stream, suspect)
+
+    def on_ended(self, stream: Stream) -> None:
+        if stream.hedge:
+            self._give_up_first(stream, stream.hedge)
+
+    def _replace_if_silent(self, stream: Stream, attempt: int, suspect: str, since_s: float) -> None:
+        pod = self._dispatcher.planner.cluster_state.pods.get(suspect)
+        if self._sequencer.holds(stream) and stream.live == attempt and not (pod and pod.heard_s > since_s):
+            self.race(stream, suspect)
 
     def on_tokens(
         self, stream: Stream, hedge: Hedge, attempt: int, position: int, tokens: bytes, end: int
@@ -177,20 +193,6 @@ class Hedging:
         self._sequencer.listen_to(stream, stream.live, self._dispatcher.timeout_s(stream))
         self._sequencer.expect_by(stream, self._io.now_s() + self._dispatcher.timeout_s(stream))
 
-    def _review(self, streams: list[Stream], suspect: str) -> None:
-        """A healthy decode pod should not hold memory for long for a prefill that may never come."""
-        for stream in streams:
-            if not (hedge := stream.hedge):
-                continue
-            awaits_prefill = hedge.pods[0] != suspect
-            # The suspect may be only a successor's pod, which says nothing of the first attempt.
-            if stream.request.sampling:
-                awaits_prefill = suspect in hedge.pods[1:] and not (
-                    stream.has_first_token or stream.request.resume
-                )
-            if awaits_prefill or not self._sequencer.holds(stream):
-                self._give_up_first(stream, hedge)
-
     def _give_up_first(self, stream: Stream, hedge: Hedge) -> None:
         stream.hedge = None
         self._io.send(hedge.pods[0], Cancel(hedge.attempt))
@@ -209,6 +211,9 @@ _MAX_SUSPECT_SHARE, _MAX_EJECTED_SHARE = 1 / 3, 1 / 5  # Of the region's pods, b
 
 _STUTTER_WINDOW_S, _MAX_LATE_IN_WINDOW_S = 1.5, 0.45
 _MAX_COUNTED_LATE_S = 0.4  # So that one stall alone is never a stutter.
+
+_MIN_STALL_S, _MAX_STALL_S = 0.3, 10.0
+STALLS_ALLOWED = 2  # In a starved region a pod may be silent for this many times the usual stall.
 
 _SLOW_OVER_OBJECTIVE = 1.4  # A pod that is merely overfull stays well under this.
 _MAX_BEHIND_S = 0.3  # Beyond the usual wait for a frame.
@@ -234,6 +239,17 @@ class HealthRecord:
     fault: str = ""  # Why it is ejected, while it is.
     ejected_until_s: float = float("-inf")
     ejection_s: float = 0.0
+    woke_s: float = float("-inf")  # When its last stall ended.
+    stall_s: float = 0.0  # How long that was, while it stands still for more time than it runs.
+
+    def note_lateness(self, late_s: float, now_s: float) -> None:
+        ran_s = now_s - max(late_s, 0.0) - self.woke_s
+        if late_s > _MIN_STALL_S:
+            late_s = min(late_s, _MAX_STALL_S)
+            self.stall_s = max(late_s, self.stall_s * 0.8) if ran_s < max(late_s, self.stall_s) else 0.0
+            self.woke_s = now_s
+        elif ran_s > self.stall_s + MAX_STATUS_GAP_S:
+            self.stall_s = 0.0
 
     def late_s(self, now_s: float) -> float:
         recent = [late_s for at_s, late_s in self.late if now_s - at_s < _STUTTER_WINDOW_S]
@@ -253,7 +269,11 @@ class PodHealth:
     verdict is relative, because when all pods look bad the cause is load or this scheduler, and moving streams
     only adds work. So time in which this scheduler stood still is left out, the silence that is allowed grows
     with the lateness that is usual, and only a few pods can be suspected early or ejected at once. An ejected
-    pod returns after a while if it is keeping time, and stays out twice as long the next time.
+    pod returns after a while if it is keeping time, and stays out twice as long the next time. It also returns
+    for as long as the region cannot spare it.
+
+    When most pods keep standing still, the region is *starved*. Their stalls are then waited out, and new
+    requests are kept away, so that what time they get goes to the streams that they have.
     """
 
     def __init__(
@@ -297,13 +317,16 @@ class PodHealth:
         record.heard_s, record.stood_still_s = now_s, stood_still_s
         self._awaited[name] = record
         self._awaited.move_to_end(name)
+        record.note_lateness(late_s, now_s)
         if late_s > _JITTER_S:
             self._note_late(name, record, late_s, now_s)
         if record.sampled:
             self._judge_speed(name, record, late_s + MAX_STATUS_GAP_S, now_s)
         if record.fault and now_s > record.ejected_until_s and not self._is_late(record, now_s):
             record.fault = ""
-        return replace(load, open=False, ejected=True, fault=record.fault) if record.fault else load
+        if record.fault and self._can_spare(name):
+            load = replace(load, open=False, ejected=True, fault=record.fault)
+        return replace(load, stall_s=record.stall_s) if record.stall_s else load
 
     def on_frame(self, sender: str, rows: bytes) -> None:
         """Samples a few of the pod's streams to time, in place of any that have ended."""
@@ -357,7 +380,8 @@ class PodHealth:
             if now_s - worst[1] < _USUAL_LATENESS_LASTS_S
         }
         lates_s = sorted([late_s for late_s, _ in self._worst_late.values()])
-        return 1.5 * lates_s[-2] if len(lates_s) > 1 else 0.0
+        usual_s = 1.5 * lates_s[-2] if len(lates_s) > 1 else 0.0
+        return usual_s + STALLS_ALLOWED * self._cluster_state.local.stall_s
 
     def _note_worst(self, name: str, late_s: float, now_s: float) -> None:
         worst_s, at_s = self._worst_late.get(name, (0.0, now_s))
@@ -406,10 +430,9 @@ class PodHealth:
 
     def _eject(self, name: str, record: HealthRecord, why: str, now_s: float) -> None:
         ejected = sum([bool(each.fault) and now_s - each.heard_s < 2.0 for each in self._records.values()])
-        has_other = any(pod.usable and pod.name != name for pod in self._cluster_state.local.decoders)
         self._ejected_s = [at_s for at_s in self._ejected_s if now_s - at_s < _NEW_EJECTIONS_WINDOW_S]
         is_over_budget = len(self._ejected_s) >= _MAX_NEW_EJECTIONS
-        if not has_other or is_over_budget or ejected >= self._at_most(_MAX_EJECTED_SHARE):
+        if not self._can_spare(name) or is_over_budget or ejected >= self._at_most(_MAX_EJECTED_SHARE):
             return
         self._ejected_s.append(now_s)
         is_repeat = now_s - record.ejected_until_s < _FORGIVEN_AFTER_S
@@ -417,6 +440,14 @@ class PodHealth:
         record.fault, record.ejected_until_s = f"ejected, since {why}", now_s + record.ejection_s
         record.behind_s = 0.0
         self._counters.ejections += 1
+
+    def _can_spare(self, name: str) -> bool:
+        """Asked again at each of an ejected pod's statuses, since its neighbours may have been lost meanwhile."""
+        local, pods = self._cluster_state.local, self._cluster_state.pods
+        others = [pod for other in self._records if other != name and (pod := pods.get(other)) and pod.up]
+        has_decoder = any(pod.usable and pod.load.decodes for pod in others)
+        out = sum([pod.load.ejected for pod in others])
+        return has_decoder and not local.stall_s and out < max(int(_MAX_EJECTED_SHARE * (len(others) + 1)), 1)
 
     def _at_most(self, share: float) -> int:
         return max(int(share * len(self._cluster_state.local.pods)), 1)

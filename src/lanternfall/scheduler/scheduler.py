@@ -63,7 +63,7 @@ from lanternfall.scheduler.redirects import PartitionDetector, SchedulerHealth
 from lanternfall.scheduler.scoring import OverlapScores
 from lanternfall.scheduler.sequencer import FrameBatcher, Table, TokenSequencer
 from lanternfall.scheduler.state_sync import StateSync
-from lanternfall.scheduler.stream import Planner, SchedulerCounters, Stream, StreamState
+from lanternfall.scheduler.stream import Planner, SchedulerCounters, Stream
 
 _WATCH_INTERVAL_S = 0.1
 _LAG_DECAY = 0.98  # At each watch.
@@ -195,6 +195,7 @@ class Scheduler(Node):
                 self._await_resume(stream)
             self.dispatcher.abandon(stream)
             self.sequencer.remove(stream)
+            self.hedging.on_ended(stream)
 
     def _await_resume(self, stream: Stream) -> None:
         """A resume elsewhere takes over a running attempt for nothing. A cancelled one needs a failover."""
@@ -399,6 +400,7 @@ class Scheduler(Node):
         if stream.live or stream.pending:
             self.dispatcher.abandon(stream)
         self.sequencer.remove(stream)
+        self.hedging.on_ended(stream)
         self.api_server.ended(stream.request, ending)
 
     def _run_out(self, stream: Stream) -> None:
@@ -426,17 +428,19 @@ class Scheduler(Node):
                 self._on_overdue(stream, now_s)
 
     def _on_overdue(self, stream: Stream, now_s: float) -> None:
-        route = stream.pods or tuple(hop.pod for hop in (stream.pending.plan.route if stream.pending else ()))
-        needed = [name for name in route if self._needs(stream, name)]
+        timeout_s = self.dispatcher.timeout_s(stream)
+        if stream.live and (more_s := timeout_s - self.sequencer.timeout_of(stream)) > 0:
+            # Its region has been starved since it began.
+            self.sequencer.listen_to(stream, 0 if stream.hedge else stream.live, timeout_s)
+            self.sequencer.expect_by(stream, now_s + more_s)
+            return
+        needed = [name for name in stream.route if self._needs(stream, name)]
         seems_well = all((pod := self.cluster_state.pods.get(name)) and pod.up for name in needed)
         if stream.live and seems_well and not self._timeouts.try_spend():
             self.sequencer.expect_by(stream, now_s + _OVER_BUDGET_WAIT_S * (0.5 + self.io.rng.random()))
             return
         stream.avoid.update(needed)
-        if stream.request.sampling and stream.state in (StreamState.RUNNING, StreamState.MIGRATING):
-            self.hedging.start([stream], stream.pods[0])
-        else:
-            self.dispatcher.fail_over(stream, None)
+        self.hedging.race(stream, None)
 
     def _on_prices(self, _: str, prices: Prices) -> None:
         if prices.term >= self._prices_term:

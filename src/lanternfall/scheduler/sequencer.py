@@ -110,6 +110,9 @@ class TokenSequencer:
         self._serial[stream.slot] = 0 if stream.silent_until else attempt >> 32
         self._timeout_s[stream.slot] = timeout_s
 
+    def timeout_of(self, stream: Stream) -> float:
+        return float(self._timeout_s[stream.slot])
+
     def expect_by(self, stream: Stream, at_s: float) -> None:
         self._expect_by_s[stream.slot] = at_s
 

@@ -20,7 +20,7 @@ from lanternfall.protocol.control_messages import (
 from lanternfall.protocol.messages import AskCacheTargets, CacheTargets
 from lanternfall.protocol.node import Node
 from lanternfall.scheduler.cluster_state import ClusterState, CurrentRole, PodState, RegionState
-from lanternfall.scheduler.failover import PodHealth
+from lanternfall.scheduler.failover import STALLS_ALLOWED, PodHealth
 
 _RANK_INTERVAL_S = 0.2
 _SUMMARY_INTERVAL_S = 0.4
@@ -141,7 +141,7 @@ class StateSync:
                 self.forget_summary(name)
             if name not in self._summary_heard_s and self._direct[name]:
                 for pod in self._direct[name].values():
-                    if now_s - pod.heard_s > _POD_SILENT_S:
+                    if now_s - pod.heard_s > _POD_SILENT_S + STALLS_ALLOWED * region.stall_s:
                         self.lose(pod)
                 cluster_state.rank(region, list(self._direct[name].values()))
 

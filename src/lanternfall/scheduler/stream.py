@@ -165,13 +165,13 @@ TRANSITIONS = {
     },
     StreamState.RUNNING: {
         StreamState.MIGRATING: "its pod is draining or overfull",
-        StreamState.HEDGED: "its pod is silent",
-        StreamState.RECOVERING: "its pod is gone, gave it up, or is overdue",
+        StreamState.HEDGED: "its pod is silent, or its next token is overdue",
+        StreamState.RECOVERING: "its pod is gone, or gave it up",
     },
     StreamState.MIGRATING: {
         StreamState.RUNNING: "the other pod took it over, or declined",
-        StreamState.HEDGED: "its pod is silent",
-        StreamState.RECOVERING: "its pod is gone, gave it up, or is overdue",
+        StreamState.HEDGED: "its pod is silent, or its next token is overdue",
+        StreamState.RECOVERING: "its pod is gone, or gave it up",
     },
     StreamState.HEDGED: {
         StreamState.RUNNING: "either attempt delivered the next token, or the first is gone",
@@ -235,6 +235,11 @@ class Stream:
         if not self.live:
             return StreamState.RECOVERING
         return StreamState.MIGRATING if self.pending else StreamState.RUNNING
+
+    @property
+    def route(self) -> tuple[str, ...]:
+        """The pods of its live attempt, or else of its offer."""
+        return self.pods or tuple([hop.pod for hop in (self.pending.plan.route if self.pending else ())])
 
     @property
     def waiting(self) -> bool:
