@@ -83,11 +83,14 @@ class ScriptedCore(Node):
         self.me, self._peers = Member(name, "scheduler", "us-east", 1), peers
         self.jobs: dict[Request, Job] = {}
         self.last: Request | None = None
-        self.stepping = False
+        self.stepping, self.refusals = False, 0
         self.refusal: Refusal | None = None
 
     def has_pods(self) -> bool:
         return self.refusal is not Refusal.NO_PODS
+
+    def count_refusal(self) -> None:
+        self.refusals += 1
 
     def submit(self, request: Request) -> None:
         self.last = request

@@ -21,7 +21,7 @@ from jinja2.parser import Parser
 from jinja2.sandbox import ImmutableSandboxedEnvironment
 
 from lanternfall.api.errors import invalid
-from lanternfall.api.openai import ChatMessage, RequestOptions, TextPart, Tool, ToolCall, convert
+from lanternfall.api.openai import ChatMessage, RequestOptions, TextPart, Tool, ToolCall, convert, read_json
 from lanternfall.api.tokenizer import Encoder, ModelFiles, load_tokenizer, read_template
 from lanternfall.config.fleet import Fleet, InputError
 
@@ -77,7 +77,7 @@ def call_as_dict(call: ToolCall) -> dict[str, Any]:
     arguments = call.function.arguments
     if isinstance(arguments, str):
         try:
-            arguments = msgspec.json.decode(arguments, type=dict[str, Any])
+            arguments = msgspec.convert(read_json(arguments.encode()), dict[str, Any])
         except (ValueError, RecursionError):
             arguments = None
     function = {"arguments": arguments or {}, "name": call.function.name}

@@ -78,6 +78,9 @@ OVER_QUOTA = ApiError(
 SATURATED = ApiError(
     429, "overloaded", "This scheduler has no CPU time to spare. Try again.", move_to=ANY_OTHER
 )
+KEPT_WAITING = ApiError(
+    429, "overloaded", "No pod is free yet, and a request in HTTP/1.0 cannot be kept waiting. Try again."
+)
 CROWDED = ApiError(503, "scheduler_busy", "This scheduler has too many requests of this kind. Try again.")
 UNREAD = ApiError(503, "reply_not_read", "This key has left too much unread here. Read faster, or resume.")
 DRAINING = ApiError(503, "scheduler_draining", "This scheduler is shutting down. Retry or resume at another.")

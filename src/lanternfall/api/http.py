@@ -84,6 +84,8 @@ class Routed:
     # A health check costs less than a connection does, so it never waits for CPU time. If it is served ahead of
     # its quota, a connection that has been used before is then closed.
     is_urgent: bool = False
+    # Told if the request is refused before it has a responder, and whether it had been served by then.
+    on_refused: Callable[[ApiError, bool], None] | None = None
 
 
 def _no_room_for(request: HttpRequest) -> ApiError:
@@ -167,11 +169,13 @@ class HttpConnection(asyncio.Protocol):
         self.chunked = True
         self.responses = 0  # How many responses have been started.
         self.expires_s = time.monotonic() + IDLE_S
+        self.head_held_bytes = 0  # Of the request that is being served.
         self.owed_until_s = 0.0  # The deadline of its latest reply, until which that may be read.
         self.quota = listener.quotas.unauthenticated
         self._listener = listener
         self._parser = httptools.HttpRequestParser(self)
         self._routed: Routed | None = None  # Of the incoming request, once its headers are in.
+        self._serving: Routed | None = None
         self._waiting: deque[tuple[HttpRequest, Routed]] = deque()
         self._keep_alive = self._head_only = self._receiving = self._ignores_input = self._paused = False
         self._is_new = True
@@ -222,6 +226,8 @@ class HttpConnection(asyncio.Protocol):
         self._finish()
 
     def refuse(self, error: ApiError, request_id: str = "") -> None:
+        if (routed := self._serving) and routed.on_refused and not self.responder:
+            routed.on_refused(error, not isinstance(routed.serve, ApiError))
         if error.ends_stream_of:
             self.begin_events(error.ends_stream_of, b"", b"")
             self.end_events(b"data: %b\n\n" % error.body)
@@ -274,11 +280,11 @@ class HttpConnection(asyncio.Protocol):
             self.transport.write(data)
 
     def _finish(self) -> None:
+        self.busy, self.responder, self._serving = False, None, None
         if self._unread and self.transport.get_write_buffer_size():
             self.transport.set_write_buffer_limits(0)  # All of it is held until its last byte has gone.
         else:
             self._release_unread()
-        self.busy, self.responder = False, None
         self.expires_s = time.monotonic() + IDLE_S
         if not self._keep_alive:
             self._close()
@@ -316,6 +322,7 @@ class HttpConnection(asyncio.Protocol):
         self.busy, self._is_new, cpu_s = True, False, time.thread_time()
         self._keep_alive, self.chunked = request.keep_alive, request.chunked
         self._head_only = request.method == b"HEAD"
+        self._serving, self.head_held_bytes = routed, request.head_held_bytes
         try:
             if isinstance(routed.serve, ApiError):
                 self.refuse(routed.serve)
@@ -484,7 +491,7 @@ class HttpConnection(asyncio.Protocol):
         self._receiving = False
         self._charge_heads()
         del self._parser  # It points back here, and the garbage collector seldom runs.
-        responder, self.responder = self.responder, None
+        responder, self.responder, self._serving = self.responder, None, None
         if responder:
             responder.on_disconnect()
 

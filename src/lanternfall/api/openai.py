@@ -8,11 +8,16 @@ comes back with every resume, so any scheduler can have the same reply made agai
 
 Most replies need only their tokens, and schedulers write their text. One that asks for more, such as tool calls
 or logprobs, is a *passthrough*: the engine gets the client's fields as they came, and its deltas are passed back.
+
+An engine is never sent a body as it came. It knows keys that we do not, and some make it fetch a URL. So a message
+is cut down to the keys that were checked, and a field that is passed on may name no file and no address.
 """
 
 import re
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
+from contextlib import suppress
 from hashlib import blake2s
+from math import isinf
 from typing import Annotated, Any, Literal, TypeVar
 
 import msgspec
@@ -29,6 +34,9 @@ MAX_CHOICES = 128
 # Decoding holds the GIL even on a thread, and 4 MB of empty arrays held it for 0.3 s. Brackets in text count too,
 # since they are quicker counted than told apart, so this is more than a context window has tokens.
 MAX_BRACKETS = 150_000
+MAX_DIGITS = 1_000_000  # The same for long integers. A full window of token ids has fewer.
+# msgspec takes 10 µs over a number such as 1e308, here and in a pod, so one of those counts as many.
+MAX_FRACTIONS, _EXTREME_FRACTIONS = 65_536, 64
 
 Limit = Annotated[int, Meta(ge=1)]
 Share = Annotated[float, Meta(ge=0, le=1)]
@@ -54,7 +62,8 @@ _UNSUPPORTED: dict[str, tuple[Any, ...]] = {
     **dict.fromkeys(("vllm_xargs", "mm_processor_kwargs", "media_io_kwargs"), ({},)),
     **dict.fromkeys(("kv_transfer_params", "ec_transfer_params"), ({},)),
     **dict.fromkeys(("repetition_detection", "thinking_token_budget", "truncation_side", "request_id"), ()),
-    **dict.fromkeys(("prediction", "prompt_cache_retention", "lora_path", "sampling_seed"), ()),
+    **dict.fromkeys(("moderation", "prediction", "prompt_cache_retention", "lora_path", "sampling_seed"), ()),
+    "prompt_cache_options": ({}, {"mode": "implicit"}),
     "mm_payload": ("tensors",),
     "routed_experts_prompt_start": (0,),
     "stream_interval": (1,),
@@ -86,6 +95,7 @@ _LABELS = {"user", "metadata", "safety_identifier", "prompt_cache_key", "session
 class TextPart(Struct, gc=False):
     type: Literal["text"]
     text: str
+    prompt_cache_breakpoint: None = None
 
 
 class Function(Struct):
@@ -119,10 +129,12 @@ class ChatMessage(Struct):
     tool_calls: list[ToolCall] | None = None
     function_call: None = None
     audio: None = None
+    refusal: None = None
     tools: None = None
     # The chat template decides what becomes of these.
     name: str | None = None
     tool_call_id: str | None = None
+    task: str | None = None  # Only real engines know it.
     reasoning: str | None = None
     reasoning_content: str | None = None
 
@@ -147,7 +159,8 @@ class RequestOptions(Struct):
     schema.
 
     A field that is in none of them means nothing to a simulated engine, and SDKs and routers add many, so there it
-    is let through. A real engine may be newer than these lists, and may act on it, so there it is passed on.
+    is let through. A real engine may be newer than these lists, and may act on it, so there it is passed on,
+    unless it could be a path or a URL.
     """
 
     model: str | None = None
@@ -184,7 +197,8 @@ class RequestOptions(Struct):
     chat_template_kwargs: dict[str, Any] = {}
     reasoning_effort: str | None = None
     delivered_text: str = ""  # For a resume, in place of an `X-Delivered-Text` that would be too long.
-    # The last two are derived, and are not fields of the body.
+    # The last three are derived, and are not fields of the body.
+    given: dict[str, Any] = {}  # With real engines: the fields that are not null, as they came.
     passed_on: dict[str, Any] = {}  # For a passthrough: the fields that a real engine is sent unchanged.
     needs_relay: bool = False  # Whether any of those fields makes the reply a passthrough.
 
@@ -198,17 +212,35 @@ class RequestOptions(Struct):
         return [self.stop] if isinstance(self.stop, str) else self.stop
 
 
-_DERIVED = {"passed_on", "needs_relay"}
+_DERIVED = {"given", "passed_on", "needs_relay"}
 KNOWN_FIELDS = frozenset({*RequestOptions.__struct_fields__, *_LABELS, *_UNSUPPORTED} - _DERIVED)
+
+
+def read_json(text: bytes | bytearray) -> Any:
+    """Refuses what would stop the event loop for long. Raises `ValueError` or `RecursionError` for bad JSON."""
+    if len(text) > MAX_BRACKETS and max(text.count(b"[") + text.count(b"{"), text.count(b":")) > MAX_BRACKETS:
+        raise ApiError(400, "invalid_json", f"The body has over {MAX_BRACKETS} opening brackets, or colons.")
+    if len(text) > MAX_DIGITS and len(text) - len(text.translate(None, b"0123456789")) > MAX_DIGITS:
+        raise ApiError(400, "invalid_json", f"The body has over {MAX_DIGITS} digits.")
+    fractions = 0
+
+    def read_fraction(digits: str) -> float:
+        nonlocal fractions
+        if isinf(number := float(digits)):
+            raise ValueError("a number is out of range")
+        fractions += 1 if not number or 1e-30 < abs(number) < 1e30 else _EXTREME_FRACTIONS
+        if fractions > MAX_FRACTIONS:
+            raise ApiError(400, "invalid_json", "The body has too many numbers that are not whole.")
+        return number
+
+    return msgspec.json.Decoder(float_hook=read_fraction).decode(text)
 
 
 def read_options(
     body: bytes | bytearray, *, has_real_engines: bool = False, read_elsewhere: Collection[str] = ()
 ) -> RequestOptions:
-    if len(body) > MAX_BRACKETS and max(body.count(b"[") + body.count(b"{"), body.count(b":")) > MAX_BRACKETS:
-        raise ApiError(400, "invalid_json", f"The body has over {MAX_BRACKETS} opening brackets, or colons.")
     try:
-        fields = msgspec.json.decode(body)
+        fields = read_json(body)
     except (ValueError, RecursionError) as error:
         raise ApiError(400, "invalid_json", f"The body is not valid JSON: {error}.") from None
     if not isinstance(fields, dict):
@@ -233,6 +265,8 @@ def read_options(
     options = convert(given, RequestOptions)
     if has_real_engines:
         unknown = given.keys() - KNOWN_FIELDS
+        _refuse_places(given, unknown)
+        unknown |= given.keys() & {"watermarking"}  # An engine may do it unless it is told not to.
         names = {
             *unknown,
             *_PASSED_ON,
@@ -244,10 +278,61 @@ def read_options(
         if not options.tools:
             names -= {"tools"} if "tool_choice" in asking else {"tools", "tool_choice"}
         options.passed_on = {name: given[name] for name in sorted(given.keys() & names)}
+        options.given = given
         options.needs_relay = bool(asking or unknown or options.chat_field)
     if options.stream_options.include_obfuscation:
         raise invalid("stream_options.include_obfuscation", "is not supported", "unsupported_parameter")
     return options
+
+
+_WITH_SCHEMAS = ("tools", "response_format", "structured_outputs")
+_ELSEWHERE = re.compile(r"[^#]*[:/\\]")  # A reference that leads out of its own schema.
+_IMPORT = re.compile(r"%import\s+(?!\s|common\b)")  # In a Lark grammar.
+
+
+def _refuse_places(given: dict[str, Any], unknown: Collection[str]) -> None:
+    for name in unknown:
+        if any("/" in text or "\\" in text for pair in _texts(given[name]) for text in pair):
+            problem = "is not a known field, and holds what may be a path or a URL"
+            raise invalid(name[:100], problem, "unsupported_parameter")
+    for name in given.keys() & _WITH_SCHEMAS:
+        for key, text in _texts(given[name]):
+            is_reference = key in ("$ref", "$dynamicRef", "$recursiveRef") and _ELSEWHERE.match(text)
+            if is_reference or (key == "grammar" and _IMPORT.search(text)):
+                raise invalid(name, "may not refer to anything outside itself", "unsupported_parameter")
+
+
+def _texts(value: Any) -> Iterator[tuple[str, str]]:
+    """Each string at any depth, with its nearest key. vLLM takes a schema as JSON in a string, too."""
+    left = [("", value)]
+    while left:
+        key, value = left.pop()
+        if isinstance(value, dict):
+            left += value.items()
+        elif isinstance(value, list):
+            left += [(key, each) for each in value]
+        elif isinstance(value, str):
+            yield key, value
+            if key in ("json", "structural_tag"):
+                with suppress(ValueError, RecursionError):  # The engine will say what is wrong with it.
+                    left.append(("", read_json(value.encode())))
+
+
+def body_to_render(options: RequestOptions) -> bytes:
+    """What a real engine needs in order to make the prompt."""
+    unread = {*_LABELS, "delivered_text"} - options.passed_on.keys()
+    fields = {name: value for name, value in options.given.items() if name not in unread}
+    if options.messages is not None:
+        fields["messages"] = _checked_part(fields["messages"], options.messages)
+    return msgspec.json.encode(fields)
+
+
+def _checked_part(value: Any, checked: Any) -> Any:
+    """`value` without the keys that were skipped in making `checked` from it."""
+    if isinstance(checked, Struct):
+        known = [name for name in value if name in checked.__struct_fields__]
+        return {name: _checked_part(value[name], getattr(checked, name)) for name in known}
+    return list(map(_checked_part, value, checked)) if isinstance(checked, list) else value
 
 
 def _is_same(value: Any, neutral: Any) -> bool:

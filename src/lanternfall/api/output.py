@@ -52,6 +52,8 @@ SWEEP_S = 0.05
 _SCAN_S = 1.3 * SWEEP_S
 # Resumes are never refused, so this is what stops one request from becoming many.
 MAX_CONNECTIONS_PER_REQUEST = 4
+# HTTP/1.0 comes from an nginx at its defaults, which takes a scheduler for dead after 60 s without a status line.
+MAX_PROXIED_WAIT_S = 45.0
 # No rate limit bounds what resumes write to the request log, so one request may have only this much: some 200
 # connections.
 MAX_RECORDED_BYTES = 64 * 1024
@@ -77,7 +79,7 @@ class StreamLimits:
 
     def open(self, parsed: ParsedRequest) -> None:
         """Counts a stream until `close`, or raises its refusal."""
-        account, size_bytes = parsed.account, len(parsed.request.tokens)
+        account, size_bytes = parsed.account, parsed.held_bytes
         if not parsed.resume_token:
             account.check_streams()  # Again, since others may have opened while it was being tokenised.
         if not account.quota.prompt_bytes.has_room(size_bytes):
@@ -101,7 +103,7 @@ class StreamLimits:
 
     def close(self, stream: ResponseStream) -> None:
         account = stream.parsed.account
-        account.quota.prompt_bytes.add(-len(stream.parsed.request.tokens))
+        account.quota.prompt_bytes.add(-stream.parsed.held_bytes)
         account.open_streams -= 1
         self._deferrable[account].pop(stream, None)
         if waiting := self._waiting.get(account):
@@ -260,6 +262,9 @@ class OutputProcessor:
             # A reply that only waits for a slow reader has left the core, so its deadline is enforced here.
             if stream.sse_encoder.deadline_s < now_s:
                 stream.fail(errors.DEADLINE if stream.accepted else errors.BUSY)
+            elif not (stream.accepted or stream.connection.chunked or stream.parsed.resume_token):
+                if now_s - stream.parsed.request.arrived_s > MAX_PROXIED_WAIT_S:
+                    stream.fail(errors.KEPT_WAITING)
             elif stream.accepted and stream.parsed.has_events and not stream.connection.congested:
                 stream.sse_encoder.written_s = now_s
                 stream.send_keep_alive()

@@ -21,6 +21,7 @@ from lanternfall.api.ids import IdSigner, RequestId, ResumeToken
 from lanternfall.api.openai import (
     ChatMessage,
     RequestOptions,
+    body_to_render,
     convert,
     passthrough_for,
     read_options,
@@ -50,6 +51,7 @@ DEFAULT_DEADLINE_MS = 600_000
 # Small enough for messages to pods to carry. A deadline this far off is reported as none.
 MAX_DEADLINE_MS = 31 * 365 * 24 * 3600 * 1000
 _MAX_DELIVERED_TEXT_BYTES = 32 * 1024  # It is tokenised on the event loop.
+_USUAL_EXTRA_BYTES = 1024
 _VLLM_COMPLETION_TOKENS = 16  # Where vLLM and OpenAI end a completion that has no `max_tokens`.
 
 
@@ -76,6 +78,14 @@ class ParsedRequest:
     def has_events(self) -> bool:
         """A reply that is not streamed can be resumed only if it is sent as the last of some events."""
         return self.streamed or self.is_resumable
+
+    @property
+    def held_bytes(self) -> int:
+        """What its stream keeps of the request, beyond the few kilobytes that any stream takes."""
+        passthrough = self.request.sampling and self.request.sampling.passthrough
+        more_bytes = len(self.authorization) + len(self.traceparent) + 4 * sum(map(len, self.stops))
+        more_bytes += len(passthrough.fields) if passthrough else 0
+        return len(self.request.tokens) + max(more_bytes - _USUAL_EXTRA_BYTES, 0)
 
 
 class Preprocessor:
@@ -117,8 +127,8 @@ class Preprocessor:
                 del self._encoders[domain], self._templates[domain]
             await asyncio.to_thread(return_free_memory)
 
-    def has_text(self, http: HttpRequest, chat: bool | None) -> bool:
-        """Whether a real engine must render the prompt. Refuses first what an engine should never be sent.
+    def to_render(self, http: HttpRequest, chat: bool | None, cache_domain: str) -> bytes | None:
+        """What a real engine must render, if the prompt is text. Refuses what an engine should never be sent.
 
         `chat` is `None` for `/tokenize`, which takes both kinds.
         """
@@ -128,8 +138,16 @@ class Preprocessor:
             _refuse_other_routes_fields(options, chat)
         if chat or options.messages is not None:
             _messages(options), template_inputs(options)
-            return True
-        return isinstance(_one_prompt(options.prompt), str)
+        elif not isinstance(_one_prompt(options.prompt), str):
+            return None
+        body = body_to_render(options)
+        # An engine would spend seconds on finding that out, on the one thread that renders everybody's prompts.
+        if len(body) > MAX_TOKENIZED_TOKENS:
+            tokens = _of_domain(self._encoders, cache_domain).encode(body.decode())
+            if len(tokens) > MAX_TOKENIZED_TOKENS * TOKEN_BYTES:
+                field = "prompt" if options.messages is None else "messages"
+                raise invalid(field, "is far too long", "context_length_exceeded")
+        return body
 
     def time_left_s(self, http: HttpRequest, account: Account) -> float:
         """Until the request would be given up."""

@@ -143,6 +143,7 @@ _SPARE_DESCRIPTORS = 1536
 _CONNECT_S, _FLUSH_LOG_S = 1.5, 2.0
 
 _LOOKUP_CPU_S = 0.0005  # About what a look-up costs in later turns of the loop, here and at its peers.
+_HEAVY_CPU_USE = 0.2
 _REUSE_METRICS_S = 1.0
 _OTHER_APIS = (b"/v1/responses", b"/v1/messages")
 
@@ -173,7 +174,7 @@ class ApiServer:
         quotas = self.quotas = Quotas(fleet.tenants, _connection_limit())
         self._keyring, self._metrics = Keyring(fleet, quotas), Metrics(fleet.model)
         self._operator = f"Bearer {key_for('operator', config.secret)}".encode()
-        self._has_pods = scheduler.has_pods
+        self._scheduler, self._has_pods = scheduler, scheduler.has_pods
         self._store, self._clock = connection, FleetClock(scheduler)
         self._window_tokens = (
             scheduler.cluster_state.window_tokens if fleet.has_real_engines else lambda: MAX_CONTEXT_TOKENS
@@ -353,7 +354,17 @@ class ApiServer:
                 self._id_signer.check_owner(account.name, event_id)
             except ApiError as error:
                 return Routed(quota, replace(error))
-        return Routed(quota, partial(self._serve, route, account), has_body, path in (b"/health", b"/live"))
+        routed = Routed(quota, partial(self._serve, route, account), has_body, path in (b"/health", b"/live"))
+        if account and has_body and route.access is Access.TENANT and not http.headers.get(b"last-event-id"):
+            routed.on_refused = partial(self._count_refusal, account)
+        return routed
+
+    def _count_refusal(self, account: Account, error: ApiError, was_served: bool) -> None:
+        """The core counts its own refusals, and never hears of a request that is refused here."""
+        if error.status in (429, 503) and error.code != "rate_limit_exceeded":
+            account.totals.offered += not was_served or error is errors.DRAINING
+            account.totals.refused += 1
+            self._scheduler.count_refusal()
 
     def _serve(
         self, route: Route, account: Account | None, connection: HttpConnection, http: HttpRequest
@@ -392,11 +403,16 @@ class ApiServer:
             )
 
     def _check_cpu_time(self, account: Account) -> None:
-        """Only the tenants with the most streams here are refused, so that one cannot shut the others out."""
-        if self._saturation.is_saturated(time.thread_time()) and all(
-            2 * account.open_streams >= other.open_streams for other in self._keyring.accounts.values()
-        ):
-            account.totals.refused += 1
+        """Only the tenants that cause most of the load are refused, so that one cannot shut the others out."""
+        if not self._saturation.is_saturated(time.thread_time()):
+            return
+        now_s, accounts = time.monotonic(), self._keyring.accounts.values()
+        loads = {each: each.quota.cpu.recent_use(now_s) for each in accounts}
+        if (
+            max(loads.values()) < _HEAVY_CPU_USE
+        ):  # The time goes on what nobody is charged for, stream by stream.
+            loads = {each: each.open_streams for each in accounts}
+        if 2 * loads[account] >= max(loads.values()):
             raise replace(errors.SATURATED)
 
     def _list_models(self, account: Account | None, connection: HttpConnection, http: HttpRequest) -> None:
@@ -411,6 +427,8 @@ class ApiServer:
         return self._model | adapter | {"max_model_len": self._window_tokens()}
 
     def _tokenize(self, account: Account | None, connection: HttpConnection, http: HttpRequest) -> None:
+        if account:
+            self._check_cpu_time(account)
         respond = partial(connection.respond, 200)
         if self._rendering:
             ask = partial(self._rendering.preview, connection, http, account)

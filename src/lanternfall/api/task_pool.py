@@ -12,7 +12,7 @@ from collections import defaultdict
 from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from dataclasses import replace
+from dataclasses import dataclass, replace
 from functools import partial
 from typing import TYPE_CHECKING, TypeVar
 
@@ -25,6 +25,7 @@ from lanternfall.protocol.messages import Render, Rendered
 from lanternfall.protocol.request import RenderedPrompt
 
 if TYPE_CHECKING:
+    from lanternfall.scheduler.cluster_state import PodState
     from lanternfall.scheduler.scheduler import Scheduler
 
 
@@ -106,13 +107,13 @@ class TaskPool:
 
     async def work(self, connection: HttpConnection, size_bytes: int, work: Callable[[], T]) -> T:
         """As `read`, for a task that has already started."""
-        quota, started_s = connection.quota, time.monotonic()
+        quota, started_s, cpu_s = connection.quota, time.monotonic(), time.thread_time()
         if size_bytes > INLINE_BODY_BYTES:
             return await self._workers[quota].run(connection, quota, work)
         try:
             return work()
         finally:
-            quota.cpu.charge(started_s)
+            quota.cpu.charge(started_s, cpu_s=time.thread_time() - cpu_s)
 
     def finish(
         self,
@@ -128,7 +129,8 @@ class TaskPool:
             if not connection.closing:
                 then(result)
 
-        self.start(connection, connection.quota.buffered_bytes, max(size_bytes, _MIN_TASK_BYTES), handle)
+        held_bytes = max(size_bytes, _MIN_TASK_BYTES) + connection.head_held_bytes
+        self.start(connection, connection.quota.buffered_bytes, held_bytes, handle)
 
     def read(
         self, connection: HttpConnection, size_bytes: int, work: Callable[[], T], then: Callable[[T], None]
@@ -156,6 +158,22 @@ _MAX_WAIT_S = 20.0
 _MIN_RESUME_WAIT_S = 0.1  # One that comes late may still be owed the end of a reply that completed.
 _AWAIT_PODS_S, _POLL_S = 1.0, 0.05
 _MAX_FAILURES = 4
+_RENDER_S_PER_BYTE = 5e-6  # Twice what the costliest text took. A pod is given that much longer to answer.
+_LONG_BODY_BYTES, _LONG_POLL_S = 16 * 1024, 0.01
+MAX_UNAUTHENTICATED_RENDER_BYTES = 64 * 1024
+_NEEDS_KEY = ApiError(
+    413, "body_too_large", f"A body of over {MAX_UNAUTHENTICATED_RENDER_BYTES} bytes needs a key here."
+)
+
+
+@dataclass(slots=True)
+class _Job:
+    """A body that an engine is taken to be working on. It cannot be withdrawn, so it outlasts its request."""
+
+    quota: Quota
+    pod: str
+    is_long: bool
+    until_s: float
 
 
 class EngineRendering:
@@ -164,11 +182,15 @@ class EngineRendering:
     vLLM reshapes a conversation before its template sees it, by rules that depend on its version, its flags and
     even the words of a message. No copy of those rules stays right, so a scheduler asks any pod, which asks its
     engine. The answer is then routed, chunked and handed off as token ids, like any other prompt.
+
+    An engine renders on one thread, and in order. So if there are several tenants, one's long bodies may occupy
+    only half of the pods, and everybody's next body goes to a pod that has no long one.
     """
 
     def __init__(self, scheduler: "Scheduler", preprocessor: Preprocessor, task_pool: TaskPool) -> None:
         self._scheduler, self._preprocessor, self._task_pool = scheduler, preprocessor, task_pool
         self._answers: dict[int, asyncio.Queue[Rendered]] = {}
+        self._jobs: dict[tuple[int, str], _Job] = {}  # By the id of the `Render`, and the pod.
         scheduler.handlers[Rendered] = self._on_rendered
 
     async def parse(
@@ -176,7 +198,8 @@ class EngineRendering:
     ) -> ParsedRequest:
         work = self._worker(connection, http)
         parsed = partial(self._preprocessor.parse, http, account, chat)
-        if not await work(partial(self._preprocessor.has_text, http, chat)):
+        body = await work(partial(self._preprocessor.to_render, http, chat, account.cache_domain))
+        if body is None:
             return await work(parsed)
         if resumed := self._preprocessor.resumed_id(http, account):
             # An event id is signed over its prompt, so it proves our own rendering right. That needs no engine
@@ -186,18 +209,20 @@ class EngineRendering:
         left_s = self._preprocessor.time_left_s(http, account)
         wait_s = max(left_s, _MIN_RESUME_WAIT_S) if resumed else min(left_s, _MAX_WAIT_S)
         resumed_id = resumed.id if resumed else ""
-        rendered = await self._render(connection, http, wait_s, is_for_chat_route=chat, resumed_id=resumed_id)
+        rendered = await self._render(connection, body, wait_s, is_for_chat_route=chat, resumed_id=resumed_id)
         return await work(partial(parsed, rendered=rendered))
 
     async def preview(self, connection: HttpConnection, http: HttpRequest, account: Account | None) -> bytes:
         work, rendered = self._worker(connection, http), None
-        if await work(partial(self._preprocessor.has_text, http, None)):
-            render = partial(self._render, connection, http, _MAX_WAIT_S)
+        cache_domain = account.cache_domain if account else UNAUTHENTICATED
+        if not account and len(http.body) > MAX_UNAUTHENTICATED_RENDER_BYTES:
+            raise replace(_NEEDS_KEY)
+        if body := await work(partial(self._preprocessor.to_render, http, None, cache_domain)):
+            render = partial(self._render, connection, body, _MAX_WAIT_S)
             # A caller with no key may keep only a small share of one engine's renderer busy.
             rendered = await (
                 render() if account else self._task_pool.in_turn(connection, render, time.monotonic)
             )
-        cache_domain = account.cache_domain if account else UNAUTHENTICATED
         return await work(partial(self._preprocessor.preview, http, cache_domain, rendered))
 
     def _worker(
@@ -208,36 +233,62 @@ class EngineRendering:
     async def _render(
         self,
         connection: HttpConnection,
-        http: HttpRequest,
+        body: bytes,
         wait_s: float,
         *,
         is_for_chat_route: bool = False,
         resumed_id: str = "",
     ) -> RenderedPrompt:
-        ask = Render(self._scheduler.io.rng.getrandbits(63), bytes(http.body), is_for_chat_route)
+        ask = Render(self._scheduler.io.rng.getrandbits(63), body, is_for_chat_route)
         self._answers[ask.id] = asyncio.Queue()
         try:
-            async with asyncio.timeout(wait_s), connection.quota.renders:
-                return await self._ask_pods(connection, ask, is_resume=bool(resumed_id))
+            async with asyncio.timeout(wait_s):
+                await (renders := connection.quota.renders).acquire()
+                try:
+                    return await self._ask_pods(connection, ask, is_resume=bool(resumed_id))
+                finally:
+                    self._release_when_done(ask.id, renders)
         except TimeoutError:
             error = errors.DEADLINE.for_a_resume() if resumed_id else errors.BUSY
             raise replace(error, ends_stream_of=resumed_id) from None
         finally:
             del self._answers[ask.id]
 
+    def _release_when_done(self, ask_id: int, renders: asyncio.Semaphore) -> None:
+        """Otherwise a caller with a deadline of a millisecond could queue any amount at the engines."""
+        if ends_s := [job.until_s for (job_id, _), job in self._jobs.items() if job_id == ask_id]:
+            asyncio.get_running_loop().call_later(max(ends_s) - time.monotonic(), renders.release)
+        else:
+            renders.release()
+
+    def _long_jobs(self) -> list[_Job]:
+        now_s = time.monotonic()
+        self._jobs = {key: job for key, job in self._jobs.items() if job.until_s > now_s}
+        return [job for job in self._jobs.values() if job.is_long]
+
+    def _has_half_of_pods(self, quota: Quota) -> bool:
+        held = sum([job.quota is quota for job in self._long_jobs()])
+        return held > 0 and quota.cpu.share < 1 and 2 * (held + 1) > len(self._usable_pods())
+
     async def _ask_pods(self, connection: HttpConnection, ask: Render, is_resume: bool) -> RenderedPrompt:
         asked: list[str] = []
         timeout_s, failures, had_pod_s = _FIRST_TIMEOUT_S, 0, time.monotonic()
+        quota, is_long = connection.quota, len(ask.body) > _LONG_BODY_BYTES
         while not connection.closing:
+            if is_long and self._has_half_of_pods(quota):
+                await asyncio.sleep(_LONG_POLL_S)
+                continue
             if (pod := self._choose_pod(asked)) is None:
                 if not is_resume and time.monotonic() - had_pod_s > _AWAIT_PODS_S:
                     raise replace(errors.NO_PODS)
                 await asyncio.sleep(_POLL_S)
                 continue
             asked.append(pod)
+            wait_s = timeout_s + len(ask.body) * _RENDER_S_PER_BYTE
+            self._jobs[ask.id, pod] = _Job(quota, pod, is_long, time.monotonic() + wait_s)
             self._scheduler.io.send(pod, ask)
             try:
-                answer = await asyncio.wait_for(self._answers[ask.id].get(), timeout_s)
+                answer = await asyncio.wait_for(self._answers[ask.id].get(), wait_s)
             except TimeoutError:
                 timeout_s = min(2 * timeout_s, _MAX_TIMEOUT_S)
             else:
@@ -250,16 +301,20 @@ class EngineRendering:
             had_pod_s = time.monotonic()
         raise replace(errors.HUNG_UP)
 
+    def _usable_pods(self) -> list["PodState"]:
+        """A draining pod will do."""
+        return [pod for pod in self._scheduler.cluster_state.pods.values() if pod.up and not pod.load.fault]
+
     def _choose_pod(self, asked: list[str]) -> str | None:
-        """One of the nearest, among those that have been asked least. A draining pod will do."""
-        rng = self._scheduler.io.rng
+        """One of the nearest, among those that have been asked least and are not busy."""
+        rng, busy = self._scheduler.io.rng, {job.pod for job in self._long_jobs()}
         ranked = [
-            (asked.count(pod.name), pod.region.rtt_s, rng.random(), pod.name)
-            for pod in self._scheduler.cluster_state.pods.values()
-            if pod.up and not pod.load.fault
+            (asked.count(pod.name), pod.name in busy, pod.region.rtt_s, rng.random(), pod.name)
+            for pod in self._usable_pods()
         ]
         return min(ranked)[-1] if ranked else None
 
-    def _on_rendered(self, _: str, answer: Rendered) -> None:
+    def _on_rendered(self, pod: str, answer: Rendered) -> None:
+        self._jobs.pop((answer.id, pod), None)
         if answers := self._answers.get(answer.id):
             answers.put_nowait(answer)

@@ -15,7 +15,7 @@ from functools import cache, cached_property, partial
 from importlib.util import find_spec
 from itertools import pairwise
 from pathlib import Path
-from threading import Lock, current_thread, main_thread
+from threading import Lock, Semaphore, current_thread, main_thread
 from typing import Any
 
 import msgspec
@@ -30,6 +30,20 @@ from lanternfall.runtime.process import return_free_memory
 # A scheduler is one core's worth of work. Thread pools only add spinning.
 _ONE_THREAD = {"RAYON_NUM_THREADS": "1", "FASTOKENS_BPE_THREADS": "1"}
 _BUILDERS = 4
+
+# An instance keeps the working memory of its longest word for good: 40 bytes for each byte. So a long text that may
+# hold a long word goes to an instance that is then thrown away, which takes half a second.
+_LONG_TEXT_BYTES, _HUGE_TEXT_BYTES, _LONG_WORD_CHARACTERS = 256 * 1024, 1024 * 1024, 32 * 1024
+_END_OF_WORD = re.compile(r"\S ")
+_THROWAWAYS = Semaphore(2)  # Each may take 200 MB.
+
+
+def _is_outsize(text: str) -> bool:
+    if len(text) <= _LONG_TEXT_BYTES // 4 or (size_bytes := len(text.encode())) <= _LONG_TEXT_BYTES:
+        return False
+    starts = range(0, len(text) - _LONG_WORD_CHARACTERS, _LONG_WORD_CHARACTERS)
+    has_short_words = all(_END_OF_WORD.search(text, at, at + _LONG_WORD_CHARACTERS) for at in starts)
+    return size_bytes > _HUGE_TEXT_BYTES or not has_short_words
 
 
 class Encoder(ABC):
@@ -48,6 +62,7 @@ class Encoder(ABC):
     """
 
     engine: Any
+    build_another: Callable[[], "Encoder"]
     for_other_threads: "Encoder | None" = None
 
     def encode(self, text: str, *, add_special_tokens: bool = False) -> bytes:
@@ -55,14 +70,23 @@ class Encoder(ABC):
 
         `add_special_tokens` adds those that the tokenizer's file puts around any text, such as BOS.
         """
-        return self._for_this_thread()._encode([text], False, add_special_tokens)[0]
+        return self._encode_with_suitable([text], False, add_special_tokens)[0]
 
     def encode_untrusted(self, texts: list[str]) -> list[bytes]:
         """Packed ids for each text alone. Nothing in them can become a control token."""
-        return self._for_this_thread()._encode(texts, True, False)
+        return self._encode_with_suitable(texts, True, False)
 
-    def _for_this_thread(self) -> "Encoder":
-        return self if current_thread() is main_thread() else self.for_other_threads or self
+    def _encode_with_suitable(
+        self, texts: list[str], untrusted: bool, add_special_tokens: bool
+    ) -> list[bytes]:
+        if current_thread() is main_thread():
+            return self._encode(texts, untrusted, add_special_tokens)
+        if not any(map(_is_outsize, texts)):
+            return (self.for_other_threads or self)._encode(texts, untrusted, add_special_tokens)
+        with _THROWAWAYS:
+            encoded = self.build_another()._encode(texts, untrusted, add_special_tokens)
+            return_free_memory()
+        return encoded
 
     @abstractmethod
     def _encode(self, texts: list[str], untrusted: bool, add_special_tokens: bool) -> list[bytes]: ...
@@ -105,6 +129,7 @@ def build_encoders(source: str, numbers: range) -> list[Encoder]:
         encoders = [_either(fast, small)] if 0 in numbers else []
         encoders += [built.result() for built in later]
     for encoder in encoders:
+        encoder.build_another = partial(_either, small, fast)
         encoder.encode("A first few words.")  # fastokens spends 0.1 s on its first call.
     return_free_memory()  # Each thread used 60 MB for building.
     return encoders

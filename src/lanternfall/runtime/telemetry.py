@@ -67,7 +67,9 @@ class CoreMetrics(Collector):
 
 def _of_scheduler(scheduler: Scheduler) -> Iterator[Metric]:
     counters = scheduler.counters
-    yield _counter("scheduler_offered", "New requests that reached the planner.", counters.offered)
+    yield _counter(
+        "scheduler_offered", "New requests that were planned, or refused for lack of room.", counters.offered
+    )
     yield _counter("scheduler_refused", "Requests refused for lack of capacity or pods.", counters.refused)
     yield _counter("scheduler_shed", "Requests shed to make room for cheaper ones.", counters.shed)
     yield _counter(

@@ -168,6 +168,13 @@ class Scheduler(Node):
         self.every(_WATCH_INTERVAL_S, self._watch)
         self.every(1.0, self._each_second)
 
+    def count_refusal(self) -> None:
+        """The API server had no room for a new request. More pods would not help, so it is not demand."""
+        for counters in (self.counters, self.dispatcher.flex.counters):
+            counters.offered += 1
+            counters.refused += 1
+        self._budgeted_requests += 1
+
     def submit(self, request: Request) -> None:
         prompt_tokens = len(request.tokens) // TOKEN_BYTES
         limit_s = request.arrived_s + self.config.fleet.ttft_s(request.tenant, prompt_tokens)

@@ -1,0 +1,102 @@
+"""Input that costs far more than its size suggests is refused, or is paid for by whoever sent it."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import psutil
+import pytest
+
+from lanternfall.api.errors import ApiError
+from lanternfall.api.openai import read_options
+from lanternfall.runtime.process import return_free_memory
+from tests.api.rig import TOKENIZER, completion, eventually
+from tests.api.test_quotas import is_served
+
+
+@pytest.mark.parametrize(
+    ("number", "count"),
+    [(b"1e308", 2000), (b"1.5", 100_000), (b"9" * 4000, 1000), (b"1e999", 1)],
+    ids=lambda each: str(each)[:9],
+)
+def test_numbers_that_take_long_to_read_are_refused(number, count):
+    def body(count):
+        return b'{"prompt": "a", "metadata": [%b]}' % b",".join([number] * count)
+
+    with pytest.raises(ApiError) as refusal:
+        read_options(body(count))
+    assert refusal.value.code == "invalid_json"
+    assert read_options(body(count // 20)).prompt == "a"
+
+
+def test_a_long_word_leaves_its_tokenizer_no_larger():
+    (encoder,), word = TOKENIZER.new_encoders(1), " " * 2_000_000
+
+    def size_mb():
+        return_free_memory()
+        return psutil.Process().memory_info().rss >> 20
+
+    with ThreadPoolExecutor(1) as thread:
+        before_mb, tokens = size_mb(), thread.submit(encoder.encode, word).result()
+        assert size_mb() - before_mb < 40  # It took 80.
+    assert TOKENIZER.decode(memoryview(tokens).cast("I")) == word
+
+
+def burn(seconds):
+    until_s = time.thread_time() + seconds
+    while time.thread_time() < until_s:
+        pass
+
+
+async def tokenize(site, key):
+    headers = {"Authorization": f"Bearer {key}"}
+    return (await site.http.post(f"{site.url}/tokenize", json={"prompt": "a"}, headers=headers)).status_code
+
+
+async def test_long_work_is_charged_in_full(site, monkeypatch):
+    monkeypatch.setattr(site.api_server._preprocessor, "preview", lambda *_: burn(0.4) or b"{}")
+    cpu = site.api_server.quotas.of_tenant["bob"].cpu
+    cpu.set_share(1e-3, 1)
+    assert await tokenize(site, "bob") == 200
+    assert cpu._credit_s < -0.3
+
+
+async def test_a_saturated_scheduler_refuses_whoever_uses_its_time_and_not_whoever_has_streams(
+    rig, monkeypatch
+):
+    site = await rig.start(stepping=True)
+    await site.open(completion())
+    del site.api_server._check_cpu_time  # The rig turns it off.
+    monkeypatch.setattr(site.api_server._saturation, "is_saturated", lambda cpu_s: True)
+    cpu = site.api_server.quotas.of_tenant["bob"].cpu
+    cpu.charge(time.monotonic(), 1e6)
+    cpu._credit_s = 1.0
+    site.core.stepping = False
+    assert await is_served(site)
+    assert await tokenize(site, "bob") == 429
+
+
+async def test_refusals_that_never_reach_the_core_are_counted(site, monkeypatch):
+    api_server, totals = site.api_server, site.api_server._keyring.accounts["ada"].totals
+    del api_server._check_cpu_time
+
+    async def refused():
+        assert (await site.open(completion())).response.status_code == 429
+
+    with monkeypatch.context() as no_cpu_time:
+        no_cpu_time.setattr(api_server._saturation, "is_saturated", lambda cpu_s: True)
+        await refused()
+    for pool in (api_server.quotas.buffered_bytes, api_server.quotas.prompt_bytes):
+        with monkeypatch.context() as no_memory:
+            no_memory.setattr(pool, "capacity", 0)
+            await refused()
+    assert (await site.open(completion(max_tokens=-1))).response.status_code == 400
+    assert [(await site.run(completion(), "slow")).response.status_code for _ in range(2)] == [200, 429]
+    assert (site.core.refusals, totals.refused, totals.offered) == (3, 3, 4)
+
+
+async def test_all_that_a_stream_keeps_of_its_request_is_charged(rig):
+    site = await rig.start(stepping=True)
+    heard = await site.open(completion(), traceparent="a" * 30_000)
+    assert site.api_server.quotas.prompt_bytes.used > 28_000
+    await heard.response.aclose()
+    await eventually(lambda: site.api_server.quotas.prompt_bytes.used == 0)
