@@ -4,8 +4,13 @@ groups:
     rules:
 
       - alert: LanternfallNoScheduler
-        expr: | # Not just `up == 0`: on Kubernetes a pod that is not running is no target at all.
-          count by (region) (last_over_time(up{job="lanternfall", role="scheduler"}[1h]))
+        # Not just `up == 0`: on Kubernetes a pod that is not running is no target at all. Once the last target is
+        # forgotten, the alert's own series is what remembers the region.
+        expr: |
+          (
+            count by (region) (last_over_time(up{job="lanternfall", role="scheduler"}[1h]))
+            or count by (region) (ALERTS{alertname="LanternfallNoScheduler"})
+          )
           unless count by (region) (up{job="lanternfall", role="scheduler"} == 1)
         for: 1m
         labels: { severity: page }
@@ -38,6 +43,15 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "Accepted streams in {{ $labels.region }} are running out of time."
+
+      - alert: LanternfallStreamsEndInErrors
+        expr: |
+          sum by (region) (rate(lanternfall_unfinished_total{finished_reason=~"engine_error|internal_error"}[5m]))
+          / sum by (region) (rate(lanternfall_scheduler_offered_total[5m])) > 0.005
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "Accepted streams in {{ $labels.region }} end in an engine's error, or in ours."
 
       - alert: LanternfallRequestLogLosingRecords
         expr: increase(lanternfall_request_log_dropped_records_total[10m]) > 0
@@ -127,7 +141,13 @@ groups:
           summary: "The controller rejects some of its inputs."
 
       - alert: LanternfallLinkHasNoOwner
-        expr: sum by (region) (lanternfall_link_owner) == 0
+        expr: | # Dead gates have no series, so their region is remembered as for NoScheduler.
+          (
+            count by (region) (lanternfall_link_owner)
+            or count by (region) (last_over_time(up{job="lanternfall", role="link"}[1h]))
+            or count by (region) (ALERTS{alertname="LanternfallLinkHasNoOwner"})
+          )
+          unless count by (region) (lanternfall_link_owner > 0)
         for: 2m
         labels: { severity: ticket }
         annotations:

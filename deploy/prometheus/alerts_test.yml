@@ -36,6 +36,56 @@ tests:
           - exp_labels: { region: us-east, severity: page }
             exp_annotations: { summary: "No scheduler in us-east answers." }
 
+  - name: NoScheduler still fires hours after the targets have gone
+    interval: 1m
+    input_series:
+      - series: 'up{job="lanternfall",region="us-east",instance="a",role="scheduler"}'
+        values: 1x10 stale
+    alert_rule_test:
+      - eval_time: 3h
+        alertname: LanternfallNoScheduler
+        exp_alerts:
+          - exp_labels: { region: us-east, severity: page }
+            exp_annotations: { summary: "No scheduler in us-east answers." }
+
+  - name: NoScheduler ends when one is back
+    interval: 1m
+    input_series:
+      - series: 'up{job="lanternfall",region="us-east",instance="a",role="scheduler"}'
+        values: 1x10 stale _x100 1x30
+    alert_rule_test:
+      - eval_time: 2h
+        alertname: LanternfallNoScheduler
+
+  - name: StreamsEndInErrors stays quiet
+    interval: 1m
+    input_series:
+      - series: 'lanternfall_unfinished_total{job="lanternfall",region="us-east",instance="a",finished_reason="engine_error"}'
+        values: 0+4x40
+      - series: 'lanternfall_unfinished_total{job="lanternfall",region="us-east",instance="a",finished_reason="cancelled"}'
+        values: 0+100x40
+      - series: 'lanternfall_scheduler_offered_total{job="lanternfall",region="us-east",instance="a"}'
+        values: 0+1000x40
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: LanternfallStreamsEndInErrors
+
+  - name: StreamsEndInErrors fires
+    interval: 1m
+    input_series:
+      - series: 'lanternfall_unfinished_total{job="lanternfall",region="us-east",instance="a",finished_reason="engine_error"}'
+        values: 0+4x40
+      - series: 'lanternfall_unfinished_total{job="lanternfall",region="us-east",instance="a",finished_reason="internal_error"}'
+        values: 0+4x40
+      - series: 'lanternfall_scheduler_offered_total{job="lanternfall",region="us-east",instance="a"}'
+        values: 0+1000x40
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: LanternfallStreamsEndInErrors
+        exp_alerts:
+          - exp_labels: { region: us-east, severity: page }
+            exp_annotations: { summary: "Accepted streams in us-east end in an engine's error, or in ours." }
+
   - name: RequestsRefused stays quiet
     interval: 1m
     input_series:
@@ -445,6 +495,31 @@ tests:
         exp_alerts:
           - exp_labels: { region: us-east, severity: ticket }
             exp_annotations: { summary: "No gate owns the links out of us-east." }
+
+  - name: LinkHasNoOwner fires while every gate is dead
+    interval: 1m
+    input_series:
+      - series: 'up{job="lanternfall",region="us-east",instance="a",role="link"}'
+        values: 1x10 stale
+      - series: 'lanternfall_link_owner{job="lanternfall",region="us-east",instance="a"}'
+        values: 1x10 stale
+    alert_rule_test:
+      - eval_time: 3h
+        alertname: LanternfallLinkHasNoOwner
+        exp_alerts:
+          - exp_labels: { region: us-east, severity: ticket }
+            exp_annotations: { summary: "No gate owns the links out of us-east." }
+
+  - name: LinkHasNoOwner ends when a gate is back
+    interval: 1m
+    input_series:
+      - series: 'up{job="lanternfall",region="us-east",instance="a",role="link"}'
+        values: 1x10 stale _x100 1x30
+      - series: 'lanternfall_link_owner{job="lanternfall",region="us-east",instance="a"}'
+        values: 1x10 stale _x100 1x30
+    alert_rule_test:
+      - eval_time: 2h
+        alertname: LanternfallLinkHasNoOwner
 
   - name: LinkCut stays quiet
     interval: 1m

@@ -1,8 +1,9 @@
 import json
 
 import pytest
+from msgspec import inspect
 
-from lanternfall.config.fleet import InputError
+from lanternfall.config.fleet import Fleet, InputError
 from lanternfall.config.loader import BUILT_IN, load_fleet, with_shed
 
 LAPTOP = BUILT_IN["laptop"].read_text()
@@ -17,6 +18,18 @@ MISTAKES = {
     "an unknown profile": ('cloud = "aws"', 'cloud = "aws"\ndecode_profile = "big"', "names no profile: big"),
     "a quota below the start": ('cloud = "aws"', 'cloud = "aws"\nmax_pods = 1', "max_pods` is below"),
     "an even store": ('name = "laptop"', 'name = "laptop"\nstores = 2', "must be odd"),
+    "a trial without end": ("links =", "sizing.surge_trial_s = inf\nlinks =", "surge_trial_s`"),
+    "an infinite weight": ("links =", 'tenants = [{ name = "a", weight = inf }]\nlinks =', "weight`"),
+    "too many streams to encode": (
+        "links =",
+        f'tenants = [{{ name = "a", max_streams = {2**70} }}]\nlinks =',
+        "max_streams`",
+    ),
+    "a second tenant with the cluster's key": (
+        "links =",
+        'tenants = [{ name = "a" }, { name = "b", has_cluster_key = true }]\nlinks =',
+        r"tenants\[1\].has_cluster_key`",
+    ),
     "a share above 1": ("links =", "objectives.shed = 2\nlinks =", "objectives.shed`"),
     "an objective that is no number": ("links =", "objectives.tpot_ms = nan\nlinks =", "objectives.tpot_ms`"),
     "a TPOT below one step": ("links =", "objectives.tpot_ms = 20\nlinks =", "tpot_ms` must be above 23.36"),
@@ -39,6 +52,20 @@ def test_a_mistake_is_named(right, wrong, complaint, tmp_path):
     path.write_text(LAPTOP.replace(right, wrong, 1))
     with pytest.raises(InputError, match=complaint):
         load_fleet(str(path))
+
+
+def test_every_number_in_a_fleet_file_has_bounds():
+    def unbounded(kind, path):
+        is_number = isinstance(kind, inspect.IntType | inspect.FloatType)
+        if is_number and ((kind.ge is None and kind.gt is None) or kind.le is None):
+            yield path
+        for field in getattr(kind, "fields", ()):
+            yield from unbounded(field.type, f"{path}.{field.name}")
+        inner = (getattr(kind, name, None) for name in ("item_type", "value_type"))
+        for each in filter(None, (*getattr(kind, "types", ()), *inner)):
+            yield from unbounded(each, path)
+
+    assert not list(unbounded(inspect.type_info(Fleet), "fleet"))
 
 
 def test_an_unknown_fleet_lists_the_known_ones():

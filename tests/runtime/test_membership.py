@@ -3,9 +3,13 @@ from contextlib import suppress
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
-from lanternfall.protocol.node import Member
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from lanternfall.protocol.node import Member, StoreEntry
 from lanternfall.runtime import membership
-from lanternfall.runtime.membership import SUSPECT_S, MemberList
+from lanternfall.runtime.membership import SUSPECT_S, MemberList, MemberRecord
 from lanternfall.runtime.store import StoreAway
 
 ME, POD = Member("me", "scheduler", "east", 1), Member("pod", "decode", "east", 5)
@@ -33,3 +37,103 @@ async def test_an_election_does_not_count_against_an_expired_member_though_polls
     with suppress(asyncio.CancelledError):
         await membership.Membership(ME, table, member_list, lambda: None).follow()
     assert SUSPECT_S - 1.5 < now_s - elected_at_s <= SUSPECT_S + 3  # Polls are up to 1.5 s apart.
+
+
+class Records:
+    """The table of members, and the heartbeats that pass by it. Whoever follows it hears of each write at once."""
+
+    def __init__(self) -> None:
+        self.entries, self.followers, self.listeners, self.revision = {}, [], [], 0
+        self.connection = SimpleNamespace(count=1, client=self)
+
+    def follower(self, me, known=(), hears=()):
+        member_list = MemberList(
+            me, known, lambda member: membership.monotonic() * (member in hears), ["east"]
+        )
+        self.followers.append(follower := membership.Membership(me, self, member_list, lambda: None))
+        follower.in_touch = True
+        return follower
+
+    def state_of(self, member):
+        return msgspec.msgpack.decode(self.entries[member.name].value, type=MemberRecord).state
+
+    async def list(self, member, state="joined"):
+        await self.put(member.name, msgspec.msgpack.encode(MemberRecord(member, state)))
+
+    async def get(self, key):
+        return self.entries.get(key, StoreEntry(b"", 0))
+
+    async def put(self, key, value, revision=None, keep_s=0):
+        if revision not in (None, (await self.get(key)).revision):
+            return 0
+        self.revision += 1
+        self.entries[key] = StoreEntry(value, self.revision)
+        for follower in self.followers:
+            follower._learn(msgspec.msgpack.decode(value, type=MemberRecord), self.revision)
+        return self.revision
+
+    async def subscribe(self, subject, cb, **_):
+        self.listeners.append(cb)
+
+    async def publish(self, subject, data):
+        for listener in self.listeners:
+            await listener(SimpleNamespace(data=data))
+
+
+@pytest.fixture
+def run_for(monkeypatch):
+    """Runs loops of `Membership` side by side, in virtual time."""
+    now_s = 1000.0
+
+    async def rest(for_s):
+        wake_at_s = now_s + for_s
+        while now_s < wake_at_s:
+            await asyncio.sleep(0)
+
+    async def run(seconds, *jobs):
+        nonlocal now_s
+        tasks = [asyncio.create_task(job) for job in jobs]
+        for _ in range(10 * seconds):
+            now_s += 0.1
+            await asyncio.sleep(0)
+        for task in tasks:
+            assert task.cancel(), task.exception()
+
+    monkeypatch.setattr(membership, "monotonic", lambda: now_s)
+    monkeypatch.setattr(membership, "rest", rest)
+    return run
+
+
+async def test_a_dead_member_of_a_region_that_the_fleet_no_longer_has_is_expired(run_for):
+    records, stranger = Records(), Member("stranger", "scheduler", "west", 1)
+    detector = records.follower(ME)
+    await records.list(stranger)
+    await run_for(20, detector.detect_failures(AsyncMock()))
+    assert records.state_of(stranger) == "expired"
+
+
+async def test_a_pod_that_loses_only_the_store_stays_listed_for_as_long_as_a_scheduler_hears_it(run_for):
+    records, heard = Records(), [POD]
+    scheduler = records.follower(ME, [POD], heard)
+    detector = records.follower(Member("gate", "link", "east", 1))
+    await records.list(POD)
+    await run_for(60, scheduler.vouch(), scheduler.beat(), detector.detect_failures(AsyncMock()))
+    assert records.state_of(POD) == "joined" and records.revision <= 3
+    heard.clear()
+    await run_for(20, scheduler.vouch(), scheduler.beat(), detector.detect_failures(AsyncMock()))
+    assert records.state_of(POD) == "expired"
+
+
+async def test_nobody_vouches_for_a_member_that_has_left(run_for):
+    records = Records()
+    await records.list(POD, "left")
+    await run_for(5, records.follower(ME, [POD], [POD]).vouch())
+    assert records.state_of(POD) == "left"
+
+
+def test_a_member_with_another_model_is_not_listed():
+    me, odd = replace(ME, model_digest="aabb"), replace(POD, model_digest="aacc")
+    member_list = MemberList(me, [odd], lambda member: 0.0)
+    member_list.joined(odd, 0)
+    member_list.joined(Member("of an older release", "decode", "east", 1), 0)
+    assert list(member_list.members) == ["me", "of an older release"]

@@ -104,6 +104,15 @@ async def test_a_node_that_was_given_up_for_dead_is_known_again_when_it_speaks()
 
 
 @on_uvloop
+async def test_a_node_with_another_model_is_neither_heard_nor_listed():
+    bob = await start(replace(member("bob"), model_digest="new"))
+    old = await start(replace(member("old"), model_digest="old"), replace(bob.io.me, model_digest=""))
+    old.io.send("bob", Drain(1, 1))
+    await until(lambda: old.down or bob.heard)
+    assert not bob.heard and "old" not in bob.members
+
+
+@on_uvloop
 async def test_a_node_with_another_secret_is_neither_heard_nor_listed():
     bob = await start(member("bob"))
     eve = await start(member("eve"), bob.io.me, secret=b"a guess")

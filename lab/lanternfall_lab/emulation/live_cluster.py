@@ -26,6 +26,7 @@ from lanternfall.config.fleet import Fleet, InputError
 from lanternfall.protocol import control_messages
 from lanternfall.protocol.control_messages import Reading
 from lanternfall.protocol.node import POD_ROLES
+from lanternfall.runtime.process import read_if_present
 from lanternfall_lab.emulation.accounts import MachineUsage
 from lanternfall_lab.emulation.events import Event
 
@@ -75,7 +76,10 @@ class Cluster:
         os.close(lock_for_up(make_state_directory(directory)))  # Or we would spoil a running cluster's files.
         (directory / MANIFEST_FILE).unlink(missing_ok=True)
         fleet_file, complaints = directory / "up.fleet.json", directory / "up.stderr"
-        fleet_file.write_bytes(msgspec.json.encode(fleet))
+        if read_if_present(fleet_file) != (content := msgspec.json.encode(fleet)):
+            fleet_file.write_bytes(
+                content
+            )  # A newer file takes the place of the settings that were published.
         command = [sys.executable, "-m", "lanternfall", "up", "--until-stdin-closes", *options]
         command += [f"--fleet={fleet_file}", f"--state={directory}", f"--policy={policy}", f"--sizer={sizer}"]
         command += [f"--tls={directory / 'tls'}"] if tls else []

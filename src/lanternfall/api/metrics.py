@@ -99,7 +99,9 @@ class Metrics(Collector):
         self._model = model
         # An alert on an increase cannot see the first one unless the series began at 0.
         self._completed = defaultdict(int, stop=0, length=0)
-        self._unfinished = defaultdict(int, deadline_exceeded=0, resume_mismatch=0)
+        self._unfinished = defaultdict(
+            int, deadline_exceeded=0, resume_mismatch=0, engine_error=0, internal_error=0
+        )
         self._responses = defaultdict(int, dict.fromkeys((200, 429, 500, 503), 0))
 
     def count_ending(self, completed: bool, reason: str) -> None:

@@ -216,7 +216,7 @@ model = {model}
 adapters = {adapters}
 tokenizer = {tokenizer}
 controllers = 0  # These engines are fixed.
-stores = 1  # More would all be on this machine's disk.
+stores = {stores}  # They are all on this machine's disk. A state directory keeps the number that it began with.
 
 [objectives]
 tpot_ms = {tpot_ms}
@@ -245,7 +245,9 @@ class _Detokenized(Struct):
     prompt: str
 
 
-async def fleet_file_for(urls: list[str], tokenizer: Path | None, report: Callable[[str], None]) -> str:
+async def fleet_file_for(
+    urls: list[str], tokenizer: Path | None, report: Callable[[str], None], stores: int = 1
+) -> str:
     """A fleet file in TOML. The first engine is timed, and should be idle."""
     urls, key = [_without_v1(url) for url in urls], os.environ.get(KEY_VARIABLE)
     engines = [await _examine(url, tokenizer) for url in urls]
@@ -261,7 +263,12 @@ async def fleet_file_for(urls: list[str], tokenizer: Path | None, report: Callab
     fits = fit_phases(
         await measure(urls[0], key, first.model, _MAX_CONTEXT_TOKENS, _MAX_BATCH, lambda _: None)
     )
-    values = {"model": first.model, "adapters": first.adapters, "tokenizer": str(first.tokenizer)}
+    values = {
+        "model": first.model,
+        "adapters": first.adapters,
+        "tokenizer": str(first.tokenizer),
+        "stores": stores,
+    }
     facts = values | {"pods": len(urls), "engines": urls, "hands_off": hands_off} | _objectives_for(fits)
     in_toml = {name: msgspec.json.encode(value).decode() for name, value in facts.items()}
     return _FLEET.format(**in_toml) + as_toml("default", fits, settings) + "\n"

@@ -12,7 +12,6 @@ import msgspec
 from typer import Argument, Option
 
 from lanternfall.cli.options import (
-    DEFAULT_STATE,
     ClusterSecret,
     Fleet,
     Json,
@@ -34,7 +33,7 @@ if TYPE_CHECKING:
 
 
 def status(
-    state: RunningState = DEFAULT_STATE,
+    state: RunningState = None,
     seconds: Annotated[float, Option(min=0.1, max=600, help="Rates are measured over this long.")] = 2.0,
     store: Store = None,
     secret_file: ClusterSecret = None,
@@ -59,7 +58,7 @@ def status(
 
 def explain(
     request_id: Annotated[str, Argument(help="A response's X-Request-Id.")],
-    state: RunningState = DEFAULT_STATE,
+    state: RunningState = None,
     store: Store = None,
     secret_file: ClusterSecret = None,
     tls: TlsDirectory = None,
@@ -78,7 +77,7 @@ def drain(
     name: Annotated[str, Argument(metavar="NODE", help="A pod, scheduler, link gate or controller.")],
     within: Annotated[float, Option(min=0, max=3600, help="Seconds that a pod has to drain.")] = 30.0,
     force: Annotated[bool, Option("--force", help="Drain even the last decode pod or scheduler.")] = False,
-    state: RunningState = DEFAULT_STATE,
+    state: RunningState = None,
     store: Store = None,
     secret_file: ClusterSecret = None,
     tls: TlsDirectory = None,
@@ -107,7 +106,7 @@ def chat(
     region: Annotated[str | None, Option(help="Start at this region's schedulers.")] = None,
     max_tokens: Annotated[int, Option(min=1, max=128_000, help="The reply's token limit.")] = 256,
     ignore_eos: Annotated[bool, Option("--ignore-eos", help="Never stop before the limit.")] = False,
-    state: RunningState = DEFAULT_STATE,
+    state: RunningState = None,
     store: Store = None,
     secret_file: ClusterSecret = None,
     tls: TlsDirectory = None,

@@ -1,5 +1,6 @@
 """The options that several commands share, and how a command finds a running cluster and prints its answer."""
 
+import os
 import re
 import sys
 from collections.abc import Awaitable, Callable
@@ -41,18 +42,24 @@ TlsDirectory = Annotated[
 ]
 
 RunningState = Annotated[
-    Path,
+    Path | None,
     Option(
-        "--state", "--cluster", metavar="DIR|FILE", help="The state directory of `up`, or a cluster.json."
+        "--state",
+        "--cluster",
+        metavar="DIR|FILE",
+        help=f"The state directory of `up`, or a cluster.json. By default {DEFAULT_STATE}.",
     ),
 ]
 Store = Annotated[
     str | None,
-    Option(metavar="HOST:PORT,...", envvar="LANTERNFALL_STORE", help="For a cluster that `up` does not run."),
+    Option(
+        metavar="HOST:PORT,...",
+        help="For a cluster that `up` does not run. Without --state, by default $LANTERNFALL_STORE.",
+    ),
 ]
 ClusterSecret = Annotated[
     Path | None,
-    Option(metavar="FILE", envvar="LANTERNFALL_SECRET_FILE", help="The cluster's secret, for --store."),
+    Option(metavar="FILE", help="The cluster's secret, for --store. By default $LANTERNFALL_SECRET_FILE."),
 ]
 Json = Annotated[bool, Option("--json", help="Print JSON.")]
 
@@ -67,15 +74,26 @@ def print_json(value: object) -> None:
     print(msgspec.json.format(msgspec.json.encode(value)).decode())
 
 
-def find_cluster(state: Path, store: str | None, secret_file: Path | None, tls: Path | None) -> "Where":
-    """Through the cluster's store, if one is named, and otherwise through its `cluster.json`."""
+def exported_secret_file() -> Path | None:
+    return Path(name) if (name := os.environ.get("LANTERNFALL_SECRET_FILE")) else None
+
+
+def find_cluster(
+    state: Path | None, store: str | None, secret_file: Path | None, tls: Path | None
+) -> "Where":
+    """Through the cluster's store or its `cluster.json`. What was typed goes before the environment."""
     from lanternfall.cluster.layout import read_secret
     from lanternfall.cluster.manifest import StoreAccess
     from lanternfall.runtime.tls import Tls
 
-    if not store:
+    if state and store is not None:
+        raise InputError("--state and --store each name a cluster, so give only one")
+    if not state and store is None:
+        store = os.environ.get("LANTERNFALL_STORE") or None
+    if store is None:
+        state = state or DEFAULT_STATE
         return state if state.is_file() or state.suffix == ".json" else state / "cluster.json"
-    if not secret_file:
+    if not (secret_file := secret_file or exported_secret_file()):
         raise InputError("--store needs --secret-file")
     return StoreAccess(store_addresses(store), read_secret(secret_file), Tls(tls) if tls else None)
 

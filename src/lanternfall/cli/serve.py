@@ -23,6 +23,7 @@ from lanternfall.cli.options import (
     Store,
     Stores,
     TlsDirectory,
+    exported_secret_file,
     failure,
     find_cluster,
     store_addresses,
@@ -32,7 +33,7 @@ from lanternfall.config.fleet import InputError
 if TYPE_CHECKING:
     from collections.abc import Callable
 
-    from lanternfall.cluster.manifest import ClusterManifest
+    from lanternfall.cluster.manifest import ClusterManifest, StoreAccess
     from lanternfall.config.fleet import Fleet
     from lanternfall.controller.reconciler import Provider
     from lanternfall.protocol.node import Node, Role
@@ -85,7 +86,7 @@ def up(
     from lanternfall.cluster import launch
     from lanternfall.cluster.launch import tls_from
     from lanternfall.cluster.layout import make_state_directory, read_secret
-    from lanternfall.config.loader import load_fleet, with_shed
+    from lanternfall.config.loader import load_fleet, with_shed, written_at_ms
     from lanternfall.dashboard.server import run_dashboard
     from lanternfall.runtime.cores import chosen_cores
 
@@ -93,12 +94,16 @@ def up(
         raise InputError(
             "--engine makes a fleet for one machine, so it takes no --fleet, --scale or --machines"
         )
+    # A fleet that the user did not choose keeps to the store that is there, whose records another size would lose.
+    stores = None if fleet else launch.stores_kept_in(state)
     fleet = (
-        str(_write_fleet_file(engine, tokenizer, make_state_directory(state)))
+        str(_write_fleet_file(engine, tokenizer, make_state_directory(state), stores or 1))
         if engine
         else fleet or "laptop"
     )
     chosen, hosts = with_shed(load_fleet(fleet, scale), shed), [host.strip() for host in machines.split(",")]
+    if stores:
+        chosen = replace(chosen, stores=stores)
     if schedulers:
         chosen = _with_schedulers(chosen, schedulers)
     if tokenizer:
@@ -130,6 +135,7 @@ def up(
         cores.arranged(chosen),
         cores,
         make_state_directory(state),
+        written_at_ms=written_at_ms(fleet),
         hosts=hosts,
         machine=machine,
         wire_machines=wire_machines,
@@ -142,14 +148,14 @@ def up(
     )
 
 
-def _write_fleet_file(urls: list[str], tokenizer: Path | None, state: Path) -> Path:
+def _write_fleet_file(urls: list[str], tokenizer: Path | None, state: Path, stores: int) -> Path:
     import asyncio
 
     from lanternfall.calibration.probe import fleet_file_for
 
     path = state / "engines.toml"
     path.write_text(
-        asyncio.run(fleet_file_for(urls, tokenizer, partial(print, flush=True))), encoding="utf-8"
+        asyncio.run(fleet_file_for(urls, tokenizer, partial(print, flush=True), stores)), encoding="utf-8"
     )
     return path
 
@@ -284,7 +290,7 @@ def store(
 
 def publish(
     fleet: Annotated[str, Option(metavar="NAME|FILE", help="A built-in fleet, or a fleet file.")],
-    state: RunningState = DEFAULT_STATE,
+    state: RunningState = None,
     store: Store = None,
     secret_file: ClusterSecret = None,
     tls: TlsDirectory = None,
@@ -296,38 +302,58 @@ def publish(
 ) -> None:
     """Write a fleet to the store. Running nodes apply its tenants, keys, limits and SLOs at once."""
     from lanternfall.cluster import config_sync
-    from lanternfall.cluster.layout import read_secret
-    from lanternfall.cluster.manifest import StoreAccess, read_users_manifest
     from lanternfall.config.loader import load_fleet
     from lanternfall.dashboard.text import in_runs
 
     chosen, access = load_fleet(fleet, scale), find_cluster(state, store, secret_file, tls)
     if isinstance(access, Path):
-        manifest = read_users_manifest(access)
-        access = StoreAccess(
-            manifest.stores, read_secret(secret_file or access.with_name("secret")), manifest.tls
-        )
+        access = _store_of(access, secret_file)
     done = config_sync.publish(chosen, access, force=force, check=check)
     changes = f", which changes {', '.join(done.changed_keys)}" if done.changed_keys else ""
     print(f"{'Would publish' if check else 'Published'} {chosen.name}{changes}.")
     if done.members and not check:
         count = len(done.members) + len(done.out_of_touch)
-        confirmed = len(done.members) - len(done.unconfirmed) - len(done.refusals)
-        print(f"Its tenants and objectives are in force on {confirmed} of {count} nodes.")
+        print(f"Its tenants and objectives are in force on {done.in_force_on} of {count} nodes.")
     if done.unconfirmed:
         print(
-            f"Not confirmed by {in_runs(sorted(done.unconfirmed))}. Each takes them up once it reaches the store."
+            f"Not confirmed by {in_runs(sorted(done.unconfirmed))}. "
+            "Each takes them up once it reaches the store or another node."
+        )
+    if done.unsaved:
+        print(
+            f"Not saved by {in_runs(sorted(done.unsaved))}. Until its disk takes them, one that restarts "
+            "takes the old keys until it reaches the store or another node."
         )
     if done.out_of_touch:
         print(
             f"The store does not hear from {in_runs(done.out_of_touch)}. "
-            "If one is running, it takes the old keys until it reaches the store."
+            "If one is running, it takes the old keys until it reaches the store or another node."
         )
     if done.needs_restart:
         print(f"The rest needs a restart of {in_runs(done.needs_restart)}.")
     if done.refusals:
         why = next(iter(done.refusals.values()))
         raise failure(f"{in_runs(sorted(done.refusals))} kept the old settings: {why}")
+    if done.overtaken:
+        raise failure(
+            f"another publication has taken the place of this one at {in_runs(sorted(done.overtaken))}"
+        )
+    if done.behind:
+        raise failure(f"the old settings are still in force at {in_runs(sorted(done.behind))}")
+
+
+def _store_of(path: Path, secret_file: Path | None) -> "StoreAccess":
+    """Of the cluster that this `cluster.json` describes, which also shows whether a secret is that cluster's."""
+    from lanternfall.cluster.layout import read_secret
+    from lanternfall.cluster.manifest import StoreAccess, read_users_manifest
+
+    manifest = read_users_manifest(path)
+    for file in [secret_file] if secret_file else [path.with_name("secret"), exported_secret_file()]:
+        if file and (secret_file or file.exists()):
+            access = StoreAccess(manifest.stores, read_secret(file), manifest.tls)
+            if access.operator_key == manifest.operator_key:
+                return access
+    raise InputError(f"--secret-file must name the secret of the cluster in {path}")
 
 
 def dashboard(

@@ -1,7 +1,7 @@
 """Changes tenants and SLOs on a running cluster: `publish` writes them to the store, and every node follows it.
 
 A revoked key must stay revoked, so settings carry a serial number and no node ever goes back to older ones, even
-through a restart while the store is away.
+through a restart while the store is away. Whoever has newer ones passes them on: the store, a peer, or the disk.
 """
 
 import asyncio
@@ -10,13 +10,14 @@ import time
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import aclosing, suppress
 from dataclasses import dataclass, field
-from random import random
+from random import random, sample
 
 import msgspec
+from msgspec.structs import replace
 
-from lanternfall.api.tokenizer import load_tokenizer
+from lanternfall.api.tokenizer import load_tokenizer, text_digest
 from lanternfall.cluster.admin import AdminClient, Unreachable
-from lanternfall.cluster.layout import Layout, Setup
+from lanternfall.cluster.layout import Layout, Setup, with_cluster_key
 from lanternfall.cluster.manifest import (
     BOOTSTRAP_KEY,
     BootstrapConfig,
@@ -31,21 +32,24 @@ from lanternfall.config.loader import (
     SettingsStatus,
     changed_keys,
     incompatibilities,
+    models_agree,
     problems,
     startup_digest,
 )
-from lanternfall.protocol.node import Member, Node, starting_nodes
+from lanternfall.protocol.control_messages import AskSettings, TellSettings
+from lanternfall.protocol.node import Member, Node, StoreEntry, starting_nodes
 from lanternfall.runtime.membership import MemberRecord, read_members
 from lanternfall.runtime.node import MEMBERS_TABLE
-from lanternfall.runtime.process import read_if_present, rest, write_if_room
+from lanternfall.runtime.process import read_if_present, rest, write_atomically
 from lanternfall.runtime.store import StoreAway, Table
 
 log = logging.getLogger(__name__)
 
 SETTINGS_KEY = "settings"
-_POLL_S = 1.5
-
-
+_MODEL_FILES = "the content of `tokenizer` or `chat_template`"
+_POLL_S, _REREAD_S, _RETRY_SAVING_S = 1.5, 60.0, 0.25
+_ASKED, _MAX_TOLD = 2, 8
+_ANSWER_S = 0.5
 _AWAIT_ELECTION_S, _AWAIT_NODES_S = 60.0, 15.0
 
 # Applies new settings. It may raise `InputError`, but only before it has changed anything.
@@ -55,58 +59,185 @@ Reconfigure = Callable[[Fleet], Awaitable[None]]
 class SettingsFollower:
     """Keeps one node's tenants and objectives as they were last published.
 
-    The node asks any store replica whether there is anything newer, which costs the store almost nothing. It checks
-    what it finds against its own fleet, and keeps the old settings if they do not fit. A copy goes to its disk,
-    so a key that was revoked stays revoked through a restart while the store is away.
+    The node asks any store replica whether there is anything newer, which costs the store almost nothing. A
+    scheduler, and any node that the store does not answer, also asks a few peers. It checks what it finds against
+    its own fleet, and keeps the old settings if they do not fit. A copy goes to its disk, and back to a store
+    that has lost it.
     """
 
-    def __init__(self, setup: Setup, core: Node, table: Table, reconfigure_api: Reconfigure | None) -> None:
+    def __init__(
+        self,
+        setup: Setup,
+        core: Node,
+        table: Table,
+        reconfigure_api: Reconfigure | None,
+        heard_lately: Callable[[], list[str]],
+        on_other_model: Callable[[], None],
+    ) -> None:
         self._setup, self._core, self._table, self._reconfigure_api = setup, core, table, reconfigure_api
+        self._heard_lately, self._on_other_model = heard_lately, on_other_model
         self._copy = setup.directory("settings") / core.io.me.name
-        self._status = SettingsStatus(setup.settings_serial)
-        self._seen_revision = 0
+        fleet, serial = setup.layout.fleet, 0 if setup.layout.nodes else setup.settings_serial
+        self._status = SettingsStatus(serial)
+        first = Settings(serial, "", fleet.tenants, fleet.objectives, setup.config.model_digest)
+        # The newest that it has taken up, as they were published, and their serial.
+        self._content, self._serial = msgspec.msgpack.encode(first), serial
+        self._saved_serial = self._seen_revision = self._read_on = 0
+        self._reread_at_s = self._asked_at_s = 0.0
+        self._taking, self._has_changed = asyncio.Lock(), asyncio.Event()
+        self._told = asyncio.Queue[bytes](_MAX_TOLD)
+        core.handlers |= {AskSettings: self._on_ask, TellSettings: self._on_tell}
 
     def status(self) -> SettingsStatus:
-        return self._status
+        return replace(self._status, is_saved=self._saved_serial == self._serial)
 
     async def load_copy(self) -> None:
         if saved := read_if_present(self._copy):
             await self._take(saved)
+            self._saved_serial = self._serial if saved == self._content else 0
 
-    async def catch_up(self) -> None:
-        with suppress(StoreAway):
-            if entry := await self._table.get_newer(SETTINGS_KEY, self._seen_revision):
-                self._seen_revision = entry.revision
-                if await self._take(entry.value):
-                    await asyncio.to_thread(write_if_room, self._copy, entry.value, durably=True)
+    async def catch_up(self) -> bool:
+        """Returns whether the store answered."""
+        connection = self._table.connection.count
+        if connection != self._read_on or time.monotonic() > self._reread_at_s:
+            # A store that is restored from a backup has lower revisions.
+            self._read_on, self._seen_revision = connection, 0
+            self._reread_at_s = time.monotonic() + _REREAD_S * (1 + random())
+        try:
+            entry = await self._table.get_newer(SETTINGS_KEY, self._seen_revision)
+            if entry is None and self._seen_revision:
+                return True
+            entry = entry or StoreEntry(b"", 0)
+            serial = await self._take(entry.value) if entry.value else 0
+            if serial is not None and serial < self._serial and self._core.io.me.role == "scheduler":
+                # Otherwise a node that starts on an empty disk would be given the revoked keys.
+                await self._table.put(SETTINGS_KEY, self._content, revision=entry.revision)
+            self._seen_revision = entry.revision
+        except StoreAway:
+            return False
+        return True
+
+    def ask_peers(self) -> None:
+        """A few that it hears, and a few of its region that it might."""
+        core, me = self._core, self._core.io.me
+        groups = [self._heard_lately(), core.names_of("scheduler", me.region)]
+        if me.role == "scheduler" and not groups[0]:
+            groups = [core.names_of("scheduler"), core.names_of("decode", me.region)]
+        asked = {name for names in groups for name in sample(names, min(len(names), _ASKED))} - {me.name}
+        core.io.broadcast(sorted(asked), AskSettings(max(self._serial, self._status.refused_serial)))
+        if asked:
+            self._asked_at_s = time.monotonic()
+
+    async def hear_peers_out(self) -> None:
+        """Takes up what peers have answered, once they have had time to."""
+        await rest(max(self._asked_at_s + _ANSWER_S - time.monotonic(), 0))
+        while not self._told.empty():
+            await self._take(self._told.get_nowait())
 
     async def follow(self) -> None:
-        while True:
-            await self.catch_up()
-            await rest(_POLL_S * (0.5 + random()))
+        """Neither a silent store nor a slow disk holds up the other ways."""
+        is_store_answering = True
 
-    async def _take(self, content: bytes) -> bool:
-        """Applies the settings if they are newer and valid, and returns whether it did."""
-        serial = 0
+        async def follow_store() -> None:
+            nonlocal is_store_answering
+            while True:
+                is_store_answering = await self.catch_up()
+                await rest(_POLL_S * (0.5 + random()))
+
+        async def follow_peers() -> None:
+            while True:
+                if self._core.io.me.role == "scheduler" or not is_store_answering:
+                    self.ask_peers()
+                await self.hear_peers_out()
+                await rest(_POLL_S * (0.2 + random()))
+
+        async with asyncio.TaskGroup() as group:
+            for job in follow_store(), follow_peers(), self._keep_saved():
+                group.create_task(job)
+
+    async def _keep_saved(self) -> None:
+        has_failed = False
+        while True:
+            self._has_changed.clear()
+            if (serial := self._serial) == self._saved_serial:
+                await self._has_changed.wait()
+                continue
+            try:
+                await asyncio.to_thread(write_atomically, self._copy, self._content, durably=True)
+                self._saved_serial, has_failed = serial, False
+            except OSError as error:
+                if not has_failed:
+                    log.warning("could not save the settings, and will keep trying: %s", error.strerror)
+                has_failed = True
+                await rest(_RETRY_SAVING_S)
+
+    def _on_ask(self, sender: str, ask: AskSettings) -> None:
+        if ask.serial < self._serial:
+            self._core.io.send(sender, TellSettings(self._content))
+
+    def _on_tell(self, sender: str, tell: TellSettings) -> None:
+        with suppress(asyncio.QueueFull):
+            self._told.put_nowait(tell.content)
+
+    async def _take(self, content: bytes) -> int | None:
+        """Applies the settings if they are newer and valid. Returns their serial, if they can be read."""
+        serial = None
         try:
             settings = msgspec.msgpack.decode(content, type=Settings)
             serial = settings.serial
-            if settings.basis != self._setup.layout.settings_basis or serial <= self._status.serial:
-                return False
-            fleet = settings.over(self._setup.layout.fleet)
-            if problem := next(problems(fleet), None):
-                raise InputError(problem)
-            fleet = self._setup.with_api_key(fleet)
-            if self._reconfigure_api:
-                await self._reconfigure_api(fleet)
+            async with self._taking:
+                if serial > self._serial and await self._apply(settings):
+                    self._content, self._serial = content, serial
+                    self._has_changed.set()
         except (msgspec.DecodeError, InputError) as error:
             log.error("refused the published settings, and kept the old ones: %s", error)
-            self._status = SettingsStatus(self._status.serial, serial, str(error))
+            self._status = SettingsStatus(self._status.serial, serial or 0, str(error))
+        return serial
+
+    async def _apply(self, settings: Settings) -> bool:
+        setup, layout = self._setup, self._setup.layout
+        if bool(settings.basis) != bool(layout.nodes):  # Only one of the two is of a cluster that `up` runs.
             return False
+        if not (layout.nodes or models_agree(settings.model_digest, setup.config.model_digest)):
+            self._on_other_model()
+            raise InputError("they are for another model, tokenizer or chat template")
+        is_whole = _is_in_force(settings, layout, setup.settings_serial)
+        if is_whole and (problem := next(problems(settings.over(layout.fleet)), None)):
+            raise InputError(problem)
+        fleet = _served_fleet(settings, layout, setup.settings_serial, setup.secret)
+        if self._reconfigure_api:
+            await self._reconfigure_api(fleet)
         self._core.reconfigure(fleet)
-        log.info("new settings are in force", extra={"serial": serial})
-        self._status = SettingsStatus(serial)
+        if is_whole:
+            log.info("new settings are in force", extra={"serial": settings.serial})
+            self._status = SettingsStatus(settings.serial)
         return True
+
+
+def _is_in_force(settings: Settings, layout: Layout, fleet_serial: int) -> bool:
+    """Otherwise `up` has since been given another fleet, or its file has been written again."""
+    return settings.basis == layout.settings_basis and settings.serial > fleet_serial
+
+
+def _served_fleet(settings: Settings, layout: Layout, fleet_serial: int, secret: bytes) -> Fleet:
+    """With the cluster's own key. A later fleet file takes the place of the settings, but revives no key."""
+    published, fleet = (
+        with_cluster_key(each, secret) for each in (settings.over(layout.fleet), layout.fleet)
+    )
+    if _is_in_force(settings, layout, fleet_serial):
+        return published
+    revoked = settings.revoked_sha256
+    if settings.basis == layout.settings_basis:
+        revoked |= _keys_of(fleet) - _keys_of(published)  # 0.2.0 did not list them.
+    tenants = (
+        replace(tenant, key_sha256=tuple(key for key in tenant.key_sha256 if key not in revoked))
+        for tenant in fleet.tenants
+    )
+    return replace(fleet, tenants=tuple(tenants))
+
+
+def _keys_of(fleet: Fleet) -> frozenset[str]:
+    return frozenset(key for tenant in fleet.tenants for key in tenant.key_sha256)
 
 
 @dataclass
@@ -118,8 +249,17 @@ class Publication:
     members: list[Member]  # Those that were running.
     needs_restart: list[str]
     refusals: dict[str, str] = field(default_factory=dict)  # By node.
-    unconfirmed: list[str] = field(default_factory=list)
+    unconfirmed: list[str] = field(default_factory=list)  # They do not answer.
+    behind: list[str] = field(default_factory=list)  # They answer, and have the older settings still.
+    overtaken: list[str] = field(default_factory=list)  # They have settings with a higher serial.
+    unsaved: list[str] = field(default_factory=list)  # They have these in force, but not on their disks.
     out_of_touch: list[str] = field(default_factory=list)  # Schedulers that may be serving without the store.
+
+    @property
+    def in_force_on(self) -> int:
+        return len(self.members) - sum(
+            map(len, (self.refusals, self.unconfirmed, self.behind, self.overtaken))
+        )
 
 
 def publish(fleet: Fleet, access: StoreAccess, *, force: bool = False, check: bool = False) -> Publication:
@@ -133,37 +273,50 @@ def publish(fleet: Fleet, access: StoreAccess, *, force: bool = False, check: bo
     With `check`, it only validates. With `force`, it assumes that the listed nodes have stopped.
     """
     alphabet = load_tokenizer(fleet.tokenizer).alphabet.tobytes()
+    wanted = BootstrapConfig(Layout(fleet, (), (), (), {}), alphabet, 0, text_digest(fleet))
 
     async def write(table: Table) -> Publication | None:
         stored_bootstrap, stored_settings = await table.get(BOOTSTRAP_KEY), await table.get(SETTINGS_KEY)
         records = await read_members(Table(table.connection, MEMBERS_TABLE)) or []
         members = [record.member for record in records if record.state == "joined"]
-        before = _published(stored_bootstrap.value, force)
-        layout = before.layout if before and before.layout.nodes else Layout(fleet, (), (), (), {})
-        old_fleet, old_serial = (before.layout.fleet, before.serial) if before else (fleet, 0)
+        before = _published(stored_bootstrap.value, force) or wanted
+        layout = before.layout if before.layout.nodes else wanted.layout
+        old_fleet, old_serial, revoked = before.layout.fleet, before.serial, frozenset[str]()
         with suppress(msgspec.DecodeError):
             old = msgspec.msgpack.decode(stored_settings.value, type=Settings)
-            old_serial = max(old_serial, old.serial)
-            old_fleet = old.over(old_fleet) if old.basis == layout.settings_basis else old_fleet
+            old_serial, revoked = max(old_serial, old.serial), old.revoked_sha256
+            old_fleet = old.over(old_fleet) if _is_in_force(old, layout, before.serial) else old_fleet
+        changes = changed_keys(old_fleet, fleet)
+        is_same_model = models_agree(before.model_digest, wanted.model_digest)
+        if not (is_same_model or any(incompatibilities(old_fleet, fleet))):
+            changes.append(_MODEL_FILES)
         if layout.nodes or not force:
             _require_same_first_tenant(old_fleet, fleet)
         if layout.nodes:
-            _require_only_live_changes(old_fleet, fleet)
-        elif not force:
-            _require_compatible(old_fleet, fleet, members)
-        # The clock keeps it rising even if the store has lost every disk.
-        serial = max(old_serial + 1, time.time_ns() // 1_000_000)
+            _require_only_live_changes(changes)
+        else:
+            await _require_store_of(fleet.stores, table)
+            if not force:
+                _require_compatible(old_fleet, fleet, members, is_same_model)
         outdated = [member.name for member in members if member.fleet_digest != startup_digest(fleet)]
-        publication = Publication(serial, changed_keys(old_fleet, fleet), members, sorted(outdated))
+        publication = Publication(0, changes, members, sorted(outdated))
         publication.out_of_touch = _schedulers_out_of_touch(old_fleet, records)
         if check:
             return publication
-        bootstrap = msgspec.msgpack.encode(BootstrapConfig(layout, alphabet, serial))
+        # The store may have gone back, and the clock may be behind. So the nodes are asked too.
+        newest = max(old_serial, await _newest_serial(members, access))
+        serial = publication.serial = max(newest + 1, time.time_ns() // 1_000_000)
+        bootstrap = msgspec.msgpack.encode(replace(wanted, serial=serial))
         if not layout.nodes and not await table.put(
             BOOTSTRAP_KEY, bootstrap, revision=stored_bootstrap.revision
         ):
             return None
-        settings = Settings(serial, layout.settings_basis, fleet.tenants, fleet.objectives)
+        settings = Settings(
+            serial, layout.settings_basis, fleet.tenants, fleet.objectives, wanted.model_digest
+        )
+        if layout.nodes:
+            old_keys, keys = (_keys_of(with_cluster_key(each, access.secret)) for each in (old_fleet, fleet))
+            settings = replace(settings, revoked_sha256=(revoked | old_keys) - keys)
         is_written = await table.put(
             SETTINGS_KEY, msgspec.msgpack.encode(settings), revision=stored_settings.revision
         )
@@ -207,35 +360,68 @@ def _require_same_first_tenant(old: Fleet, new: Fleet) -> None:
         )
 
 
-def _require_only_live_changes(old: Fleet, new: Fleet) -> None:
-    if others := [f"`{key}`" for key in changed_keys(old, new) if key not in LIVE_KEYS]:
+def _require_only_live_changes(changes: Sequence[str]) -> None:
+    if others := [key if key == _MODEL_FILES else f"`{key}`" for key in changes if key not in LIVE_KEYS]:
         raise InputError(
             f"under `lanternfall up` only tenants and objectives can change, and this changes {', '.join(others)}"
         )
 
 
-def _require_compatible(old: Fleet, new: Fleet, members: Sequence[Member]) -> None:
-    if members and (what := next(incompatibilities(old, new), None)):
+async def _require_store_of(count: int, table: Table) -> None:
+    """Every stream gets that many copies. With too few, one disk could lose what the store has confirmed."""
+    size = await table.connection.ask_size()
+    if count != size and (size or count == 1):
+        raise InputError(f"`stores` is {count}, but the number of nodes in that store is {size or 'higher'}")
+
+
+def _require_compatible(old: Fleet, new: Fleet, members: Sequence[Member], is_same_model: bool) -> None:
+    if members and (what := next(incompatibilities(old, new), None if is_same_model else _MODEL_FILES)):
         raise InputError(f"{what} cannot change while nodes run, such as {members[0].name}; stop them first")
     for member in members:
         if member.region not in new.region_named:
             raise InputError(f"`regions` leaves out {member.region}, where {member.name} runs; stop it first")
 
 
+async def _status_of(member: Member, client: AdminClient) -> SettingsStatus | None:
+    status: SettingsStatus | None = None
+    with suppress(Unreachable, msgspec.DecodeError):
+        status = await client.call(member.url, "settings", None, SettingsStatus)
+    return status
+
+
+async def _newest_serial(members: Sequence[Member], access: StoreAccess) -> int:
+    async with aclosing(AdminClient(access)) as client:
+        statuses = await asyncio.gather(*(_status_of(member, client) for member in members))
+    return max((max(each.serial, each.refused_serial) for each in statuses if each), default=0)
+
+
 async def _await_nodes(publication: Publication, access: StoreAccess) -> None:
-    give_up_s = time.monotonic() + _AWAIT_NODES_S
+    give_up_s, serial = time.monotonic() + _AWAIT_NODES_S, publication.serial
+
+    def is_settled(status: SettingsStatus | None) -> bool:
+        if status is None:
+            return False
+        return (
+            status.serial > serial
+            or status.refused_serial == serial
+            or (status.serial == serial and status.is_saved)
+        )
 
     async def confirm(member: Member) -> None:
-        while member.url and time.monotonic() < give_up_s:
-            with suppress(Unreachable, msgspec.DecodeError):
-                status = await client.call(member.url, "settings", None, SettingsStatus)
-                if status.serial >= publication.serial:
-                    return
-                if status.refused_serial >= publication.serial:
-                    publication.refusals[member.name] = status.refusal
-                    return
+        status = await _status_of(member, client)
+        while member.url and not is_settled(status) and time.monotonic() < give_up_s:
             await asyncio.sleep(0.3)
-        publication.unconfirmed.append(member.name)
+            status = await _status_of(member, client)
+        if status is None:
+            publication.unconfirmed.append(member.name)
+        elif status.serial > serial:
+            publication.overtaken.append(member.name)
+        elif status.serial == serial:
+            publication.unsaved += [] if status.is_saved else [member.name]
+        elif status.refused_serial == serial:
+            publication.refusals[member.name] = status.refusal
+        else:
+            publication.behind.append(member.name)
 
     async with aclosing(AdminClient(access)) as client:
         await asyncio.gather(*map(confirm, publication.members))

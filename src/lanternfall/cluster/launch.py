@@ -27,7 +27,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from lanternfall.api.request_log.archive import retained_bytes
-from lanternfall.api.tokenizer import load_tokenizer
+from lanternfall.api.tokenizer import load_tokenizer, text_digest
 from lanternfall.api.tracing import collector_from
 from lanternfall.cluster.admin import AdminClient, AdminServer, Unreachable
 from lanternfall.cluster.layout import (
@@ -47,7 +47,7 @@ from lanternfall.cluster.layout import (
 from lanternfall.cluster.manifest import MANIFEST_FILE, ClusterManifest, NodeEntry, fetch
 from lanternfall.cluster.roles import check_up_can_run, find_emulation, run_core, run_node, vllm_pod
 from lanternfall.cluster.store.disk import require_capacity, vouch_if_all_new
-from lanternfall.cluster.store.server import store_admin
+from lanternfall.cluster.store.server import store_admin, stores_served_by
 from lanternfall.cluster.supervisor import Fault, Supervisor, SupervisorPipe
 from lanternfall.config.fleet import Fleet, InputError
 from lanternfall.native import describe_missing
@@ -340,6 +340,7 @@ def up(
     cores: Cores,
     state: Path,
     *,
+    written_at_ms: int,
     hosts: Sequence[str],
     machine: int,
     wire_machines: int,
@@ -350,7 +351,10 @@ def up(
     on_serving: Callable[[ClusterManifest], None],
     until_stdin_closes: bool,
 ) -> None:
-    """Runs this machine's nodes until it is told to stop, and returns once they have all exited."""
+    """Runs this machine's nodes until it is told to stop, and returns once they have all exited.
+
+    `written_at_ms` is of the fleet's file, which takes the place of the settings that were published before then.
+    """
     if fleet.rents_engines:
         raise InputError(
             "`rents_engines` needs a cluster of `store`, `publish` and `node`, since its engines would outlive `up`"
@@ -359,6 +363,11 @@ def up(
     allow_many_files()
     collector_from()  # A bad setting is refused once, here, and not by each scheduler.
     lock_for_up(state)
+    if (count := stores_kept_in(state)) not in (None, fleet.stores):
+        raise InputError(
+            f"`stores` is {fleet.stores}, but {state} holds the records of a store of {count}, which would "
+            f"be lost; set `stores = {count}`, or choose another --state"
+        )
     (state / MANIFEST_FILE).unlink(missing_ok=True)
     try:
         socket.gethostbyname(hosts[machine])  # Only this one: the others may not exist yet.
@@ -374,6 +383,7 @@ def up(
     unfinished_run = _begin_run(state, layout)
     alphabet = load_tokenizer(fleet.tokenizer).alphabet
     setup = Setup(layout, secret or own_secret(state), alphabet, cores, state, machine, tls)
+    setup = dataclasses.replace(setup, settings_serial=written_at_ms, text_digest=text_digest(fleet))
     log_to(setup.directory("logs") / "supervisor.log", "supervisor")
     _warn_of_missing_native_modules()
 
@@ -382,6 +392,11 @@ def up(
 
     asyncio.run(run())  # Not uvloop, whose state does not survive a fork.
     unfinished_run.unlink()
+
+
+def stores_kept_in(state: Path) -> int | None:
+    """How many nodes the store had that last ran there."""
+    return next(filter(None, map(stores_served_by, sorted(state.glob("disks/store-*")))), None)
 
 
 def _warn_of_missing_native_modules() -> None:
@@ -430,6 +445,10 @@ def node(
     bootstrap = fetch(stores, secret, tls, state / f"{name}.invitation")
     layout = replace(bootstrap.layout, hosts=(*bootstrap.layout.hosts, host))
     is_dynamic = _is_dynamic(layout, name, role, region, rented)
+    if role == "scheduler" and bootstrap.text_digest not in ("", text_digest(layout.fleet)):
+        raise InputError(
+            "`tokenizer`, the model's files beside it or `chat_template` differ here from those that were published"
+        )
     listed = engine_urls(layout.fleet)
     if bool(engine) != (role in POD_ROLES and layout.fleet.has_real_engines and name not in listed):
         raise InputError("--engine is for a pod that is added to a fleet of real engines, which must have it")
@@ -442,13 +461,18 @@ def node(
     machine, free = len(layout.hosts) - 1, FreePorts(bind_host_for(host))
     spec = Spec(name, role, region, machine, port or free.take(), http_port or free.take())
     alphabet = np.frombuffer(bootstrap.alphabet, np.uint32)
-    setup = Setup(layout, secret, alphabet, cores, state, machine, tls, stores, is_dynamic, bootstrap.serial)
+    setup = Setup(layout, secret, alphabet, cores, state, machine, tls, stores, is_dynamic)
+    setup = dataclasses.replace(setup, settings_serial=bootstrap.serial, text_digest=bootstrap.text_digest)
     _warn_of_missing_native_modules()
     on_starting(setup.url_of(spec))
     try:
         run_core(setup, spec, SupervisorPipe())
     except* (OSError, InputError) as errors:
-        raise InputError(f"{name} could not run: {errors.exceptions[0]}") from None
+        raise InputError(f"{name} could not run: {_first_of(errors)}") from None
+
+
+def _first_of(error: BaseException) -> BaseException:
+    return _first_of(error.exceptions[0]) if isinstance(error, BaseExceptionGroup) else error
 
 
 def _is_dynamic(layout: Layout, name: str, role: Role, region: str, rented: bool) -> bool:

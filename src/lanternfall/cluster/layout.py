@@ -26,7 +26,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from lanternfall.config.fleet import Fleet, InputError
-from lanternfall.config.loader import digest
+from lanternfall.config.loader import digest, model_digest
 from lanternfall.protocol.control_messages import CLOUD_NODE, PodRole
 from lanternfall.protocol.node import ClusterConfig, Role, starting_nodes, store_regions
 from lanternfall.protocol.reference import Tokens
@@ -271,17 +271,14 @@ class Setup:
     tls: Tls | None = None
     outside_stores: Sequence[str] = ()  # For a layout that has none of its own.
     is_dynamic: bool = False
-    settings_serial: int = 0  # Of the live settings in the layout's fleet.
+    settings_serial: int = 0  # As in `BootstrapConfig`.
+    text_digest: str = ""
 
     @cached_property
     def config(self) -> ClusterConfig:
-        return ClusterConfig(self.with_api_key(self.layout.fleet), self.secret, self.alphabet)
-
-    def with_api_key(self, fleet: Fleet) -> Fleet:
-        """The API key that is derived from the secret belongs to the first tenant."""
-        first, *others = fleet.tenants
-        digest = hashlib.sha256(key_for("api", self.secret).encode()).hexdigest()
-        return replace(fleet, tenants=(replace(first, key_sha256=(*first.key_sha256, digest)), *others))
+        fleet = self.layout.fleet
+        model = model_digest(fleet, self.alphabet.tobytes(), self.text_digest)
+        return ClusterConfig(with_cluster_key(fleet, self.secret), self.secret, self.alphabet, model)
 
     @property
     def operator_key(self) -> str:
@@ -322,6 +319,15 @@ class Setup:
             self.is_dynamic,
             self.url_of(spec),
         )
+
+
+def with_cluster_key(fleet: Fleet, secret: bytes) -> Fleet:
+    """The API key that is derived from the secret belongs to the first tenant, unless the fleet revokes it."""
+    first, *others = fleet.tenants
+    if first.has_cluster_key is False:
+        return fleet
+    digest = hashlib.sha256(key_for("api", secret).encode()).hexdigest()
+    return replace(fleet, tenants=(replace(first, key_sha256=(*first.key_sha256, digest)), *others))
 
 
 def bind_host_for(host: str) -> str:

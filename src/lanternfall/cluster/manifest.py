@@ -17,12 +17,12 @@ from msgspec import Struct
 
 from lanternfall.cluster.layout import Layout
 from lanternfall.config.fleet import Fleet, InputError
-from lanternfall.config.loader import startup_digest
+from lanternfall.config.loader import model_digest, models_agree, startup_digest
 from lanternfall.protocol.node import POD_ROLES, Role, starting_nodes
 from lanternfall.runtime.membership import MemberRecord, read_members
 from lanternfall.runtime.node import CONTROL_TABLE, MEMBERS_TABLE
 from lanternfall.runtime.process import read_if_present, rest, write_atomically, write_if_room
-from lanternfall.runtime.store import StoreAway, StoreConnection, Table
+from lanternfall.runtime.store import PROBE_S, StoreAway, StoreConnection, Table
 from lanternfall.runtime.tls import Tls, key_for
 
 MANIFEST_FILE = "cluster.json"
@@ -50,9 +50,10 @@ class NodeEntry(Struct, frozen=True):
     machine: int = 0
     # False while a fault holds it down, or its machine is silent; `pid` is then its last.
     running: bool = True
-    # The last two are known only for a node that was found through the store. Its `pid` is then 0.
+    # The last three are known only for a node that was found through the store. Its `pid` is then 0.
     incarnation: int = 0
     needs_restart: bool = False  # It started before a change that nodes read only as they start.
+    has_other_model: bool = False  # Than the published one, so no node of that one speaks to it.
 
     def as_target(self) -> dict[str, object]:
         """A pod's role is left to its own metrics, so that a change does not start new series."""
@@ -122,7 +123,12 @@ class BootstrapConfig(Struct):
 
     layout: Layout
     alphabet: bytes
-    serial: int = 0  # Of the live settings in its fleet.
+    serial: int = 0  # Of the live settings in its fleet. Under `up`, when its fleet file was written.
+    text_digest: str = ""
+
+    @property
+    def model_digest(self) -> str:
+        return model_digest(self.layout.fleet, self.alphabet, self.text_digest)
 
 
 async def keep_published(table: Table, bootstrap: BootstrapConfig) -> None:
@@ -137,20 +143,29 @@ async def keep_published(table: Table, bootstrap: BootstrapConfig) -> None:
 
 
 def fetch(stores: Sequence[str], secret: bytes, tls: Tls | None, copy: Path) -> BootstrapConfig:
-    """Reads it from the store, allowing time for an election, or else from the copy that was last saved."""
+    """Reads it from the store, allowing time for an election, or else from the copy that was last saved.
+
+    The copy also wins if it is newer, since the store may have been restored from a backup.
+    """
 
     async def read(table: Table) -> bytes:
         return (await table.get(BOOTSTRAP_KEY)).value
 
     saved = read_if_present(copy)
     within_s = _AWAIT_NEWER_S if saved else _AWAIT_BOOTSTRAP_S
-    content = asyncio.run(retry_in_store(StoreConnection(stores, secret, 1, tls), read, within_s)) or saved
+    connection = StoreAccess(stores, secret, tls).connection()
+    content = asyncio.run(retry_in_store(connection, read, within_s)) or saved
     if not content:
         raise InputError(
             f"--store {','.join(stores)}: no store there answers to this secret, or no fleet is published in it"
         )
+    bootstrap = decode_bootstrap(content)
+    with suppress(InputError):
+        kept = decode_bootstrap(saved or b"")
+        if kept.serial > bootstrap.serial and not (kept.layout.nodes or bootstrap.layout.nodes):
+            return kept
     write_if_room(copy, content, durably=True)
-    return decode_bootstrap(content)
+    return bootstrap
 
 
 async def retry_in_store(
@@ -186,7 +201,7 @@ class StoreAccess:
         return key_for("operator", self.secret)
 
     def connection(self, replicas: int = 1) -> StoreConnection:
-        return StoreConnection(self.stores, self.secret, replicas, self.tls)
+        return StoreConnection(self.stores, self.secret, replicas, self.tls, PROBE_S)
 
     def complaint(self, what: str) -> InputError:
         return InputError(f"--store {','.join(self.stores)}: {what}")
@@ -203,7 +218,8 @@ class Discovery:
         self._access = access
         self._control, self._members = Table(connection, CONTROL_TABLE), Table(connection, MEMBERS_TABLE)
         self._fleet: Fleet | None = None
-        self._fleet_revision = 0
+        self._model_digest = ""
+        self._fleet_revision = self._read_on = 0
         self._records: list[MemberRecord] = []
 
     async def first_manifest(self) -> ClusterManifest:
@@ -223,12 +239,15 @@ class Discovery:
         return self._manifest(self._fleet)
 
     async def _refresh(self) -> bool:
+        if self._read_on != (count := self._control.connection.count):
+            self._read_on, self._fleet_revision = count, 0  # A store that is restored has lower revisions.
         try:
             if entry := await self._control.get_newer(BOOTSTRAP_KEY, self._fleet_revision):
-                layout = decode_bootstrap(entry.value).layout
-                if layout.nodes:
+                bootstrap = decode_bootstrap(entry.value)
+                if bootstrap.layout.nodes:
                     raise self._access.complaint("that store belongs to `lanternfall up`; use its --state")
-                self._fleet, self._fleet_revision = layout.fleet, entry.revision
+                self._fleet, self._fleet_revision = bootstrap.layout.fleet, entry.revision
+                self._model_digest = bootstrap.model_digest
             self._records = await read_members(self._members) or self._records
         except StoreAway:
             return False
@@ -253,6 +272,7 @@ class Discovery:
                     running=is_running,
                     incarnation=member.incarnation,
                     needs_restart=is_running and member.fleet_digest != current,
+                    has_other_model=not models_agree(member.model_digest, self._model_digest),
                 )
         stores = [NodeEntry(f"store {each}", "store", "", 0, f"nats://{each}") for each in access.stores]
         return ClusterManifest(

@@ -27,7 +27,7 @@ from lanternfall.cluster.store.rejoin import become_store
 from lanternfall.cluster.store.server import store_site
 from lanternfall.cluster.supervisor import HURRY, Supervisor, SupervisorPipe
 from lanternfall.config import plugins
-from lanternfall.config.fleet import Fleet
+from lanternfall.config.fleet import Fleet, InputError
 from lanternfall.controller.controller import Controller
 from lanternfall.engine.vllm.engine import VllmEngine
 from lanternfall.link.gate import Gate
@@ -168,6 +168,22 @@ def _stop(stopping: Stopping, drain_s: float) -> None:
         stopping.set_result(drain_s)
 
 
+def _follow_settings(
+    setup: Setup, runtime: NodeRuntime, core: Node, reconfigure_api: Reconfigure | None, stopping: Stopping
+) -> SettingsFollower:
+    def stop_as_outdated() -> None:
+        """Until then it would serve its own clients from the old model, or hold a lease that nobody hears of."""
+        if not stopping.done():
+            why = "another model, tokenizer or chat template was published; it takes that up if it is started again"
+            log.error("stopping, since %s", why)
+            stopping.set_exception(InputError(why))
+
+    def heard_lately() -> list[str]:
+        return [member.name for member in runtime.io.member_list.heard_lately(monotonic())]
+
+    return SettingsFollower(setup, core, runtime.control, reconfigure_api, heard_lately, stop_as_outdated)
+
+
 def _offer_operations(
     server: ApiServer | AdminServer, settings: SettingsFollower, stopping: Stopping
 ) -> None:
@@ -185,6 +201,7 @@ async def _unless_stopped(step: Coroutine[None, None, None], stopping: Stopping)
     await asyncio.wait([running, stopping], return_when=asyncio.FIRST_COMPLETED)
     if stopping.done():
         running.cancel()
+        stopping.result()
         return False
     running.result()
     return True
@@ -198,12 +215,14 @@ async def _run_scheduler(
     REGISTRY.register(CoreMetrics(scheduler))
     scheduler.frame_batcher.table_rows = ROWS_AT_ONCE
     server = ApiServer(scheduler, runtime.connection, site.disk)
-    settings = SettingsFollower(setup, scheduler, runtime.control, server.reconfigure)
+    settings = _follow_settings(setup, runtime, scheduler, server.reconfigure, stopping)
     _offer_operations(server, settings, stopping)
 
     async def wait_until_connected() -> None:
+        settings.ask_peers()
         await server.wait_until_connected()
         await settings.catch_up()  # Otherwise it would honour a key that was revoked while it was down.
+        await settings.hear_peers_out()
 
     await settings.load_copy()
     async with runtime.running(scheduler):
@@ -235,7 +254,9 @@ async def _run_behind_admin_server(
     node: Node
     reconfigure_frontend = None
     if me.role == "world":
-        jobs = [keep_published(runtime.control, BootstrapConfig(setup.layout, setup.alphabet.tobytes()))]
+        alphabet = setup.alphabet.tobytes()
+        bootstrap = BootstrapConfig(setup.layout, alphabet, setup.settings_serial, setup.text_digest)
+        jobs = [keep_published(runtime.control, bootstrap)]
         if emulation := find_emulation():
             node, job = emulation.build_cloud(setup, runtime, server)
             jobs.append(job)
@@ -249,7 +270,7 @@ async def _run_behind_admin_server(
     if isinstance(node, Controller):
         server.offer("snapshot", node.snapshot)
         server.offer("listing", node.listing)
-    settings = SettingsFollower(setup, node, runtime.control, reconfigure_frontend)
+    settings = _follow_settings(setup, runtime, node, reconfigure_frontend, stopping)
     _offer_operations(server, settings, stopping)
     await settings.load_copy()
     async with (

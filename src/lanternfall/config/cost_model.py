@@ -13,9 +13,13 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
-Positive = Annotated[float, Meta(gt=0)]
-NotNegative = Annotated[float, Meta(ge=0)]
-Count = Annotated[int, Meta(ge=1)]
+# Every number is bounded, so that it and what is derived from it fit JSON and the bounds of messages.
+Positive = Annotated[float, Meta(ge=1e-9, le=1e9)]
+NotNegative = Annotated[float, Meta(ge=0, le=1e9)]
+Count = Annotated[int, Meta(ge=1, le=10**9)]
+_Bandwidth = Annotated[float, Meta(ge=1, le=1e18)]
+_Cost = Annotated[float, Meta(ge=0, le=1e6)]
+_PositiveCost = Annotated[float, Meta(ge=1e-9, le=1e6)]
 
 MAX_CONTEXT_TOKENS = 128_000
 MAX_TOKENIZED_TOKENS = 4 * MAX_CONTEXT_TOKENS  # Enough for `/tokenize` to tell a caller how much to cut.
@@ -25,24 +29,24 @@ class Profile(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     """One kind of pod. The defaults are a 72-GPU GB200 rack serving Llama-3.1-405B with 4-bit weights."""
 
     engine: Literal["rack", "server"] = "rack"  # A rack's lanes share memory. A server has one lane.
-    lanes: Count = 18
+    lanes: Annotated[int, Meta(ge=1, le=10_000)] = 18
     layers: Count = 126
     kv_bytes_per_token: Count = 516_096
-    memory_bytes: Count = 9_288_000_000_000
-    fabric_bytes_per_s: Positive = 1.8e12
+    memory_bytes: Annotated[int, Meta(ge=1, le=10**18)] = 9_288_000_000_000
+    fabric_bytes_per_s: _Bandwidth = 1.8e12
     # A second tier of KV cache, which cannot be computed on.
-    host_memory_bytes: Annotated[int, Meta(ge=0)] = 0
-    host_read_bytes_per_s: Positive = 3.6e12
-    host_write_bytes_per_s: Positive = 2.88e12
-    host_load_ms: NotNegative = 25.0  # Added to each load from host memory.
-    prefill_a_ms: NotNegative = 20.47
-    prefill_b_ms: Positive = 0.07696
-    prefill_c_ms: NotNegative = 1.701e-6
-    decode_d_ms: Positive = 23.36
-    decode_e_ms: NotNegative = 0.06814
-    decode_f_ms: NotNegative = 1.668e-5
+    host_memory_bytes: Annotated[int, Meta(ge=0, le=10**18)] = 0
+    host_read_bytes_per_s: _Bandwidth = 3.6e12
+    host_write_bytes_per_s: _Bandwidth = 2.88e12
+    host_load_ms: _Cost = 25.0  # Added to each load from host memory.
+    prefill_a_ms: _Cost = 20.47
+    prefill_b_ms: _PositiveCost = 0.07696
+    prefill_c_ms: _Cost = 1.701e-6
+    decode_d_ms: _PositiveCost = 23.36
+    decode_e_ms: _Cost = 0.06814
+    decode_f_ms: _Cost = 1.668e-5
     # What one more request takes from a server's other work. It matters where HTTP and the model share a core.
-    request_ms: NotNegative = 0.0
+    request_ms: _Cost = 0.0
     on_demand_usd_per_hour: Positive = 1025.0
     spot_usd_per_hour: Positive = 360.0
 

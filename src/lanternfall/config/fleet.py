@@ -10,7 +10,7 @@ from functools import cached_property
 from typing import Annotated, NamedTuple
 from urllib.parse import parse_qs, urlsplit
 
-from msgspec import Meta, Struct, field
+from msgspec import UNSET, Meta, Struct, UnsetType, field
 from msgspec.structs import asdict, replace
 
 from lanternfall.config.cost_model import Count, NotNegative, Positive, Profile
@@ -26,7 +26,10 @@ _REAL_ENGINES_ADMISSION_WAIT_S = 60.0
 
 Name = Annotated[str, Meta(pattern=r"^[a-z0-9][a-z0-9-]{0,31}$")]
 Url = Annotated[str, Meta(pattern=r"^https?://\S+$")]
-Size = Annotated[int, Meta(ge=0)]
+Size = Annotated[int, Meta(ge=0, le=100_000)]
+PositiveSize = Annotated[int, Meta(ge=1, le=100_000)]
+Delay = Annotated[float, Meta(ge=0, le=86_400)]
+Gbps = Annotated[float, Meta(ge=0.1, le=1e6)]
 
 
 Milliseconds = Annotated[float, Meta(gt=0, le=3_600_000)]
@@ -55,7 +58,7 @@ class Objectives(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     delivery_interval_ms: Annotated[float, Meta(ge=1, le=1000)] = 200.0
     # Where engines support it, a running context this long has its KV cache replicated, so that a failover is
     # quick.
-    replicate_from_tokens: Annotated[int, Meta(ge=0)] = 0
+    replicate_from_tokens: Annotated[int, Meta(ge=0, le=10**18)] = 0
     shed: Share = 1.0  # The largest share of requests that may be refused to make room for cheaper ones.
     shed_length_factor: Factor = 4.0  # Prompts of any one length may lose this many times that share.
 
@@ -127,17 +130,17 @@ class Region(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     prefill_pods: Size
     decode_pods: Size
     schedulers: Size = 2
-    gates: Count = 2  # One owns the region's outbound links; the rest stand by.
+    gates: PositiveSize = 2  # One owns the region's outbound links; the rest stand by.
     # How many nodes may be started by hand here. Each needs a quota lease on the region's links.
     guests: Annotated[int, Meta(ge=0, le=16)] = 0
     min_prefill_pods: Size = 0
     min_decode_pods: Size = 0
-    max_pods: Count | None = None  # The cloud's quota; twice the starting size if not given.
+    max_pods: PositiveSize | None = None  # The cloud's quota; twice the starting size if not given.
     prefill_profile: str = DEFAULT_PROFILE
     decode_profile: str = DEFAULT_PROFILE
     spot_price_factor: Positive = 1.0  # The base spot price here, as a multiple of the profile's.
-    preemption_notice_s: NotNegative = 30.0
-    utc_offset_h: float = 0.0
+    preemption_notice_s: Delay = 30.0
+    utc_offset_h: Annotated[float, Meta(ge=-24, le=24)] = 0.0
     engines: tuple[Url, ...] = ()  # A vLLM server for each pod, prefill pods first. Else they are simulated.
     # Whether they can transfer KV cache to each other, with `kv_transfer_params`.
     engines_hand_off: bool = False
@@ -167,10 +170,12 @@ class Link(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
 
     source: str = field(name="from")
     target: str = field(name="to")
-    reserved_gbps: Annotated[float, Meta(ge=0.1)]  # Our share: never exceeded in any one second.
-    rtt_ms: NotNegative
+    reserved_gbps: Gbps  # Our share: never exceeded in any one second.
+    rtt_ms: Annotated[float, Meta(ge=0, le=10_000)]
     egress_usd_per_gb: NotNegative = 0.0
-    emulated_gbps: Positive | None = None  # True capacity at the start. Only the link emulator reads it.
+    emulated_gbps: Annotated[float, Meta(ge=1e-6, le=1e6)] | None = (
+        None  # True capacity at the start. Only the link emulator reads it.
+    )
 
     @property
     def reserved_bytes_per_s(self) -> float:
@@ -184,6 +189,8 @@ class Link(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
 class Tenant(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     name: Name
     key_sha256: tuple[Annotated[str, Meta(pattern="^[0-9a-f]{64}$")], ...] = ()  # Several, for rotation.
+    # False revokes the key that is derived from the secret. Unset, it is not encoded, so 0.2.0 can read the rest.
+    has_cluster_key: bool | UnsetType = UNSET
     weight: Positive = 1.0  # Its share of capacity when there is not enough.
     cache_domain: str | None = None  # Tenants of one domain share prefixes. By default each has its own.
     max_requests_per_s: Positive | None = None  # At each scheduler.
@@ -195,14 +202,16 @@ class Sizing(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     """The controller's settings."""
 
     v: Positive = 1.5  # Higher saves dollars, lower saves delay.
-    slot_s: Annotated[float, Meta(ge=1)] = 15.0
+    slot_s: Annotated[float, Meta(ge=1, le=86_400)] = 15.0
     preemptions_per_pod_hour: NotNegative = 0.44  # What to expect of spot pods, until it has been measured.
     surge_share: NotNegative = 0.5  # The largest sudden rise in demand that headroom is ever kept for.
     # All of that headroom is kept for this long after the start, and half of it from then on.
     surge_trial_s: NotNegative = 600.0
-    miss_share: Annotated[float, Meta(gt=0, le=0.02)] = 0.005  # Of requests: more than this builds up debt.
+    miss_share: Annotated[float, Meta(ge=1e-9, le=0.02)] = (
+        0.005  # Of requests: more than this builds up debt.
+    )
     # When this share of a minute's requests miss their SLO, each miss counts twice, and more in a deeper shortage.
-    miss_share_in_a_minute: Annotated[float, Meta(gt=0, le=1)] = 0.05
+    miss_share_in_a_minute: Annotated[float, Meta(ge=1e-9, le=1)] = 0.05
 
 
 class Fleet(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True, dict=True):
@@ -218,14 +227,14 @@ class Fleet(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True, dict=
     engines_parse_reasoning: bool = False  # They run with a reasoning parser, so every chat is a passthrough.
     stores: Count = 3
     controllers: Size = 2
-    boot_s: NotNegative = 120.0
-    role_change_s: NotNegative = 10.0
+    boot_s: Delay = 120.0
+    role_change_s: Delay = 10.0
     objectives: Objectives = Objectives()
     sizing: Sizing = Sizing()
     rents_engines: bool = False  # Whether pods have real engines that the controller starts and stops.
     pod_doors: bool = False  # Whether simulated pods also serve vLLM's HTTP dialect, for other routers.
     # Simulated KV cache is sent as this many times fewer real bytes than the link is charged for.
-    cache_shrink: Count = 1000
+    cache_shrink: Annotated[int, Meta(ge=1, le=10**6)] = 1000
     scale: Positive = 1.0  # What this fleet has been scaled by. Built-in workloads scale their rates with it.
 
     @cached_property

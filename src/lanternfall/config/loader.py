@@ -6,6 +6,7 @@ that run the `lanternfall` fleet's GPUs in another way. A variant is derived aft
 same GPUs, links and schedulers at every scale.
 """
 
+import time
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from hashlib import blake2s
@@ -80,6 +81,13 @@ def checked(fleet: Fleet, source: str) -> Fleet:
     return fleet
 
 
+def written_at_ms(name_or_path: str) -> int:
+    """When a fleet file was last written, and never later than now. A built-in fleet is as old as can be."""
+    if name_or_path in BUILT_IN or name_or_path in DERIVED:
+        return 0
+    return min(Path(name_or_path).stat().st_mtime_ns, time.time_ns()) // 1_000_000
+
+
 def with_shed(fleet: Fleet, share: float | None) -> Fleet:
     """Applies `--shed`, if it was given. It replaces the fleet's limit, and caps each tenant's own."""
     if share is None:
@@ -130,6 +138,9 @@ def problems(fleet: Fleet) -> Iterator[str]:
     yield from _unmeetable_objectives(fleet)
     if not fleet.tenants:
         yield "`tenants` is empty"
+    for index, tenant in enumerate(fleet.tenants[1:], start=1):
+        if tenant.has_cluster_key is True:
+            yield f"`tenants[{index}].has_cluster_key` can be true only for the first tenant"
     if fleet.stores % 2 == 0:
         yield "`stores` must be odd, so that a majority exists"
 
@@ -205,10 +216,12 @@ class Settings(Struct, frozen=True):
     """
 
     serial: int  # Rises with each publication, so an old copy or a lagging replica never undoes a newer one.
-    # Under `up`, a digest of the fleet that it was started with. An `up` with another fleet file ignores these.
+    # Under `up`, a digest of the fleet that it was started with. An `up` with another keeps only `revoked_sha256`.
     basis: str
     tenants: tuple[Tenant, ...]
     objectives: Objectives
+    model_digest: str = ""  # A node that missed a change of model learns of it here, and stops.
+    revoked_sha256: frozenset[str] = frozenset()  # Under `up`, whose fleet file may list them still.
 
     def over(self, fleet: Fleet) -> Fleet:
         return replace(fleet, tenants=self.tenants, objectives=self.objectives)
@@ -220,6 +233,7 @@ class SettingsStatus(Struct, frozen=True):
     serial: int  # Of the settings in force.
     refused_serial: int = 0
     refusal: str = ""  # Why it could not take up newer ones.
+    is_saved: bool = True  # Whether those in force are on its disk.
 
 
 def digest(fleet: Fleet) -> str:
@@ -229,6 +243,19 @@ def digest(fleet: Fleet) -> str:
 def startup_digest(fleet: Fleet) -> str:
     """Covers all that a node reads only as it starts."""
     return digest(replace(fleet, tenants=(), objectives=Objectives()))
+
+
+def model_digest(fleet: Fleet, alphabet: bytes, text_digest: str) -> str:
+    """Covers what a token or a block of KV cache means. A fleet that 0.2.0 published has no `text_digest`."""
+    profile = fleet.default_profile
+    model = fleet.model, fleet.adapters, fleet.engines_parse_reasoning, fleet.has_real_engines
+    cache = fleet.cache_shrink, profile.kv_bytes_per_token, profile.layers
+    return blake2s(msgspec.json.encode([model, cache]) + alphabet, digest_size=8).hexdigest() + text_digest
+
+
+def models_agree(one: str, other: str) -> bool:
+    """Compares two of `model_digest`, as far as both go. A node of 0.2.0 has none."""
+    return one.startswith(other) or other.startswith(one)
 
 
 def changed_keys(old: Fleet, new: Fleet) -> list[str]:

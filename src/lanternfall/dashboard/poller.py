@@ -102,6 +102,12 @@ class Poller:
 
         await asyncio.gather(*(ask(node) for node in answers.nodes if node.running))
         self._silent = answers.silent
+        stand_ins = {}  # Otherwise one silent scheduler would hide its region's pods.
+        for region in [region for name in answers.silent for region in describes[name]]:
+            if (node := self.schedulers(region)[0]).name in answers.snapshots:
+                stand_ins[node.name] = node
+                describes[node.name].append(region)
+        await asyncio.gather(*map(ask, stand_ins.values()))
         return self._snapshot_builder.build(answers)
 
     async def look_up(self, request_id: str) -> dict[str, Any]:
@@ -197,9 +203,16 @@ async def check_drain(poller: Poller, name: str, force: bool) -> NodeEntry:
     pods = [pod for region in snapshot.regions for pod in region.pods]
     decoders = [pod.name for pod in pods if pod.role == "decode" and pod.state in ("serving", "slow")]
     schedulers = [n.name for n in nodes.values() if n.role == "scheduler" and n.name not in snapshot.down]
-    if [name] in (decoders, schedulers) and not force:
+    if node.role == "scheduler":
+        is_needed = not set(schedulers) - {name}
+    else:  # A pod that no scheduler describes may be serving all the same.
+        only_prefills = any(pod.name == name and pod.role == "prefill" and pod.activity for pod in pods)
+        is_needed = node.role in POD_ROLES and not only_prefills and not set(decoders) - {name}
+    if is_needed and not force:
+        what = "is" if name in (*decoders, *schedulers) else "may be"
         raise InputError(
-            f"{name} is the last of its kind, so its streams have nowhere to go; --force drains it anyway"
+            f"{name} {what} the last of its kind, since no other is seen to serve, "
+            "so its streams would have nowhere to go; --force drains it anyway"
         )
     return node
 

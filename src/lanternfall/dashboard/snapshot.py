@@ -310,7 +310,7 @@ class SnapshotBuilder:
             storage_troubles=_storage_troubles(answers),
             requests=sorted(requests.values(), key=lambda request: -request.at_s)[:_LISTED_REQUESTS],
             tenants=tenant_figures([self._windows[name] for name in answers.snapshots]),
-            settings_troubles=_settings_troubles(answers.settings),
+            settings_troubles=_settings_troubles(answers.settings) + _model_troubles(answers.nodes),
             provider_troubles=list(answers.listing.troubles) if answers.listing else [],
             needs_restart=sorted(node.name for node in answers.nodes if node.needs_restart),
             is_emulated=answers.is_emulated,
@@ -368,6 +368,11 @@ def _settings_troubles(settings: dict[str, SettingsStatus]) -> list[str]:
         f"{name} kept its old settings: {each.refusal}" for name, each in settings.items() if each.refusal
     ]
     return sorted(troubles) + [f"Older tenants and objectives at {', '.join(behind)}"] * bool(behind)
+
+
+def _model_troubles(nodes: Iterable[NodeEntry]) -> list[str]:
+    names = ", ".join(sorted(node.name for node in nodes if node.has_other_model))
+    return [f"No work for {names}, started with another model, tokenizer or chat template"] if names else []
 
 
 def _stats_by_region(answers: Answers) -> dict[str, RegionStats]:

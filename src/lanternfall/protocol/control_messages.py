@@ -343,6 +343,16 @@ class Listing(Message):
     troubles: tuple[str, ...] = ()  # Problems to show to an operator.
 
 
+class AskSettings(Message):
+    """To a few peers, in case the asker is cut off from the store, or the store has gone back."""
+
+    serial: Id  # Of the newest tenants and objectives that it has seen.
+
+
+class TellSettings(Message):
+    content: bytes  # Newer ones, as they were published.
+
+
 class Reading(Struct, frozen=True):
     """An emulated link, as only its emulator knows it. All bytes are charged bytes."""
 

@@ -32,6 +32,7 @@ class Member(Struct, frozen=True):
     address: str = ""  # host:port for messages. Only the socket runtime reads it.
     url: str = ""  # Its admin HTTP server, for operators.
     fleet_digest: str = ""  # Identifies the fleet file that it read as it started.
+    model_digest: str = ""  # Nodes that differ in it never speak, or list each other.
 
 
 @dataclass(frozen=True)
@@ -41,6 +42,7 @@ class ClusterConfig:
     fleet: Fleet
     secret: bytes
     alphabet: Tokens
+    model_digest: str = ""
 
 
 class StoreEntry(Struct, frozen=True):

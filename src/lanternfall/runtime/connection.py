@@ -19,6 +19,7 @@ from typing import cast
 import msgspec
 from msgspec import Struct
 
+from lanternfall.config.loader import models_agree
 from lanternfall.protocol.node import Member
 
 log = logging.getLogger(__name__)
@@ -148,6 +149,8 @@ class Handshake:
             raise ProtocolError(f"the peer speaks version {hello.version}, and this node {VERSION}")
         if hello.to != self._me.name or self._calling not in (None, hello.sender.name):
             raise ProtocolError("another node has that address now")
+        if not models_agree(hello.sender.model_digest, self._me.model_digest):
+            raise ProtocolError("the peer has another model, tokenizer or chat template")
         return hello.sender
 
     def _proof(self, *, of_caller: bool) -> bytes:

@@ -17,6 +17,7 @@ from msgspec import Struct
 from nats.aio.msg import Msg
 from nats.errors import Error as NatsError
 
+from lanternfall.config.loader import models_agree
 from lanternfall.protocol.node import Member
 from lanternfall.runtime.process import rest
 from lanternfall.runtime.store import TIMEOUT_S, StoreAway, Table
@@ -36,6 +37,8 @@ _REREAD_MEMBERS = 1000
 _KEEP_DEPARTURES_S = 3600
 _KEEP_SILENT_SCHEDULERS_S = 48 * 3600  # One may be serving still, which whoever revokes a key must be told.
 _BATCH = 1000
+_HEARD_S = 2.0
+_MAX_VOUCHED_AT_ONCE = 16
 _BEATS = "beats"
 
 
@@ -54,11 +57,10 @@ class MemberList:
         heard_at_s: Callable[[Member], float],
         regions: Collection[str] | None = None,
     ) -> None:
-        """Members of other `regions` are passed over: those were added to the fleet after this node started."""
-        self._regions = regions
-        self.members = {member.name: member for member in known} | {me.name: me}
+        """Members of other `regions`, or with another model, are passed over: those are of another fleet file."""
+        self._me, self._heard_at_s, self._regions = me, heard_at_s, regions
+        self.members = {member.name: member for member in known if self._belongs(member)} | {me.name: me}
         self.changes = 0
-        self._me, self._heard_at_s = me, heard_at_s
         # By name: what the store lists instead, and since when.
         self._suspects: dict[str, tuple[Member | None, float]] = {}
         self._in_touch_since_s = self._grace_until_s = 0.0
@@ -67,6 +69,9 @@ class MemberList:
     def has_suspects(self) -> bool:
         return bool(self._suspects)
 
+    def heard_lately(self, now_s: float) -> list[Member]:
+        return [member for member in self.members.values() if now_s - self._heard_at_s(member) < _HEARD_S]
+
     def met(self, member: Member) -> None:
         """The member has completed a handshake with us."""
         known = self.members.get(member.name)
@@ -74,7 +79,9 @@ class MemberList:
             self._set(member.name, member)
 
     def joined(self, member: Member, now_s: float) -> None:
-        if self._regions is not None and member.region not in self._regions:
+        if not self._belongs(member):
+            if member.name != self._me.name:
+                self.expired(member.name, now_s)  # An earlier start of it may be listed here.
             return
         self.met(member)
         if self.members[member.name] == member:
@@ -109,6 +116,10 @@ class MemberList:
         for name, (instead, since_s) in list(self._suspects.items()):
             if now_s - max(since_s, from_s, self._heard_at_s(self.members[name])) > SUSPECT_S:
                 self._set(name, instead)
+
+    def _belongs(self, member: Member) -> bool:
+        is_in_region = self._regions is None or member.region in self._regions
+        return is_in_region and models_agree(member.model_digest, self._me.model_digest)
 
     def _set(self, name: str, member: Member | None) -> None:
         self._suspects.pop(name, None)
@@ -170,7 +181,9 @@ class Membership:
     ) -> None:
         self._me, self._table, self._member_list, self._on_change = me, table, member_list, on_change
         self._connection = table.connection
-        self._revisions: dict[str, int] = {}  # Of the record of each member that the store lists.
+        # Each member that the store lists, even one that the member list passes over, and its record's revision.
+        self._listed: dict[str, tuple[Member, int]] = {}
+        self._vouched_for: set[Member] = set()
         self._next_sequence = 1
         self._reread_at_s = 0.0
         # The number of the connection that the table was read on. The store cannot lose its disks while that
@@ -202,8 +215,30 @@ class Membership:
     async def beat(self) -> None:
         while True:
             with suppress(StoreAway, NatsError, OSError):
-                await self._connection.client.publish(_BEATS, self._me.name.encode())
+                for member in (self._me, *self._vouched_for):
+                    await self._connection.client.publish(_BEATS, member.name.encode())
             await rest(_BEAT_S)
+
+    async def vouch(self) -> None:
+        """Keeps listed, with heartbeats in their names, members that talk to this node but not to the store.
+
+        Otherwise a scheduler would go on planning with such a pod, while the pods that it is paired with forgot it.
+        """
+        while True:
+            await rest(_POLL_S / 2)
+            heard = self._member_list.heard_lately(monotonic())
+            self._vouched_for.intersection_update(heard)
+            if self.in_touch:
+                missing = [member for member in heard if member.name not in self._listed]
+                await asyncio.gather(*map(self._list_again, missing[:_MAX_VOUCHED_AT_ONCE]))
+
+    async def _list_again(self, member: Member) -> None:
+        with suppress(StoreAway):
+            entry = await self._table.get(member.name)
+            record = _decode_record(entry.value) if entry.value else None
+            if not record or record.state == "expired" or record.member.incarnation < member.incarnation:
+                self._vouched_for.add(member)
+                await self._write(member, "joined", entry.revision)
 
     async def leave(self) -> None:
         with suppress(StoreAway):
@@ -229,15 +264,14 @@ class Membership:
                 if now_s - proven_at_s > _BEAT_S + TIMEOUT_S:  # The store, or this process, was away.
                     heard_at_s.clear()
                 proven_at_s = now_s
-                for name in heard_at_s.keys() - self._revisions.keys():
+                for name in heard_at_s.keys() - self._listed.keys():
                     del heard_at_s[name]
-                silent = [n for n in self._revisions if now_s - heard_at_s.setdefault(n, now_s) > _SILENCE_S]
-                await asyncio.gather(*map(self._expire, silent))
+                silent = [n for n in self._listed if now_s - heard_at_s.setdefault(n, now_s) > _SILENCE_S]
+                await asyncio.gather(*(self._expire(*self._listed[name]) for name in silent))
 
-    async def _expire(self, name: str) -> None:
-        member, revision = self._member_list.members.get(name), self._revisions.get(name)
-        if member and revision and await self._write(member, "expired", revision):
-            log.warning("expired a silent member", extra={"member": name})
+    async def _expire(self, member: Member, revision: int) -> None:
+        if await self._write(member, "expired", revision):
+            log.warning("expired a silent member", extra={"member": member.name})
 
     async def _write(
         self, member: Member, state: Literal["joined", "left", "expired"], revision: int | None = None
@@ -252,17 +286,17 @@ class Membership:
         connection = self._connection.count
         whole = connection != self._read_on or monotonic() > self._reread_at_s
         if whole:
-            self._next_sequence, self._revisions = 1, {}
+            self._next_sequence, self._listed = 1, {}
         elif not await self._has_news():
             return
         if not await _read_from(self._table, self._next_sequence, self._learn):
             await self._table.create()
             raise StoreAway
         if whole:
-            reread_s = _REREAD_S * max(len(self._revisions) / _REREAD_MEMBERS, 1.0)
+            reread_s = _REREAD_S * max(len(self._listed) / _REREAD_MEMBERS, 1.0)
             self._read_on, self._reread_at_s = connection, monotonic() + reread_s * (1 + random())
-            self._member_list.listed(self._revisions, monotonic())
-            if self._me.name not in self._revisions:
+            self._member_list.listed(self._listed, monotonic())
+            if self._me.name not in self._listed:
                 self._joined_revision = 0
 
     async def _has_news(self) -> bool:
@@ -286,10 +320,12 @@ class Membership:
         member = record.member
         self._next_sequence = revision + 1
         if record.state == "joined":
-            self._revisions[member.name] = revision
+            self._listed[member.name] = member, revision
+            if member == self._me and revision > self._joined_revision > 0:
+                self._joined_revision = revision  # Another node vouched for this one.
             self._member_list.joined(member, monotonic())
             return
-        self._revisions.pop(member.name, None)
+        self._listed.pop(member.name, None)
         if member.name == self._me.name and revision > self._joined_revision:
             self._joined_revision = 0
         if record.state == "left":

@@ -19,7 +19,7 @@ from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Member, Node, Ro
 from lanternfall.runtime.membership import Membership
 from lanternfall.runtime.process import read_if_present, write_atomically
 from lanternfall.runtime.rpc import SocketIO
-from lanternfall.runtime.store import NatsStore, StoreConnection, Table
+from lanternfall.runtime.store import PROBE_S, NatsStore, StoreConnection, Table
 from lanternfall.runtime.tls import Tls
 
 log = logging.getLogger(__name__)
@@ -27,6 +27,7 @@ log = logging.getLogger(__name__)
 CONTROL_TABLE, MEMBERS_TABLE = "control", "members"
 _SAVE_MEMBERS_S = 2.0
 _LEAVE_S = _INTRODUCE_S = 1.0
+_PODS_PROBES_PER_S = 100  # From all of them together, since one store node answers each.
 
 
 @dataclass(frozen=True)
@@ -65,8 +66,11 @@ class NodeRuntime:
             site.address,
             site.url,
             startup_digest(config.fleet),
+            config.model_digest,
         )
-        self.connection = StoreConnection(site.stores, config.secret, config.fleet.stores, site.tls)
+        pods = sum(region.pods for region in config.fleet.regions) if site.role in POD_ROLES else 0
+        probe_s = max(PROBE_S, pods / _PODS_PROBES_PER_S)
+        self.connection = StoreConnection(site.stores, config.secret, config.fleet.stores, site.tls, probe_s)
         self.control = Table(self.connection, CONTROL_TABLE)
         self.io = SocketIO(me, config, NatsStore(self.control), known, site.via, site.tls, site.is_dynamic)
         members = Table(self.connection, MEMBERS_TABLE)
@@ -88,7 +92,7 @@ class NodeRuntime:
         await self.io.open(node, self.site.bind_host)
         jobs = [self.connection.keep(), self.membership.follow(), self.membership.beat(), self._remember()]
         if self.site.role == "scheduler":
-            jobs.append(self._introduce_without_store())
+            jobs += [self._introduce_without_store(), self.membership.vouch()]
         if self._is_failure_detector():
             jobs.append(self.membership.detect_failures(self.control))
         try:

@@ -7,6 +7,7 @@ nats-py's key-value layer, whose reads go to any replica and whose expired keys 
 import asyncio
 import base64
 import logging
+import math
 import secrets
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Sequence
@@ -28,7 +29,8 @@ from lanternfall.runtime.tls import Tls, key_for
 log = logging.getLogger(__name__)
 T = TypeVar("T")
 
-TIMEOUT_S = 2.0
+TIMEOUT_S = PROBE_S = 2.0
+_PROBED_TABLE = "control"
 _RETRY_S = 0.2
 _RETRY_NEAREST_S = 30.0
 _WRONG_LAST_SEQUENCE, NO_MESSAGE, _NO_STREAM = 10071, 10037, 10059
@@ -42,11 +44,21 @@ class StoreConnection:
     """Tries each address in turn, nearest first, for ever.
 
     nats-py's own reconnection would replay what was buffered meanwhile, and gives up on some errors.
+
+    A server that is cut off from its peers goes on answering pings, and reads from its stale replicas. So with
+    `probe_s`, the connection asks that often for the control table's leader, and moves to a server that reaches it.
     """
 
     def __init__(
-        self, addresses: Sequence[str], secret: bytes, replicas: int, tls: Tls | None = None
+        self,
+        addresses: Sequence[str],
+        secret: bytes,
+        replicas: int,
+        tls: Tls | None = None,
+        probe_s: float = math.inf,
     ) -> None:
+        self._probe_s = probe_s if len(addresses) > 1 else math.inf
+        self._address = ""
         self.replicas = replicas  # For every stream made through it.
         self._addresses, self._password = addresses, key_for("store-client", secret)
         self._tls = tls.dialling if tls else None
@@ -71,7 +83,7 @@ class StoreConnection:
         try:
             for address in cycle(self._addresses):
                 if await self._move_to(address):
-                    await self._while_up(is_nearest=address == self._addresses[0])
+                    await self._while_up()
                     log.warning("lost the store")
                 await rest(_RETRY_S)
         finally:
@@ -98,6 +110,14 @@ class StoreConnection:
             stop_if_cancelled()  # Otherwise its caller would go on to the next write.
         return msgspec.json.decode(reply.data, type=dict[str, Any])
 
+    async def ask_size(self) -> int | None:
+        """How many nodes the store has. `None` for several that do not say, such as those of 0.2.0."""
+        server = (await self.ask("$SYS.REQ.USER.INFO", b"")).get("server")
+        if server is None:
+            raise StoreAway
+        size = server.get("metadata", {}).get("stores")
+        return int(size) if size else None if server.get("cluster") else 1
+
     @asynccontextmanager
     async def ask_for_batch(
         self, subject: str, query: dict[str, Any], within_s: float
@@ -117,16 +137,27 @@ class StoreConnection:
             with suppress(NatsError):
                 await inbox.unsubscribe()
 
-    async def _while_up(self, is_nearest: bool) -> None:
+    async def _while_up(self) -> None:
         """Goes back to the nearest server when it can, or one crash would load a link for ever."""
-        try_at_s = time.monotonic() + _RETRY_NEAREST_S
-        while self.is_up:
-            await rest(_RETRY_S)
-            if not is_nearest and time.monotonic() > try_at_s:
-                is_nearest = await self._move_to(self._addresses[0])
+        nearest, is_probing = self._addresses[0], self._probe_s < math.inf
+        try_at_s, probe_at_s = time.monotonic() + _RETRY_NEAREST_S, time.monotonic() + self._probe_s
+        while self._client and self.is_up:
+            if time.monotonic() > probe_at_s:
+                if not await _reaches_leader(self._client):
+                    await self._seek_leader()
+                probe_at_s = time.monotonic() + self._probe_s
+            if self._address != nearest and time.monotonic() > try_at_s:
+                await self._move_to(nearest, must_reach_leader=is_probing)
                 try_at_s = time.monotonic() + _RETRY_NEAREST_S
+            await rest(_RETRY_S)
 
-    async def _move_to(self, address: str) -> bool:
+    async def _seek_leader(self) -> None:
+        """If no server reaches one it stays, since each new connection costs a whole read of the membership."""
+        for address in [each for each in self._addresses if each != self._address]:
+            if not self.is_up or await self._move_to(address, must_reach_leader=True):
+                return
+
+    async def _move_to(self, address: str, *, must_reach_leader: bool = False) -> bool:
         async def on_error(error: Exception) -> None:
             log.debug("store connection: %r", error)
 
@@ -145,7 +176,9 @@ class StoreConnection:
                     ping_interval=2,  # A frozen or cut-off server gives no other sign.
                     max_outstanding_pings=2,
                 )
-            unwanted, self._client = self._client, client
+            if must_reach_leader and not await _reaches_leader(client):
+                return False
+            unwanted, self._client, self._address = self._client, client, address
             self.count += 1
             log.info("connected to the store", extra={"address": address})
         except (OSError, NatsError) as error:
@@ -154,6 +187,18 @@ class StoreConnection:
         finally:
             await _close(unwanted)
         return self._client is client
+
+
+async def _reaches_leader(client: Client) -> bool:
+    """Only a leader says that a key, or the table, is missing."""
+    query = msgspec.json.encode({"last_by_subj": f"{_PROBED_TABLE}.nothing"})
+    try:
+        reply = await client.request(f"$JS.API.STREAM.MSG.GET.{_PROBED_TABLE}", query, TIMEOUT_S)
+    except (OSError, NatsError):
+        return False
+    finally:
+        stop_if_cancelled()
+    return msgspec.json.decode(reply.data).get("error", {}).get("err_code") in (NO_MESSAGE, _NO_STREAM)
 
 
 def _is_worth_logging(record: logging.LogRecord) -> bool:

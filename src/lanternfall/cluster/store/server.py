@@ -164,6 +164,7 @@ def _settings(site: StoreSite, dials_all: bool = False) -> dict[str, Any]:
     ]
     settings: dict[str, Any] = {
         "server_name": site.name,
+        "server_metadata": {"stores": str(len(site.route_addresses))},  # For `publish`.
         "listen": f"{site.bind_host}:{site.port}",
         "authorization": {"user": "node", "password": key_for("store-client", site.secret), "timeout": 5},
         "max_payload": 8 * 2**20,
@@ -194,6 +195,17 @@ def _settings(site: StoreSite, dials_all: bool = False) -> dict[str, Any]:
         files = {"ca_file": str(tls.ca_file), "cert_file": str(tls.cert_file), "key_file": str(tls.key_file)}
         settings["tls"] = cluster["tls"] = files | {"verify": True, "timeout": 5}
     return settings | ({"cluster": cluster} if site.peers else {})
+
+
+def stores_served_by(disk: Path) -> int | None:
+    """How many nodes the store had whose data is on that disk. NATS drops such data in a store of another size."""
+    try:
+        settings = msgspec.json.decode((disk / "nats.conf").read_bytes(), type=dict[str, Any])
+    except (OSError, msgspec.DecodeError):
+        return None
+    if not any(disk.glob("jetstream/*/streams/*")):
+        return None
+    return len(settings["cluster"]["routes"]) if "cluster" in settings else 1
 
 
 def store_site(setup: Setup, spec: Spec) -> StoreSite:

@@ -1,0 +1,181 @@
+"""A revoked key stays revoked, whatever becomes of the store, a disk or the fleet file."""
+
+import asyncio
+from contextlib import asynccontextmanager
+from hashlib import sha256
+from itertools import count
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from lanternfall.cluster import config_sync, manifest
+from lanternfall.cluster.config_sync import SettingsFollower
+from lanternfall.cluster.layout import Layout, Setup, lay_out
+from lanternfall.cluster.manifest import BootstrapConfig
+from lanternfall.config.loader import Settings, load_fleet
+from lanternfall.protocol.node import Member, Node, StoreEntry
+from lanternfall.protocol.reference import STAND_IN_ALPHABET
+from lanternfall.runtime.cores import Cores
+from lanternfall.runtime.store import StoreAway
+from lanternfall.runtime.tls import key_for
+from tests.api.rig import tenant
+from tests.runtime.test_rpc import until
+
+SECRET = b"secret"
+FLEET = replace(load_fleet("laptop"), tenants=(tenant("first"), tenant("leaked")))
+ALONE = Layout(FLEET, (), (), (), {})
+UNDER_UP = lay_out(FLEET, ["host"], count(10_000).__next__)
+
+
+def digest_of(key: str) -> str:
+    return sha256(key.encode()).hexdigest()
+
+
+def settings(serial: int, *keys: str, basis: str = "", **more) -> bytes:
+    return msgspec.msgpack.encode(Settings(serial, basis, tuple(map(tenant, keys)), FLEET.objectives, **more))
+
+
+class FakeTable:
+    def __init__(self, value: bytes = b"", revision: int = 0, is_away: bool = False) -> None:
+        self.entry, self.is_away = StoreEntry(value, revision), is_away
+        self.connection = SimpleNamespace(count=1)
+
+    async def get_newer(self, key, revision):
+        if self.is_away:
+            raise StoreAway
+        return self.entry if self.entry.revision > revision else None
+
+    async def put(self, key, value, *, revision):
+        if revision == self.entry.revision:
+            self.entry = StoreEntry(value, revision + 1)
+
+    def restore(self, value: bytes, revision: int) -> None:
+        self.entry = StoreEntry(value, revision)
+        self.connection.count += 1
+
+
+class Follower:
+    """A node that hears only its `peers`."""
+
+    def __init__(self, state, table, name="node", role="scheduler", layout=ALONE, serial=1, peers=()) -> None:
+        setup = Setup(layout, SECRET, STAND_IN_ALPHABET, Cores(), state, 0, settings_serial=serial)
+        self.name, self.is_outdated, self.peers = name, False, {peer.name: peer for peer in peers}
+        for peer in peers:
+            peer.peers[name] = self
+        me = Member(name, role, "us-east", 1)
+        self.core = Node(SimpleNamespace(me=me, send=self._send, broadcast=self._broadcast), setup.config)
+        self.settings = SettingsFollower(setup, self.core, table, None, lambda: list(self.peers), self._stop)
+
+    def takes(self, key: str) -> bool:
+        return any(digest_of(key) in each.key_sha256 for each in self.core.config.fleet.tenants)
+
+    @asynccontextmanager
+    async def following(self):
+        task = asyncio.create_task(self.settings.follow())
+        yield self
+        task.cancel()
+        await asyncio.wait([task])
+
+    def _send(self, to, message):
+        self.peers[to].core.on_message(self.name, message)
+
+    def _broadcast(self, names, message):
+        for name in names:
+            self._send(name, message)
+
+    def _stop(self):
+        self.is_outdated = True
+
+
+@pytest.fixture(autouse=True)
+def _hurried(monkeypatch):
+    for name in "_POLL_S", "_ANSWER_S", "_RETRY_SAVING_S":
+        monkeypatch.setattr(config_sync, name, 0.01, raising=False)
+
+
+async def test_nodes_that_are_cut_off_from_the_store_hear_of_a_revocation_from_any_peer(tmp_path):
+    well = Follower(tmp_path, FakeTable(settings(2, "first"), 5), "well", "decode")
+    pod = Follower(tmp_path, FakeTable(is_away=True), "pod", "decode", peers=[well])
+    on_a_stale_replica = Follower(tmp_path, FakeTable(settings(1, "first", "leaked"), 4), peers=[pod])
+    async with well.following(), pod.following(), on_a_stale_replica.following():
+        await until(lambda: not on_a_stale_replica.takes("leaked"))
+    assert on_a_stale_replica.takes("first")
+
+
+async def test_a_publication_is_taken_up_after_the_store_has_gone_back_to_lower_revisions(tmp_path):
+    node = Follower(tmp_path, table := FakeTable(settings(2, "first", "leaked"), 900))
+    await node.settings.catch_up()
+    table.restore(settings(3, "first"), 20)
+    await node.settings.catch_up()
+    assert not node.takes("leaked")
+
+
+@pytest.mark.parametrize(
+    "backup", [(settings(2, "first", "leaked"), 20), (b"", 0)], ids=["restored", "empty"]
+)
+async def test_a_store_that_has_lost_a_revocation_is_given_it_again(backup, tmp_path):
+    node = Follower(tmp_path, table := FakeTable(settings(3, "first"), 900))
+    await node.settings.catch_up()
+    table.restore(*backup)
+    await node.settings.catch_up()
+    newcomer = Follower(tmp_path, table, "newcomer")
+    await newcomer.settings.catch_up()
+    assert not node.takes("leaked") and not newcomer.takes("leaked")
+
+
+def test_a_node_keeps_its_copy_of_the_fleet_if_the_store_has_an_older_one(tmp_path, monkeypatch):
+    def fetch(stored_serial):
+        async def read(*_):
+            return msgspec.msgpack.encode(BootstrapConfig(ALONE, b"", stored_serial))
+
+        monkeypatch.setattr(manifest, "retry_in_store", read)
+        return manifest.fetch(["store:1"], SECRET, None, tmp_path / "copy").serial
+
+    assert [fetch(5), fetch(4), fetch(4), fetch(6)] == [5, 5, 5, 6]
+
+
+async def test_settings_that_a_disk_refused_are_saved_once_it_has_room(tmp_path):
+    node = Follower(tmp_path, FakeTable(settings(2, "first"), 5))
+    (obstacle := tmp_path / "settings/.node.draft").mkdir()
+    async with node.following():
+        await until(lambda: not node.takes("leaked"))
+        await asyncio.sleep(0.05)
+        assert not node.settings.status().is_saved
+        obstacle.rmdir()
+        await until(lambda: node.settings.status().is_saved)
+    restarted = Follower(tmp_path, FakeTable(is_away=True))
+    await restarted.settings.load_copy()
+    assert restarted.takes("first") and not restarted.takes("leaked")
+
+
+STARTS_OF_UP = {  # The basis of a publication at 100, when the file was written, and whether its guest is let in.
+    "the same file, untouched": (UNDER_UP.settings_basis, 50, True),
+    "the file is edited back to what it was": (UNDER_UP.settings_basis, 150, False),
+    "another fleet, or scale": ("another", 50, False),
+}
+
+
+@pytest.mark.parametrize(("basis", "written_at_ms", "has_guest"), STARTS_OF_UP.values(), ids=STARTS_OF_UP)
+async def test_a_later_fleet_file_replaces_a_publication_but_revives_no_key(
+    basis, written_at_ms, has_guest, tmp_path
+):
+    published = settings(100, "first", "guest", basis=basis, revoked_sha256=frozenset([digest_of("leaked")]))
+    node = Follower(tmp_path, FakeTable(published, 5), layout=UNDER_UP, serial=written_at_ms)
+    await node.settings.catch_up()
+    assert [node.takes(key) for key in ("first", "guest", "leaked")] == [True, has_guest, False]
+
+
+async def test_the_clusters_own_key_can_be_revoked(tmp_path):
+    revoking = Settings(2, "", (tenant("first", has_cluster_key=False),), FLEET.objectives)
+    node = Follower(tmp_path, FakeTable(msgspec.msgpack.encode(revoking), 5))
+    assert node.takes(key_for("api", SECRET))
+    await node.settings.catch_up()
+    assert node.takes("first") and not node.takes(key_for("api", SECRET))
+
+
+async def test_a_node_that_missed_a_change_of_model_is_told_to_stop(tmp_path):
+    node = Follower(tmp_path, FakeTable(settings(2, "first", model_digest="another"), 5))
+    await node.settings.catch_up()
+    assert node.is_outdated and "another model" in node.settings.status().refusal

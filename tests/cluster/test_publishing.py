@@ -1,0 +1,139 @@
+"""`publish` acts on the cluster that was named, refuses what would not hold, and reports what is true."""
+
+import asyncio
+import json
+import shutil
+import time
+from contextlib import closing
+from pathlib import Path
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
+
+import pytest
+from msgspec.structs import replace
+
+from lanternfall.api.tokenizer import text_digest
+from lanternfall.cli.options import find_cluster
+from lanternfall.cluster import config_sync
+from lanternfall.cluster.manifest import StoreAccess, read_manifest, retry_in_store
+from lanternfall.config.fleet import InputError
+from lanternfall.config.loader import SettingsStatus
+from lanternfall.protocol.node import Member
+from tests.api.rig import tenant
+from tests.cluster.bare import API_KEY, SECRET, BareCluster
+from tests.cluster.live import eventually, small_fleet
+
+FLEET = replace(small_fleet(1), stores=1, controllers=0)
+SCHEDULER, POD = "us-east-scheduler-0", "us-east-pod-0"
+
+
+def write_tokenizer(path: Path, *words: str) -> str:
+    path.parent.mkdir(exist_ok=True)
+    vocabulary = {f"Ġ{word}": token for token, word in enumerate(words)}
+    path.write_text(json.dumps({"model": {"type": "BPE", "vocab": vocabulary, "merges": []}}))
+    return str(path)
+
+
+@pytest.fixture
+def bare(tmp_path):
+    with closing(BareCluster(tmp_path)) as cluster:
+        yield cluster
+
+
+def test_a_cluster_that_is_typed_goes_before_one_in_the_environment(tmp_path, monkeypatch):
+    (tmp_path / "secret").write_bytes(SECRET)
+    monkeypatch.setenv("LANTERNFALL_STORE", "production:4222")
+    monkeypatch.setenv("LANTERNFALL_SECRET_FILE", str(tmp_path / "secret"))
+    assert find_cluster(None, None, None, None) == StoreAccess(["production:4222"], SECRET, None)
+    assert find_cluster(tmp_path, None, None, None) == tmp_path / "cluster.json"
+    with pytest.raises(InputError, match="only one"):
+        find_cluster(tmp_path, "production:4222", None, None)
+
+
+def test_the_digest_of_a_models_files_follows_their_content_and_not_their_path(tmp_path):
+    def digest(folder, *words, template=None):
+        tokenizer = write_tokenizer(tmp_path / folder / "tokenizer.json", *words)
+        if template:
+            (tmp_path / folder / "chat_template.jinja").write_text(template)
+        return text_digest(replace(FLEET, tokenizer=tokenizer))
+
+    first = digest("first", "one", "two")
+    assert digest("moved", "one", "two") == first
+    assert first not in (digest("swapped", "two", "one"), digest("chatty", "one", "two", template="Hi"))
+
+
+@pytest.mark.live
+def test_a_tokenizer_that_is_replaced_in_place_is_a_change_of_model(bare):
+    fleet = replace(
+        FLEET, tokenizer=write_tokenizer(path := bare.folder / "model/tokenizer.json", "one", "two")
+    )
+    bare.publish(fleet)
+    bare.node("decode", POD, "us-east")
+    eventually(lambda: bare.get(POD, "/health").json()["store"])
+    write_tokenizer(path, "two", "one")  # The same ids, so only the file tells them apart.
+    assert "the content of `tokenizer`" in bare.publish(fleet, status=2)
+    assert "differ here" in bare.run(
+        "node", "scheduler", "--region=us-east", f"--state={bare.folder}", status=2
+    )
+
+    bare.start("publish", "publish", f"--fleet={bare.folder / 'fleet.json'}", "--force")
+    assert bare.processes[POD].wait(60) == 2
+    assert "another model" in (bare.folder / f"{POD}.out").read_text()
+
+
+@pytest.mark.live
+def test_a_fleet_with_another_number_of_stores_than_the_store_has_is_refused(bare):
+    assert "`stores` is 3, but" in bare.publish(replace(FLEET, stores=3), status=2)
+
+
+@pytest.mark.live
+def test_a_fleet_of_one_store_is_refused_by_a_store_of_three(cluster):
+    async def ask(table):
+        return await config_sync._require_store_of(1, table)
+
+    access = StoreAccess(read_manifest(cluster.path).stores, (cluster.state / "secret").read_bytes(), None)
+    with pytest.raises(InputError, match="that store is 3"):
+        asyncio.run(retry_in_store(access.connection(), ask, 60))
+
+
+@pytest.mark.live
+def test_a_publisher_whose_clock_is_behind_revokes_a_key_after_the_store_is_restored(bare, monkeypatch):
+    def with_store_stopped(act):
+        bare.stop("store")
+        act(bare.folder / "store", bare.folder / "backup")
+        bare.start_store()
+
+    def fleet_with(*keys):
+        return replace(FLEET, tenants=(replace(tenant("first"), has_cluster_key=False), *map(tenant, keys)))
+
+    bare.publish(replace(FLEET, tenants=(tenant("first"), tenant("early"), tenant("late"))))
+    bare.node("scheduler", SCHEDULER, "us-east")
+    eventually(lambda: bare.get(SCHEDULER, "/v1/models").is_success)
+    eventually(lambda: "lanternfall_store_connected 1" in bare.get(SCHEDULER, "/metrics").text)
+    with_store_stopped(shutil.copytree)
+    bare.publish(fleet_with("late"))
+    with_store_stopped(lambda disk, backup: (shutil.rmtree(disk), backup.rename(disk)))
+    monkeypatch.setattr(config_sync, "time", SimpleNamespace(time_ns=lambda: 0, monotonic=time.monotonic))
+    access = StoreAccess([bare.access[0].partition("=")[2]], SECRET, None)
+    assert config_sync.publish(fleet_with(), access).in_force_on == 1
+    keys = "first", "early", "late", API_KEY
+    assert [bare.get(SCHEDULER, "/v1/models", key).status_code for key in keys] == [200, 401, 401, 401]
+
+
+ANSWERS = {
+    "in force": (SettingsStatus(5), None),
+    "silent": (None, "unconfirmed"),
+    "still on the old settings": (SettingsStatus(4), "behind"),
+    "on settings with a higher serial": (SettingsStatus(6), "overtaken"),
+    "refusing": (SettingsStatus(4, 5, "no"), "refusals"),
+}
+
+
+@pytest.mark.parametrize(("status", "trouble"), ANSWERS.values(), ids=ANSWERS)
+async def test_only_a_node_that_has_this_very_publication_is_counted(status, trouble, monkeypatch):
+    monkeypatch.setattr(config_sync, "_AWAIT_NODES_S", 0)
+    monkeypatch.setattr(config_sync, "_status_of", AsyncMock(return_value=status))
+    publication = config_sync.Publication(5, [], [Member("node", "scheduler", "us-east", 1, url="url")], [])
+    await config_sync._await_nodes(publication, StoreAccess([], SECRET, None))
+    assert not trouble or list(getattr(publication, trouble)) == ["node"]
+    assert publication.in_force_on == (trouble is None)
