@@ -109,7 +109,7 @@ def test_a_publisher_whose_clock_is_behind_revokes_a_key_after_the_store_is_rest
     bare.publish(replace(FLEET, tenants=(tenant("first"), tenant("early"), tenant("late"))))
     bare.node("scheduler", SCHEDULER, "us-east")
     eventually(lambda: bare.get(SCHEDULER, "/v1/models").is_success)
-    eventually(lambda: "lanternfall_store_connected 1" in bare.get(SCHEDULER, "/metrics").text)
+    eventually(lambda: "lanternfall_store_connected 1.0" in bare.get(SCHEDULER, "/metrics").text)
     with_store_stopped(shutil.copytree)
     bare.publish(fleet_with("late"))
     with_store_stopped(lambda disk, backup: (shutil.rmtree(disk), backup.rename(disk)))

@@ -314,6 +314,8 @@ def publish(
     if done.members and not check:
         count = len(done.members) + len(done.out_of_touch)
         print(f"Its tenants and objectives are in force on {done.in_force_on} of {count} nodes.")
+    elif not check:
+        print("The store lists no running node, so none has confirmed it.")
     if done.unconfirmed:
         print(
             f"Not confirmed by {in_runs(sorted(done.unconfirmed))}. "

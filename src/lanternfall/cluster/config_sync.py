@@ -277,7 +277,7 @@ def publish(fleet: Fleet, access: StoreAccess, *, force: bool = False, check: bo
 
     async def write(table: Table) -> Publication | None:
         stored_bootstrap, stored_settings = await table.get(BOOTSTRAP_KEY), await table.get(SETTINGS_KEY)
-        records = await read_members(Table(table.connection, MEMBERS_TABLE)) or []
+        records = await _read_all_members(Table(table.connection, MEMBERS_TABLE))
         members = [record.member for record in records if record.state == "joined"]
         before = _published(stored_bootstrap.value, force) or wanted
         layout = before.layout if before.layout.nodes else wanted.layout
@@ -331,6 +331,14 @@ def publish(fleet: Fleet, access: StoreAccess, *, force: bool = False, check: bo
         return publication
 
     return asyncio.run(run())
+
+
+async def _read_all_members(table: Table) -> list[MemberRecord]:
+    """Any replica gives the records, and one that is behind must not pass for a cluster that has stopped."""
+    names, records = await table.keys(), await read_members(table) or []
+    if len(records) < len(names):
+        raise StoreAway
+    return records
 
 
 def _schedulers_out_of_touch(fleet: Fleet, records: Sequence[MemberRecord]) -> list[str]:
