@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.config.loader import load_fleet, problems
+from lanternfall.controller.observation import Silence
 from lanternfall.protocol.control_messages import LaunchOrder
 from lanternfall.protocol.node import Member, StoreEntry
 from lanternfall.providers import commands
@@ -27,6 +28,7 @@ class World:
         self.folder, self.now, self.entry = folder, 1000.0, StoreEntry(b"", 0)
         self.members = {"neighbour": Member("neighbour", "scheduler", "us-east", 1)}
         self.healthy, self.loses_answers, self.providers = set(), False, []
+        self.wall_ahead_s, self.published, self.silence = 0.0, set(FLEET.region_named), Silence.GONE
         (folder / "ran").touch()
 
     def read(self, key, then):
@@ -43,10 +45,20 @@ class World:
             for name, then in (("start", start), ("stop", stop))
         }
         io = SimpleNamespace(
-            store=self, me=Member("controller", "controller", "us-east", len(self.providers) + 1)
+            store=self,
+            now_s=lambda: self.now,
+            me=Member("controller", "controller", "us-east", len(self.providers) + 1),
         )
         node = SimpleNamespace(io=io, members=self.members, config=SimpleNamespace(fleet=FLEET))
-        made = CommandProvider(Commands(**noted, **settings), self.folder, {}, None, node)
+        node.silence_of = lambda name: self.silence if "neighbour" in self.members else Silence.MAY_SERVE
+        made = CommandProvider(
+            Commands(**noted, **settings),
+            self.folder,
+            {},
+            None,
+            lambda _: asyncio.sleep(0, self.published),
+            node,
+        )
         made._healthy = lambda members: asyncio.sleep(0, {each.name for each in members} & self.healthy)
         self.providers.append(made)
         return made
@@ -77,7 +89,7 @@ class World:
 @pytest.fixture
 def world(tmp_path, monkeypatch):
     made = World(tmp_path)
-    monkeypatch.setattr(commands, "time", SimpleNamespace(time=lambda: made.now))
+    monkeypatch.setattr(commands, "time", SimpleNamespace(time=lambda: made.now + made.wall_ahead_s))
     monkeypatch.setattr(commands, "RETRY_STOP_S", 0)
     return made
 
@@ -118,6 +130,7 @@ async def test_a_deposed_leader_starts_and_stops_nothing(world):
 async def test_a_start_that_its_leader_did_not_see_end_is_not_repeated_and_is_stopped_if_no_pod_comes(world):
     old, new = world.controller(), world.controller(timeout_s=300, boot_timeout_s=900)
     await world.rounds(old, launch=[POD], count=2)
+    await world.rounds(new, term=2, count=1)
     assert states(await world.rounds(new, term=2, launch=[POD], after_s=1100)) == ["booting"]
     listing = await world.rounds(new, term=2, after_s=101)
     assert (listing.endings, world.ran()) == ({POD.name: "boot-failure"}, ["start 0", "stop 0"])
@@ -179,6 +192,56 @@ async def test_a_pod_that_has_gone_is_given_up_but_not_one_whose_whole_region_is
     assert states(await world.rounds(leader)) == ["running"]
     assert (await world.rounds(leader, after_s=11)).endings == {POD.name: "preempted"}
     assert world.ran() == ["start 0", "stop 0"]
+
+
+@pytest.mark.parametrize("silence", [Silence.MAY_SERVE, Silence.LIKELY_GONE])
+async def test_a_pod_that_may_be_serving_is_not_stopped_for_being_out_of_the_membership(world, silence):
+    leader = world.controller()
+    await world.rounds(leader, launch=[POD])
+    world.boot(POD)
+    await world.rounds(leader)
+    del world.members[POD.name]
+    world.silence = silence
+    await world.rounds(leader)
+    assert states(await world.rounds(leader, after_s=600)) == ["running"]
+
+
+async def test_a_boot_has_not_failed_just_because_its_region_cannot_be_heard(world):
+    leader = world.controller()
+    await world.rounds(leader, launch=[POD])
+    world.members.clear()
+    assert states(await world.rounds(leader, after_s=2000)) == ["booting"]
+
+
+@pytest.mark.parametrize("is_published", [True, False])
+async def test_the_engines_of_a_removed_region_are_stopped_but_not_those_of_a_new_one(world, is_published):
+    await world.rounds(world.controller(), launch=[POD])
+    world.boot(POD)
+    await world.rounds(world.providers[0])
+    world.members.clear()
+    leader = world.controller()
+    leader._node.config.fleet = replace(FLEET, regions=FLEET.regions[1:])
+    if not is_published:
+        world.published.remove("us-east")
+    await world.rounds(leader, term=2)
+    assert ("stop 0" in world.ran()) != is_published
+
+
+@pytest.mark.parametrize("term", [1, 2])
+async def test_a_fast_wall_clock_fails_no_boot(world, term):
+    await world.rounds(world.controller(), launch=[POD])
+    world.wall_ahead_s = 3600
+    leader = world.providers[0] if term == 1 else world.controller()
+    assert states(await world.rounds(leader, term)) == ["booting"]
+
+
+async def test_a_failure_under_a_fast_wall_clock_delays_the_next_start_no_more_than_usual(world):
+    world.wall_ahead_s = 3600
+    await world.rounds(world.controller("exit 1"), launch=[POD], count=4)
+    world.wall_ahead_s, leader = 0, world.controller()
+    await world.rounds(leader, term=2, launch=[OTHER])
+    await world.rounds(leader, term=2, after_s=6)
+    assert "start 1" in world.ran()
 
 
 async def test_pods_are_found_again_if_the_store_loses_the_book_but_those_started_by_hand_are_left_alone(

@@ -99,7 +99,10 @@ async def test_each_way_of_not_getting_a_pod_is_named(rig, monkeypatch):
     )
     await leader.settle()
     assert leader.states == {"us-east-pod-1": "booting"}
-    monkeypatch.setattr(kubernetes, "time", SimpleNamespace(time=lambda: time.time() + 150))
+    monkeypatch.setattr(kubernetes, "time", SimpleNamespace(time=lambda: time.time() + 3600))
+    await leader.settle()
+    assert leader.states == {"us-east-pod-1": "booting"}  # A wall clock proves nothing.
+    leader.now_s += 150
     assert (await leader.settle()).endings == {
         "us-east-pod-0": "boot-failure",
         "us-east-pod-1": "stock-out",
@@ -149,6 +152,8 @@ async def test_a_region_that_stays_away_delays_a_new_leader_but_does_not_stop_th
     assert new.listing is None
     new.now_s += AWAIT_FENCE_S + 1
     assert list((await new.settle(order(1))).quotes) == ["us-east"]
+    assert new.listing.unseen == ("eu-west",)
     rig.west.down = False
     await new.settle(order(2, "eu-west"))  # Ordered in ignorance of the pod that is there.
     assert new.states == {"us-east-pod-1": "booting", "eu-west-pod-0": "booting"}
+    assert not new.listing.unseen

@@ -35,8 +35,9 @@ if TYPE_CHECKING:
 
     from lanternfall.cluster.manifest import ClusterManifest, StoreAccess
     from lanternfall.config.fleet import Fleet
+    from lanternfall.controller.controller import Controller
     from lanternfall.controller.reconciler import Provider
-    from lanternfall.protocol.node import Node, Role
+    from lanternfall.protocol.node import Role
 
 
 _DEFAULT_BASE_PORT = 10_000
@@ -203,6 +204,7 @@ def node(
     """Add one node to a running cluster, until interrupted."""
     from lanternfall.cluster import launch
     from lanternfall.cluster.layout import make_state_directory, read_secret
+    from lanternfall.cluster.manifest import published_regions
     from lanternfall.controller.reconciler import EmulatedProvider
     from lanternfall.providers.commands import CommandProvider, read_commands
     from lanternfall.runtime.cores import Cores, controller_for
@@ -215,7 +217,7 @@ def node(
         )
     if (kubernetes or commands) and (role != "controller" or (kubernetes and commands)):
         raise InputError("--kubernetes and --commands are for a controller, which takes one of them")
-    provider: Callable[[Node], Provider] = EmulatedProvider
+    provider: Callable[[Controller], Provider] = EmulatedProvider
     if kubernetes:
         from lanternfall.providers.kubernetes import KubernetesProvider, read_places
 
@@ -223,7 +225,9 @@ def node(
     elif commands:
         env = {"LANTERNFALL_STORE": store, "LANTERNFALL_SECRET_FILE": str(secret_file.resolve())}
         folder, certificates = commands.resolve().parent, Tls(tls) if tls else None
-        provider = partial(CommandProvider, read_commands(commands), folder, env, certificates)
+        provider = partial(
+            CommandProvider, read_commands(commands), folder, env, certificates, published_regions
+        )
 
     def announce(url: str) -> None:
         if not log_to_stdout:

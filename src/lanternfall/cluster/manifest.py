@@ -18,7 +18,7 @@ from msgspec import Struct
 from lanternfall.cluster.layout import Layout
 from lanternfall.config.fleet import Fleet, InputError
 from lanternfall.config.loader import model_digest, models_agree, startup_digest
-from lanternfall.protocol.node import POD_ROLES, Role, starting_nodes
+from lanternfall.protocol.node import POD_ROLES, Role, Store, StoreEntry, starting_nodes
 from lanternfall.runtime.membership import MemberRecord, read_members
 from lanternfall.runtime.node import CONTROL_TABLE, MEMBERS_TABLE
 from lanternfall.runtime.process import read_if_present, rest, write_atomically, write_if_room
@@ -181,6 +181,16 @@ async def retry_in_store(
                 await rest(0.1)
     except TimeoutError:
         return None
+
+
+async def published_regions(store: Store) -> set[str] | None:
+    """None if the store does not say."""
+    read = asyncio.Future[StoreEntry | None]()
+    store.read(BOOTSTRAP_KEY, read.set_result)
+    with suppress(InputError):
+        if entry := await asyncio.shield(read):
+            return set(decode_bootstrap(entry.value).layout.fleet.region_named)
+    return None
 
 
 def decode_bootstrap(content: bytes) -> BootstrapConfig:

@@ -247,6 +247,8 @@ async def _run_behind_admin_server(
             fault = node.engine.fault
             facts["open"] = node.open and not fault
             facts |= {"status": "unavailable", "fault": fault} if fault else {}
+        if isinstance(node, Controller) and node.fault:
+            facts |= {"status": "unavailable", "fault": node.fault}
         return facts | {"store": runtime.membership.in_touch}
 
     me, server = runtime.io.me, AdminServer(setup, health)

@@ -5,12 +5,13 @@ it stores each intent before acting on it, and every order carries its term, whi
 """
 
 import logging
+import math
 from collections.abc import Callable
 
 import msgspec
 from msgspec.structs import replace
 
-from lanternfall.controller.observation import Inventory, Observer, Telemetry
+from lanternfall.controller.observation import Inventory, Observer, Rented, Silence, Telemetry
 from lanternfall.controller.policy import (
     KEPT_DECISIONS,
     LEASE_KEY,
@@ -22,12 +23,13 @@ from lanternfall.controller.policy import (
 )
 from lanternfall.controller.reconciler import EmulatedProvider, Provider, Reconciler
 from lanternfall.protocol.control_messages import Demand, Drain, FlexLoad, Listing, Usage
-from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Lease, Node, NodeIO, StoreEntry
+from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Lease, Member, Node, NodeIO, StoreEntry
 
 _log = logging.getLogger(__name__)
 
 DRAIN_S = 45.0  # Most streams finish by themselves in this time, and the pod migrates the rest.
-_DRAIN_GRACE_S = 30.0  # After this much more a pod is ended anyway, and its streams fail over.
+_DRAIN_GRACE_S = 30.0  # After this much more, a pod that seems to have gone is ended.
+_LONGEST_DRAIN_S = 3600.0  # Streams that could not move have this long to finish. No pod is rented for ever.
 
 
 class Leader:
@@ -52,6 +54,7 @@ class Leader:
         self.state = state  # As the store has it.
         self.fence = 0  # The highest term that the provider has seen.
         self.listing: Listing | None = None  # The latest, for operators.
+        self.listed_s: float | None = None  # When a listing was last dealt with.
         self._over = False
         self._io, self._fleet = node.io, node.config.fleet
         self._telemetry, self._sizer, self._provider = telemetry, sizer, provider
@@ -69,6 +72,18 @@ class Leader:
         self._over = self._over or not self._held()
         return not self._over
 
+    def silence_of(self, name: str) -> Silence | None:
+        pod = self._inventory.pods.get(name)
+        return pod.silence if pod else Silence.MAY_SERVE
+
+    def unheard(self) -> dict[str, tuple[str, ...]]:
+        """What to ask each region's schedulers about. Pods with none of their own report to all."""
+        by_region = {region: self._inventory.unheard(region) for region in self._fleet.region_named}
+        others = [
+            name for each in self._fleet.regions if not each.schedulers for name in by_region[each.name]
+        ]
+        return {region: (*names, *others) for region, names in by_region.items()}
+
     def on_listing(self, listing: Listing) -> None:
         self.fence, self.listing = listing.term, listing
         self._over = self._over or listing.term > self.state.term
@@ -79,8 +94,14 @@ class Leader:
         if state.account != listing.account:  # As after a second `up`: an old store, but new pods.
             state = State(state.term, account=listing.account)
             self._observer = Observer(self._fleet, self._telemetry, self._inventory, {})
+        # Other regions have been removed, or are newer than this process. Their pods are the provider's affair.
+        regions = self._fleet.region_named
+        listing = replace(
+            listing, instances=[each for each in listing.instances if each.order.region in regions]
+        )
+        launch = tuple(order for order in state.intents.launch if order.region in regions)
         self._observer.note_refusals(now_s, listing)
-        intents, lost = self._inventory.update(now_s, listing, state.intents)
+        intents, lost = self._inventory.update(now_s, listing, replace(state.intents, launch=launch))
         state = replace(state, intents=intents)
         # A lost pod is replaced at once: a slot's wait would add to the time that the fleet runs short.
         due = lost or now_s - self._decided_s >= self._fleet.sizing.slot_s - 0.25
@@ -90,6 +111,7 @@ class Leader:
             self._act()
         else:
             self._write(state, listing)
+        self.listed_s = now_s
 
     def _decide(self, now_s: float, listing: Listing, state: State) -> State:
         observation = self._observer.observation(
@@ -102,10 +124,10 @@ class Leader:
         serial = max([state.intents.next_serial, *(int(n) + 1 for n in taken if n.isdecimal())])
         reconciler = Reconciler(replace(state.intents, next_serial=serial), self._change_roles)
         for region in self._fleet.regions:
-            wanted = self._observer.bound(region, plan.sizes[region.name])
-            reconciler.resize(
-                region, self._inventory.staying(region.name), wanted, observation.regions[region.name].traffic
-            )
+            if region.name not in listing.unseen:
+                wanted = self._observer.bound(region, plan.sizes[region.name])
+                pods = self._inventory.staying(region.name)
+                reconciler.resize(region, pods, wanted, observation.regions[region.name])
 
         decisions, doubts = state.snapshot.decisions, self._observer.doubts
         if reconciler.actions or doubts != self._doubts:
@@ -149,13 +171,23 @@ class Leader:
             role = None if name in intents.retire else intents.turn[name]
             self._io.send(name, Drain(term, max(started_s + DRAIN_S - now_s, 0.0), role))
         for name, pod in self._inventory.pods.items():
-            empty = pod.usage is not None and pod.usage.draining and pod.usage.jobs == 0
-            overdue = now_s - since_s.get(name, now_s) > DRAIN_S + _DRAIN_GRACE_S
-            if pod.phase == "leaving" and (empty or overdue or not pod.booted):
+            if pod.phase == "leaving" and _may_be_ended(pod, now_s - since_s.get(name, now_s)):
                 self._provider.terminate(term, name)
 
 
+def _may_be_ended(pod: Rented, drained_s: float) -> bool:
+    """A pod moves its streams if they have somewhere to go, so one that still has some is waited for."""
+    if drained_s > _LONGEST_DRAIN_S:
+        return True
+    if pod.usage:
+        return pod.usage.draining and pod.usage.jobs == 0
+    is_overdue = drained_s > DRAIN_S + _DRAIN_GRACE_S
+    return not pod.booted or (is_overdue and pod.silence is not Silence.MAY_SERVE)
+
+
 LEASE_S = 6.0
+# A leader that has dealt with no listing for this long lets its lease lapse, in case another replica can do better.
+_STUCK_S, _STAND_BACK_S = 30.0, 3 * LEASE_S
 _TICK_S = 1.0
 _TICKS_PER_PRICES = 3
 
@@ -175,7 +207,7 @@ class Controller(Node):
         io: NodeIO,
         config: ClusterConfig,
         sizer: Sizer,
-        provider: Callable[[Node], Provider] = EmulatedProvider,
+        provider: Callable[["Controller"], Provider] = EmulatedProvider,
         change_roles: bool = True,
     ) -> None:
         """Without `change_roles`, each region keeps the fleet file's ratio of prefill to decode pods.
@@ -188,7 +220,10 @@ class Controller(Node):
         change_roles = change_roles and is_racks
         self._telemetry = Telemetry(config.fleet)
         self._sizer, self._provider, self._change_roles = sizer, provider(self), change_roles
-        self._lease = Lease(io, LEASE_KEY, LEASE_S)
+        self._led_from_s = self._stuck_at_s = -math.inf
+        self._lease = Lease(
+            io, LEASE_KEY, LEASE_S, wanted=lambda: io.now_s() > self._stuck_at_s + _STAND_BACK_S
+        )
         self._leader: Leader | None = None
         self._taking_over = False
         self._ticks = 0
@@ -208,26 +243,48 @@ class Controller(Node):
         """The provider's latest, while this replica leads."""
         return self._leader.listing if self._leader and self._leader.leading else None
 
+    @property
+    def fault(self) -> str:
+        """Why this replica could not do its job when it last led, until it has had time to try again."""
+        has_recovered = (
+            self._leader and (self._leader.listed_s or -math.inf) > self._stuck_at_s + _STAND_BACK_S
+        )
+        is_recent = self.io.now_s() < self._stuck_at_s + _STAND_BACK_S + 2 * _STUCK_S
+        return (
+            "it cannot get, or cannot use, a listing of its pods" if is_recent and not has_recovered else ""
+        )
+
+    def silence_of(self, pod: str) -> Silence | None:
+        """For a provider that must judge whether a pod exists. None if the pod reports."""
+        return self._leader.silence_of(pod) if self._leader else Silence.MAY_SERVE
+
+    def _member(self, name: str) -> Member | None:
+        member = self.members.get(name)
+        return member if member and member.region in self.config.fleet.region_named else None
+
     def _on_usage(self, sender: str, usage: Usage) -> None:
-        if member := self.members.get(sender):
+        if member := self._member(sender):
             self._telemetry.on_usage(self.io.now_s(), member, usage)
 
     def _on_demand(self, sender: str, demand: Demand) -> None:
-        if member := self.members.get(sender):
+        if member := self._member(sender):
             self._telemetry.on_demand(self.io.now_s(), member, demand)
 
     def _on_flex_load(self, sender: str, load: FlexLoad) -> None:
-        if member := self.members.get(sender):
+        if member := self._member(sender):
             self._telemetry.on_flex_load(self.io.now_s(), member, load)
 
     def _tick(self) -> None:
         self._telemetry.tick(self.io.now_s())
         self._ticks += 1
         if self._leader and self._leader.leading:
-            state = self._leader.state
-            self._provider.ask_listing(state.term, self._leader.on_listing)
+            now_s = self.io.now_s()
+            if now_s > max(self._leader.listed_s or self._led_from_s, self._stuck_at_s) + _STUCK_S:
+                self._stuck_at_s = now_s
+                _log.error("standing back for another replica: %s", self.fault)
+            self._provider.ask_listing(self._leader.state.term, self._leader.on_listing)
             if self._ticks % _TICKS_PER_PRICES == 0:
-                self._publish(state, ("scheduler",))
+                self._publish(self._leader, ("scheduler",))
         elif self._lease.held and not self._taking_over:
             self._taking_over = True
             self.io.store.read(STATE_KEY, self._take_over)
@@ -251,13 +308,16 @@ class Controller(Node):
                 _log.info("leading, in term %d", state.term)
                 parts = self._telemetry, self._sizer, self._provider
                 self._leader = Leader(self, *parts, state, revision, held, self._change_roles)
-                self._publish(state, ("scheduler", *POD_ROLES))
+                self._led_from_s = self.io.now_s()
+                self._publish(self._leader, ("scheduler", *POD_ROLES))
 
         self.io.store.swap(STATE_KEY, msgspec.json.encode(state), entry.revision, on_written)
 
-    def _publish(self, state: State, roles: tuple[str, ...]) -> None:
-        names = [member.name for member in self.members.values() if member.role in roles]
-        self.io.broadcast(names, replace(state.prices, term=state.term))
+    def _publish(self, leader: Leader, roles: tuple[str, ...]) -> None:
+        prices = replace(leader.state.prices, term=leader.state.term)
+        for region, unheard in leader.unheard().items():
+            names = [m.name for m in self.members.values() if m.role in roles and m.region == region]
+            self.io.broadcast(names, replace(prices, unheard=unheard))
 
 
 def _decode(entry: StoreEntry) -> State:

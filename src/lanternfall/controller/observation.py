@@ -7,6 +7,7 @@ run away. So each is checked here, and the sizer's answer is bounded here, in th
 from collections import Counter, deque
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass
+from enum import Enum
 from typing import Literal
 
 from msgspec.structs import replace
@@ -14,6 +15,7 @@ from msgspec.structs import replace
 from lanternfall.config.fleet import Fleet, Region
 from lanternfall.controller.policy import Intents, Observation, RegionObservation, Size, Traffic
 from lanternfall.protocol.control_messages import (
+    FRESH_S,
     Demand,
     FlexLoad,
     Instance,
@@ -25,7 +27,6 @@ from lanternfall.protocol.control_messages import (
 )
 from lanternfall.protocol.node import Member
 
-FRESH_S = 4.0
 _FORGET_S = 600.0
 _MAX_OFFERED_PER_S = 50_000  # At one scheduler: far beyond what a process can parse.
 _MAX_WAITING_S = 600.0  # Of work for each lane: no request waits longer.
@@ -34,6 +35,14 @@ _MAX_FLEX_SHARE = 1.5  # Of the load that pods report. Schedulers only estimate 
 _FLEX_LASTS_S = 1.5
 _HEARD_FRACTION = 0.75
 _EJECTED_S = 10.0  # A bad pod is readmitted now and then, and it takes seconds to eject it again.
+
+
+class Silence(Enum):
+    """What it means that a pod does not report to us."""
+
+    MAY_SERVE = "may serve"  # A scheduler hears it, or nothing shows that the fault is not ours or a link's.
+    LIKELY_GONE = "likely gone"  # But a scheduler that we cannot hear either may be using it.
+    GONE = "gone"
 
 
 @dataclass(slots=True)
@@ -151,6 +160,20 @@ class Telemetry:
     def hears_schedulers(self, now_s: float, region: str) -> bool:
         return any(now_s - at_s < FRESH_S for at_s in self._schedulers_heard_s[region].values())
 
+    def meaning_of_silence(self, now_s: float, region: str, pod: str, hears_neighbours: bool) -> Silence:
+        """Its schedulers have the last word. Until they give one, we go by whether we hear its neighbours."""
+        regions = [region] if self._fleet.region_named[region].schedulers else self._fleet.region_named
+        answers = [
+            self._demand[name][1].hears.get(pod)
+            for each in regions
+            for name, at_s in self._schedulers_heard_s[each].items()
+            if now_s - at_s < FRESH_S
+        ]
+        if not answers or any(answers) or (None in answers and not hears_neighbours):
+            return Silence.MAY_SERVE
+        schedulers = sum(self._fleet.region_named[each].schedulers for each in regions)
+        return Silence.GONE if len(answers) >= schedulers else Silence.LIKELY_GONE
+
     def is_ejected(self, now_s: float, region: str, pod: str) -> bool:
         """Whether at least half of its region's schedulers have ejected it. One alone may itself be at fault."""
         votes = sum(now_s - at_s < _EJECTED_S for at_s in self._ejections.get(pod, {}).values())
@@ -214,6 +237,10 @@ class Telemetry:
 _ORDER_TIMEOUT_S = 15.0
 _START_S = 30.0  # From the cloud's "running" to the pod's first report.
 _DEAD_S = 180.0  # A pod that is ejected for this long, or silent in a region that we can hear, is replaced.
+# A pod that is only likely to be gone stops counting towards its region's minimum after the first of these. If
+# that brings it no neighbours, which could take its streams, it is ended after the second.
+_DOUBTED_S, _GIVEN_UP_S = 30.0, 900.0
+_MAX_UNHEARD = 500  # Schedulers are asked about this many of a region's pods at once.
 
 Phase = Literal["booting", "serving", "leaving"]
 
@@ -226,6 +253,8 @@ class Rented:
     usage: Usage | None = None  # None if it is silent.
     booted: bool = False
     is_unhealthy: bool = False  # It should be serving, but is ejected or silent, or its engine has failed.
+    silence: Silence | None = None  # None if it reports.
+    is_doubted: bool = False
 
     @property
     def is_turning(self) -> bool:
@@ -253,6 +282,12 @@ class Inventory:
         self._unwell_s: dict[str, float] = {}  # Since when a pod has been silent, ejected or draining.
         self._running_s: dict[str, float] = {}
         self._roles: dict[str, PodRole] = {}  # Of every pod that has ever reported.
+        self._silences: dict[str, Silence] = {}
+        self._well_heard: set[str] = set()  # The regions in which at least half of the running pods report.
+
+    def unheard(self, region: str) -> tuple[str, ...]:
+        names = [name for name, pod in self.pods.items() if pod.silence and pod.order.region == region]
+        return tuple(names[:_MAX_UNHEARD])
 
     def staying(self, region: str) -> list[Rented]:
         return [pod for pod in self.pods.values() if pod.order.region == region and pod.phase != "leaving"]
@@ -273,7 +308,14 @@ class Inventory:
             and now_s - self._ordered_s[order.name] < _ORDER_TIMEOUT_S
         )
         self._note_health(now_s, listed)
-        dead = [name for name, since_s in self._unwell_s.items() if now_s - since_s > _DEAD_S]
+        doubted = {
+            name
+            for name, since_s in self._unwell_s.items()
+            if self._silences.get(name) is Silence.LIKELY_GONE
+            and listed[name].order.region not in self._well_heard
+            and _DOUBTED_S < now_s - since_s < _GIVEN_UP_S
+        }
+        dead = [n for n, since_s in self._unwell_s.items() if now_s - since_s > _DEAD_S and n not in doubted]
         retire = tuple(name for name in dict.fromkeys([*intents.retire, *dead]) if name in listed)
 
         pods = {order.name: Rented(order, "booting", order.role) for order in launch}
@@ -282,7 +324,8 @@ class Inventory:
             phase = "leaving" if name in retire else self._phase(now_s, instance)
             usage = self._telemetry.usage_of(now_s, name)
             is_unhealthy = phase == "serving" and name in self._unwell_s and name not in intents.turn
-            pods[name] = Rented(instance.order, phase, role, usage, instance.state != "booting", is_unhealthy)
+            health = is_unhealthy, self._silences.get(name), name in doubted
+            pods[name] = Rented(instance.order, phase, role, usage, instance.state != "booting", *health)
         turn = {name: pods[name].role for name in listed if name in intents.turn and pods[name].is_turning}
 
         lost = self._lost(pods, intents)
@@ -318,13 +361,25 @@ class Inventory:
         self._roles |= {name: usage.role for name, usage in reports.items()}
         self._running_s = {name: self._running_s.get(name, now_s) for name in running}
 
+        pods, heard = (Counter(listed[name].order.region for name in names) for names in (running, reports))
+        self._well_heard = {
+            region
+            for region, count in pods.items()
+            if count - heard[region] <= min(heard[region], _MAX_UNHEARD)
+        }
+        self._silences = {
+            name: self._telemetry.meaning_of_silence(
+                now_s, each.order.region, name, each.order.region in self._well_heard
+            )
+            for name, each in listed.items()
+            if not self._telemetry.usage_of(now_s, name)
+        }
+
         def unwell(name: str) -> bool:
-            region = listed[name].order.region
             if name in reports:
+                region = listed[name].order.region
                 return reports[name].draining or self._telemetry.is_ejected(now_s, region, name)
-            # If most pods are silent, or the region's schedulers are too, the fault is ours or a link's.
-            heard = self._telemetry.hears_schedulers(now_s, region)
-            return heard and 2 * len(reports) >= len(running)
+            return self._silences[name] is not Silence.MAY_SERVE
 
         self._unwell_s = {name: self._unwell_s.get(name, now_s) for name in running if unwell(name)}
 
@@ -365,16 +420,17 @@ class Observer:
         for region in self._fleet.regions:
             pods = self._inventory.staying(region.name)
             quote = self._quote(region, listing.quotes.get(region.name))
+            is_seen = region.name not in listing.unseen
             regions[region.name] = RegionObservation(
                 traffic=self._traffic(now_s, region, [p.order.name for p in pods if p.phase == "serving"]),
-                rented=size_of(pods),
-                booting=size_of(pod for pod in pods if pod.phase == "booting"),
+                rented=size_of(pods) if is_seen else self._as_last_seen(region),
+                booting=size_of(pod for pod in pods if is_seen and pod.phase == "booting"),
                 preempted_pods=self._inventory.preempted.pop(region.name, 0),
                 spot_usd_per_hour=quote.spot_usd_per_hour,
                 on_demand_usd_per_hour=quote.on_demand_usd_per_hour,
                 spot_in_stock=now_s >= self._sold_out_until_s.get(region.name, now_s),
                 noticed_pods=self._inventory.open_but_leaving(region.name),
-                room_pods=self._room(region, len(pods)),
+                room_pods=self._room(region, len(pods)) if is_seen else 0,
                 unhealthy_pods=sum(pod.is_unhealthy for pod in pods),
             )
         self._last = regions
@@ -396,6 +452,13 @@ class Observer:
         spot = min(spot, rented.spot + seen.room_pods)
         room = seen.room_pods - max(spot - rented.spot, 0)
         return Size(spot, min(on_demand, rented.on_demand + room))
+
+    def _as_last_seen(self, region: Region) -> Size:
+        """Taking its pods for gone would have them rented again, there or elsewhere."""
+        self.doubts.append(f"{region.name}: the provider cannot say what is rented")
+        self.blind = True
+        last = self._last.get(region.name)
+        return last.rented if last else Size(region.pods)
 
     def _room(self, region: Region, staying: int) -> int:
         listed = sum(pod.order.region == region.name for pod in self._inventory.pods.values())

@@ -5,6 +5,7 @@ role. Every step is harmless to repeat, so a lost order or a change of leader ne
 """
 
 import math
+from collections import Counter
 from collections.abc import Callable
 from typing import Protocol
 
@@ -12,7 +13,7 @@ from msgspec.structs import replace
 
 from lanternfall.config.fleet import Fleet, Region
 from lanternfall.controller.observation import Rented, size_of
-from lanternfall.controller.policy import Intents, Size, Traffic
+from lanternfall.controller.policy import Intents, RegionObservation, Size, Traffic
 from lanternfall.protocol.control_messages import (
     CLOUD_NODE,
     AskListing,
@@ -91,6 +92,7 @@ _TELLING = 0.1  # Below this the measured mix means little.
 # The share of a region's pods that may change role at once, or half of its idle ones if that is more. They serve
 # nothing meanwhile.
 _TURNING_FRACTION = 0.05
+_MAX_DECODE_FILL = 0.8  # Retiring a pod may leave the rest this full of running streams, which still grow.
 
 
 class Reconciler:
@@ -107,25 +109,55 @@ class Reconciler:
         self.actions: list[str] = []
         self._change_roles = change_roles
 
-    def resize(self, region: Region, pods: list[Rented], wanted: Size, traffic: Traffic) -> None:
-        pods, rented = list(pods), size_of(pods)
+    def resize(self, region: Region, pods: list[Rented], wanted: Size, seen: RegionObservation) -> None:
+        """Whatever is wanted, this keeps the quota, each role's minimum, and the pods that running streams fill."""
+        pods, rented, traffic = list(pods), size_of(pods), seen.traffic
         usual = self._decode_pods(region, wanted.pods, traffic, _USUAL_DECODE)
+        minimums, serial = _minimums(region), self.intents.next_serial
+        filled = math.ceil(traffic.decode_load_pods / _MAX_DECODE_FILL)
+
+        def retire(spot: bool | None, decode_pods: int) -> None:
+            floors = minimums.copy()
+            floors["decode"] = max(minimums["decode"], len(pods) > 1, decode_pods)
+            self._retire(pods, spot, "decode" if _count(pods, "decode") > usual else "prefill", floors)
+
         changes = (True, wanted.spot - rented.spot), (False, wanted.on_demand - rented.on_demand)
         for spot, change in changes:
             for _ in range(-change):
-                self._retire(region, pods, spot, "decode" if _count(pods, "decode") > usual else "prefill")
+                retire(spot, filled)
+        for _ in range(len(pods) - region.quota_pods):  # It has been lowered.
+            retire(None, 0)
         for spot, change in changes:
             for _ in range(change):
-                self._launch(region, pods, spot, "decode" if _count(pods, "decode") < usual else "prefill")
+                # Pods that are kept only until these can take their place do not count.
+                others = [pod for pod in pods if pod.order.spot != spot]
+                staying = min(_count(others, "decode"), wanted.on_demand if spot else wanted.spot)
+                decode_pods = _count(pods, "decode") - _count(others, "decode") + staying
+                self._launch(region, pods, spot, "decode" if decode_pods < usual else "prefill")
         if region.prefill_profile == region.decode_profile:  # Otherwise the roles are different machines.
             self._turn(region, pods, traffic)
+        self._keep_minimums(
+            region, pods, seen.spot_in_stock, seen.room_pods + serial - self.intents.next_serial
+        )
+
+    def _keep_minimums(self, region: Region, pods: list[Rented], spot: bool, room_pods: int) -> None:
+        """A sizer counts pods of either role alike. It will retire whichever this leaves over."""
+        minimums = _minimums(region)
+        for role, minimum in minimums.items():
+            roles = [self.intents.turn.get(pod.order.name, pod.role) for pod in pods if not pod.is_doubted]
+            short = minimum - roles.count(role)
+            for _ in range(min(short, room_pods)):
+                self._launch(region, pods, spot, role)
+                room_pods -= 1
+            if minimum > _count(pods, role) and short > 0 and len(pods) >= region.quota_pods:
+                self._retire(pods, None, role, minimums)  # Only the other role has one to spare.
 
     def _decode_pods(self, region: Region, pods: int, traffic: Traffic, margin: float) -> int:
         decode_pods = math.ceil(pods * region.decode_pods / max(region.pods, 1) - 1e-9)
         if self._change_roles and traffic.load_pods > _TELLING * pods:
             share = traffic.decode_load_pods / traffic.load_pods
             decode_pods = math.ceil(margin * share * _FULL * pods)
-        least = max(region.min_decode_pods, min(region.decode_pods, 1))  # A region may be for prefill only.
+        least = _minimums(region)["decode"]
         return min(max(min(decode_pods, pods - region.min_prefill_pods), least), pods)
 
     def _launch(self, region: Region, pods: list[Rented], spot: bool, role: PodRole) -> None:
@@ -135,16 +167,18 @@ class Reconciler:
         self.intents = replace(self.intents, launch=(*self.intents.launch, order), next_serial=serial + 1)
         self.actions.append(f"launch {order.name} ({role}, {'spot' if spot else 'on demand'})")
 
-    def _retire(self, region: Region, pods: list[Rented], spot: bool, role: PodRole) -> None:
+    def _retire(
+        self, pods: list[Rented], spot: bool | None, role: PodRole, floors: dict[PodRole, int]
+    ) -> None:
         """Retires the pod that is least missed: one that does not serve, or else the one with least KV cache."""
-        serving = [pod for pod in pods if pod.phase == "serving"]
-        floors = {"prefill": region.min_prefill_pods, "decode": max(region.min_decode_pods, len(pods) > 1)}
+        # No pod gives way to one that is less sure to serve. An order for spot may yet be refused.
+        counts = Counter((pod.role, _sureness(pod)) for pod in pods)
         candidates = [
             pod
             for pod in pods
-            if pod.order.spot == spot
+            if spot in (None, pod.order.spot)
             and pod.order not in self.intents.launch  # It may be in flight: wait until it is listed.
-            and (pod.phase == "booting" or _count(serving, pod.role) > floors[pod.role])
+            and sum(counts[pod.role, each] for each in range(_sureness(pod), _SUREST + 1)) > floors[pod.role]
         ]
         if candidates:
             pod = min(candidates, key=lambda p: (_takes_work(p), p.role != role, _memory_used(p)))
@@ -174,6 +208,20 @@ class Reconciler:
         for pod in sorted(others, key=_memory_used)[: max(count, 0)]:
             self.intents = replace(self.intents, turn={**self.intents.turn, pod.order.name: "decode"})
             self.actions.append(f"turn {pod.order.name} to decode")
+
+
+def _minimums(region: Region) -> dict[PodRole, int]:
+    decode_pods = max(region.min_decode_pods, min(region.decode_pods, 1))  # A region may be for prefill only.
+    return {"decode": decode_pods, "prefill": region.min_pods - decode_pods}
+
+
+_SUREST = 3
+
+
+def _sureness(pod: Rented) -> int:
+    if pod.phase == "booting":
+        return 1 if pod.order.spot else 2
+    return 0 if pod.is_unhealthy else _SUREST
 
 
 def _count(pods: list[Rented], role: PodRole) -> int:

@@ -13,7 +13,7 @@ gate ═ Probe ═▶ remote gate ─ ProbeAck ─▶ gate                      
 
 from typing import Annotated, Literal
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, field
 
 from lanternfall.protocol.messages import Amount, Bulk, Id, Message, Quantity, Seconds
 
@@ -207,6 +207,7 @@ class TellHealth(Message):
 
 # The controller.
 
+FRESH_S = 4.0  # A node whose last report is older counts as silent.
 NOTICE_DRAIN_S = 30.0  # A pod takes new streams until this much of a preemption notice is left.
 NOTICE_MIGRATIONS_S = 12.0  # With this much left, it migrates the streams that are still running.
 _NOTICE_PREFILL_S = 6.0  # Enough to finish the prefills that it has taken, and to hand them on.
@@ -250,6 +251,8 @@ class Demand(Message):
     first_token_s: Quantity  # The sum of their TTFTs.
     ejected: tuple[str, ...] = ()  # The pods of its own region that it gives no work now.
     waiting_s: Quantity = 0.0  # The cold prefill, in lane seconds, of the requests waiting for admission.
+    # For each pod in the last `Prices.unheard`: whether it is seen to serve.
+    hears: dict[str, bool] = field(default_factory=dict)
 
 
 class FlexLoad(Message):
@@ -270,6 +273,9 @@ class Prices(Message):
     delay_factor: Quantity = 1.0
     # What a lane second now costs, as a multiple of base spot. Delay, memory and forwarding are priced in those.
     unit_factor: Quantity = 1.0
+    unheard: tuple[
+        str, ...
+    ] = ()  # Pods that should report to this scheduler, and are silent to the controller.
 
 
 class Drain(Message):
@@ -341,6 +347,7 @@ class Listing(Message):
     quotes: dict[str, Quote]  # By region.
     account: Id = 0  # A new account's pods are unrelated to earlier ones, whatever their names.
     troubles: tuple[str, ...] = ()  # Problems to show to an operator.
+    unseen: tuple[str, ...] = ()  # Regions for which `instances` may be missing or out of date.
 
 
 class AskSettings(Message):

@@ -6,11 +6,12 @@ term, and a command runs only after the write that asks for it has succeeded.
 
 import asyncio
 import logging
+import math
 import os
 import re
 import signal
 import time
-from collections.abc import Callable, Collection, Coroutine, Mapping
+from collections.abc import Awaitable, Callable, Collection, Coroutine, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from enum import Enum
@@ -25,9 +26,11 @@ from msgspec import field as struct_field
 
 from lanternfall.config.cost_model import Positive
 from lanternfall.config.fleet import Fleet, InputError
+from lanternfall.controller.controller import Controller
+from lanternfall.controller.observation import Silence
 from lanternfall.controller.reconciler import list_prices
 from lanternfall.protocol.control_messages import Ending, Instance, LaunchOrder, Listing, PodRole
-from lanternfall.protocol.node import POD_ROLES, Member, Node, StoreEntry
+from lanternfall.protocol.node import POD_ROLES, Member, Store, StoreEntry
 from lanternfall.runtime.tls import Tls
 
 log = logging.getLogger(__name__)
@@ -40,10 +43,10 @@ _PROBE = aiohttp.ClientTimeout(total=1.0)
 _LOGGED_OUTPUT_BYTES = 2000
 
 _KEPT_ENDINGS = 200
-# How long a pod may be absent after its membership has lapsed. By then the rest of its region would have lapsed
-# too, had a link been at fault.
+# How long a pod may be both out of the membership, and gone as far as all its schedulers can tell.
 _ABSENT_S = 10.0
 _MEMBERSHIP_LAPSES_S = 60.0  # A pod that was killed is listed for less than this.
+_ASK_REGIONS_S = 10.0
 _MIN_BACKOFF_S, _MAX_BACKOFF_S = 5.0, 300.0
 
 
@@ -57,7 +60,7 @@ class RentalStage(Enum):
 
 class EngineRental(Struct):
     order: LaunchOrder
-    ordered_at: float  # All times here are Unix times.
+    ordered_at: float  # Unix time, which is only shown. The other times are on the clock of `DesiredEngines`.
     stage: RentalStage = RentalStage.ORDERED
     staged_at: float = 0.0
     # Until then its `start` may be running somewhere, and a `stop` could overtake it.
@@ -77,6 +80,8 @@ class EngineFindings:
     """What one controller has seen since the desired state was last written."""
 
     members: Mapping[str, Member]
+    silence_of: Callable[[str], Silence | None]
+    removed_regions: Collection[str] = ()
     healthy: Collection[str] = ()
     # Each `start` that has exited, with its failure if it had one.
     starts: Mapping[str, Ending | None] = field(default_factory=dict)
@@ -96,7 +101,11 @@ class DesiredEngines(Struct):
     `start` is run at most once for a name, and `stop` at least once. A leader that dies during a `start` leaves
     its successor unsure, so the successor waits for the pod, and stops it if it does not come. Whether a pod
     exists is judged by the cluster's own membership, which also finds those that the desired state has lost or
-    never stopped. Nothing here does I/O.
+    never stopped. But a pod that is cut off from the store may go on serving, so its schedulers must agree that it
+    has gone. Nothing here does I/O.
+
+    A wall clock may be set, and leaders' clocks may differ. So each leader counts on from the latest time that it
+    finds here, by its monotonic clock. A change of leader can only make a wait longer.
     """
 
     term: int = 0
@@ -106,9 +115,14 @@ class DesiredEngines(Struct):
     # By region: how many starts have failed in a row, and when the last did.
     failures: dict[str, tuple[int, float]] = struct_field(default_factory=dict)
 
-    def launch(self, order: LaunchOrder, now: float) -> None:
+    def latest_time(self) -> float | None:
+        times = [max(rental.staged_at, rental.absent_since or 0.0) for rental in self.rentals.values()]
+        times += [*self.stopped_at.values(), *(at for _, at in self.failures.values())]
+        return max(filter(None, times), default=None)
+
+    def launch(self, order: LaunchOrder, unix_time: float) -> None:
         if order.name not in self.rentals and order.name not in self.endings:
-            self.rentals[order.name] = EngineRental(order, now)
+            self.rentals[order.name] = EngineRental(order, unix_time)
 
     def end(self, name: str, ending: Ending, now: float) -> None:
         if (rental := self.rentals.get(name)) is None or rental.stage is RentalStage.STOPPING:
@@ -131,11 +145,11 @@ class DesiredEngines(Struct):
         for name in found.stopped:
             if self.rentals.pop(name, None):
                 self.stopped_at = dict([*self.stopped_at.items(), (name, now)][-_KEPT_ENDINGS:])
-        regions_heard = {member.region for member in found.members.values()}
         for name, rental in list(self.rentals.items()):
-            if rental.stage is RentalStage.RUNNING:
-                # A region that is cut off from the store goes on serving its own clients, and keeps its engines.
-                is_absent = name not in found.members and rental.order.region in regions_heard
+            if rental.order.region in found.removed_regions:
+                self.end(name, "ended", now)
+            elif rental.stage is RentalStage.RUNNING:
+                is_absent = name not in found.members and found.silence_of(name) is Silence.GONE
                 rental.absent_since = (rental.absent_since or now) if is_absent else None
                 if rental.absent_since and now - rental.absent_since > _ABSENT_S:
                     self.end(name, "preempted", now)
@@ -143,10 +157,13 @@ class DesiredEngines(Struct):
                 if name in found.healthy:
                     rental.stage, rental.staged_at = RentalStage.RUNNING, now
                     self.failures.pop(rental.order.region, None)
-                elif now > max(rental.staged_at, rental.start_ends_by) + timeouts.boot_s:
+                elif (
+                    now > max(rental.staged_at, rental.start_ends_by) + timeouts.boot_s
+                    and found.silence_of(name) is not Silence.MAY_SERVE
+                ):
                     self.end(name, "boot-failure", now)
 
-    def adopt(self, members: Mapping[str, Member], now: float) -> None:
+    def adopt(self, members: Mapping[str, Member], now: float, unix_time: float) -> None:
         """Adopts running pods that the store has lost, and stops again those that should have gone."""
         for name, member in members.items():
             if name in self.rentals or not (member.role in POD_ROLES and is_rented_name(name, member.region)):
@@ -154,9 +171,9 @@ class DesiredEngines(Struct):
             role: PodRole = "prefill" if member.role == "prefill" else "decode"
             order = LaunchOrder(name, member.region, role, spot=True)
             if name not in self.endings:
-                self.rentals[name] = EngineRental(order, now, RentalStage.RUNNING, now)
+                self.rentals[name] = EngineRental(order, unix_time, RentalStage.RUNNING, now)
             elif now > self.stopped_at.get(name, 0.0) + _MEMBERSHIP_LAPSES_S:
-                self.rentals[name] = EngineRental(order, now, RentalStage.STOPPING, now)
+                self.rentals[name] = EngineRental(order, unix_time, RentalStage.STOPPING, now)
 
     def begin_starts(self, fleet: Fleet, starter: int, timeouts: Timeouts, now: float) -> None:
         """An engine that is still being stopped has its machine, and so its part of the quota."""
@@ -189,12 +206,12 @@ class DesiredEngines(Struct):
             name for name, r in self.rentals.items() if r.stage in (RentalStage.STARTING, RentalStage.BOOTING)
         ]
 
-    def instances(self, now: float) -> list[Instance]:
+    def instances(self, unix_time: float) -> list[Instance]:
         return [
             Instance(
                 r.order,
                 "running" if r.stage is RentalStage.RUNNING else "booting",
-                max(now - r.ordered_at, 0.0),
+                max(unix_time - r.ordered_at, 0.0),
             )
             for r in self.rentals.values()
             if r.stage is not RentalStage.STOPPING
@@ -233,13 +250,21 @@ class CommandProvider:
     """
 
     def __init__(
-        self, commands: Commands, directory: Path, env: Mapping[str, str], tls: Tls | None, node: Node
+        self,
+        commands: Commands,
+        directory: Path,
+        env: Mapping[str, str],
+        tls: Tls | None,
+        published_regions: Callable[[Store], Awaitable[Collection[str] | None]],
+        node: Controller,
     ) -> None:
         """Commands run in `directory`, with `env` to tell them how to join this cluster."""
         self._commands, self._directory, self._tls, self._node = commands, directory, tls, node
         self._env = {**os.environ, **env, **commands.env}
         self._timeouts = Timeouts(commands.timeout_s, commands.boot_timeout_s)
+        self._published_regions, self._asked_regions_s = published_regions, -math.inf
         self._term = self._number = 0
+        self._epoch: float | None = None  # The desired state's time, when our own clock read 0.
         self._round: asyncio.Task[None] | None = None
         # Orders are kept only until the next round. The controller repeats any that is lost.
         self._launches: dict[str, LaunchOrder] = {}
@@ -253,7 +278,7 @@ class CommandProvider:
 
     def ask_listing(self, term: int, then: Callable[[Listing], None]) -> None:
         if term != self._term:
-            self._term, self._launches, self._terminations = term, {}, set()
+            self._term, self._launches, self._terminations, self._epoch = term, {}, set(), None
         if self._round is None or self._round.done():
             if self._round:
                 finished, self._round = self._round, None
@@ -277,16 +302,19 @@ class CommandProvider:
         store.read(DESIRED_KEY, read.set_result)
         if (entry := await asyncio.shield(read)) is None:
             return
-        desired, now = msgspec.json.decode(entry.value or b"{}", type=DesiredEngines), time.time()
+        desired = msgspec.json.decode(entry.value or b"{}", type=DesiredEngines)
+        removed, now, unix_time = await self._removed_regions(desired), self._time_of(desired), time.time()
         if term >= desired.term:
             desired.term = term
-            found = EngineFindings(node.members, healthy, dict(self._starts), set(self._stopped))
+            found = EngineFindings(
+                node.members, node.silence_of, removed, healthy, dict(self._starts), set(self._stopped)
+            )
             desired.observe(found, self._timeouts, now)
-            desired.adopt(node.members, now)
+            desired.adopt(node.members, now, unix_time)
             for name in terminations:
                 desired.end(name, "ended", now)
             for order in launches:
-                desired.launch(order, now)
+                desired.launch(order, unix_time)
             desired.begin_starts(node.config.fleet, me, self._timeouts, now)
             if (content := msgspec.json.encode(desired)) != entry.value:
                 written = asyncio.Future[int | None]()
@@ -301,9 +329,25 @@ class CommandProvider:
             for order in desired.due_to_stop(now):
                 self._begin(order, self._stop)
         self._number += 1
-        instances, quotes = desired.instances(now), list_prices(node.config.fleet)
+        instances, quotes = desired.instances(unix_time), list_prices(node.config.fleet)
         troubles = tuple(self._troubles.values())
         then(Listing(self._number, desired.term, instances, desired.endings, quotes, troubles=troubles))
+
+    def _time_of(self, desired: DesiredEngines) -> float:
+        own_s, latest = self._node.io.now_s(), desired.latest_time()
+        if self._epoch is None or (latest or 0.0) > self._epoch + own_s:
+            self._epoch = (latest or time.time()) - own_s
+        return self._epoch + own_s
+
+    async def _removed_regions(self, desired: DesiredEngines) -> set[str]:
+        """A region that our fleet lacks may instead have been added since this process started."""
+        rented = {r.order.region for r in desired.rentals.values() if r.stage is not RentalStage.STOPPING}
+        unknown, now_s = rented - self._node.config.fleet.region_named.keys(), self._node.io.now_s()
+        if not unknown or now_s < self._asked_regions_s + _ASK_REGIONS_S:
+            return set()
+        self._asked_regions_s = now_s
+        published = await self._published_regions(self._node.io.store)
+        return set() if published is None else unknown.difference(published)
 
     async def _healthy(self, members: list[Member]) -> set[str]:
         """A pod may join long before its engine has loaded the model."""

@@ -139,7 +139,7 @@ _MIN_BOOT_S = 60.0
 
 class PodRental(Struct):
     order: LaunchOrder
-    ordered_at: float  # Unix time.
+    ordered_at: float  # Unix time. It is only shown: a wall clock may be set, and leaders' clocks may differ.
     made: bool = False  # Its pod has been seen. If that goes, it is not made again.
     booted: bool = False
 
@@ -167,7 +167,9 @@ class DesiredPods(Struct):
             self.endings[name] = ending
             self.endings = dict(list(self.endings.items())[-_KEPT_ENDINGS:])
 
-    def observe(self, pods: Mapping[str, Object], made: Iterable[str], boot_s: float, now: float) -> None:
+    def observe(
+        self, pods: Mapping[str, Object], made: Iterable[str], boot_s: float, waited_s: Mapping[str, float]
+    ) -> None:
         """`made` names the pods known to have been made before `pods` was listed."""
         for name in set(made) - pods.keys():
             self.end(name, "preempted")
@@ -177,7 +179,7 @@ class DesiredPods(Struct):
                 condition["type"]: condition["status"] for condition in status.get("conditions", ())
             }
             rental.made, rental.booted = True, rental.booted or conditions.get("Ready") == "True"
-            boots = 0.0 if rental.booted else (now - rental.ordered_at) / max(boot_s, _MIN_BOOT_S)
+            boots = 0.0 if rental.booted else waited_s.get(name, 0.0) / max(boot_s, _MIN_BOOT_S)
             if status.get("phase") in ("Failed", "Succeeded"):
                 self.end(name, "preempted" if rental.booted else "boot-failure")
             elif boots > _SCHEDULE_BOOTS and conditions.get("PodScheduled") == "False":
@@ -219,11 +221,15 @@ class RegionPool:
     first.
     """
 
-    def __init__(self, api: Api, place: Place, fleet: Fleet, region: Region) -> None:
+    def __init__(
+        self, api: Api, place: Place, fleet: Fleet, region: Region, now_s: Callable[[], float]
+    ) -> None:
         self.term = 0  # These three are as of the last round that reached the desired state.
         self.instances: list[Instance] = []
         self.endings: dict[str, Ending] = {}
         self._api, self._place, self._region, self._boot_s = api, place, region, fleet.boot_s
+        self._now_s = now_s
+        self._first_seen_s: dict[str, float] = {}  # A new process starts every boot's time again.
         self._made: list[str] = []
         self._refused: dict[str, Ending] = {}
 
@@ -236,7 +242,8 @@ class RegionPool:
         now, before = time.time(), msgspec.json.encode(desired)
         if leading := term >= desired.term:
             desired.term = term
-            desired.observe(pods, self._made, self._boot_s, now)
+            waited_s = {name: self._now_s() - at_s for name, at_s in self._first_seen_s.items()}
+            desired.observe(pods, self._made, self._boot_s, waited_s)
             for name, ending in self._refused.items():
                 desired.end(name, ending)
             for name in terminations:
@@ -247,6 +254,7 @@ class RegionPool:
                 desired.launch(order, room, now)
             if (after := msgspec.json.encode(desired)) != before:
                 await self._write(after, version)
+        self._first_seen_s = {name: self._first_seen_s.get(name, self._now_s()) for name in desired.rentals}
         self._made, self._refused = [name for name, rental in desired.rentals.items() if rental.made], {}
         self.term, self.instances, self.endings = desired.term, desired.instances(pods, now), desired.endings
         if leading:
@@ -316,8 +324,8 @@ class KubernetesProvider:
     which is the fence.
 
     The exception is a region whose API server stays away. Waiting for it would leave the rest unable to grow just
-    when they must carry its traffic. So after a while listings go on without it, with its pods as last seen. An
-    older leader that can still reach it could order pods there meanwhile, and they are counted once it is back.
+    when they must carry its traffic. So after a while listings go on without it, and say that it is unseen.
+    Nothing is ordered or retired there until it is back, so a last write by an older leader does no harm.
     """
 
     def __init__(self, places: dict[str, Place], node: Node) -> None:
@@ -326,7 +334,7 @@ class KubernetesProvider:
         self._now_s = node.io.now_s
         self._apis = {name: Api(places[name]) for name in fleet.region_named}
         self._pools = {
-            region.name: RegionPool(self._apis[region.name], places[region.name], fleet, region)
+            region.name: RegionPool(self._apis[region.name], places[region.name], fleet, region, self._now_s)
             for region in fleet.regions
         }
         self._quotes = list_prices(fleet)
@@ -395,4 +403,5 @@ class KubernetesProvider:
             {name: ending for pool in pools for name, ending in pool.endings.items()},
             # With no quote the controller records a rejected input, which is how an operator hears of this.
             {region: quote for region, quote in self._quotes.items() if region not in self._failing},
+            unseen=tuple(sorted(self._pools.keys() - (self._fenced - self._failing))),
         )

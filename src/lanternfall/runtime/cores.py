@@ -120,7 +120,7 @@ def parse_sizer(sizer: str) -> tuple[str, dict[str, float]]:
 
 
 def controller_for(
-    sizer: str, *, change_roles: bool = True, provider: Callable[[Node], Provider] = EmulatedProvider
+    sizer: str, *, change_roles: bool = True, provider: Callable[[Controller], Provider] = EmulatedProvider
 ) -> Callable[[NodeIO, ClusterConfig], Controller]:
     """A policy that tunes its own split of prefill and decode pods turns `change_roles` off."""
     name, settings = parse_sizer(sizer)

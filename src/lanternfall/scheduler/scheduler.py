@@ -13,6 +13,7 @@ from random import Random
 
 from lanternfall.config.fleet import Fleet
 from lanternfall.protocol.control_messages import (
+    FRESH_S,
     AllKeys,
     AskHealth,
     Demand,
@@ -108,6 +109,7 @@ class Scheduler(Node):
         self.frame_batcher = FrameBatcher(io, self._release)
         self.started_s = self._watched_s = io.now_s()
         self._prices_term = self._budgeted_requests = 0
+        self._asked_about: tuple[str, ...] = ()
         self._hedges, self._timeouts = hedge_budget(), timeout_budget()
         self._awaiting_resume: set[int] = set()  # Attempts that run on, although their clients have hung up.
         # The API server adds its own when it is attached: `AskTime`, `AskOutcome`, their answers, and `Rendered`.
@@ -451,8 +453,12 @@ class Scheduler(Node):
 
     def _on_prices(self, _: str, prices: Prices) -> None:
         if prices.term >= self._prices_term:
-            self._prices_term = prices.term
+            self._prices_term, self._asked_about = prices.term, prices.unheard
             self.cluster_state.set_prices(prices)
+
+    def _sees_serving(self, name: str) -> bool:
+        pod = self.cluster_state.pods.get(name)
+        return bool(pod and self.io.now_s() - pod.heard_s < FRESH_S and (pod.load.open or pod.load.streams))
 
     def _each_second(self) -> None:
         self.dispatcher.review()
@@ -473,6 +479,7 @@ class Scheduler(Node):
             output_tokens=sequencer.output_tokens,
             first_token_s=sequencer.first_token_s,
             waiting_s=self.dispatcher.waiting_prefill_s(),
+            hears={name: self._sees_serving(name) for name in self._asked_about},
             ejected=tuple([pod.name for pod in ejected if pod.region is self.cluster_state.local]),
         )
         self.io.broadcast(self.names_of("controller"), demand)

@@ -1,0 +1,18 @@
+# O4: A region whose pods could not reach the controller was emptied
+
+**Status:** fixed
+
+**How it showed.** One region's pods served on, but their reports did not arrive. After three minutes all were ended,
+and so were their replacements.
+
+**Cause.** Silence counted against a pod if most of the whole fleet was heard.
+
+**Fix.** The region's schedulers are asked, as in O1, and one that sees the pod serving settles it. Until they answer,
+silence counts only if half of the same region's pods are heard.
+
+**Test.**
+`tests/controller/test_keeping_pods.py::test_a_region_whose_pods_all_go_unheard_keeps_them_though_most_of_the_fleet_is_heard`,
+and `test_a_real_scheduler_speaks_up_for_a_pod_that_the_controller_cannot_hear`. `unheard_region_is_emptied` exits with
+0.
+
+**Cost.** None known.
