@@ -3,6 +3,7 @@
 import json
 import time
 from array import array
+from datetime import datetime
 
 import msgspec
 import pytest
@@ -98,7 +99,7 @@ def fleet(tmp_path):
     return replace(FLEET, tokenizer=str(tmp_path / "tokenizer.json"), tenants=TENANTS[:1])
 
 
-def test_a_models_folder_decides_its_prompts_and_a_resume_keeps_the_first_date(fleet):
+def test_a_models_folder_decides_its_prompts_and_a_resume_keeps_the_first_date(fleet, monkeypatch):
     id_signer, now_s = IdSigner(b"secret"), time.mktime((2026, 12, 31, 23, 59, 50, 0, 0, -1))
     preprocessor = Preprocessor(
         ClusterConfig(fleet, b"secret", TOKENIZER.alphabet),
@@ -135,6 +136,12 @@ def test_a_models_folder_decides_its_prompts_and_a_resume_keeps_the_first_date(f
     event_id = sse_encoder.event(array("I"), b"", 0, time.monotonic()).split()[1]
     now_s += 20
     assert prompt(messages=[hi]) == [4, 3, 1]
+    assert prompt(headers={b"last-event-id": event_id}, messages=[hi], stream=True) == [4, 2, 1]
+
+    class FurtherEast(datetime):
+        fromtimestamp = staticmethod(lambda at_s: datetime.fromtimestamp(at_s + 3600))
+
+    monkeypatch.setattr("lanternfall.api.chat_template.datetime", FurtherEast)
     assert prompt(headers={b"last-event-id": event_id}, messages=[hi], stream=True) == [4, 2, 1]
 
 

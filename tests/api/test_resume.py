@@ -9,12 +9,13 @@ from zlib import crc32
 import httpx2
 import openai
 import pytest
+from msgspec.structs import replace as with_fields
 
 from lanternfall.api.request_log.records import unpack
 from lanternfall.client import ClientTimeouts, connect, connect_async
 from lanternfall.client.failover import delivered_text_header
 from lanternfall.protocol.request import Ending, Refusal, Resume
-from tests.api.rig import PLACEMENT, TOKENIZER, completion, eventually, expected
+from tests.api.rig import FLEET, PLACEMENT, TOKENIZER, completion, eventually, expected, tenant
 
 pytestmark = pytest.mark.filterwarnings("ignore:deprecated")  # The SDK's `completions`.
 
@@ -86,23 +87,71 @@ async def test_a_slow_clock_does_not_extend_the_deadline_and_a_late_resume_is_an
     assert (late.tokens, late.ending) == ([], "resume_timed_out")
 
 
-async def test_a_resume_adds_nothing_once_the_reply_may_have_been_given_up(site, monkeypatch):
+def set_clock(site, monkeypatch, request, after_giving_up_s):
+    now_s = time.time() - time.monotonic() + request.give_up_s + after_giving_up_s
+    monkeypatch.setattr(site.api_server._preprocessor, "_wall_s", lambda: now_s)
+
+
+@pytest.mark.parametrize("after_s", [0.2, -0.15], ids=["later", "by a clock that is a little behind"])
+async def test_a_resume_adds_nothing_to_a_reply_that_was_given_up(rig, monkeypatch, after_s):
     """The core gives up over a second early, and the request log calls that failure final."""
-    event_id = (await site.run(completion(), x_deadline_ms="9000")).marks[1][0]
-    now = time.time()
-    monkeypatch.setattr(time, "time", lambda: now + 8.05)
-    late = await site.run(completion(), last_event_id=event_id)
-    assert (late.tokens, late.ending) == ([], "resume_timed_out")
+    first, other = await rig.start("a", stepping=True), await rig.start("b")
+    heard = await first.open(completion(), x_deadline_ms="60000")
+    first.core.emit(7)
+    first.core.end(first.core.last, Ending.DEADLINE)
+    event_id = (await heard.until()).marks[1][0]
+    set_clock(other, monkeypatch, first.core.last, after_s)
+    late = await other.run(completion(), last_event_id=event_id)
+    assert (heard.ending, late.tokens, late.ending) == ("deadline_exceeded", [], "resume_timed_out")
 
 
-async def test_a_resume_adds_nothing_where_the_clock_is_a_little_behind_the_one_that_gave_up(
-    site, monkeypatch
-):
-    event_id = (await site.run(completion(), x_deadline_ms="9000")).marks[1][0]
-    given_up_s = time.time() - time.monotonic() + site.core.last.give_up_s
-    monkeypatch.setattr(site.api_server._preprocessor, "_wall_s", lambda: given_up_s - 0.15)
-    late = await site.run(completion(), last_event_id=event_id)
-    assert (late.tokens, late.ending) == ([], "resume_timed_out")
+async def test_the_end_of_a_reply_that_completed_can_be_fetched_until_its_deadline(rig, monkeypatch):
+    monkeypatch.setattr("lanternfall.protocol.request.deadline_margin_s", lambda _: 20.0)
+    monkeypatch.setattr("lanternfall.api.output._WORLD_TRIP_S", 5.0)  # So that a busy machine has time.
+    first, other = await rig.start("a"), await rig.start("b")
+    whole = await first.run(completion(), x_deadline_ms="60000")
+    event_id, position = whole.marks[1]
+    set_clock(other, monkeypatch, first.core.last, 0.2)
+    late = await other.run(completion(), last_event_id=event_id)
+    assert (late.tokens, late.ending) == (whole.tokens[position:], "length")
+
+
+@pytest.mark.parametrize("lost", ["the connection", "the last tokens", "only the ending"])
+async def test_a_reply_that_is_resumed_is_counted_once(rig, lost):
+    sites = first, other = await rig.start("a", stepping=lost == "the connection"), await rig.start("b")
+    heard = await first.open(completion())
+    if first.core.stepping:
+        first.core.emit(7)
+        await heard.until(lambda heard: len(heard.marks) == 2)
+        await heard.response.aclose()
+        await eventually(lambda: not first.core.jobs)
+    else:
+        await heard.until()
+    await other.run(completion(), last_event_id=heard.marks[-2 if lost == "the last tokens" else -1][0])
+    await eventually(lambda: not other.api_server.streams._inquiries)
+    totals = [site.api_server._keyring.accounts["ada"].totals for site in sites]
+    assert (sum(each.completed for each in totals), sum(each.output_tokens for each in totals)) == (1, 20)
+    pages = "".join(site.api_server._metrics.render().decode() for site in sites)
+    for name, count in (("request_success", 1), ("generation_tokens", 20)):
+        assert sum(map(float, re.findall(rf"^vllm:{name}_total.* (.*)$", pages, re.MULTILINE))) == count
+
+
+async def test_a_stream_is_resumed_after_its_tenant_has_moved_to_another_cache_domain(site):
+    whole = await site.run(completion(), "bob")
+    await site.api_server.reconfigure(with_fields(FLEET, tenants=(tenant("bob", cache_domain="company"),)))
+    rest = await site.run(completion(), "bob", last_event_id=whole.marks[0][0])
+    assert rest.tokens == whole.tokens
+
+
+@pytest.mark.parametrize("resumable", ["1", "0"])
+async def test_a_scheduler_that_is_cut_off_breaks_only_the_streams_that_can_be_resumed(rig, resumable):
+    site = await rig.start(stepping=True)
+    heard = await site.open(completion(), x_resumable=resumable)
+    site.api_server.streams.let_go(site.core.last)
+    assert bool(site.core.jobs) == (resumable == "0")
+    if not site.core.jobs:
+        with pytest.raises(httpx2.TransportError):
+            await heard.until()
 
 
 async def test_a_late_resume_keeps_the_whole_margin_for_its_error_to_arrive_in(site, monkeypatch):

@@ -30,15 +30,41 @@ async def dial(site):
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="only Linux says how long a request lay unread")
-async def test_time_spent_unread_at_a_frozen_scheduler_comes_out_of_the_deadline(site):
-    body = json.dumps(completion()).encode()
-    head = "POST /v1/completions HTTP/1.1\r\nAuthorization: Bearer ada\r\nX-Deadline-Ms: 9000\r\n"
+@pytest.mark.parametrize(("allowed_s", "padding"), [(9, 0), (9, 250_000), (600, 0)])
+async def test_time_spent_unread_at_a_frozen_scheduler_comes_out_of_the_deadline(site, allowed_s, padding):
+    """And not out of the margin before it."""
+    body = json.dumps(completion()).encode() + b" " * padding
+    head = "POST /v1/completions HTTP/1.1\r\nAuthorization: Bearer ada\r\nX-Resumable: 1\r\n"
+    head += f"X-Deadline-Ms: {1000 * allowed_s}\r\n"
     reader, writer = await asyncio.open_connection(*site.url.removeprefix("http://").split(":"))
     writer.write(f"{head}Content-Length: {len(body)}\r\n\r\n".encode() + body)
+    sent_s = time.monotonic()
     time.sleep(0.5)  # The server shares this loop.
     assert b"200" in await reader.readline()
     writer.close()
-    assert site.core.last.deadline_s - site.core.last.arrived_s < 8.55
+    request = site.core.last
+    assert request.deadline_s < sent_s + allowed_s + 0.3 and request.allowed_s == allowed_s
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux says how long a request lay unread")
+async def test_a_request_whose_time_went_by_unread_is_refused(site):
+    body = json.dumps(completion()).encode()
+    head = "POST /v1/completions HTTP/1.1\r\nAuthorization: Bearer ada\r\nX-Deadline-Ms: 200\r\n"
+    reader, writer = await asyncio.open_connection(*site.url.removeprefix("http://").split(":"))
+    writer.write(f"{head}Content-Length: {len(body)}\r\n\r\n".encode() + body)
+    time.sleep(0.5)
+    assert b"429" in await reader.readline() and not site.core.last
+    writer.close()
+
+
+@pytest.mark.parametrize(
+    ("stream", "resumable", "margin_s"), [(True, "1", 0.84), (True, "0", 0.3), (False, "1", 0.3)]
+)
+async def test_time_is_kept_for_another_scheduler_only_if_the_client_can_resume(
+    site, stream, resumable, margin_s
+):
+    await site.run(completion(stream=stream), x_resumable=resumable, x_deadline_ms="2000")
+    assert site.core.last.deadline_s - site.core.last.give_up_s == pytest.approx(margin_s)
 
 
 async def test_the_sdk_gets_the_reference_reply_in_all_four_forms(site):

@@ -113,6 +113,8 @@ class StrictClients:
             for api_server in self._api_servers
             if api_server.answers or (is_new and api_server.has_just_frozen)
         ]
+        if client.accepted:
+            api_servers = [api_server for api_server in api_servers if api_server.has_pods] or api_servers
         api_servers = [
             api_server for api_server in api_servers if api_server.host.me.region == client.ask.region
         ] or api_servers
@@ -201,6 +203,10 @@ class StrictApiServer(request_model.ApiServerInterface):
         return self.host.running and bool(self._scheduler.members)
 
     @property
+    def has_pods(self) -> bool:
+        return self._scheduler.has_pods()
+
+    @property
     def has_just_frozen(self) -> bool:
         """Whether it is so recent that a client with nothing open there could not know."""
         is_recent = self._clients.clock.now_s - self.heard_s < _JUST_FROZEN_S
@@ -233,6 +239,11 @@ class StrictApiServer(request_model.ApiServerInterface):
         if client := self._listener(request):
             self._clients.seen["placed again" if client.placements else placement.transport] += 1
             client.placements.append(placement)
+
+    def let_go(self, request: Request) -> None:
+        if client := self._listener(request):
+            client.connection = None  # The watch connects it again.
+        self.cancel(request)
 
     def deliver(self, rows: Rows) -> None:
         for row in rows.tolist():

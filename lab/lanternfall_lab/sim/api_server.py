@@ -87,13 +87,14 @@ class VirtualApiServer(ApiServerInterface):
         counters: ScoreCounters,
         on_end: Callable[[VirtualClient], None],
         on_hint: Callable[["VirtualApiServer", Request, str], None],
+        on_broken: Callable[[VirtualClient], None],
     ) -> None:
         self.host = host
         self.heard_s = clock.now_s  # When the scheduler was last able to send keep-alives.
         self.requests: dict[Request, None] = {}  # A set that keeps its order, so that runs repeat.
         self._scheduler, self._clock, self._streams = scheduler, clock, streams
         self._counters, self._on_end = counters, on_end
-        self.is_degraded, self._on_hint = False, on_hint
+        self.is_degraded, self._on_hint, self._on_broken = False, on_hint, on_broken
         self._stream_in_slot = np.full(64, NO_STREAM, np.intp)
 
     def submit(self, request: Request) -> None:
@@ -118,6 +119,11 @@ class VirtualApiServer(ApiServerInterface):
             self._clock.call_at(self._clock.now_s + client.delay_s, self._on_hint, self, request, move_to)
         else:
             client.move_to = move_to
+
+    def let_go(self, request: Request) -> None:
+        self._scheduler.cancel(request)
+        client = self._hang_up(request)
+        self._clock.call_at(self._clock.now_s + client.delay_s, self._on_broken, client)
 
     def set_degraded(self, is_degraded: bool) -> None:
         self.is_degraded = is_degraded

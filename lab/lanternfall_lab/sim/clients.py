@@ -87,6 +87,7 @@ class VirtualClients:
                     self.counters,
                     self._on_end,
                     self._on_hint,
+                    self._leave,
                 )
             )
             self._api_server_of[host.me.name] = scheduler.api_server = self._api_servers[-1]  # type: ignore[attr-defined]

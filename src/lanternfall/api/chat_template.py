@@ -99,6 +99,8 @@ def _tool_as_dict(tool: Tool) -> dict[str, Any]:
 
 
 class ChatEncoder(Protocol):
+    reads_clock: bool
+
     def encode_chat(
         self,
         messages: list[ChatMessage],
@@ -149,6 +151,7 @@ class ModelTemplate:
     """
 
     def __init__(self, encoder: Encoder, source: str, special_tokens: dict[str, str]) -> None:
+        self.reads_clock = "strftime_now" in source
         """Raises `TemplateError` if the source does not compile."""
         self._encoder, self._template, self._special_tokens = encoder, _compile(source), special_tokens
         self._knows_developer = "'developer'" in source or '"developer"' in source
@@ -288,6 +291,8 @@ class ChatTemplate:
     cache can be timed, like the encoder's, so each cache domain has a template of its own. Tool definitions are a
     first system message, and calls follow their message's text, both as JSON.
     """
+
+    reads_clock = False
 
     def __init__(self, encoder: Encoder) -> None:
         self._encoder = encoder

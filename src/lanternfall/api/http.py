@@ -28,7 +28,7 @@ import httptools
 
 from lanternfall.api.errors import BUG, CROWDED, OVER_QUOTA, ApiError
 from lanternfall.api.tenants import PoolUsage, Quota, Quotas
-from lanternfall.runtime.inlet import read_at_s
+from lanternfall.runtime.inlet import read_at_s, unread_s
 
 log = logging.getLogger(__name__)
 
@@ -38,7 +38,6 @@ MAX_PIPELINED = 16
 _FREE_HEAD_BYTES = 4096
 _HEADER_OVERHEAD_BYTES = 128  # Of the Python objects around a header's name and value.
 CONGESTED_BYTES = 16 * 1024  # Beyond what the kernel has taken.
-_TICK_MS = 10  # The longest that a kernel tick can be.
 _TCP_ESTABLISHED = 1
 REQUEST_S, IDLE_S, CLOSING_S = 30.0, 75.0, 30.0
 MAX_WAIT_FOR_CPU_S = 5.0
@@ -59,14 +58,13 @@ _CHUNKS_TOO_SMALL = ApiError(400, "malformed_http", "The body comes in too many 
 
 @dataclass(slots=True)
 class HttpRequest:
-    arrived_s: float
+    arrived_s: float  # At this machine, which may be long before a frozen process reads it.
     method: bytes = b""
     target: bytes = b""
     headers: dict[bytes, bytes] = field(default_factory=dict)  # Names in lower case, and no trailers.
     body: bytearray = field(default_factory=bytearray)
     keep_alive: bool = False
     chunked: bool = True  # Whether the client can read a chunked response.
-    unread_s: float = 0.0  # How long it waited in the kernel. Measured only if its deadline is short.
     head_bytes: int = 0
 
     @property
@@ -91,15 +89,6 @@ class Routed:
 def _no_room_for(request: HttpRequest) -> ApiError:
     """A resume is not new work, so it never gets 429. Its client should try another scheduler."""
     return replace(CROWDED if request.headers.get(b"last-event-id") else OVER_QUOTA)
-
-
-def _unread_s(transport: asyncio.Transport) -> float:
-    """The kernel still accepts connections for a frozen process, and its clients' deadlines run meanwhile."""
-    if sys.platform != "linux" or transport.is_closing():
-        return 0.0
-    info = transport.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 56)
-    since_data_ms: int = struct.unpack_from("I", info, 52)[0]  # `tcpi_last_data_recv`, in whole ticks.
-    return since_data_ms / 1000 if since_data_ms > _TICK_MS else 0.0
 
 
 def _unsent_bytes(transport: asyncio.Transport) -> int:
@@ -179,6 +168,7 @@ class HttpConnection(asyncio.Protocol):
         self._waiting: deque[tuple[HttpRequest, Routed]] = deque()
         self._keep_alive = self._head_only = self._receiving = self._ignores_input = self._paused = False
         self._is_new = True
+        self._unread_s = 0.0  # How long the bytes that are being read lay in the kernel.
         self._unparsed_bytes = self._gathered_bytes = self._headers = self._body_bytes = self._chunks = 0
         self._unread: tuple[PoolUsage, int] | None = None  # A whole answer that the kernel had no room for.
         self._heads: tuple[PoolUsage, int] | None = None
@@ -426,6 +416,9 @@ class HttpConnection(asyncio.Protocol):
         self._listener.connections.add(self)
         self._listener.add_unauthenticated(self)
 
+    def before_read(self) -> None:
+        self._unread_s = 0.0 if self._receiving else unread_s(self.transport)
+
     def data_received(self, data: bytes) -> None:
         started_s = read_at_s(self.transport)
         if not (self._ignores_input or self.closing):
@@ -504,7 +497,7 @@ class HttpConnection(asyncio.Protocol):
         ):
             raise ApiError(429, "too_many_pipelined", "Too many requests are waiting on this connection.")
         now_s = time.monotonic()
-        self._incoming, self._receiving = HttpRequest(now_s), True
+        self._incoming, self._receiving = HttpRequest(now_s - self._unread_s), True
         self._headers = self._body_bytes = self._chunks = 0
         if not self._waiting:
             self.expires_s = now_s + REQUEST_S
@@ -528,8 +521,6 @@ class HttpConnection(asyncio.Protocol):
         request.method, request.chunked = parser.get_method(), parser.get_http_version() == "1.1"
         request.keep_alive = request.chunked and parser.should_keep_alive() and not parser.should_upgrade()
         self._unparsed_bytes = 0
-        if 0 < len(request.headers.get(b"x-deadline-ms", b"")) < 6:  # Under 100 s, so worth a system call.
-            request.unread_s = _unread_s(self.transport)
         if request.head_bytes > MAX_HEAD_BYTES:
             raise replace(_HEAD_TOO_LARGE)
         routed = self._routed = self._listener.route(request)

@@ -8,13 +8,15 @@ import asyncio
 import logging
 import time
 from collections import defaultdict
+from collections.abc import Awaitable, Callable, Coroutine
+from contextlib import suppress
 from dataclasses import replace
 from math import inf
 from random import random
 
 from lanternfall.api import errors
 from lanternfall.api.http import HttpConnection
-from lanternfall.api.ids import IdSigner
+from lanternfall.api.ids import IdSigner, RequestId
 from lanternfall.api.metrics import Metrics
 from lanternfall.api.passthrough import PassthroughStream
 from lanternfall.api.preprocessor import ParsedRequest
@@ -28,6 +30,7 @@ from lanternfall.native.events import SseEncoder, write_rows
 from lanternfall.protocol.request import (
     ANY_OTHER,
     AT_LENGTH,
+    COUNT,
     FAST_HEARTBEAT_S,
     FAST_QUIET_S,
     QUIET_S,
@@ -58,6 +61,9 @@ MAX_PROXIED_WAIT_S = 45.0
 # connections.
 MAX_RECORDED_BYTES = 64 * 1024
 _CLOCKS_AGREE_S = 0.2  # Two schedulers can compare their clocks only to within half a round trip.
+_WORLD_TRIP_S = 0.3  # There and back.
+_MIN_LATE_RESUME_S = 0.05  # Enough to hear from the nodes nearby.
+_MAX_INQUIRIES = 4096
 _REFUSAL_ERRORS = {Refusal.BUSY: errors.BUSY, Refusal.SHED: errors.SHED, Refusal.NO_PODS: errors.NO_PODS}
 
 
@@ -99,7 +105,8 @@ class StreamLimits:
         left_s = request.give_up_s - time.monotonic()
         timer = asyncio.get_running_loop().call_later(left_s, stream.fail, errors.DEADLINE)
         self._waiting[account][stream] = timer
-        stream.accept()
+        if not stream.accepted:
+            stream.accept()
 
     def close(self, stream: ResponseStream) -> None:
         account = stream.parsed.account
@@ -140,6 +147,9 @@ class OutputProcessor:
     that none needs a timer.
     """
 
+    # The request log's `Reader.find_completion`. The reader is built later, since it needs these streams.
+    find_completion: Callable[[RequestId, Record | None], Awaitable[Record | None]]
+
     def __init__(
         self,
         scheduler: SchedulerInterface,
@@ -165,6 +175,8 @@ class OutputProcessor:
         self._slots: dict[int, ResponseStream] = {}
         self._sse_encoders: dict[int, SseEncoder] = {}  # By slot, for the native writer.
         self._streams_by_request: dict[str, list[ResponseStream]] = {}
+        self._resumed_slots: set[int] = set()  # Their tokens are counted when they end.
+        self._inquiries: set[asyncio.Task[None]] = set()
         metrics.running = lambda: sum(stream.accepted for stream in self.open.values())
         metrics.waiting = lambda: sum(not stream.accepted for stream in self.open.values())
 
@@ -177,6 +189,8 @@ class OutputProcessor:
             )
         ):
             raise replace(errors.CROWDED)
+        if not parsed.resume_token and request.give_up_s <= time.monotonic():
+            raise replace(errors.BUSY)  # Its time went by before it could be read.
         earlier = self._streams_by_request.get(request.id)
         # A resume must not wait for its own earlier connection, which may be dead without our knowing.
         if earlier and (len(earlier) >= MAX_CONNECTIONS_PER_REQUEST or parsed.account.is_at_stream_limit):
@@ -190,14 +204,41 @@ class OutputProcessor:
         self._streams_by_request.setdefault(request.id, []).append(stream)
         if parsed.resume_token:
             self._metrics.resumes += 1
-            # The request may have timed out on an earlier connection, and nothing may be added to a reply that
-            # has ended.
             if stream.end or request.give_up_s <= time.monotonic() + _CLOCKS_AGREE_S:
                 stream.accept()
-                if not stream.closed:
+                if not stream.end and not self._inquire(self._replay_if_completed(stream)):
                     stream.fail(errors.DEADLINE)
                 return
         self.limits.submit(stream)
+
+    def _inquire(self, inquiry: Coroutine[None, None, None]) -> bool:
+        if len(self._inquiries) >= _MAX_INQUIRIES:
+            inquiry.close()
+            return False
+        task = asyncio.create_task(inquiry)
+        self._inquiries.add(task)
+        task.add_done_callback(self._inquiries.discard)
+        return True
+
+    async def _replay_if_completed(self, stream: ResponseStream) -> None:
+        """For a resume so late that an earlier connection may have been told that the request timed out.
+
+        Nothing may be added to a reply that has ended, even if its pod went on to finish it. But one that is on
+        record as completed is owed its end until the deadline. Its client has no time for yet another scheduler,
+        so the margin need only cover the way back.
+        """
+        request, completion = stream.parsed.request, None
+        left_s = request.deadline_s - time.monotonic()
+        request.margin_s = min(_WORLD_TRIP_S, max(left_s - _MIN_LATE_RESUME_S, left_s / 2, 0.0))
+        with suppress(TimeoutError):
+            async with asyncio.timeout(min(_WORLD_TRIP_S, left_s - request.margin_s)):
+                completion = await self.find_completion(stream.parsed.signed_id, None)
+        if stream.closed:
+            return
+        if completion and request.give_up_s > time.monotonic():
+            self.limits.submit(stream)
+        else:
+            stream.fail(errors.DEADLINE)
 
     def withdraw(self, stream: ResponseStream) -> None:
         """Takes back a request that the core may still be serving."""
@@ -219,18 +260,31 @@ class OutputProcessor:
         if not stream.accepted:
             totals.refused += not resume_token
             return
-        totals.completed += event == "completed"
-        totals.output_tokens += stream.sse_encoder.position - (resume_token.position if resume_token else 0)
-        self.request_log.write(stream.record(event, reason))
         self._count_cache_hit(stream)
+        self.request_log.write(record := stream.record(event, reason))
+        if not (resume_token and event == "completed" and self._inquire(self._count_once(stream, record))):
+            self._count_ending(stream, record)
         if stream.cached_tokens is None and not request.resume:
             metrics.transports[stream.plans[0][1].transport] += 1
-        metrics.count_ending(event == "completed", reason)
         if event == "completed" and not request.resume:
             now_s = time.monotonic()
             metrics.whole_s.observe(now_s - request.arrived_s)
             if stream.sse_encoder.position > 1:
                 metrics.token_s.observe((now_s - stream.first_token_s) / (stream.sse_encoder.position - 1))
+
+    async def _count_once(self, stream: ResponseStream, completion: Record) -> None:
+        """A client may resume a reply that was written whole, and counted, on an earlier connection."""
+        had_ended = stream.parsed.resume_token and stream.parsed.resume_token.end
+        if not (had_ended or await self.find_completion(stream.parsed.signed_id, completion)):
+            self._count_ending(stream, completion)
+
+    def _count_ending(self, stream: ResponseStream, ending: Record) -> None:
+        totals, resume_token = stream.parsed.account.totals, stream.parsed.resume_token
+        tokens = ending.completion_tokens - (resume_token.position if resume_token else 0)
+        totals.completed += ending.event == "completed"
+        totals.output_tokens += tokens
+        self._metrics.generation_tokens += tokens if resume_token else 0
+        self._metrics.count_ending(ending.event == "completed", ending.reason)
 
     def progress(self, request_id: str) -> list[Record]:
         return [
@@ -288,6 +342,12 @@ class OutputProcessor:
         elif stream.parsed.is_resumable and not stream.connection.congested:
             stream.connection.send(b": move-to %b\n" % move_to.encode())
 
+    def let_go(self, request: Request) -> None:
+        """Any client that can resume takes a broken connection for its cue, whereas an error would end its call."""
+        stream: ResponseStream = request.client
+        if stream.parsed.is_resumable:
+            stream.break_off("scheduler_cut_off")
+
     def set_degraded(self, is_degraded: bool) -> None:
         log.warning(
             "this scheduler is %s than its neighbours", "slower" if is_degraded else "no longer slower"
@@ -297,6 +357,8 @@ class OutputProcessor:
     def accepted(self, request: Request, slot: int) -> None:
         stream: ResponseStream = request.client
         stream.slot, self._slots[slot], self._sse_encoders[slot] = slot, stream, stream.sse_encoder
+        if request.resume:
+            self._resumed_slots.add(slot)
         if not stream.accepted:  # A resume that had to wait has had its `200`.
             stream.accept()
         request.tokens = PackedPrompt(bytes(request.tokens))
@@ -318,6 +380,8 @@ class OutputProcessor:
             for affected in filter(None, map(self._slots.get, rows[:, SLOT].tolist())):
                 affected.fail_for_a_bug()
             return
+        if resumed := self._resumed_slots:
+            count -= sum([tokens for slot, tokens in rows[:, [SLOT, COUNT]].tolist() if slot in resumed])
         self._metrics.deliveries += len(rows)
         self._metrics.generation_tokens += count
         # Rows cost alike, so charging them all to the tenant of one, taken at random, is right on average.
@@ -393,4 +457,5 @@ class OutputProcessor:
     def _free_slot(self, stream: ResponseStream) -> None:
         if stream.slot is not None and self._slots.get(stream.slot) is stream:
             del self._slots[stream.slot], self._sse_encoders[stream.slot]
+            self._resumed_slots.discard(stream.slot)
         stream.slot = None

@@ -7,7 +7,7 @@ from array import array
 from base64 import b64decode
 from collections.abc import Callable, Collection
 from dataclasses import dataclass, replace
-from hashlib import blake2s
+from hashlib import blake2s, sha256
 from typing import Annotated, Any, TypeVar
 
 import msgspec
@@ -34,8 +34,6 @@ from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS, MAX_TOKENIZED_TOKE
 from lanternfall.config.fleet import Fleet
 from lanternfall.protocol.node import ClusterConfig
 from lanternfall.protocol.request import (
-    BLOCK_TOKENS,
-    HASH_BYTES,
     TOKEN_BYTES,
     PrefixHasher,
     RenderedPrompt,
@@ -52,6 +50,7 @@ DEFAULT_DEADLINE_MS = 600_000
 MAX_DEADLINE_MS = 31 * 365 * 24 * 3600 * 1000
 _MAX_DELIVERED_TEXT_BYTES = 32 * 1024  # It is tokenised on the event loop.
 _USUAL_EXTRA_BYTES = 1024
+_DAY_S = 24 * 3600
 _VLLM_COMPLETION_TOKENS = 16  # Where vLLM and OpenAI end a completion that has no `max_tokens`.
 
 
@@ -164,16 +163,16 @@ class Preprocessor:
         chat: bool,
         read_elsewhere: Collection[str] = (),
         rendered: RenderedPrompt | None = None,
+        days_off: int = 0,
     ) -> ParsedRequest:
         options = read_options(
             http.body, has_real_engines=self._has_real_engines, read_elsewhere=read_elsewhere
         )
         allowed_ms = _allowed_ms(http.headers.get(b"x-deadline-ms"))
-        allowed_ms = max(1, allowed_ms - int(http.unread_s * 1000))
         arrived_ms = int((self._wall_s() - (time.monotonic() - http.arrived_s)) * 1000)
         # A template may print the date, and a resume after midnight must still get the same prompt.
         resumed = self.resumed_id(http, account)
-        first_arrived_s = (resumed.arrived_ms if resumed else arrived_ms) / 1000
+        first_arrived_s = (resumed.arrived_ms if resumed else arrived_ms) / 1000 + days_off * _DAY_S
         tokens = (
             rendered.tokens
             if rendered
@@ -189,24 +188,31 @@ class Preprocessor:
         adapter = options.model if options.model and options.model in self._adapters else ""
         root = self._hasher.root(account.cache_domain, options.cache_salt, adapter)
         hashes = self._hasher.chain(root, tokens)
-        unhashed = tokens[len(hashes) // HASH_BYTES * BLOCK_TOKENS * TOKEN_BYTES :]
         ending = (max_tokens, ignore_eos, options.sim_output_tokens, options.stops)
         asked = passthrough = None
         if self._has_real_engines:
             parses_reasoning = self._parses_reasoning or bool(rendered and rendered.parses_reasoning)
             passthrough = passthrough_for(options, max_tokens, chat=chat, parses_reasoning=parses_reasoning)
             asked = sampling_for(options, max_tokens, "", passthrough)
-        facts = (chat, root, hashes[-HASH_BYTES:], unhashed, ending, asked)
+        # Not the block hashes: they depend on the tenant's cache domain, which may change while a stream is open.
+        facts = (chat, options.cache_salt, adapter, sha256(tokens).digest(), ending, asked)
         fingerprint = blake2s(msgspec.msgpack.encode(facts)).digest()
         resume_token = resume = None
         is_resumable = _asks_for_ids(http, "X-Resumable" if options.stream else "X-Resumable-Whole")
         if event_id := http.headers.get(b"last-event-id"):
             if not (options.stream or is_resumable):
                 raise invalid("stream", "must be true to resume with Last-Event-ID")
-            resume_token = self._id_signer.read_resume_token(account.name, fingerprint, event_id)
+            try:
+                resume_token = self._id_signer.read_resume_token(account.name, fingerprint, event_id)
+            except ApiError:
+                reads_clock = chat and _of_domain(self._templates, account.cache_domain).reads_clock
+                if rendered or not reads_clock or days_off < 0:
+                    raise
+                # Whoever first made the prompt may be in a time zone where it was tomorrow, or yesterday.
+                return self.parse(http, account, chat, read_elsewhere, days_off=-1 if days_off else 1)
             if not options.stream and (resume_token.position or resume_token.end):
                 raise invalid("stream", "must be true to resume a reply that was streamed")
-            signed_id = resume_token.signed_id
+            signed_id, is_resumable = resume_token.signed_id, True
             allowed_ms = resume_token.allowed_ms(arrived_ms)
             spent_s = (signed_id.deadline_ms - signed_id.arrived_ms - allowed_ms) / 1000
             digest_key = self._id_signer.digest_key(signed_id.id)
@@ -220,7 +226,7 @@ class Preprocessor:
             raise invalid("Last-Event-ID", "is missing from a resume. A proxy may have dropped it")
         else:
             signed_id = self._id_signer.issue(
-                account.name, self._pages.next(account.name, http.arrived_s), arrived_ms, allowed_ms
+                account.name, self._pages.next(account.name, time.monotonic()), arrived_ms, allowed_ms
             )
         request = Request(
             id=signed_id.id,
@@ -238,6 +244,7 @@ class Preprocessor:
             follows_hints=b"x-follows-hints" in http.headers,
             sampling=asked and sampling_for(options, max_tokens, signed_id.id, passthrough),
             adapter=adapter,
+            margin_s=None if is_resumable else deadline_margin_s(allowed_ms / 1000, can_resume=False),
         )
         with_usage = bool(options.stream_options.include_usage)
         with_running_usage = with_usage and bool(options.stream_options.continuous_usage_stats)
@@ -255,7 +262,7 @@ class Preprocessor:
             chat,
             *reply_options,
             traceparent,
-            is_resumable or resume_token is not None,
+            is_resumable,
         )
 
     def _delivered(self, header: bytes, options: RequestOptions, account: Account) -> bytes:

@@ -192,6 +192,7 @@ class ApiServer:
         self._reader = Reader(
             scheduler, archive, WatermarkReader(scheduler, archive), self.streams, self._clock
         )
+        self.streams.find_completion = self._reader.find_completion
         self.listener = Listener(self._route, self._metrics.count_response, quotas)
         self._metrics.connections = lambda: len(self.listener.connections)
         self._heartbeats = EarlyHeartbeats(time.monotonic())

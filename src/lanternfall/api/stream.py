@@ -333,6 +333,13 @@ class ResponseStream:
         except Exception:
             self.fail_for_a_bug()
 
+    def break_off(self, reason: str) -> None:
+        """Ends the connection, and not the request."""
+        self._owner.withdraw(self)
+        self._close("cancelled", reason)
+        self.connection.responder = None
+        self.connection.transport.abort()
+
     def on_disconnect(self) -> None:
         self._owner.withdraw(self)
         self._close("cancelled", "client_disconnected")

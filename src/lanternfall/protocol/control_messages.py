@@ -190,11 +190,13 @@ class TenantUsage(Message):
 
 
 class Ping(Message):
-    """From one scheduler to another in a remote region, to learn whether that region can be reached."""
+    """From one scheduler to another, to learn whether it can be reached, and whether it can serve."""
 
 
 class Pong(Message):
     """The answer to a `Ping`."""
+
+    has_pods: bool = True
 
 
 class AskHealth(Message):

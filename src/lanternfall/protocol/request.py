@@ -240,14 +240,16 @@ class Resume:
         )
 
 
-def deadline_margin_s(allowed_s: float) -> float:
+def deadline_margin_s(allowed_s: float, *, can_resume: bool = True) -> float:
     """How long before its deadline a request is ended with an error.
 
     The scheduler may freeze just before then. From a deadline of 2 s up, the margin covers a missed heartbeat
     and two round trips across the world: one to find a running scheduler, and one to hear the ending from it.
     """
-    if allowed_s < 1.0:  # There is no time to resume elsewhere, so this only covers the error's way back.
-        return 0.15 * allowed_s
+    if (
+        allowed_s < 1.0 or not can_resume
+    ):  # This only covers the request's way here, and the error's way back.
+        return min(0.15 * allowed_s, 0.5)
     return min(0.5 * allowed_s, 0.75 + 0.045 * allowed_s, 1.25)
 
 
@@ -293,6 +295,7 @@ class Request:
     sampling: Sampling | None = None  # Only where the engines are real.
     follows_hints: bool = False  # Its client would rather be sent to another region at once than wait here.
     adapter: str = ""  # The LoRA adapter that it names, if any. Its `root` then depends on that.
+    margin_s: float | None = None  # In place of the usual, if its client cannot go on to another scheduler.
 
     @property
     def is_passthrough(self) -> bool:
@@ -311,7 +314,9 @@ class Request:
     @property
     def give_up_s(self) -> float:
         """When the request is ended with an error. It is the same instant for every resume."""
-        return self.deadline_s - deadline_margin_s(self.allowed_s)
+        return self.deadline_s - (
+            deadline_margin_s(self.allowed_s) if self.margin_s is None else self.margin_s
+        )
 
     @property
     def heartbeat_s(self) -> float:
@@ -424,6 +429,10 @@ class ApiServerInterface(Protocol):
 
         Before `accepted`, the hint is passed on only if the request is refused.
         """
+        return
+
+    def let_go(self, request: Request) -> None:
+        """This scheduler is cut off, and another may not be. A stream that can be resumed should be cancelled."""
         return
 
     def set_degraded(self, is_degraded: bool) -> None:

@@ -7,7 +7,10 @@ socket's transport, so congestion and closing mean the same with TLS as without.
 """
 
 import asyncio
+import socket
 import ssl
+import struct
+import sys
 from collections.abc import Callable
 from contextlib import suppress
 from time import monotonic
@@ -15,11 +18,15 @@ from typing import Any, cast
 
 RECORD_BYTES = 16 * 1024  # The most that one record of TLS holds.
 _MAX_HANDSHAKE_BYTES = 32 * 1024
+_TICK_MS = 10  # The longest that a kernel tick can be.
 _NOBODY = asyncio.Protocol()
 
 
 class Inlet(asyncio.BufferedProtocol):
-    """Gives a protocol at most one buffer's worth at a time. One buffer serves all connections of a listener."""
+    """Gives a protocol at most one buffer's worth at a time. One buffer serves all connections of a listener.
+
+    A protocol may have a method `before_read`, in which to call `unread_s`.
+    """
 
     def __init__(self, protocol: asyncio.Protocol, buffer: memoryview) -> None:
         self._protocol, self._buffer = protocol, buffer
@@ -28,6 +35,8 @@ class Inlet(asyncio.BufferedProtocol):
         self._protocol.connection_made(transport)
 
     def get_buffer(self, sizehint: int) -> memoryview:
+        if before_read := getattr(self._protocol, "before_read", None):
+            before_read()
         return self._buffer
 
     def buffer_updated(self, nbytes: int) -> None:
@@ -46,6 +55,18 @@ class Inlet(asyncio.BufferedProtocol):
 def read_at_s(transport: asyncio.BaseTransport | None) -> float:
     """When work began on the data that has just been received. Its sender decides what decrypting costs."""
     return (isinstance(transport, TlsInlet) and transport.read_at_s) or monotonic()
+
+
+def unread_s(transport: asyncio.BaseTransport) -> float:
+    """How long the bytes that are about to be read have waited. The kernel still takes them for a frozen process.
+
+    It knows only when the latest came, and a read lets in more of a body that had filled its buffer.
+    """
+    if sys.platform != "linux" or transport.is_closing():
+        return 0.0
+    info = transport.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 56)
+    since_data_ms: int = struct.unpack_from("I", info, 52)[0]  # `tcpi_last_data_recv`, in whole ticks.
+    return since_data_ms / 1000 if since_data_ms > _TICK_MS else 0.0
 
 
 class TlsInlet(Inlet, asyncio.Transport):
@@ -74,7 +95,7 @@ class TlsInlet(Inlet, asyncio.Transport):
         self._raw = cast(asyncio.Transport, transport)
 
     def get_buffer(self, sizehint: int) -> memoryview:
-        return self._buffer if self.is_secure else self._buffer[:RECORD_BYTES]
+        return super().get_buffer(sizehint) if self.is_secure else self._buffer[:RECORD_BYTES]
 
     def buffer_updated(self, nbytes: int) -> None:
         self.read_at_s = monotonic()

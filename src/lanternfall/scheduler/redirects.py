@@ -1,7 +1,8 @@
 """Tells clients to go to another scheduler, when this one is degraded or cut off from their pods.
 
 Any scheduler can resume any stream, so the quickest cure for a bad scheduler is for its clients to leave. A
-redirect is only a hint. A client that ignores it is still served, and failed over as usual.
+redirect is only a hint. A client that ignores it is still served, and failed over as usual. Only a scheduler that
+can serve nobody breaks its clients' connections.
 """
 
 from collections import deque
@@ -134,6 +135,51 @@ class SchedulerHealth:
                     api_server.hint(stream.request, ANY_OTHER)
 
 
+_ISOLATION_TICK_S = 0.25
+_MIN_HOLD_S, _MAX_HOLD_S = (
+    0.75,
+    8.0,
+)  # The first is long enough to have heard from a scheduler across the world.
+
+
+class Isolation:
+    """Lets go of the streams of a scheduler that has no pod, unless no other scheduler has one either.
+
+    Its clients can still reach it, so its keep-alives would hold them until their deadlines. A hint would not do:
+    a client behind a load balancer has no other URL to take it to. But only a scheduler that answers can say that
+    it has no pod, so clients may find nothing better, and come back. The longer that this goes on, the longer they
+    are held before they are sent to look again.
+    """
+
+    def __init__(self, node: Node, sequencer: TokenSequencer, dispatcher: Dispatcher) -> None:
+        self._node, self._sequencer, self._dispatcher = node, sequencer, dispatcher
+        self._no_better_s: dict[str, float] = {}  # When each other scheduler last said that it had no pod.
+        self._held_until_s: dict[Stream, float] = {}
+
+    def on_pong(self, sender: str, pong: Pong) -> None:
+        if pong.has_pods or sender not in self._node.members:
+            self._no_better_s.pop(sender, None)
+        else:
+            self._no_better_s[sender] = self._node.io.now_s()
+
+    def tick(self) -> None:
+        io, sequencer = self._node.io, self._sequencer
+        if self._dispatcher.has_pods() or not sequencer.by_request:
+            self._held_until_s, self._no_better_s = {}, {}
+            return
+        now_s, others = io.now_s(), [name for name in self._node.names_of("scheduler") if name != io.me.name]
+        io.broadcast(others, Ping())
+        until_s = now_s + min(max((now_s - self._dispatcher.had_pods_s) / 4, _MIN_HOLD_S), _MAX_HOLD_S)
+        streams = [stream for stream in sequencer.by_request.values() if stream.accepted]
+        self._held_until_s = {stream: self._held_until_s.get(stream, until_s) for stream in streams}
+        # A scheduler that is cut off may not even know the others by name.
+        expected = max(len(others), sum(region.schedulers for region in self._node.config.fleet.regions) - 1)
+        if sum(now_s - at_s < 2 * _MIN_HOLD_S for at_s in self._no_better_s.values()) < expected:
+            for stream in streams:
+                if self._held_until_s[stream] <= now_s and sequencer.holds(stream):
+                    sequencer.api_server.let_go(stream.request)
+
+
 _PARTITION_TICK_S = 0.05
 _PING_AFTER_S = 0.08  # Of silence, and between pings.
 _CUT_AFTER_S = 0.24  # Of silence. A pod's frames come every 0.2 s.
@@ -198,8 +244,10 @@ class PartitionDetector:
         self._unreachable: list[RegionState] = []
         self._ticked_s, self._hinted_s = self._io.now_s(), -inf
         self._pings = 0
+        self._isolation = Isolation(node, sequencer, dispatcher)
 
     def start(self) -> None:
+        self._node.every(_ISOLATION_TICK_S, self._isolation.tick)
         if self._contacts:
             self._io.call_at(self._io.now_s() + _PARTITION_TICK_S, self._tick)
 
@@ -230,9 +278,10 @@ class PartitionDetector:
             self._dispatcher.refuse(stream)
 
     def on_ping(self, sender: str, _: Ping) -> None:
-        self._io.send(sender, Pong())
+        self._io.send(sender, Pong(self._dispatcher.has_pods()))
 
-    def on_pong(self, sender: str, _: Pong) -> None:
+    def on_pong(self, sender: str, pong: Pong) -> None:
+        self._isolation.on_pong(sender, pong)
         if (member := self._node.members.get(sender)) and (contact := self._contacts.get(member.region)):
             contact.hear(self._io.now_s())
 

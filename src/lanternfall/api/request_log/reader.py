@@ -24,6 +24,7 @@ from lanternfall.api.ids import FleetClock, RequestId
 from lanternfall.api.output import OutputProcessor
 from lanternfall.api.request_log.archive import RETENTION_S, Archive
 from lanternfall.api.request_log.records import (
+    LongHistory,
     Outline,
     Record,
     all_have_ended,
@@ -110,6 +111,26 @@ class Reader:
                 return await self._settle(signed_id, max_records)
         except (StoreAway, TimeoutError):
             return await self._without_store(signed_id)
+
+    async def find_completion(self, signed_id: RequestId, other_than: Record | None = None) -> Record | None:
+        """A record that the reply was written whole, from the store or a scheduler, whichever shows one first."""
+
+        async def told() -> list[Record]:
+            return (await self._ask(signed_id)).records
+
+        stored = self._archive.read(signed_id.page, signed_id.id, max_records=USUAL_RECORDS)
+        sources = [asyncio.ensure_future(each) for each in (told(), stored)]
+        try:
+            for source in asyncio.as_completed(sources, timeout=STORE_S):
+                with suppress(StoreAway, LongHistory, TimeoutError):
+                    for record in await source:
+                        if record.event == "completed" and record != other_than:
+                            return record
+            return None
+        finally:
+            for task in sources:
+                task.cancel()
+            await asyncio.gather(*sources, return_exceptions=True)
 
     async def _settle(self, signed_id: RequestId, max_records: float) -> dict[str, Any]:
         stored = await self._archive.read(signed_id.page, signed_id.id, max_records=max_records)
