@@ -17,9 +17,9 @@ from msgspec.structs import replace
 from nats.aio.subscription import Subscription
 
 from lanternfall.api.ids import FleetClock
-from lanternfall.api.request_log import archive, reader, writer
+from lanternfall.api.request_log import archive, copies, reader, wal, writer
 from lanternfall.api.request_log import archive as pages
-from lanternfall.api.request_log.records import Record, pack, unpack
+from lanternfall.api.request_log.records import Record, pack
 from lanternfall.cluster.layout import FreePorts
 from lanternfall.protocol.request import Ending
 from lanternfall.runtime.store import StoreAway, StoreConnection
@@ -56,6 +56,7 @@ async def store(rig, tmp_path, monkeypatch, request):
     monkeypatch.setattr(FleetClock, "ahead_s", 0, raising=False)
     monkeypatch.setattr(FleetClock, "now_s", lambda self: time.time() + self.ahead_s)
     monkeypatch.setattr(writer, "SHIP_S", 0.05)
+    monkeypatch.setattr(copies, "ADOPT_S", 3600)  # The worst case: what a scheduler loses, no peer supplies.
     # As with one tenant. The rig has several, only for their keys.
     if not {"reserve", "shard"} & set(request.fixturenames):
         monkeypatch.setattr(pages.Pages, "needs_reserve", False)
@@ -69,6 +70,18 @@ async def store(rig, tmp_path, monkeypatch, request):
 
 async def shipped(site):
     await eventually(lambda: not site.api_server.streams.request_log.wal.size_bytes)
+
+
+async def left_memory(site):
+    """As its records do after a megabyte of others, while the store is away."""
+    log = site.api_server.streams.request_log.wal
+    log.roll()
+    log.ask_for_sync()
+    await eventually(lambda: not any(segment.records for segment in log.closed))
+
+
+def no_room(*_):
+    raise OSError(28, "No space left on device")
 
 
 async def outcome(site, heard):
@@ -360,15 +373,16 @@ async def test_a_completion_that_is_lost_with_a_disk_leaves_the_outcome_unknown(
     heard = await begun(near, 5)
     await hang_up(near, heard)
     heal, disk = cut_off(rig, far), tmp_path / "b"
+    disk.mkdir(exist_ok=True)
     shutil.copytree(disk, tmp_path / "backup")
     far.core.stepping = False
     with monkeypatch.context() as full_disk:
         if loss == "overflowed":
-            full_disk.setattr(writer.WriteAheadLog, "append", lambda self, record: False)
-            full_disk.setattr(writer, "_MAX_UNLOGGED", 0)
+            full_disk.setattr(wal, "MAX_IN_MEMORY", 0)
         await far.run(completion(), last_event_id=heard.marks[-1][0])
     far.api_server.streams.request_log._recent.clear()
     if loss != "overflowed":
+        await left_memory(far)
         shutil.rmtree(disk)
     heal()
     if loss in ("wiped", "rolled back"):
@@ -604,18 +618,16 @@ async def test_long_histories_are_looked_up_one_at_a_time_and_hold_up_no_other(r
 
 
 async def test_records_that_a_full_disk_refused_reach_it_once_it_has_room(rig, store, monkeypatch):
-    def no_room(*_):
-        raise OSError(28, "No space left on device")
-
     await store.kill()
     with monkeypatch.context() as full_disk:
-        full_disk.setattr(writer, "os", SimpleNamespace(**vars(os) | {"open": no_room}))
+        full_disk.setattr(wal, "os", SimpleNamespace(**vars(os) | {"open": no_room}))
         owner = await rig.start("a")
         heard = await owner.run(completion())
         metrics = (await rig.http.get(f"{owner.url}/metrics")).text
     assert 'lanternfall_request_log_unlogged_records{model_name="lanternfall"} 2.0' in metrics
     assert 'lanternfall_store_writable{model_name="lanternfall"} 0.0' in metrics
-    await eventually(lambda: not owner.api_server.streams.request_log._unlogged)
+    log = owner.api_server.streams.request_log.wal
+    await eventually(lambda: log.current.written_bytes == log.size_bytes)
     rig.kill(owner)
     await store.start()
     owner = await rig.start("a")
@@ -629,7 +641,7 @@ async def test_records_wait_on_disk_through_an_outage_and_a_crash(rig, store, tm
     streams = [await owner.run(completion(n)) for n in range(1, 30)]
     assert await outcome(other, streams[-1]) == ("completed", False, 29)
     segment = owner.api_server.streams.request_log.wal.current
-    assert segment.synced_bytes == segment.size_bytes > 0
+    await eventually(lambda: segment.synced_bytes == segment.size_bytes > 0)
     rig.kill(owner)
     with segment.path.open("ab") as file:
         file.write(pack(Record("torn", 1, "accepted", 0))[:-3])
@@ -638,33 +650,26 @@ async def test_records_wait_on_disk_through_an_outage_and_a_crash(rig, store, tm
     assert await outcome(other, streams[0]) == ("completed", False, 1)
     await store.start()
     await shipped(owner)
+    await eventually(lambda: not any((tmp_path / "a" / "ledger").iterdir()))
     rig.kill(owner)
     assert [await outcome(other, heard) for heard in streams] == [
         ("completed", True, n) for n in range(1, 30)
     ]
-    assert not any(unpack(path.read_bytes()) for path in (tmp_path / "a" / "ledger").iterdir())
 
 
-async def test_with_the_store_away_a_look_up_waits_for_a_slow_disk(rig, store, monkeypatch):
+async def test_with_the_store_away_a_slow_disk_costs_no_answer(rig, store, monkeypatch):
     await store.kill()
     owner, other = await rig.start("a"), await rig.start("b")
-    sync = writer.WriteAheadLog.sync
-
-    async def slowly(self) -> None:
-        await asyncio.sleep(2 * reader.ASK_S)
-        await sync(self)
-
-    monkeypatch.setattr(writer.WriteAheadLog, "sync", slowly)
+    monkeypatch.setattr(wal, "_sync", lambda paths: time.sleep(2 * reader.ASK_S))
     assert await outcome(other, await owner.run(completion())) == ("completed", False, 20)
 
 
 async def test_a_full_disk_loses_nothing_while_the_store_is_there(rig, monkeypatch):
     owner, other = await rig.start("a"), await rig.start("b")
-    with monkeypatch.context() as full_disk:
-        full_disk.setattr(writer.os, "write", lambda descriptor, data: 0)
-        heard = await owner.run(completion())
-    assert owner.api_server.streams.request_log._unlogged
-    await eventually(lambda: not owner.api_server.streams.request_log._unlogged)
+    monkeypatch.setattr(wal, "os", SimpleNamespace(**vars(os) | {"pwrite": lambda *_: 0}))
+    heard = await owner.run(completion())
+    assert owner.api_server.streams.request_log.wal.written.is_away
+    await shipped(owner)
     rig.kill(owner)
     assert await outcome(other, heard) == ("completed", True, 20)
 

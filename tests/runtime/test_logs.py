@@ -13,6 +13,22 @@ for number in range(20_000):
 """
 
 
+STALLED = """
+import logging, os, pathlib, sys
+from lanternfall.runtime.process import log_to, logging_in_background
+os.mkfifo(sys.argv[1])  # Opening it waits for ever, as a write to a stalled disk does.
+log_to(pathlib.Path(sys.argv[1]), "ann")
+with logging_in_background():
+    logging.info("request")
+os._exit(0)
+"""
+
+
+@pytest.mark.live
+def test_a_disk_that_stalls_does_not_stop_whoever_logs(tmp_path):
+    subprocess.run([sys.executable, "-c", STALLED, tmp_path / "log"], timeout=60, check=True)
+
+
 @pytest.mark.live
 def test_a_reader_of_standard_output_that_hangs_holds_up_neither_logging_nor_exit(tmp_path):
     with subprocess.Popen(

@@ -8,6 +8,7 @@ attempt is passed on only from there.
 import time
 from base64 import urlsafe_b64decode, urlsafe_b64encode
 from collections import deque
+from functools import partial
 from typing import Any, TypeVar
 from zlib import crc32
 
@@ -187,9 +188,8 @@ class PassthroughStream(ResponseStream):
         elif self.end and not waiting:
             if self.parsed.with_usage:
                 last += self._formatter.usage_event(self._usage())
-            # First, so that no client sees an ending that is not on record.
-            self._close("completed", self._transcript.finish_reason)
-            connection.end_events(self._with_preamble(last + DONE))
+            ending = partial(connection.end_events, self._with_preamble(last + DONE))
+            self._complete(self._transcript.finish_reason, ending)
 
     def _passthrough_event(self, position: int, delta: Delta, end: int) -> bytes:
         self._note_details(delta)

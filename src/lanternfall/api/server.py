@@ -275,7 +275,8 @@ class ApiServer:
         jobs = [self._keep_sweeping, self._writer.keep_shipping, self._writer.keep_safe]
         jobs += [self._tracer.keep_logging, self._tracer.keep_exporting, self._clock.keep_asking]
         jobs += [self._writer.watermark.keep_reporting]
-        self._background_tasks = [loop.create_task(_for_ever(job)) for job in jobs]
+        self._safekeeping = [loop.create_task(_for_ever(job)) for job in self._writer.safekeeping]
+        self._background_tasks = [loop.create_task(_for_ever(job)) for job in jobs] + self._safekeeping
         return f"{'https' if ssl else 'http'}://{host}:{port}"
 
     async def drain(self, within_s: float) -> None:
@@ -285,17 +286,20 @@ class ApiServer:
         self._server.close()
         await _until(self._owes_nothing, within_s)
         self.streams.end_all_for_drain()
-        for task in [*self._background_tasks, *self._task_pool.tasks]:
+        for task in {*self._background_tasks, *self._task_pool.tasks} - {*self._safekeeping}:
             task.cancel()
+        await _until(lambda: not self._writer.held_endings, 1.0)
         for connection in list(listener.connections):
             connection.transport.close()  # After what has been written.
         flushes = self._writer.close(_FLUSH_LOG_S), self._tracer.close(1.0)
         await asyncio.gather(*flushes, _until(lambda: not listener.connections, 1.0))
+        for task in self._safekeeping:
+            task.cancel()
         for connection in list(listener.connections):
             connection.transport.abort()
 
     def _owes_nothing(self) -> bool:
-        is_busy = self.streams.open or self._task_pool.tasks
+        is_busy = self.streams.open or self._task_pool.tasks or self._writer.held_endings
         return not (is_busy or any(each.is_owed for each in self.listener.connections))
 
     async def _keep_sweeping(self) -> None:

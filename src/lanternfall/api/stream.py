@@ -8,6 +8,8 @@ import logging
 import time
 from array import array
 from bisect import bisect_left, bisect_right
+from collections.abc import Callable
+from functools import partial
 from itertools import accumulate
 from itertools import count as numbers
 from typing import Any, Protocol
@@ -155,6 +157,7 @@ def _partial_match_at(text: str, stop: str) -> int:
 
 
 _EVENT_TOKENS = 512  # More than a stop string can span, so its text is all in the last event.
+_TRAVEL_S = 0.3  # An ending that is held must still reach its client by the deadline.
 _connection_numbers = numbers(1)
 
 
@@ -341,8 +344,9 @@ class ResponseStream:
         self.connection.transport.abort()
 
     def on_disconnect(self) -> None:
-        self._owner.withdraw(self)
-        self._close("cancelled", "client_disconnected")
+        if not self.closed:  # Otherwise only its ending was still held.
+            self._owner.withdraw(self)
+            self._close("cancelled", "client_disconnected")
 
     def record(self, event: Event, reason: str = "", placement: Placement | None = None) -> Record:
         now_ms = int(time.time() * 1000)
@@ -401,14 +405,13 @@ class ResponseStream:
         reason = FINISH_REASON_OF[self.end]
         self._mark_stop()
         finish = self._formatter.finish_event(reason, self._stop_reason())
-        last = self._event(len(self._backlog), self.end) if self._backlog else b""
-        last += self._with_preamble(self._with_running_usage(finish))
+        tokens = self._event(len(self._backlog), self.end) if self._backlog else b""
+        last = self._with_preamble(self._with_running_usage(finish))
         if self.parsed.with_usage:
             last += self._formatter.usage_event(
                 usage(self.prompt_tokens, self.cached_tokens, self.sse_encoder.position)
             )
-        self._close("completed", reason)  # First, so that no client sees an ending that is not on record.
-        self.connection.end_events(last + DONE)
+        self._complete(reason, partial(self.connection.end_events, last + DONE), tokens)
 
     def _answer_whole(self) -> None:
         reason = FINISH_REASON_OF[self.end]
@@ -422,12 +425,31 @@ class ResponseStream:
             self._send_whole(body, reason)
 
     def _send_whole(self, body: bytes, reason: str) -> None:
-        self._close("completed", reason)
         if self.parsed.is_resumable:
-            self.connection.end_events(b"status: 200\ndata: %b\n\n%b" % (body, DONE))
+            send = partial(self.connection.end_events, b"status: 200\ndata: %b\n\n%b" % (body, DONE))
         else:
             headers = self._plan_header() + self._owner.health_headers
-            self.connection.respond(200, body, self.parsed.signed_id.id, headers)
+            send = partial(self.connection.respond, 200, body, self.parsed.signed_id.id, headers)
+        self._complete(reason, send)
+
+    def _complete(self, reason: str, send_ending: Callable[[], None], last_tokens: bytes = b"") -> None:
+        """No client sees an ending that is not safely on record. Its tokens need not wait for that."""
+
+        def send() -> None:
+            if not self.connection.transport.is_closing():
+                send_ending()
+
+        self._close("completed", reason)
+        if last_tokens:
+            self.connection.send(last_tokens)
+        request = self.parsed.request
+        until_s = request.deadline_s - _TRAVEL_S
+        if self.parsed.is_resumable:  # A longer silence would send its client elsewhere.
+            if time.monotonic() - self.sse_encoder.written_s > request.heartbeat_s / 4:
+                self.sse_encoder.written_s = time.monotonic()
+                self.send_keep_alive()
+            until_s = min(until_s, self.sse_encoder.written_s + 0.9 * request.heartbeat_s)
+        self._owner.request_log.when_safe(send, until_s)
 
     def _plan_header(self) -> bytes:
         if not (plan := self._placement):

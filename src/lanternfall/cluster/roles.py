@@ -35,7 +35,7 @@ from lanternfall.pod.agent import Pod
 from lanternfall.protocol.control_messages import CLOUD_NODE, Drain
 from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Node, NodeIO, engine_urls, starting_nodes
 from lanternfall.runtime.node import NodeRuntime
-from lanternfall.runtime.process import log_to, tune_garbage_collector
+from lanternfall.runtime.process import log_to, logging_in_background, tune_garbage_collector
 from lanternfall.runtime.telemetry import CoreMetrics, RuntimeMetrics
 
 log = logging.getLogger(__name__)
@@ -134,7 +134,8 @@ def run_node(setup: Setup, spec: Spec, pipe: SupervisorPipe) -> None:
 
 
 def run_core(setup: Setup, spec: Spec, pipe: SupervisorPipe) -> None:
-    uvloop.run(_run(setup, spec, pipe))
+    with logging_in_background():
+        uvloop.run(_run(setup, spec, pipe))
 
 
 async def _run(setup: Setup, spec: Spec, pipe: SupervisorPipe) -> None:

@@ -8,7 +8,8 @@ on the route has set its part aside, and KV cache flows back the way the offer c
     scheduler ◀ Granted ─ decode ◀ Granted ─ prefill ◀ Granted ─ source
     scheduler ◀ TokenFrame ─ decode ◀═ Blocks ═ prefill ◀═ Blocks ═ source
 
-API servers ask each other for the time, and for the outcome of a request that the store does not have.
+API servers ask each other for the time, and for the outcome of a request that the store does not have. They also
+keep copies of each other's records until it does.
 
 A message's wire tag is its class's name, unless it declares one. Those that declare one were renamed, and keep
 their older tag so that the bytes on the wire stay the same.
@@ -327,7 +328,7 @@ def passthrough_messages(
 class AskOutcome(Message):
     question: Id
     request_id: Annotated[str, Meta(max_length=64)]
-    from_disk: bool  # The store is away, so answer only once the records would survive a power cut.
+    from_disk: bool  # Fields go by position. Only earlier releases, which synced on demand, heed this.
     from_ms: Id = 0  # From then to `until_ms` is when the request could have been served.
     until_ms: Id = 0
 
@@ -337,6 +338,27 @@ class TellOutcome(Message):
     records: bytes  # Empty if the request was never here.
     unused: Quantity = 0.0  # Fields go by position, and earlier releases send a number here.
     is_complete: bool = False  # All that the sender wrote in that time is here, or in the store.
+
+
+class KeepRecords(Message):
+    """A copy of request log records that the store does not have yet."""
+
+    process: Id  # Random. The times are when they were written, on that process's monotonic clock.
+    from_s: Quantity
+    through_s: Quantity
+    records: bytes
+
+
+class RecordsKept(Message):
+    process: Id
+    through_s: Quantity
+
+
+class RecordsStored(Message):
+    """The store has all that the process wrote until then, so the copies can go."""
+
+    process: Id
+    through_s: Quantity
 
 
 class AskTime(Message):

@@ -12,16 +12,21 @@ import os
 import resource
 import sys
 import time
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future
+from contextlib import contextmanager, suppress
+from functools import partial
 from logging.handlers import RotatingFileHandler
 from pathlib import Path
-from queue import Full, Queue
+from queue import Full, Queue, SimpleQueue
 from threading import Thread
+from typing import Any, TypeVar
 
 import msgspec
 import psutil
 
 log = logging.getLogger(__name__)
+T = TypeVar("T")
 
 _MAX_FILE_BYTES = 16 * 2**20
 _MAX_WAITING_LINES, _FLUSH_S = 10_000, 0.5
@@ -55,38 +60,57 @@ class _LogFile(RotatingFileHandler):
             super().handleError(record)
 
 
-class _Echo(logging.Handler):
-    """Copies lines to standard output from a thread, and drops them if whatever reads that has stopped."""
+class _Queued(logging.Handler):
+    """Writes lines from a thread, and drops them if whatever takes them has stopped."""
 
-    def __init__(self) -> None:
+    def __init__(self, write: Callable[[logging.LogRecord], object]) -> None:
         super().__init__()
-        self._lines: Queue[str] = Queue(_MAX_WAITING_LINES)
+        self._write = write
+        self._records: Queue[logging.LogRecord] = Queue(_MAX_WAITING_LINES)
         Thread(target=self._keep_writing, daemon=True).start()
 
     def emit(self, record: logging.LogRecord) -> None:
         with suppress(Full):
-            self._lines.put_nowait(self.format(record))
+            self._records.put_nowait(record)
 
     def flush(self) -> None:
         """`logging` calls this as the process exits."""
         give_up_at_s = time.monotonic() + _FLUSH_S
-        while self._lines.unfinished_tasks and time.monotonic() < give_up_at_s:
+        while self._records.unfinished_tasks and time.monotonic() < give_up_at_s:
             time.sleep(0.01)
 
     def _keep_writing(self) -> None:
         while True:
-            line = f"{self._lines.get()}\n".encode()
-            with suppress(OSError):
-                while line:  # Not by `print`, whose lock a blocked thread would hold at exit.
-                    line = line[os.write(sys.stdout.fileno(), line) :]
-            self._lines.task_done()
+            with suppress(Exception):  # There is nowhere to report it.
+                self._write(self._records.get())
+            self._records.task_done()
+
+
+def _echo(formatter: logging.Formatter, record: logging.LogRecord) -> None:
+    line = f"{formatter.format(record)}\n".encode()
+    while line:  # Not by `print`, whose lock a blocked thread would hold at exit.
+        line = line[os.write(sys.stdout.fileno(), line) :]
+
+
+@contextmanager
+def logging_in_background() -> Iterator[None]:
+    """Keeps a disk that stalls from stopping whoever logs. It is not for a process that will fork or `exec`."""
+    root = logging.getLogger()
+    direct = root.handlers
+    root.handlers = [_Queued(each.handle) if isinstance(each, _LogFile) else each for each in direct]
+    try:
+        yield
+    finally:
+        for handler in root.handlers:
+            handler.flush()
+        root.handlers = direct
 
 
 def log_to(path: Path, node: str, *, and_stdout: bool = False) -> None:
     """Keeps this file and one older, so a log cannot fill the disk."""
     handlers: list[logging.Handler] = [_LogFile(path, maxBytes=_MAX_FILE_BYTES, backupCount=1, delay=True)]
     if and_stdout:
-        handlers.append(_Echo())
+        handlers.append(_Queued(partial(_echo, _JsonFormatter(node))))
     for handler in handlers:
         handler.setFormatter(_JsonFormatter(node))
     logging.basicConfig(level=logging.INFO, handlers=handlers, force=True)
@@ -97,6 +121,30 @@ def log_to(path: Path, node: str, *, and_stdout: bool = False) -> None:
 
 def _is_not_about_a_bad_request(record: logging.LogRecord) -> bool:
     return not (record.exc_info and type(record.exc_info[1]).__module__ == "aiohttp.http_exceptions")
+
+
+class DiskThread:
+    """Makes calls in order. If the disk stalls, it holds up neither the loop's shared threads nor the exit."""
+
+    def __init__(self) -> None:
+        self._calls: SimpleQueue[tuple[Future[Any], Callable[[], Any]] | None] = SimpleQueue()
+        Thread(target=self._keep_calling, daemon=True).start()
+
+    async def run(self, function: Callable[..., T], *args: Any) -> T:
+        future: Future[T] = Future()
+        self._calls.put((future, partial(function, *args)))
+        return await asyncio.wrap_future(future)
+
+    def stop(self) -> None:
+        self._calls.put(None)
+
+    def _keep_calling(self) -> None:
+        for future, call in iter(self._calls.get, None):
+            if future.set_running_or_notify_cancel():
+                try:
+                    future.set_result(call())
+                except Exception as error:
+                    future.set_exception(error)
 
 
 def write_atomically(path: Path, content: bytes, *, durably: bool = False) -> None:

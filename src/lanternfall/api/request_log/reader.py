@@ -45,7 +45,6 @@ from lanternfall.runtime.store import StoreAway
 
 GRACE_S = 5.0  # After the deadline. A scheduler whose clock is then set back might otherwise serve a resume.
 ASK_S, STORE_S = 0.75, 2.5
-SYNC_S = 5.0  # For a scheduler that has just shown that it is there, and may have a busy disk.
 USUAL_RECORDS = 64  # Each connection of a request writes two. This many cost about what a look-up is charged.
 NOT_FOUND = ApiError(
     404, "request_not_found", "This key has no accepted request with that id on record.", "id"
@@ -69,14 +68,11 @@ class Question:
     records: list[Record]
     # The schedulers that have reported, or stored, all that they wrote.
     complete: set[str] = field(default_factory=set)
-    knowing: set[str] = field(default_factory=set)  # The schedulers that had records.
     settled: asyncio.Event = field(default_factory=asyncio.Event)
 
     def hear(self, scheduler: str, tell: TellOutcome) -> None:
         self.records += unpack(tell.records)
         self.silent.discard(scheduler)
-        if tell.records:
-            self.knowing.add(scheduler)
         if tell.is_complete:
             self.complete.add(scheduler)
         if not self.silent or final_prefix(self.records):
@@ -95,7 +91,6 @@ class Reader:
         self._node, self._archive, self._watermarks = node, archive, watermarks
         self._streams, self._clock = streams, clock
         self._questions: dict[int, Question] = {}
-        self._answering: set[asyncio.Task[None]] = set()
         node.handlers |= {AskOutcome: self._on_ask, TellOutcome: self._on_tell}
 
     async def describe(self, signed_id: RequestId, max_records: float = USUAL_RECORDS) -> dict[str, Any]:
@@ -186,56 +181,40 @@ class Reader:
         stored = self._archive.known(signed_id.page, signed_id.id)
         if prefix := final_prefix(stored):
             return _response(signed_id, prefix, is_final=_has_acceptance(prefix))
-        question = await self._ask(signed_id)
-        records = stored + (await self._ask(signed_id, from_disks_of=question.knowing)).records
+        records = stored + (await self._ask(signed_id)).records
         if decisive(records) or _is_open(records):
             return _response(signed_id, records)
         # The store may hold a final record, or a completion that schedulers have forgotten.
         raise replace(_UNKNOWN)
 
-    async def _ask(self, signed_id: RequestId, from_disks_of: set[str] | None = None) -> Question:
-        """What the schedulers know of the request.
-
-        With `from_disks_of`, only this scheduler and those are asked, and each syncs its disk before it answers.
-        """
-        io, number, from_disk = self._node.io, random.getrandbits(63), from_disks_of is not None
-        others = set(self._node.names_of("scheduler") if from_disks_of is None else from_disks_of)
-        others.discard(io.me.name)
-        ask = AskOutcome(number, signed_id.id, from_disk, *_lifetime_ms(signed_id))
+    async def _ask(self, signed_id: RequestId) -> Question:
+        """What the schedulers know of the request."""
+        io, number = self._node.io, random.getrandbits(63)
+        others = set(self._node.names_of("scheduler")) - {io.me.name}
+        ask = AskOutcome(number, signed_id.id, False, *_lifetime_ms(signed_id))
         question = Question(set(others), [])
-        question.hear(io.me.name, await self._answer(ask))
+        question.hear(io.me.name, self._answer(ask))
         if question.settled.is_set():
             return question
         self._questions[number] = question
         try:
             io.broadcast(sorted(others), ask)
             with suppress(TimeoutError):
-                await asyncio.wait_for(question.settled.wait(), SYNC_S if from_disk else ASK_S)
+                await asyncio.wait_for(question.settled.wait(), ASK_S)
         finally:
             del self._questions[number]
         return question
 
-    async def _answer(self, ask: AskOutcome) -> TellOutcome:
+    def _answer(self, ask: AskOutcome) -> TellOutcome:
         request_log = self._streams.request_log
         packed = request_log.recall(ask.request_id) + b"".join(
             map(pack, self._streams.progress(ask.request_id))
         )
         is_complete = request_log.recalls_all_unstored(ask.from_ms, ask.until_ms)
-        if packed and ask.from_disk:
-            try:
-                await request_log.wal.sync()
-            except OSError:
-                return TellOutcome(ask.question, b"")
         return TellOutcome(ask.question, packed, is_complete=is_complete)
 
     def _on_ask(self, sender: str, ask: AskOutcome) -> None:
-        async def answer() -> None:
-            self._node.io.send(sender, await self._answer(ask))
-
-        if len(self._answering) < 4096:
-            task = asyncio.create_task(answer())
-            self._answering.add(task)
-            task.add_done_callback(self._answering.discard)
+        self._node.io.send(sender, self._answer(ask))
 
     def _on_tell(self, sender: str, tell: TellOutcome) -> None:
         if question := self._questions.get(tell.question):

@@ -7,6 +7,7 @@ outcome needs a final record (the event `verdict`), which a reader writes once i
 
 import struct
 from collections.abc import Iterator
+from contextlib import suppress
 from math import inf
 from typing import Any, Literal
 from zlib import crc32
@@ -119,6 +120,7 @@ def final_record_for(outcome: Record) -> Record:
 
 # Records lie end to end, on disk and on the wire, each behind its length, checksum and page.
 _HEADER = struct.Struct("<IIQ")
+_MAX_RECORD_BYTES = 64 * 1024  # Far above any real one. It bounds the work of searching damaged data.
 _encode, _decode = msgspec.msgpack.Encoder().encode, msgspec.msgpack.Decoder(Record).decode
 
 
@@ -137,6 +139,24 @@ def split(packed: bytes) -> Iterator[tuple[int, bytes]]:
             return
         yield page, record
         at += len(record)
+
+
+def salvage(damaged: bytes) -> bytes:
+    """The intact records of a file, those after any damage included.
+
+    The checksum leaves out the page in the header, so that is taken from the record itself.
+    """
+    at, intact = 0, []
+    while at + _HEADER.size < len(damaged):
+        size, checksum, _ = _HEADER.unpack_from(damaged, at)
+        body = damaged[at + _HEADER.size : at + _HEADER.size + size] if size <= _MAX_RECORD_BYTES else b""
+        if 0 < size == len(body) and crc32(body) == checksum:
+            with suppress(msgspec.DecodeError):
+                intact.append(_HEADER.pack(size, checksum, _decode(body).page) + body)
+                at += _HEADER.size + size
+                continue
+        at += 1
+    return b"".join(intact)
 
 
 def unpack(packed: bytes) -> list[Record]:

@@ -1,19 +1,17 @@
 """Gets a scheduler's records into the store, and says how far they are sure to have got.
 
-No request waits for the store. Its records go to a write-ahead log on the local disk, and are shipped from there.
+No request waits for the store. Its records go to the write-ahead log and to a peer, and are shipped from the log.
 The store may therefore lag, so each scheduler also publishes a watermark, from which a reader can tell a record
 that was never written from one that has not arrived.
 """
 
 import asyncio
 import logging
-import os
 import time
-from collections import OrderedDict, deque
+from collections import OrderedDict
 from collections.abc import Callable
 from contextlib import suppress
-from dataclasses import dataclass
-from itertools import compress, islice, takewhile
+from itertools import compress, islice
 from pathlib import Path
 
 import msgspec
@@ -23,115 +21,14 @@ from msgspec.structs import replace
 from lanternfall.api.ids import FleetClock
 from lanternfall.api.metrics import Metrics
 from lanternfall.api.request_log.archive import RETENTION_S, Archive, Confirmed, Pages
+from lanternfall.api.request_log.copies import CopyHolder, CopySender
 from lanternfall.api.request_log.records import Record, pack, split, unpack
+from lanternfall.api.request_log.wal import HOLD_S, Safeguard, WriteAheadLog, read
 from lanternfall.protocol.node import Node, starting_nodes
 from lanternfall.runtime.process import rest
 from lanternfall.runtime.store import StoreAway, StoreConnection, Table
 
 log = logging.getLogger(__name__)
-
-MAX_WAL_BYTES = 1024 * 1024 * 1024
-
-
-@dataclass(eq=False)
-class Segment:
-    path: Path
-    size_bytes: int = 0
-    synced_bytes: int = 0
-
-
-class WriteAheadLog:
-    """Records on their way to the store, in files.
-
-    Appending is one `write`, which a killed process cannot take back. Everything that may wait for the disk
-    (opening, syncing, reading, removing) happens on a thread. A file is removed only once the store has it all.
-    """
-
-    def __init__(self, folder: Path) -> None:
-        left_over = sorted(folder.glob("*.records"))
-        self.closed = deque(Segment(path, path.stat().st_size) for path in left_over)  # Oldest first.
-        self.size_bytes = sum(segment.size_bytes for segment in self.closed)
-        self._folder = folder
-        self._number = int(left_over[-1].stem) if left_over else 0
-        self._lock = asyncio.Lock()
-        self.current, self._descriptor = self._create()
-        self.is_torn = self._descriptor < 0  # The current file takes no more.
-
-    def append(self, record: bytes) -> bool:
-        """False if the disk is full, or the log has reached `MAX_WAL_BYTES`."""
-        if self.is_torn or self.size_bytes > MAX_WAL_BYTES:
-            return False
-        try:
-            self.is_torn = os.write(self._descriptor, record) < len(record)
-        except OSError:
-            self.is_torn = True
-        if not self.is_torn:  # Otherwise nothing after it could be read, so this file takes no more.
-            self.current.size_bytes += len(record)
-            self.size_bytes += len(record)
-        return not self.is_torn
-
-    async def roll(self) -> None:
-        """Closes the current file, if anything has been written to it or it takes no more."""
-        async with self._lock:
-            if self.current.size_bytes or self.is_torn:
-                fresh = await asyncio.to_thread(self._create)
-                self.close()
-                full, (self.current, self._descriptor) = self.current, fresh
-                self.is_torn = self._descriptor < 0
-                if full.size_bytes:
-                    self.closed.append(full)
-                else:
-                    await asyncio.to_thread(full.path.unlink, missing_ok=True)
-
-    async def sync(self) -> None:
-        """On return, all that was appended before the call would survive a power cut."""
-        async with self._lock:
-            unsynced = {
-                s: s.size_bytes for s in (*self.closed, self.current) if s.synced_bytes < s.size_bytes
-            }
-            if unsynced:
-                await asyncio.to_thread(_sync, [*(segment.path for segment in unsynced), self._folder])
-            for segment, size_bytes in unsynced.items():
-                segment.synced_bytes = size_bytes
-
-    async def drop_oldest(self) -> None:
-        segment = self.closed.popleft()
-        self.size_bytes -= segment.size_bytes
-        await asyncio.to_thread(segment.path.unlink, missing_ok=True)
-
-    def close(self) -> None:
-        if self._descriptor >= 0:
-            os.close(self._descriptor)
-        self.is_torn, self._descriptor = True, -1
-
-    def _create(self) -> tuple[Segment, int]:
-        """The descriptor is -1 if the disk has no room, so that the last file can be shipped all the same."""
-        self._number += 1
-        path = self._folder / f"{self._number:012}.records"
-        try:
-            self._folder.mkdir(parents=True, exist_ok=True)
-            return Segment(path), os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
-        except OSError:
-            return Segment(path), -1
-
-
-def read(segment: Segment) -> bytes:
-    try:
-        return segment.path.read_bytes()
-    except FileNotFoundError:
-        log.error("a segment of the write-ahead log has gone: %s", segment.path)
-        return b""
-
-
-def _sync(paths: list[Path]) -> None:
-    for path in paths:
-        with suppress(FileNotFoundError):  # The store has just taken it.
-            descriptor = os.open(path, os.O_RDONLY)
-            try:
-                os.fsync(descriptor)
-            finally:
-                os.close(descriptor)
-
 
 REPORT_S = 2.0
 CACHED_S = 1.0  # An old entry is safe to use, since it only vouches for less.
@@ -330,34 +227,85 @@ RECENT_REQUESTS = 32_768
 KEPT_REQUESTS = 100  # However old, for the dashboard's list.
 RECENT_S = 90.0  # Once the store has them, records are kept only in case it is about to go away.
 _MESSAGE_RECORDS = 1000
-_SEGMENT_BYTES = 1024 * 1024
-_MAX_UNLOGGED = 100_000  # A minute's worth at full load.
+_LAST_SYNC_S = 2.0
 _NOTHING = (0.0, b"")
 
 
+class HeldEndings:
+    """Keeps a client from seeing its reply complete until the record is synced here, and is at a peer.
+
+    A disk or a peer that has stopped must not stop streams. So an ending waits only briefly, and a safeguard that
+    has kept one waiting in vain is not waited for again until it has caught up.
+    """
+
+    def __init__(self) -> None:
+        self.safeguards: list[Safeguard] = []
+        # Oldest first, each with when its record was written.
+        self._held: dict[Callable[[], None], tuple[float, asyncio.TimerHandle]] = {}
+
+    def __len__(self) -> int:
+        return len(self._held)
+
+    def hold(self, send: Callable[[], None], written_s: float, until_s: float) -> None:
+        wait_s = min(HOLD_S, until_s - time.monotonic())
+        if wait_s > 0 and self._lagging(written_s):
+            self._held[send] = written_s, asyncio.get_running_loop().call_later(wait_s, self._expire, send)
+        else:
+            send()
+
+    def review(self) -> None:
+        while self._held:
+            send, (written_s, _) = next(iter(self._held.items()))
+            if self._lagging(written_s):
+                return
+            self._release(send)
+
+    def _lagging(self, written_s: float) -> list[Safeguard]:
+        return [each for each in self.safeguards if each.through_s < written_s and not each.is_away]
+
+    def _expire(self, send: Callable[[], None]) -> None:
+        written_s, _ = self._held[send]
+        self._release(send)
+        if time.monotonic() > written_s + HOLD_S / 2:  # Otherwise it only had a near deadline.
+            for safeguard in self._lagging(written_s):
+                safeguard.give_up()
+
+    def _release(self, send: Callable[[], None]) -> None:
+        self._held.pop(send)[1].cancel()
+        try:
+            send()
+        except Exception:  # The others must still go.
+            log.exception("an ending could not be written")
+
+
 class Writer:
-    """Gets this scheduler's records to the store, without ever making a request wait.
+    """Gets this scheduler's records to the store, which no request waits for.
 
     Shipping always reads from the write-ahead log, so a restart, an outage and an ordinary half second are the
-    same code. The write-ahead log is synced only while shipping is behind: otherwise the store is about to have
-    its records anyway.
+    same code. The log is synced for each group of completions, and otherwise only while shipping is behind.
     """
 
     def __init__(
         self, node: Node, archive: Archive, clock: FleetClock, folder: Path, metrics: Metrics
     ) -> None:
-        self.wal = WriteAheadLog(folder)
+        self.held_endings = HeldEndings()
+        self.wal = WriteAheadLog(folder, self.held_endings.review)
+        self._copies = CopySender(node, self.held_endings.review)
+        self._others_copies = CopyHolder(node, self.wal.append)
+        self.held_endings.safeguards += self.wal.written, self.wal.synced, self._copies.copied
+        # These must run for as long as records are written, and until `close` has returned.
+        self.safekeeping = self.wal.keep_writing, self.wal.keep_syncing, self._copies.keep_sending
         self.pages = Pages(node.config.fleet, archive)
         self._recent: OrderedDict[str, tuple[float, bytes]] = OrderedDict()  # By when last written.
         self._archive, self._metrics = archive, metrics
-        self._unlogged: list[bytes] = []  # The records that a full disk refused.
+        self._written_s = 0.0  # When the latest record was.
         self._caught_up_s = time.monotonic()  # The store has all that this process wrote before then.
         self._is_shipping = True  # The latest attempt did not fail.
         self._forgotten_s = 0.0  # When the newest record that `_recent` had no room for was written.
         self.watermark = WatermarkReporter(node, archive, clock, lambda: self._caught_up_s)
         archive.on_lost_writes = self.watermark.note_loss_at_any_time
         metrics.store_writable = lambda: self.store_is_writable
-        metrics.unlogged_records = lambda: len(self._unlogged)
+        metrics.unlogged_records = lambda: self.wal.unlogged_records
         metrics.wal_bytes = lambda: self.wal.size_bytes
         for segment in list(self.wal.closed)[-32:]:
             for record in unpack(read(segment)):
@@ -369,14 +317,17 @@ class Writer:
         return self._archive.is_connected and self.watermark.is_reporting and self._is_shipping
 
     def write(self, record: Record) -> None:
-        packed = pack(record)
+        packed, self._written_s = pack(record), time.monotonic()
         self._remember(record.id, packed)
+        self._copies.add(packed, self._written_s)
         if not self.wal.append(packed):
-            if len(self._unlogged) < _MAX_UNLOGGED:
-                self._unlogged.append(packed)
-            else:
-                self._metrics.dropped_records += 1
-                self.watermark.note_loss(since_s=time.monotonic())
+            self._metrics.dropped_records += 1
+            self.watermark.note_loss(since_s=self._written_s)
+
+    def when_safe(self, send: Callable[[], None], until_s: float) -> None:
+        """Calls `send` once all that has been written would outlast this machine, or else by `until_s`."""
+        self.wal.ask_for_sync()
+        self.held_endings.hold(send, self._written_s, until_s)
 
     def recall(self, request_id: str) -> bytes:
         """A recent request's records, for readers who ask before the store knows."""
@@ -403,62 +354,56 @@ class Writer:
                         await self._archive.prepare_reserve()
             except StoreAway:
                 self._is_shipping = False
-                with suppress(OSError):
-                    await self._log_again()
             except OSError as error:
-                log.error("the write-ahead log cannot be used: %s", error)
+                log.error("the write-ahead log cannot be read just now: %s", error)
             await rest(SHIP_S)
 
     async def keep_safe(self) -> None:
         while True:
             await asyncio.sleep(SHIP_S)
+            self._others_copies.adopt_overdue()
             if time.monotonic() - self._caught_up_s > 1.5 * SHIP_S:
-                with suppress(OSError):  # Shipping reports it.
-                    if self.wal.current.size_bytes > _SEGMENT_BYTES:
-                        await self.wal.roll()
-                    await self.wal.sync()
+                self.wal.ask_for_sync()
 
     async def close(self, within_s: float) -> None:
+        self._others_copies.close()
+        self.wal.ask_for_sync()
+        closed_s = time.monotonic()
         with suppress(StoreAway, OSError):  # `TimeoutError` is an `OSError`.
             async with asyncio.timeout(within_s):
                 await self._ship()
                 await self.watermark.report_stop()
-        with suppress(OSError):
-            await self.wal.sync()
+        while self.wal.size_bytes and self.wal.synced.through_s < closed_s:
+            if time.monotonic() > closed_s + _LAST_SYNC_S:
+                break
+            await asyncio.sleep(0.01)
         self.wal.close()
 
     async def _ship(self) -> None:
         started_s = time.monotonic()
+        self._others_copies.adopt_overdue()
         await self._archive.verify()
-        if count := len(self._unlogged):
-            await self._publish(b"".join(self._unlogged))
-            del self._unlogged[:count]
         await self._ship_closed()  # First, so that an outage does not leave a file for each attempt.
-        await self.wal.roll()
+        self.wal.roll()
         await self._ship_closed()
         self._caught_up_s = started_s
+        self._copies.note_stored(started_s)
         while (
             len(self._recent) > KEPT_REQUESTS and next(iter(self._recent.values()))[0] < started_s - RECENT_S
         ):
             self._recent.popitem(last=False)
-
-    async def _log_again(self) -> None:
-        """Moves records out of memory, if the disk has room again while the store is still away."""
-        if self.wal.is_torn:
-            await self.wal.roll()
-        logged = sum(1 for _ in takewhile(self.wal.append, self._unlogged))
-        del self._unlogged[:logged]
 
     async def _ship_closed(self) -> None:
         while self.wal.closed:
             if not self._archive.is_connected:  # Spares reading the file twice a second for a whole outage.
                 raise StoreAway
             segment = self.wal.closed[0]
-            packed = await asyncio.to_thread(read, segment)
-            if len(packed) < segment.size_bytes:  # The disk was wiped or replaced under this process.
+            packed = await self.wal.read(segment)
+            # What an earlier process wrote is in the gap that its restart left.
+            if len(packed) < segment.size_bytes and segment.written_records:
                 self.watermark.note_loss(since_s=self._caught_up_s)
             await self._publish(packed)
-            await self.wal.drop_oldest()
+            self.wal.drop_oldest()
 
     async def _publish(self, packed: bytes) -> None:
         pages: dict[int, list[bytes]] = {}

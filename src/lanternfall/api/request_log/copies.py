@@ -1,0 +1,140 @@
+"""A second copy of each record at another scheduler, until the store has it.
+
+A completion is a bill, and cannot be worked out again, so one disk is not enough for it. Each scheduler sends its
+records to the nearest other that answers, and later tells it how far the store has them. That usually takes half a
+second. If no such word comes, the holder adopts the copies: it logs and ships them as it does its own. It need not
+know whether their sender or the store is away, since a record may be stored twice.
+"""
+
+import asyncio
+import random
+import time
+from collections import deque
+from collections.abc import Callable
+from contextlib import suppress
+
+from lanternfall.api.request_log.records import split
+from lanternfall.api.request_log.wal import GATHER_S, Safeguard
+from lanternfall.protocol.messages import KeepRecords, RecordsKept, RecordsStored
+from lanternfall.protocol.node import Node
+
+ADOPT_S = 2.0
+_ANSWER_S = 0.1  # Beyond the round trip. An ending can then still wait for the next peer.
+_PROBE_S = 0.25
+_MAX_UNSENT = 50_000  # Records. Beyond that, the oldest rest on this scheduler's disk alone.
+_MESSAGE_BYTES = 32 * 1024
+
+
+class CopySender:
+    """One message is under way at a time, and takes all that gathered while the last was."""
+
+    def __init__(self, node: Node, on_progress: Callable[[], None]) -> None:
+        self.copied = Safeguard(on_progress)
+        self._node, self._process = node, random.getrandbits(63)
+        self._unsent: deque[tuple[float, bytes]] = deque(maxlen=_MAX_UNSENT)  # Each with when it was written.
+        self._has_news, self._is_kept = asyncio.Event(), asyncio.Event()
+        self._holders: dict[str, float] = {}  # When the last record that each was sent was written.
+        self._silent: set[str] = set()  # These get only probes, so that no ending waits for them again.
+        self._probed_s = 0.0
+        node.handlers[RecordsKept] = self._on_kept
+
+    def add(self, record: bytes, written_s: float) -> None:
+        self._unsent.append((written_s, record))
+        self._has_news.set()
+
+    def note_stored(self, through_s: float) -> None:
+        self._node.io.broadcast(sorted(self._holders), RecordsStored(self._process, through_s))
+        self._holders = {name: last_s for name, last_s in self._holders.items() if last_s > through_s}
+        self._discard(through_s)
+
+    async def keep_sending(self) -> None:
+        while True:
+            await self._has_news.wait()
+            self._has_news.clear()
+            while self._unsent:
+                await self._send()
+                await asyncio.sleep(GATHER_S)
+
+    async def _send(self) -> None:
+        peers = self._peers()
+        self._silent.intersection_update(peers)
+        if self._silent and time.monotonic() > self._probed_s + _PROBE_S:
+            self._probed_s = time.monotonic()
+            self._node.io.broadcast(sorted(self._silent), KeepRecords(self._process, 0.0, 0.0, b""))
+        if not (peer := next((name for name in peers if name not in self._silent), None)):
+            self.copied.give_up()
+            await asyncio.sleep(_PROBE_S)
+            return
+        batch, from_s, through_s = bytearray(), self._unsent[0][0], 0.0
+        for written_s, record in self._unsent:
+            batch += record
+            through_s = written_s
+            if len(batch) > _MESSAGE_BYTES:
+                break
+        self._holders[peer] = through_s
+        self._is_kept.clear()
+        self._node.io.send(peer, KeepRecords(self._process, from_s, through_s, bytes(batch)))
+        with suppress(TimeoutError):
+            async with asyncio.timeout(self._rtt_s(peer) + _ANSWER_S):
+                await self._is_kept.wait()
+        if not self._is_kept.is_set():
+            self._silent.add(peer)
+
+    def _peers(self) -> list[str]:
+        """The nearest first, and among those the next by name, so that each holds the copies of one other."""
+        me = self._node.io.me.name
+        others = [name for name in self._node.names_of("scheduler") if name != me]
+        return sorted(others, key=lambda name: (self._rtt_s(name), name < me))
+
+    def _rtt_s(self, peer: str) -> float:
+        here, there = self._node.io.me.region, self._node.members[peer].region
+        return 0.0 if here == there else self._node.config.fleet.rtt_s(here, there)
+
+    def _on_kept(self, sender: str, kept: RecordsKept) -> None:
+        if kept.process == self._process:
+            self._silent.discard(sender)
+            self._discard(kept.through_s)
+            if kept.through_s > self.copied.through_s:
+                self._is_kept.set()
+                self.copied.reach(kept.through_s)
+
+    def _discard(self, through_s: float) -> None:
+        while self._unsent and self._unsent[0][0] <= through_s:
+            self._unsent.popleft()
+
+
+class CopyHolder:
+    """Keeps other schedulers' copies in memory, for no longer than `ADOPT_S`."""
+
+    def __init__(self, node: Node, adopt: Callable[[bytes], object]) -> None:
+        self._node, self._adopt = node, adopt
+        # By process and first record, so that a message which is sent again is held once. Oldest first.
+        self._held: dict[tuple[int, float], tuple[float, KeepRecords]] = {}
+        self._is_closed = False
+        node.handlers |= {KeepRecords: self._on_keep, RecordsStored: self._on_stored}
+
+    def adopt_overdue(self) -> None:
+        while self._held:
+            key, (received_s, keep) = next(iter(self._held.items()))
+            if not self._is_closed and time.monotonic() < received_s + ADOPT_S:
+                return
+            del self._held[key]
+            for _, record in split(keep.records):
+                self._adopt(record)
+
+    def close(self) -> None:
+        self._is_closed = True
+        self.adopt_overdue()
+
+    def _on_keep(self, sender: str, keep: KeepRecords) -> None:
+        if not self._is_closed:
+            key = keep.process, keep.from_s
+            received_s, known = self._held.get(key, (time.monotonic(), keep))
+            self._held[key] = received_s, max(known, keep, key=lambda each: each.through_s)
+            self._node.io.send(sender, RecordsKept(keep.process, keep.through_s))
+            self.adopt_overdue()
+
+    def _on_stored(self, _: str, stored: RecordsStored) -> None:
+        for key, (_received_s, keep) in list(self._held.items()):
+            if keep.process == stored.process and keep.through_s <= stored.through_s:
+                del self._held[key]

@@ -1,0 +1,218 @@
+"""A completion outlasts its scheduler's power and disk, and no disk or peer stops a stream."""
+
+import asyncio
+import errno
+import os
+import shutil
+import threading
+import time
+from types import SimpleNamespace
+
+import pytest
+
+from lanternfall.api.request_log import copies, wal, writer
+from lanternfall.api.request_log.records import Record, pack, salvage, unpack
+from lanternfall.protocol.messages import KeepRecords
+from tests.api import test_request_log
+from tests.api.rig import completion, eventually
+from tests.api.test_request_log import (
+    UNKNOWN,
+    begun,
+    hang_up,
+    left_memory,
+    let_deadlines_pass,
+    outcome,
+    registered,
+    shipped,
+    vouched,
+)
+
+pytestmark = pytest.mark.live
+store = test_request_log.store
+COMPLETED = ("completed", True, 20)
+
+
+@pytest.fixture
+def patient(monkeypatch):
+    """Endings wait as long as it takes, so that a busy machine cannot pass for a stalled disk."""
+    for module, name in ((writer, "HOLD_S"), (wal, "HOLD_S"), (copies, "_ANSWER_S")):
+        monkeypatch.setattr(module, name, 60)
+
+
+@pytest.fixture
+def disk(monkeypatch):
+    """`disk.stall(call)` makes that system call wait for `disk.thaw`."""
+    calls, thawed = SimpleNamespace(**vars(os)), threading.Event()
+    monkeypatch.setattr(wal, "os", calls)
+
+    def stall(name):
+        setattr(calls, name, lambda *args: thawed.wait() and getattr(os, name)(*args))
+
+    yield SimpleNamespace(calls=calls, stall=stall, thaw=thawed.set)
+    thawed.set()
+
+
+def log_of(site):
+    return site.api_server.streams.request_log
+
+
+async def is_held(site, request):
+    running = asyncio.ensure_future(request)
+    await eventually(lambda: log_of(site).held_endings)
+    await asyncio.sleep(0.1)
+    assert not running.done()
+    return running
+
+
+@pytest.mark.parametrize("stream", [True, False])
+async def test_no_reply_is_seen_complete_before_its_record_is_synced(rig, store, patient, disk, stream):
+    await store.kill()
+    site = await rig.start()
+    disk.stall("fsync")
+    running = await is_held(site, site.run(completion(stream=stream), x_resumable="0"))
+    disk.thaw()
+    assert (await running).response.is_success
+    assert log_of(site).wal.current.synced_bytes == log_of(site).wal.size_bytes > 0
+
+
+async def test_no_reply_is_seen_complete_before_a_peer_has_its_record(rig, store, patient):
+    await store.kill()
+    site, peer = await rig.start("a"), await rig.start("b")
+    keep, delayed = peer.core.handlers[KeepRecords], []
+    peer.core.handlers[KeepRecords] = lambda *message: delayed.append(message)
+    running = await is_held(site, site.run(completion(), x_resumable="0"))
+    peer.core.handlers[KeepRecords] = keep
+    keep(*delayed[0])
+    assert (await running).ending == "length"
+
+
+@pytest.mark.parametrize("nearest_is_away", [False, True])
+async def test_a_completion_outlasts_its_schedulers_disk_while_the_store_is_away(
+    rig,
+    store,
+    tmp_path,
+    monkeypatch,
+    nearest_is_away,
+):
+    monkeypatch.setattr(copies, "ADOPT_S", 0.1)
+    await store.kill()
+    lost, nearest, other = [await rig.start(name) for name in "abc"]
+    if nearest_is_away:
+        rig.kill(nearest)
+    heard = await lost.run(completion())
+    await eventually(lambda: not log_of(lost)._copies._unsent)
+    rig.kill(lost)
+    shutil.rmtree(tmp_path / "a", ignore_errors=True)
+    holders = [other] if nearest_is_away else [nearest, other]
+    await eventually(lambda: not any(log_of(holder)._others_copies._held for holder in holders))
+    await store.start()
+    await asyncio.gather(*map(shipped, holders))
+    assert await outcome(other, heard) == COMPLETED
+    assert (await other.look_up(heard.id)).json()["plan"]
+
+
+async def test_a_peer_lets_go_of_its_copies_once_the_store_has_them(rig):
+    site, peer = await rig.start("a"), await rig.start("b")
+    await site.run(completion())
+    await shipped(site)
+    await eventually(lambda: not any(keep.records for _, keep in log_of(peer)._others_copies._held.values()))
+    assert not log_of(peer)._archive.last_confirmed
+
+
+@pytest.mark.parametrize("call", ["open", "pwrite", "fsync"])
+async def test_a_stalled_disk_and_a_silent_peer_stop_neither_streams_nor_shipping(
+    rig, disk, monkeypatch, call
+):
+    site, peer = await rig.start("a"), await rig.start("b")
+    del peer.core.handlers[KeepRecords]
+    disk.stall(call)
+    streams = [await site.run(completion(), x_resumable="0")]
+    monkeypatch.setattr(writer, "HOLD_S", 60)  # Only the first ending waits for them.
+    streams += [await site.run(completion(), x_resumable="0") for _ in range(5)]
+    await shipped(site)
+    rig.kill(site)
+    assert [await outcome(peer, heard) for heard in streams] == [COMPLETED] * 6
+
+
+async def test_an_ending_is_not_held_past_its_deadline(rig, patient, disk):
+    site = await rig.start(stepping=True)
+    disk.stall("fsync")
+    heard = await site.open(completion(7), x_resumable="0")
+    site.core.last.deadline_s = time.monotonic() + 0.25
+    site.core.emit(7)
+    assert not log_of(site).held_endings
+    await heard.until()
+
+
+async def test_a_drain_sends_the_endings_that_are_held(rig, disk):
+    site = await rig.start(stepping=True)
+    disk.stall("fsync")
+    heard = await site.open(completion(7), x_resumable="0")
+    site.core.emit(7)
+    await site.api_server.drain(0)
+    assert (await heard.until()).ending == "length"
+
+
+def test_one_bad_byte_anywhere_in_a_file_costs_at_most_its_own_record():
+    records = [Record(f"request {n}", 7, "accepted", n) for n in range(3)]
+    packed = b"".join(map(pack, records))
+    for at in range(len(packed)):
+        damaged = packed[:at] + bytes([packed[at] ^ 1]) + packed[at + 1 :]
+        others = [record for n, record in enumerate(records) if n != 3 * at // len(packed)]
+        assert salvage(damaged) in (packed, b"".join(map(pack, others)))
+
+
+@pytest.mark.parametrize("damage", ["a bad byte", "a bad sector", "it cannot be opened"])
+async def test_a_damaged_file_leaves_unknown_only_what_was_lost(rig, disk, monkeypatch, damage):
+    near, far = await registered(rig, "a", "b")
+    resumed = await begun(near, 5)
+    await hang_up(near, resumed)
+    far.api_server._background_tasks[1].cancel()  # As if the store were away.
+    far.core.stepping = False
+    await far.run(completion(), last_event_id=resumed.marks[-1][0])
+    lost_bytes = log_of(far).wal.size_bytes
+    later = [await far.run(completion()) for _ in range(20)][-1]
+    await left_memory(far)
+    log_of(far)._recent.clear()
+    segment = log_of(far).wal.closed[0]
+    content = segment.path.read_bytes()
+    assert len(unpack(content)) == 42
+
+    def pread(descriptor, size, at):
+        if not at:
+            raise OSError(errno.EIO, "Input/output error")
+        return os.pread(descriptor, size, at)
+
+    if damage == "a bad byte":
+        segment.path.write_bytes(bytes(b ^ (n in (40, lost_bytes - 9)) for n, b in enumerate(content)))
+    elif damage == "a bad sector":
+        disk.calls.pread = pread
+    else:
+        segment.path.unlink()
+        segment.path.mkdir()
+    far.api_server._background_tasks[1] = asyncio.create_task(log_of(far).keep_shipping())
+    await shipped(far)
+    await vouched(time.time(), far)
+    await let_deadlines_pass(monkeypatch, near, far)
+    assert await outcome(near, resumed) == UNKNOWN
+    assert await outcome(near, later) == (UNKNOWN if damage == "it cannot be opened" else COMPLETED)
+    assert damage == "a bad byte" or segment.path.exists()
+    rig.kill(far)
+    far = await rig.start("b")
+    heard = await far.run(completion())
+    await shipped(far)
+    assert await outcome(near, heard) == COMPLETED
+
+
+async def test_a_file_that_cannot_be_removed_holds_up_nothing(rig, monkeypatch):
+    def unlink(path, missing_ok=False):
+        raise OSError(errno.EROFS, "Read-only file system")
+
+    site, other = await rig.start("a"), await rig.start("b")
+    monkeypatch.setattr(wal.Path, "unlink", unlink)
+    for _ in range(3):
+        heard = await site.run(completion())
+        await shipped(site)
+    await let_deadlines_pass(monkeypatch, site)
+    rig.kill(site)
+    assert await outcome(other, heard) == COMPLETED
