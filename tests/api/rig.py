@@ -219,9 +219,11 @@ class Rig:
         self.http = httpx2.AsyncClient(timeout=30, trust_env=False)
         self._folder, self._sites, self._cores = folder, {}, {}
 
-    async def start(self, name: str = "a", stepping: bool = False, ssl: SSLContext | None = None) -> Site:
+    async def start(
+        self, name: str = "a", stepping: bool = False, ssl: SSLContext | None = None, model: str = ""
+    ) -> Site:
         core = self._cores[name] = ScriptedCore(
-            name, ClusterConfig(FLEET, b"secret", TOKENIZER.alphabet), self._cores
+            name, ClusterConfig(FLEET, b"secret", TOKENIZER.alphabet, model), self._cores
         )
         core.stepping = stepping
         for each in self._cores.values():

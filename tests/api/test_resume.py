@@ -76,6 +76,12 @@ async def test_an_id_is_good_only_unchanged_with_its_own_request_and_tenant(site
         assert (response.status_code, response.json()["error"]["param"]) == (400, "Last-Event-ID")
 
 
+async def test_a_reply_that_one_model_began_is_not_resumed_on_another(rig):
+    old, new = await rig.start("a", model="old"), await rig.start("b", model="new")
+    event_id = (await old.run(completion())).marks[1][0]
+    assert (await new.open(completion(), last_event_id=event_id)).response.status_code == 400
+
+
 async def test_a_slow_clock_does_not_extend_the_deadline_and_a_late_resume_is_an_error(site, monkeypatch):
     event_id = (await site.run(completion(), x_deadline_ms="9000")).marks[1][0]
     now = time.time()

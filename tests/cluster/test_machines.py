@@ -7,7 +7,9 @@ from concurrent.futures import ThreadPoolExecutor
 from random import randrange
 from urllib.error import URLError
 
+import msgspec
 import pytest
+from msgspec.structs import replace
 
 from lanternfall.cluster.launch import tls_from
 from lanternfall.cluster.manifest import read_manifest
@@ -67,3 +69,26 @@ def test_two_machines_make_one_cluster_that_outlives_a_crash_and_a_node_can_join
             extra.terminate()
     assert extra.returncode == 0
     eventually(lambda: '"extra"' not in known.read_text(), within_s=10)  # Sooner than it could expire.
+
+
+def test_a_machine_with_another_chat_template_does_not_join(start_cluster, tmp_path):
+    (tmp_path / "secret").write_text("a secret that both machines hold")
+    (template := tmp_path / "template.jinja").write_text("{{ messages[-1].content }}")
+    fleet = replace(small_fleet(1), stores=1, controllers=0, chat_template=str(template))
+    (tmp_path / "fleet.json").write_bytes(msgspec.json.encode(fleet))
+    port = free_base_port()
+    options = [
+        f"--secret-file={tmp_path / 'secret'}",
+        "--machines=127.0.0.1,localhost",
+        f"--base-port={port}",
+    ]
+    command = [sys.executable, "-m", "lanternfall", "up", f"--fleet={tmp_path / 'fleet.json'}", *options]
+    with subprocess.Popen([*command, f"--state={tmp_path / '0'}"]) as first:
+        try:
+            eventually(lambda: socket.create_connection(("127.0.0.1", port)).close() is None)
+            template.write_text("Another. {{ messages[-1].content }}")
+            second = [*command, f"--state={tmp_path / '1'}", "--machine=1"]
+            done = subprocess.run(second, capture_output=True, text=True, timeout=90)
+        finally:
+            first.terminate()
+    assert done.returncode == 2 and "another model" in done.stderr

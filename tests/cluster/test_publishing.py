@@ -3,12 +3,14 @@
 import asyncio
 import json
 import shutil
+import subprocess
 import time
 from contextlib import closing
 from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -16,6 +18,8 @@ from lanternfall.api.tokenizer import text_digest
 from lanternfall.cli.options import find_cluster
 from lanternfall.cluster import config_sync
 from lanternfall.cluster.manifest import StoreAccess, read_manifest, retry_in_store
+from lanternfall.cluster.store import server
+from lanternfall.cluster.store.server import StoreSite
 from lanternfall.config.fleet import InputError
 from lanternfall.config.loader import SettingsStatus
 from lanternfall.protocol.node import Member
@@ -137,3 +141,38 @@ async def test_only_a_node_that_has_this_very_publication_is_counted(status, tro
     await config_sync._await_nodes(publication, StoreAccess([], SECRET, None))
     assert not trouble or list(getattr(publication, trouble)) == ["node"]
     assert publication.in_force_on == (trouble is None)
+
+
+@pytest.mark.live
+def test_a_key_is_revoked_despite_a_store_node_that_has_no_peers_and_a_disk_that_is_full(bare):
+    """The first scheduler leaves that store node for another. The second knows no other, and hears the first."""
+
+    def statuses():
+        return [bare.get(name, "/v1/models", "leaked").status_code for name in names]
+
+    fleet = replace(FLEET, regions=(replace(FLEET.regions[0], schedulers=2),), tenants=(tenant("first"),))
+    names, real = (SCHEDULER, "us-east-scheduler-1"), bare.access[0]
+    bare.publish(replace(fleet, tenants=(*fleet.tenants, tenant("leaked"))))
+    ports = [bare.ports.take() for _ in range(6)]
+    places = [f"127.0.0.1:{port}" for port in ports]
+    (disk := bare.folder / "lonely").mkdir()
+    site = StoreSite("lonely", 0, places[:3], places[3:], "127.0.0.1", ports[0], ports[3], disk, SECRET)
+    bare.processes["lonely"] = subprocess.Popen(server._command(site, server._settings(site)))
+    bare.access[0] = f"--store={places[0]},{real.partition('=')[2]}"
+    bare.node("scheduler", SCHEDULER, "us-east")
+    known = eventually((bare.folder / "disks" / SCHEDULER / "members.json").read_bytes)
+
+    (disk := bare.folder / "disks" / names[1]).mkdir()  # As if the second had run before.
+    (disk / "members.json").write_bytes(known)
+    shutil.copy(bare.folder / f"{SCHEDULER}.invitation", bare.folder / f"{names[1]}.invitation")
+    bare.access[0] = f"--store={places[0]}"
+    bare.node("scheduler", names[1], "us-east")
+    bare.access[0] = real
+    eventually(lambda: statuses() == [200, 200], within_s=90)
+    eventually((copy := bare.folder / "settings" / names[1]).exists)
+    (obstacle := copy.with_name(f".{copy.name}.draft")).mkdir()
+    (path := bare.folder / "revoking.json").write_bytes(msgspec.json.encode(fleet))
+    bare.start("publish", "publish", f"--fleet={path}")  # It would wait for the disk.
+    eventually(lambda: statuses() == [401, 401])
+    obstacle.rmdir()
+    eventually(lambda: b"leaked" not in copy.read_bytes())

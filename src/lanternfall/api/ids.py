@@ -101,7 +101,8 @@ def read_unverified(request_id: str) -> RequestId | None:
 class IdSigner:
     """Issues and verifies ids, with a key that every scheduler derives from the cluster's secret."""
 
-    def __init__(self, secret: bytes) -> None:
+    def __init__(self, secret: bytes, model_digest: str = "") -> None:
+        self._model = model_digest.encode()  # A reply that one model began is not resumed on another.
         self._key = blake2s(b"request and event ids\0" + secret).digest()
 
     def issue(self, tenant: str, page: int, arrived_ms: int, allowed_ms: int) -> RequestId:
@@ -125,7 +126,7 @@ class IdSigner:
         return int.from_bytes(blake2s(request_id.encode(), key=self._key, person=b"reply").digest()[:8])
 
     def event_key(self, fingerprint: bytes, stem: bytes) -> bytes:
-        return blake2s(fingerprint + stem, key=self._key, person=b"event").digest()
+        return blake2s(self._model + fingerprint + stem, key=self._key, person=b"event").digest()
 
     def read_resume_token(self, tenant: str, fingerprint: bytes, event_id: bytes) -> ResumeToken:
         parts = _EVENT_ID.fullmatch(event_id.decode(errors="replace").strip())

@@ -170,7 +170,8 @@ class ApiServer:
     def __init__(self, scheduler: "Scheduler", connection: store.StoreConnection, disk: Path) -> None:
         """Takes a second or two, to load the tokenizer."""
         config, fleet = scheduler.config, scheduler.config.fleet
-        tokenizer, self._id_signer = load_tokenizer(fleet.tokenizer), IdSigner(config.secret)
+        tokenizer = load_tokenizer(fleet.tokenizer)
+        self._id_signer = IdSigner(config.secret, config.model_digest)
         quotas = self.quotas = Quotas(fleet.tenants, _connection_limit())
         self._keyring, self._metrics = Keyring(fleet, quotas), Metrics(fleet.model)
         self._operator = f"Bearer {key_for('operator', config.secret)}".encode()

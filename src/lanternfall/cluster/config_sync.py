@@ -297,7 +297,7 @@ def publish(fleet: Fleet, access: StoreAccess, *, force: bool = False, check: bo
         else:
             await _require_store_of(fleet.stores, table)
             if not force:
-                _require_compatible(old_fleet, fleet, members, is_same_model)
+                _require_compatible(old_fleet, wanted, members, is_same_model)
         outdated = [member.name for member in members if member.fleet_digest != startup_digest(fleet)]
         publication = Publication(0, changes, members, sorted(outdated))
         publication.out_of_touch = _schedulers_out_of_touch(old_fleet, records)
@@ -382,9 +382,14 @@ async def _require_store_of(count: int, table: Table) -> None:
         raise InputError(f"`stores` is {count}, but the number of nodes in that store is {size or 'higher'}")
 
 
-def _require_compatible(old: Fleet, new: Fleet, members: Sequence[Member], is_same_model: bool) -> None:
-    if members and (what := next(incompatibilities(old, new), None if is_same_model else _MODEL_FILES)):
-        raise InputError(f"{what} cannot change while nodes run, such as {members[0].name}; stop them first")
+def _require_compatible(
+    old: Fleet, wanted: BootstrapConfig, members: Sequence[Member], is_same_model: bool
+) -> None:
+    """Nodes may have the new fleet already, if the store was restored to one from before it."""
+    new, digests = wanted.layout.fleet, (startup_digest(wanted.layout.fleet), wanted.model_digest)
+    others = [member for member in members if (member.fleet_digest, member.model_digest) != digests]
+    if others and (what := next(incompatibilities(old, new), None if is_same_model else _MODEL_FILES)):
+        raise InputError(f"{what} cannot change while nodes run, such as {others[0].name}; stop them first")
     for member in members:
         if member.region not in new.region_named:
             raise InputError(f"`regions` leaves out {member.region}, where {member.name} runs; stop it first")

@@ -44,7 +44,7 @@ from lanternfall.cluster.layout import (
     lock_for_up,
     own_secret,
 )
-from lanternfall.cluster.manifest import MANIFEST_FILE, ClusterManifest, NodeEntry, fetch
+from lanternfall.cluster.manifest import MANIFEST_FILE, BootstrapConfig, ClusterManifest, NodeEntry, fetch
 from lanternfall.cluster.roles import check_up_can_run, find_emulation, run_core, run_node, vllm_pod
 from lanternfall.cluster.store.disk import require_capacity, vouch_if_all_new
 from lanternfall.cluster.store.server import store_admin, stores_served_by
@@ -228,6 +228,7 @@ class Machine:
         admin.offer("retire", supervisor.retire, str)
         admin.offer("pods", self._run_only, list[PodOrder])
         admin.offer("nodes", self._manifest.on_report, MachineReport)
+        admin.offer("model", lambda: setup.config.model_digest)
         if emulation := find_emulation():
             emulation.meter_machine(setup, supervisor, admin)
         try:
@@ -242,6 +243,7 @@ class Machine:
 
     async def _work(self) -> None:
         setup, supervisor = self._setup, self._supervisor
+        await self._require_same_model()
         mine = [spec for spec in setup.layout.nodes if spec.machine == setup.machine]
         for spec in mine:
             if spec.far_region:
@@ -262,6 +264,19 @@ class Machine:
         await self._until_ready()
         await asyncio.sleep(_SETTLE_S)
         await self._manifest.run()
+
+    async def _require_same_model(self) -> None:
+        """Each machine reads its own files. Nodes that differ never speak, but each half would serve by itself."""
+        setup = self._setup
+
+        async def compare(url: str) -> None:
+            with suppress(Unreachable):
+                if await client.call(url, "model", None, str) != setup.config.model_digest:
+                    raise InputError(f"the machine at {url} runs another model, tokenizer or chat template")
+
+        async with aclosing(AdminClient(setup, may_use_threads=False)) as client:
+            others = [url for machine, url in enumerate(setup.supervisor_urls) if machine != setup.machine]
+            await asyncio.gather(*map(compare, others))
 
     async def _until_ready(self) -> None:
         """Stores do not report: the nodes that join through them are the proof."""
@@ -445,10 +460,7 @@ def node(
     bootstrap = fetch(stores, secret, tls, state / f"{name}.invitation")
     layout = replace(bootstrap.layout, hosts=(*bootstrap.layout.hosts, host))
     is_dynamic = _is_dynamic(layout, name, role, region, rented)
-    if role == "scheduler" and bootstrap.text_digest not in ("", text_digest(layout.fleet)):
-        raise InputError(
-            "`tokenizer`, the model's files beside it or `chat_template` differ here from those that were published"
-        )
+    own_text_digest = _checked_text_digest(bootstrap) if role == "scheduler" else bootstrap.text_digest
     listed = engine_urls(layout.fleet)
     if bool(engine) != (role in POD_ROLES and layout.fleet.has_real_engines and name not in listed):
         raise InputError("--engine is for a pod that is added to a fleet of real engines, which must have it")
@@ -462,13 +474,28 @@ def node(
     spec = Spec(name, role, region, machine, port or free.take(), http_port or free.take())
     alphabet = np.frombuffer(bootstrap.alphabet, np.uint32)
     setup = Setup(layout, secret, alphabet, cores, state, machine, tls, stores, is_dynamic)
-    setup = dataclasses.replace(setup, settings_serial=bootstrap.serial, text_digest=bootstrap.text_digest)
+    setup = dataclasses.replace(setup, settings_serial=bootstrap.serial, text_digest=own_text_digest)
     _warn_of_missing_native_modules()
     on_starting(setup.url_of(spec))
     try:
         run_core(setup, spec, SupervisorPipe())
     except* (OSError, InputError) as errors:
         raise InputError(f"{name} could not run: {_first_of(errors)}") from None
+
+
+def _checked_text_digest(bootstrap: BootstrapConfig) -> str:
+    """Only schedulers read the model's files. Of those, 0.2.0 published only the alphabet."""
+    fleet = bootstrap.layout.fleet
+    own = text_digest(fleet)
+    if bootstrap.text_digest:
+        is_same = own == bootstrap.text_digest
+    else:
+        is_same = load_tokenizer(fleet.tokenizer).alphabet.tobytes() == bootstrap.alphabet
+    if not is_same:
+        raise InputError(
+            "`tokenizer`, the model's files beside it or `chat_template` differ here from those that were published"
+        )
+    return own
 
 
 def _first_of(error: BaseException) -> BaseException:

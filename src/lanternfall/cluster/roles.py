@@ -179,10 +179,9 @@ def _follow_settings(
             log.error("stopping, since %s", why)
             stopping.set_exception(InputError(why))
 
-    def heard_lately() -> list[str]:
-        return [member.name for member in runtime.io.member_list.heard_lately(monotonic())]
-
-    return SettingsFollower(setup, core, runtime.control, reconfigure_api, heard_lately, stop_as_outdated)
+    return SettingsFollower(
+        setup, core, runtime.control, reconfigure_api, runtime.io.heard_lately, stop_as_outdated
+    )
 
 
 def _offer_operations(
@@ -220,8 +219,8 @@ async def _run_scheduler(
     _offer_operations(server, settings, stopping)
 
     async def wait_until_connected() -> None:
-        settings.ask_peers()
         await server.wait_until_connected()
+        settings.ask_peers()
         await settings.catch_up()  # Otherwise it would honour a key that was revoked while it was down.
         await settings.hear_peers_out()
 

@@ -82,10 +82,10 @@ def checked(fleet: Fleet, source: str) -> Fleet:
 
 
 def written_at_ms(name_or_path: str) -> int:
-    """When a fleet file was last written, and never later than now. A built-in fleet is as old as can be."""
+    """When a fleet file was last written or moved, and never later than now. A built-in one is as old as can be."""
     if name_or_path in BUILT_IN or name_or_path in DERIVED:
         return 0
-    return min(Path(name_or_path).stat().st_mtime_ns, time.time_ns()) // 1_000_000
+    return min(Path(name_or_path).stat().st_ctime_ns, time.time_ns()) // 1_000_000
 
 
 def with_shed(fleet: Fleet, share: float | None) -> Fleet:

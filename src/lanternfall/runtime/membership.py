@@ -69,8 +69,8 @@ class MemberList:
     def has_suspects(self) -> bool:
         return bool(self._suspects)
 
-    def heard_lately(self, now_s: float) -> list[Member]:
-        return [member for member in self.members.values() if now_s - self._heard_at_s(member) < _HEARD_S]
+    def hears(self, member: Member, now_s: float) -> bool:
+        return now_s - self._heard_at_s(member) < _HEARD_S
 
     def met(self, member: Member) -> None:
         """The member has completed a handshake with us."""
@@ -224,12 +224,16 @@ class Membership:
 
         Otherwise a scheduler would go on planning with such a pod, while the pods that it is paired with forgot it.
         """
+        members = self._member_list.members
+
+        def heard_of(candidates: Iterable[Member]) -> list[Member]:
+            return [member for member in candidates if self._member_list.hears(member, monotonic())]
+
         while True:
             await rest(_POLL_S / 2)
-            heard = self._member_list.heard_lately(monotonic())
-            self._vouched_for.intersection_update(heard)
+            self._vouched_for = set(heard_of(self._vouched_for))
             if self.in_touch:
-                missing = [member for member in heard if member.name not in self._listed]
+                missing = heard_of(members[name] for name in members.keys() - self._listed.keys())
                 await asyncio.gather(*map(self._list_again, missing[:_MAX_VOUCHED_AT_ONCE]))
 
     async def _list_again(self, member: Member) -> None:

@@ -347,6 +347,10 @@ class SocketIO:
         if outbox := self._outboxes.get(to) or self._new_outbox(to, self._outboxes, weight=1):
             outbox.dial()
 
+    def heard_lately(self) -> list[str]:
+        members, now_s = self.member_list.members, monotonic()
+        return [n for n in self._callers if n in members and self.member_list.hears(members[n], now_s)]
+
     def notify_members(self) -> None:
         """Tells the core if the membership has changed, and hangs up on those who have gone."""
         if self._changes_told == self.member_list.changes:
