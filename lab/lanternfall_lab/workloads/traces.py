@@ -12,7 +12,7 @@ from typing import Annotated, Literal
 import msgspec
 from msgspec import Meta, Struct
 
-from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS, Count, NotNegative, Positive
+from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS, Count, Positive
 from lanternfall.config.fleet import Fleet, InputError
 from lanternfall.protocol.reference import MASK, mix
 from lanternfall_lab.emulation.events import Event, Partition, SetBootFailures, SetLink
@@ -32,7 +32,7 @@ _AZURE_COLUMNS = ["TIMESTAMP", "ContextTokens", "GeneratedTokens"]
 
 
 class _Line(Struct):
-    timestamp: Annotated[NotNegative, Meta(le=1e15)]
+    timestamp: Annotated[float, Meta(ge=0, le=1e15)]
     input_length: Count
     output_length: Annotated[int, Meta(ge=0)]
     hash_ids: list[int] = []
