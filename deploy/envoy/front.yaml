@@ -59,14 +59,21 @@ static_resources:
                                   typed_config:
                                     "@type": type.googleapis.com/envoy.extensions.retry.host.previous_hosts.v3.PreviousHostsPredicate
                               per_try_timeout: 0.4s
-                        # A new stream that reached a scheduler just as it froze is tried at a second as well, and
-                        # the loser is cancelled. That would restart a deadline, so a client that sets one must
-                        # retry for itself, as ours does.
+                        # Any second try would start a deadline again, so a client that sets one must retry for
+                        # itself, as ours does.
                         - match:
                             prefix: /v1/
-                            headers: [{name: x-deadline-ms, present_match: false}]
+                            headers: [{name: x-deadline-ms, present_match: true}]
+                          route: {cluster: schedulers, timeout: 0s}
+                        # A new stream that reached a scheduler just as it froze is tried at a second as well, and
+                        # the loser is cancelled. One that only waits its turn at admission is not: the scheduler
+                        # says `102 Processing`, which ends Envoy's retries and is not passed on.
+                        - match:
+                            prefix: /v1/
                             dynamic_metadata:
                               - {filter: lanternfall, path: [{key: stream}], value: {bool_match: true}}
+                          request_headers_to_add: &heartbeats
+                            - header: {key: x-proxy-takes-heartbeats, value: "1"}
                           route:
                             cluster: schedulers
                             timeout: 0s
@@ -78,12 +85,14 @@ static_resources:
                               host_selection_retry_max_attempts: 10
                               retry_host_predicate: *another_host
                               per_try_timeout: 0.6s
+                        # A connection that is reset later may have had its reply, which would be billed twice.
                         - match: {prefix: /}
+                          request_headers_to_add: *heartbeats
                           route:
                             cluster: schedulers
                             timeout: 0s
                             retry_policy:
-                              retry_on: connect-failure,reset,retriable-status-codes
+                              retry_on: connect-failure,reset-before-request,retriable-status-codes
                               retriable_status_codes: [503]
                               num_retries: 3
                               host_selection_retry_max_attempts: 10

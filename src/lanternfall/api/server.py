@@ -81,7 +81,7 @@ class EarlyHeartbeats:
         self._waiting: dict[HttpConnection, tuple[int, float, float]] = {}
 
     def watch(self, connection: HttpConnection, http: HttpRequest) -> None:
-        if asks_for_heartbeats(http):
+        if asks_for_heartbeats(http) or (http.chunked and b"x-proxy-takes-heartbeats" in http.headers):
             responses, _, _ = self._waiting.get(connection, (None, 0.0, 0.0))
             if responses != connection.responses:
                 for_ms = http.headers.get(b"x-heartbeats-for-ms", b"").strip()
