@@ -218,11 +218,33 @@ async def test_nor_one_on_a_connection_that_a_proxy_keeps_open(site, send):
 
 
 async def test_one_request_cannot_be_resumed_into_endless_records(site, monkeypatch):
-    monkeypatch.setattr(streams, "MAX_RECORDED_BYTES", 4096)
+    monkeypatch.setattr("lanternfall.api.request_log.resumes.MAX_RECORDED_BYTES", 4096)
     heard = await site.run(completion())
     replays = [await site.run(completion(), last_event_id=heard.marks[-1][0]) for _ in range(30)]
-    assert (replays[0].response.status_code, replays[-1].response.status_code) == (200, 503)
+    assert {replay.ending for replay in replays} == {"length"}
     assert len(site.api_server.streams.request_log.recall(heard.id)) < 5000
+
+
+async def test_an_idle_connection_makes_way_for_a_resume(rig, send):
+    first, full = await rig.start("a"), await rig.start("b")
+    whole = await first.run(completion())
+    idle = await send(full, b"GET /v1/models HTTP/1.1\r\nAuthorization: Bearer ada\r\n\r\n")
+    assert await status(idle) == 200
+    await eventually(lambda: all(each.is_idle for each in full.api_server.listener.connections))
+    full.api_server.quotas.connections.capacity = 1
+    assert (await full.open(completion())).response.status_code == 429
+    assert (await full.run(completion(), last_event_id=whole.marks[0][0])).tokens == whole.tokens
+    await eventually(lambda: full.api_server.quotas.connections.used == 1)
+
+
+@pytest.mark.parametrize("pool", ["connections", "buffered_bytes", "prompt_bytes"])
+async def test_a_resume_for_which_there_is_no_room_hears_its_ending_in_the_end(rig, monkeypatch, pool):
+    first, full = await rig.start("a"), await rig.start("b")
+    event_id = (await first.run(completion(), x_deadline_ms="60000")).marks[1][0]
+    getattr(full.api_server.quotas, pool).capacity = 0
+    given_up_s = time.time() + 59
+    monkeypatch.setattr(full.api_server._preprocessor, "_wall_s", lambda: given_up_s)
+    assert (await full.run(completion(), last_event_id=event_id)).ending == "resume_timed_out"
 
 
 async def test_backlogged_tenants_divide_the_cpu_by_weight(monkeypatch):

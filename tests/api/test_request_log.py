@@ -19,7 +19,7 @@ from nats.aio.subscription import Subscription
 from lanternfall.api.ids import FleetClock
 from lanternfall.api.request_log import archive, copies, reader, wal, writer
 from lanternfall.api.request_log import archive as pages
-from lanternfall.api.request_log.records import Record, pack
+from lanternfall.api.request_log.records import Record, all_have_ended, pack, summarize, unpack
 from lanternfall.cluster.layout import FreePorts
 from lanternfall.protocol.request import Ending
 from lanternfall.runtime.store import StoreAway, StoreConnection
@@ -797,4 +797,30 @@ async def test_resuming_without_end_cannot_fill_the_reserve(rig, reserve):
         [await site.run(completion(), "bob") for _ in "123"],
     )
     served = [await resumes(heard, "bob") for heard in 70 * restless]
-    assert 100 < sum(served) < 200 and not served[-1] and await resumes(quiet, "ada")
+    recall = site.api_server.streams.request_log.recall
+    recorded = [
+        record for heard in restless for record in unpack(recall(heard.id)) if record.event == "resumed"
+    ]
+    assert all(served) and 50 < len(recorded) < 200 and await resumes(quiet, "ada")
+
+
+async def test_a_stream_that_breaks_without_end_is_served_and_its_outcome_is_true(rig, monkeypatch):
+    monkeypatch.setattr("lanternfall.api.request_log.resumes.MAX_RECORDED_BYTES", 0)
+    (site,) = await registered(rig, "a")
+    first, resume = await site.open(completion(200)), {}
+    for count in range(20):
+        heard = await site.open(completion(200), **resume) if count else first
+        site.core.emit(3)
+        resume = {"last_event_id": (await heard.until(lambda heard: heard.tokens)).marks[-1][0]}
+        await heard.response.aclose()
+        await eventually(lambda: not site.core.jobs)
+    await shipped(site)
+    answer = (await site.look_up(first.id)).json()
+    assert (answer["status"], answer["final"], answer["usage"]["completion_tokens"]) == (
+        "cancelled",
+        False,
+        60,
+    )
+    site.api_server.streams.records.flush()  # As the deadline does.
+    records = unpack(site.api_server.streams.request_log.recall(first.id))
+    assert len(records) == 4 and all_have_ended(records) and summarize(records).completion_tokens == 60

@@ -90,3 +90,8 @@ MISMATCH = ApiError(409, "resume_mismatch", "The reply can no longer be continue
 SUPERSEDED = ApiError(409, "superseded", "This stream has been resumed on other connections.")
 HUNG_UP = ApiError(400, "client_disconnected", "The client closed its side of the connection.")
 BUG = ApiError(500, "internal_error", "The scheduler has a bug. Its log has the details.")
+
+
+def no_room_to_resume(request_id: str, left_s: float) -> ApiError:
+    """Its client tries other schedulers, but once the request is given up it is owed an ending even so."""
+    return replace(CROWDED) if left_s > 0 else replace(DEADLINE.for_a_resume(), ends_stream_of=request_id)

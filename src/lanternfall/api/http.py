@@ -26,7 +26,7 @@ from typing import Protocol, cast
 
 import httptools
 
-from lanternfall.api.errors import BUG, CROWDED, OVER_QUOTA, ApiError
+from lanternfall.api.errors import BUG, OVER_QUOTA, ApiError
 from lanternfall.api.tenants import PoolUsage, Quota, Quotas
 from lanternfall.runtime.inlet import read_at_s, unread_s
 
@@ -66,6 +66,7 @@ class HttpRequest:
     keep_alive: bool = False
     chunked: bool = True  # Whether the client can read a chunked response.
     head_bytes: int = 0
+    no_room: ApiError | None = None  # For a resume, which is not new work, and so never gets 429.
 
     @property
     def head_held_bytes(self) -> int:
@@ -87,8 +88,7 @@ class Routed:
 
 
 def _no_room_for(request: HttpRequest) -> ApiError:
-    """A resume is not new work, so it never gets 429. Its client should try another scheduler."""
-    return replace(CROWDED if request.headers.get(b"last-event-id") else OVER_QUOTA)
+    return replace(request.no_room or OVER_QUOTA)
 
 
 def _unsent_bytes(transport: asyncio.Transport) -> int:
@@ -129,6 +129,8 @@ class Listener:
     connections: set["HttpConnection"] = field(default_factory=set)
     # The one that has been silent longest comes first.
     unauthenticated: dict["HttpConnection", None] = field(default_factory=dict)
+    # Those that have finished a response, oldest first. Any may be busy again.
+    served: dict[Quota, dict["HttpConnection", None]] = field(default_factory=dict)
     draining: bool = False
     # Called when a request must wait for CPU time.
     on_queued: Callable[["HttpConnection", HttpRequest], None] = lambda *_: None
@@ -136,6 +138,15 @@ class Listener:
     def sweep(self, now_s: float) -> None:
         for connection in [c for c in self.connections if c.expires_s < now_s and not c.busy]:
             connection.expire()
+
+    def close_one_idle(self, quota: Quota) -> bool:
+        served = self.served.get(quota, {})
+        while served:
+            del served[connection := next(iter(served))]
+            if connection.is_idle:
+                connection.transport.close()
+                return True
+        return False
 
     def add_unauthenticated(self, connection: "HttpConnection") -> None:
         """At the limit the oldest is dropped, since a new connection may be about to send a key."""
@@ -181,6 +192,10 @@ class HttpConnection(asyncio.Protocol):
             return False
         info = self.transport.get_extra_info("socket").getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)
         return bool(info[0] != _TCP_ESTABLISHED)
+
+    @property
+    def is_idle(self) -> bool:
+        return not (self.busy or self._receiving or self._waiting or self.congested or self.is_owed)
 
     @property
     def is_owed(self) -> bool:
@@ -275,6 +290,8 @@ class HttpConnection(asyncio.Protocol):
             self.transport.set_write_buffer_limits(0)  # All of it is held until its last byte has gone.
         else:
             self._release_unread()
+        if self.quota.connections:
+            self._listener.served.setdefault(self.quota, {})[self] = None
         self.expires_s = time.monotonic() + IDLE_S
         if not self._keep_alive:
             self._close()
@@ -339,11 +356,13 @@ class HttpConnection(asyncio.Protocol):
     def _switch_quota(self, request: HttpRequest, routed: Routed) -> None:
         """Charges the connection to the request's quota.
 
-        If that has no room, the request is refused and the connection goes to the unauthenticated quota.
+        If that has no room, the request is refused and the connection goes to the unauthenticated quota. A
+        resume first takes the place of an idle connection.
         """
         self._leave_quota()
         self._resume_reading()
-        if (held := routed.quota.connections) and not held.has_room():
+        is_full = (held := routed.quota.connections) and not held.has_room()
+        if is_full and not (request.no_room and self._listener.close_one_idle(routed.quota)):
             _refuse_instead(request, routed, _no_room_for(request))
             request.keep_alive, routed.quota = False, self._listener.quotas.unauthenticated
         self.quota = routed.quota
@@ -354,6 +373,7 @@ class HttpConnection(asyncio.Protocol):
 
     def _leave_quota(self) -> None:
         self.quota.cpu.waiting.pop(self._take_turn, None)
+        self._listener.served.get(self.quota, {}).pop(self, None)
         if held := self.quota.connections:
             held.add(-1)
         else:

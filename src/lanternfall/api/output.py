@@ -21,6 +21,7 @@ from lanternfall.api.metrics import Metrics
 from lanternfall.api.passthrough import PassthroughStream
 from lanternfall.api.preprocessor import ParsedRequest
 from lanternfall.api.request_log.records import Event, Record
+from lanternfall.api.request_log.resumes import ResumeLog
 from lanternfall.api.request_log.writer import Writer
 from lanternfall.api.stream import ResponseStream, escape_vocabulary
 from lanternfall.api.tenants import Account
@@ -57,9 +58,6 @@ _SCAN_S = 1.3 * SWEEP_S
 MAX_CONNECTIONS_PER_REQUEST = 4
 # HTTP/1.0 comes from an nginx at its defaults, which takes a scheduler for dead after 60 s without a status line.
 MAX_PROXIED_WAIT_S = 45.0
-# No rate limit bounds what resumes write to the request log, so one request may have only this much: some 200
-# connections.
-MAX_RECORDED_BYTES = 64 * 1024
 _CLOCKS_AGREE_S = 0.2  # Two schedulers can compare their clocks only to within half a round trip.
 _WORLD_TRIP_S = 0.3  # There and back.
 _MIN_LATE_RESUME_S = 0.05  # Enough to hear from the nodes nearby.
@@ -89,7 +87,9 @@ class StreamLimits:
         if not parsed.resume_token:
             account.check_streams()  # Again, since others may have opened while it was being tokenised.
         if not account.quota.prompt_bytes.has_room(size_bytes):
-            raise replace(errors.CROWDED if parsed.resume_token else errors.OVER_QUOTA)
+            if parsed.resume_token:
+                raise errors.no_room_to_resume(parsed.request.id, parsed.request.give_up_s - time.monotonic())
+            raise replace(errors.OVER_QUOTA)
         account.quota.prompt_bytes.add(size_bytes)
         account.open_streams += 1
 
@@ -163,6 +163,7 @@ class OutputProcessor:
     ) -> None:
         self.name, self.model = name, model
         self.tokenizer, self.id_signer, self.request_log = tokenizer, id_signer, request_log
+        self.records = ResumeLog(request_log)
         self.health_headers = b""  # For every 200, while this scheduler is degraded.
         self._texts = escape_vocabulary(tokenizer.detokenizer)
         # Keyed by SSE encoder, since for most streams a sweep reads nothing else.
@@ -182,13 +183,10 @@ class OutputProcessor:
 
     def begin(self, connection: HttpConnection, parsed: ParsedRequest) -> None:
         request = parsed.request
-        if parsed.resume_token and (
-            len(self.request_log.recall(request.id)) > MAX_RECORDED_BYTES
-            or not self.request_log.pages.admit_resume(
-                request.tenant, parsed.signed_id.page, time.monotonic()
-            )
+        if parsed.resume_token and not self.records.admit(
+            request.tenant, parsed.signed_id, request.deadline_s
         ):
-            raise replace(errors.CROWDED)
+            raise errors.no_room_to_resume(request.id, request.give_up_s - time.monotonic())
         if not parsed.resume_token and request.give_up_s <= time.monotonic():
             raise replace(errors.BUSY)  # Its time went by before it could be read.
         earlier = self._streams_by_request.get(request.id)
@@ -261,7 +259,7 @@ class OutputProcessor:
             totals.refused += not resume_token
             return
         self._count_cache_hit(stream)
-        self.request_log.write(record := stream.record(event, reason))
+        self.records.write(record := stream.record(event, reason))
         if not (resume_token and event == "completed" and self._inquire(self._count_once(stream, record))):
             self._count_ending(stream, record)
         if stream.cached_tokens is None and not request.resume:
@@ -287,7 +285,7 @@ class OutputProcessor:
         self._metrics.count_ending(ending.event == "completed", ending.reason)
 
     def progress(self, request_id: str) -> list[Record]:
-        return [
+        return self.records.unwritten(request_id) + [
             stream.record("progress")
             for stream in self._streams_by_request.get(request_id, ())
             if stream.accepted
@@ -327,6 +325,7 @@ class OutputProcessor:
         """Ends every stream with an error that asks its client to resume elsewhere."""
         while self.open:
             next(iter(self.open.values())).fail(errors.DRAINING, "cancelled")
+        self.records.flush()
 
     # What the core calls.
 

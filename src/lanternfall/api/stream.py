@@ -22,6 +22,7 @@ from lanternfall.api.http import HttpConnection
 from lanternfall.api.ids import IdSigner, event_stem
 from lanternfall.api.preprocessor import ParsedRequest
 from lanternfall.api.request_log.records import Event, Outline, Record
+from lanternfall.api.request_log.resumes import ResumeLog
 from lanternfall.api.request_log.writer import Writer
 from lanternfall.api.tokenizer import IncrementalDetokenizer, Tokenizer
 from lanternfall.native.events import HOLE, SseEncoder
@@ -169,6 +170,7 @@ class StreamOwner(Protocol):
     tokenizer: Tokenizer
     id_signer: IdSigner
     request_log: Writer
+    records: ResumeLog
     health_headers: bytes
 
     def withdraw(self, stream: "ResponseStream") -> None: ...
@@ -233,7 +235,7 @@ class ResponseStream:
         self._outline = Outline(placement.prefill_pod, placement.decode_pod, transport, placement.reason)
         self.plans.append((time.monotonic(), placement))
         if self.accepted:
-            self._owner.request_log.write(self.record("moved", placement=placement))
+            self._owner.records.write(self.record("moved", placement=placement))
             self._renew_id()
 
     def note_cache_hit(self, cached_tokens: int) -> None:
@@ -249,7 +251,7 @@ class ResponseStream:
             self._outline = replace(self._outline, transport=self._placement.transport)
             self.plans[-1] = self.plans[-1][0], self._placement
             if self._placement != granted and (len(self.plans) > 1 or self.parsed.resume_token):
-                self._owner.request_log.write(self.record("measured", placement=self._placement))
+                self._owner.records.write(self.record("measured", placement=self._placement))
         self._renew_id()
 
     def _renew_id(self) -> None:
@@ -263,7 +265,7 @@ class ResponseStream:
         parsed, resumed, plan = self.parsed, self.parsed.resume_token, self._placement
         self.accepted, self.accepted_s = True, time.monotonic()
         self.connection.owed_until_s = parsed.request.deadline_s
-        self._owner.request_log.write(self.record("resumed" if resumed else "accepted", placement=plan))
+        self._owner.records.write(self.record("resumed" if resumed else "accepted", placement=plan))
         if parsed.has_events:
             stem, with_role = self._sign(), not resumed or resumed.is_unopened
             # SDKs add up the deltas, so a second role would be appended to the first.

@@ -382,9 +382,9 @@ class Pages:
     tenant's requests go there only at the rate at which its part lasts for the whole retention time, so no
     tenant can fill the reserve. Its other requests go to the common space. No request is refused for this.
 
-    A resume must write to its request's page, so part of each share is kept for resumes: enough for seven
+    A resume must write to its request's page, so part of each share is kept for resumes: enough for five
     resumes here of every stream that the tenant can have begun in one burst at all the schedulers. Beyond that,
-    a resume gets 503.
+    `ResumeLog` merges their records.
     """
 
     def __init__(self, fleet: Fleet, archive: Archive | None = None) -> None:
@@ -410,6 +410,6 @@ class Pages:
         is_reserved = share and share.take(_REQUEST_BYTES, self._burst_fraction, now_s)
         return (self._reserved if is_reserved else self._common).next(now_s)
 
-    def admit_resume(self, tenant: str, page: int, now_s: float) -> bool:
+    def admit_resume(self, tenant: str, page: int, up_to_fraction: float, now_s: float) -> bool:
         share = self._shares.get(tenant) if page in RESERVED_PAGES and self.needs_reserve else None
-        return not share or share.take(_RESUME_BYTES, 1 / 2, now_s)
+        return not share or share.take(_RESUME_BYTES, up_to_fraction, now_s)

@@ -1,0 +1,106 @@
+"""Keeps what a request's resumes write to the request log within bounds, without refusing them.
+
+No rate limit applies to resumes, and each connection writes two records or more. A bad path can break one stream
+hundreds of times, and that stream is still owed its ending. So once a request, or its tenant's reserve, has had its
+fill, its further connections to this scheduler are *merged*: they are recorded as one, which begins with the first
+and ends with a completion or at the deadline. Until then the log shows a connection that is open, so no failure
+can become final on too little.
+"""
+
+import asyncio
+import time
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from lanternfall.api.ids import RequestId
+from lanternfall.api.request_log.records import ENDINGS, Record
+from lanternfall.api.request_log.writer import Writer
+
+MAX_RECORDED_BYTES = 64 * 1024  # For one request: some 200 connections.
+_APART_FRACTION, _MERGED_FRACTION = 3 / 8, 1 / 2  # Of a tenant's reserve, that may be in use.
+_MAX_MERGED_S = 3600.0
+
+
+@dataclass(slots=True)
+class _Merged:
+    connection: int = 0  # That of the first, once it has been recorded.
+    open: int = 0
+    plans: list[Record] = field(default_factory=list)  # The latest, and its correction.
+    ending: Record | None = None
+    is_due: bool = False
+    is_over: bool = False
+
+
+class ResumeLog:
+    """What streams write their records to."""
+
+    def __init__(self, writer: Writer) -> None:
+        self._writer = writer
+        self._merged: dict[str, _Merged] = {}
+        self._members: dict[int, _Merged] = {}  # By `Record.connection`, while that is open.
+
+    def admit(self, tenant: str, signed_id: RequestId, deadline_s: float) -> bool:
+        """False if the reserve has no room even for a merged connection, or the deadline has passed."""
+        now_s, pages = time.monotonic(), self._writer.pages
+        if signed_id.id in self._merged:
+            return True
+        is_short = len(self._writer.recall(signed_id.id)) <= MAX_RECORDED_BYTES
+        if is_short and pages.admit_resume(tenant, signed_id.page, _APART_FRACTION, now_s):
+            return True
+        if now_s > deadline_s or not pages.admit_resume(tenant, signed_id.page, _MERGED_FRACTION, now_s):
+            return False
+        self._merged[signed_id.id] = _Merged()
+        asyncio.get_running_loop().call_later(
+            min(deadline_s - now_s, _MAX_MERGED_S), self._expire, signed_id.id
+        )
+        return True
+
+    def write(self, record: Record) -> None:
+        if record.event == "resumed" and (merged := self._merged.get(record.id)):
+            self._members[record.connection] = merged
+            merged.open += 1
+            if not merged.connection:
+                merged.connection = record.connection
+                self._writer.write(record)
+        elif not (merged := self._members.get(record.connection)):
+            self._writer.write(record)
+        elif record.event in ENDINGS:
+            del self._members[record.connection]
+            self._note_ending(merged, replace(record, connection=merged.connection))
+        else:
+            kept = merged.plans[:1] if record.event == "measured" else []
+            merged.plans = [*kept, replace(record, connection=merged.connection)]
+
+    def unwritten(self, request_id: str) -> list[Record]:
+        """For a reader: how the merged connections have ended so far."""
+        merged = self._merged.get(request_id)
+        if not merged or merged.open or merged.is_over or not merged.ending:
+            return []
+        return [*merged.plans, merged.ending]
+
+    def flush(self) -> None:
+        for request_id in list(self._merged):
+            self._expire(request_id)
+
+    def _note_ending(self, merged: _Merged, ending: Record) -> None:
+        """As in `summarize`, an error that was sent outranks a disconnect, and the usage is the furthest."""
+        merged.open -= 1
+        if ending.event != "completed" and (earlier := merged.ending):
+            furthest = max(earlier.completion_tokens, ending.completion_tokens)
+            ending = replace(earlier if earlier.event == "failed" else ending, completion_tokens=furthest)
+        merged.ending = ending
+        if ending.event == "completed" or (merged.is_due and not merged.open):
+            self._finish(merged)
+
+    def _expire(self, request_id: str) -> None:
+        if merged := self._merged.pop(request_id, None):
+            merged.is_due = True
+            if not merged.open:
+                self._finish(merged)
+
+    def _finish(self, merged: _Merged) -> None:
+        if merged.ending and not merged.is_over:
+            for record in (*merged.plans, merged.ending):
+                self._writer.write(record)
+        merged.is_over = True
