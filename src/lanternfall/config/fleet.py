@@ -402,14 +402,26 @@ def device_in(url: str) -> str | None:
     return device
 
 
+def step_tokens_in(url: str) -> int:
+    """From `http://host:8000?step_tokens=1024`: its `--max-num-batched-tokens`, which no route shows."""
+    given = _settings_in(url).get("step_tokens", "2048")
+    if not given.isdecimal() or int(given) < 512:
+        raise InputError(f"`step_tokens` of engine {url} must be a number from 512 up")
+    return int(given)
+
+
 def endpoints_in(url: str) -> EngineEndpoints:
     """From `http://host:8000?kv_events=5557&kv_replay=5558`. Each is a port on that host, or a ZeroMQ address."""
     parts = urlsplit(url)
-    given = {name: value for name, value in _settings_in(url).items() if name != "device"}
+    given = {
+        name: value for name, value in _settings_in(url).items() if name not in ("device", "step_tokens")
+    }
     host = f"[{parts.hostname}]" if ":" in (parts.hostname or "") else parts.hostname
     for name, value in given.items():
         if name not in ("kv_events", "kv_replay") or "kv_events" not in given:
-            raise InputError(f"engine {url} may have only `kv_events`, `kv_replay` with that, and `device`")
+            raise InputError(
+                f"engine {url} may have only `kv_events`, `kv_replay` with that, `device` and `step_tokens`"
+            )
         if value.isdecimal():
             given[name] = f"tcp://{host}:{value}"
         elif not value.startswith(("tcp://", "ipc://")):

@@ -27,6 +27,7 @@ from lanternfall.config.fleet import (
     Tenant,
     device_in,
     endpoints_in,
+    step_tokens_in,
 )
 
 BUILT_IN = {path.stem: path for path in sorted(Path(__file__).with_name("fleets").glob("*.toml"))}
@@ -183,6 +184,7 @@ def _engine_problems(fleet: Fleet) -> Iterator[str]:
             try:
                 endpoints_in(url)
                 device_in(url)
+                step_tokens_in(url)
             except InputError as error:
                 yield f"`regions[{index}].engines`: {error}"
     if {"", fleet.model} & set(fleet.adapters):

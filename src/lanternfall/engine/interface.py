@@ -30,7 +30,7 @@ from lanternfall.protocol.messages import (
     Render,
     Working,
 )
-from lanternfall.protocol.request import Delta, EngineFailure
+from lanternfall.protocol.request import Delta, EngineFailure, EngineModel
 
 ALL_LAYERS = -1  # In place of a layer group's number.
 
@@ -116,6 +116,10 @@ class Engine(ABC, Generic[S]):
     on_render: Callable[[str, Render], None] | None = None
     fault = ""  # Why it cannot serve now, if it cannot.
     window_tokens = 0  # A real engine's context window, once it has reported one.
+
+    def model(self) -> EngineModel | None:
+        """What a real engine serves, once it has shown that."""
+        return None
 
     # Memory.
 

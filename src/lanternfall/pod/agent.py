@@ -146,6 +146,7 @@ class StatusReporter:
             replicates=pod.engine.replicates,
             window_tokens=pod.engine.window_tokens,
             fault=pod.engine.fault,
+            model=pod.engine.model(),
             transfers=pod.engine.capabilities.transfers,
             crosses_links=pod.engine.capabilities.crosses_links,
             by_layer=pod.engine.capabilities.by_layer,

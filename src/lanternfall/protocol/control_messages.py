@@ -16,6 +16,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct, field
 
 from lanternfall.protocol.messages import Amount, Bulk, Id, Message, Quantity, Seconds
+from lanternfall.protocol.request import EngineModel
 
 # Links.
 
@@ -142,6 +143,7 @@ class Load(Struct, frozen=True, array_like=True, gc=False):
     lent_s: Quantity = 0.0  # What its streams' slack adds to the spare time of each decode step.
     # Set by a scheduler of its region: how long its stalls last, while it stands still for more time than it runs.
     stall_s: Quantity = 0.0
+    model: EngineModel | None = None  # A real engine's, once it has shown it.
 
 
 class KeyChanges(Struct, frozen=True, array_like=True, gc=False):

@@ -22,7 +22,15 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
-from lanternfall.protocol.request import GOES_ON, TOKEN_BYTES, Delta, EngineFailure, RenderedPrompt, Sampling
+from lanternfall.protocol.request import (
+    GOES_ON,
+    TOKEN_BYTES,
+    Delta,
+    EngineFailure,
+    EngineModel,
+    RenderedPrompt,
+    Sampling,
+)
 
 # Bounds are checked as a frame is decoded, so that a core never sees an absurd number.
 Id = Annotated[int, Meta(ge=0, le=2**63 - 1)]
@@ -114,6 +122,7 @@ class Offer(Message):
     adapter: str = ""  # The LoRA adapter that computes its KV cache, if any.
     # If its deadline is near: it must be decoding within this long to be sure of finishing.
     needed_in_s: Seconds | None = None
+    model: EngineModel | None = None  # The fleet's, if its engines are real. A pod with another declines.
 
 
 class Granted(Message):
@@ -289,6 +298,7 @@ class Working(Message):
     """A reply is under way with no token to deliver: it is being made again, or it is not streamed."""
 
     attempt: Id
+    has_started: bool = True  # If not, it has made no token yet, since its grammar is being compiled.
 
 
 class CacheHit(Message):

@@ -186,6 +186,41 @@ class Sampling(Struct, frozen=True, array_like=True, gc=False):
         return self.passthrough is not None and self.passthrough.is_whole
 
 
+class SamplingDefaults(Struct, frozen=True, gc=False):
+    """What an engine uses where a request says nothing. These are vLLM's own, and a model may bring others."""
+
+    temperature: float = 1.0
+    top_p: float = 1.0
+    top_k: int = 0
+    min_p: float = 0.0
+    repetition_penalty: float = 1.0
+    presence_penalty: float = 0.0
+    frequency_penalty: float = 0.0
+
+
+_MAX_LOGPROB_NOISE = 0.3  # On average. Rounding in bfloat16 moves them by a few hundredths.
+
+
+class EngineModel(Struct, frozen=True, array_like=True, gc=False):
+    """What is known of the model that a real engine serves."""
+
+    source: str  # The folder or name that the engine was started with.
+    logprobs: tuple[float, ...]  # Of a fixed prompt's tokens, if the engine gives them.
+    defaults: SamplingDefaults | None  # If the engine shows them.
+    age_s: float = 0.0  # How long the fleet is known to have served it.
+
+    def difference_from(self, wanted: "EngineModel") -> str:
+        """Empty if they seem to be the same model."""
+        if self.source != wanted.source:
+            return f"it was started with {self.source}, and not {wanted.source}"
+        gaps = [abs(one - other) for one, other in zip(self.logprobs, wanted.logprobs, strict=False)]
+        if sum(gaps) > _MAX_LOGPROB_NOISE * len(gaps):
+            return f"its copy of {self.source} has other weights"
+        if self.defaults and wanted.defaults and self.defaults != wanted.defaults:
+            return "it has other defaults for sampling"
+        return ""
+
+
 class EngineFailure(Struct, frozen=True, array_like=True, gc=False):
     """Why an engine did not finish a request, in the terms that its client will be given."""
 
@@ -204,6 +239,9 @@ DIVERGED = EngineFailure(
     409,
     "resume_mismatch",
     "The engine was lost, and the reply that another made differs from what was delivered.",
+)
+ENGINE_DIED = EngineFailure(
+    502, "engine_error", "Engines died while they had this request, so it was not given to another."
 )
 
 # The request, and the two interfaces that it crosses.

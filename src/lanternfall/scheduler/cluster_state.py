@@ -27,6 +27,7 @@ from lanternfall.protocol.control_messages import LinkState, Load, Prices
 from lanternfall.protocol.messages import DeclineReason, Urgency
 from lanternfall.protocol.request import BLOCK_TOKENS
 from lanternfall.scheduler.backpressure import RegionBackpressure
+from lanternfall.scheduler.fleet_model import FleetModel
 
 # A table is usually under a third full. Past this many buckets (64 MB) it is left to run half full instead,
 # which loses a few keys in a hundred and cost no hits (journal/simulator-speed.md).
@@ -307,11 +308,12 @@ class ClusterState:
         )
         pods = max(region.pods for region in fleet.regions)
         self.prefix_index = PrefixIndex(int(pods * min(pod_blocks, 400_000) * _KEYS_PER_BLOCK))
+        self.fleet_model = FleetModel()
         self._last_number = 0
         self._pods_by_window: Counter[int] = Counter()  # So that no request has to look at every pod.
 
     def report(self, region: RegionState, load: Load, now_s: float) -> PodState:
-        pod = self.pods.get(load.pod)
+        pod, load = self.pods.get(load.pod), self.fleet_model.judge(load, now_s)
         if pod is None or pod.load.incarnation != load.incarnation:
             pod = self._add(region, load, now_s)
         elif pod.load.decodes != load.decodes or pod.load.transfers != load.transfers:

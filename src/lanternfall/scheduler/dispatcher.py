@@ -12,6 +12,7 @@ from lanternfall.protocol.messages import Attach, Cancel, Declined, DeclineReaso
 from lanternfall.protocol.node import Node
 from lanternfall.protocol.request import (
     DIVERGED,
+    ENGINE_DIED,
     HASH_BYTES,
     TOKEN_BYTES,
     EngineFailure,
@@ -277,7 +278,9 @@ class Dispatcher:
 
     def _offer(self, stream: Stream, urgency: Urgency, due_s: float, now_s: float) -> bool:
         """False if there was no plan, and the stream is still waiting for one."""
-        request = stream.request
+        request, fleet_model = stream.request, self._cluster_state.fleet_model
+        if not fleet_model.is_settled(now_s):
+            return False
         so_far = self._sequencer.reply(stream) if stream.accepted else b""
         # A real engine makes the reply again from its prompt, and `so_far` only checks it.
         given = b"" if request.sampling else so_far
@@ -333,6 +336,7 @@ class Dispatcher:
             tpot_s=self._objectives.tpot_s,
             now_s=now_s,
         )
+        offer.model = fleet_model.for_offer(now_s)
         self._io.send(plan.route[0].pod, offer)
         if (region := route[0].region) is not self._cluster_state.local:
             answer_s = self._cluster_state.answer_s(route) + self.lag_s
@@ -431,6 +435,15 @@ class Dispatcher:
         stream.avoid.add(pod)
         pause_s = _ENGINE_BACKOFF_S * 2 ** (stream.engine_failures - 1) * (0.5 + self._io.rng.random())
         self._io.call_at(self._io.now_s() + pause_s, self.place, stream)
+
+    def note_engine_died(self, stream: Stream) -> None:
+        """Nothing shows which request killed an engine. But one that is there twice running is the likely cause."""
+        position = self._sequencer.position(stream)
+        if stream.engine_died_at_position == position:
+            self.abandon(stream)
+            self._sequencer.remove(stream)
+            self._sequencer.api_server.failed(stream.request, ENGINE_DIED)
+        stream.engine_died_at_position = position
 
     def _time_answer(self, sender: str, attempt: int) -> None:
         if pod := self._cluster_state.pods.get(sender):
@@ -557,7 +570,9 @@ class Dispatcher:
         return any(pod.up for region in self._cluster_state.regions.values() for pod in region.decoders)
 
     def _awaits_news(self) -> bool:
-        return not self.has_pods() and self._io.now_s() < self.had_pods_s + _AWAIT_NEWS_S
+        now_s = self._io.now_s()
+        has_lost_all = not self.has_pods() and now_s < self.had_pods_s + _AWAIT_NEWS_S
+        return has_lost_all or not self._cluster_state.fleet_model.is_settled(now_s)
 
     def on_migrate(self, sender: str, migrate: Migrate) -> None:
         now_s = self._io.now_s()

@@ -46,6 +46,7 @@ from lanternfall.protocol.messages import (
 from lanternfall.protocol.node import ClusterConfig, Node, NodeIO
 from lanternfall.protocol.request import (
     BLOCK_TOKENS,
+    ENGINE_DIED,
     GOES_ON,
     ROW_BYTES,
     ROW_TOKENS,
@@ -380,6 +381,9 @@ class Scheduler(Node):
             self.sequencer.expect_by(stream, self.io.now_s() + self.dispatcher.timeout_s(stream))
 
     def _on_declined(self, sender: str, declined: Declined) -> None:
+        stream = self.sequencer.find(declined.attempt)
+        if stream and declined.failure == ENGINE_DIED and stream.has_attempt(declined.attempt):
+            self.dispatcher.note_engine_died(stream)
         if (stream := self.sequencer.find(declined.attempt)) and stream.hedge:
             self.hedging.on_declined(stream, stream.hedge, declined)
         self.dispatcher.on_declined(sender, declined)
@@ -390,7 +394,7 @@ class Scheduler(Node):
         if stream and stream.hedge and stream.hedge.attempt == news.attempt:
             self.hedging.on_false_alarm(stream, stream.hedge)
         elif stream and stream.live == news.attempt:
-            self.sequencer.renew(stream, self.io.now_s())
+            self.sequencer.renew(stream, self.io.now_s(), has_started=news.has_started)
         else:  # A whole reply has no frames, by which an attempt that was given up would be found and cancelled.
             self._take(sender, news.attempt, 0, b"", GOES_ON)
 

@@ -116,10 +116,10 @@ class TokenSequencer:
     def expect_by(self, stream: Stream, at_s: float) -> None:
         self._expect_by_s[stream.slot] = at_s
 
-    def renew(self, stream: Stream, now_s: float) -> None:
+    def renew(self, stream: Stream, now_s: float, *, has_started: bool) -> None:
         """Its attempt has shown that it is working, so it gets as long again as after a token."""
         slot = stream.slot
-        if not stream.has_first_token and not stream.request.resume:
+        if has_started and not stream.has_first_token and not stream.request.resume:
             self._note_first_token(stream, now_s)
             self.api_server.started(stream.request)
         self._expect_by_s[slot] = max(self._expect_by_s[slot], now_s + self._timeout_s[slot])

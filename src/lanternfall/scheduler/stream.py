@@ -216,6 +216,7 @@ class Stream:
     engine_failure: EngineFailure | None = None  # The latest.
     engine_failures: int = 0  # How many there have been while the reply stood at `failed_at_position`.
     failed_at_position: int = 0
+    engine_died_at_position: int | None = None  # Where the reply stood when an engine last died under it.
     is_deferred: bool = False  # It is flex work that waits for idle pods, or that started on them.
     throttled: bool = False  # Its tenant is over its share.
     was_granted: bool = False  # A pod has taken it on, or kept it, for this connection.
@@ -240,6 +241,11 @@ class Stream:
     def route(self) -> tuple[str, ...]:
         """The pods of its live attempt, or else of its offer."""
         return self.pods or tuple([hop.pod for hop in (self.pending.plan.route if self.pending else ())])
+
+    def has_attempt(self, attempt: int) -> bool:
+        return attempt == self.live or any(
+            each and each.attempt == attempt for each in (self.pending, self.hedge)
+        )
 
     @property
     def waiting(self) -> bool:

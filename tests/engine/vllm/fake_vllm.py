@@ -38,7 +38,7 @@ def ending_after(tokens: int) -> list[int]:
 def reply_to(body: dict[str, Any], quirk: int = 0) -> list[int]:
     rng, context, tokens = Random(body.get("seed")), list(body["prompt"]), list[int]()
     settings = [body.get(name) for name in ("temperature", "top_p", "top_k", "min_p")]
-    context[0] += body.get("model") == "adapter"
+    context[0] += (body.get("model") == "adapter") + body.get("weights", 0)
     while not (tokens and ending_of(body, tokens)[0]):
         noise = () if body.get("temperature") == 0 else (rng.random(), settings, quirk)
         if body.get("presence_penalty") or body.get("rounds_prefills"):  # It matters where the prompt ends.
@@ -132,7 +132,18 @@ class FakeVllm:
         self.has_render_route, self.parses_reasoning = True, False
         self.default_max_tokens = self.max_tokens_cap = WINDOW_TOKENS
         self.renders, self.model_source = 0, "maker/model"
-        self.spell: Callable[[list[int]], str] = str
+        self.spell: Callable[[list[int]], str] = lambda tokens: " word" * len(tokens)
+        self.weights = 0  # Engines with different weights say different things, even greedily.
+        self.compiled: asyncio.Event | None = None  # If there is one, a new grammar takes until it is set.
+        self.compiling, self._grammars = 0, set[str]()
+        self.boots = 0  # When this rises, what it was doing stops without a word, as at a power cut.
+        self.hangs_up = False  # On every health check.
+        self.dies_of: list[int] | None = None  # A prompt that kills it.
+        self.step_tokens, self._prefilling_tokens = STEP_TOKENS, 0
+        self.lease_s, self.fetch_s = 30.0, 0.0  # For its exports, and from taking a hand-off to fetching it.
+        self._spoiled: set[tuple[object, ...]] = (
+            set()
+        )  # Prompts, with their salts, that were fetched too late.
         self.event_tokens, self.spelling = 1, "t"  # A busy vLLM puts several tokens in one event.
         self.capacity_blocks, self.used = 4096, 0.0
         self.caches_prefixes, self.adapter_slots = True, 2
@@ -147,15 +158,21 @@ class FakeVllm:
         app.add_routes(
             [web.post("/tokenize", self._tokenize), web.post("/v1/chat/completions/render", self._render)]
         )
-        app.add_routes([web.post("/detokenize", self._detokenize)])
+        app.add_routes(
+            [
+                web.post("/detokenize", self._detokenize),
+                web.post("/v1/completions/render", self._show_defaults),
+            ]
+        )
         self.runner = web.AppRunner(app, handler_cancellation=True, shutdown_timeout=0.1)
         await self.runner.setup()
         await web.TCPSite(self.runner, "127.0.0.1", port).start()
         return f"http://127.0.0.1:{self.runner.addresses[0][1]}"
 
     async def _take_time(self, seconds: float) -> None:
+        boots = self.boots
         await asyncio.sleep(seconds)
-        while self.is_paused:
+        while self.is_paused or boots != self.boots:
             await asyncio.sleep(0.01)
 
     def _next_quirk(self) -> int:
@@ -163,6 +180,8 @@ class FakeVllm:
 
     async def _get(self, http: web.Request) -> web.Response:
         await self._take_time(0)
+        if self.hangs_up and http.transport:
+            http.transport.close()
         if self.is_dead:
             return web.Response(status=503)
         if http.path == "/metrics":
@@ -192,6 +211,10 @@ class FakeVllm:
     async def _detokenize(self, http: web.Request) -> web.Response:
         return web.json_response({"prompt": self.spell((await http.json())["tokens"])})
 
+    async def _show_defaults(self, _: web.Request) -> web.Response:
+        shown = [{"sampling_params": self.defaults}]
+        return web.json_response(shown) if self.has_render_route else web.Response(status=404)
+
     async def _render(self, http: web.Request) -> web.Response:
         if not self.has_render_route:
             return web.Response(status=403)
@@ -213,7 +236,10 @@ class FakeVllm:
         return web.json_response({"prompt_token_ids": prompt_for(body), "usage": usage})
 
     async def _complete(self, http: web.Request) -> web.StreamResponse:
-        body = self.defaults | await http.json()
+        body = self.defaults | await http.json() | ({"weights": self.weights} if self.weights else {})
+        if "prompt_logprobs" in body:
+            scores = [{token: {"logprob": -10.0 - self.weights}} for token in body["prompt"][1:]]
+            return web.json_response({"choices": [{"prompt_logprobs": [None, *scores]}]})
         if http.match_info["chat"] and "kv_transfer_params" not in body:
             return self._answer_greeting(body)
         if http.match_info["chat"]:
@@ -227,17 +253,21 @@ class FakeVllm:
         self.calls += [] if is_probe else [body]
         while self.is_hung:
             await asyncio.sleep(0.01)
-        if self.requests_stop_streams:
-            time.sleep(self.prefill_s)
-        else:
-            await self._take_time(self.prefill_s)
+        if (grammar := repr(body.get("response_format"))) != "None" and grammar not in self._grammars:
+            self.compiling += 1
+            await (self.compiled.wait() if self.compiled else asyncio.sleep(0))
+            self._grammars.add(grammar)
+        if is_probe and body.get("stream"):
+            return web.Response()
+        await self._fetch(body)
         ends = range(BLOCK_TOKENS, len(prompt), BLOCK_TOKENS)
         cached_tokens = max((end for end in ends if tuple(prompt[:end]) in self._cached), default=0)
+        step_tokens = await self._prefill(len(prompt) - cached_tokens)
         if self.prompt_token_s:
             async with self._lane:
                 await asyncio.sleep(self.prompt_token_s * (len(prompt) - cached_tokens))
         is_seeded = "seed" in body and body.get("temperature") != 0 and self.cache_config == CPU_CONFIG
-        self.is_dead |= is_seeded and len(prompt) - cached_tokens > STEP_TOKENS
+        self.is_dead |= (is_seeded and step_tokens > self.step_tokens) or prompt == self.dies_of
         if body["model"] not in ("base", "adapter") or self.is_dead or (self.fails_with and not is_probe):
             return web.json_response(_error("a secret of the operator's"), status=self.fails_with or 500)
         if body.get("top_p") == 0:
@@ -253,7 +283,34 @@ class FakeVllm:
             return await self._whole(body, usage)
         hands_off = self.has_connector and body.get("kv_transfer_params", {}).get("do_remote_decode")
         params = {"prompt_tokens": len(prompt)} if hands_off else None
+        if params and self.lease_s < 30:
+            params["until_s"] = time.monotonic() + self.lease_s
         return web.json_response({"choices": [{}], "usage": usage, "kv_transfer_params": params})
+
+    async def _fetch(self, body: dict[str, Any]) -> None:
+        """Like NIXL it does not check the lease, and caches what it read."""
+        key = (body.get("cache_salt"), *body["prompt"])
+        if until_s := body.get("kv_transfer_params", {}).get("until_s"):
+
+            def read() -> None:
+                self._spoiled |= {key} if time.monotonic() > until_s else set()
+
+            asyncio.get_running_loop().call_later(self.fetch_s, read)  # An abort comes too late.
+            await asyncio.sleep(self.fetch_s + 0.01)
+        if key in self._spoiled:
+            body["weights"] = 1
+
+    async def _prefill(self, tokens: int) -> int:
+        """Returns how full the step was with this prompt and those ahead of it."""
+        step_tokens = self._prefilling_tokens = self._prefilling_tokens + tokens
+        try:
+            if self.requests_stop_streams:
+                time.sleep(self.prefill_s)
+            else:
+                await self._take_time(self.prefill_s)
+        finally:
+            self._prefilling_tokens -= tokens
+        return step_tokens
 
     async def _whole(self, body: dict[str, Any], usage: Any) -> web.Response:
         tokens = reply_to(body, self._next_quirk())

@@ -29,8 +29,8 @@ def lose_one_frame(monkeypatch, attempt: int) -> None:
 
 @pytest.mark.parametrize("habit", [{"presence_penalty": 1.5}, {"rounds_prefills": True}], ids=str)
 async def test_a_greedy_reply_survives_engines_that_treat_a_reply_and_a_prompt_differently(rig, habit):
-    site = await rig.start()
     rig.set_all(defaults=habit, breaks_after=8)
+    site = await rig.start()
     assert outcome(await site.run(GREEDY)) == reply_to(GREEDY | habit)
 
 
@@ -38,7 +38,7 @@ async def test_a_greedy_reply_that_no_engine_repeats_ends_with_an_error(rig):
     site = await rig.start()
     rig.set_all(token_s=0.01, breaks_after=30)
     heard = await (await site.open(GREEDY)).until(lambda heard: heard.tokens)
-    rig.set_all(defaults={"presence_penalty": 1})
+    rig.set_all(defaults={"rounds_prefills": True})
     await heard.until()
     assert (heard.tokens, heard.ending) == (reply_to(GREEDY)[:30], "resume_mismatch")
 

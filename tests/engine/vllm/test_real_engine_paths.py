@@ -15,7 +15,7 @@ from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import Objectives
 from lanternfall.engine.vllm import health
 from lanternfall.engine.vllm.engine import VllmEngine
-from lanternfall.engine.vllm.errors import STEP_TOKENS, PrefillGuard
+from lanternfall.engine.vllm.errors import PrefillGuard
 from lanternfall.pod.agent import Pod
 from lanternfall.protocol.control_messages import NOTICE_MIGRATIONS_S, Drain
 from lanternfall.protocol.node import ClusterConfig, Member, Node, engine_urls, starting_nodes
@@ -23,7 +23,7 @@ from lanternfall.runtime.store import StoreConnection
 from lanternfall.scheduler import dispatcher
 from lanternfall.scheduler.scheduler import Scheduler
 from tests.api.rig import TENANTS, TOKENIZER, Heard, Site, completion, eventually, ignore_saturation
-from tests.engine.vllm.fake_vllm import CPU_CONFIG, GPU_CONFIG, WINDOW_TOKENS, FakeVllm, reply_to
+from tests.engine.vllm.fake_vllm import CPU_CONFIG, GPU_CONFIG, STEP_TOKENS, WINDOW_TOKENS, FakeVllm, reply_to
 from tests.engine.vllm.rig import wrapping
 
 RACK = Profile()
@@ -81,6 +81,8 @@ class Rig:
         self._tasks = [asyncio.create_task(pod.engine.watch(pod.reporter.send_status)) for pod in self.pods]
         await eventually(lambda: all("not answered yet" not in pod.engine.fault for pod in self.pods))
         await eventually(lambda: all(site.core.dispatcher.has_pods() for site in self.sites))
+        for model in [site.core.cluster_state.fleet_model for site in self.sites]:
+            await eventually(lambda model=model: model.model and model.is_settled(io.now_s()))
         return self.sites[0]
 
     async def close(self) -> None:
@@ -354,7 +356,7 @@ async def test_a_short_request_is_sent_between_two_chunks_of_a_long_prompt(rig):
 
 
 async def test_prompts_enter_a_guarded_engine_in_order_and_fit_one_step_together():
-    guard = PrefillGuard()
+    guard = PrefillGuard(STEP_TOKENS)
     leave = await guard.enter(100)
     long, short = (asyncio.create_task(guard.enter(tokens)) for tokens in (10 * STEP_TOKENS, 1))
     await asyncio.sleep(0.01)

@@ -10,6 +10,7 @@ import asyncio
 import logging
 import os
 import re
+import socket
 import time
 from array import array
 from collections.abc import AsyncGenerator, AsyncIterator, Callable
@@ -21,19 +22,21 @@ import msgspec
 from msgspec import Raw, Struct
 from msgspec.structs import replace
 
-from lanternfall.config.fleet import device_in
+from lanternfall.config.fleet import device_in, step_tokens_in
 from lanternfall.engine.vllm.errors import (
-    STEP_TOKENS,
     EngineAway,
     EngineError,
+    EngineUnreached,
     PrefillGuard,
     adapter_slots,
     check_spare_slot,
     error_from,
     looks_like_cpu,
 )
+from lanternfall.engine.vllm.leases import Handoff, Leases
 from lanternfall.protocol.request import (
     AT_LENGTH,
+    BLOCK_TOKENS,
     GOES_ON,
     STOPPED,
     TOKEN_BYTES,
@@ -60,7 +63,14 @@ _PASSTHROUGH_KEYS = ("delta", "text", "logprobs", "finish_reason", "stop_reason"
 
 KEY_VARIABLE = "VLLM_API_KEY"
 
-_COMPLETIONS = "/v1/completions"
+COMPLETIONS = "/v1/completions"
+PROBE_SALT = b"probe"
+_GRAMMAR_FIELDS = {"response_format", "structured_outputs", "tools"}
+_DEATH_CHECK_S = 0.5
+_ABORT_S = 1.0  # By then an engine that is running has noticed that a request's connection is closed.
+# A machine that vanishes closes no connection. Once it is back it resets these probes, and after two minutes
+# without it they give up.
+_TCP_PROBES = {"TCP_KEEPIDLE": 2, "TCP_KEEPINTVL": 2, "TCP_KEEPCNT": 60}
 _CHECK_S = 5.0
 _KEEP_ALIVE_S = 3.0  # vLLM closes idle connections at 5 s, and a request that met the close would fail.
 _MAX_ERROR_BYTES = 16_384
@@ -84,7 +94,7 @@ class Generation(NamedTuple):
     max_tokens: int
     ignore_eos: bool
     sampling: Sampling
-    transfer_params: bytes | None = None  # From another engine's `prefill` of the same prompt.
+    handoff: Handoff | None = None  # From another engine's `prefill` of the same prompt.
     adapter: str = ""
     offloads: bool = True  # Whether the engine may copy its KV cache to host memory.
 
@@ -167,16 +177,22 @@ class VllmClient:
         self.model = self.model_source = ""  # The name that it serves, and what it was started with.
         self.adapters: list[str] = []
         self._adapter_slots = self._max_reply_tokens = 0  # Both are looked up when first needed.
-        self._named_device = device_in(url)
+        self.leases = Leases()
+        self._aborting: set[asyncio.Task[None]] = set()
+        self._named_device, self._step_tokens = device_in(url), step_tokens_in(url)
         self._guard: PrefillGuard | None = None  # Only a CPU engine has one.
         self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=_KEEP_ALIVE_S),
+            connector=aiohttp.TCPConnector(
+                limit=0, keepalive_timeout=_KEEP_ALIVE_S, socket_factory=_probing_socket
+            ),
             headers={"Authorization": f"Bearer {key or os.environ.get(KEY_VARIABLE, 'none')}"},
             timeout=aiohttp.ClientTimeout(total=None),  # Schedulers watch each stream, and cancel.
             read_bufsize=2**20,  # The first event repeats the prompt's ids, on one line.
         )
 
     async def aclose(self) -> None:
+        for task in self._aborting:
+            task.cancel()
         await self._session.close()
 
     async def check(self) -> None:
@@ -192,6 +208,15 @@ class VllmClient:
         self.model, self.window_tokens = base.id, base.max_model_len
         self.model_source = base.root or base.id
         self.adapters = [model.id for model in models if model.parent is not None]
+
+    async def has_died(self) -> bool:
+        """Whether it has exited, or says that it is dead. One that only does not answer may be paused."""
+        try:
+            async with asyncio.timeout(_DEATH_CHECK_S):
+                await self._get("/health")
+        except (EngineError, TimeoutError) as error:
+            return isinstance(error, EngineError)
+        return False
 
     async def metrics(self) -> str:
         """The `/metrics` page, or nothing if the engine serves none."""
@@ -210,7 +235,7 @@ class VllmClient:
                 log.warning(
                     "%s looks like a CPU engine. If it is not, add `?device=gpu` to its URL", self.url
                 )
-        self._guard = (self._guard or PrefillGuard()) if is_cpu else None
+        self._guard = (self._guard or PrefillGuard(self._step_tokens)) if is_cpu else None
 
     @property
     def is_cpu(self) -> bool:
@@ -219,7 +244,7 @@ class VllmClient:
     async def probe(self, *, ask_for_handoff: bool) -> bool:
         """Asks for one token, since `/health` passes even while the engine hangs. True if it offered a hand-off."""
         options = {"kv_transfer_params": _ASK_FOR_HANDOFF} if ask_for_handoff else {}
-        return bool((await self._one_token(bytes(TOKEN_BYTES), b"probe", options)).transfer_params)
+        return bool((await self._one_token(bytes(TOKEN_BYTES), PROBE_SALT, options)).transfer_params)
 
     async def post(self, path: str, body: dict[str, Any], kind: type[T], *, prefill_tokens: int = 0) -> T:
         """A call to the base model whose answer is not streamed."""
@@ -247,7 +272,7 @@ class VllmClient:
         """The engine's cap on `max_tokens`, which an operator may have set for every request."""
         if not self._max_reply_tokens:
             longest = {"prompt": [0], "max_tokens": self.window_tokens - 1}
-            self._max_reply_tokens = await self.token_limit(_COMPLETIONS, longest) or self.window_tokens
+            self._max_reply_tokens = await self.token_limit(COMPLETIONS, longest) or self.window_tokens
         return self._max_reply_tokens
 
     async def prefill(
@@ -256,17 +281,23 @@ class VllmClient:
         salt: bytes,
         *,
         export: bool = False,
-        fetch: bytes = b"",
+        fetch: Handoff | None = None,
         adapter: str = "",
         offloads: bool = True,
     ) -> PrefillResult:
         """Leaves the prompt's KV cache in the engine. `fetch` is what another's `export` of it gave."""
-        params = Raw(fetch) if fetch else _ASK_FOR_HANDOFF if export else None
         async with self._turn(1 if fetch else len(prompt) // TOKEN_BYTES):
             options = await self._model_for(adapter, offloads) | (
-                {"kv_transfer_params": params} if params else {}
+                {"kv_transfer_params": _ASK_FOR_HANDOFF} if export else {}
             )
-            return await self._one_token(prompt, salt, options)
+            return await self._one_token(prompt, salt, options, fetch)
+
+    async def compile_grammar(self, passthrough: Passthrough) -> None:
+        """Has the engine compile and cache a request's grammar. A greedy one-token request needs no turn."""
+        options = _ONE_GREEDY_TOKEN | _STREAMED
+        async with self._complete(bytes(TOKEN_BYTES), PROBE_SALT, options, passthrough) as (events, _):
+            async for _event in _answers(events):
+                pass
 
     def generate(self, generation: Generation) -> AsyncGenerator[Output, None]:
         """Generates each choice in turn. The first choice's cache hit is reported as the request's."""
@@ -274,20 +305,24 @@ class VllmClient:
 
     async def _generate_whole(self, generation: Generation) -> AsyncGenerator[Output, None]:
         """vLLM says nothing until an unstreamed reply ends, so a one-token request shows when the prefill has."""
-        prompt, salt, params = generation.prompt, generation.salt, generation.transfer_params
+        prompt, salt, sampling = generation.prompt, generation.salt, generation.sampling
         model, warmed = await self._model_for(generation.adapter, generation.offloads), None
         answers, lines = list[_Answer](), b""
-        async with self._turn(1 if params else len(prompt) // TOKEN_BYTES) as end_turn:
-            if self.caches_prefixes:
-                fetch = {"kv_transfer_params": Raw(params)} if params else {}
-                warmed = await self._one_token(prompt, salt, model | fetch)
-                generation = generation._replace(transfer_params=None)
-            yield Output([], ends_prefill=True)
-            for index in range(generation.sampling.choices):
-                answer, data = await self._answer_whole(_choice_of(generation, index), model, end_turn)
-                answers.append(answer)
-                if len(lines := lines + whole_choice_of(data, index)) > MAX_REPLY_BYTES:
-                    raise EngineError("a relayed reply is too large", TOO_LARGE)
+        for index in range(sampling.choices):
+            choice = _choice_of(generation, index)
+            # Only the one-token request can show that a fetch was in time, so with no cache there is none.
+            handoff = choice.handoff if self.caches_prefixes else None
+            cold_tokens = BLOCK_TOKENS if handoff else len(prompt) // TOKEN_BYTES
+            async with self._turn(cold_tokens) as end_turn:
+                if self.caches_prefixes and (not index or self._would_split(cold_tokens, sampling)):
+                    result = await self._one_token(prompt, salt, model, handoff)
+                    warmed = warmed or result
+                if not index:
+                    yield Output([], ends_prefill=True)
+                answer, data = await self._answer_whole(choice, model, end_turn)
+            answers.append(answer)
+            if len(lines := lines + whole_choice_of(data, index)) > MAX_REPLY_BYTES:
+                raise EngineError("a relayed reply is too large", TOO_LARGE)
         tokens = [token for answer in answers for token in answer.choices[0].token_ids or ()]
         counts = [answer.reasoning_tokens for answer in answers if answer.reasoning_tokens is not None]
         *pieces, last = whole_deltas(lines, tokens, sum(counts) if counts else None)
@@ -302,17 +337,19 @@ class VllmClient:
         prompt, passthrough = generation.prompt, generation.sampling.passthrough
 
         async def ask() -> bytes:
-            async with self._complete(
-                prompt, generation.salt, _options_for(generation) | model, passthrough
-            ) as body:
-                return bytes(await body.read())
+            options = _options_for(generation) | model
+            async with self._complete(prompt, generation.salt, options, passthrough) as (body, vouch):
+                data = bytes(await body.read())
+                vouch()
+                return data
 
         asked = asyncio.create_task(ask())
         try:
-            # The engine takes requests in order, so by the probe's token the prompt has had its step.
-            if self._guard:
-                await asyncio.sleep(0)
-                await self.probe(ask_for_handoff=False)
+            # The engine takes requests in order, so by a later probe's token the prompt has had its step. The first
+            # probe may overtake it on the way.
+            for _ in range(2 if self._guard else 0):
+                if not asked.done():
+                    await self.probe(ask_for_handoff=False)
             end_turn()
             answer = _checked(data := await asked)
         finally:
@@ -349,20 +386,26 @@ class VllmClient:
         model = await self._model_for(generation.adapter, generation.offloads)
         is_prompt_checked = not (passthrough and passthrough.chat)
         # With a hand-off the engine computes only the prompt's last token.
-        cold_tokens = 1 if generation.transfer_params else len(prompt) // TOKEN_BYTES
+        cold_tokens = 1 if generation.handoff else len(prompt) // TOKEN_BYTES
         async with self._turn(cold_tokens) as end_turn:
             warmed = None
-            if self._guard and cold_tokens > STEP_TOKENS and generation.sampling.temperature != 0:
+            if self._would_split(cold_tokens, generation.sampling):
                 warmed = await self._one_token(prompt, salt, model)
             ending, last = None, _Answer()
-            async with self._complete(prompt, salt, _options_for(generation) | model, passthrough) as events:
+            options = _options_for(generation) | model
+            async with self._complete(prompt, salt, options, passthrough, generation.handoff) as (
+                events,
+                vouch,
+            ):
                 yield Output([])
                 async for last, data in _answers(events):
                     if not is_prompt_checked:
                         check_prompt(last.prompt_token_ids, prompt)
                         is_prompt_checked = True
                     for choice in last.choices if ending is None else ():
-                        end_turn()
+                        if choice.token_ids or choice.finish_reason:
+                            vouch()
+                            end_turn()
                         self.last_token_s = time.monotonic()
                         delta = delta_of(data, index) if passthrough else None
                         output = Output(choice.token_ids or [], _ENDS[choice.finish_reason], delta=delta)
@@ -384,6 +427,10 @@ class VllmClient:
             check_spare_slot(self._adapter_slots, len(self.adapters))
         return ({"model": adapter} if adapter else {}) | ({} if offloads else {_OFFLOAD_LIMIT: 0})
 
+    def _would_split(self, cold_tokens: int, sampling: Sampling) -> bool:
+        """Whether the prompt must first be prefilled greedily. See `PrefillGuard`."""
+        return self._guard is not None and cold_tokens > self._guard.room_tokens and sampling.temperature != 0
+
     @asynccontextmanager
     async def _turn(self, prompt_tokens: int) -> AsyncIterator[Callable[[], None]]:
         end_turn = await self._guard.enter(prompt_tokens) if self._guard else lambda: None
@@ -392,11 +439,17 @@ class VllmClient:
         finally:
             end_turn()
 
-    async def _one_token(self, prompt: bytes, salt: bytes, options: dict[str, Any]) -> PrefillResult:
-        async with self._complete(prompt, salt, _ONE_GREEDY_TOKEN | options) as response:
+    async def _one_token(
+        self, prompt: bytes, salt: bytes, options: dict[str, Any], handoff: Handoff | None = None
+    ) -> PrefillResult:
+        async with self._complete(prompt, salt, _ONE_GREEDY_TOKEN | options, None, handoff) as (
+            response,
+            vouch,
+        ):
             answer = msgspec.json.decode(await response.read(), type=_Answer)
+            vouch()
         if not answer.choices:
-            raise EngineError(f"{_COMPLETIONS} answered with no choice")
+            raise EngineError(f"{COMPLETIONS} answered with no choice")
         self.last_token_s, params = time.monotonic(), bytes(answer.kv_transfer_params)
         return PrefillResult(None if params in (b"null", b"{}") else params, answer.cached_tokens)
 
@@ -404,19 +457,51 @@ class VllmClient:
         async with self._call("GET", path, timeout=aiohttp.ClientTimeout(total=_CHECK_S)) as response:
             return await response.read()
 
-    def _complete(
-        self, prompt: bytes, salt: bytes, options: dict[str, Any], passthrough: Passthrough | None = None
-    ) -> Any:
-        ids = memoryview(prompt).cast("I").tolist()
-        body = {"model": self.model, "prompt": ids, "cache_salt": salt.hex()} | options
+    @asynccontextmanager
+    async def _complete(
+        self,
+        prompt: bytes,
+        salt: bytes,
+        options: dict[str, Any],
+        passthrough: Passthrough | None = None,
+        handoff: Handoff | None = None,
+    ) -> AsyncIterator[tuple[aiohttp.ClientResponse, Callable[[], None]]]:
+        """Gives the response, and what must be called before any of its tokens is used: see `leases`."""
+        ids, era = memoryview(prompt).cast("I").tolist(), self.leases.era()
+        body = {"model": self.model, "prompt": ids, "cache_salt": (salt + era).hex()} | options
+        if handoff:
+            body["kv_transfer_params"] = Raw(handoff.transfer_params)
         if _OFFLOAD_LIMIT in body:  # It goes in `kv_transfer_params`, beside any hand-off.
-            handoff = msgspec.json.decode(msgspec.json.encode(body.get("kv_transfer_params", {})))
+            params = msgspec.json.decode(msgspec.json.encode(body.get("kv_transfer_params", {})))
             limit = {_OFFLOAD_LIMIT: body.pop(_OFFLOAD_LIMIT)}
-            body["kv_transfer_params"] = Raw(msgspec.json.encode(handoff | limit))
+            body["kv_transfer_params"] = Raw(msgspec.json.encode(params | limit))
         headers = {"Content-Type": "application/json"}
-        path = CHAT_COMPLETIONS if passthrough and passthrough.chat else _COMPLETIONS
+        path = CHAT_COMPLETIONS if passthrough and passthrough.chat else COMPLETIONS
         data = msgspec.json.encode(passthrough_body(passthrough, body) if passthrough else body)
-        return self._call("POST", path, data=data, headers=headers)
+        fetch, is_vouched = object(), False
+
+        def vouch() -> None:
+            nonlocal is_vouched
+            if not is_vouched:
+                self.leases.finish(fetch, era)
+                is_vouched = True
+
+        if handoff:
+            self.leases.begin(fetch, handoff)
+        try:
+            async with self._call("POST", path, data=data, headers=headers) as response:
+                yield response, vouch
+        finally:
+            if self.leases.is_unfinished(fetch) and not self._session.closed:
+                self._aborting.add(task := asyncio.create_task(self._see_aborted(fetch, era)))
+                task.add_done_callback(self._aborting.discard)
+
+    async def _see_aborted(self, fetch: object, era: bytes) -> None:
+        """A fetch that was given up can do no harm once the engine has answered a later request."""
+        await asyncio.sleep(_ABORT_S)
+        with suppress(EngineError):
+            await self.probe(ask_for_handoff=False)
+            self.leases.finish(fetch, era)
 
     @asynccontextmanager
     async def _call(self, method: str, path: str, **options: Any) -> AsyncIterator[aiohttp.ClientResponse]:
@@ -426,15 +511,25 @@ class VllmClient:
                     raise error_from(path, response.status, await response.content.read(_MAX_ERROR_BYTES))
                 yield response
         except (aiohttp.ClientError, OSError) as error:
-            raise EngineAway(str(error) or type(error).__name__) from None
+            kind = EngineUnreached if isinstance(error, aiohttp.ClientConnectorError) else EngineAway
+            raise kind(str(error) or type(error).__name__) from None
         except ValueError as error:
             raise EngineError(f"{path} answered nonsense: {error}") from None
+
+
+def _probing_socket(address: aiohttp.AddrInfoType) -> socket.socket:
+    opened = socket.socket(*address[:3])
+    opened.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    for name, value in _TCP_PROBES.items():
+        if hasattr(socket, name):
+            opened.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
+    return opened
 
 
 def _choice_of(generation: Generation, index: int) -> Generation:
     """As in vLLM, each further choice has the next seed."""
     reseeded = replace(generation.sampling, seed=generation.sampling.seed + index)
-    return generation._replace(sampling=reseeded, transfer_params=None) if index else generation
+    return generation._replace(sampling=reseeded, handoff=None) if index else generation
 
 
 def _options_for(generation: Generation) -> dict[str, Any]:
@@ -445,8 +540,6 @@ def _options_for(generation: Generation) -> dict[str, Any]:
         if value is not None and name != "passthrough"
     }
     options |= {"max_tokens": generation.max_tokens, "ignore_eos": generation.ignore_eos}
-    if generation.transfer_params:
-        options["kv_transfer_params"] = Raw(generation.transfer_params)
     return options | (_WHOLE if generation.sampling.is_whole else _STREAMED)
 
 
@@ -461,13 +554,17 @@ def _checked(data: bytes) -> _Answer:
     """Decodes an answer. vLLM's `abort` and `error` are failures, after which another attempt must finish."""
     answer = msgspec.json.decode(data, type=_Answer)
     if answer.error:
-        raise error_from(_COMPLETIONS, None, data)
+        raise error_from(COMPLETIONS, None, data)
     if odd := [choice.finish_reason for choice in answer.choices if choice.finish_reason not in _ENDS]:
         raise EngineError(f"a reply ended with the finish_reason {odd[0]!r}")
     return answer
 
 
 # Passthrough replies.
+
+
+def may_have_grammar(passthrough: Passthrough) -> bool:
+    return not _GRAMMAR_FIELDS.isdisjoint(msgspec.json.decode(passthrough.fields, type=dict[str, Raw]))
 
 
 def passthrough_body(passthrough: Passthrough, ours: dict[str, Any]) -> dict[str, Any]:

@@ -10,9 +10,10 @@ A sequence has one request at a time, and `close` aborts it by disconnecting.
 
 import asyncio
 import logging
+import time
 from collections import defaultdict
-from collections.abc import Callable, Coroutine
-from contextlib import aclosing
+from collections.abc import Awaitable, Callable
+from contextlib import aclosing, suppress
 from functools import partial
 
 import msgspec
@@ -22,8 +23,8 @@ from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import endpoints_in
 from lanternfall.engine.interface import Capabilities, Engine, Occupancy, PrefillChunk, Progress
 from lanternfall.engine.kv_events import KvEventPublisher
-from lanternfall.engine.vllm.client import Output, VllmClient
-from lanternfall.engine.vllm.errors import EngineError
+from lanternfall.engine.vllm.client import Output, VllmClient, may_have_grammar
+from lanternfall.engine.vllm.errors import EngineAway, EngineError, EngineUnreached
 from lanternfall.engine.vllm.health import CacheMetrics, EngineHealth
 from lanternfall.engine.vllm.kv_cache import BlockIndex, CacheIndex, EventSubscriber, MemoryAccount
 from lanternfall.engine.vllm.renderer import Renderer
@@ -50,10 +51,13 @@ from lanternfall.protocol.node import ClusterConfig, NodeIO
 from lanternfall.protocol.request import (
     BLOCK_BYTES,
     BLOCK_TOKENS,
+    ENGINE_DIED,
     GOES_ON,
     HASH_BYTES,
     TOKEN_BYTES,
     Delta,
+    EngineModel,
+    Passthrough,
     PrefixHasher,
     blocks_for,
     reusable_blocks,
@@ -62,6 +66,8 @@ from lanternfall.protocol.request import (
 log = logging.getLogger(__name__)
 
 _AWAIT_ACCEPTANCE_S = 0.25
+_QUICK_COMPILE_S = 0.1  # A grammar that takes longer gives its lane up.
+MIN_REVIVAL_S = 2.0
 _AHEAD_TOKENS = 64  # The engine may be this far ahead of the tokens that the pod has read.
 _MAX_CONTEXT_SHARE = 0.85  # Of memory. Admission would never let a longer context in.
 # An export stays pinned until it is fetched. If that takes longer, the engine's gauge shows it.
@@ -87,12 +93,17 @@ class VllmEngine(Engine[VllmSequence]):
         self._events = EventSubscriber(endpoints_in(url), self._index.apply)
         self._renderer = Renderer(self._client, io)
         self.on_render = self._renderer.on_render
+        self._client.leases.on_new_era = self._index.start_era
+        if expects_handoff := config.fleet.region_named[io.me.region].engines_hand_off:
+            self._client.leases.start_era()
         self._health = EngineHealth(
             self._client,
-            expects_handoff=config.fleet.region_named[io.me.region].engines_hand_off,
+            config.alphabet,
+            expects_handoff=expects_handoff,
             only_prefills=io.me.role == "prefill",
             queued_s=lambda: sum(self._batches_s.values()),
             on_restart=self._on_restart,
+            on_return=self._on_return,
             on_metrics=self._on_metrics,
         )
         self.fault = self._health.fault
@@ -123,6 +134,23 @@ class VllmEngine(Engine[VllmSequence]):
         self._events.start_again()
         self._renderer.forget()
 
+    def _on_return(self, away_s: float) -> None:
+        """Its requests may be waiting on connections that it has forgotten, and that a proxy keeps open.
+
+        Those that stay silent now are failed. TCP may take as long to deliver again as the engine was away.
+        """
+        for sequence in self._sequences:
+            at_s = self._io.now_s() + max(away_s, MIN_REVIVAL_S)
+            self._io.call_at(at_s, self._fail_if_silent, sequence, sequence.task, sequence.outputs)
+
+    def _fail_if_silent(self, sequence: VllmSequence, task: asyncio.Task[None] | None, outputs: int) -> None:
+        if task and task is sequence.task and sequence.outputs == outputs and task.cancel():
+            log.warning("a request has been silent since before its engine was away")
+            sequence.give_up(DeclineReason.BROKEN, EngineError("it is silent").failure)
+
+    def model(self) -> EngineModel | None:
+        return self._health.model()
+
     def _on_metrics(self, metrics: CacheMetrics) -> None:
         self._memory.note_metrics(metrics)
         self._client.caches_prefixes = metrics.caches_prefixes
@@ -134,7 +162,9 @@ class VllmEngine(Engine[VllmSequence]):
         sequence = VllmSequence(offer.attempt, 0, offer=offer, prefix=b"", subscribers=self._local_bit)
         self._sequences[sequence] = None
         self.catch_up(sequence)
-        if error := window_failure(offer.context_tokens, self.window_tokens):
+        if offer.model and not self._health.pin(offer.model):
+            sequence.failure = DeclineReason.CLOSED
+        elif error := window_failure(offer.context_tokens, self.window_tokens):
             sequence.failure, sequence.error = DeclineReason.BROKEN, error
         return sequence
 
@@ -253,12 +283,13 @@ class VllmEngine(Engine[VllmSequence]):
         return 0
 
     async def _fetch(self, sequence: VllmSequence) -> None:
-        if export := sequence.inbound:
-            sequence.inbound, tokens = None, sequence.tokens[: export.end_tokens * TOKEN_BYTES]
+        export, sequence.inbound = sequence.inbound, None
+        if export and (handoff := sequence.handoff_of(export)).is_worth_fetching:
+            tokens = sequence.tokens[: export.end_tokens * TOKEN_BYTES]
             answer = await self._client.prefill(
                 tokens,
                 sequence.offer.root,
-                fetch=export.transfer_params,
+                fetch=handoff,
                 adapter=sequence.offer.adapter,
                 offloads=sequence.offloads,
             )
@@ -293,7 +324,7 @@ class VllmEngine(Engine[VllmSequence]):
         for chunk in chunks:
             sequence = chunk.sequence
             decodes = chunk.is_last and sequence.offer.reply
-            work = self._generate(sequence) if decodes else self._compute(chunk)
+            work = partial(self._generate, sequence) if decodes else partial(self._compute, chunk)
             self._submit(sequence, work, partial(on_chunk_done, sequence))
 
     async def _compute(self, chunk: PrefillChunk[VllmSequence]) -> None:
@@ -301,10 +332,14 @@ class VllmEngine(Engine[VllmSequence]):
         if not (chunk.is_last or self._client.caches_prefixes):
             return  # The next chunk would compute it all again.
         await self._fetch(sequence)
-        tokens = sequence.tokens[: chunk.end_tokens * TOKEN_BYTES]
+        tokens, waited_s = (
+            sequence.tokens[: chunk.end_tokens * TOKEN_BYTES],
+            time.monotonic() - sequence.opened_s,
+        )
         answer = await self._client.prefill(
             tokens, offer.root, export=chunk.is_last, adapter=offer.adapter, offloads=sequence.offloads
         )
+        await self._health.await_same_model()
         sequence.note_request(chunk.end_tokens, answer.cached_tokens)
         self._remember(sequence, tokens)
         if chunk.is_last:
@@ -312,14 +347,28 @@ class VllmEngine(Engine[VllmSequence]):
                 raise EngineError("it gave no `kv_transfer_params` for a prefill")
             omitted = tokens[: offer.first_block * BLOCK_BYTES]
             hit_tokens = sequence.hit_tokens(chunk.end_tokens)
-            sequence.outbound = Export(answer.transfer_params, chunk.end_tokens, omitted, hit_tokens)
+            sequence.outbound = Export(
+                answer.transfer_params, chunk.end_tokens, omitted, hit_tokens, waited_s
+            )
 
     def _submit(
-        self, sequence: VllmSequence, work: Coroutine[None, None, None], on_output: Callable[[], None]
+        self, sequence: VllmSequence, work: Callable[[], Awaitable[None]], on_output: Callable[[], None]
     ) -> None:
         self._index.note_prompt(sequence.offer.root, sequence.tokens)
-        sequence.task, sequence.on_output = asyncio.create_task(work), on_output
+        sequence.task, sequence.on_output = asyncio.create_task(self._run(work)), on_output
         sequence.task.add_done_callback(partial(self._on_request_ended, sequence))
+
+    async def _run(self, work: Callable[[], Awaitable[None]]) -> None:
+        """Tells a failure that the engine survived from one that it did not, since the request may be the cause."""
+        try:
+            await work()
+        except EngineError as error:
+            if error.failure.is_permanent:
+                raise
+            self._health.note_failure(error)
+            if not isinstance(error, EngineUnreached) and await self._client.has_died():
+                raise EngineAway(f"it died: {error}", ENGINE_DIED) from None
+            raise
 
     def _on_request_ended(self, sequence: VllmSequence, task: asyncio.Task[None]) -> None:
         raised = None if task.cancelled() else task.exception()
@@ -328,8 +377,6 @@ class VllmEngine(Engine[VllmSequence]):
             log.warning("the engine failed a request: %s", raised, exc_info=raised if is_bug else None)
             error = raised if isinstance(raised, EngineError) else EngineError(repr(raised))
             sequence.give_up(DeclineReason.BROKEN, error.failure)
-            if not error.failure.is_permanent:
-                self._health.note_failure(error)
         sequence.wake()
 
     # Decode.
@@ -350,28 +397,34 @@ class VllmEngine(Engine[VllmSequence]):
                 on_first_token(sequence, b"" if waits else sequence.take_rows(GOES_ON), GOES_ON)
 
         sequence.owner, self._decoding[sequence] = owner, None
-        if sequence.outputs:
+        if sequence.task:  # Its last chunk was the request for its reply.
             self._io.call_at(self._io.now_s(), send_first)
         else:
             assert sequence.offer.reply is not None
             sequence.sent = sequence.offer.reply.so_far
-            self._submit(sequence, self._generate(sequence), send_first)
+            self._submit(sequence, partial(self._generate, sequence), send_first)
         return None
 
     async def _generate(self, sequence: VllmSequence) -> None:
-        offer, export = sequence.offer, sequence.inbound
-        assert offer.reply is not None
-        if export is None or export.end_tokens < offer.context_tokens:
+        offer, reply, export = sequence.offer, sequence.offer.reply, sequence.inbound
+        assert reply is not None
+        sequence.prompt, sequence.sent = sequence.tokens, reply.so_far
+        prompt_tokens, passthrough = len(sequence.prompt) // TOKEN_BYTES, sampling_of(reply).passthrough
+        if passthrough and may_have_grammar(passthrough):
+            await self._compile(sequence, passthrough)
+        if not (
+            export
+            and export.end_tokens == offer.context_tokens
+            and sequence.handoff_of(export).is_worth_fetching
+        ):
             await self._fetch(sequence)
             export = None
-        reply, sequence.prompt = offer.reply, sequence.tokens
-        sequence.sent, prompt_tokens = reply.so_far, len(sequence.prompt) // TOKEN_BYTES
         # The engine would count its own cap from here, and not from the reply's start.
         if given_in_context(reply):
             reply = replace(reply, max_tokens=min(reply.max_tokens, await self._client.max_reply_tokens()))
         continuation = Continuation(reply, sequence.prompt, offer.root, self.window_tokens)
         generation = continuation.generation._replace(
-            transfer_params=export.transfer_params if export else None,
+            handoff=sequence.handoff_of(export) if export else None,
             adapter=offer.adapter,
             offloads=sequence.offloads,
         )
@@ -381,6 +434,8 @@ class VllmEngine(Engine[VllmSequence]):
             async with aclosing(self._client.generate(generation)) as outputs:
                 async for output in outputs:
                     sequence.accept()
+                    if not sequence.outputs or sequence.is_whole or sampling_of(reply).choices > 1:
+                        await self._health.await_same_model()
                     if output.end != GOES_ON:
                         # A decode engine counts what it fetched as cached, though another has just computed it.
                         sequence.note_request(
@@ -393,6 +448,21 @@ class VllmEngine(Engine[VllmSequence]):
                         self._grow(sequence, length)
         finally:
             self._steps.add_streams(-(sequence.outputs > 0 and not sequence.is_whole), self._io.now_s())
+
+    async def _compile(self, sequence: VllmSequence, passthrough: Passthrough) -> None:
+        """An engine serves others while it compiles a grammar, so a slow one must hold no lane and no turn."""
+        compiling = asyncio.create_task(self._client.compile_grammar(passthrough))
+        try:
+            if (await asyncio.wait([compiling], timeout=_QUICK_COMPILE_S))[0]:
+                with suppress(EngineError):  # The request itself will be told what is wrong.
+                    await compiling
+                return
+            sequence.is_compiling = True
+            sequence.wake()
+            await compiling
+        finally:
+            sequence.is_compiling = False
+            compiling.cancel()
 
     def _take(self, sequence: VllmSequence, new_tokens: bytes, output: Output) -> None:
         sequence.unsent, sequence.end = sequence.unsent + new_tokens, output.end
@@ -416,6 +486,8 @@ class VllmEngine(Engine[VllmSequence]):
                 hit_tokens = sequence.hit_tokens(len(sequence.prompt) // TOKEN_BYTES)
                 if sequence.end != GOES_ON and hit_tokens is not None:
                     news.append((sequence, CacheHit(sequence.attempt, hit_tokens)))
+            elif sequence.is_compiling:
+                news += [] if self.fault else [(sequence, Working(sequence.attempt, has_started=False))]
             elif sequence.is_whole:  # All that can be known is that the engine has its request, and is well.
                 news += [] if self.fault or not sequence.outputs else [(sequence, Working(sequence.attempt))]
             elif sequence.outputs > sequence.polled_outputs and not sequence.unsent:

@@ -31,6 +31,10 @@ class EngineAway(EngineError):
     """The engine could not be reached, or hung up."""
 
 
+class EngineUnreached(EngineAway):
+    """There was no connection, so the engine never had the request."""
+
+
 class _Complaint(Struct):
     message: str = ""
     param: str | None = None
@@ -56,7 +60,7 @@ def error_from(path: str, status: int | None, body: bytes) -> EngineError:
 
 # Workarounds for the CPU build.
 
-STEP_TOKENS = 1792  # vLLM's default budget on CPU is 2,048, and each running stream takes one of those.
+_STREAMS_TOKENS = 256  # Each running stream takes one token of a step's budget.
 # vLLM does not name its device. Its CPU build is given its memory in bytes, and picks this block size unasked.
 # Any of these alone is common enough on a GPU.
 _SIGNS_OF_CPU = ('block_size="128"', 'user_specified_block_size="False"', r'kv_cache_memory_bytes="\d')
@@ -80,14 +84,14 @@ class PrefillGuard:
     last block to compute.
     """
 
-    def __init__(self) -> None:
-        self._free_tokens = STEP_TOKENS
+    def __init__(self, step_tokens: int) -> None:
+        self.room_tokens = self._free_tokens = step_tokens - _STREAMS_TOKENS
         self._queue = asyncio.Lock()  # It is fair, so short prompts cannot starve a long one.
         self._freed = asyncio.Event()
 
     async def enter(self, prompt_tokens: int) -> Callable[[], None]:
         """Waits for the prompt's turn. Returns what to call when its prefill is over; more calls do nothing."""
-        held_tokens = min(prompt_tokens, STEP_TOKENS)
+        held_tokens = min(prompt_tokens, self.room_tokens)
         async with self._queue:
             while self._free_tokens < held_tokens:
                 self._freed.clear()

@@ -2,21 +2,26 @@
 
 vLLM's `/health` shows only that its HTTP server is up and its engine has not exited. So the proof that it can
 serve is a token: one that it made lately for anybody, or else one that it is asked for now. The first probe
-after each start also shows whether it has a KV connector, whatever the fleet file claims.
+after each start also shows whether it has a KV connector, whatever the fleet file claims, and which model it
+serves. Once the pod has had work for the fleet's model, an engine that comes back with another cannot serve.
 """
 
 import asyncio
 import logging
 import re
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from typing import NamedTuple
 
+from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
 
 from lanternfall.engine.vllm.client import VllmClient
 from lanternfall.engine.vllm.errors import EngineAway, EngineError
+from lanternfall.engine.vllm.identity import OtherModel, identify
+from lanternfall.protocol.reference import Tokens
+from lanternfall.protocol.request import EngineModel
 
 log = logging.getLogger(__name__)
 
@@ -67,11 +72,13 @@ class EngineHealth:
     def __init__(
         self,
         client: VllmClient,
+        alphabet: Tokens,
         *,
         expects_handoff: bool,
         only_prefills: bool,
         queued_s: Callable[[], float],
         on_restart: Callable[[], None],
+        on_return: Callable[[float], None],
         on_metrics: Callable[[CacheMetrics], None],
     ) -> None:
         self.fault = "its engine has not answered yet"  # Empty while it can serve.
@@ -82,23 +89,56 @@ class EngineHealth:
         self._on_change: Callable[[], None] = lambda: None
         # Whether this start of the engine has been asked for its device and connector.
         self._is_known = False
+        self._alphabet, self._on_return = alphabet, on_return
+        self._model: EngineModel | None = None
+        self._model_since_s = 0.0
+        self._is_pinned = False  # Whether `_model` is the fleet's, and so is kept whatever the engine does.
+        self._doubt: EngineError | None = None  # Why it may have restarted since its model was last seen.
+        self._away_since_s: float | None = None
+
+    def model(self) -> EngineModel | None:
+        return self._model and replace(self._model, age_s=time.monotonic() - self._model_since_s)
+
+    def pin(self, wanted: EngineModel) -> bool:
+        """Takes note of the fleet's model. False if the engine has another."""
+        if self._model is None or self._model.difference_from(wanted):
+            return False
+        self._is_pinned, self._model_since_s = True, min(self._model_since_s, time.monotonic() - wanted.age_s)
+        return True
+
+    async def await_same_model(self) -> None:
+        """A request that was sent while the engine was away may have reached its successor."""
+        while self._doubt:
+            if isinstance(self._doubt, OtherModel):
+                raise EngineError(str(self._doubt))
+            await asyncio.sleep(CHECK_INTERVAL_S / 10)
 
     def note_failure(self, error: EngineError) -> None:
         """A request failed, and not by its own fault. The next check must prove the engine again."""
         self._is_known = False
         if isinstance(error, EngineAway):
+            self._doubt = error
             self._set_fault(f"its engine is away: {error}")
 
     async def keep_watching(self, on_change: Callable[[], None]) -> None:
         self._on_change = on_change
         while True:
+            began_s = time.monotonic()
             try:
                 await self._check()
             except EngineError as error:
-                self._is_known = False
+                self._is_known, self._doubt = False, error
+                if isinstance(error, EngineAway):
+                    self._away_since_s = self._away_since_s or began_s
                 self._on_restart()  # It has probably restarted by the time that it answers again.
-                self._set_fault(f"its engine is not serving: {error}")
+                what = (
+                    "does not serve the fleet's model" if isinstance(error, OtherModel) else "is not serving"
+                )
+                self._set_fault(f"its engine {what}: {error}")
             else:
+                if self._away_since_s:
+                    self._on_return(time.monotonic() - self._away_since_s)
+                    self._away_since_s = None
                 self._set_fault(_NO_CONNECTOR if self._only_prefills and not self.hands_off else "")
             await asyncio.sleep(CHECK_INTERVAL_S)
 
@@ -111,28 +151,41 @@ class EngineHealth:
             await self._client.check()
         finally:
             suspicion.cancel()
-        metrics, is_known = "", self._is_known
+        is_same = self._model is not None and self._model.source == self._client.model_source
+        metrics, is_known = "", self._is_known and is_same
         if not is_known or time.monotonic() - self._scraped_s > SCRAPE_INTERVAL_S:
             self._scraped_s = time.monotonic()
             self._on_metrics(cache_metrics(metrics := await self._client.metrics()))
         if not is_known:
             self._is_known = True  # First, so that a failure during the probe asks for another.
             self._client.learn_device(metrics)
-            self.hands_off = await self._probe(ask_for_handoff=self._expects_handoff)
+            await self._in_time(self._examine())
             self._on_change()
         elif time.monotonic() - self._client.last_token_s > QUIET_S:
-            await self._probe(ask_for_handoff=False)
+            await self._in_time(self._client.probe(ask_for_handoff=False))
 
-    async def _probe(self, *, ask_for_handoff: bool) -> bool:
+    async def _examine(self) -> None:
+        self.hands_off = (
+            await self._client.probe(ask_for_handoff=self._expects_handoff) and self._expects_handoff
+        )
+        model = await identify(self._client, self._alphabet)
+        difference = model.difference_from(self._model) if self._model else ""
+        if difference and self._is_pinned:
+            raise OtherModel(difference)
+        if difference or self._model is None:
+            self._model, self._model_since_s = model, time.monotonic()
+        if self._is_known:  # Nothing has failed meanwhile.
+            self._doubt = None
+
+    async def _in_time(self, probe: Awaitable[object]) -> None:
         within_s = HUNG_S + 2 * self._queued_s()
         try:
             async with asyncio.timeout(within_s):
-                return await self._client.probe(ask_for_handoff=ask_for_handoff) and ask_for_handoff
+                await probe
         except TimeoutError:
             if time.monotonic() - self._client.last_token_s > within_s:
                 raise EngineError(f"it made no token in {within_s:.0f} s") from None
             self._is_known = False  # It is only busy, so the probe is tried again.
-            return self.hands_off
 
     def _set_fault(self, fault: str) -> None:
         if fault == self.fault:

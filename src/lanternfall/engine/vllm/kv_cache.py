@@ -255,7 +255,13 @@ class BlockIndex:
     def __init__(self, cache_index: CacheIndex, hasher: PrefixHasher, subscribers: int) -> None:
         self._cache_index, self._hasher, self._subscribers = cache_index, hasher, subscribers
         self._blocks: dict[BlockHash, EngineBlock] = {}
+        self._era = b""
         self._recent: deque[tuple[bytes, bytes]] = deque(maxlen=_RECENT_PROMPTS)
+
+    def start_era(self, era: bytes) -> None:
+        """From now on cache salts end with that, so nothing that is cached can be hit. See `leases`."""
+        self._era = era
+        self.apply(AllBlocksCleared())
 
     def note_prompt(self, root: bytes, tokens: bytes) -> None:
         self._recent.appendleft((root, tokens))
@@ -293,7 +299,7 @@ class BlockIndex:
 
     def _start_of(self, event: BlockStored, tokens: bytes) -> BlockPosition | None:
         if event.parent_block_hash is None:
-            root = _root_in(event)
+            root = _root_in(event, self._era.hex())
         elif parent := self._blocks.get(event.parent_block_hash):
             return parent.end
         else:
@@ -317,12 +323,12 @@ class BlockIndex:
                 self._cache_index.remove(block.hashes)
 
 
-def _root_in(event: BlockStored) -> bytes | None:
+def _root_in(event: BlockStored, era: str) -> bytes | None:
     """`None` for another client's request, and for a version of vLLM that does not give the salt."""
     match event.extra_keys:
-        case [[str(salt)], *_] if len(salt) == 2 * HASH_BYTES:
+        case [[str(salt)], *_] if len(salt) == 2 * HASH_BYTES + len(era) and salt.endswith(era):
             try:
-                return bytes.fromhex(salt)
+                return bytes.fromhex(salt)[:HASH_BYTES]
             except ValueError:
                 return None
     return None

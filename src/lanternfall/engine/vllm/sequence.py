@@ -5,6 +5,7 @@ is kept here, by the pod.
 """
 
 import asyncio
+import time
 from array import array
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -16,6 +17,7 @@ from lanternfall.engine.interface import Sequence
 from lanternfall.engine.vllm.client import Generation, Output
 from lanternfall.engine.vllm.errors import EngineError
 from lanternfall.engine.vllm.kv_cache import Reservation
+from lanternfall.engine.vllm.leases import Handoff
 from lanternfall.protocol.messages import DeclineReason, Offer, PassthroughDeltas, Reply, passthrough_messages
 from lanternfall.protocol.request import (
     BLOCK_BYTES,
@@ -39,6 +41,7 @@ class Export(Struct, frozen=True, array_like=True):
     end_tokens: int
     omitted: bytes  # The tokens that the offer left out. An engine needs the whole prompt, cached or not.
     hit_tokens: int | None  # How many of `end_tokens` no engine had to compute, if they all said.
+    waited_s: float = 0.0  # From its pod's taking the offer to the request that made it.
 
 
 @dataclass(slots=True, eq=False, kw_only=True)
@@ -48,6 +51,7 @@ class VllmSequence(Sequence):
     offer: Offer
     prefix: bytes  # The tokens before the offer's, as far as they are known.
     subscribers: int
+    opened_s: float = field(default_factory=time.monotonic)
     offloads: bool = True
     reservation: Reservation = field(default_factory=Reservation)
     # Summed over its requests, by the engines' own figures. It is `None` once one of them has given none.
@@ -63,6 +67,7 @@ class VllmSequence(Sequence):
     unsent: bytes = b""
     end: int = GOES_ON
     has_given_up: bool = False
+    is_compiling: bool = False  # The engine is taking long over its grammar.
     outputs: int = 0  # How many times the engine has given it tokens.
     polled_outputs: int = 0  # How many of those outputs the agent has polled.
     on_output: Callable[[], None] | None = None  # Called once: at the next output, or when the request ends.
@@ -88,6 +93,10 @@ class VllmSequence(Sequence):
         reply = self.offer.reply
         made_bytes = len(self.sent) + len(self.unsent) - len(reply.so_far) if reply else 0
         return self.offer.context_tokens + max(made_bytes, 0) // TOKEN_BYTES
+
+    def handoff_of(self, export: Export) -> Handoff:
+        """The pod that made it had its offer from this one, so no clocks need agree."""
+        return Handoff(export.transfer_params, self.opened_s + export.waited_s)
 
     def note_request(self, prompt_tokens: int, cached_tokens: int | None) -> None:
         """Counts what one request computed. Hits cannot be added up, since a chunk hits on the chunks before it."""

@@ -1,0 +1,69 @@
+"""Keeps an engine from using KV cache that it may have fetched too late.
+
+An engine keeps an exported prompt's blocks only for NIXL's lease, and then reuses them. The engine that fetches
+them does not check. If it was stalled it reads whatever is there by then, and caches that as the prompt's. A
+request cannot be taken back from a stalled engine, nor a block from its cache, so the pod judges afterwards: a
+fetch is good only if the pod has seen it finish within the lease.
+
+Any other spoils the engine's whole cache. So every cache salt ends with an *era*, and such a fetch starts a new
+one. Nothing of the old era is ever hit again, and a request of it that has had no token yet is failed. A pod
+cannot know what its predecessor left unfinished, so it starts with an era of its own.
+"""
+
+import logging
+import os
+import time
+from collections.abc import Callable
+from typing import NamedTuple
+
+from lanternfall.engine.vllm.errors import EngineError
+
+log = logging.getLogger(__name__)
+
+LEASE_S = 27.0  # vLLM's `kv_lease_duration` is 30 s by default. No route shows it.
+_NEEDED_SHARE = 1 / 3  # With less of the lease left, computing the prompt is the smaller risk.
+_ERA_BYTES = 8
+
+
+class Handoff(NamedTuple):
+    """Another engine's export of a prompt."""
+
+    transfer_params: bytes
+    leased_s: float  # On this pod's monotonic clock. The lease began no earlier.
+
+    @property
+    def is_worth_fetching(self) -> bool:
+        return time.monotonic() < self.leased_s + (1 - _NEEDED_SHARE) * LEASE_S
+
+
+class Leases:
+    def __init__(self) -> None:
+        self.on_new_era: Callable[[bytes], None] = lambda _: None
+        self._era = b""  # An engine that never fetches needs none.
+        self._unfinished: dict[object, float] = {}  # When each fetch's lease ends.
+
+    def era(self) -> bytes:
+        """It needs no timer, so it is right even at the moment that a frozen pod wakes."""
+        if self._unfinished and min(self._unfinished.values()) < time.monotonic():
+            log.warning("a fetch of KV cache may have outlasted its lease, so the engine's cache is given up")
+            self.start_era()
+        return self._era
+
+    def start_era(self) -> None:
+        self._era = os.urandom(_ERA_BYTES)
+        self._unfinished.clear()
+        self.on_new_era(self._era)
+
+    def begin(self, fetch: object, handoff: Handoff) -> None:
+        if handoff.leased_s + LEASE_S < time.monotonic():
+            raise EngineError("the lease on a hand-off's KV cache ended before it could be fetched")
+        self._unfinished[fetch] = handoff.leased_s + LEASE_S
+
+    def is_unfinished(self, fetch: object) -> bool:
+        return fetch in self._unfinished
+
+    def finish(self, fetch: object, era: bytes) -> None:
+        """Call at a request's first token, whether or not it fetched anything, and before using that token."""
+        if self.era() != era:
+            raise EngineError("it may have used KV cache that was fetched after its lease had ended")
+        self._unfinished.pop(fetch, None)

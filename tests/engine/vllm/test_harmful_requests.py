@@ -1,0 +1,62 @@
+"""One request neither kills the fleet's engines nor holds up other requests on them."""
+
+import asyncio
+
+import pytest
+
+from tests.api.rig import completion, eventually
+from tests.engine.vllm.fake_vllm import FakeVllm, reply_to
+from tests.engine.vllm.test_real_engine_paths import SAMPLED, SERVER
+from tests.engine.vllm.test_real_engine_paths import rig as rig
+from tests.engine.vllm.test_slow_engines import outcome
+
+
+@pytest.mark.parametrize(
+    ("query", "step_tokens", "prompt_tokens"), [("", 2048, 127), ("?step_tokens=512", 512, 100)]
+)
+async def test_further_choices_take_turns_to_enter_a_cpu_engine(rig, query, step_tokens, prompt_tokens):
+    del rig.engines[1]
+    rig.url_query = query
+    site, count = await rig.start(), step_tokens // prompt_tokens + 8
+    rig.set_all(prefill_s=0.03, step_tokens=step_tokens)
+    bodies = [completion(1, prompt=[5 + first] * prompt_tokens, n=6, stream=False) for first in range(count)]
+    answers = await asyncio.gather(*[site.open(body, x_deadline_ms="30000") for body in bodies])
+    assert not rig.engines[0].is_dead
+    assert {answer.response.status_code for answer in answers} == {200}
+
+
+async def test_a_request_that_engines_die_under_goes_no_further_than_the_second(rig):
+    rig.engines += [FakeVllm(), FakeVllm()]
+    site = await rig.start()
+    rig.set_all(dies_of=[6, 6, 6])
+    answer = await site.open(completion(prompt=[6, 6, 6], stream=False), x_deadline_ms="10000")
+    assert (sum(engine.is_dead for engine in rig.engines), outcome(answer)) == (2, "engine_error")
+
+
+async def test_a_stream_that_makes_progress_survives_one_engine_after_another(rig):
+    rig.engines.append(FakeVllm())
+    site, body = await rig.start(), completion(100, **SAMPLED)
+    rig.set_all(token_s=0.01)
+    heard = await site.open(body)
+    for count in (10, 50):
+        await heard.until(lambda heard, count=count: len(heard.tokens) >= count)
+        engine = next(engine for engine in rig.engines if engine.running_blocks)
+        engine.is_dead = True
+        await engine.runner.cleanup()
+    assert outcome(await heard.until()) == reply_to(body)
+
+
+@pytest.mark.parametrize("stream", [True, False])
+async def test_a_grammar_that_is_slow_to_compile_holds_up_nobody_and_is_compiled_once(rig, stream):
+    site, compiled = await rig.start(profile=SERVER), asyncio.Event()
+    rig.set_all(compiled=compiled)
+    slow = completion(3, response_format={"type": "json_object"}, stream=stream, **SAMPLED)
+    running = asyncio.create_task((site.run if stream else site.open)(slow))
+    await eventually(lambda: any(engine.compiling for engine in rig.engines))
+    await asyncio.sleep(1.8)  # Long enough to be found overdue.
+    long = completion(2, prompt=[7] * 2000, temperature=0)  # It needs a whole step to itself.
+    assert outcome(await site.run(long, x_deadline_ms="8000")) == reply_to(long)
+    assert sum(engine.compiling for engine in rig.engines) == 1
+    assert [stream.has_first_token for stream in site.core.sequencer.by_request.values()] == [False]
+    compiled.set()
+    assert outcome(await running) == reply_to(slow)

@@ -1,0 +1,68 @@
+"""KV cache that may have been fetched after its lease ended is never used, by its own request or a later one."""
+
+import asyncio
+
+import pytest
+
+from lanternfall.engine.vllm import client, leases
+from lanternfall.protocol.messages import Blocks
+from tests.api.rig import Site, completion, eventually
+from tests.engine.vllm.fake_vllm import reply_to
+from tests.engine.vllm.test_real_engine_paths import LoopIO, Rig, hand_everything_off
+from tests.engine.vllm.test_real_engine_paths import rig as rig
+from tests.engine.vllm.test_slow_engines import outcome
+
+BODY = completion(prompt=list(range(250)), temperature=0)
+LEASE_S = 1.0
+
+
+async def start(rig: Rig, monkeypatch, lease_s: float = LEASE_S) -> Site:
+    monkeypatch.setattr(leases, "LEASE_S", 0.9 * lease_s)
+    monkeypatch.setattr(client, "_ABORT_S", 0.01)
+    rig.set_all(has_connector=True, lease_s=lease_s)
+    site = await rig.start(prefill_pods=1)
+    await hand_everything_off(site, monkeypatch)
+    return site
+
+
+@pytest.mark.parametrize("more", [{}, {"logprobs": 1, "stream": False}], ids=["streamed", "whole"])
+async def test_a_reply_is_exact_though_its_engine_stalled_before_the_fetch(rig, monkeypatch, more):
+    site, decoder = await start(rig, monkeypatch), rig.engines[1]
+    decoder.fetch_s = 1.2 * LEASE_S
+    running = asyncio.create_task((site.open if more else site.run)(BODY | more))
+    await eventually(lambda: decoder.calls)
+    decoder.fetch_s = 0.0
+    assert outcome(await running) == reply_to(BODY)
+
+
+async def test_a_late_fetch_for_a_request_that_was_cancelled_spoils_no_later_one(rig, monkeypatch):
+    site, decoder = await start(rig, monkeypatch), rig.engines[1]
+    decoder.fetch_s, decoder.is_paused = 1.2 * LEASE_S, True
+    heard = await site.open(BODY)
+    await eventually(lambda: decoder.calls)
+    await heard.response.aclose()
+    await eventually(lambda: decoder._spoiled)
+    decoder.fetch_s, decoder.is_paused = 0.0, False
+    assert outcome(await site.run(BODY)) == reply_to(BODY)
+
+
+async def test_an_export_that_is_held_up_between_pods_is_not_fetched(rig, monkeypatch):
+    site, send, loop = await start(rig, monkeypatch), LoopIO.send, asyncio.get_running_loop()
+    delays_s = [1.1 * LEASE_S]
+
+    def send_late(io: LoopIO, to: str, sent: object) -> None:
+        loop.call_later(delays_s.pop() if isinstance(sent, Blocks) and delays_s else 0, send, io, to, sent)
+
+    monkeypatch.setattr(LoopIO, "send", send_late)
+    assert outcome(await site.run(BODY)) == reply_to(BODY)
+    assert not rig.engines[1]._spoiled
+
+
+async def test_a_cancelled_fetch_costs_a_running_engine_none_of_its_cache(rig, monkeypatch):
+    site, decoder = await start(rig, monkeypatch, lease_s=20), rig.engines[1]
+    decoder.fetch_s, own = 10, rig.pods[1].engine._client.leases
+    heard, era = await site.open(BODY), own.era()
+    await eventually(lambda: decoder.calls)
+    await heard.response.aclose()
+    await eventually(lambda: not own._unfinished)
+    assert own.era() == era

@@ -1,0 +1,77 @@
+"""A fleet serves one model. An engine with another gets no work, whichever nodes restart, and says why."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from lanternfall.protocol.request import EngineModel
+from lanternfall.scheduler.fleet_model import FleetModel
+from tests.api.rig import completion, eventually
+from tests.engine.vllm.fake_vllm import reply_to
+from tests.engine.vllm.test_real_engine_paths import rig as rig
+from tests.engine.vllm.test_slow_engines import outcome
+
+GREEDY = completion(20, temperature=0)
+OTHERS = {
+    "started with": {"model_source": "maker/other", "weights": 1},
+    "other weights": {"weights": 1},
+    "other defaults": {"defaults": {"presence_penalty": 1}},
+    "vocabulary": {"spell": str, "weights": 1},
+}
+
+
+@pytest.mark.parametrize(("why", "other"), OTHERS.items(), ids=OTHERS)
+async def test_an_engine_that_comes_back_with_another_model_serves_nothing(rig, why, other):
+    del rig.engines[1]
+    site, (engine,), (pod,) = await rig.start(), rig.engines, rig.pods
+    own = {name: getattr(engine, name) for name in other}
+    assert outcome(await site.run(GREEDY)) == reply_to(GREEDY)
+    rig.set_all(is_dead=True, **other)
+    await eventually(lambda: pod.engine.fault)
+    engine.is_dead = False
+    await eventually(lambda: why in pod.engine.fault or not pod.engine.fault)
+    assert why in pod.engine.fault
+    waiting = asyncio.create_task(site.run(GREEDY))
+    await asyncio.sleep(0.2)
+    assert len(engine.calls) == 1
+    rig.set_all(**own)
+    assert outcome(await waiting) == reply_to(GREEDY)
+
+
+async def test_a_pod_that_starts_on_another_model_gets_no_work_from_any_scheduler(rig):
+    rig.engines[1].model_source, rig.engines[1].weights = "maker/other", 1
+    await rig.start()
+    for site in rig.sites:
+        seen = site.core.cluster_state.pods
+        await eventually(lambda seen=seen: seen["us-east-pod-0"].usable and not seen["us-east-pod-1"].usable)
+        assert "started with maker/other" in seen["us-east-pod-1"].load.fault
+        replies = await asyncio.gather(*[site.run(GREEDY) for _ in range(6)])
+        assert list(map(outcome, replies)) == [reply_to(GREEDY)] * 6
+
+
+async def test_a_request_that_reaches_an_engines_successor_before_the_pod_does_is_not_answered_by_it(rig):
+    del rig.engines[1]
+    site, (engine,), (pod,) = await rig.start(), rig.engines, rig.pods
+    engine.prefill_s, engine.weights = 0.5, 1
+    waiting = asyncio.create_task(site.run(GREEDY))
+    await eventually(lambda: engine.calls)
+    engine.prefill_s, engine.is_dead = 0.0, True
+    await eventually(lambda: pod.engine.fault)
+    engine.is_dead = False
+    await eventually(lambda: engine.replies and not pod.jobs_now)
+    engine.weights = 0
+    assert outcome(await waiting) == reply_to(GREEDY)
+
+
+async def test_a_scheduler_that_restarts_takes_the_oldest_model_and_remembers_it(rig):
+    await rig.start()
+    load, memory = rig.pods[0].reporter.load(), FleetModel()
+    old = replace(load, model=EngineModel("old", (), None, age_s=100))
+    new = replace(load, model=EngineModel("new", (), None, age_s=10))
+    memory.judge(new, 0.0)
+    assert not memory.is_settled(0.1)
+    assert (memory.judge(old, 0.1).open, memory.judge(new, 0.2).open) == (True, False)
+    # The old model's pods are long gone.
+    assert not memory.judge(replace(new, model=replace(new.model, age_s=1010)), 1000.0).open
+    assert memory.for_offer(1000.0).age_s == pytest.approx(1099.9)

@@ -1,0 +1,48 @@
+"""A machine that loses power closes no connections. Its requests must not wait on them once it is back."""
+
+import asyncio
+import socket
+
+import pytest
+
+from lanternfall.engine.vllm import client
+from tests.api.rig import completion, eventually
+from tests.engine.vllm.fake_vllm import reply_to
+from tests.engine.vllm.test_real_engine_paths import SAMPLED, SERVER
+from tests.engine.vllm.test_real_engine_paths import rig as rig
+from tests.engine.vllm.test_slow_engines import outcome
+
+BODY = completion(100, **SAMPLED)
+
+
+async def go_away_for_a_moment(rig) -> None:
+    rig.engines[0].hangs_up = True
+    await eventually(lambda: rig.pods[0].engine.fault)
+    rig.engines[0].hangs_up = False
+
+
+@pytest.mark.parametrize("when", ["in prefill", "streamed", "whole"])
+async def test_a_request_on_a_connection_that_its_engine_has_forgotten_is_made_again(rig, when):
+    del rig.engines[1]
+    site, (engine,) = await rig.start(profile=SERVER), rig.engines
+    engine.token_s, engine.prefill_s = 0.01, 0.5 * (when == "in prefill")
+    body = BODY | ({"stream": False, "logprobs": 1} if when == "whole" else {})
+    running = asyncio.create_task((site.run if body["stream"] else site.open)(body, x_deadline_ms="12000"))
+    await eventually(lambda: engine.calls if when == "in prefill" else engine.replies)
+    engine.boots, engine.prefill_s = 1, 0.0
+    await go_away_for_a_moment(rig)
+    assert outcome(await running) == reply_to(BODY)
+
+
+async def test_a_stream_whose_connection_outlives_a_failed_health_check_is_left_alone(rig):
+    del rig.engines[1]
+    site = await rig.start()
+    rig.set_all(token_s=0.03, repeats_itself=False)
+    heard = await (await site.open(BODY)).until(lambda heard: heard.tokens)
+    await go_away_for_a_moment(rig)
+    assert [outcome(await heard.until())] == rig.engines[0].replies
+
+
+def test_connections_to_an_engine_are_probed():
+    with client._probing_socket(socket.getaddrinfo("127.0.0.1", 80, type=socket.SOCK_STREAM)[0]) as opened:
+        assert opened.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE)
