@@ -208,6 +208,10 @@ class RequestOptions(Struct):
         return next((name for name in _FOR_CHAT if getattr(self, name)), None)
 
     @property
+    def has_seed(self) -> bool:
+        return self.seed not in (None, _NO_SEED)
+
+    @property
     def stops(self) -> list[str]:
         return [self.stop] if isinstance(self.stop, str) else self.stop
 

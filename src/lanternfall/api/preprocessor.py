@@ -244,6 +244,8 @@ class Preprocessor:
             follows_hints=b"x-follows-hints" in http.headers,
             sampling=asked and sampling_for(options, max_tokens, signed_id.id, passthrough),
             adapter=adapter,
+            may_resume=is_resumable,
+            names_a_sample=options.has_seed,
             margin_s=None if is_resumable else deadline_margin_s(allowed_ms / 1000, can_resume=False),
         )
         with_usage = bool(options.stream_options.include_usage)

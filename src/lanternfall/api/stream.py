@@ -295,7 +295,7 @@ class ResponseStream:
         if matcher := self._matcher:
             tokens = matcher.release(tokens, last=bool(end))
             if matcher.cut_characters:
-                end = STOPPED
+                end, self.parsed.request.may_resume = STOPPED, False
                 self._owner.withdraw(self)
         self._backlog.extend(tokens)
         self.end = end

@@ -96,11 +96,14 @@ class Reply(Struct, frozen=True, array_like=True, gc=False):
     replica_holder: str = ""  # The pod that should hold a replica of its KV cache while it runs.
     # The reply's first token meets the SLO if it leaves the decode pod within this long. Flex work has none.
     slo_in_s: Seconds | None = None
+    # For a resume on a real engine: how many tokens its client has, their digest, and the digest's key.
+    resumed: tuple[TokenCount, int, int] | None = None
+    continues: bool = False  # A real engine is to take `so_far` as the end of the prompt.
 
     @property
     def starts_again(self) -> bool:
-        """Whether it is made from its first token, and `so_far` only checks it. So it is on a real engine."""
-        return self.sampling is not None
+        """Whether it is made from its first token, and `so_far` only checks it, as is usual on a real engine."""
+        return self.sampling is not None and not self.continues
 
 
 class Offer(Message):

@@ -163,6 +163,9 @@ class Delta(Struct, frozen=True, array_like=True, gc=False):
     reasoning_tokens: int | None = None  # With the last: those of the whole reply, if the engine counts them.
 
 
+_NEARLY_GREEDY = 0.01
+
+
 class Sampling(Struct, frozen=True, array_like=True, gc=False):
     """How each token is chosen. `None` leaves a setting to the engine, whose default may be the model's own."""
 
@@ -184,6 +187,17 @@ class Sampling(Struct, frozen=True, array_like=True, gc=False):
     @property
     def is_whole(self) -> bool:
         return self.passthrough is not None and self.passthrough.is_whole
+
+    def is_plain(self, defaults: "SamplingDefaults | None") -> bool:
+        """Whether each token is known to be drawn at random from its context alone, wherever the prompt ended."""
+        settings: list[Any] = [
+            getattr(defaults, name, None) if getattr(self, name) is None else getattr(self, name)
+            for name in ("temperature", "top_p", "top_k", "min_p", "presence_penalty", "frequency_penalty")
+        ]
+        temperature, top_p, top_k, min_p, presence, frequency = settings
+        if self.passthrough or None in settings or presence or frequency:
+            return False
+        return top_k != 1 and bool(min(temperature, top_p, 1 - min_p) > _NEARLY_GREEDY)
 
 
 class SamplingDefaults(Struct, frozen=True, gc=False):
@@ -334,6 +348,10 @@ class Request:
     follows_hints: bool = False  # Its client would rather be sent to another region at once than wait here.
     adapter: str = ""  # The LoRA adapter that it names, if any. Its `root` then depends on that.
     margin_s: float | None = None  # In place of the usual, if its client cannot go on to another scheduler.
+    may_resume: bool = False  # If it is cancelled, its client may still come back for the rest.
+    names_a_sample: bool = (
+        True  # Whether its client chose the seed. If not, any fair sample is a right reply.
+    )
 
     @property
     def is_passthrough(self) -> bool:

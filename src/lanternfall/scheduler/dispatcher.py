@@ -6,9 +6,20 @@ it keeps trying until its deadline, unless real engines reject it or fail it aga
 
 from collections import defaultdict
 
+from msgspec.structs import replace
+
 from lanternfall.config.fleet import Fleet
 from lanternfall.protocol.control_messages import STATUS_INTERVAL_S
-from lanternfall.protocol.messages import Attach, Cancel, Declined, DeclineReason, Granted, Migrate, Urgency
+from lanternfall.protocol.messages import (
+    Attach,
+    Cancel,
+    Declined,
+    DeclineReason,
+    Granted,
+    Migrate,
+    Reply,
+    Urgency,
+)
 from lanternfall.protocol.node import Node
 from lanternfall.protocol.request import (
     DIVERGED,
@@ -172,13 +183,14 @@ class Dispatcher:
         """A resume: asks the pod that was decoding for what it has."""
         self.fair_share.note_asked(stream.request.tenant)
         pod = self._cluster_state.pods.get(decode_pod)
-        if pod is None or not pod.up:
+        # A real engine's reply may never be made again, so even a silent pod is asked, and raced meanwhile.
+        if pod is None or not (pod.up or stream.request.sampling):
             self.place(stream)
             return
         stream.live, stream.pods = self._next_attempt(stream), (decode_pod,)
         self._io.send(decode_pod, Attach(stream.live, stream.request.id, 0, claim=True))
         self._sequencer.listen_to(stream, stream.live, _TIMEOUT_S)
-        self._sequencer.expect_by(stream, self._io.now_s() + _ANSWER_S / 2 + pod.region.rtt_s)
+        self._sequencer.expect_by(stream, self._io.now_s() + pod.up * (_ANSWER_S / 2 + pod.region.rtt_s))
 
     def fail_over(self, stream: Stream, blame: str | None) -> None:
         """Gives up whatever the stream has, and tries again."""
@@ -283,7 +295,8 @@ class Dispatcher:
             return False
         so_far = self._sequencer.reply(stream) if stream.accepted else b""
         # A real engine makes the reply again from its prompt, and `so_far` only checks it.
-        given = b"" if request.sampling else so_far
+        continues = stream.continues_at == self._sequencer.position(stream) and not stream.hedge
+        given = b"" if request.sampling and not continues else so_far
         hashes = (
             self._hasher.extend(request.root, request.hashes, bytes(request.tokens) + given)
             if given
@@ -337,6 +350,8 @@ class Dispatcher:
             now_s=now_s,
         )
         offer.model = fleet_model.for_offer(now_s)
+        if offer.reply and request.sampling:
+            offer.reply = self._for_real_engine(stream, offer.reply, continues=continues)
         self._io.send(plan.route[0].pod, offer)
         if (region := route[0].region) is not self._cluster_state.local:
             answer_s = self._cluster_state.answer_s(route) + self.lag_s
@@ -346,6 +361,26 @@ class Dispatcher:
         if not stream.live:
             self._sequencer.expect_by(stream, now_s + timeout_s + 2 * sum(rtts_s))
         return True
+
+    def _for_real_engine(self, stream: Stream, reply: Reply, *, continues: bool) -> Reply:
+        if continues and reply.sampling:  # The old seed would draw the reply's first random numbers again.
+            return replace(
+                reply, continues=True, sampling=replace(reply.sampling, seed=self._io.rng.getrandbits(56))
+            )
+        if (resume := stream.request.resume) and stream.silent_until:
+            return replace(reply, resumed=(resume.position, resume.digest, resume.digest_key))
+        return reply
+
+    def _may_continue(self, stream: Stream) -> bool:
+        """Whether a reply that could not be made again may go on from its last token instead.
+
+        Its client must have asked for no particular sample. And no client may have a later token, which only the
+        scheduler of its first connection can know.
+        """
+        request, model = stream.request, self._cluster_state.fleet_model.model
+        if request.names_a_sample or request.resume or not (request.sampling and model):
+            return False
+        return request.sampling.is_plain(model.defaults)
 
     def _plan(self, stream: Stream, routing: RoutingRequest) -> Plan | None:
         if routing.urgency is Urgency.MIGRATE and (leaving := self._cluster_state.pods.get(stream.pods[0])):
@@ -423,6 +458,10 @@ class Dispatcher:
         if failure == DIVERGED and not self._sequencer.api_server.has_sent_tokens(stream.request):
             self._sequencer.start_afresh(stream)
             stream.failed_at_position = stream.engine_failures = 0
+            self.fail_over(stream, None)
+            return
+        if failure == DIVERGED and stream.continues_at != position and self._may_continue(stream):
+            stream.continues_at = position
             self.fail_over(stream, None)
             return
         if failure.is_permanent or stream.engine_failures >= MAX_ENGINE_FAILURES:

@@ -8,6 +8,7 @@ watch over all of them turns any lost message, frozen pod or cut link into a fai
 explicit error. Knowing sooner, from a broken connection or a silent pod, only saves time.
 """
 
+from collections import defaultdict
 from collections.abc import Callable
 from random import Random
 
@@ -74,6 +75,9 @@ _CHEAP_RESTART_S = 0.3
 _CONFIRM_SILENCE_S = 0.7  # A suspected pod that has said nothing for this much longer is taken to be lost.
 _OVER_BUDGET_WAIT_S = 0.5
 _AWAIT_RESUME_S = 3.0
+_AWAIT_REAL_RESUME_S = 10.0  # A real engine may never make the same reply again.
+# Beyond this, each new request of a tenant's ends one attempt that it has left, so hanging up buys no more work.
+_MAX_LEFT_RUNNING = 8
 # By then a false alarm has passed, and the recoveries have had the fabric.
 _NEW_REPLICA_HOLDERS_AFTER_S = 1.5
 
@@ -112,7 +116,9 @@ class Scheduler(Node):
         self._prices_term = self._budgeted_requests = 0
         self._asked_about: tuple[str, ...] = ()
         self._hedges, self._timeouts = hedge_budget(), timeout_budget()
-        self._awaiting_resume: set[int] = set()  # Attempts that run on, although their clients have hung up.
+        # Attempts that run on, although their clients have hung up: each with its pod, and by tenant, oldest first.
+        self._awaiting_resume: dict[int, str] = {}
+        self._left_running = defaultdict[str, dict[int, None]](dict)
         # The API server adds its own when it is attached: `AskTime`, `AskOutcome`, their answers, and `Rendered`.
         self.handlers = {
             # From pods, about one attempt.
@@ -189,6 +195,8 @@ class Scheduler(Node):
             self.io.call_at(request.give_up_s, self._run_out, stream)
         if request.resume is None:
             self.counters.offered += 1
+            if request.sampling and len(left := self._left_running[request.tenant]) > _MAX_LEFT_RUNNING:
+                self._cancel_unless_claimed(request.tenant, next(iter(left)))
             if request.flex and self.has_pods() and self.dispatcher.flex.defers(stream):
                 return
             self.partitions.watch_admission(stream)
@@ -201,28 +209,40 @@ class Scheduler(Node):
 
     def cancel(self, request: Request) -> None:
         if stream := self.sequencer.by_request.get(request):
-            if stream.live and self.health.may_be_losing_clients():
-                self._await_resume(stream)
+            has_begun = stream.silent_until or self.sequencer.position(stream)
+            if request.sampling and request.may_resume and has_begun:
+                self._await_resume(stream, _AWAIT_REAL_RESUME_S)
+            elif stream.live and self.health.may_be_losing_clients():
+                self._await_resume(stream, _AWAIT_RESUME_S)
             self.dispatcher.abandon(stream)
             self.sequencer.remove(stream)
             self.hedging.on_ended(stream)
 
-    def _await_resume(self, stream: Stream) -> None:
+    def _await_resume(self, stream: Stream, for_s: float) -> None:
         """A resume elsewhere takes over a running attempt for nothing. A cancelled one needs a failover."""
-        pod, attempt, stream.live = stream.pods[0], stream.live, 0
-        self._awaiting_resume.add(attempt)
-        self.io.call_at(self.io.now_s() + _AWAIT_RESUME_S, self._cancel_unless_claimed, pod, attempt)
+        if hedge := stream.hedge:  # Event ids still name the first attempt's pod.
+            pod, attempt, stream.hedge = hedge.pods[0], hedge.attempt, None
+        elif stream.live:
+            pod, attempt, stream.live = stream.pods[0], stream.live, 0
+        else:
+            return
+        self._awaiting_resume[attempt] = pod
+        self._left_running[stream.request.tenant][attempt] = None
+        self.io.call_at(self.io.now_s() + for_s, self._cancel_unless_claimed, stream.request.tenant, attempt)
 
-    def _cancel_unless_claimed(self, pod: str, attempt: int) -> None:
+    def _cancel_unless_claimed(self, tenant: str, attempt: int) -> None:
         """A claim gives the stream a new attempt id, which this does not match."""
-        self._awaiting_resume.discard(attempt)
-        self.io.send(pod, Cancel(attempt))
+        if pod := self._awaiting_resume.pop(attempt, None):
+            del self._left_running[tenant][attempt]
+            self.io.send(pod, Cancel(attempt))
 
     def on_peer_down(self, name: str) -> None:
+        """A real engine's streams are not given up at one broken connection, but only if the next fails too."""
         if pod := self.cluster_state.pods.get(name):
-            if self.config.fleet.has_real_engines and not pod.up:  # Streams may still be waiting for it.
+            has_real_engines = self.config.fleet.has_real_engines
+            if has_real_engines and not pod.up:  # Streams may still be waiting for it.
                 self._on_pod_lost(name, is_certain=True)
-            self.state_sync.lose(pod, is_certain=True)
+            self.state_sync.lose(pod, is_certain=not has_real_engines)
 
     def _on_pod_silent(self, pod: PodState) -> None:
         self.state_sync.lose(pod)

@@ -95,7 +95,7 @@ class TokenSequencer:
         The last is left out. It is made again and checked, and if it ends the reply then the engine says so.
         """
         resume, reply = stream.request.resume, self._replies[stream.slot]
-        if stream.request.sampling:  # It is made again anyway, and all of it must meet the client's digest.
+        if stream.request.sampling:  # It is made again anyway, and its pod checks it by the client's digest.
             return
         if resume and stream.silent_until and len(resume.tokens) - TOKEN_BYTES > len(reply):
             reply[:] = resume.tokens[:-TOKEN_BYTES]

@@ -216,6 +216,7 @@ class Stream:
     engine_failure: EngineFailure | None = None  # The latest.
     engine_failures: int = 0  # How many there have been while the reply stood at `failed_at_position`.
     failed_at_position: int = 0
+    continues_at: int | None = None  # While the reply stands there, a real engine may go on from it.
     engine_died_at_position: int | None = None  # Where the reply stood when an engine last died under it.
     is_deferred: bool = False  # It is flex work that waits for idle pods, or that started on them.
     throttled: bool = False  # Its tenant is over its share.

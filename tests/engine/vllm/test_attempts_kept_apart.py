@@ -40,7 +40,7 @@ async def test_a_greedy_reply_that_no_engine_repeats_ends_with_an_error(rig):
     heard = await (await site.open(GREEDY)).until(lambda heard: heard.tokens)
     rig.set_all(defaults={"rounds_prefills": True})
     await heard.until()
-    assert (heard.tokens, heard.ending) == (reply_to(GREEDY)[:30], "resume_mismatch")
+    assert (heard.tokens, heard.ending) == (reply_to(GREEDY)[: len(heard.tokens)], "resume_mismatch")
 
 
 async def test_lost_tokens_are_not_replaced_by_those_that_a_pod_kept_of_another_attempt(rig, monkeypatch):

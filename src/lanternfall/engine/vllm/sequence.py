@@ -18,6 +18,7 @@ from lanternfall.engine.vllm.client import Generation, Output
 from lanternfall.engine.vllm.errors import EngineError
 from lanternfall.engine.vllm.kv_cache import Reservation
 from lanternfall.engine.vllm.leases import Handoff
+from lanternfall.native.events import digest_of
 from lanternfall.protocol.messages import DeclineReason, Offer, PassthroughDeltas, Reply, passthrough_messages
 from lanternfall.protocol.request import (
     BLOCK_BYTES,
@@ -184,13 +185,20 @@ class Continuation:
     count only the reply; and a prefill rounds differently from the decode steps that it replaces. So the reply is
     made again from its start, and each token is checked against what was delivered. Nothing new is released until
     all have matched, so the client gets the reply that one undisturbed engine would have made, or an error.
+
+    The exception is plain sampling with no seed, which its scheduler may have continued once that has failed.
     """
 
     def __init__(self, reply: Reply, context: bytes, salt: bytes, window_tokens: int) -> None:
         given, sampling = given_in_context(reply), sampling_of(reply)
         self._unverified, given_tokens = reply.so_far[len(given) :], len(given) // TOKEN_BYTES
         max_tokens = min(reply.max_tokens - given_tokens, window_tokens - len(context) // TOKEN_BYTES)
-        self._left_tokens = max_tokens
+        self._left_tokens, self._resumed, self._so_far, self._held = (
+            max_tokens,
+            reply.resumed,
+            reply.so_far,
+            b"",
+        )
         self._overrun = EngineError("it made more tokens than it was asked for")
         if (passthrough := sampling.passthrough) and passthrough.choices > 1:
             self._left_tokens = reply.max_tokens
@@ -210,7 +218,20 @@ class Continuation:
         self._unverified = self._unverified[len(repeated) :]
         if not has_matched or (self._unverified and output.end != GOES_ON):
             raise EngineError("a reply that was made again differs from what was delivered", DIVERGED)
-        return tokens
+        return self._once_resumed(tokens, output.end)
+
+    def _once_resumed(self, tokens: bytes, end: int) -> bytes:
+        """A scheduler knows only a digest of what a resuming client has, so tokens are held until that is met."""
+        if self._resumed is None:
+            return tokens
+        position, digest, key = self._resumed
+        self._held += tokens
+        if len(self._so_far) + len(self._held) < position * TOKEN_BYTES and end == GOES_ON:
+            return b""
+        if digest_of((self._so_far + self._held)[: position * TOKEN_BYTES], key) != digest:
+            raise EngineError("a reply that was made again differs from what its client has", DIVERGED)
+        self._resumed = None
+        return self._held
 
 
 class StepCounter:

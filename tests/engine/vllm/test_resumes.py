@@ -1,0 +1,89 @@
+"""While its engine and pod are well, a reply that no engine would repeat survives whatever its connections do."""
+
+import asyncio
+
+import pytest
+
+from lanternfall.scheduler import scheduler
+from tests.api.rig import Heard, Site, completion, eventually
+from tests.engine.vllm.test_real_engine_paths import SAMPLED, LoopIO, Rig
+from tests.engine.vllm.test_real_engine_paths import rig as rig
+from tests.engine.vllm.test_slow_engines import outcome
+
+BODY = completion(100, **SAMPLED)
+
+
+async def begin(rig: Rig) -> tuple[Site, Heard, int]:
+    """Gives the number of the engine that makes the reply too."""
+    site = await rig.start()
+    rig.set_all(repeats_itself=False, token_s=0.02)
+    heard = await (await site.open(BODY)).until(lambda heard: len(heard.tokens) > 5)
+    return site, heard, int(bool(rig.engines[1].calls))
+
+
+@pytest.mark.parametrize("cause", ["a broken connection", "a drain"])
+async def test_a_resume_takes_over_the_attempt_that_its_client_left(rig, cause):
+    site, heard, number = await begin(rig)
+    if cause == "a drain":
+        site.api_server.streams.end_all_for_drain()
+    await heard.response.aclose()
+    await eventually(lambda: not site.core.open_streams)
+    event_id, count = heard.marks[-1]
+    resumed = await rig.sites[1].run(BODY, last_event_id=event_id)
+    assert [heard.tokens[:count] + resumed.tokens] == rig.engines[number].replies
+
+
+async def test_one_reset_of_the_connection_to_a_pod_ends_nothing(rig):
+    site, heard, number = await begin(rig)
+    site.core.on_peer_down(rig.pods[number].io.me.name)
+    assert outcome(await heard.until()) == rig.engines[number].replies[0]
+
+
+async def test_a_resume_waits_for_a_pod_that_is_silent(rig, monkeypatch):
+    _, heard, number = await begin(rig)
+    name, other, send, held = rig.pods[number].io.me.name, rig.sites[1], LoopIO.send, []
+    monkeypatch.setattr(
+        LoopIO, "send", lambda *sent: held.append(sent) if name in (sent[0].me.name, sent[1]) else send(*sent)
+    )
+    await heard.response.aclose()
+    await eventually(lambda: not other.core.cluster_state.pods[name].up)
+    event_id, count = heard.marks[-1]
+    resumed = asyncio.create_task(other.run(BODY, last_event_id=event_id))
+    await eventually(lambda: rig.engines[1 - number].calls and not rig.pods[1 - number].jobs_now)
+    monkeypatch.setattr(LoopIO, "send", send)
+    for sent in held:
+        send(*sent)
+    assert heard.tokens[:count] + (await resumed).tokens == rig.engines[number].replies[0]
+
+
+async def test_an_attempt_that_nobody_comes_back_for_is_cancelled(rig, monkeypatch):
+    monkeypatch.setattr(scheduler, "_AWAIT_REAL_RESUME_S", 0.1)
+    _, heard, number = await begin(rig)
+    rig.engines[number].is_paused = True
+    await heard.response.aclose()
+    await eventually(lambda: not any(pod.jobs_now for pod in rig.pods))
+
+
+async def test_a_tenant_that_keeps_hanging_up_leaves_few_attempts_running(rig, monkeypatch):
+    monkeypatch.setattr(scheduler, "_MAX_LEFT_RUNNING", 2)
+    site = await rig.start()
+    rig.set_all(token_s=0.02)
+    for _ in range(8):
+        heard = await (await site.open(BODY | {"max_tokens": 3000})).until(lambda heard: heard.tokens)
+        await heard.response.aclose()
+        await eventually(lambda: not site.core.open_streams)
+    assert sum(pod.jobs_now for pod in rig.pods) <= 3
+
+
+@pytest.mark.xfail(
+    strict=True, reason="Only a pod that is gone knew of the tokens after the event that is named."
+)
+async def test_a_resume_from_an_earlier_event_sends_no_other_tokens_than_were_sent_before(rig):
+    _, heard, number = await begin(rig)
+    await heard.response.aclose()
+    del rig.nodes[name := rig.pods[number].io.me.name]
+    resumed = asyncio.create_task(rig.sites[1].run(BODY, last_event_id=heard.marks[0][0]))
+    await eventually(lambda: rig.engines[1 - number].calls)
+    rig.sites[1].core.on_peer_down(name)
+    again = (await resumed).tokens
+    assert again[: len(heard.tokens)] == heard.tokens[: len(again)]

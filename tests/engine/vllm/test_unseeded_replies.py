@@ -1,0 +1,87 @@
+"""A request with no seed names no particular sample, so plain sampling outlives engines that do not repeat it."""
+
+from typing import Any
+
+import pytest
+
+from tests.api.rig import Heard, completion
+from tests.engine.vllm.fake_vllm import reply_to
+from tests.engine.vllm.test_real_engine_paths import Rig
+from tests.engine.vllm.test_real_engine_paths import rig as rig
+
+BODY = completion(40)
+ALL_STATED = {
+    "temperature": 1,
+    "top_p": 1,
+    "top_k": 0,
+    "min_p": 0,
+    "presence_penalty": 0,
+    "frequency_penalty": 0,
+}
+
+
+async def lose_its_engine(rig: Rig, body: dict[str, Any], **habits: Any) -> Heard:
+    """After eight tokens, of which the last few may be lost with it."""
+    del rig.engines[1]
+    rig.set_all(**{"repeats_itself": False, "breaks_after": 8, "token_s": 0.005} | habits)
+    return await (await rig.start()).run(body)
+
+
+@pytest.mark.parametrize(
+    ("more", "habits"),
+    [({}, {}), ({"min_tokens": 20}, {}), (ALL_STATED, {"has_render_route": False})],
+    ids=str,
+)
+async def test_each_token_follows_from_exactly_those_before_it(rig, more, habits):
+    heard = await lose_its_engine(rig, BODY | more, **habits)
+    (first, *_, last), replies = rig.calls, rig.engines[0].replies
+    given = len(last["prompt"]) - len(first["prompt"])
+    assert (heard.tokens, len(heard.tokens), heard.ending) == (replies[0][:given] + replies[-1], 40, "length")
+    assert last["prompt"] == first["prompt"] + heard.tokens[:given] and given
+    assert last["seed"] != first["seed"] and last["min_tokens"] == max(first["min_tokens"] - given, 0)
+
+
+async def test_the_engines_cap_counts_from_the_start_of_a_reply_that_is_continued(rig):
+    heard = await lose_its_engine(rig, BODY, max_tokens_cap=20)
+    assert (len(heard.tokens), heard.ending) == (20, "length")
+
+
+async def test_an_engine_that_repeats_itself_gives_the_same_sample(rig):
+    heard = await lose_its_engine(rig, BODY, repeats_itself=True)
+    assert heard.tokens == reply_to(rig.calls[0])
+
+
+NOT_PLAIN = {
+    "a seed": ({"seed": 7}, {}),
+    "a passthrough": ({"logprobs": 1}, {}),
+    "top_k of 1": ({"top_k": 1}, {}),
+    "a tiny temperature": ({"temperature": 1e-6}, {}),
+    "the model's penalty": ({}, {"defaults": {"frequency_penalty": 0.5}}),
+    "the model's top_k of 1": ({}, {"defaults": {"top_k": 1}}),
+    "a penalty that the engine does not show": (
+        {},
+        {"defaults": {"presence_penalty": 1}, "has_render_route": False},
+    ),
+}
+
+
+@pytest.mark.parametrize(("more", "habits"), NOT_PLAIN.values(), ids=NOT_PLAIN)
+async def test_anything_but_plain_sampling_is_never_continued(rig, more, habits):
+    heard = await lose_its_engine(rig, BODY | more, **habits)
+    assert (heard.tokens, heard.ending) == (rig.engines[0].replies[0][: len(heard.tokens)], "resume_mismatch")
+
+
+async def test_a_resume_is_never_continued_since_its_client_may_have_had_later_tokens(rig):
+    del rig.engines[1]
+    site = await rig.start()
+    rig.set_all(repeats_itself=False, token_s=0.02, breaks_after=30)
+    heard = await (await site.open(BODY)).until(lambda heard: heard.tokens)
+    await heard.response.aclose()
+    assert (await rig.sites[1].run(BODY, last_event_id=heard.marks[-1][0])).ending == "resume_mismatch"
+
+
+@pytest.mark.xfail(
+    strict=True, reason="Only an engine with --enable-scale-out shows its defaults for sampling."
+)
+async def test_a_default_request_outlives_an_engine_that_does_not_show_its_defaults(rig):
+    assert (await lose_its_engine(rig, BODY, has_render_route=False)).ending == "length"
