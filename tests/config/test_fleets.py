@@ -68,6 +68,11 @@ def test_every_number_in_a_fleet_file_has_bounds():
     assert not list(unbounded(inspect.type_info(Fleet), "fleet"))
 
 
+def test_a_fleet_that_is_scaled_out_of_bounds_is_refused():
+    with pytest.raises(InputError, match="_pods`"):
+        load_fleet("servers", 100)
+
+
 def test_an_unknown_fleet_lists_the_known_ones():
     with pytest.raises(InputError, match="laptop"):
         load_fleet("no-such-fleet")

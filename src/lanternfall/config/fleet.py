@@ -138,7 +138,8 @@ class Region(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     max_pods: PositiveSize | None = None  # The cloud's quota; twice the starting size if not given.
     prefill_profile: str = DEFAULT_PROFILE
     decode_profile: str = DEFAULT_PROFILE
-    spot_price_factor: Positive = 1.0  # The base spot price here, as a multiple of the profile's.
+    # The base spot price here, as a multiple of the profile's.
+    spot_price_factor: Annotated[float, Meta(ge=1e-9, le=1e6)] = 1.0
     preemption_notice_s: Delay = 30.0
     utc_offset_h: Annotated[float, Meta(ge=-24, le=24)] = 0.0
     engines: tuple[Url, ...] = ()  # A vLLM server for each pod, prefill pods first. Else they are simulated.

@@ -77,6 +77,10 @@ def load_fleet(name_or_path: str, scale: float = 1.0) -> Fleet:
 
 def checked(fleet: Fleet, source: str) -> Fleet:
     """The same fleet, if it can run. Call it after any change of size. An error begins with `source`."""
+    try:
+        msgspec.convert(msgspec.to_builtins(fleet), Fleet)  # As every node and command will read it.
+    except msgspec.ValidationError as error:
+        raise InputError(f"{source}: {error}") from None
     if problem := next(problems(fleet), None) or next(_narrow_links(fleet), None):
         raise InputError(f"{source}: {problem}")
     return fleet
