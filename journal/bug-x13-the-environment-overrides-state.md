@@ -1,0 +1,15 @@
+# X13: `--state` was ignored if `LANTERNFALL_STORE` was exported
+
+**Status:** fixed
+
+**How it showed.** `publish --state TEST` published to production, and let the tester's key in.
+
+**Cause.** The commands could not tell an option that was typed from a variable, and any store went before `--state`.
+
+**Fix.** The variable is read only if neither option is typed, and both together are refused. With `--state`, `publish`
+uses only a secret that matches that `cluster.json`. `status`, `explain`, `drain` and `chat` share the code.
+
+**Test.** `tests/cluster/test_publishing.py::test_a_cluster_that_is_typed_goes_before_one_in_the_environment`.
+`environment_overrides_state_option` now exits with 0.
+
+**Cost.** None known.
