@@ -22,5 +22,5 @@ the store and from all newer nodes still serve the old model among themselves, w
 with 0.
 
 **Cost.** New fields in a member's record and in the published fleet. A scheduler keeps its tokenizer's file in memory,
-8 MB for the built-in one. `publish` must be able to read the template too. After a change of model, open streams cannot
+6 MB for the built-in one. `publish` must be able to read the template too. After a change of model, open streams cannot
 be resumed.
