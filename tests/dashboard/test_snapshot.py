@@ -109,10 +109,11 @@ def test_when_nothing_answers_nothing_old_is_shown(capsys):
     snapshot_builder.build(earlier)
     snapshot = snapshot_builder.build(Answers(2, earlier.nodes, silent=set(earlier.snapshots)))
     assert (snapshot.figures.good_per_s, snapshot.usd_per_hour, snapshot.links[0].estimated_gbps) == (
-        0,
+        None,
         None,
         None,
     )
+    assert (snapshot.figures.refused_per_s, snapshot.figures.streams) == (None, None)
     print_status(snapshot)
     assert "Not answering: eu-west-pod-0" in capsys.readouterr().out
 

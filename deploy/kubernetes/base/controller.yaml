@@ -32,7 +32,7 @@ spec:
             - --kubernetes=/etc/lanternfall/places/places.toml
           resources:
             requests: { cpu: 250m, memory: 256Mi }
-            limits: { memory: 512Mi }
+            limits: { memory: 1Gi }
           volumeMounts:
             - { name: places, mountPath: /etc/lanternfall/places, readOnly: true }
             - { name: access, mountPath: /etc/lanternfall/access, readOnly: true }

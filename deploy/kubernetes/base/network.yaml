@@ -7,8 +7,17 @@ spec:
   clusterIP: None
   selector: { app: lanternfall }
 ---
-# Every open port asks for a key, except /health, /live, /metrics and /tokenize. NATS's monitor does not, so it is shut.
-# Add `from` to each rule once you know your regions' address ranges.
+# Only the schedulers' API is open to all. NATS's monitor asks for no key, so it is open to nobody.
+apiVersion: networking.k8s.io/v1
+kind: NetworkPolicy
+metadata:
+  name: api
+spec:
+  podSelector: { matchLabels: { role: scheduler } }
+  policyTypes: [Ingress]
+  ingress:
+    - ports: [{ port: 8000 }]
+---
 apiVersion: networking.k8s.io/v1
 kind: NetworkPolicy
 metadata:
@@ -17,5 +26,11 @@ spec:
   podSelector: { matchLabels: { app: lanternfall } }
   policyTypes: [Ingress]
   ingress:
-    - ports: [{ port: 8000 }]
-    - ports: [{ port: 7000 }, { port: 4222 }, { port: 6222 }]
+    - ports: [{ port: 7000 }, { port: 8000 }, { port: 4222 }, { port: 6222 }]
+      from:
+        - podSelector: {} # This namespace.
+        # An example, which admits nobody. List the pod ranges of your regions, and your operators' machines.
+        - ipBlock: { cidr: 192.0.2.0/24 }
+    - ports: [{ port: 8000 }] # For Prometheus.
+      from:
+        - namespaceSelector: { matchLabels: { kubernetes.io/metadata.name: monitoring } }

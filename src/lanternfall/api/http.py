@@ -41,6 +41,7 @@ CONGESTED_BYTES = 16 * 1024  # Beyond what the kernel has taken.
 _TCP_ESTABLISHED = 1
 REQUEST_S, IDLE_S, CLOSING_S = 30.0, 75.0, 30.0
 MAX_WAIT_FOR_CPU_S = 5.0
+_MIN_LAST_CALL_S = 0.1  # A resume that comes late may still be owed the end of a reply that completed.
 # Each chunk of a body is a call from the parser, and one read of one-byte chunks would hold 40,000 of them.
 _FREE_CHUNKS, _MIN_MEAN_CHUNK_BYTES = 2048, 128
 # What a system call and its copy cost, roughly. They happen outside the code that is timed.
@@ -74,6 +75,18 @@ class HttpRequest:
 
 
 @dataclass(slots=True)
+class LastCall:
+    """When a resume that has not yet become a stream must be given an ending, whatever it is waiting for."""
+
+    at_s: float
+    error: ApiError
+
+    @property
+    def left_s(self) -> float:
+        return max(self.at_s - time.monotonic(), _MIN_LAST_CALL_S)
+
+
+@dataclass(slots=True)
 class Routed:
     """What is to be done with a request, decided from its headers alone."""
 
@@ -85,6 +98,7 @@ class Routed:
     is_urgent: bool = False
     # Told if the request is refused before it has a responder, and whether it had been served by then.
     on_refused: Callable[[ApiError, bool], None] | None = None
+    last_call: LastCall | None = None
 
 
 def _no_room_for(request: HttpRequest) -> ApiError:
@@ -176,6 +190,7 @@ class HttpConnection(asyncio.Protocol):
         self._parser = httptools.HttpRequestParser(self)
         self._routed: Routed | None = None  # Of the incoming request, once its headers are in.
         self._serving: Routed | None = None
+        self._last_call_timer: asyncio.TimerHandle | None = None
         self._waiting: deque[tuple[HttpRequest, Routed]] = deque()
         self._keep_alive = self._head_only = self._receiving = self._ignores_input = self._paused = False
         self._is_new = True
@@ -196,6 +211,11 @@ class HttpConnection(asyncio.Protocol):
     @property
     def is_idle(self) -> bool:
         return not (self.busy or self._receiving or self._waiting or self.congested or self.is_owed)
+
+    @property
+    def last_call(self) -> LastCall | None:
+        """Of the request that is being served."""
+        return self._serving.last_call if self._serving else None
 
     @property
     def is_owed(self) -> bool:
@@ -272,6 +292,21 @@ class HttpConnection(asyncio.Protocol):
         else:
             self._close()
 
+    def _make_last_call(self, error: ApiError) -> None:
+        """The resume is still being read, or waits for CPU time."""
+        if self._waiting:
+            _refuse_instead(*self._waiting[0], error)
+        elif self._routed:
+            chunked = self._incoming.chunked
+            self._waiting.append((HttpRequest(0.0, chunked=chunked), Routed(self.quota, error)))
+            self._give_up(None)
+        self._serve_next(in_turn=True)
+
+    def _cancel_last_call(self) -> None:
+        if self._last_call_timer:
+            self._last_call_timer.cancel()
+            self._last_call_timer = None
+
     def _head(self, status: int, request_id: str, headers: bytes) -> bytes:
         self._listener.count_response(status)
         self.responses += 1
@@ -323,6 +358,7 @@ class HttpConnection(asyncio.Protocol):
                 return
             request.keep_alive &= self._is_new
         self._waiting.popleft()
+        self._cancel_last_call()
         routed.quota.buffered_bytes.add(-len(request.body))
         if self._heads:
             self._charge_heads()
@@ -425,6 +461,7 @@ class HttpConnection(asyncio.Protocol):
         self._waiting.pop()
         request.headers.pop(b"expect", None)  # It has been answered.
         fields = b"".join(b"%b: %b\r\n" % field for field in request.headers.items())
+        self._cancel_last_call()
         self._parser = httptools.HttpRequestParser(self)
         self._parse(b"%b %b HTTP/1.1\r\n%b\r\n%b" % (request.method, request.target, fields, rest))
 
@@ -499,6 +536,7 @@ class HttpConnection(asyncio.Protocol):
         for request, routed in self._waiting:
             routed.quota.buffered_bytes.add(-len(request.body))
         self._waiting.clear()
+        self._cancel_last_call()
         self._drop_incoming()
         self._release_unread()
         self._receiving = False
@@ -546,6 +584,9 @@ class HttpConnection(asyncio.Protocol):
         routed = self._routed = self._listener.route(request)
         if self.busy or self._waiting:
             return
+        if last_call := routed.last_call:
+            loop = asyncio.get_running_loop()
+            self._last_call_timer = loop.call_later(last_call.left_s, self._make_last_call, last_call.error)
         # Each request also moves an unauthenticated connection to the back of the queue for being dropped.
         if routed.quota is not self.quota or not self.quota.connections:
             self._switch_quota(request, routed)

@@ -23,7 +23,7 @@ from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
 
 from lanternfall.api import errors
 from lanternfall.api.errors import ApiError
-from lanternfall.api.http import HttpConnection, HttpRequest, Listener, Routed
+from lanternfall.api.http import HttpConnection, HttpRequest, LastCall, Listener, Routed
 from lanternfall.api.ids import FleetClock, IdSigner, read_unverified
 from lanternfall.api.metrics import Metrics
 from lanternfall.api.output import SWEEP_S, OutputProcessor
@@ -144,6 +144,7 @@ _CONNECT_S, _FLUSH_LOG_S = 1.5, 2.0
 
 _LOOKUP_CPU_S = 0.0005  # About what a look-up costs in later turns of the loop, here and at its peers.
 _HEAVY_CPU_USE = 0.2
+_LAST_CALL_S = 0.4  # Before the deadline, for the ending to arrive in.
 _REUSE_METRICS_S = 1.0
 _OTHER_APIS = (b"/v1/responses", b"/v1/messages")
 
@@ -365,6 +366,10 @@ class ApiServer:
         routed = Routed(quota, partial(self._serve, route, account), has_body, path in (b"/health", b"/live"))
         if account and has_body and route.access is Access.TENANT and not http.headers.get(b"last-event-id"):
             routed.on_refused = partial(self._count_refusal, account)
+        elif account and has_body and (resumed := self._preprocessor.resumed_id(http, account)):
+            left_s = resumed.deadline_ms / 1000 - self._clock.now_s() - _LAST_CALL_S
+            ending = replace(errors.DEADLINE.for_a_resume(), ends_stream_of=resumed.id)
+            routed.last_call = LastCall(time.monotonic() + left_s, ending)
         return routed
 
     def _count_refusal(self, account: Account, error: ApiError, was_served: bool) -> None:

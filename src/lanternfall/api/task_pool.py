@@ -11,7 +11,7 @@ import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from dataclasses import dataclass, replace
 from functools import partial
 from typing import TYPE_CHECKING, TypeVar
@@ -41,10 +41,13 @@ _COSTLY_CPU_SHARE = 0.2
 
 
 class _Worker:
-    """A thread that sleeps after each job for long enough to keep to its quota's share of a core."""
+    """A thread that sleeps after each job for long enough to keep to its quota's share of a core.
+
+    Resumes go first: all other work has to pass `_queue`, so only one such job is ever ahead of them.
+    """
 
     def __init__(self) -> None:
-        self._thread, self._turn = ThreadPoolExecutor(1), asyncio.Lock()
+        self._thread, self._turn, self._queue = ThreadPoolExecutor(1), asyncio.Lock(), asyncio.Lock()
         self._rested_s = 0.0
 
     async def run(self, connection: HttpConnection, quota: Quota, work: Callable[[], T]) -> T:
@@ -57,7 +60,7 @@ class _Worker:
                 self._rested_s = time.monotonic() + rest_s
 
         give_up_s = time.monotonic() + _MAX_WAIT_FOR_THREAD_S
-        async with self._turn:
+        async with nullcontext() if connection.last_call else self._queue, self._turn:
             if connection.closing or max(self._rested_s, time.monotonic()) > give_up_s:
                 raise replace(CROWDED)
             await asyncio.sleep(self._rested_s - time.monotonic())
@@ -125,7 +128,12 @@ class TaskPool:
         """Holds a body of that size while `work` runs, and goes on only if the client is still there."""
 
         async def handle() -> None:
-            result = await work()
+            last_call = connection.last_call
+            try:
+                async with asyncio.timeout(last_call.left_s if last_call else None):
+                    result = await work()
+            except TimeoutError:
+                raise replace(last_call.error if last_call else BUG) from None
             if not connection.closing:
                 then(result)
 

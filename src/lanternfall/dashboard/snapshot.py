@@ -33,13 +33,13 @@ Key = TypeVar("Key", bound=str)
 
 
 class Figures(Struct, frozen=True):
-    """`None` where there was no request to measure."""
+    """`None` where there was no request to measure, or no scheduler answered."""
 
-    offered_per_s: float
-    good_per_s: float  # Completed, less those whose first token was late.
-    refused_per_s: float
-    failovers_per_s: float
-    output_tokens_per_s: float
+    offered_per_s: float | None
+    good_per_s: float | None  # Completed, less those whose first token was late.
+    refused_per_s: float | None
+    failovers_per_s: float | None
+    output_tokens_per_s: float | None
     good_fraction: float | None  # Of the requests that were settled, one way or the other.
     forwarded_fraction: float | None
     hit_ratio: float | None
@@ -50,7 +50,7 @@ class Figures(Struct, frozen=True):
     itl_p50_ms: float | None
     itl_p99_ms: float | None
     transports: dict[str, float]  # Requests a second.
-    streams: int
+    streams: int | None
 
 
 class TenantFigures(Struct, frozen=True):
@@ -106,22 +106,23 @@ def figures(windows: Iterable[RateWindow]) -> Figures:
     transports: Counter[str] = Counter()
     first_tokens: Counter[str] = Counter()
     token_times: Counter[str] = Counter()
-    streams = 0
+    streams = None
     for window in windows:
         old, new = window.snapshots[0], window.snapshots[-1]
-        streams += new.streams
+        streams = (streams or 0) + new.streams
         if (span_s := new.uptime_s - old.uptime_s) > 0:
             rate.update(_per_s(old.counts, new.counts, span_s))
             transports.update(_per_s(old.transports, new.transports, span_s))
             first_tokens.update(_per_s(old.first_tokens, new.first_tokens, span_s))
             token_times.update(_per_s(old.token_times, new.token_times, span_s))
     good_per_s = max(rate["completed"] - rate["late"], 0)
+    is_known = streams is not None
     return Figures(
-        offered_per_s=rate["offered"],
-        good_per_s=good_per_s,
-        refused_per_s=rate["refused"],
-        failovers_per_s=rate["failovers"],
-        output_tokens_per_s=rate["output_tokens"],
+        offered_per_s=rate["offered"] if is_known else None,
+        good_per_s=good_per_s if is_known else None,
+        refused_per_s=rate["refused"] if is_known else None,
+        failovers_per_s=rate["failovers"] if is_known else None,
+        output_tokens_per_s=rate["output_tokens"] if is_known else None,
         good_fraction=_share(good_per_s, rate["completed"] + rate["unfinished"] + rate["refused"]),
         forwarded_fraction=_share(rate["forwarded"], sum(transports.values())),
         hit_ratio=_share(rate["cached_tokens"], rate["prompt_tokens"]),

@@ -45,9 +45,12 @@ def print_status(snapshot: ClusterSnapshot) -> None:
     is_tiered = any(pod.host_fraction is not None for pod in pods)
     from_host = f" ({_or_dash(figures.host_hit_ratio, '{:.0%}')} from host memory)" if is_tiered else ""
     console.print(
-        f"\nGoodput      {figures.good_per_s:,.1f} requests/s ({_or_dash(figures.good_fraction, '{:.1%}')} good); "
-        f"{figures.offered_per_s:,.1f} offered, {figures.refused_per_s:,.1f} refused\n"
-        f"Streams      {figures.streams:,} open, {figures.output_tokens_per_s:,.0f} tokens/s\n"
+        f"\nGoodput      {_or_dash(figures.good_per_s, '{:,.1f}')} requests/s "
+        f"({_or_dash(figures.good_fraction, '{:.1%}')} good); "
+        f"{_or_dash(figures.offered_per_s, '{:,.1f}')} offered, "
+        f"{_or_dash(figures.refused_per_s, '{:,.1f}')} refused\n"
+        f"Streams      {_or_dash(figures.streams, '{:,}')} open, "
+        f"{_or_dash(figures.output_tokens_per_s, '{:,.0f}')} tokens/s\n"
         f"TTFT         median {_or_dash(figures.ttft_p50_ms, '{:,.0f} ms')}, "
         f"p99 about {_or_dash(figures.ttft_p99_ms, '{:,.0f} ms')}\n"
         f"Inter-token  median {_or_dash(figures.itl_p50_ms, '{:,.0f} ms')}, "
@@ -150,7 +153,7 @@ def _print_pools(console: Console, regions: list[RegionSnapshot], is_tiered: boo
             ", ".join(f"{many} {state}" for state, many in others.items()),
             _or_dash(_mean([min(pod.busy_fraction, 1) for pod in serving]), "{:.0%}"),
             *([_or_dash(host_fill, "{:.0%}")] if is_tiered else []),
-            f"{region.figures.offered_per_s:,.1f}",
+            _or_dash(region.figures.offered_per_s, "{:,.1f}"),
             _or_dash(region.spot_usd_per_hour, "{:,.0f}"),
         )
     console.print(pools)

@@ -12,7 +12,8 @@ const TRANSPORTS = {
 
 export function drawFigures({ figures, history, ...snapshot }) {
   const seconds = (ms) => duration(ms == null ? null : ms / 1000);
-  const idle = !figures.offered_per_s && "No request in the last ten seconds";
+  const idle = figures.offered_per_s == null ? "No scheduler answers"
+    : !figures.offered_per_s && "No request in the last ten seconds";
   const tiered = snapshot.regions.some((region) => region.pods.some((pod) => pod.host_fraction != null));
   const tone = (figures.good_fraction ?? 1) < 0.99 ? "warn" : "good";
   draw("figures", [

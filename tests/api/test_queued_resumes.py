@@ -1,0 +1,67 @@
+"""A resume that waits behind its own tenant's other work goes first, and hears an ending before its deadline."""
+
+import asyncio
+import threading
+import time
+
+import pytest
+
+from tests.api.rig import completion, eventually
+from tests.api.test_quotas import LARGE, exhaust, head
+from tests.api.test_quotas import send as send
+
+DEADLINE_S = 4
+
+
+async def interrupted(rig, body, deadline_s=DEADLINE_S):
+    """Another scheduler, the stream's last event id, and a time no earlier than its deadline."""
+    first, other = await rig.start(stepping=True), await rig.start("b")
+    heard = await (await first.open(body, x_deadline_ms=f"{deadline_s}000")).until(lambda heard: heard.marks)
+    return other, heard.marks[-1][0], time.monotonic() + deadline_s
+
+
+@pytest.fixture
+def block_thread(monkeypatch):
+    """Each large `/tokenize` takes until the test releases one."""
+    turns = threading.Semaphore(0)
+
+    async def block(site, calls):
+        monkeypatch.setattr(
+            site.api_server._preprocessor, "preview", lambda *_: b"%d" % turns.acquire(timeout=20)
+        )
+        ask = {"url": f"{site.url}/tokenize", "json": LARGE, "headers": {"Authorization": "Bearer ada"}}
+        queue = [asyncio.create_task(site.http.post(**ask)) for _ in range(calls)]
+        await eventually(lambda: len(site.api_server._task_pool.tasks) == calls)
+        return queue, turns
+
+    yield block
+    turns.release(10)
+
+
+async def test_a_large_resume_passes_the_bodies_that_wait_for_its_tenants_thread(rig, block_thread):
+    site, event_id, _ = await interrupted(rig, LARGE, 600)
+    queue, turns = await block_thread(site, 3)
+    resume = asyncio.create_task(site.run(LARGE, last_event_id=event_id))
+    await eventually(lambda: len(site.api_server._task_pool.tasks) == 4)
+    turns.release()
+    assert (await asyncio.wait_for(resume, 15)).ending == "length"
+    turns.release(2)
+    await asyncio.gather(*queue)
+
+
+async def test_a_resume_that_cannot_get_the_thread_ends_in_time(rig, block_thread):
+    site, event_id, deadline_s = await interrupted(rig, LARGE)
+    (call,), turns = await block_thread(site, 1)
+    assert (await site.run(LARGE, last_event_id=event_id)).ending == "resume_timed_out"
+    assert time.monotonic() < deadline_s
+    turns.release()
+    await call
+
+
+@pytest.mark.parametrize("is_whole", [True, False], ids=["read", "partly read"])
+async def test_a_resume_that_cannot_get_cpu_time_ends_in_time(rig, send, is_whole):
+    site, event_id, deadline_s = await interrupted(rig, completion())
+    exhaust(site.api_server.quotas.of_tenant["ada"])
+    sent = head(key="ada", length=2 if is_whole else 100, more=f"Last-Event-ID: {event_id}\r\n") + b"{}"
+    reader, _ = await send(site, sent)
+    await asyncio.wait_for(reader.readuntil(b"resume_timed_out"), deadline_s - time.monotonic())

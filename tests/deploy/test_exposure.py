@@ -1,0 +1,53 @@
+"""Who can reach each port, and whether a node fits its container when its callers hold all that they may."""
+
+import pytest
+
+from lanternfall.api import tenants
+from lanternfall.api.http import CONGESTED_BYTES, MAX_HEAD_BYTES
+from lanternfall.cluster.admin import MAX_IDLE_CONNECTIONS
+from lanternfall.runtime.tls import MAX_HANDSHAKES
+from tests.deploy.manifests import manifest, rendered
+
+KIB, MIB = 2**10, 2**20
+# These were measured, and rounded up.
+HANDSHAKE_BYTES, CONNECTION_BYTES = 220 * KIB, 64 * KIB  # The second is with TLS, and an open stream.
+SCHEDULER_BYTES, TENANT_BYTES, OTHER_NODE_BYTES = 900 * MIB, 100 * MIB, 250 * MIB
+TENANTS = 5
+
+STRANGER_BYTES = CONNECTION_BYTES + CONGESTED_BYTES + 3 * MAX_HEAD_BYTES
+HANDSHAKES_BYTES = 2 * MAX_HANDSHAKES * HANDSHAKE_BYTES  # At both ports.
+
+
+def limit_bytes(kind, name):
+    found = manifest("us-east", kind, name)
+    (container,) = found.get("spec", found)["template"]["spec"]["containers"]
+    limit = container["resources"]["limits"]["memory"]
+    return int(limit[:-2]) * {"Mi": MIB, "Gi": 1024 * MIB}[limit[-2:]]
+
+
+def test_a_scheduler_fits_its_container_with_every_quota_full():
+    pools = tenants.MAX_PROMPT_BYTES + tenants.MAX_BUFFERED_BYTES + tenants.MAX_UNREAD_BYTES
+    pools += tenants.MAX_HEADS_BYTES + 5 * tenants.MAX_UNAUTHENTICATED_BYTES
+    connections = tenants.MAX_CONNECTIONS * (CONNECTION_BYTES + CONGESTED_BYTES)
+    strangers = tenants.MAX_UNAUTHENTICATED_CONNECTIONS * STRANGER_BYTES + HANDSHAKES_BYTES
+    own = SCHEDULER_BYTES + TENANTS * TENANT_BYTES
+    assert own + pools + connections + strangers <= limit_bytes("StatefulSet", "scheduler")
+
+
+@pytest.mark.parametrize(
+    "node", [("StatefulSet", "gate"), ("StatefulSet", "controller"), ("PodTemplate", "pod")]
+)
+def test_every_other_node_fits_its_container_beside_callers_with_no_key(node):
+    assert limit_bytes(*node) >= OTHER_NODE_BYTES + MAX_IDLE_CONNECTIONS * STRANGER_BYTES + HANDSHAKES_BYTES
+
+
+def test_only_the_schedulers_api_is_open_to_all():
+    policies = [each["spec"] for each in rendered("us-east") if each["kind"] == "NetworkPolicy"]
+    open_to_all = [
+        (policy["podSelector"], rule.get("ports"))
+        for policy in policies
+        for rule in policy["ingress"]
+        if not rule.get("from")
+    ]
+    assert open_to_all == [({"matchLabels": {"role": "scheduler"}}, [{"port": 8000}])]
+    assert {"matchLabels": {"app": "lanternfall"}} in [policy["podSelector"] for policy in policies]
