@@ -76,6 +76,10 @@ class Fairness:
     def is_flooding(self, tenant: str) -> bool:
         return self._asked_tokens[tenant] > _FLOOD_SHARE * sum(self._asked_tokens.values())
 
+    def is_beside_a_flood(self, tenant: str) -> bool:
+        """Whether it asks for little, while another is being throttled for asking for most of the fleet."""
+        return not self.is_over_share(tenant) and any(map(self.is_flooding, self._odds))
+
     def throttles(self, tenant: str, cold_tokens: int) -> bool:
         """Picks a tenant's costliest first. Refusing a cached follow-up frees little, and it comes back cold."""
         mean = self._mean_cold_tokens.get(tenant, cold_tokens)

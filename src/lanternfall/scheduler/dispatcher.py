@@ -49,6 +49,7 @@ from lanternfall.scheduler.stream import (
 
 _MAX_OFFERS = 6
 _MAX_WAITS = 4
+_SECOND_CHANCE = 0.8  # Of its TTFT SLO.
 _PATIENT_OFFERS = 3  # A request that waits for the server with its KV cache makes this many between waits.
 _WAIT_S = 0.06
 # Only this many of the requests that wait to run late ask at once, so a long queue costs no more than a short one.
@@ -173,7 +174,7 @@ class Dispatcher:
             self._wait_patiently(stream)
         elif self._has_few_retries(stream) and stream.waits:
             self._settle_for_less(stream)
-        elif stream.waits < _MAX_WAITS and not stream.missed_slo and due_s - now_s > 3 * _WAIT_S:
+        elif stream.waits < self._max_waits(stream) and not stream.missed_slo and due_s - now_s > 3 * _WAIT_S:
             stream.avoid.clear()
             self._wait(stream, now_s + max(_WAIT_S, (due_s - now_s) / 20))
         else:
@@ -258,6 +259,9 @@ class Dispatcher:
             due_s = min(due_s, now_s + queued_s + self._prefill_allowance_s(stream))
         if self._is_starving(stream, now_s):  # A pod may not keep it waiting for longer than we would.
             return Urgency.NEW, min(due_s, stream.wait_until_s + stream.limit_s - request.arrived_s)
+        if stream.missed_slo and not request.flex and self.fairness.is_beside_a_flood(request.tenant):
+            # As best effort it would come behind the flood that made it late, so it gets more time instead.
+            return Urgency.NEW, min(due_s, now_s + _SECOND_CHANCE * (stream.limit_s - request.arrived_s))
         is_best_effort = stream.missed_slo or stream.throttled or stream.is_deferred
         return Urgency.BEST_EFFORT if is_best_effort else Urgency.NEW, due_s
 
@@ -531,6 +535,10 @@ class Dispatcher:
         if self._retry_debt[tenant] <= _MAX_RETRY_DEBT / 2 or stream.request.flex:
             return False
         return stream.throttled or not (fairness.is_over_share(tenant) and fairness.is_flooding(tenant))
+
+    def _max_waits(self, stream: Stream) -> int:
+        """What a flood has already queued at the pods must drain first."""
+        return _MAX_WAITS * (2 if self.fairness.is_beside_a_flood(stream.request.tenant) else 1)
 
     def _max_offers(self, stream: Stream) -> int:
         return _FEW_OFFERS if self._has_few_retries(stream) else _MAX_OFFERS + 2 * stream.missed_slo
