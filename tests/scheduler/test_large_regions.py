@@ -14,6 +14,7 @@ from lanternfall.protocol.request import Request
 from lanternfall.scheduler.cluster_state import ClusterState, CurrentRole, PodState
 from lanternfall.scheduler.planner import JointPlanner
 from lanternfall.scheduler.stream import RoutingRequest
+from lanternfall_lab.fuzz.run import _cpu_limit as cpu_limit
 from lanternfall_lab.native.clock import Clock
 from lanternfall_lab.sim.host import Host
 
@@ -81,3 +82,15 @@ def test_the_smallest_context_window_follows_the_pods_that_come_and_go():
     assert cluster_state.window_tokens() == 16_000
     cluster_state.drop(restarted)
     assert cluster_state.window_tokens() == 32_000
+
+
+def test_more_pods_than_the_prefix_index_has_numbers_for_are_all_known():
+    cluster_state = ClusterState(FLEET, "us-east")
+    with cpu_limit(10):
+        pods = [cluster_state.report(cluster_state.local, load_of(number), 0.0) for number in range(17_000)]
+    first, last = b"a" * 8, b"b" * 8
+    cluster_state.prefix_index.note(pods[0].number, first, b"")
+    cluster_state.prefix_index.note(pods[-1].number, last, b"")
+    cluster_state.prefix_index.apply()
+    assert len({pod.number for pod in pods}) == len(pods)
+    assert [cluster_state.prefix_index.holders(key) for key in (first, last)] == [{pods[0].number: 1}, {}]

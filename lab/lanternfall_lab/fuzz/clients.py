@@ -20,6 +20,7 @@ from lanternfall.protocol.request import (
     GOES_ON,
     TOKENS,
     Ending,
+    EngineFailure,
     Placement,
     PrefixHasher,
     Refusal,
@@ -271,6 +272,14 @@ class StrictApiServer(request_model.ApiServerInterface):
         elif (client.tokens, ending.value) != (ask.reply, ask.finish_reason):
             breach("wrong", client, f"ended with {ending.value} after {len(client.tokens)} tokens")
         self._clients.finish(client, ending.value)
+
+    def failed(self, request: Request, failure: EngineFailure) -> None:
+        """Only a request that no pod has memory for may end so, and a campaign sends none."""
+        if client := self._listener(request):
+            self._clients.breach("failed", client, f"got {failure.status} for `{failure.param}`")
+            self._clients.finish(client, failure.code)
+        else:
+            self._forget(request)
 
     def _listener(self, request: Request) -> StrictClient | None:
         """Nobody, if the client has left and the scheduler, being paused, has not yet been told."""

@@ -11,6 +11,7 @@ from lanternfall.protocol.request import (
     SLOT,
     ApiServerInterface,
     Ending,
+    EngineFailure,
     Placement,
     Refusal,
     Request,
@@ -112,6 +113,10 @@ class VirtualApiServer(ApiServerInterface):
         if why is Refusal.SHED:
             self._counters.count_shed(request.client.call.arrival.at_s)
         self.ended(request, why)
+
+    def failed(self, request: Request, failure: EngineFailure) -> None:
+        """No pod has memory for it. That is scored as a refusal, or as an error once it has been accepted."""
+        self.ended(request, Ending.DEADLINE if request.client.accepted else Refusal.BUSY)
 
     def hint(self, request: Request, move_to: str) -> None:
         client: VirtualClient = request.client

@@ -429,7 +429,8 @@ class OutputProcessor:
 
     def failed(self, request: Request, failure: EngineFailure) -> None:
         if stream := request.client:
-            stream.fail(errors.ApiError(failure.status, failure.code, failure.message, failure.param))
+            param = "messages" if failure.param == "prompt" and stream.parsed.chat else failure.param
+            stream.fail(errors.ApiError(failure.status, failure.code, failure.message, param))
 
     def _count_cache_hit(self, stream: ResponseStream) -> None:
         """Counters cannot fall, so this waits for the prefill. An unknown hit adds to neither hits nor queries."""

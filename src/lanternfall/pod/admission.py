@@ -1,10 +1,12 @@
 """Whether a pod takes an offer, and whether its prefill can share another's.
 
 A message is validated first, because a peer's bug must not become a wrong token here. A job is then admitted only
-if it can meet its SLO without making accepted work late. A request whose prefix is already being prefilled for
-another waits for that prefill, and does not repeat it.
+if it can meet its SLO, and finish, without making accepted work late or short of memory. A request whose prefix is
+already being prefilled for another waits for that prefill, and does not repeat it.
 """
 
+from dataclasses import dataclass
+from math import inf
 from typing import Any
 
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
@@ -12,12 +14,21 @@ from lanternfall.engine.interface import Engine
 from lanternfall.engine.kv_events import KEY_SPACING_BLOCKS, KvEventPublisher
 from lanternfall.pod.prefill_scheduler import PrefillScheduler
 from lanternfall.pod.state import Job
-from lanternfall.protocol.messages import DeclineReason, Granted, Offer, Urgency
+from lanternfall.protocol.messages import (
+    MEMORY_LIMIT,
+    DeclineReason,
+    Granted,
+    Offer,
+    Reply,
+    Urgency,
+    room_tokens_in,
+)
 from lanternfall.protocol.request import (
     BLOCK_TOKENS,
     HASH_BYTES,
     TOKEN_BYTES,
     blocks_for,
+    memory_blocks,
     reusable_blocks,
     shared_blocks,
 )
@@ -65,9 +76,8 @@ def _has_tokens_left(offer: Offer, ahead: bytes) -> bool:
     return len(ahead) // TOKEN_BYTES < left_tokens <= MAX_CONTEXT_TOKENS - offer.context_tokens
 
 
-OUTPUT_AHEAD_TOKENS = 192  # Memory for a reply is reserved this far ahead of it.
+OUTPUT_AHEAD_TOKENS = 192  # Memory for a reply is reserved at least this far ahead of it.
 
-_MEMORY_LIMIT = {Urgency.RECOVERY: 0.985, Urgency.MIGRATE: 0.97, Urgency.NEW: 0.95, Urgency.BEST_EFFORT: 0.88}
 DECODE_LIMIT = {
     Urgency.RECOVERY: 1.15,
     Urgency.MIGRATE: 1.02,
@@ -86,6 +96,30 @@ _LONG_PREFILL_S = 1.0
 # A stream stalls while it migrates, and many pods may be sending streams to this one.
 _MIGRATION_WAIT_S = 0.2
 _RECOVERY_WAIT_S = 1.0  # A longer queue of recoveries than this is better spread over other pods.
+_DEADLINE_SHARE = 0.9  # A reply is planned to take this share of its time, since the cost model is not exact.
+# Where the deadline is tight, the first token is due after the prefill, with these allowances.
+_PREFILL_OVERRUN, _USUAL_START_S, _QUEUED_SLACK_SHARE = 1.25, 0.2, 0.25
+_RIVAL_MARGIN = 1.5  # A recovery waits for another pod only if that would be clearly quicker.
+_CLAIM_LASTS_S = 2.0  # A recovery that finds no room asks again well within this.
+
+
+@dataclass(slots=True)
+class Claim:
+    """A share of a pod that new work must leave free, since a recovery that needs it has been declined."""
+
+    share: float = 0.0
+    until_s: float = -inf
+
+    def limit(self, limits: dict[Urgency, float], job: Job) -> float:
+        if job.offer.urgency < Urgency.NEW or job.offered_s > self.until_s:
+            return limits[job.offer.urgency]
+        return min(limits[job.offer.urgency], limits[Urgency.RECOVERY] - self.share)
+
+    def note(self, limits: dict[Urgency, float], job: Job, share: float, *, fits: bool) -> None:
+        """The largest claim stands. One that an empty pod could not meet would only keep it idle."""
+        is_largest = share >= self.share or job.offered_s > self.until_s
+        if is_largest and share <= limits[Urgency.RECOVERY]:
+            self.share, self.until_s = share, -inf if fits else job.offered_s + _CLAIM_LASTS_S
 
 
 class Admission:
@@ -95,14 +129,20 @@ class Admission:
         self.engine, self.prefills = engine, prefills
         # When the fabric will have brought the streams that are migrating here.
         self._migrations_land_s = 0.0
+        self._memory_claim, self._decode_claim = Claim(), Claim()
 
     def reason_to_decline(self, job: Job, decode_load_s: float, *, receives: bool) -> DeclineReason | None:
         """Checks lanes, and then reserves memory. Memory comes last, since making room evicts blocks."""
         offer, sequence = job.offer, job.sequence
         end_tokens = sequence.cached_blocks * BLOCK_TOKENS if job.only_supplies else offer.context_tokens
+        step_s = inf
         if offer.reply:
-            left_tokens = offer.reply.max_tokens - len(offer.reply.so_far) // TOKEN_BYTES
-            end_tokens += min(left_tokens, OUTPUT_AHEAD_TOKENS)
+            end_tokens += self._tokens_to_reserve(offer, offer.reply)
+            step_s = self._step_for_deadline_s(job, offer.reply)
+            if not self._can_step_in(step_s, decode_load_s):
+                if offer.urgency >= Urgency.NEW:
+                    return DeclineReason.DECODE
+                step_s = inf  # It has been accepted, so it takes its chance.
             if not self.can_decode(job, decode_load_s):
                 return DeclineReason.DECODE
         is_migration = offer.urgency is Urgency.MIGRATE and offer.reply is not None and receives
@@ -113,11 +153,15 @@ class Admission:
             job.answer.ready_in_s = max(job.answer.ready_in_s, load_s)
         if job.task and not self.can_prefill(job):
             return DeclineReason.PREFILL
-        limit = 1.0 if job.only_supplies else _MEMORY_LIMIT[offer.urgency]
+        limit = 1.0 if job.only_supplies else self._memory_claim.limit(MEMORY_LIMIT, job)
         if self._would_wait_on_a_server(job):
             limit = min(limit, _MAX_QUEUED_MEMORY)
-        if not self.engine.reserve(sequence, blocks_for(end_tokens), limit, receives=receives):
+        fits = self.engine.reserve(sequence, blocks_for(end_tokens), limit, receives=receives)
+        if offer.urgency is Urgency.RECOVERY:
+            self._memory_claim.note(MEMORY_LIMIT, job, self._memory_share(end_tokens, fits=fits), fits=fits)
+        if not fits:
             return DeclineReason.MEMORY
+        self.prefills.promise_step(sequence, step_s)
         self.prefills.note_memory_taken(
             end_tokens - (sequence.cached_blocks - sequence.host_blocks) * BLOCK_TOKENS
         )
@@ -126,6 +170,64 @@ class Admission:
             transfer_s = offer.context_tokens * profile.kv_bytes_per_token / profile.fabric_bytes_per_s
             self._migrations_land_s = max(self._migrations_land_s, job.offered_s) + transfer_s
         return None
+
+    def _memory_share(self, tokens: int, *, fits: bool) -> float:
+        """A real engine may have less memory than its profile, or reserve more than it is asked to."""
+        share, limit = (
+            blocks_for(tokens) / max(memory_blocks(self.engine.profile), 1),
+            MEMORY_LIMIT[Urgency.RECOVERY],
+        )
+        free = limit - self.engine.occupancy().held
+        return share if fits or share > free or free >= limit else min(2 * free, limit)
+
+    def _tokens_to_reserve(self, offer: Offer, reply: Reply) -> int:
+        """All of the reply that is known to come. Beyond that it is a guess, which an empty pod can always meet."""
+        made_tokens, choices = (
+            len(reply.so_far) // TOKEN_BYTES,
+            reply.sampling.choices if reply.sampling else 1,
+        )
+        room_tokens = room_tokens_in(memory_blocks(self.engine.profile), offer.urgency) - offer.context_tokens
+        guess_tokens = min(max(reply.expected_tokens - made_tokens, OUTPUT_AHEAD_TOKENS), room_tokens)
+        known_tokens = reply.known_tokens // choices - made_tokens  # Choices are made one after another.
+        return min(max(known_tokens, guess_tokens, 1), reply.max_tokens - made_tokens)
+
+    def _step_for_deadline_s(self, job: Job, reply: Reply) -> float:
+        """How quick the steps must be for a reply of known length to end in time, or 0 if it is too late.
+
+        It is infinite if the TPOT SLO will do, or if the reply never could have been on time. A prefill that is
+        due too late for the deadline is brought forward.
+        """
+        offer, prefills, profile = job.offer, self.prefills, self.engine.profile
+        left_tokens = reply.known_tokens - (0 if reply.sampling else len(reply.so_far) // TOKEN_BYTES)
+        if reply.give_up_in_s is None or left_tokens <= 1:
+            return inf
+        left_s = reply.give_up_in_s - prefills.objectives.delivery_interval_s
+        due_s = offer.due_in_s if offer.urgency >= Urgency.NEW else min(offer.due_in_s, left_s)
+        if _DEADLINE_SHARE * (left_s - due_s) >= left_tokens * prefills.objectives.step_target_s:
+            return inf
+        cached_tokens = max(job.answer.cached_tokens, offer.first_block * BLOCK_TOKENS)
+        speed = min(prefills.slowdown, 1.0)
+        prefill_s = speed * profile.prefill_s(offer.context_tokens - cached_tokens, cached_tokens)
+        alone_step_s = speed * profile.step_s(1, offer.context_tokens + left_tokens / 2)
+        slack_s = left_s - prefill_s - left_tokens * alone_step_s
+        if slack_s < 0:
+            return 0.0 if slack_s + reply.waited_s > _USUAL_START_S else inf
+        starts_s = min(due_s, _PREFILL_OVERRUN * prefill_s + _USUAL_START_S + _QUEUED_SLACK_SHARE * slack_s)
+        if offer.urgency >= Urgency.NEW:
+            job.bring_forward(offer.due_in_s - starts_s)
+        return max(_DEADLINE_SHARE * (left_s - starts_s) / left_tokens, alone_step_s)
+
+    def _can_step_in(self, step_s: float, load_s: float) -> bool:
+        """Whether steps can be that quick with one more stream, and still leave time for the queued prefills."""
+        prefills = self.prefills
+        if step_s >= prefills.step_target_s or not step_s:
+            return step_s > 0
+        if prefills.is_empty:
+            return True
+        with prefills.trying_step(step_s):
+            has_lane = prefills.prefill_lanes(load_s) > 0 or not prefills.queue.tasks
+            leaves_time = has_lane or (prefills.profile.lanes == 1 and prefills.stays_on_time(load_s))
+            return leaves_time and prefills.keeps_promised_steps(load_s)
 
     def _would_wait_on_a_server(self, job: Job) -> bool:
         is_new_prefill = job.offer.urgency >= Urgency.NEW and not (job.offer.reply or job.only_supplies)
@@ -152,11 +254,16 @@ class Admission:
 
     def can_decode(self, job: Job, load_s: float) -> bool:
         prefills, urgency = self.prefills, job.offer.urgency
+        limit = self._decode_claim.limit(DECODE_LIMIT, job)
         if urgency in (Urgency.RECOVERY, Urgency.BEST_EFFORT):  # Late tokens are better than none.
-            has_room = prefills.nominal_fill(load_s) <= DECODE_LIMIT[urgency]
+            has_room = prefills.nominal_fill(load_s) <= limit
         else:
-            has_room = not prefills.too_slow and prefills.decode_fill(load_s) <= DECODE_LIMIT[urgency]
-        return has_room and (urgency is Urgency.RECOVERY or prefills.stays_on_time(load_s))
+            has_room = not prefills.too_slow and prefills.decode_fill(load_s) <= limit
+        if urgency is Urgency.RECOVERY:
+            share = prefills.nominal_fill(load_s) - prefills.nominal_fill(0.0)
+            self._decode_claim.note(DECODE_LIMIT, job, round(share, 6), fits=has_room)
+            return has_room
+        return has_room and prefills.stays_on_time(load_s) and prefills.keeps_promised_steps(load_s)
 
     def can_prefill(self, job: Job) -> bool:
         """Whether the job's prefill fits the queue. Also notes on the job when it would be ready."""
@@ -170,7 +277,9 @@ class Admission:
         if task.urgent:
             # Another pod might have to compute the cached part too.
             saved_s = prefills.profile.work_s(task.done_tokens, 0)
-            return finish_s - now_s - alone_s <= _RECOVERY_WAIT_S + saved_s
+            rival_s = job.offer.rival_in_s
+            is_beaten = rival_s is not None and finish_s - now_s > _RIVAL_MARGIN * rival_s + _RECOVERY_WAIT_S
+            return queue_s <= _RECOVERY_WAIT_S + saved_s and not is_beaten
         lanes = prefills.prefill_lanes()
         is_in_the_way = prefills.queued_s() / max(lanes, 1) > _BEST_EFFORT_WAIT_S or (
             task.work_s > _LONG_PREFILL_S and 1 < lanes <= len(prefills.queue.tasks) + 1

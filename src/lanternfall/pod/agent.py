@@ -91,9 +91,11 @@ class StatusReporter:
         )
 
     def _send_if_overdue(self, number: int) -> None:
-        if number == self._number:
-            self.send_status()
-        self._io.call_at(self._sent_s + MAX_STATUS_GAP_S, self._send_if_overdue, self._number)
+        try:
+            if number == self._number:
+                self.send_status()
+        finally:
+            self._io.call_at(self._sent_s + MAX_STATUS_GAP_S, self._send_if_overdue, self._number)
 
     def send_status(self) -> None:
         since_s = min(max(self._io.now_s() - self._sent_s, STATUS_INTERVAL_S / 2), 1.0)

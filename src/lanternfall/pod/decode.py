@@ -118,6 +118,14 @@ class OwningSchedulers:
         for start in range(0, len(packed), _FRAME_BYTES):
             self._io.send(scheduler, TokenFrame(packed[start : start + _FRAME_BYTES], wants_answer))
 
+    def ask_the_unheard(self, schedulers: set[str]) -> None:
+        """The question usually goes with tokens, but a stream may hold memory for long without making any."""
+        now_s = self._io.now_s()
+        for name in sorted(schedulers):
+            if now_s - self._heard_s[name] > _ASK_EVERY_S + 1.0:
+                self._asked_s.setdefault(name, now_s)
+                self._io.send(name, TokenFrame(b"", wants_answer=True))
+
     def take_silent(self) -> set[str]:
         """Schedulers that have stopped listening. Called each second."""
         now_s = self._io.now_s()
@@ -328,6 +336,7 @@ class DecodeStreams:
             if s.deadline_s < now_s or (s.scheduler in gone and s.can_migrate)
         ]:
             self._give_up(stream, DeclineReason.BROKEN)
+        self.owners.ask_the_unheard({stream.scheduler for stream in self.by_attempt.values()})
 
     def _on_first_token(self, sequence: Sequence, row: bytes, end: int) -> None:
         stream = self.by_attempt[sequence.attempt]
@@ -345,18 +354,21 @@ class DecodeStreams:
             self._plan_early_frames()
 
     def _tick(self) -> None:
-        progress = self._engine.poll()
-        self._send_tokens(progress)
-        self._end_a_deadlock(progress.starved)
-        self._prefills.on_decode_changed()
-        self._ask_to_migrate(self.by_attempt.values(), self._surplus())
-        if self.replicas:
-            self.replicas.on_polled()
-        self._prefills.measure_slowdown()
-        self._on_frames_sent()
-        last_s, self._tick_s = self._tick_s, inf
+        try:
+            progress = self._engine.poll()
+            self._send_tokens(progress)
+            self._end_a_deadlock(progress.starved)
+            self._prefills.on_decode_changed()
+            self._ask_to_migrate(self.by_attempt.values(), self._surplus())
+            if self.replicas:
+                self.replicas.on_polled()
+            self._prefills.measure_slowdown()
+            self._on_frames_sent()
+        finally:  # Or one exception would stop every stream for good.
+            last_s, self._tick_s = self._tick_s, inf
+            if self.by_attempt:
+                self._plan_tick(last_s)
         if self.by_attempt:
-            self._plan_tick(last_s)
             self.early_frames.on_regular_frames(len(self.by_attempt))
             self._plan_early_frames()
             if self._tick_s - self._io.now_s() > 2 * _QUIET_INTERVAL_S:
@@ -439,7 +451,7 @@ class DecodeStreams:
         if now_s >= self._pod.migrations_from_s:
             ticks = (self._pod.empty_by_s - now_s) / self._interval_s() / 2  # Half leaves time for a retry.
             return max(int(streams / max(ticks, 1)), _GENTLE_MIGRATIONS_PER_TICK)
-        if (fill := self._prefills.decode_fill()) > _OVERFULL:
+        if (fill := self._prefills.fill_for_slo()) > _OVERFULL:
             return min(int(streams * (1 - 1 / fill) / 4) + 1, _MIGRATIONS_PER_TICK)
         return 0
 
@@ -503,6 +515,7 @@ class DecodeStreams:
         )
         if stream.hit_tokens is not None:
             self.replay_buffer.hit_tokens[request_id] = stream.hit_tokens
+        self._prefills.release_step(stream.sequence)
         self._engine.close(stream.sequence, stream.subscribers)
 
     def on_change_replica_holder(self, _: str, change: ChangeReplicaHolder) -> None:

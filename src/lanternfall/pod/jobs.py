@@ -425,7 +425,10 @@ class Jobs:
         if job.phase is not Phase.CLOSED:
             pod = blame or self._io.me.name
             hit_blocks, error = job.sequence.cached_blocks, job.sequence.error
-            self._io.send(job.downstream, Declined(job.offer.attempt, pod, decline_reason, hit_blocks, error))
+            declined = Declined(
+                job.offer.attempt, pod, decline_reason, hit_blocks, error, job.answer.ready_in_s
+            )
+            self._io.send(job.downstream, declined)
             self._close(job)
 
     def _close(self, job: Job) -> None:
@@ -438,6 +441,7 @@ class Jobs:
         if job.remote:
             self.kv_sender.remote.close(job.remote)
         self._release_followers(job)
+        self._prefills.release_step(job.sequence)
         self._engine.close(job.sequence, job.subscribers)
         self._forget(job)
 

@@ -12,16 +12,20 @@ chunks mixed into decode steps, at a rate that keeps the streams within their TP
 Where a region has too few servers to disaggregate, all prefill is mixed, and that rate would miss the TTFT SLO
 while the streams were seconds ahead of theirs. There the streams lend their slack to prefill, so chunks are longer
 and follow each other at once.
+
+A long reply with a near deadline may need quicker steps than the TPOT SLO gives. It is then promised them, and
+for as long as it is here, all of the above works to that shorter target.
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import partial
 from typing import Any
 
 from lanternfall.config.fleet import Objectives, pays_to_split
-from lanternfall.engine.interface import Engine, PrefillChunk
+from lanternfall.engine.interface import Engine, PrefillChunk, Sequence
 from lanternfall.pod.prefill_queue import Prefill, PrefillQueue
 from lanternfall.pod.slowdown import SlowdownMeter, Stopwatch
 from lanternfall.protocol.node import NodeIO
@@ -52,7 +56,8 @@ _BATCH_DEVIATIONS, _STEP_DEVIATIONS = 1.0, 0.2
 # A batch is not stretched right up to a due time, since the transfer after it may be slow.
 _BATCH_MARGIN_S = 0.02
 _SLOWDOWN_WEIGHT = 0.3
-_SLOWDOWN_MEMORY_S = 5.0
+_SLOWDOWN_MEMORY_S, _MAX_REMEMBERED_SLOWDOWN = 5.0, 4.0
+_USUAL_OVERRUN_S = 0.5  # A batch that is later than this has stalled.
 
 
 @dataclass(slots=True, eq=False)
@@ -63,8 +68,12 @@ class PrefillBatch:
     lane_s: float  # By the cost model. For a mixed batch, only what it adds to its step.
     ends_s: float  # When it is expected to end.
     mixed: bool
+    started_s: float
     host_wait_s: float = 0.0  # The longest that it could wait for the host link.
     stopwatch: Stopwatch | None = None  # A mixed batch has none.
+
+    def overdue_s(self, now_s: float) -> float:
+        return max(now_s - self.ends_s - self.host_wait_s - _USUAL_OVERRUN_S, 0.0)
 
 
 class PrefillScheduler:
@@ -80,13 +89,14 @@ class PrefillScheduler:
         self.servers_in_region = self.planned_servers = 1
         self.streams_slack_s: Callable[[], float] = lambda: 0.0
         self.lent_s = 0.0  # What the streams' slack adds to each step's spare time.
-        self.objectives, self._step_target_s = objectives, objectives.step_target_s
-        self._room_s = objectives.decode_room_s(self.profile)
+        self.objectives, self.step_target_s = objectives, objectives.step_target_s
+        self._room_s = self._room_for_slo_s = objectives.decode_room_s(self.profile)
+        self._promised_steps_s: dict[Sequence, float] = {}
         self._streams, self._load_s = 0, 0.0
         self._lead_s = 0.0  # How far recent steps are ahead of the target step time.
         self._steps, self._steps_at_s = engine.steps(), io.now_s()
         self._meter = SlowdownMeter(io, self._observe)
-        self._measured_at_s = self._mix_from_s = self._wakes_s = io.now_s()
+        self._measured_at_s = self._looked_s = self._mix_from_s = self._wakes_s = io.now_s()
 
     # Decode.
 
@@ -101,15 +111,18 @@ class PrefillScheduler:
         """Brings the lead and the totals up to now."""
         now_s, steps = self.io.now_s(), self.engine.steps()
         elapsed_s = now_s - self._steps_at_s
-        lead_s = self._lead_s + (steps - self._steps) * self._step_target_s - elapsed_s
+        lead_s = self._lead_s + (steps - self._steps) * self.step_target_s - elapsed_s
         self._lead_s = min(max(lead_s, -_MAX_LAG_S), _MAX_LEAD_S) if self._streams else 0.0
         self.decode_lane_s += elapsed_s * min(self._load_s / self._room_s, self.profile.lanes)
         if self._streams and (step_s := self._modelled_step_s()):
             is_mixing = bool(self.running) and self.running[0].mixed
             self._meter.note_decode(elapsed_s, (steps - self._steps) * step_s, is_whole=not is_mixing)
         self._steps, self._steps_at_s = steps, now_s
-        lends = (self._streams or self.promised_s) and self._mixes_every_prefill()
+        lends = (self._streams or self.promised_s) and self._may_lend()
         self.lent_s = self._lendable_s() if lends else 0.0
+
+    def _may_lend(self) -> bool:
+        return self._mixes_every_prefill() and not self._promised_steps_s
 
     def _mixes_every_prefill(self) -> bool:
         return self.profile.lanes == 1 and not (
@@ -118,7 +131,7 @@ class PrefillScheduler:
         )
 
     def _lendable_s(self) -> float:
-        step_s, slack_s = self._step_target_s, self.streams_slack_s() - _KEPT_SLACK_S
+        step_s, slack_s = self.step_target_s, self.streams_slack_s() - _KEPT_SLACK_S
         return max(min(step_s * slack_s / _LEND_OVER_S, step_s * _MAX_LENT_SHARE - self._own_spare_s()), 0.0)
 
     def _modelled_step_s(self) -> float:
@@ -147,6 +160,48 @@ class PrefillScheduler:
         if self.promised_s < 1e-9:  # Rounding must not leave a trace.
             self.promised_s = self._promised_starts = 0.0
 
+    def promise_step(self, sequence: Sequence, step_s: float) -> None:
+        """Keeps steps that quick until `release_step`, if the SLO would not."""
+        if step_s < self.objectives.step_target_s:
+            self.settle()
+            self._promised_steps_s[sequence], self.lent_s = step_s, 0.0
+            self._retarget()
+
+    def release_step(self, sequence: Sequence) -> None:
+        if self._promised_steps_s.pop(sequence, None):
+            self.settle()
+            self._retarget()
+
+    @contextmanager
+    def trying_step(self, step_s: float) -> Iterator[None]:
+        """Meanwhile, estimates are as if that step had been promised."""
+        self.promise_step(trial := Sequence(0, 0), step_s)
+        try:
+            yield
+        finally:
+            self.release_step(trial)
+
+    def keeps_promised_steps(self, extra_decode_s: float) -> bool:
+        """A promised step is that of the fullest lane, since a reply has no other to make up for it."""
+        if not self._promised_steps_s:
+            return True
+        load_s = max((self._load_s + self.promised_s + extra_decode_s) / self.profile.lanes, extra_decode_s)
+        return self.slowdown * (self.profile.step_s(0, 0) + load_s) <= self.step_target_s
+
+    @property
+    def is_empty(self) -> bool:
+        return not (self._streams or self.promised_s or self.queue.tasks)
+
+    def _retarget(self) -> None:
+        objectives, slowdown = (
+            self.objectives,
+            self.slowdown * (1 + _STEP_DEVIATIONS * self._meter.decode_deviation),
+        )
+        self.step_target_s = min([objectives.step_target_s, *self._promised_steps_s.values()])
+        self._room_for_slo_s = objectives.decode_room_s(self.profile, slowdown)
+        hurry = objectives.step_target_s / self.step_target_s
+        self._room_s = objectives.decode_room_s(self.profile, slowdown * hurry)
+
     def note_stream_life(self, life_s: float) -> None:
         self.stream_life_s += _LIFE_WEIGHT * (life_s - self.stream_life_s)
 
@@ -157,10 +212,14 @@ class PrefillScheduler:
             return True
         if self.profile.lanes > 1:
             return not self.prefill_lanes()
-        stretch = self._step_target_s / max(self._spare_s() - extra_decode_s, _MIN_SPARE_S)
+        stretch = self.step_target_s / max(self._spare_s() - extra_decode_s, _MIN_SPARE_S)
         return all(task.exports for task in tasks) or (
-            self.queue.slack_s(min(self.free_at_s(0)), self._step_target_s, stretch) >= 0
+            self.queue.slack_s(min(self.free_at_s(0)), self.step_target_s, stretch) >= 0
         )
+
+    def fill_for_slo(self) -> float:
+        """What `decode_fill` would be if no quicker step had been promised."""
+        return self._expected_load_s() / self._room_for_slo_s / self.profile.lanes
 
     def nominal_fill(self, extra_s: float) -> float:
         """What `decode_fill` would be if this pod had no slowdown."""
@@ -169,24 +228,35 @@ class PrefillScheduler:
     @property
     def too_slow(self) -> bool:
         """Whether even an empty lane would now fall behind."""
-        return self.slowdown > 1.5 and self.slowdown * self.profile.decode_d_ms / 1000 > self._step_target_s
+        return (
+            self.slowdown > 1.5
+            and self.slowdown * self.profile.decode_d_ms / 1000 > self.objectives.step_target_s
+        )
 
     def set_objectives(self, objectives: Objectives) -> None:
         self.settle()
-        self.objectives, self._step_target_s = objectives, objectives.step_target_s
+        self.objectives = objectives
         self.refit()
 
     def refit(self) -> None:
         """After the engine has changed its profile."""
         self.profile = self.engine.profile
-        self._room_s = self.objectives.decode_room_s(self.profile, self.slowdown)
+        self._retarget()
 
     def measure_slowdown(self) -> None:
         """Brings the slowdown up to date, and lets it decay while the pod is idle."""
         self.settle()
+        # A stalled batch may never return to be timed. It is judged as of the last look, since after a pause of
+        # the agent's own its end may be waiting to be read.
+        looked_s, self._looked_s = self._looked_s, self.io.now_s()
+        for batch in self.running:
+            if batch.overdue_s(looked_s):
+                modelled_s = batch.lane_s + batch.mixed * _MIXED_STEPS * self.step_target_s
+                self._observe(max((looked_s - batch.started_s) / modelled_s, self.slowdown))
         is_idle = not (self._streams or self.running)
         # A pod that looks slow gets no work, and could never show that it has recovered.
         if is_idle and self.io.now_s() - self._measured_at_s > _SLOWDOWN_MEMORY_S:
+            self.slowdown = min(self.slowdown, _MAX_REMEMBERED_SLOWDOWN)
             self._observe(1.0)
 
     def note_memory_taken(self, tokens: int) -> None:
@@ -201,8 +271,7 @@ class PrefillScheduler:
         self._measured_at_s = self.io.now_s()
         if abs(slowdown - self.slowdown) > 1e-3:
             self.slowdown += _SLOWDOWN_WEIGHT * (slowdown - self.slowdown)
-        margin = 1 + _STEP_DEVIATIONS * self._meter.decode_deviation
-        self._room_s = self.objectives.decode_room_s(self.profile, self.slowdown * margin)
+        self._retarget()
 
     def _safe_work_s(self, task: Prefill) -> float:
         """The most work that an iteration which starts now may have, if the task is to end with it on time."""
@@ -234,7 +303,7 @@ class PrefillScheduler:
         spare_s = self._spare_s()
         if self.queue.tasks or not self._streams or self.prefill_lanes() or spare_s <= _MIN_SPARE_S:
             return math.inf
-        return self.free_at_s(0)[0] - self.io.now_s() + self._step_target_s * (1 + work_s / spare_s)
+        return self.free_at_s(0)[0] - self.io.now_s() + self.step_target_s * (1 + work_s / spare_s)
 
     def slack_s(self) -> float:
         """On a pod with one lane, how long a new request could run ahead of everything that is queued."""
@@ -244,7 +313,8 @@ class PrefillScheduler:
     def free_at_s(self, lanes: int) -> list[float]:
         """When each prefill lane is next free. If decode needs some back, it takes the earliest."""
         now_s = self.io.now_s()
-        ends_s = [max(batch.ends_s, now_s) for batch in self.running]
+        # The longer a batch has been stalled, the longer it is likely to stay so.
+        ends_s = [max(batch.ends_s, now_s + batch.overdue_s(now_s)) for batch in self.running]
         if not lanes:
             return [max(now_s, self._mix_from_s, *ends_s)]
         if len(ends_s) > lanes:
@@ -256,7 +326,7 @@ class PrefillScheduler:
         if lanes:
             fixed_s = self.profile.prefill_a_ms / 1000
             return fixed_s * self.slowdown, (1 + fixed_s / self._chunk_s(lanes)) * self.slowdown
-        return self._step_target_s, self._step_target_s / self._spare_s()
+        return self.step_target_s, self.step_target_s / self._spare_s()
 
     def _spare_s(self) -> float:
         """How much prefill each decode step has room for."""
@@ -421,7 +491,7 @@ class PrefillScheduler:
                 self.io.call_at(self._wakes_s, self._dispatch)
             return shares
         left_s = max(_MIXED_STEPS * self._spare_s(), _MIN_CHUNK_REQUESTS * self.profile.request_s)
-        if self._mixes_every_prefill():
+        if self._may_lend():
             left_s = max(left_s, min(self.streams_slack_s() - _KEPT_SLACK_S, _SMALL_BATCH_S) / self.slowdown)
         for task in ready:
             if left_s > 0 and task not in shares:
@@ -442,13 +512,13 @@ class PrefillScheduler:
             chunks.append(PrefillChunk(task.sequence, end_tokens, is_last, task.on_layer))
         if mixed:
             work_s += self.profile.request_s * len(chunks)
-            self._mix_from_s = max(self._mix_from_s, now_s) + work_s / self._spare_s() * self._step_target_s
+            self._mix_from_s = max(self._mix_from_s, now_s) + work_s / self._spare_s() * self.step_target_s
             batch = PrefillBatch(
-                list(shares), work_s, now_s + self._step_target_s + work_s * self.slowdown, mixed
+                list(shares), work_s, now_s + self.step_target_s + work_s * self.slowdown, mixed, now_s
             )
         else:
             lane_s = self.profile.prefill_a_ms / 1000 + work_s
-            batch = PrefillBatch(list(shares), lane_s, now_s + lane_s * self.slowdown, mixed)
+            batch = PrefillBatch(list(shares), lane_s, now_s + lane_s * self.slowdown, mixed, now_s)
             batch.stopwatch = self._meter.start_prefill(lane_s)
         if self.profile.host_memory_bytes:
             host_tokens = sum([task.sequence.host_blocks for task in shares]) * BLOCK_TOKENS
@@ -466,6 +536,16 @@ class PrefillScheduler:
         return min((task.done_tokens // BLOCK_TOKENS + max(round(blocks), 1)) * BLOCK_TOKENS, task.end_tokens)
 
     def _on_done(self, batch: PrefillBatch) -> None:
+        # The batch keeps its lane meanwhile, so that streams which start here have their claim on it first.
+        try:
+            self._finish(batch)
+        finally:
+            for task in batch.tasks:
+                task.running = False
+            self.running.remove(batch)
+            self._dispatch()
+
+    def _finish(self, batch: PrefillBatch) -> None:
         self.settle()
         if batch.stopwatch:
             self.prefill_lane_s += self._meter.stop_prefill(batch.stopwatch, batch.host_wait_s)
@@ -474,7 +554,6 @@ class PrefillScheduler:
             if self._streams:
                 self._meter.note_mixed_prefill(batch.lane_s, batch.host_wait_s)
         self.batches_alone += not batch.mixed
-        # The batch keeps its lane meanwhile, so that streams which start here have their claim on it first.
         for task in batch.tasks:
             if task.cancelled:
                 continue
@@ -483,7 +562,3 @@ class PrefillScheduler:
                 task.on_done()
             elif task.on_chunk:
                 task.on_chunk()
-        for task in batch.tasks:
-            task.running = False
-        self.running.remove(batch)
-        self._dispatch()

@@ -10,6 +10,8 @@ from dataclasses import dataclass, field
 from enum import Enum, auto
 from typing import Any
 
+from msgspec.structs import replace
+
 from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import Fleet
 from lanternfall.engine.interface import Engine, Sequence
@@ -81,6 +83,12 @@ class Job:
     leads_from: bytes = b""  # The hash of the next block that it is bringing into the prefix cache.
     pending_blocks: bytes = b""
     is_hit_measured: bool = False  # The figure in `answer` has been corrected since the grant.
+
+    def bring_forward(self, by_s: float) -> None:
+        """Makes it due sooner, here and upstream. Call before its prefill is queued."""
+        self.offer = replace(self.offer, due_in_s=self.offer.due_in_s - by_s)
+        if self.task:
+            self.task.due_s -= by_s
 
     @property
     def due_s(self) -> float:

@@ -189,6 +189,9 @@ class TenantUsage(Message):
     prefill_s: dict[str, Quantity]  # Lane time granted since the last report, to each tenant that has asked.
     decode_lanes: dict[str, Quantity]  # What its running streams need, by the cost model.
     short_prefill_s: dict[str, Quantity]  # The part of `prefill_s` that went to short prefills.
+    # The part that went to resumes, which counts as short too.
+    resumed_prefill_s: dict[str, Quantity] = field(default_factory=dict)
+    held_back: tuple[str, ...] = ()  # The tenants of resumes that have had to give way to other work.
 
 
 class Ping(Message):

@@ -23,6 +23,7 @@ from msgspec import Meta, Struct
 
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS
 from lanternfall.protocol.request import (
+    BLOCK_TOKENS,
     GOES_ON,
     TOKEN_BYTES,
     Delta,
@@ -62,6 +63,15 @@ class Urgency(IntEnum):
     BEST_EFFORT = 3
 
 
+# The share of a pod's memory that it lets work of each urgency fill.
+MEMORY_LIMIT = {Urgency.RECOVERY: 0.985, Urgency.MIGRATE: 0.97, Urgency.NEW: 0.95, Urgency.BEST_EFFORT: 0.88}
+
+
+def room_tokens_in(memory_blocks: int, urgency: Urgency) -> int:
+    """The longest context that an empty pod has room for."""
+    return int(memory_blocks * MEMORY_LIMIT[urgency]) * BLOCK_TOKENS
+
+
 class DeclineReason(IntEnum):
     MEMORY = 0
     DECODE = 1
@@ -99,6 +109,10 @@ class Reply(Struct, frozen=True, array_like=True, gc=False):
     # For a resume on a real engine: how many tokens its client has, their digest, and the digest's key.
     resumed: tuple[TokenCount, int, int] | None = None
     continues: bool = False  # A real engine is to take `so_far` as the end of the prompt.
+    known_tokens: TokenCount = 0  # Its request says that it will be at least this long.
+    expected_tokens: TokenCount = 0  # How long recent replies have been.
+    give_up_in_s: Seconds | None = None  # When its scheduler will end it, a little before its deadline.
+    waited_s: Seconds = 0.0  # Since its request arrived.
 
     @property
     def starts_again(self) -> bool:
@@ -126,6 +140,8 @@ class Offer(Message):
     # If its deadline is near: it must be decoding within this long to be sure of finishing.
     needed_in_s: Seconds | None = None
     model: EngineModel | None = None  # The fleet's, if its engines are real. A pod with another declines.
+    # For a recovery: how soon another pod would have prefilled it, which declined only because of its queue.
+    rival_in_s: Seconds | None = None
 
 
 class Granted(Message):
@@ -151,6 +167,7 @@ class Declined(Message):
     decline_reason: DeclineReason
     hit_blocks: TokenCount = 0
     failure: EngineFailure | None = None  # If a real engine rejected or failed the request.
+    ready_in_s: Seconds = 0.0  # If it is the prefill that did not fit: when that would have ended.
 
 
 class Cancel(Message):

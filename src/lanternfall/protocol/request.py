@@ -20,6 +20,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from lanternfall.config.cost_model import Profile
 from lanternfall.native.buckets import HASH_BYTES as HASH_BYTES
 from lanternfall.native.events import digest_of
 from lanternfall.native.mixing import BLOCK_TOKENS as BLOCK_TOKENS
@@ -35,6 +36,11 @@ BLOCK_BYTES = BLOCK_TOKENS * TOKEN_BYTES  # Of a block's token ids, not of its K
 def blocks_for(tokens: int) -> int:
     """How many blocks of memory hold that many tokens."""
     return -(-tokens // BLOCK_TOKENS)
+
+
+def memory_blocks(profile: Profile) -> int:
+    """How many blocks a pod's GPU memory holds."""
+    return profile.memory_bytes // (profile.kv_bytes_per_token * BLOCK_TOKENS)
 
 
 def reusable_blocks(context_tokens: int) -> int:
@@ -356,6 +362,13 @@ class Request:
     @property
     def is_passthrough(self) -> bool:
         return self.sampling is not None and self.sampling.passthrough is not None
+
+    @property
+    def known_tokens(self) -> int:
+        """The least that its reply will have. `max_tokens` alone says nothing: most replies end long before."""
+        if self.ignore_eos:
+            return self.max_tokens
+        return min(self.sampling.min_tokens * self.sampling.choices, self.max_tokens) if self.sampling else 0
 
     @property
     def is_deferrable(self) -> bool:

@@ -274,7 +274,7 @@ class LoadShedder:
         fleet, totals = self._cluster_state.fleet, self._totals
         asked_s = {name: tenant.asked_s for name, tenant in self._tenants.items()}
         short: dict[str, float] = {}
-        if self._excess() and totals.asked_s:
+        if self._excess() and totals.asked_s and asked_s:
             served = max(1 - totals.refused_s / totals.asked_s, 0.0)
             weights = {tenant.name: tenant.weight for tenant in fleet.tenants}
             short = shortfalls(asked_s, weights, math.exp(-self._excess()), served)
@@ -343,6 +343,7 @@ _BURST_S, _MAX_BACKLOG_S = 1.0, 30.0
 _SHORT_PREFILL_S = 0.6
 _ACTIVE_S = 60.0  # A tenant that asked for something this recently is expected back.
 _REPORT_LASTS_S, _MIN_REPORT_GAP_S = 3.0, 0.5
+_HELD_BACK_LASTS_S = 1.5  # From one report to the next.
 _SAMPLED_STREAMS = 500  # To add up all of a busy scheduler's would stall it for milliseconds.
 # A tenant may have this many times its weighted share against its heaviest rival. Between equals that is 70% of
 # the fleet: ordinary traffic is uneven, and a tenant with half of it is left to `Fairness`, which throttles no
@@ -373,7 +374,7 @@ class FairShareLimiter:
 
     A tenant's share goes to its short prefills first: they are best effort only if they alone exceed it.
     Otherwise a large tenant would lose turns of its conversations at random, and those would come back cold and
-    costlier.
+    costlier. Its resumes go before even those, and while one is held back its new requests are refused.
 
     Work is charged when it is granted, so disconnecting does not undo it. Lost reports only make the figures low.
     """
@@ -385,10 +386,14 @@ class FairShareLimiter:
         self.reconfigure(node.config.fleet)
         self._unreported_s: defaultdict[str, float] = defaultdict(float)  # Its keys are all who have asked.
         self._unreported_short_s: defaultdict[str, float] = defaultdict(float)
+        self._unreported_resumed_s: defaultdict[str, float] = defaultdict(float)
+        self._unreported_held_back: set[str] = set()
+        self._held_back_s: dict[str, float] = {}  # By tenant: when a resume last had to give way, anywhere.
         self._reports: dict[str, tuple[float, dict[str, float]]] = {}  # By scheduler: when, and decode lanes.
-        # These three are fleet-wide, as of the last review, with what is known to have been granted since.
+        # These four are fleet-wide, as of the last review, with what is known to have been granted since.
         self._prefill_s: defaultdict[str, float] = defaultdict(float)
         self._short_prefill_s: defaultdict[str, float] = defaultdict(float)
+        self._resumed_s: defaultdict[str, float] = defaultdict(float)
         self._decode_lanes: defaultdict[str, float] = defaultdict(float)
         self._reviewed_s = node.io.now_s()
         self._lanes = self._prefill_lanes = 1
@@ -401,7 +406,9 @@ class FairShareLimiter:
         # Only tenants that have a rival have one. The next review fills it in.
         self._max_shares: dict[str, float] = {}
 
-    def quota_status(self, tenant: str, prefill_s: float = float("inf")) -> QuotaStatus:
+    def quota_status(
+        self, tenant: str, prefill_s: float = math.inf, *, is_resume: bool = False
+    ) -> QuotaStatus:
         """The tenant's status, for a request with that much to prefill."""
         share = self._max_shares.get(tenant)
         if share is None:
@@ -409,8 +416,9 @@ class FairShareLimiter:
         decode_lanes = self._decode_lanes[tenant]
         if decode_lanes > share * self._lanes and sum(self._decode_lanes.values()) > _SCARCE * self._lanes:
             return QuotaStatus.FULL
-        allowed_s = share * self._prefill_lanes * (_BURST_S + self._node.io.now_s() - self._reviewed_s)
         granted_s = self._short_prefill_s if prefill_s <= _SHORT_PREFILL_S else self._prefill_s
+        granted_s, lanes = (self._resumed_s, self._lanes) if is_resume else (granted_s, self._prefill_lanes)
+        allowed_s = share * lanes * (_BURST_S + self._node.io.now_s() - self._reviewed_s)
         if granted_s[tenant] > allowed_s or decode_lanes > share * self._room_lanes:
             return QuotaStatus.DOMINANT
         return QuotaStatus.WITHIN_SHARE
@@ -418,11 +426,22 @@ class FairShareLimiter:
     def note_asked(self, tenant: str) -> None:
         self._unreported_s.setdefault(tenant, 0.0)
 
-    def note_granted(self, tenant: str, context_tokens: int, cached_tokens: int) -> None:
+    def note_held_back(self, tenant: str) -> None:
+        self._held_back_s[tenant] = self._node.io.now_s()
+        self._unreported_held_back.add(tenant)
+
+    def is_holding_back(self, tenant: str) -> bool:
+        return self._node.io.now_s() - self._held_back_s.get(tenant, -math.inf) < _HELD_BACK_LASTS_S
+
+    def note_granted(self, request: Request, context_tokens: int, cached_tokens: int) -> None:
+        tenant = request.tenant
         prefill_s = self._profile.work_s(max(context_tokens - cached_tokens, 0), cached_tokens)
         self._unreported_s[tenant] += prefill_s
         self._prefill_s[tenant] += prefill_s
-        if prefill_s <= _SHORT_PREFILL_S:
+        if request.resume:
+            self._unreported_resumed_s[tenant] += prefill_s
+            self._resumed_s[tenant] += prefill_s
+        if prefill_s <= _SHORT_PREFILL_S or request.resume:
             self._unreported_short_s[tenant] += prefill_s
             self._short_prefill_s[tenant] += prefill_s
         self._decode_lanes[tenant] += self._lanes_for(context_tokens)
@@ -436,9 +455,11 @@ class FairShareLimiter:
         self._measure_fleet()
         # With no pod in sight there is nothing to share, and a refusal must give that reason.
         self._max_shares = self._shares_of_rivals(now_s) if self._lanes else {}
-        for granted_s in (self._prefill_s, self._short_prefill_s):
+        for granted_s in (self._prefill_s, self._short_prefill_s, self._resumed_s):
+            # A recovery may prefill on any lane, and after a failure there may be none that only prefills.
+            lanes = self._lanes if granted_s is self._resumed_s else self._prefill_lanes
             for tenant, prefill_s in granted_s.items():
-                drained_s = self._max_shares.get(tenant, 1.0) * self._prefill_lanes
+                drained_s = self._max_shares.get(tenant, 1.0) * lanes
                 granted_s[tenant] = min(max(prefill_s - drained_s, 0.0), drained_s * _MAX_BACKLOG_S)
 
     def _lanes_for(self, context_tokens: int) -> float:
@@ -455,14 +476,21 @@ class FairShareLimiter:
 
     def _report(self, now_s: float) -> None:
         node, me, running = self._node, self._node.io.me.name, self._running_here()
-        if self._unreported_s or running:
+        if self._unreported_s or running or self._unreported_held_back:
             others = [name for name in node.names_of("scheduler") if name != me]
-            node.io.broadcast(
-                others, TenantUsage(dict(self._unreported_s), running, dict(self._unreported_short_s))
+            usage = TenantUsage(
+                dict(self._unreported_s),
+                running,
+                dict(self._unreported_short_s),
+                dict(self._unreported_resumed_s),
+                tuple(sorted(self._unreported_held_back)),
             )
+            node.io.broadcast(others, usage)
         self._active_s |= dict.fromkeys(self._unreported_s, now_s)
         self._unreported_s.clear()
         self._unreported_short_s.clear()
+        self._unreported_resumed_s.clear()
+        self._unreported_held_back.clear()
         self._reports[me] = now_s, running
         self._reports = {name: r for name, r in self._reports.items() if now_s - r[0] < _REPORT_LASTS_S}
         self._decode_lanes.clear()
@@ -492,9 +520,11 @@ class FairShareLimiter:
         # After a freeze or a partition many come at once. Their work was done long ago, and has drained.
         is_backlog = sender in self._reports and now_s - self._reports[sender][0] < _MIN_REPORT_GAP_S
         self._reports[sender] = now_s, usage.decode_lanes
+        self._held_back_s |= {tenant: now_s for tenant in usage.held_back if tenant in self._weights}
         for tenant, prefill_s in usage.prefill_s.items():
             if tenant in self._weights:
                 self._active_s[tenant] = now_s
                 if not is_backlog:
                     self._prefill_s[tenant] += prefill_s
                     self._short_prefill_s[tenant] += usage.short_prefill_s.get(tenant, 0.0)
+                    self._resumed_s[tenant] += usage.resumed_prefill_s.get(tenant, 0.0)

@@ -8,16 +8,17 @@ from the region's smoothed occupancy, which is what a lane second is worth there
 queue, which spreads work inside the region.
 """
 
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from enum import Enum, auto
-from itertools import pairwise
+from itertools import count, pairwise
 from math import ceil
 from operator import attrgetter
 from statistics import median_low
 
 import numpy as np
+from msgspec.structs import replace
 
 from lanternfall.config.cost_model import MAX_CONTEXT_TOKENS, Profile
 from lanternfall.config.fleet import Fleet, Objectives, Region, pays_to_split
@@ -32,6 +33,9 @@ from lanternfall.scheduler.fleet_model import FleetModel
 # A table is usually under a third full. Past this many buckets (64 MB) it is left to run half full instead,
 # which loses a few keys in a hundred and cost no hits (journal/simulator-speed.md).
 _MAX_ROOMY_BUCKETS = 2**22
+_INDEXED_NUMBERS = (
+    2**POD_BITS
+)  # A pod with a higher number serves as any other, but its cache is not followed.
 
 
 class PrefixIndex:
@@ -52,6 +56,8 @@ class PrefixIndex:
 
     def note(self, pod: int, added: bytes, removed: bytes) -> None:
         """Takes effect at the next `apply`."""
+        if pod >= _INDEXED_NUMBERS:
+            return
         if added:
             self._added.append((pod, added))
         if removed:
@@ -67,7 +73,8 @@ class PrefixIndex:
 
     def forget(self, pod: int, keys: bytes) -> None:
         """Removes keys at once, since the pod has just said that it does not have them."""
-        buckets.remove(self._table, [(pod, keys)])
+        if pod < _INDEXED_NUMBERS:
+            buckets.remove(self._table, [(pod, keys)])
 
     def holders(self, hashes: bytes) -> dict[int, int]:
         """For each pod that is known to hold some of this prefix, at least how many blocks."""
@@ -202,6 +209,9 @@ class PodState:
     resynced_s: float = float("-inf")
     up: bool = True
     has_answered: bool = False  # Once it has answered an offer of ours, there are connections both ways.
+    is_deaf: bool = False  # It reports, but what this scheduler sends does not reach it.
+    # By name: the pods that it is not paired with until then, and for how long that was, since an offer was lost.
+    cuts: dict[str, tuple[float, float]] = field(default_factory=dict)
     partner: "PodState | None" = None  # Where its requests decode by preference, so that they share prefixes.
     profile: Profile = field(init=False)
     base_usd_per_lane_s: float = 0.0
@@ -217,6 +227,9 @@ class PodState:
     @property
     def usable(self) -> bool:
         return self.up and self.load.open
+
+    def is_cut_from(self, other: "PodState", now_s: float) -> bool:
+        return other.name in self.cuts and now_s < self.cuts[other.name][0]
 
     def has_room(self, context_tokens: int) -> bool:
         """Whether a stream of that length fits. A long one needs more than most servers in a pool have left."""
@@ -309,7 +322,8 @@ class ClusterState:
         pods = max(region.pods for region in fleet.regions)
         self.prefix_index = PrefixIndex(int(pods * min(pod_blocks, 400_000) * _KEYS_PER_BLOCK))
         self.fleet_model = FleetModel()
-        self._last_number = 0
+        self._free_numbers = deque(range(2, _INDEXED_NUMBERS, 2))  # The longest unused first.
+        self._unindexed_numbers = count(_INDEXED_NUMBERS, 2)
         self._pods_by_window: Counter[int] = Counter()  # So that no request has to look at every pod.
 
     def report(self, region: RegionState, load: Load, now_s: float) -> PodState:
@@ -321,6 +335,8 @@ class ClusterState:
         if pod.load.window_tokens != load.window_tokens:
             self._pods_by_window[load.window_tokens] += 1
             self._pods_by_window[pod.load.window_tokens] -= 1
+        if pod.is_deaf:
+            load = replace(load, open=False, fault=load.fault or "it reports, but cannot be reached")
         pod.load, pod.heard_s, pod.up = load, now_s, True
         queue_s = load.queued_s * load.slowdown / max(load.prefill_lanes, 1)
         pod.decode_fill, pod.slack_s = load.decode_fill, load.slack_s
@@ -367,6 +383,8 @@ class ClusterState:
         pod.up = False
         self._pods_by_window[pod.load.window_tokens] -= 1
         del self.pods[pod.name], self.by_number[pod.number], self.by_number[pod.number + 1]
+        if pod.number < _INDEXED_NUMBERS:
+            self._free_numbers.append(pod.number)
 
     def rank(self, region: RegionState, pods: list[PodState]) -> None:
         """Redraws a region's short lists and prices from all of its pods."""
@@ -432,9 +450,7 @@ class ClusterState:
     def _add(self, region: RegionState, load: Load, now_s: float) -> PodState:
         if old := self.pods.get(load.pod):
             self.drop(old)
-        while (number := self._last_number % (2**POD_BITS - 2) + 2) in self.by_number:
-            self._last_number = number
-        self._last_number = number
+        number = self._free_numbers.popleft() if self._free_numbers else next(self._unindexed_numbers)
         pod = PodState(load.pod, number, region, load, now_s, self.fleet.objectives)
         self.pods[load.pod] = self.by_number[number] = self.by_number[number + 1] = pod
         self._pods_by_window[load.window_tokens] += 1

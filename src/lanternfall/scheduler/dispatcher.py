@@ -19,6 +19,7 @@ from lanternfall.protocol.messages import (
     Migrate,
     Reply,
     Urgency,
+    room_tokens_in,
 )
 from lanternfall.protocol.node import Node
 from lanternfall.protocol.request import (
@@ -29,11 +30,13 @@ from lanternfall.protocol.request import (
     EngineFailure,
     PrefixHasher,
     Refusal,
+    memory_blocks,
     reusable_blocks,
 )
 from lanternfall.scheduler.admission import Fairness, FairShareLimiter, LoadShedder, QuotaStatus
 from lanternfall.scheduler.flex import FlexQueue
 from lanternfall.scheduler.planner import ReplicaHolders, offer_for, placement_of, with_prefill_on
+from lanternfall.scheduler.reachability import Reachability
 from lanternfall.scheduler.scoring import cached_tokens_of
 from lanternfall.scheduler.sequencer import TokenSequencer
 from lanternfall.scheduler.stream import (
@@ -42,6 +45,7 @@ from lanternfall.scheduler.stream import (
     PendingOffer,
     Plan,
     Planner,
+    Rival,
     RoutingRequest,
     SchedulerCounters,
     Stream,
@@ -78,6 +82,9 @@ _LAGS_ON_THE_WAY = 2
 _MAX_LAG_MARGIN_S = 0.12
 _SHORT_PROMPT_TOKENS = 2048
 RESUME_YIELDS_S = 2.0  # Long enough for word of a flood to come from the other schedulers.
+_RESUME_WAITS_S = 1.0  # Once a resume has given way for this long, its tenant's new requests give way to it.
+_RIVAL_LASTS_S = 2.0
+_MAX_EXCUSED_S = 2.5  # Two lost offers.
 MAX_ENGINE_FAILURES = 7  # With no new token between them. The pauses add up to about three seconds.
 _ENGINE_BACKOFF_S = 0.05  # It doubles with each of those failures.
 
@@ -97,6 +104,11 @@ class Dispatcher:
         self._io, self.planner, self._cluster_state = node.io, planner, planner.cluster_state
         self._sequencer, self._counters = sequencer, counters
         self.replica_holders = self.replica_holders_kind(planner.cluster_state, node.io)
+        self.reachability = Reachability(node.io, planner.cluster_state)
+        fleet = node.config.fleet
+        self._largest_memory_blocks = max(
+            [memory_blocks(fleet.profile_of(region.name, "decode")) for region in fleet.regions]
+        )
         self._hasher = PrefixHasher(node.config.secret)
         self._serial = node.io.rng.randrange(1, 2**31)
         self._late_queue: dict[Stream, None] = {}  # Oldest first. A timer runs while it is not empty.
@@ -143,7 +155,7 @@ class Dispatcher:
         is_over_share |= self.shedder.is_coping
         if quota_status is QuotaStatus.DOMINANT and not (is_over_share and tokens <= _SHORT_PROMPT_TOKENS):
             stream.throttled = True
-        if quota_status is QuotaStatus.FULL:
+        if quota_status is QuotaStatus.FULL or self.fair_share.is_holding_back(request.tenant):
             self.refuse(stream)
         else:
             stream.patient_until_s = request.arrived_s + self._wait_for_holder_s(stream, tokens)
@@ -157,15 +169,21 @@ class Dispatcher:
         may_start = True
         if stream.silent_until:
             self._sequencer.restore(stream)
+        if stream.accepted and not stream.hedge and self.fails_for_its_size(stream):
+            return
         if urgency is Urgency.RECOVERY and stream.request.resume and not stream.was_granted:
-            quota_status = self.fair_share.quota_status(stream.request.tenant)
+            quota_status = self.fair_share.quota_status(stream.request.tenant, is_resume=True)
             urgency, due_s = self._terms_of_resume(stream, quota_status, now_s)
+            if urgency is not Urgency.RECOVERY and now_s > stream.request.arrived_s + _RESUME_WAITS_S:
+                self.fair_share.note_held_back(stream.request.tenant)
             may_start = quota_status is not QuotaStatus.FULL
         if may_start and self._offer(stream, urgency, due_s, now_s):
             return
         if stream.accepted:
             stream.avoid.clear()
-            self._wait(stream, now_s + _WAIT_S * min(1.5**stream.waits, 8) * (0.5 + self._io.rng.random()))
+            self._wait(
+                stream, now_s + _WAIT_S * min(1.5 ** min(stream.waits, 6), 8) * (0.5 + self._io.rng.random())
+            )
         elif stream.is_deferred:
             return  # Its queue asks again.
         elif self._awaits_news():
@@ -179,6 +197,24 @@ class Dispatcher:
             self._wait(stream, now_s + max(_WAIT_S, (due_s - now_s) / 20))
         else:
             self._settle_for_less(stream)
+
+    def fails_for_its_size(self, stream: Stream) -> bool:
+        """Ends a request that even an empty pod has no memory for. Real engines report a window instead."""
+        request, made_tokens = stream.request, self._sequencer.position(stream)
+        if request.sampling:
+            return False
+        room_tokens = room_tokens_in(
+            self._largest_memory_blocks, Urgency.RECOVERY if stream.accepted else Urgency.NEW
+        )
+        prompt_tokens = len(request.tokens) // TOKEN_BYTES
+        if prompt_tokens + max(request.known_tokens, made_tokens + 1) <= room_tokens:
+            return False
+        field = "prompt" if prompt_tokens >= room_tokens else "max_tokens"
+        rule = f"A pod has memory for {room_tokens} tokens of prompt and reply, and the prompt has {prompt_tokens}."
+        self.abandon(stream)
+        self._sequencer.remove(stream)
+        self._sequencer.api_server.failed(request, EngineFailure(400, "context_length_exceeded", rule, field))
+        return True
 
     def reattach(self, stream: Stream, decode_pod: str) -> None:
         """A resume: asks the pod that was decoding for what it has."""
@@ -202,6 +238,13 @@ class Dispatcher:
         if blame:
             stream.avoid.add(blame)
         self._retry(stream)
+
+    def on_unanswered(self, stream: Stream) -> None:
+        """Its offer was lost. Inside the region that is no sign of a shortage, so it asks again as if on time."""
+        self.reachability.on_unanswered(stream.route)
+        pod, now_s = self._cluster_state.pods.get(stream.route[0]), self._io.now_s()
+        if pod and pod.region is self._cluster_state.local:
+            stream.excused_s = min(now_s - stream.request.arrived_s, _MAX_EXCUSED_S)
 
     def abandon(self, stream: Stream) -> None:
         self._drop_pending(stream)
@@ -254,7 +297,8 @@ class Dispatcher:
         else:
             lag_margin_s = min(_LAGS_ON_THE_WAY * self.lag_s, _MAX_LAG_MARGIN_S)
             margin_s = self._objectives.delivery_interval_s + _DELIVERY_MARGIN_S + lag_margin_s
-            due_s = min(stream.limit_s - margin_s, request.deadline_s)
+            due_s = stream.limit_s + stream.excused_s - margin_s
+        due_s = min(due_s, request.give_up_s)
         if (queued_s := max(left_s - NEAR_DEADLINE_S, _MAX_QUEUED_SHARE * left_s)) < due_s - now_s:
             due_s = min(due_s, now_s + queued_s + self._prefill_allowance_s(stream))
         if self._is_starving(stream, now_s):  # A pod may not keep it waiting for longer than we would.
@@ -351,6 +395,7 @@ class Dispatcher:
             rtt_s=rtts_s[0],
             timeout_s=timeout_s,
             tpot_s=self._objectives.tpot_s,
+            expected_tokens=output_tokens,
             now_s=now_s,
         )
         offer.model = fleet_model.for_offer(now_s)
@@ -412,9 +457,9 @@ class Dispatcher:
         self._sequencer.listen_to(stream, 0 if stream.hedge else pending.attempt, timeout_s)
         self._sequencer.expect_by(stream, max(pending.due_s, now_s + 1.5 * granted.ready_in_s) + timeout_s)
         placement = placement_of(pending, granted, stream.offers)
+        if not stream.was_granted:  # A failover or a migration is not its tenant's doing.
+            self.fair_share.note_granted(stream.request, pending.context_tokens, granted.cached_tokens)
         stream.was_granted = True
-        if pending.urgency is not Urgency.MIGRATE:
-            self.fair_share.note_granted(stream.request.tenant, pending.context_tokens, granted.cached_tokens)
         if stream.hedge:
             stream.hedge.placement, stream.hedge.cached_tokens = placement, None
         else:
@@ -491,6 +536,7 @@ class Dispatcher:
     def _time_answer(self, sender: str, attempt: int) -> None:
         if pod := self._cluster_state.pods.get(sender):
             pod.has_answered = True
+            self.reachability.on_answer(sender)
             pod.region.backpressure.note_answer(attempt, self._io.now_s())
 
     def _learn(self, stream: Stream, pending: PendingOffer, declined: Declined) -> None:
@@ -507,8 +553,22 @@ class Dispatcher:
                 self._cluster_state.prefix_index.forget(pod.number + 1, gone)
             return
         stream.avoid.add(declined.pod)
+        if declined.decline_reason is DeclineReason.BROKEN and not declined.failure:  # Or a connection broke.
+            self.reachability.on_unanswered(tuple([hop.pod for hop in pending.plan.route]))
+        if pending.urgency is Urgency.RECOVERY:
+            self._note_rival(stream, declined)
         if pod and pending.urgency is not Urgency.BEST_EFFORT:
             pod.note_decline(declined.decline_reason)
+
+    def _note_rival(self, stream: Stream, declined: Declined) -> None:
+        """A pod with no queue takes any recovery, however slow it would be, unless it is told of a quicker."""
+        now_s, rival = self._io.now_s(), stream.rival
+        if rival and (rival.pod == declined.pod or rival.until_s < now_s):
+            rival = stream.rival = None
+        ready_s = now_s + declined.ready_in_s
+        is_quote = declined.decline_reason is DeclineReason.PREFILL and declined.ready_in_s > 0
+        if is_quote and (rival is None or ready_s < rival.ready_s):
+            stream.rival = Rival(declined.pod, ready_s, now_s + _RIVAL_LASTS_S)
 
     def _retry(self, stream: Stream) -> None:
         if stream.accepted:

@@ -347,13 +347,15 @@ class PodHealth:
         now_s = self._io.now_s()
         late_s = max(now_s - self._tick_due_s, 0.0)
         self._stood_still_s += late_s
-        if late_s > _JITTER_S:  # Statuses are probably waiting to be read.
-            self._note_worst(self._io.me.name, late_s, now_s)
-            wait_s = _JITTER_S
-        else:
-            wait_s = self._suspect_the_silent(now_s)
-        self._tick_due_s = now_s + min(max(wait_s, 0.005), _TICK_S)
-        self._io.call_at(self._tick_due_s, self._tick)
+        wait_s = _JITTER_S
+        try:
+            if late_s > _JITTER_S:  # Statuses are probably waiting to be read.
+                self._note_worst(self._io.me.name, late_s, now_s)
+            else:
+                wait_s = self._suspect_the_silent(now_s)
+        finally:
+            self._tick_due_s = now_s + min(max(wait_s, 0.005), _TICK_S)
+            self._io.call_at(self._tick_due_s, self._tick)
 
     def _suspect_the_silent(self, now_s: float) -> float:
         """Returns how soon the next pod could be overdue. Those over the limit are left to `StateSync`."""

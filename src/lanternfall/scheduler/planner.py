@@ -330,9 +330,11 @@ def offer_for(
     rtt_s: float,
     timeout_s: float,
     tpot_s: float,
+    expected_tokens: float,
     now_s: float,
 ) -> Offer:
-    request, plan = stream.request, pending.plan
+    request, plan, rival = stream.request, pending.plan, stream.rival
+    prefill_pod = next((hop.pod for hop in plan.route if hop.computes), "")
     reply = Reply(
         request.id,
         so_far,
@@ -344,6 +346,10 @@ def offer_for(
         request.sampling,
         plan.replica_holder,
         None if request.flex else stream.limit_s - now_s - rtt_s,
+        known_tokens=request.known_tokens,
+        expected_tokens=round(expected_tokens),
+        give_up_in_s=request.give_up_s - now_s - rtt_s,
+        waited_s=now_s - request.arrived_s,
     )
     first_byte, end_byte = plan.first_block * BLOCK_TOKENS * TOKEN_BYTES, pending.context_tokens * TOKEN_BYTES
     tokens = (bytes(request.tokens) + so_far)[first_byte:end_byte]
@@ -363,6 +369,9 @@ def offer_for(
         alternates=plan.alternates,
         adapter=request.adapter,
         needed_in_s=_needed_in_s(request, len(so_far) // TOKEN_BYTES, tpot_s, now_s),
+        rival_in_s=rival.ready_s - now_s
+        if rival and rival.pod != prefill_pod and now_s < rival.until_s
+        else None,
     )
 
 

@@ -62,6 +62,7 @@ from lanternfall.scheduler.cluster_state import ClusterState, PodState
 from lanternfall.scheduler.dispatcher import RESUME_YIELDS_S, Dispatcher
 from lanternfall.scheduler.failover import Hedging, PodHealth, hedge_budget, timeout_budget
 from lanternfall.scheduler.planner import JointPlanner
+from lanternfall.scheduler.reachability import QUESTION
 from lanternfall.scheduler.redirects import PartitionDetector, SchedulerHealth
 from lanternfall.scheduler.scoring import OverlapScores
 from lanternfall.scheduler.sequencer import FrameBatcher, Table, TokenSequencer
@@ -194,6 +195,8 @@ class Scheduler(Node):
         if request.deadline_s - request.arrived_s < 5:  # The watch is too coarse for so small a margin.
             self.io.call_at(request.give_up_s, self._run_out, stream)
         if request.resume is None:
+            if self.dispatcher.fails_for_its_size(stream):
+                return
             self.counters.offered += 1
             if request.sampling and len(left := self._left_running[request.tenant]) > _MAX_LEFT_RUNNING:
                 self._cancel_unless_claimed(request.tenant, next(iter(left)))
@@ -243,6 +246,7 @@ class Scheduler(Node):
             if has_real_engines and not pod.up:  # Streams may still be waiting for it.
                 self._on_pod_lost(name, is_certain=True)
             self.state_sync.lose(pod, is_certain=not has_real_engines)
+            self.dispatcher.reachability.on_unanswered((name,))  # It may go on reporting.
 
     def _on_pod_silent(self, pod: PodState) -> None:
         self.state_sync.lose(pod)
@@ -377,6 +381,9 @@ class Scheduler(Node):
         self._take(sender, news.attempt, news.position, tokens, news.end)
 
     def _on_replay(self, sender: str, replay: Replay) -> None:
+        if replay.attempt == QUESTION.attempt:
+            self.dispatcher.reachability.on_answer(sender)
+            return
         if len(replay.tokens) % TOKEN_BYTES:
             return
         stream = self.sequencer.find(replay.attempt)
@@ -458,6 +465,8 @@ class Scheduler(Node):
         # A stream whose tokens are waiting here has not been let down by its pod.
         for stream in self.sequencer.overdue(now_s - self.frame_batcher.behind_s):
             if self.sequencer.holds(stream):
+                # First, so that a stream which raises an exception does not hold up the others for ever.
+                self.sequencer.expect_by(stream, now_s + _OVER_BUDGET_WAIT_S)
                 self._on_overdue(stream, now_s)
 
     def _on_overdue(self, stream: Stream, now_s: float) -> None:
@@ -472,6 +481,8 @@ class Scheduler(Node):
         if stream.live and seems_well and not self._timeouts.try_spend():
             self.sequencer.expect_by(stream, now_s + _OVER_BUDGET_WAIT_S * (0.5 + self.io.rng.random()))
             return
+        if stream.pending and not stream.live and seems_well:
+            self.dispatcher.on_unanswered(stream)
         stream.avoid.update(needed)
         self.hedging.race(stream, None)
 

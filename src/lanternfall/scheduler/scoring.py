@@ -132,7 +132,7 @@ class OverlapScores:
         found = cluster_state.prefix_index.holders(hashes) if hashes else {}
         for number, blocks in sorted(found.items(), key=itemgetter(1), reverse=True):
             pod = cluster_state.by_number.get(number)
-            if not (pod and pod.up) or pod.load.ejected:
+            if not (pod and pod.up) or pod.load.ejected or pod.is_deaf:
                 continue
             if number == pod.number:
                 self.gpu_blocks[pod] = blocks
@@ -243,7 +243,7 @@ class Pricing:
         fetch, usd = NO_TRANSFER, 0.0
         if source:
             cached_blocks = overlap.blocks[source]
-            if cached_blocks - own_blocks < WORTH_FETCHING_BLOCKS or not _can_transfer(source, pod):
+            if cached_blocks - own_blocks < WORTH_FETCHING_BLOCKS or not _can_transfer(routing, source, pod):
                 return None
             if (way := self._fetch(routing, overlap, source, pod, cached_blocks - own_blocks)) is None:
                 return None
@@ -340,7 +340,9 @@ class Pricing:
         pod, moved_tokens = prefill.pod, routing.context_tokens - held_blocks * BLOCK_TOKENS
         is_remote = pod.region is not decode.region
         forwarded_tokens = routing.context_tokens - prefill.cached_blocks * BLOCK_TOKENS
-        if not _can_transfer(pod, decode) or (is_remote and forwarded_tokens > _MAX_FORWARDED_TOKENS):
+        if not _can_transfer(routing, pod, decode) or (
+            is_remote and forwarded_tokens > _MAX_FORWARDED_TOKENS
+        ):
             return None
         way: TransferCost | None = NO_TRANSFER
         if is_remote or pod.is_server or moved_tokens > _NOTICED_ON_FABRIC_TOKENS:
@@ -389,11 +391,12 @@ def _decodes_soon(pod: PodState) -> bool:
     return pod.current_role in (CurrentRole.DECODE, CurrentRole.STANDBY) and pod.region.has_prefill_pool
 
 
-def _can_transfer(sender: PodState, receiver: PodState) -> bool:
+def _can_transfer(routing: RoutingRequest, sender: PodState, receiver: PodState) -> bool:
     is_in_reach = sender.region is receiver.region or (
         sender.load.crosses_links and receiver.load.crosses_links
     )
-    return sender.load.transfers and receiver.load.transfers and is_in_reach
+    is_cut = bool(sender.cuts) and sender.is_cut_from(receiver, routing.now_s)
+    return sender.load.transfers and receiver.load.transfers and is_in_reach and not is_cut
 
 
 _RECOVERY_DRAWS = 6
@@ -401,6 +404,7 @@ _MAX_DECODE_FILL, _MAX_MEMORY_FILL = 1.12, 0.975  # Just under what a pod admits
 _WORK_WEIGHT = 1.0  # Recomputing delays other requests by about as much as it does this one.
 _NO_ROOM_PENALTY_S = 1.0
 _FULL_SERVER_STRETCH = 25.0  # It gives a prefill only 2 ms of each step.
+_MAX_FILLING_DELAY_S = 3.0
 _PREFILL_SERVER_PENALTY_S = 0.15  # A stream halves such a server's prefill speed until it ends.
 
 
@@ -448,7 +452,7 @@ class Recovery:
         best.predicted_s = self._pause_s(routing, overlap, best)
         times = max(pod.region.spec.schedulers, 1)
         work_s = prefill.work_s - pod.profile.prefill_a_ms / 1000  # Recoveries share iterations.
-        self._of(pod).lanes_s += times * work_s * _stretch(pod) / max(pod.load.prefill_lanes, 1)
+        self._of(pod).lanes_s += times * _stretched_s(pod, work_s) / max(pod.load.prefill_lanes, 1)
         holder = prefill.source or pod
         self._of(holder).host_link_s += times * _load_s(overlap, holder)
         self._of(best.decode).fabric_in_s += times * _handoff_s(routing, best)
@@ -459,7 +463,7 @@ class Recovery:
         loaded_s = load_s + self._of(holder).host_link_s if (load_s := _load_s(overlap, holder)) else 0.0
         starts_s = max(pod.load.next_lane_s + self._of(pod).lanes_s, loaded_s + prefill.fetch.seconds)
         work_s = prefill.work_s - pod.profile.prefill_a_ms / 1000
-        prefilled_s = starts_s + pod.profile.prefill_a_ms / 1000 + work_s * _stretch(pod)
+        prefilled_s = starts_s + pod.profile.prefill_a_ms / 1000 + _stretched_s(pod, work_s)
         lands_s = 0.0 if decode is pod else option.handoff.seconds + self._of(decode).fabric_in_s
         return prefilled_s + lands_s + decode.objectives.first_step_s + decode.region.rtt_s
 
@@ -480,12 +484,14 @@ def _has_room(pod: PodState) -> bool:
     return pod.decode_fill < _MAX_DECODE_FILL and pod.load.memory_fill < _MAX_MEMORY_FILL
 
 
-def _stretch(pod: PodState) -> float:
-    """The decode pool and its standby are about to be filled, and will then have next to no time for prefill."""
-    return max(
-        pod.prefill_stretch,
-        _FULL_SERVER_STRETCH * (pod.current_role in (CurrentRole.DECODE, CurrentRole.STANDBY)),
-    )
+def _stretched_s(pod: PodState, work_s: float) -> float:
+    """The decode pool and its standby are about to be filled, and will then have next to no time for prefill.
+
+    That is only a guess, so it must not make an idle server look as slow at a long prefill as one that is full.
+    """
+    is_filling = pod.current_role in (CurrentRole.DECODE, CurrentRole.STANDBY)
+    filled_s = min(work_s * _FULL_SERVER_STRETCH, work_s + _MAX_FILLING_DELAY_S)
+    return max(work_s * pod.prefill_stretch, filled_s * is_filling)
 
 
 def _load_s(overlap: OverlapScores, pod: PodState) -> float:

@@ -113,6 +113,7 @@ class Planner:
             pool = list(filter(has_room, drawn)) or list(islice(filter(has_room, pool), 1))
         targets = self.rng.sample(pool, min(len(pool), 4))
         targets = [pod for pod in targets if pod is not leaving and pod.usable and pod.load.transfers]
+        targets = [pod for pod in targets if not pod.is_cut_from(leaving, routing.now_s)]
         if not (targets and leaving.load.transfers):
             return self.plan(routing)
         target = min(targets, key=lambda pod: pod.decode_usd_per_s * pod.load.slowdown)
@@ -143,6 +144,15 @@ class Hedge:
     replica_holder: str
     placement: Placement | None = None  # The second attempt's. It is reported only if that wins.
     cached_tokens: int | None = None  # The second attempt's too.
+
+
+@dataclass(slots=True, frozen=True)
+class Rival:
+    """The pod that would recover a stream soonest, of those that have lately declined it for their queues."""
+
+    pod: str
+    ready_s: float
+    until_s: float  # It is forgotten then, unless that pod has said so again.
 
 
 class StreamState(Enum):
@@ -223,7 +233,9 @@ class Stream:
     was_granted: bool = False  # A pod has taken it on, or kept it, for this connection.
     yields_until_s: float = -inf  # Until then, it asks for no more than a new request would.
     missed_slo: bool = False
+    excused_s: float = 0.0  # The time that it has spent on offers that were lost.
     avoid: set[str] = field(default_factory=set)
+    rival: Rival | None = None
 
     @property
     def state(self) -> StreamState:

@@ -81,7 +81,7 @@ async def test_a_whole_reply_that_the_engine_cuts_short_is_made_afresh(rig, endi
 
 
 @pytest.mark.parametrize(
-    ("engine_blocks", "device", "reserved_blocks"), [(30, "gpu", 2), (4096, "gpu", 17), (30, "cpu", 17)]
+    ("engine_blocks", "device", "reserved_blocks"), [(30, "gpu", 3), (4096, "gpu", 17), (30, "cpu", 17)]
 )
 async def test_a_whole_reply_reserves_its_limit_unless_the_engine_can_keep_the_declared_memory(
     rig, engine_blocks, device, reserved_blocks
@@ -90,7 +90,7 @@ async def test_a_whole_reply_reserves_its_limit_unless_the_engine_can_keep_the_d
     rig.url_query = f"?device={device}"
     rig.set_all(capacity_blocks=engine_blocks, token_s=1)
     site = await rig.start(profile=replace(RACK, memory_bytes=30 * 128 * RACK.kv_bytes_per_token))
-    opening = asyncio.create_task(site.open(completion(2048, stream=False, logprobs=1)))
+    opening = asyncio.create_task(site.open(completion(2048, stream=False, logprobs=1, ignore_eos=False)))
     await eventually(lambda: len(rig.calls) == 2)
     assert round(30 * rig.pods[0].engine.occupancy().held) == reserved_blocks
     opening.cancel()

@@ -32,6 +32,8 @@ def _heedless_scheduler(io: NodeIO, config: ClusterConfig) -> Scheduler:
     scheduler = _UnthrottledScheduler(io, config)
     for region in scheduler.cluster_state.regions.values():
         region.backpressure = _NoBackpressure()
+    # Keeping away from pods that do not answer in time is backing off too.
+    scheduler.dispatcher.reachability.on_unanswered = lambda route: None  # type: ignore[method-assign]
     return scheduler
 
 

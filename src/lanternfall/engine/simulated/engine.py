@@ -35,6 +35,7 @@ _GROW_BLOCKS = 2  # A stream's memory grows by this much at a time, or else by o
 _STORE_MAX_FRACTION = 0.95
 _LAYER_LEAD_S = 0.002  # Layers are exported this early, so that the last has left when its job ends.
 _STEP_TOLERANCE = 0.1  # A first token waits again only if its step has slipped by more than this share.
+_MAX_UNWATCHED_S = 0.25
 
 
 @dataclass(slots=True, eq=False, kw_only=True)
@@ -288,8 +289,14 @@ class SimulatedEngine(Engine[SimulatedSequence]):
         state = kv_chunks.state_from(kv_chunks.continued(rows, context_tokens, ahead_kv) if ahead else rows)
         lanes.add_decode(1, length)
         step = lanes.step_ending_after(self._step_after_landing(sequence))
-        self.io.call_at(lanes.end_of(step), self._make_first_token, sequence, state, step, on_first_token)
+        self.io.call_at(
+            self._look_again_s(step), self._make_first_token, sequence, state, step, on_first_token
+        )
         return None
+
+    def _look_again_s(self, step: int) -> float:
+        """When that step ends, unless that is far off: the engine may be quicker by then."""
+        return min(self.lanes.end_of(step), self.io.now_s() + _MAX_UNWATCHED_S)
 
     def _step_after_landing(self, sequence: SimulatedSequence) -> float:
         """A step can take each layer as it lands, but can begin on a whole KV chunk only once that has landed."""
@@ -310,7 +317,7 @@ class SimulatedEngine(Engine[SimulatedSequence]):
         late_s = self._step_after_landing(sequence) - self.lanes.end_of(step)
         step += max(math.ceil(late_s / self.lanes.step_s - _STEP_TOLERANCE), 0)
         if self.lanes.steps() < step - _STEP_TOLERANCE:
-            self.io.call_at(self.lanes.end_of(step), self._make_first_token, sequence, state, step, on_made)
+            self.io.call_at(self._look_again_s(step), self._make_first_token, sequence, state, step, on_made)
             return
         sequence.kv_receiver = None
         position, length = len(sequence.early) // TOKEN_BYTES, self._length_of(sequence)

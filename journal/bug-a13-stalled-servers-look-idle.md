@@ -1,0 +1,15 @@
+# A13: Stalled prefill servers looked idle, and went on granting
+
+**Status:** fixed
+
+**How it showed.** Two servers of four ran a thousand times slower and reported full speed. 16 of 357 accepted requests ran out of time.
+
+**Cause.** A pod measured its speed only when a prefill returned, and took an overdue batch to be about to end.
+
+**Fix.** A batch that is over half a second overdue counts towards the slowdown while it runs, and is expected to take as long again. An
+idle pod remembers a slowdown of at most 4, so that it is soon tried again.
+
+**Test.** `tests/scheduler/test_accepted_work_first.py::test_stalled_servers_say_so_and_get_no_more_work`.
+`stalled_prefill_servers_look_idle` exits with 0.
+
+**Cost.** None known.

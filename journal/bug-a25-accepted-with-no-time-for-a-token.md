@@ -1,0 +1,14 @@
+# A25: A request was accepted with no time for a token
+
+**Status:** fixed
+
+**How it showed.** An idle fleet accepted 1.5 s of prefill with a deadline of 2 s, and ended it before its first token.
+
+**Cause.** The first token was due by the deadline, though a request is given up a margin before that.
+
+**Fix.** It is due by the time of giving up, for every kind of new request.
+
+**Test.** `tests/scheduler/test_what_can_finish.py::test_a_request_that_can_have_no_token_before_it_is_given_up_is_refused`.
+`accepted_with_no_time_for_a_token` exits with 0.
+
+**Cost.** None known.

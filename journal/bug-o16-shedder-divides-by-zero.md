@@ -1,0 +1,15 @@
+# O16: The load shedder divided by zero
+
+**Status:** fixed
+
+**How it showed.** With a small `shed`, a second burst raised an exception in the scheduler's timer.
+
+**Cause.** The totals outlive an episode, and the tenants do not. Pressure could rise again before any request was judged, and work was then
+shared among no tenants.
+
+**Fix.** With no tenant, nothing is shared.
+
+**Test.** `tests/scheduler/test_timers.py::test_the_shedder_survives_a_second_burst_that_it_has_not_judged`. `shedder_divides_by_zero` exits
+with 0.
+
+**Cost.** None known.

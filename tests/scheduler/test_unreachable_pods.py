@@ -1,0 +1,55 @@
+"""A pod that reports may still be out of reach, of its scheduler or of another pod."""
+
+from collections import Counter
+
+import pytest
+
+from tests.scheduler.rig import Rig
+
+SERVER = {"engine": "server", "lanes": 1}
+
+
+def light_load(rig, seconds):
+    clients = []
+    for _ in range(4 * seconds):
+        clients.append(rig.ask(1500, 40))
+        rig.run_for(0.25)
+    return clients
+
+
+def busiest_pair(rig):
+    plans = [client.placements[0] for client in light_load(rig, 10) if client.placements]
+    pairs = Counter((plan.prefill_pod, plan.decode_pod) for plan in plans if plan.is_disaggregated)
+    return pairs.most_common(1)[0][0]
+
+
+CUTS = {
+    "nothing reaches the decode pod": lambda prefill, decode, sender, to: to == decode,
+    "nothing reaches the prefill pod": lambda prefill, decode, sender, to: to == prefill,
+    "nothing passes between them": lambda prefill, decode, sender, to: {sender, to} == {prefill, decode},
+    "nothing comes back": lambda prefill, decode, sender, to: (sender, to) == (prefill, decode),
+}
+
+
+@pytest.mark.parametrize("is_cut", CUTS.values(), ids=CUTS)
+def test_a_cut_costs_an_idle_region_next_to_nothing(is_cut):
+    rig = Rig(decode=6, **SERVER)
+    pair = busiest_pair(rig)
+    rig.tamper = lambda sender, to, message: None if is_cut(*pair, sender, to) else message
+    light_load(rig, 3)
+    clients = light_load(rig, 30)
+    rig.finish()
+    assert {client.outcome for client in clients} == {"length"}
+    assert sum(client.deliveries_s[0] - client.sent_s > 1 for client in clients) < 0.1 * len(clients)
+
+
+def test_a_pod_that_cannot_be_reached_is_shown_as_such_until_it_can():
+    rig = Rig(decode=6, **SERVER)
+    _, decode = busiest_pair(rig)
+    pod = rig.schedulers()[0].cluster_state.pods[decode]
+    rig.tamper = lambda sender, to, message: None if to == decode else message
+    light_load(rig, 4)
+    assert "cannot be reached" in pod.load.fault and not pod.usable
+    rig.tamper = lambda sender, to, message: message
+    rig.run_for(1)
+    assert pod.usable

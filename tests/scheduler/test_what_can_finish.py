@@ -1,0 +1,90 @@
+"""A request is accepted only if it can finish, in memory and in time, and leaves the others able to."""
+
+import pytest
+
+from tests.scheduler.rig import Rig, memory_of
+
+SERVER = {"engine": "server", "lanes": 1}
+UNKNOWN_LENGTH = {"ignore_eos": False}
+
+
+def burst(rig, count, *ask, gap_s=0.05, **more):
+    clients = []
+    for _ in range(count):
+        clients.append(rig.ask(*ask, **more))
+        rig.run_for(gap_s)
+    rig.finish()
+    return [client.outcome for client in clients if client.accepted]
+
+
+@pytest.mark.parametrize("engine", [SERVER, {}], ids=["server", "rack"])
+def test_replies_of_known_length_are_accepted_only_as_far_as_memory_will_hold_them(engine):
+    rig = Rig(decode=1, memory_bytes=memory_of(256), **engine)
+    assert burst(rig, 60, 50, 1500, deadline_s=60) == ["length"] * 18
+
+
+def test_a_large_limit_alone_reserves_nothing():
+    rig = Rig(decode=1, memory_bytes=memory_of(256), **SERVER)
+    assert burst(rig, 60, 50, 30_000, sim_output_tokens=200, **UNKNOWN_LENGTH) == ["stop"] * 60
+
+
+def test_memory_is_reserved_for_as_long_a_reply_as_recent_ones():
+    rig = Rig(decode=1, memory_bytes=memory_of(256), **SERVER)
+    rig.schedulers()[0].counters.mean_reply_tokens = 1500
+    assert burst(rig, 60, 50, 4000, sim_output_tokens=1500, deadline_s=60, **UNKNOWN_LENGTH) == ["stop"] * 18
+
+
+@pytest.mark.parametrize("lanes", [1, 4])
+def test_replies_that_would_make_each_other_miss_their_deadlines_are_not_all_accepted(lanes):
+    rig = Rig(decode=1, lanes=lanes, decode_d_ms=5, decode_e_ms=2)  # Alone, 500 tokens take 3.5 s.
+    outcomes = burst(rig, 16 * lanes, 50, 500, deadline_s=8.5, gap_s=0.01)
+    assert len(outcomes) >= 3 * lanes and set(outcomes) == {"length"}
+
+
+@pytest.mark.parametrize("others", [(50, 500), (4000, 2)], ids=["streams", "prefills"])
+def test_later_work_does_not_make_an_accepted_reply_miss_its_deadline(others):
+    rig = Rig(decode=1, decode_d_ms=5, decode_e_ms=2, **SERVER)
+    hurried = rig.ask(50, 500, deadline_s=8.5)
+    rig.run_for(0.3)
+    assert burst(rig, 30, *others, gap_s=0.2)
+    assert hurried.outcome == "length"
+    rig.run_for(5)
+    assert rig.held() == {} and len(burst(rig, 16, 50, 100)) == 16
+
+
+@pytest.mark.parametrize("tokens", range(20, 200, 12))
+def test_an_idle_fleet_accepts_a_reply_however_it_compares_with_its_deadline(tokens):
+    assert burst(Rig(decode=1, **SERVER), 1, 500, tokens, deadline_s=3)
+
+
+def test_a_request_that_can_have_no_token_before_it_is_given_up_is_refused():
+    rig = Rig(decode=1, prefill=1)
+    assert burst(rig, 1, 6000, 1, deadline_s=2) == ["length"]
+    assert burst(rig, 1, 16_000, 1, deadline_s=2) == []
+
+
+@pytest.mark.parametrize("engine", [SERVER, {}], ids=["server", "rack"])
+@pytest.mark.parametrize(
+    ("prompt", "max_tokens", "more", "was_accepted", "field"),
+    [
+        (9000, 1, {}, False, "prompt"),
+        (7400, 1000, {}, False, "max_tokens"),
+        (7400, 1000, {"sim_output_tokens": 999, **UNKNOWN_LENGTH}, True, "max_tokens"),
+    ],
+    ids=["the prompt", "a reply of known length", "a reply that turns out so"],
+)
+def test_what_no_pod_has_memory_for_gets_an_error_that_names_the_field(
+    engine, prompt, max_tokens, more, was_accepted, field
+):
+    rig = Rig(memory_bytes=memory_of(64), **engine)
+    client = rig.ask(prompt, max_tokens, deadline_s=60, **more)
+    rig.run_for(30)
+    assert (client.outcome, client.accepted) == ("context_length_exceeded", was_accepted)
+    assert [breach.endswith(f"got 400 for `{field}`") for breach in rig.clients.breaches] == [True]
+
+
+@pytest.mark.parametrize("engine", [SERVER, {}], ids=["server", "rack"])
+def test_what_only_just_fits_is_served(engine):
+    rig = Rig(memory_bytes=memory_of(64), **engine)
+    assert burst(rig, 1, 7400, 280) == ["length"]
+    assert burst(rig, 1, 7670, 5000, sim_output_tokens=100, **UNKNOWN_LENGTH) == ["stop"]
