@@ -11,7 +11,7 @@ it saw. `publish` took a node's higher serial for its own.
 **Fix.** A node keeps the saved fleet if that is newer. It reads the settings whole on each new connection, and every
 minute or two. A scheduler that finds older ones in the store writes its own back, for nodes that start on an empty
 disk. `publish` asks the nodes for their serials before it picks one, counts only those that have exactly that one, and
-exits with 1 if it was overtaken.
+exits with 1 if it was overtaken. Saved copies now have a checksum, since one with a damaged serial would spread.
 
 **Test.**
 `tests/cluster/test_following_settings.py::test_a_publication_is_taken_up_after_the_store_has_gone_back_to_lower_revisions`,

@@ -14,7 +14,7 @@ from lanternfall.cluster import config_sync, manifest
 from lanternfall.cluster.config_sync import SettingsFollower
 from lanternfall.cluster.layout import Layout, Setup, lay_out
 from lanternfall.cluster.manifest import BootstrapConfig
-from lanternfall.config.loader import Settings, load_fleet
+from lanternfall.config.loader import Settings, SettingsStatus, load_fleet
 from lanternfall.protocol.node import Member, Node, StoreEntry
 from lanternfall.protocol.reference import STAND_IN_ALPHABET
 from lanternfall.runtime.cores import Cores
@@ -148,6 +148,21 @@ async def test_settings_that_a_disk_refused_are_saved_once_it_has_room(tmp_path)
     restarted = Follower(tmp_path, FakeTable(is_away=True))
     await restarted.settings.load_copy()
     assert restarted.takes("first") and not restarted.takes("leaked")
+
+
+async def test_a_damaged_copy_is_not_passed_on_and_one_without_a_checksum_is_still_read(tmp_path):
+    async def serial_after_restart():
+        restarted = Follower(tmp_path, FakeTable(is_away=True))
+        await restarted.settings.load_copy()
+        return restarted.settings.status().serial
+
+    async with Follower(tmp_path, FakeTable(content := settings(2, "first"), 5)).following() as node:
+        await until(lambda: node.settings.status() == SettingsStatus(2))
+    copy = tmp_path / "settings/node"
+    copy.write_bytes(copy.read_bytes().replace(b"serial\x02", b"serial\x42"))
+    assert await serial_after_restart() == 1
+    copy.write_bytes(content)
+    assert await serial_after_restart() == 2
 
 
 STARTS_OF_UP = {  # The basis of a publication at 100, when the file was written, and whether its guest is let in.

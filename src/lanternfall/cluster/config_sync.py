@@ -23,7 +23,9 @@ from lanternfall.cluster.manifest import (
     BootstrapConfig,
     StoreAccess,
     decode_bootstrap,
+    read_copy,
     retry_in_store,
+    with_checksum,
 )
 from lanternfall.config.fleet import Fleet, InputError
 from lanternfall.config.loader import (
@@ -40,7 +42,7 @@ from lanternfall.protocol.control_messages import AskSettings, TellSettings
 from lanternfall.protocol.node import Member, Node, StoreEntry, starting_nodes
 from lanternfall.runtime.membership import MemberRecord, read_members
 from lanternfall.runtime.node import MEMBERS_TABLE
-from lanternfall.runtime.process import read_if_present, rest, write_atomically
+from lanternfall.runtime.process import rest, write_atomically
 from lanternfall.runtime.store import StoreAway, Table
 
 log = logging.getLogger(__name__)
@@ -92,7 +94,7 @@ class SettingsFollower:
         return replace(self._status, is_saved=self._saved_serial == self._serial)
 
     async def load_copy(self) -> None:
-        if saved := read_if_present(self._copy):
+        if saved := read_copy(self._copy):
             await self._take(saved)
             self._saved_serial = self._serial if saved == self._content else 0
 
@@ -163,7 +165,9 @@ class SettingsFollower:
                 await self._has_changed.wait()
                 continue
             try:
-                await asyncio.to_thread(write_atomically, self._copy, self._content, durably=True)
+                await asyncio.to_thread(
+                    write_atomically, self._copy, with_checksum(self._content), durably=True
+                )
                 self._saved_serial, has_failed = serial, False
             except OSError as error:
                 if not has_failed:

@@ -5,7 +5,9 @@ starts alone needs only the store's address and the secret, and reads the rest f
 """
 
 import asyncio
+import logging
 import time
+import zlib
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
@@ -25,6 +27,8 @@ from lanternfall.runtime.process import read_if_present, rest, write_atomically,
 from lanternfall.runtime.store import PROBE_S, StoreAway, StoreConnection, Table
 from lanternfall.runtime.tls import Tls, key_for
 
+log = logging.getLogger(__name__)
+
 MANIFEST_FILE = "cluster.json"
 TARGETS_FILE = "targets.json"  # For Prometheus's `file_sd_configs`.
 
@@ -37,6 +41,7 @@ _CHECK_S, _RETRY_S = 30.0, 0.25
 
 
 _AWAIT_STORE_S = 5.0
+_CHECKSUM_MARK = b"\xc1"  # No msgpack begins so, and the copies that 0.2.0 saved have no checksum.
 
 
 class NodeEntry(Struct, frozen=True):
@@ -142,6 +147,26 @@ async def keep_published(table: Table, bootstrap: BootstrapConfig) -> None:
             await rest(_RETRY_S)
 
 
+def with_checksum(content: bytes) -> bytes:
+    """For a node's own copy of what was published. One with a damaged serial would outrank the store's."""
+    return _CHECKSUM_MARK + zlib.crc32(content).to_bytes(4) + content
+
+
+def read_copy(path: Path) -> bytes | None:
+    """`None` if it is missing, unreadable or damaged."""
+    try:
+        saved = read_if_present(path)
+    except OSError as error:
+        log.warning("could not read %s: %s", path.name, error.strerror)
+        return None
+    if not (saved and saved.startswith(_CHECKSUM_MARK)):
+        return saved
+    if with_checksum(content := saved[len(with_checksum(b"")) :]) == saved:
+        return content
+    log.warning("the saved copy %s is damaged, and ignored", path.name)
+    return None
+
+
 def fetch(stores: Sequence[str], secret: bytes, tls: Tls | None, copy: Path) -> BootstrapConfig:
     """Reads it from the store, allowing time for an election, or else from the copy that was last saved.
 
@@ -151,7 +176,7 @@ def fetch(stores: Sequence[str], secret: bytes, tls: Tls | None, copy: Path) -> 
     async def read(table: Table) -> bytes:
         return (await table.get(BOOTSTRAP_KEY)).value
 
-    saved = read_if_present(copy)
+    saved = read_copy(copy)
     within_s = _AWAIT_NEWER_S if saved else _AWAIT_BOOTSTRAP_S
     connection = StoreAccess(stores, secret, tls).connection()
     content = asyncio.run(retry_in_store(connection, read, within_s)) or saved
@@ -164,7 +189,7 @@ def fetch(stores: Sequence[str], secret: bytes, tls: Tls | None, copy: Path) -> 
         kept = decode_bootstrap(saved or b"")
         if kept.serial > bootstrap.serial and not (kept.layout.nodes or bootstrap.layout.nodes):
             return kept
-    write_if_room(copy, content, durably=True)
+    write_if_room(copy, with_checksum(content), durably=True)
     return bootstrap
 
 
