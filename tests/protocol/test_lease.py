@@ -13,7 +13,7 @@ TERM_S = 3.0
 class Rival(Node):
     def __init__(self, io, config):
         super().__init__(io, config)
-        self.lease = Lease(io, "key", TERM_S)
+        self.lease = Lease(io, "key", TERM_S, is_founding=config.is_founding)
 
     def start(self):
         self.lease.start()
@@ -61,3 +61,44 @@ def test_terms_never_overlap_through_pauses_and_outages(seed):
         if rng.random() < 0.01:
             cluster.store.down = set(rng.sample(list(cluster.store.regions), rng.choice((0, 0, 1, 2))))
     assert len(seen) > 1
+
+
+def assert_one_owner_at_most(cluster, hosts):
+    for _ in range(100):
+        cluster.clock.run_until(cluster.clock.now_s + TERM_S / 20)
+        assert len(owners(hosts)) <= 1
+    assert owners(hosts)
+
+
+def test_a_newcomer_that_finds_the_store_wiped_waits_for_the_owner_that_it_may_have_had():
+    cluster, hosts = contest()
+    (owner,) = owners(hosts)
+    for host in hosts:
+        host.pause()
+    cluster.store.entries.clear()
+    newcomer = cluster.add("new", "controller", owner.me.region, Rival)
+    assert_one_owner_at_most(cluster, [*hosts, newcomer])
+
+
+@pytest.mark.parametrize("was_owner", [True, False])
+def test_a_node_that_wakes_to_a_wiped_store_does_not_trust_what_it_last_saw(was_owner):
+    """As the real store does, this one takes a write to a key that is gone, whatever revision that expects."""
+    cluster, hosts = contest()
+    sleeper = next(host for host in hosts if host.node.lease.held == was_owner)
+    read, swap = sleeper.store.read, sleeper.store.swap
+    sleeper.store.read = lambda key, then: sleeper.call_at(sleeper.now_s() + 0.1, then, None)
+    sleeper.store.swap = lambda key, value, revision, then: sleeper.store.read(key, then)
+    if was_owner:
+        sleeper.pause()
+    cluster.clock.run_until(1 + 4 * TERM_S)
+    (owner,) = owners(hosts)
+    for host in hosts:
+        host.pause()
+    cluster.clock.run_until(cluster.clock.now_s + 0.3)
+    cluster.store.entries.clear()
+    sleeper.store.swap = lambda key, value, revision, then: swap(
+        key, value, revision if key in cluster.store.entries else 0, then
+    )
+    sleeper.call_at(sleeper.now_s() + 1, setattr, sleeper.store, "read", read)
+    sleeper.wake()
+    assert_one_owner_at_most(cluster, [owner, sleeper])

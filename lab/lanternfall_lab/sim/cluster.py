@@ -1,6 +1,7 @@
 """A whole cluster in one process: starts and ends nodes, and tells them about each other."""
 
 from collections.abc import Callable
+from dataclasses import replace
 from random import Random
 
 from lanternfall.protocol.node import ClusterConfig, Member, Node, NodeIO, Role
@@ -33,7 +34,7 @@ class VirtualCluster:
         me = Member(name, role, region, self._incarnations)
         host = self.hosts[name] = Host(me, self.clock, self.network.send, Random(self.rng.getrandbits(64)))
         host.store = StoreClient(self.store, host)
-        host.node = build(host, self.config)
+        host.node = build(host, self.config if self.clock.now_s else replace(self.config, is_founding=True))
         return host
 
     def kill(self, name: str, *, silently: bool = False) -> None:

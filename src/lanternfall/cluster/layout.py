@@ -273,12 +273,15 @@ class Setup:
     is_dynamic: bool = False
     settings_serial: int = 0  # As in `BootstrapConfig`.
     text_digest: str = ""
+    is_founding: bool = False  # As in `ClusterConfig`.
 
     @cached_property
     def config(self) -> ClusterConfig:
         fleet = self.layout.fleet
         model = model_digest(fleet, self.alphabet.tobytes(), self.text_digest)
-        return ClusterConfig(with_cluster_key(fleet, self.secret), self.secret, self.alphabet, model)
+        return ClusterConfig(
+            with_cluster_key(fleet, self.secret), self.secret, self.alphabet, model, self.is_founding
+        )
 
     @property
     def operator_key(self) -> str:

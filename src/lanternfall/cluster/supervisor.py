@@ -10,6 +10,7 @@ the other has died.
 
 import asyncio
 import ctypes
+import dataclasses
 import gc
 import logging
 import os
@@ -220,6 +221,10 @@ class Supervisor:
 
     def _restart(self, child: Child) -> None:
         setup, spec = self._setup, child.spec
+        if not child.pid and spec.role in ("link", "controller") and len(setup.layout.hosts) == 1:
+            setup = dataclasses.replace(
+                setup, is_founding=True
+            )  # We have just started all of its rivals too.
         if child.wipe:
             child.wipe = False
             shutil.rmtree(setup.directory("disks", spec.name), ignore_errors=True)

@@ -222,7 +222,11 @@ class Controller(Node):
         self._sizer, self._provider, self._change_roles = sizer, provider(self), change_roles
         self._led_from_s = self._stuck_at_s = -math.inf
         self._lease = Lease(
-            io, LEASE_KEY, LEASE_S, wanted=lambda: io.now_s() > self._stuck_at_s + _STAND_BACK_S
+            io,
+            LEASE_KEY,
+            LEASE_S,
+            wanted=lambda: io.now_s() > self._stuck_at_s + _STAND_BACK_S,
+            is_founding=config.is_founding,
         )
         self._leader: Leader | None = None
         self._taking_over = False

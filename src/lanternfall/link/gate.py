@@ -163,7 +163,9 @@ class Gate(Node):
 
     def __init__(self, io: NodeIO, config: ClusterConfig) -> None:
         super().__init__(io, config)
-        self.lease = Lease(io, f"gate.{io.me.region}", TERM_S, handover_s=SPAN_S)
+        self.lease = Lease(
+            io, f"gate.{io.me.region}", TERM_S, handover_s=SPAN_S, is_founding=config.is_founding
+        )
         self.links: dict[str, OutboundLink] = {}  # By remote region. Empty on a standby.
         self._transfers: dict[tuple[str, int], tuple[OutboundLink, Transfer]] = {}
         self._listeners: list[str] = []

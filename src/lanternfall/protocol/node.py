@@ -43,6 +43,7 @@ class ClusterConfig:
     secret: bytes
     alphabet: Tokens
     model_digest: str = ""
+    is_founding: bool = False  # Every node is being started at once, so none is left from before.
 
 
 class StoreEntry(Struct, frozen=True):
@@ -153,6 +154,7 @@ def store_regions(fleet: Fleet) -> list[str]:
 
 CLOCK_RATE_MARGIN = 1.05  # Clocks may differ this much on the length of a second.
 _POLLS_PER_TERM = 6
+_FOUNDING_S = 10.0
 
 
 class Lease:
@@ -161,6 +163,9 @@ class Lease:
     The owner rewrites the key often, and counts its term from when it *sent* each write. A rival takes over only
     after it has watched one revision stand for longer than a term, counted from when it *saw* that revision,
     which is later. So the terms cannot overlap, however stale a read or long a pause.
+
+    A store that has lost its disks has no key, though the owner's term still runs, and then it takes any write. So
+    a missing key is waited out like any other, and nobody but a current owner writes without having just read.
     """
 
     def __init__(
@@ -170,16 +175,19 @@ class Lease:
         term_s: float,
         handover_s: float = 0.0,
         wanted: Callable[[], bool] = lambda: True,
+        is_founding: bool = False,
     ) -> None:
         """A new owner waits `handover_s` beyond the old term, for whatever the old owner granted to lapse.
 
-        While it is not `wanted`, the lease is watched, but neither taken nor renewed.
+        While it is not `wanted`, the lease is watched, but neither taken nor renewed. While a cluster `is_founding`, a
+        missing key has never had an owner.
         """
         self._io, self._key, self._term_s, self._wanted = io, key, term_s, wanted
         self._takeover_s = term_s * CLOCK_RATE_MARGIN + handover_s
         self._claim = f"{io.me.name} {io.me.incarnation}".encode()
         self._seen: StoreEntry | None = None
-        self._seen_at_s = 0.0
+        self._seen_at_s = self._read_at_s = 0.0
+        self._founding_until_s = io.now_s() + _FOUNDING_S if is_founding else float("-inf")
         self._held_until_s = float("-inf")
         self.term = 0  # A fencing number: higher for each later owner.
 
@@ -193,13 +201,20 @@ class Lease:
 
     def _on_read(self, entry: StoreEntry | None) -> None:
         now_s = self._io.now_s()
-        # Revisions go back if the store loses every disk. That is a change like any other: wait it out.
-        if entry is not None and entry != self._seen:
-            never_owned = self._seen is None and entry.revision == 0
-            self._seen, self._seen_at_s = entry, float("-inf") if never_owned else now_s
-        seen = self._seen
-        if seen is not None and (seen.value == self._claim or now_s - self._seen_at_s > self._takeover_s):
-            self._write(seen.revision)
+        if entry is not None:
+            # Revisions go back if the store loses every disk. That is a change like any other: wait it out. And a
+            # key that is missing again may have been there while we were not watching.
+            if entry != self._seen or (not entry.revision and now_s > self._read_at_s + self._term_s):
+                self._seen, self._seen_at_s = entry, now_s
+            self._read_at_s = now_s
+            if entry.revision:
+                self._founding_until_s = float("-inf")
+        if entry is not None and (
+            entry.value == self._claim
+            or now_s - self._seen_at_s > self._takeover_s
+            or now_s < self._founding_until_s
+        ):
+            self._write(entry.revision)
         else:
             self._io.call_at(now_s + self._term_s / _POLLS_PER_TERM, self.start)
 
@@ -214,10 +229,11 @@ class Lease:
             if not new_revision:
                 self._io.call_at(next_s, self.start)
                 return
+            self._founding_until_s = float("-inf")
             if not self.held:
                 self.term = new_revision
             self._seen, self._seen_at_s = StoreEntry(self._claim, new_revision), self._io.now_s()
             self._held_until_s = sent_at_s + self._term_s
-            self._io.call_at(next_s, self._write, new_revision)
+            self._io.call_at(next_s, lambda: self._write(new_revision) if self.held else self.start())
 
         self._io.store.swap(self._key, self._claim, revision, on_written)

@@ -1,0 +1,22 @@
+# A4: Two gates owned one link after the store was wiped
+
+**Status:** fixed
+
+**How it showed.** The store lost its disks as the standby gate restarted. Both granted the link for 9 s: 12.9 Gb/s on a
+share of 10.
+
+**Cause.** A new process took a missing lease at once. Two siblings did the same: an owner that woke after its term, and
+a standby whose reads had failed, each wrote on the strength of what it had last seen, and a wiped store takes any
+write.
+
+**Fix.** A missing lease is waited out like any other, and only a current owner writes without having just read. This
+holds for gates, quota leases and the controller. The one exception is the first 10 s of gates and controllers that `up`
+on one machine, or the simulator, has started all together.
+
+**Test.**
+`tests/protocol/test_lease.py::test_a_newcomer_that_finds_the_store_wiped_waits_for_the_owner_that_it_may_have_had`, and
+`test_a_node_that_wakes_to_a_wiped_store_does_not_trust_what_it_last_saw`. `two_gates_after_the_store_is_wiped` exits
+with 0.
+
+**Cost.** In any other new cluster, KV cache first crosses a link 14 s later, and the controller leads 6 s later. A
+guest waits 14 s for a quota lease that was never used, as it did for any other.
