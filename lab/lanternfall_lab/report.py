@@ -45,6 +45,10 @@ def progress(duration_s: float, warmup_s: float) -> Iterator[ShowProgress]:
         yield show
 
 
+def shown(figure: float | None, form: str = ",") -> str:
+    return "-" if figure is None else format(figure, form)
+
+
 def show_result(result: Result, costs: Mapping[str, Any]) -> None:
     """`costs` are what the run itself took, which differ from one run to the next."""
     r, served = result, result.conversations_served_share
@@ -58,14 +62,14 @@ def show_result(result: Result, costs: Mapping[str, Any]) -> None:
         "good by region": _listed(r.good_by_region, ".1%"),
         "good by band": _listed(r.good_by_band, ".1%"),
         "good by minute": " ".join(f"{share:.1%}" for share in r.good_by_minute.values()),
-        "first token": f"p50 {r.ttft_p50_ms:,} ms, p99 {r.ttft_p99_ms:,} ms",
-        "gap": f"p99 {r.gap_p99_ms:,} ms",
+        "first token": f"p50 {shown(r.ttft_p50_ms)} ms, p99 {shown(r.ttft_p99_ms)} ms",
+        "gap": f"p99 {shown(r.gap_p99_ms)} ms",
         "watched": f"{w.completed:,} of {w.offered:,} completed; "
         f"stall p50 {w.stall_p50_ms:,} ms, p99 {w.stall_p99_ms:,} ms, longest {w.stall_max_ms:,} ms"
         if (w := r.watched)
         else "",
         **(_flex_rows(r.flex) if r.flex else {}),
-        "prefix hits": f"{r.prefix_hit_ratio:.1%}",
+        "prefix hits": shown(r.prefix_hit_ratio, ".1%"),
         "gone hits": f"{r.gone_hits:,} requests started on one" if r.gone_hits else "",
         "transports": _listed(r.transports, ","),
         "disaggregated": "" if r.disaggregated_share is None else f"{r.disaggregated_share:.1%}",
@@ -92,7 +96,7 @@ def _flex_rows(flex: Flex) -> dict[str, str]:
     share, failings = flex.urgent_good_share, "; ".join(flex.urgent_not_held_because[:6])
     return {
         "flex work": f"{flex.good:,} of {flex.offered:,} good; "
-        f"first token p50 {flex.ttft_p50_ms:,} ms, p99 {flex.ttft_p99_ms:,} ms",
+        f"first token p50 {shown(flex.ttft_p50_ms)} ms, p99 {shown(flex.ttft_p99_ms)} ms",
         "urgent work": ""
         if share is None
         else f"{share:.2%} good" + f"; alone, not held: {failings}" * bool(failings),

@@ -191,9 +191,9 @@ class Flex(Struct):
     good: int
     # In the measured time. Fewer than were offered means that some were left for pods that the bill leaves out.
     started: int
-    ttft_p50_ms: int
-    ttft_p99_ms: int
-    ttft_max_ms: int
+    ttft_p50_ms: int | None
+    ttft_p99_ms: int | None
+    ttft_max_ms: int | None
     urgent_good_share: float | None  # None if there was no other work.
     urgent_good_by_minute: dict[str, float]
     urgent_not_held_because: list[str]
@@ -212,10 +212,10 @@ class Result(Struct, kw_only=True):
     limit_violations: int
     held: bool
     not_held_because: list[str]
-    ttft_p50_ms: float
-    ttft_p99_ms: float
-    gap_p99_ms: float
-    prefix_hit_ratio: float
+    ttft_p50_ms: float | None  # These four are None if there was nothing to measure.
+    ttft_p99_ms: float | None
+    gap_p99_ms: float | None
+    prefix_hit_ratio: float | None
     usd: float
     egress_usd: float = 0.0  # Part of `usd`. The rest is rent.
     usd_per_million_good: float | None  # None when nothing was good.
@@ -262,11 +262,11 @@ def score(
     by_part = _good_by_part(cells)
     wrong, lost = counters.verdicts.get("wrong", 0), counters.verdicts.get("lost", 0)
     plans = counters.disaggregated + counters.colocated
-    gap_p99_ms = percentile(counters.gap_ms, 0.99)
+    gap_p99_ms = _measured(counters.gap_ms, 0.99)
 
     failings = ["a promise was broken"] if wrong or lost or books.limit_violations else []
     failings += _too_few_good(good / max(offered, 1), by_part)
-    if gap_p99_ms > HELD_GAP_P99_MS:
+    if (gap_p99_ms or 0) > HELD_GAP_P99_MS:
         failings.append(f"p99 gap of {gap_p99_ms} ms")
     return Result(
         runtime=runtime,
@@ -281,10 +281,10 @@ def score(
         limit_violations=books.limit_violations,
         held=not failings,
         not_held_because=failings,
-        ttft_p50_ms=percentile(counters.ttft_ms, 0.5),
-        ttft_p99_ms=percentile(counters.ttft_ms, 0.99),
+        ttft_p50_ms=_measured(counters.ttft_ms, 0.5),
+        ttft_p99_ms=_measured(counters.ttft_ms, 0.99),
         gap_p99_ms=gap_p99_ms,
-        prefix_hit_ratio=counters.cached_tokens / max(counters.prompt_tokens, 1),
+        prefix_hit_ratio=counters.cached_tokens / counters.prompt_tokens if counters.prompt_tokens else None,
         usd=books.usd,
         egress_usd=books.egress_usd,
         usd_per_million_good=books.usd / good * 1e6 if good else None,
@@ -336,9 +336,9 @@ def _flex(counters: ScoreCounters, seconds: float) -> Flex:
         offered=sum(counters.flex_cells.values()),
         good=sum(count for cell, count in counters.flex_cells.items() if cell.startswith("good/")),
         started=sum(count for second, count in counters.flex_starts.items() if 0 <= second < seconds),
-        ttft_p50_ms=percentile(counters.flex_ttft_ms, 0.5),
-        ttft_p99_ms=percentile(counters.flex_ttft_ms, 0.99),
-        ttft_max_ms=percentile(counters.flex_ttft_ms, 1.0),
+        ttft_p50_ms=_measured(counters.flex_ttft_ms, 0.5),
+        ttft_p99_ms=_measured(counters.flex_ttft_ms, 0.99),
+        ttft_max_ms=_measured(counters.flex_ttft_ms, 1.0),
         urgent_good_share=share,
         urgent_good_by_minute=by_part["minute"],
         urgent_not_held_because=[] if share is None else _too_few_good(share, by_part),
@@ -372,6 +372,10 @@ def percentile(histogram: Histogram, fraction: float) -> int:
         if rank <= 1e-9:
             return value
     return 0
+
+
+def _measured(histogram: Histogram, fraction: float) -> int | None:
+    return percentile(histogram, fraction) if histogram else None
 
 
 def add_counts(total: dict[Any, int], more: Iterable[tuple[Any, int]]) -> None:

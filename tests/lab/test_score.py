@@ -1,5 +1,6 @@
 import pytest
 
+from lanternfall_lab.report import show_result
 from lanternfall_lab.score import Books, ScoreCounters, judge_timing, score
 from lanternfall_lab.workloads.scenario import Arrival, Conversation
 
@@ -90,3 +91,12 @@ def test_flex_work_does_not_hide_the_misses_of_urgent_work_or_its_own_backlog():
     result = score(counters, Books(), "simulated", 60, 0)
     assert result.held and result.flex.urgent_not_held_because == ["98.00% good overall"]
     assert (result.flex.good, result.flex.started, result.flex.ttft_p99_ms) == (200, 150, 90_000)
+
+
+def test_what_was_never_measured_is_not_given_as_zero(capsys):
+    counters = ScoreCounters(WARMUP_S)
+    counters.count("refused", at_s=11, region="a", prompt_tokens=100, ttft_s=None)
+    result = scored(counters)
+    assert {result.ttft_p50_ms, result.ttft_p99_ms, result.gap_p99_ms, result.prefix_hit_ratio} == {None}
+    show_result(result, {})
+    assert "p50 - ms" in capsys.readouterr().out

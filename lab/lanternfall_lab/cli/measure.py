@@ -65,6 +65,8 @@ def bench(
     """Run a workload against real processes over HTTP, check every token, and score it."""
     import asyncio
 
+    from msgspec.structs import replace
+
     from lanternfall_lab.loadgen.run import LiveRun, VoidRun
     from lanternfall_lab.loadgen.target import own_cluster, running_cluster
     from lanternfall_lab.report import progress
@@ -82,6 +84,8 @@ def bench(
         running_cluster(options, cluster) if cluster else own_cluster(options, state) as target,
         progress(target.scenario.duration_s, options.measure_from_s) as show,
     ):
+        if cluster:  # The result must not credit the defaults with this run.
+            options = replace(options, fleet=target.fleet.name, policy="unknown", sizer="unknown")
         run = LiveRun(options, target, share, start_at, processes, history, beside_schedulers, ramp)
         try:
             part = asyncio.run(run.run(show))

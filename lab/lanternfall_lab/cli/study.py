@@ -224,14 +224,16 @@ def frontier(
     )
     for point in points:
         results = [trial.result for trial in point.trials if trial.result]
+        ttfts_ms = [each.ttft_p99_ms for each in results if each.ttft_p99_ms is not None]
+        hit_ratios = [each.prefix_hit_ratio for each in results if each.prefix_hit_ratio is not None]
         table.add_row(
             point.variant,
             f"{point.usd_per_million_good:,.0f}",
             f"{point.days_held} of {seeds}",
             f"{point.good_share:.2%}",
             f"{min(trial.worst_minute_share for trial in point.trials):.1%}",
-            f"{max(result.ttft_p99_ms for result in results):,.0f} ms" if results else "",
-            f"{fmean(result.prefix_hit_ratio for result in results):.1%}" if results else "",
+            f"{max(ttfts_ms):,.0f} ms" if ttfts_ms else "",
+            f"{fmean(hit_ratios):.1%}" if hit_ratios else "",
             f"{fmean(reversals(trial) for trial in point.trials):.0f}",
         )
     bounds = mean_bounds(points, jobs) if hindsight else None

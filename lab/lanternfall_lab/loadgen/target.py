@@ -45,6 +45,11 @@ def own_cluster(options: Options, state: Path | None = None) -> Iterator[Target]
 @contextmanager
 def running_cluster(options: Options, path: Path) -> Iterator[Target]:
     """Its own fleet, policy and sizer hold, and all requests come from the tenant of its one key."""
+    for name in ("fleet", "scale", "policy", "sizer"):
+        if getattr(options, name) != getattr(Options(), name):
+            raise InputError(
+                f"--{name} cannot be used with --cluster, which runs as it was started: give it to `up`"
+            )
     cluster = Cluster.attach(path)
     try:
         cluster.violations()

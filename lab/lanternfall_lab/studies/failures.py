@@ -21,6 +21,7 @@ import typer
 from lanternfall.pod.agent import Pod
 from lanternfall.scheduler.scheduler import Scheduler
 from lanternfall_lab.options import Options
+from lanternfall_lab.report import shown
 from lanternfall_lab.score import Result, ScoreCounters
 from lanternfall_lab.sim.api_server import VirtualClient
 from lanternfall_lab.sim.host import Host
@@ -86,7 +87,7 @@ class FailureTrial:
             *self.notes,
             f"new requests good, by {_SPAN_S:.0f} s: "
             + " ".join(f"{np.mean(spans[n]):.1%}" for n in sorted(spans)),
-            f"hits {result.prefix_hit_ratio:.2%}, idle {result.lane_time['idle']:.1%}",
+            f"hits {shown(result.prefix_hit_ratio, '.2%')}, idle {result.lane_time['idle']:.1%}",
             "promises kept" if result.kept_promises else "A PROMISE WAS BROKEN",
         ]
         return "; ".join(parts)

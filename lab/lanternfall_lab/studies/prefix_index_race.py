@@ -15,6 +15,7 @@ from lanternfall.protocol.messages import DeclineReason
 from lanternfall.scheduler.cluster_state import PrefixIndex
 from lanternfall.scheduler.scheduler import Scheduler
 from lanternfall_lab.options import Options
+from lanternfall_lab.report import shown
 from lanternfall_lab.sim.run import Simulation
 
 
@@ -34,7 +35,7 @@ def race(options: Options) -> dict[str, str]:
     stale = sum(scheduler.counters.declines[DeclineReason.STALE] for scheduler in schedulers)
     return {
         "good": f"{result.good / result.offered:.2%}",
-        "hits": f"{result.prefix_hit_ratio:.1%}",
+        "hits": shown(result.prefix_hit_ratio, ".1%"),
         "idle": f"{result.lane_time['idle']:.1%}",
         "started on a gone hit": f"{(result.gone_hits or 0) / result.offered:.3%}",
         "offers declined as stale": f"{stale / requests:.2%}",

@@ -17,6 +17,7 @@ import typer
 
 from lanternfall_lab.options import Options
 from lanternfall_lab.policies import cores_for
+from lanternfall_lab.report import shown
 from lanternfall_lab.studies.compare.probe import LoadProbe, probe
 
 
@@ -52,7 +53,7 @@ def _figures(run: LoadProbe) -> str:
     lanes = "/".join(f"{share:.0%}" for share in result.lane_time.values())
     return (
         f"{1 - run.missed_share:.2%} good of {result.offered_per_s:.0f}/s, {result.refused} refused, "
-        f"{result.shed} shed, hits {result.prefix_hit_ratio:.1%}, lanes {lanes}, "
+        f"{result.shed} shed, hits {shown(result.prefix_hit_ratio, '.1%')}, lanes {lanes}, "
         f"extra p99 TTFT {run.extra_ttft_p99_ms} ms, ${result.usd_per_million_good or 0:.0f}/M, "
         f"{run.cpu_s:.0f} CPU-s, {verdict}"
     )

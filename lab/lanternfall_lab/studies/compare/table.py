@@ -110,6 +110,6 @@ def _row(entry: Entry, best: Entry | None, bound: float) -> Row:
     )
 
 
-def _median(values: Iterable[float]) -> float | None:
-    listed = list(values)
+def _median(values: Iterable[float | None]) -> float | None:
+    listed = [value for value in values if value is not None]
     return median(listed) if listed else None

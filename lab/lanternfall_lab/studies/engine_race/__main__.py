@@ -25,6 +25,7 @@ from lanternfall.config.cost_model import Profile
 from lanternfall.config.fleet import Fleet, Objectives
 from lanternfall.protocol.node import POD_ROLES
 from lanternfall_lab.emulation.live_cluster import Cluster
+from lanternfall_lab.report import shown
 from lanternfall_lab.score import Result
 from lanternfall_lab.studies.engine_race.client import Climb
 from lanternfall_lab.studies.engine_race.replies import Reply, differences
@@ -234,10 +235,9 @@ def _report(name: str, steps: list[Result]) -> None:
     print(f"{name}: goodput {goodput_per_s(steps):.1f}/s; rate:good% {shares}")
     for step in steps:
         used = {transport: count for transport, count in step.transports.items() if count}
-        times = f"TTFT p99 {step.ttft_p99_ms:.0f} ms, gap p99 {step.gap_p99_ms:.0f} ms"
-        print(
-            f"    {step.offered_per_s:.1f}/s: hits {step.prefix_hit_ratio:.0%}, {times}, {step.not_good} {used}"
-        )
+        times = f"TTFT p99 {shown(step.ttft_p99_ms)} ms, gap p99 {shown(step.gap_p99_ms)} ms"
+        hits = shown(step.prefix_hit_ratio, ".0%")
+        print(f"    {step.offered_per_s:.1f}/s: hits {hits}, {times}, {step.not_good} {used}")
 
 
 if __name__ == "__main__":

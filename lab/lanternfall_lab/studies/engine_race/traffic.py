@@ -124,7 +124,7 @@ def _mix(traffic: Traffic, setting: Setting) -> Mix:
 
 def _strain(step: Result) -> float:
     """Over 1 if it is not held. A step is too short to judge its few longest prompts apart."""
-    return max((1 - step.good / step.offered) / (1 - HELD_OVERALL), step.gap_p99_ms / HELD_GAP_P99_MS)
+    return max((1 - step.good / step.offered) / (1 - HELD_OVERALL), (step.gap_p99_ms or 0) / HELD_GAP_P99_MS)
 
 
 def goodput_per_s(steps: list[Result]) -> float:

@@ -5,6 +5,7 @@ no bursts or very long replies, which would blur one step into the next. Short s
 """
 
 import asyncio
+import math
 import dataclasses
 from bisect import bisect
 from random import Random
@@ -76,8 +77,8 @@ async def climb(stand: Stand, fleet: Fleet, seed: int) -> dict[str, float]:
     return {
         "goodput": _highest_held(results),
         "most_good_per_s": max(result.good_per_s for result in results),
-        "hit_ratio": steady.prefix_hit_ratio,
-        "ttft_p99_ms": steady.ttft_p99_ms,
+        "hit_ratio": math.nan if steady.prefix_hit_ratio is None else steady.prefix_hit_ratio,
+        "ttft_p99_ms": math.nan if steady.ttft_p99_ms is None else steady.ttft_p99_ms,
         "peak_cpu_ms": 1000 * cpu_s / steady.offered,
         "peak_tokens_per_event": effort.tokens / max(effort.writes, 1),
         "rss_mb": rss_mb,
