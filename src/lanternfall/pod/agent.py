@@ -62,6 +62,7 @@ from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Member, NodeIO
 USAGE_INTERVAL_S = 1.0
 _SMOOTHING, _FABRIC_SMOOTHING = 0.2, 0.15
 _ALL_KEYS_FRESH_S = 1.0  # Listing them takes milliseconds, and schedulers that start together ask together.
+_DOWN_S = 10.0  # Longer than the wait before a refused connection is tried again.
 
 
 class StatusReporter:
@@ -74,6 +75,7 @@ class StatusReporter:
         self._sent_s = float("-inf")
         self._turned_away = self._fabric_fill = self._receiving_s = 0.0
         self._schedulers: list[str] = []
+        self._down_s: dict[str, float] = {}  # When the connection to each of those last broke or was refused.
         self._controllers: list[str] = []
         self._members: Mapping[str, Member] = {}
         self._all_keys, self._all_keys_s = (b"", b""), float("-inf")
@@ -110,7 +112,7 @@ class StatusReporter:
             (self._receiving_s - before_s) / since_s - self._fabric_fill
         )
         self._io.broadcast(
-            self._schedulers, Status(self._number, self.load(), self._pod.kv_publisher.take_changes())
+            self._listeners(), Status(self._number, self.load(), self._pod.kv_publisher.take_changes())
         )
 
     def load(self) -> Load:
@@ -175,12 +177,24 @@ class StatusReporter:
             cached_fraction=occupancy.cached,
         )
 
+    def on_peer_down(self, name: str) -> None:
+        if name in self._schedulers:
+            self._down_s[name] = self._io.now_s()
+
+    def _listeners(self) -> list[str]:
+        """The dead stay listed for a while, or for as long as the store is away."""
+        since_s = self._io.now_s() - _DOWN_S
+        if self._down_s and all(self._down_s.get(name, since_s) > since_s for name in self._schedulers):
+            return self._pod.names_of("scheduler")
+        return self._schedulers
+
     def _look_up_listeners(self) -> None:
         pod = self._pod
         if self._members is not pod.members:
             self._members = pod.members
             # A pod in a region with no scheduler reports to every scheduler.
             self._schedulers = pod.names_of("scheduler", self._io.me.region) or pod.names_of("scheduler")
+            self._down_s = {name: at_s for name, at_s in self._down_s.items() if name in self._schedulers}
             self._controllers = pod.names_of("controller")
 
     def on_resync(self, scheduler: str, _: Resync) -> None:
@@ -282,6 +296,7 @@ class Pod(PodNode):
 
     def on_peer_down(self, name: str) -> None:
         self.jobs.on_peer_down(name)
+        self.reporter.on_peer_down(name)
 
     def _each_second(self) -> None:
         self.jobs.expire()

@@ -7,7 +7,7 @@ after it stops, so that a client can resume it through another scheduler.
 
 from bisect import bisect_left, insort
 from collections import OrderedDict, defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from itertools import islice
 from math import inf
 from operator import attrgetter
@@ -34,7 +34,7 @@ from lanternfall.protocol.messages import (
     passthrough_messages,
 )
 from lanternfall.protocol.node import Node
-from lanternfall.protocol.request import BLOCK_TOKENS, GOES_ON, ROW_BYTES, TOKEN_BYTES, Delta
+from lanternfall.protocol.request import BLOCK_TOKENS, GOES_ON, ROW_BYTES, ROW_TOKENS, TOKEN_BYTES, Delta
 
 REPLAY_BUFFER_S = 30.0
 
@@ -70,21 +70,29 @@ class ReplayBuffer:
             else []
         )
 
-    def replay(self, attach: Attach) -> Replay:
+    def replay(self, attach: Attach) -> Iterator[Replay]:
         """It has no tokens if the request was never here, or has been forgotten."""
         _, tokens, end = self.replies.get(attach.request_id, (0.0, b"", GOES_ON))
         return replay_of(attach, tokens, end, running=False)
 
 
-def replay_of(attach: Attach, tokens: bytes, end: int, *, running: bool, replica_holder: str = "") -> Replay:
-    """The part of a reply that `attach` asks for."""
-    position = min(attach.position, len(tokens) // TOKEN_BYTES)
-    return Replay(attach.attempt, position, tokens[position * TOKEN_BYTES :], end, running, replica_holder)
+def replay_of(
+    attach: Attach, tokens: bytes, end: int, *, running: bool, replica_holder: str = ""
+) -> Iterator[Replay]:
+    """The part of a reply that `attach` asks for, in pieces. Only the last says how the reply stands."""
+    count = len(tokens) // TOKEN_BYTES
+    position = min(attach.position, count)
+    while count - position > _REPLAY_TOKENS:
+        piece = tokens[position * TOKEN_BYTES : (position + _REPLAY_TOKENS) * TOKEN_BYTES]
+        yield Replay(attach.attempt, position, piece, GOES_ON, True, replica_holder)
+        position += _REPLAY_TOKENS
+    yield Replay(attach.attempt, position, tokens[position * TOKEN_BYTES :], end, running, replica_holder)
 
 
 _ASK_EVERY_S = 3.0
 _SILENT_S = 5.0  # Long enough for a client to resume elsewhere and claim its stream while it still runs.
 _FRAME_BYTES = 1000 * ROW_BYTES  # Small enough for a pod's fixed quota on any link.
+_REPLAY_TOKENS = _FRAME_BYTES // TOKEN_BYTES
 
 
 class OwningSchedulers:
@@ -433,11 +441,16 @@ class DecodeStreams:
         self.cancel(stream.attempt)
 
     def _plan_tick(self, last_s: float) -> None:
-        self._tick_s = max(last_s + self._interval_s(), self._io.now_s() + _QUIET_INTERVAL_S / 2)
+        soonest_s = self._io.now_s() + min(_QUIET_INTERVAL_S, self._row_s()) / 2
+        self._tick_s = max(last_s + self._interval_s(), soonest_s)
         self._io.call_at(self._tick_s, self._tick)
 
+    def _row_s(self) -> float:
+        """A tick gives a simulated stream one row of tokens at most. This leaves it some room to catch up."""
+        return (ROW_TOKENS - 3) * self._pod.objectives.tpot_s
+
     def _interval_s(self) -> float:
-        interval_s = self._pod.objectives.delivery_interval_s
+        interval_s = min(self._pod.objectives.delivery_interval_s, self._row_s())
         if len(self.by_attempt) <= _QUIET_STREAMS:
             return min(_QUIET_INTERVAL_S, interval_s)
         # A migrating stream loses the time since its last frame, so a draining pod sends more often.
@@ -537,7 +550,7 @@ class DecodeStreams:
         if stream is None:
             for message in (
                 *self.replay_buffer.pass_through_again(attach),
-                self.replay_buffer.replay(attach),
+                *self.replay_buffer.replay(attach),
             ):
                 self._io.send(scheduler, message)
             return
@@ -551,7 +564,5 @@ class DecodeStreams:
         ):
             self._io.send(scheduler, message)
         reply, running = self._engine.reply_of(stream.sequence), stream.attempt == attach.attempt
-        self._io.send(
-            scheduler,
-            replay_of(attach, reply, GOES_ON, running=running, replica_holder=stream.replica_holder),
-        )
+        for piece in replay_of(attach, reply, GOES_ON, running=running, replica_holder=stream.replica_holder):
+            self._io.send(scheduler, piece)
