@@ -7,6 +7,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from lanternfall.config.fleet import InputError
 from lanternfall.protocol.node import Member, StoreEntry
 from lanternfall.runtime import membership
 from lanternfall.runtime.membership import SUSPECT_S, MemberList, MemberRecord
@@ -137,3 +138,16 @@ def test_a_member_with_another_model_is_not_listed():
     member_list.joined(odd, 0)
     member_list.joined(Member("of an older release", "decode", "east", 1), 0)
     assert list(member_list.members) == ["me", "of an older release"]
+
+
+async def test_of_two_running_nodes_of_one_name_the_older_stops():
+    records, twin = Records(), replace(ME, incarnation=ME.incarnation + 1)
+    older = records.follower(ME)
+    older._catch_up = AsyncMock()
+    await records.list(twin)  # From before this one started, by a clock that was ahead.
+    following = asyncio.create_task(older.follow())
+    await asyncio.sleep(0.01)
+    assert not following.done()
+    await records.list(twin)
+    with pytest.raises(InputError, match="name"):
+        await asyncio.wait_for(following, 10)

@@ -333,15 +333,33 @@ _KINDS = {
     "control": _SenderKind(32_000, 2),  # Gates, controllers and the cloud.
     # Started by hand, in any role. It sends only while it holds a quota lease.
     "guest": _SenderKind(600_000, 10),
-    "store": _SenderKind(300_000, 13),  # The store and its clients. Set aside, since we cannot pace it.
+    "store": _SenderKind(300_000, 13),  # The store and its clients. Only its copying is paced.
 }
-_KIND_OF_ROLE = {"scheduler": "scheduler", "prefill": "pod", "decode": "pod", "guest": "guest"}
+_KIND_OF_ROLE = {
+    "scheduler": "scheduler",
+    "prefill": "pod",
+    "decode": "pod",
+    "guest": "guest",
+    "store": "store",
+}
 
 
 @dataclass(frozen=True)
 class SenderQuota:
     bytes_per_s: float  # In any one second.
     burst_bytes: float  # At one instant, and so the largest message.
+
+
+def senders_in(fleet: Fleet, name: str) -> dict[str, int]:
+    """How many of each kind could ever send from that region."""
+    region = fleet.region_named[name]
+    return {
+        "scheduler": region.schedulers,
+        "pod": region.quota_pods,
+        "control": region.gates + fleet.controllers + 1,
+        "guest": region.guests,
+        "store": 1,
+    }
 
 
 class LinkQuotas:
@@ -354,14 +372,7 @@ class LinkQuotas:
     """
 
     def __init__(self, fleet: Fleet, link: Link) -> None:
-        region = fleet.region_named[link.source]
-        self._senders = {
-            "scheduler": region.schedulers,
-            "pod": region.quota_pods,
-            "control": region.gates + fleet.controllers + 1,
-            "guest": region.guests,
-            "store": 1,
-        }
+        self._senders = senders_in(fleet, link.source)
         share = link.reserved_bytes_per_s
         minimum = _MIN_MESSAGES * sum(n * _KINDS[k].largest_message_bytes for k, n in self._senders.items())
         self.min_reserved_bytes_per_s = minimum / _MAX_FIXED_FRACTION

@@ -169,6 +169,7 @@ class Gate(Node):
         self.links: dict[str, OutboundLink] = {}  # By remote region. Empty on a standby.
         self._transfers: dict[tuple[str, int], tuple[OutboundLink, Transfer]] = {}
         self._listeners: list[str] = []
+        self._is_agreed = True  # All the region's nodes divide its links alike, so the leased part is free.
         self._remote_gates: dict[str, list[str]] = {}
         self._reported: dict[str, float] = {}
         self._reported_at_s = float("-inf")
@@ -190,6 +191,8 @@ class Gate(Node):
         here = self.io.me.region
         roles = ("scheduler", *POD_ROLES)
         self._listeners = sorted(m.name for m in members.values() if m.region == here and m.role in roles)
+        counts = self.io.me.sender_counts
+        self._is_agreed = all(m.sender_counts == counts for m in members.values() if m.region == here)
         self._remote_gates = {
             region: self.names_of("link", region) for region in self.config.fleet.region_named
         }
@@ -201,8 +204,11 @@ class Gate(Node):
     def states(self) -> list[LinkState]:
         return [state for link in self.links.values() if (state := link.state())]
 
+    def _may_grant(self) -> bool:
+        return self._is_agreed and self.lease.held
+
     def _tick(self) -> None:
-        if not self.lease.held:
+        if not self._may_grant():
             for key in list(self._transfers):
                 self._revoke(*key)
             self.links.clear()
@@ -220,7 +226,7 @@ class Gate(Node):
         fleet = self.config.fleet
         for link in fleet.links:
             if link.source == self.io.me.region:
-                self.links[link.target] = self.link_kind(self.io, fleet, link, lambda: self.lease.held)
+                self.links[link.target] = self.link_kind(self.io, fleet, link, self._may_grant)
 
     def _report(self) -> None:
         states, now_s = self.states(), self.io.now_s()
@@ -238,7 +244,7 @@ class Gate(Node):
         wait_s = None
         if known := self._transfers.get((sender, ask.transfer)):
             wait_s = known[0].wait_s(known[1])
-        elif link and self.lease.held:
+        elif link and self._may_grant():
             ready_at_s, due_at_s = now_s + ask.ready_in_s, now_s + ask.within_s
             transfer = Transfer(sender, ask.transfer, ask.size_bytes, ready_at_s, due_at_s, heard_at_s=now_s)
             wait_s = link.admit(transfer)

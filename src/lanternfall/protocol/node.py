@@ -33,6 +33,7 @@ class Member(Struct, frozen=True):
     url: str = ""  # Its admin HTTP server, for operators.
     fleet_digest: str = ""  # Identifies the fleet file that it read as it started.
     model_digest: str = ""  # Nodes that differ in it never speak, or list each other.
+    sender_counts: tuple[int, ...] = ()  # By which it divides its region's links. See `LinkQuotas`.
 
 
 @dataclass(frozen=True)
@@ -179,8 +180,8 @@ class Lease:
     ) -> None:
         """A new owner waits `handover_s` beyond the old term, for whatever the old owner granted to lapse.
 
-        While it is not `wanted`, the lease is watched, but neither taken nor renewed. While a cluster `is_founding`, a
-        missing key has never had an owner.
+        While it is not `wanted`, the lease is watched, but neither taken nor renewed.
+        While a cluster `is_founding`, a missing key has never had an owner.
         """
         self._io, self._key, self._term_s, self._wanted = io, key, term_s, wanted
         self._takeover_s = term_s * CLOCK_RATE_MARGIN + handover_s

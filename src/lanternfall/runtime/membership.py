@@ -17,6 +17,7 @@ from msgspec import Struct
 from nats.aio.msg import Msg
 from nats.errors import Error as NatsError
 
+from lanternfall.config.fleet import InputError
 from lanternfall.config.loader import models_agree
 from lanternfall.protocol.node import Member
 from lanternfall.runtime.process import rest
@@ -189,7 +190,8 @@ class Membership:
         # The number of the connection that the table was read on. The store cannot lose its disks while that
         # lasts.
         self._read_on = 0
-        self._joined_revision = 0
+        self._joined_revision = self._first_joined_revision = 0
+        self._successor: Member | None = None  # A node of this name that has joined since.
         self.in_touch = False  # Joined, and the last poll was answered.
 
     async def follow(self) -> None:
@@ -197,9 +199,12 @@ class Membership:
         while True:
             try:
                 await self._catch_up()
+                if successor := self._successor:  # Both would spend this name's quota on each link.
+                    raise InputError(f"a newer node, at {successor.address}, has taken this one's name")
                 if not self._joined_revision:
                     self.in_touch = False
                     self._joined_revision = await self._write(self._me, "joined")
+                    self._first_joined_revision = self._first_joined_revision or self._joined_revision
                 if not self.in_touch:
                     self.in_touch = True
                     self._member_list.back_in_touch(monotonic())
@@ -327,6 +332,11 @@ class Membership:
             self._listed[member.name] = member, revision
             if member == self._me and revision > self._joined_revision > 0:
                 self._joined_revision = revision  # Another node vouched for this one.
+            is_newer = (
+                member.incarnation > self._me.incarnation and revision > self._first_joined_revision > 0
+            )
+            if member.name == self._me.name and is_newer:
+                self._successor = member
             self._member_list.joined(member, monotonic())
             return
         self._listed.pop(member.name, None)

@@ -14,6 +14,7 @@ from pathlib import Path
 
 import msgspec
 
+from lanternfall.config.fleet import senders_in
 from lanternfall.config.loader import startup_digest
 from lanternfall.protocol.node import POD_ROLES, ClusterConfig, Member, Node, Role
 from lanternfall.runtime.membership import Membership
@@ -67,6 +68,7 @@ class NodeRuntime:
             site.url,
             startup_digest(config.fleet),
             config.model_digest,
+            tuple(senders_in(config.fleet, site.region).values()),
         )
         pods = sum(region.pods for region in config.fleet.regions) if site.role in POD_ROLES else 0
         probe_s = max(PROBE_S, pods / _PODS_PROBES_PER_S)

@@ -5,8 +5,8 @@ no bursts or very long replies, which would blur one step into the next. Short s
 """
 
 import asyncio
-import math
 import dataclasses
+import math
 from bisect import bisect
 from random import Random
 from time import monotonic

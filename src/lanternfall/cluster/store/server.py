@@ -27,7 +27,8 @@ from lanternfall.cluster.admin import AdminServer
 from lanternfall.cluster.layout import LOOPBACK, FreePorts, Setup, Spec
 from lanternfall.cluster.store.disk import MIN_FREE_BYTES
 from lanternfall.cluster.supervisor import die_with
-from lanternfall.config.fleet import InputError
+from lanternfall.config.fleet import Fleet, InputError, LinkQuotas
+from lanternfall.protocol.node import store_regions
 from lanternfall.runtime.node import CONTROL_TABLE
 from lanternfall.runtime.process import rest, write_atomically
 from lanternfall.runtime.store import StoreAway, StoreConnection, Table
@@ -36,6 +37,9 @@ from lanternfall.runtime.tls import Tls, key_for
 # Its heap is mostly a few large buffers, which are quick to collect. By default Go lets a heap double first.
 _GO_SETTINGS = {"GOMAXPROCS": "4", "GOGC": "25"}
 _POLL_S = 0.05
+_CATCH_UP_BYTES = (
+    2**20
+)  # Where the fleet is not known. Over 60 ms, the store's quota on a link of about 10 Gb/s.
 
 
 _PROBE_S, _REUSE_S = 3.0, 1.0
@@ -55,6 +59,9 @@ class StoreSite:
     tls: Tls | None = None
     log_file: Path | None = None
     monitor_port: int | None = None
+    catch_up_bytes: int = (
+        _CATCH_UP_BYTES  # What it sends in one round trip to the peers that are copying from it.
+    )
 
     @property
     def peers(self) -> list[str]:
@@ -175,6 +182,7 @@ def _settings(site: StoreSite, dials_all: bool = False) -> dict[str, Any]:
             "sync_interval": "always",
             # By default this goes by what is free at the start, so a restart on a fuller disk would refuse streams.
             "max_file_store": shutil.disk_usage(site.disk).total,
+            "max_outstanding_catchup": site.catch_up_bytes,
         },
     }
     cluster = {
@@ -222,7 +230,18 @@ def store_site(setup: Setup, spec: Spec) -> StoreSite:
         setup.secret,
         setup.tls,
         log_file=setup.directory("logs") / f"{spec.name}.nats.log",
+        catch_up_bytes=_catch_up_bytes(layout.fleet, spec.region),
     )
+
+
+def _catch_up_bytes(fleet: Fleet, region: str) -> int:
+    """NATS cannot limit a rate, but a window does that: one round trip's worth of the store's quota."""
+    windows = [
+        LinkQuotas(fleet, link).sender_quota("store").bytes_per_s * max(link.rtt_ms, 5) / 1000
+        for link in fleet.links
+        if link.source == region and link.target in store_regions(fleet)
+    ]
+    return int(min(windows, default=_CATCH_UP_BYTES))
 
 
 def store_admin(setup: Setup, spec: Spec, pid: Callable[[], int]) -> AdminServer:
