@@ -104,3 +104,12 @@ async def test_half_a_character_is_refused_whichever_engine_would_read_it(site, 
     headers = {"Authorization": f"Bearer {key}"}
     reply = await site.http.post(f"{site.url}/tokenize", content=rb'{"prompt": "\ud800"}', headers=headers)
     assert reply.status_code == 400
+
+
+@pytest.mark.xfail(
+    strict=True, reason="Neither library can turn its word cache off, and an instance takes 10 MB"
+)
+async def test_two_salts_share_no_engine(send, monkeypatch):
+    for salt in "ab":
+        monkeypatch.setitem(CALLS, salt, ("/v1/completions", CALLS["completion"][1] | {"cache_salt": salt}))
+    assert (await send("a", "ada"))[0] != (await send("b", "ada"))[0]

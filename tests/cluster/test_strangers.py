@@ -122,3 +122,13 @@ async def test_unfinished_handshakes_at_the_port_for_nodes_are_few_and_short(cal
     for oldest in [await call(port, long_hello) for _ in range(6)][:3]:
         await until_dropped(oldest)
     node.io.close()
+
+
+async def test_a_stranger_may_not_spend_a_nodes_time_on_tiny_records(call, tmp_path):
+    tls = tls_from(tmp_path / "tls", [])
+    acceptor, port = await listening.listen(asyncio.Protocol, "127.0.0.1", 0, tls.for_http, 10)
+    connection = await call(port, b"", tls)
+    for _ in range(5000):
+        connection[1].write(b"x")
+    await until_dropped(connection)
+    acceptor.close()

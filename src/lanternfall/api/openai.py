@@ -15,7 +15,6 @@ is cut down to the keys that were checked, and a field that is passed on may nam
 
 import re
 from collections.abc import Collection, Iterator
-from contextlib import suppress
 from hashlib import blake2s
 from math import isinf
 from typing import Annotated, Any, Literal, TypeVar
@@ -300,14 +299,23 @@ def _refuse_places(given: dict[str, Any], unknown: Collection[str]) -> None:
             problem = "is not a known field, and holds what may be a path or a URL"
             raise invalid(name[:100], problem, "unsupported_parameter")
     for name in given.keys() & _WITH_SCHEMAS:
-        for key, text in _texts(given[name]):
+        for key, text in _texts([given[name], *_schemas_in_strings(given[name])]):
             is_reference = key in ("$ref", "$dynamicRef", "$recursiveRef") and _ELSEWHERE.match(text)
             if is_reference or (key == "grammar" and _IMPORT.search(text)):
                 raise invalid(name, "may not refer to anything outside itself", "unsupported_parameter")
 
 
+def _schemas_in_strings(field: Any) -> Iterator[Any]:
+    for key in ("json", "structural_tag") if isinstance(field, dict) else ():
+        if isinstance(text := field.get(key), str):
+            try:
+                yield read_json(text.encode())
+            except (ValueError, RecursionError):  # The engine's own parser might take it.
+                raise invalid(f"structured_outputs.{key}", "is not valid JSON") from None
+
+
 def _texts(value: Any) -> Iterator[tuple[str, str]]:
-    """Each string at any depth, with its nearest key. vLLM takes a schema as JSON in a string, too."""
+    """Each string at any depth, with its nearest key."""
     left = [("", value)]
     while left:
         key, value = left.pop()
@@ -317,9 +325,6 @@ def _texts(value: Any) -> Iterator[tuple[str, str]]:
             left += [(key, each) for each in value]
         elif isinstance(value, str):
             yield key, value
-            if key in ("json", "structural_tag"):
-                with suppress(ValueError, RecursionError):  # The engine will say what is wrong with it.
-                    left.append(("", read_json(value.encode())))
 
 
 def body_to_render(options: RequestOptions) -> bytes:

@@ -133,7 +133,9 @@ class TaskPool:
                 async with asyncio.timeout(last_call.left_s if last_call else None):
                     result = await work()
             except TimeoutError:
-                raise replace(last_call.error if last_call else BUG) from None
+                if last_call is None:
+                    raise
+                raise replace(last_call.error) from None
             if not connection.closing:
                 then(result)
 

@@ -122,7 +122,9 @@ class _Connection(web.RequestHandler):
 
 
 def _body_bytes(request: Any) -> int:
-    return int(getattr(request, "headers", {}).get("Content-Length", 0))
+    """What follows an offer to change protocol is not read as a body, whatever its length is said to be."""
+    is_plain = hasattr(request, "headers") and not request.upgrade and request.method != "CONNECT"
+    return int(request.headers.get("Content-Length", 0)) if is_plain else 0
 
 
 class _Strangers:

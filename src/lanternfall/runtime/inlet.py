@@ -19,6 +19,8 @@ from typing import Any, cast
 RECORD_BYTES = 16 * 1024  # The most that one record of TLS holds.
 _MAX_HANDSHAKE_BYTES = 32 * 1024
 _TICK_MS = 10  # The longest that a kernel tick can be.
+# Tiny records, and those with no data, cost time. A caller's may outweigh its data by this much, and no more.
+_MAX_WASTED_BYTES = 64 * 1024
 _NOBODY = asyncio.Protocol()
 
 
@@ -87,7 +89,8 @@ class TlsInlet(Inlet, asyncio.Transport):
         self._accept, self._buffer, self._context = accept, buffer, context
         self._protocol = _NOBODY
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
-        self._handshake_bytes = 0
+        self._handshake_bytes = self._wasted_bytes = 0
+        self._is_for_strangers = context.verify_mode != ssl.CERT_REQUIRED
 
     # What the event loop calls.
 
@@ -115,8 +118,12 @@ class TlsInlet(Inlet, asyncio.Transport):
             self._raw.abort()
             return
         self._flush()
-        if not self._raw.is_closing():
-            self._protocol.data_received(b"".join(pieces))  # Even if that is nothing, it has cost time.
+        data = b"".join(pieces)
+        self._wasted_bytes = max(self._wasted_bytes + nbytes - 2 * len(data), 0)
+        if self._wasted_bytes > _MAX_WASTED_BYTES and self._is_for_strangers:
+            self._raw.abort()
+        elif not self._raw.is_closing():
+            self._protocol.data_received(data)  # Even if that is nothing, it has cost time.
         self.read_at_s = 0.0
         if b"" in pieces[-1:]:
             self.close()
