@@ -13,6 +13,7 @@ import math
 import random
 import re
 import threading
+from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from contextvars import ContextVar
@@ -43,6 +44,9 @@ from lanternfall.client.failover import (
 _MAX_SDK_BACKOFF_S = 8.0
 _MAX_EVENTS_KEPT = 1024  # Then only their text is.
 _RAISING_S, _RAISING_SHARE = 0.05, 0.025  # The end of a deadline is kept for raising in.
+_NEARLY_DUE_S = 3.0
+_WORK_S = 0.003  # Of CPU, for a stream to break, try to resume, and raise.
+_MAX_WORK_S, _MAX_WORK_SHARE = 0.8, 0.35  # Of a deadline. A scheduler would have given up even sooner.
 _MIN_TRY_S = 0.15  # With less than this left of the SDK's timeout, another try would only be hung up on.
 # These describe the bytes of one connection, and the SDK is handed others.
 _FRAMING = ("content-encoding", "content-length", "transfer-encoding", "x-resume-from")
@@ -69,6 +73,22 @@ class _Call:
 _call: ContextVar[_Call] = ContextVar("call")
 
 
+@dataclass
+class ClientState:
+    """What the journeys of one client share, beside the schedulers."""
+
+    is_closed: bool = False
+    _due_s: deque[float] = field(default_factory=deque)
+
+    def work_ahead_s(self, deadline_s: float) -> float:
+        """Streams that break just before their deadlines can raise only one at a time, so each is given its slot."""
+        with suppress(IndexError):
+            while self._due_s[0] < monotonic():
+                self._due_s.popleft()
+        self._due_s.append(deadline_s)
+        return _WORK_S * len(self._due_s)
+
+
 class Journey:
     """One request, across however many connections it takes."""
 
@@ -77,10 +97,10 @@ class Journey:
         request: httpx2.Request,
         endpoints: Endpoints,
         timeouts: ClientTimeouts,
-        client_closed: threading.Event,
+        client: ClientState,
     ) -> None:
-        self.over = self.fell_silent = self._is_spoiled = self._was_closed = False
-        self._client_closed = client_closed
+        self.over = self.fell_silent = self._is_spoiled = self._was_closed = self._has_slot = False
+        self._client = client
         self.streamed = _asks_for_stream(request)
         self.endpoint = endpoints.choose()  # If there is none, the transport must probe for one.
         self._waits_for_reply = request.url.path.endswith("/completions") and not self.streamed
@@ -123,7 +143,7 @@ class Journey:
 
     @property
     def is_closed(self) -> bool:
-        return self._was_closed or self._client_closed.is_set()
+        return self._was_closed or self._client.is_closed
 
     @property
     def reads_on(self) -> bool:
@@ -314,6 +334,9 @@ class Journey:
                 self.endpoint.eject(now_s)
             elif not was_paused:
                 self.endpoint.note_timeout(now_s)
+        if self.left_s < _NEARLY_DUE_S and not self._has_slot:
+            self._has_slot, work_s = True, self._client.work_ahead_s(self._deadline_s)
+            self._raise_by_s -= min(work_s, _MAX_WORK_S, _MAX_WORK_SHARE * self._allowed_s)
         max_silent_s = self._max_silent_s()
         self.endpoint = self.hint = None
         if self.begun:

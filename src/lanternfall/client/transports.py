@@ -30,7 +30,7 @@ from lanternfall.client.failover import (
     take_turn,
     turn_wait_s,
 )
-from lanternfall.client.journey import Journey, error_event, note_probe, probe_request
+from lanternfall.client.journey import ClientState, Journey, error_event, note_probe, probe_request
 
 if TYPE_CHECKING:
     from openai import AsyncOpenAI, OpenAI
@@ -54,14 +54,14 @@ class ResumingTransport(httpx2.BaseTransport):
         self._inner = inner or httpx2.HTTPTransport(limits=_LIMITS)
         self._threads = futures.ThreadPoolExecutor(len(self._endpoints.all), "lanternfall-probe")
         self._probes: dict[Endpoint, futures.Future[bool]] = {}  # Requests that fail together share them.
-        self.moves, self.is_closed = threading.Semaphore(MAX_MOVES_IN_FLIGHT), threading.Event()
+        self.moves, self._state = threading.Semaphore(MAX_MOVES_IN_FLIGHT), ClientState()
         self._turns = {each: threading.Semaphore(MAX_RESUMES_IN_FLIGHT) for each in self._endpoints.all}
 
     def handle_request(self, request: httpx2.Request) -> httpx2.Response:
         request.read()
         for endpoint in self._endpoints.due_for_probe(monotonic()):
             self._probe(endpoint)
-        journey = Journey(request, self._endpoints, self._timeouts, self.is_closed)
+        journey = Journey(request, self._endpoints, self._timeouts, self._state)
         response = self.reach(journey)
         if not journey.begun:
             return response
@@ -108,7 +108,7 @@ class ResumingTransport(httpx2.BaseTransport):
                 turns.release()
 
     def close(self) -> None:
-        self.is_closed.set()
+        self._state.is_closed = True
         self._threads.shutdown(wait=False, cancel_futures=True)
         self._inner.close()
 
@@ -146,13 +146,13 @@ class AsyncResumingTransport(httpx2.AsyncBaseTransport):
         self._probes: dict[Endpoint, asyncio.Task[bool]] = {}
         self._turns = {each: asyncio.Semaphore(MAX_RESUMES_IN_FLIGHT) for each in self._endpoints.all}
         self._ticking_until_s = 0.0
-        self.is_closed = threading.Event()
+        self._state = ClientState()
 
     async def handle_async_request(self, request: httpx2.Request) -> httpx2.Response:
         await request.aread()
         for endpoint in self._endpoints.due_for_probe(monotonic()):
             self._probe(endpoint)
-        journey = Journey(request, self._endpoints, self._timeouts, self.is_closed)
+        journey = Journey(request, self._endpoints, self._timeouts, self._state)
         response = await self.reach(journey)
         if not journey.begun:
             return response
@@ -215,7 +215,7 @@ class AsyncResumingTransport(httpx2.AsyncBaseTransport):
             self.pauses.due_s = math.inf
 
     async def aclose(self) -> None:
-        self.is_closed.set()
+        self._state.is_closed = True
         self._ticking_until_s = 0.0
         for probe in self._probes.values():
             probe.cancel()
