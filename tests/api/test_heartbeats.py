@@ -13,6 +13,7 @@ import pytest
 
 from lanternfall.client import ClientTimeouts, connect, connect_async
 from lanternfall.client.failover import Endpoints
+from lanternfall.client.journey import ClientState, Journey
 from lanternfall.protocol.request import Refusal
 from tests.api.rig import completion, eventually
 
@@ -154,3 +155,22 @@ async def test_a_reply_that_is_not_streamed_outwaits_a_slow_pod_but_not_a_frozen
         assert not second.core.last
         first.api_server._heartbeats.sweep = first.api_server.streams.sweep = lambda now_s: None
         assert (await asking).choices[0].text and second.core.last
+
+
+def test_streams_that_break_just_before_their_deadlines_are_each_given_time_to_raise_in():
+    """One process can raise only so many errors a second, and the last must not be late either."""
+    endpoints, client = Endpoints.of(["http://near", "http://far"], Random(0)), ClientState()
+    request = httpx2.Request(
+        "POST", "http://near/v1/completions", json=completion(), headers={"X-Deadline-Ms": "2900"}
+    )
+    request.read()
+    spare_s = []
+    for _ in range(200):
+        journey = Journey(request, endpoints, ClientTimeouts(), client)
+        journey.takes(httpx2.Response(200, headers={"X-Resume-From": "id"}))
+        left_s = journey.left_s
+        assert left_s < 2.86
+        journey.move_on()
+        spare_s.append(left_s - journey.left_s)
+    assert all(each >= 0.002 * count for count, each in enumerate(spare_s))
+    assert not journey.may_send(has_turn=False) and not journey.may_try()

@@ -220,8 +220,9 @@ def test_a_pod_lets_go_of_streams_whose_scheduler_is_cut_off():
     rig = Rig(regions=2, decode=1)
     rig.faults.apply(Preempt(region="r0"))
     rig.run_for(2)
-    rig.ask(500, 2000)
+    client = rig.ask(500, 2000)
     rig.run_for(1)
+    client.connection[0].let_go = lambda request: None  # As for a client that cannot resume elsewhere.
     rig.faults.apply(Partition(regions=("r0",), for_s=12))
     rig.run_for(11)
     assert rig.pod("r1-pod-0").jobs_now == 0

@@ -81,7 +81,7 @@ class ClientState:
     _due_s: deque[float] = field(default_factory=deque)
 
     def work_ahead_s(self, deadline_s: float) -> float:
-        """Streams that break just before their deadlines can raise only one at a time, so each is given its slot."""
+        """Streams that break just before their deadlines raise one at a time, so each is given a slot."""
         with suppress(IndexError):
             while self._due_s[0] < monotonic():
                 self._due_s.popleft()

@@ -89,9 +89,10 @@ def test_a_hopeless_run_is_stopped():
 
 
 def test_a_run_that_serves_nothing_has_missed_all_and_no_more(tmp_path):
-    trace = write_trace(tmp_path / "trace.jsonl", [[n] for n in range(1, 20)], 50)
+    """The warm-up outlasts the seconds in which requests are held for a pod, and so are not yet judged."""
+    trace = write_trace(tmp_path / "trace.jsonl", [[n] for n in range(1, 38)], 120)
     (events := tmp_path / "events.jsonl").write_text(NO_PODS)
-    assert probe(Options(trace=trace, events=str(events))).missed_share == 1
+    assert probe(Options(trace=trace, events=str(events), warmup_s=4)).missed_share == 1
 
 
 def test_events_reach_every_run_are_named_in_the_report_and_may_be_edited(tmp_path, monkeypatch):
