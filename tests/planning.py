@@ -15,7 +15,14 @@ _MAX_WORKERS = 8  # With more, the run would still last as long as its longest t
 _WORKER_BYTES = 1.5e9  # With a cluster.
 # Fixtures that are clusters, whose users go to one worker so that it starts once.
 _SHARED = ("cluster", "frontends")
-_LONGEST = ("test_rollout.py", "test_audit.py", "test_store.py", "test_live.py", "test_browser.py")
+_LONGEST = (
+    "test_rollout.py",
+    "test_audit.py",
+    "test_last_copies.py",
+    "test_store.py",
+    "test_live.py",
+    "test_browser.py",
+)
 
 NEXT_TEST = pytest.StashKey[pytest.Item | None]()
 

@@ -39,7 +39,7 @@ spec:
           # Ready means caught up, so that a rollout waits for it. Alive does not need the other regions.
           readinessProbe: { httpGet: { path: /healthz, port: monitor }, periodSeconds: 5, timeoutSeconds: 5 }
           livenessProbe:
-            tcpSocket: { port: clients } # Open even while it waits to be let in, which the monitor is not.
+            tcpSocket: { port: clients } # Open while it reads its disk and waits to be let in; the monitor is not.
             initialDelaySeconds: 30
             timeoutSeconds: 5
             failureThreshold: 12

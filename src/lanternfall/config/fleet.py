@@ -22,6 +22,7 @@ class InputError(Exception):
 
 BYTES_PER_S_PER_GBPS = 125_000_000
 DEFAULT_PROFILE = "default"
+STORE_COUNTS = (1, 3, 5)  # Odd, for a majority. Each node has everything, and NATS keeps at most five copies.
 _REAL_ENGINES_ADMISSION_WAIT_S = 60.0
 
 Name = Annotated[str, Meta(pattern=r"^[a-z0-9][a-z0-9-]{0,31}$")]

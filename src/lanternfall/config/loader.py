@@ -20,6 +20,7 @@ from msgspec.structs import replace
 from lanternfall.config.fleet import (
     BYTES_PER_S_PER_GBPS,
     DEFAULT_PROFILE,
+    STORE_COUNTS,
     Fleet,
     InputError,
     LinkQuotas,
@@ -146,8 +147,8 @@ def problems(fleet: Fleet) -> Iterator[str]:
     for index, tenant in enumerate(fleet.tenants[1:], start=1):
         if tenant.has_cluster_key is True:
             yield f"`tenants[{index}].has_cluster_key` can be true only for the first tenant"
-    if fleet.stores % 2 == 0:
-        yield "`stores` must be odd, so that a majority exists"
+    if fleet.stores not in STORE_COUNTS:
+        yield "`stores` must be odd, so that a majority exists, and at most 5"
 
 
 def _unmeetable_objectives(fleet: Fleet) -> Iterator[str]:

@@ -11,14 +11,21 @@ from pathlib import Path
 import pytest
 
 from lanternfall.cluster.store.disk import (
+    META_GROUP,
     LogPosition,
-    Replica,
+    groups_in,
     is_sealed,
     is_vouched_for,
+    logged_writes,
+    read_positions,
+    records_of,
     seal,
+    streams_in,
     vouch_if_all_new,
 )
-from lanternfall.cluster.store.rejoin import DiskStatus, examine
+from lanternfall.cluster.store.peers import DiskStatus
+from lanternfall.cluster.store.rejoin import Admission
+from lanternfall.cluster.store.replicas import Reader, Replica
 from lanternfall.cluster.store.server import StoreSite
 from lanternfall.runtime.store import Table
 from lanternfall_lab.emulation.live_cluster import Cluster
@@ -36,6 +43,7 @@ def stopped_disks() -> Iterator[dict[str, Path]]:
 
     async def write() -> None:
         async with table_at(cluster, 0) as control:
+            await patiently(control.put, "first", b"<first>")
             for n in range(KEYS):
                 if n == KEYS - 1:
                     os.kill(store.pid, signal.SIGSTOP)
@@ -66,12 +74,13 @@ def copy_of(disk: Path, tmp_path: Path) -> Path:
 
 
 async def examined(
-    disk: Path, stream: str = "vault"
+    disk: Path, stream: str = "vault", peer: Path | None = None
 ) -> tuple[DiskStatus, LogPosition | None, Replica | None]:
     nowhere = [f"127.0.0.1:{port}" for port in (1, 2, 3)]
-    me, replicas = await examine(
-        StoreSite("store-0", 0, nowhere, nowhere, "127.0.0.1", 1, 1, disk, b"secret")
-    )
+    node = Admission(StoreSite("store-0", 0, nowhere, nowhere, "127.0.0.1", 1, 1, disk, b"secret"))
+    await node.examine()
+    node.compare_with(Reader(peer).read() if peer else {})
+    me, replicas = node.me, node.replicas
     groups = [path.parent.name for path in disk.glob("*/$SYS/*/*/meta.inf") if stream in path.read_text()]
     return me.disk_status, me.positions.get(groups[0]) if groups else None, replicas.get(stream)
 
@@ -83,18 +92,20 @@ async def test_a_disk_ranks_by_its_logs_and_not_by_its_dates(stopped_disks, tmp_
         (disk / "sealed").write_text(str(time_s))
         for path in disk.rglob("*"):
             os.utime(path, (time_s, time_s))
-    (standing, later, replica), (_, earlier, _) = await examined(latest), await examined(snapshot)
+    standing, later, replica = await examined(latest, peer=snapshot)
+    _, earlier, _ = await examined(snapshot, peer=latest)
     assert standing == DiskStatus.OLD
     assert later > earlier > LogPosition(True, 0, 0)
-    assert (replica.count, len(replica.gaps)) == (KEYS, 1)  # A table's numbers begin far above 1.
+    assert (len(replica.keys), len(replica.gaps)) == (KEYS, 1)  # A table's numbers begin far above 1.
 
 
 @pytest.mark.live
 async def test_records_that_expire_while_a_node_is_stopped_do_not_lower_its_rank(stopped_disks, tmp_path):
     """A restored node and a lagging one would then go first, and elect each other."""
     await asyncio.sleep(RETENTION_S)
-    _, position, replica = await examined(copy_of(stopped_disks["latest"], tmp_path), "records")
-    assert (replica.count, replica.last_seq, position.looks_whole) == (0, 1, True)
+    peer = stopped_disks["latest"]
+    _, position, replica = await examined(copy_of(peer, tmp_path), "records", peer)
+    assert (replica.runs, replica.last_seq, position.looks_whole) == ([], 1, True)
 
 
 def flip_a_bit(path: Path) -> None:
@@ -120,9 +131,29 @@ async def test_a_replica_that_has_lost_messages_ranks_below_any_whole_one(
     disk = copy_of(stopped_disks["latest"], tmp_path)
     files = disk.glob("*/$G/streams/vault/msgs/*.blk")
     damage(next(path for path in files if f"<value {value}>".encode() in path.read_bytes()))
-    _, position, replica = await examined(disk)
+    _, position, replica = await examined(disk, peer=stopped_disks["latest"])
     assert position.last_index and not position.looks_whole
-    assert replica.count < KEYS
+    assert len(replica.keys) < KEYS
+
+
+@pytest.mark.live
+async def test_a_log_whose_snapshot_has_vanished_counts_as_empty(stopped_disks, tmp_path):
+    """Its compacted entries are still in the file. Ranked by those it would go first, and could elect nobody."""
+    disk = copy_of(stopped_disks["latest"], tmp_path)
+    assert (await examined(copy_of(disk, tmp_path), "records"))[1].last_index
+    for snapshot in disk.glob("*/$SYS/*/S-*/snapshots/snap.*"):
+        snapshot.unlink()
+    assert set(read_positions(disk, {}).values()) - {LogPosition()} == {read_positions(disk, {})[META_GROUP]}
+
+
+@pytest.mark.live
+def test_writes_can_be_read_from_a_raft_log(stopped_disks):
+    disk = stopped_disks["snapshot"]
+    (group,) = (folder for folder, stream in groups_in(disk).items() if stream == "control")
+    (stream,) = (folder for folder in streams_in(disk) if folder.name == "control")
+    logged = {(each.seq, each.at_ns, each.subject, bytes(each.body)) for each in logged_writes(group)}
+    *_, last = (each for each in records_of(stream) if each.is_message)
+    assert (last.seq, last.at_ns, last.subject, bytes(last.body)) in logged
 
 
 @pytest.mark.live

@@ -1,6 +1,7 @@
 """Who goes first when several store nodes are waiting. The peers here only say what they are."""
 
 import asyncio
+import math
 import time
 from collections.abc import AsyncIterator, Callable
 from contextlib import AsyncExitStack, asynccontextmanager
@@ -11,9 +12,17 @@ import pytest
 from msgspec.structs import replace
 
 from lanternfall.cluster.layout import LOOPBACK, FreePorts
-from lanternfall.cluster.store import rejoin
-from lanternfall.cluster.store.disk import META_GROUP, LogPosition, is_sealed, note_learning
-from lanternfall.cluster.store.rejoin import DiskStatus, PeerStatus, admit, groups_to_join, may_learn_first
+from lanternfall.cluster.store.disk import META_GROUP, LogPosition, is_half_learned, is_sealed, note_learning
+from lanternfall.cluster.store.peers import (
+    DiskStatus,
+    PeerStatus,
+    ask_status,
+    awaits_leftovers,
+    groups_to_join,
+    may_learn_first,
+    must_start_again,
+)
+from lanternfall.cluster.store.rejoin import Admission
 from lanternfall.cluster.store.server import StoreSite
 
 RUNNING, BLANK, DAMAGED = (
@@ -91,8 +100,49 @@ def test_whatever_the_logs_and_whoever_decides_first_each_group_leaves_out_one_n
             assert positions[left_out][group] == min(each[group] for each in positions)
 
 
+def half_learned(index: int) -> PeerStatus:
+    return replace(old(index), disk_status=DiskStatus.BLANK)
+
+
+def teaching(index: int) -> PeerStatus:
+    return replace(old(index), disk_status=DiskStatus.RUNNING)
+
+
+OPEN = PeerStatus(DiskStatus.RUNNING, server_name="store-1")
+OWING = PeerStatus(DiskStatus.BLANK, has_leftovers=True)
+
+LEARNERS = {
+    "every other disk is gone": (half_learned(3), [BLANK, BLANK], True),
+    "its teacher was rolled back": (half_learned(3), [teaching(2), BLANK], True),
+    "its teacher only restarted": (half_learned(3), [teaching(3), BLANK], False),
+    "its teacher never stopped": (half_learned(3), [OPEN, teaching(2)], False),
+    "it has nothing yet": (BLANK, [BLANK, BLANK], False),
+}
+
+
+@pytest.mark.parametrize(("me", "peers", "expected"), LEARNERS.values(), ids=LEARNERS)
+def test_a_learner_starts_again_only_if_it_is_past_every_teacher(me, peers, expected):
+    assert must_start_again(me, peers) == expected
+
+
+LEFTOVERS = {
+    "a teacher waits for a learner that is past it": (teaching(2), [half_learned(3), BLANK], True),
+    "and then until that has given back": (teaching(2), [OWING, BLANK], True),
+    "but not for one that is behind": (teaching(3), [half_learned(2), BLANK], False),
+    "a founder waits too": (BLANK, [OWING, BLANK], True),
+    "a majority does not, since that peer waits for it": (teaching(2), [OWING, OPEN], False),
+}
+
+
+@pytest.mark.parametrize(("me", "peers", "expected"), LEFTOVERS.values(), ids=LEFTOVERS)
+def test_clients_are_kept_out_while_a_peer_may_have_the_last_copy(me, peers, expected):
+    assert awaits_leftovers(me, peers) == expected
+
+
 @asynccontextmanager
-async def waiting(disk: Path, me: PeerStatus, peers: list[PeerStatus]) -> AsyncIterator[Callable]:
+async def waiting(
+    disk: Path, me: PeerStatus, peers: list[PeerStatus], reading_s: float = 0
+) -> AsyncIterator[Callable]:
     """Gives a function that waits until the node has heard its peers several times more, or is admitted."""
     ports, asked = FreePorts(LOOPBACK), [0]
     taken = [ports.take() for _ in range(6)]
@@ -112,7 +162,9 @@ async def waiting(disk: Path, me: PeerStatus, peers: list[PeerStatus]) -> AsyncI
         for port in taken[1:3]:
             await stack.enter_async_context(await asyncio.start_server(greet, LOOPBACK, port))
         site = StoreSite("store", 0, places[:3], places[3:], LOOPBACK, taken[0], taken[3], disk, b"secret")
-        admitting = asyncio.create_task(admit(site, me, {}))
+        node = Admission(site)
+        node.me, node.examine = me, lambda: asyncio.sleep(reading_s)
+        admitting, has_listened.site = asyncio.create_task(node.run()), site
         try:
             yield has_listened
         finally:
@@ -141,25 +193,30 @@ async def test_a_blank_node_stops_learning_while_a_peer_is_old(tmp_path):
     me, peers = PeerStatus(DiskStatus.BLANK), [RUNNING, BLANK]
     async with waiting(tmp_path, me, peers) as has_listened:
         await until((tmp_path / "jetstream").exists)
-        assert PeerStatus.parse(bytes(me)) == LEARNING
+        assert replace(PeerStatus.parse(bytes(me)), waits_for="") == LEARNING
         peers[1] = MONDAY
         await until(lambda: not me.is_learning)
         await has_listened()
         assert not me.is_learning
 
 
+async def test_a_node_answers_on_its_port_while_it_reads_its_disk(tmp_path):
+    """Kubernetes kills one that does not."""
+    async with waiting(tmp_path, old(1), [RUNNING, RUNNING], reading_s=math.inf) as has_listened:
+        await asyncio.sleep(0.2)
+        assert await ask_status(has_listened.site.own_address) == old(1)
+
+
 @pytest.mark.live
 @pytest.mark.parametrize("began_empty", [True, False])
-async def test_a_founder_that_gets_nowhere_sets_aside_only_what_it_was_learning(
-    tmp_path, monkeypatch, began_empty
-):
-    monkeypatch.setattr(rejoin, "_FOUNDING_S", 0.3)
+async def test_a_founder_sets_aside_only_what_it_was_learning(tmp_path, began_empty):
     if began_empty:
         note_learning(tmp_path)
     (tmp_path / "jetstream").mkdir()
     (tmp_path / "jetstream/data").touch()
     note_learning(tmp_path)
-    async with waiting(tmp_path, PeerStatus(DiskStatus.BLANK), [BLANK, BLANK]) as has_listened:
+    me = half_learned(3) if is_half_learned(tmp_path) else PeerStatus(DiskStatus.BLANK)
+    async with waiting(tmp_path, me, [BLANK, BLANK]) as has_listened:
         await has_listened()
         await until(lambda: (tmp_path / "jetstream/data").exists() != began_empty)
     assert len(list(tmp_path.glob("half-learned-*/data"))) == began_empty

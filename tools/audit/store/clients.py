@@ -1,45 +1,63 @@
-"""The load: at each store node, clients that put new keys, fight over one key, and append to the request log."""
+"""The load: at each store node, clients that put new keys, fight over one key, append to the log, and read."""
 
 import asyncio
+import random
 import time
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
 from lanternfall.api.request_log.archive import Archive
 from lanternfall.config.fleet import Fleet
 from lanternfall.runtime.process import rest
 from lanternfall.runtime.store import StoreAway, StoreConnection, Table
-from tools.audit.store.history import History, Write, marks_in
+from tools.audit.store.history import History, Read, Write, marks_in
 
 TABLE = "audit"
 _GAP_S = 0.08
 
 
-async def keep_writing(connection: StoreConnection, fleet: Fleet, history: History) -> None:
+async def keep_working(node: int, connection: StoreConnection, fleet: Fleet, history: History) -> None:
     table, archive = Table(connection, TABLE), Archive(connection, fleet)
 
     async def put() -> None:
         write = history.send("put")
-        await _confirm(write, table.put(write.mark, b""))
+        await confirm(write, table.put(write.mark, b""))
 
     async def swap() -> None:
         entry = await table.get("contested")
         write = history.send("swap", replaces=min(marks_in(entry.value), default=None))
-        await _confirm(write, table.put("contested", write.mark.encode(), revision=entry.revision))
+        await confirm(write, table.put("contested", write.mark.encode(), revision=entry.revision))
 
     async def append() -> None:
         write = history.send("append")  # To a page of its own, since what is on a page is compressed.
-        await _confirm(write, archive.append(int(write.mark, 16), b""))
+        await confirm(write, archive.append(int(write.mark, 16), b""))
 
-    async def repeat(kind: int) -> None:
+    async def read() -> None:
+        """Half the time the newest write of some kind, and otherwise any."""
+        if not history.newest:
+            return
+        newest = history.writes[random.choice(list(history.newest.values()))]
+        write, sent_s = random.choice([newest, random.choice(history.writes)]), time.time()
+        if not write.confirmed_s:
+            return
+        if write.kind == "append":
+            is_there = await archive._last_sequence(int(write.mark, 16))
+            saw = write.number if is_there else None
+        elif write.kind == "put":
+            saw = write.number if (await table.get(write.mark)).revision else None
+        else:
+            saw = min(marks_in((await table.get("contested")).value), default=None)
+        history.reads.append(Read(write.number, node, sent_s, time.time(), saw))
+
+    async def confirm(write: Write, call: Awaitable[int]) -> None:
+        if sequence := await call:
+            write.sequence, write.confirmed_s = sequence, time.time()
+            history.newest[write.kind] = write.number
+
+    async def repeat(act: Callable[[], Awaitable[None]]) -> None:
         while True:
             with suppress(StoreAway):
-                await (put, swap, append)[kind]()
+                await act()
             await rest(_GAP_S)
 
-    await asyncio.gather(*map(repeat, range(3)))
-
-
-async def _confirm(write: Write, call: Awaitable[int]) -> None:
-    if sequence := await call:
-        write.sequence, write.confirmed_s = sequence, time.time()
+    await asyncio.gather(*map(repeat, (put, swap, append, read, read)))

@@ -14,6 +14,7 @@ import psutil
 from lanternfall.cluster.manifest import read_manifest
 from lanternfall_lab.emulation.events import Partition
 from lanternfall_lab.emulation.live_cluster import Cluster
+from tools.audit.store.harm import HARMS, step_clock
 from tools.audit.store.history import History
 
 _DAY_S = 86_400
@@ -28,9 +29,14 @@ class Step(NamedTuple):
 
 # An `outage` is a kill that seems to have lasted a day. `restore` puts back a copy of the files, and `rollback`
 # a snapshot of the volume, both as if a day old. `learning` is no fault: it waits until a blank node has begun
-# to catch up.
+# to catch up. `damage` spoils any one file of a node that is stopped, and `rot` a file of messages under one that
+# runs. `clock` puts a running node's clock days ahead or behind, for a while.
 _HARMLESS, _DESTRUCTIVE = ["kill", "pause", "partition"], ["wipe", "wipe", "restore", "rollback"]
-_ACTS = {"plain": _HARMLESS, "random": [*_HARMLESS, "outage", *_DESTRUCTIVE]}
+_ACTS = {
+    "plain": _HARMLESS,
+    "clocks": [*_HARMLESS, "clock", "clock", "clock"],
+    "random": [*_HARMLESS, "outage", *_DESTRUCTIVE],
+}
 STORIES = {
     "two-wiped": [Step("wipe", 0, 2), Step("wipe", 1, 2)],
     "restored-beside-a-long-outage": [Step("outage", 0, 7, 4), Step("restore", 1, 3), Step("kill", 2, 3)],
@@ -59,31 +65,37 @@ STORIES = {
         Step("kill", 2, 0.5),
     ],
 }
-PLANS = [*_ACTS, "one-disk", *STORIES]
+PLANS = [*_ACTS, "one-disk", "damaged-file", "rotting-file", *STORIES]
 
 
-def draw(plan: str, random: Random) -> list[Step]:
+def draw(plan: str, random: Random, stores: int) -> list[Step]:
     if plan in STORIES:
-        nodes = random.sample(range(3), 3)
+        nodes = random.sample(range(stores), 3)
         return [step._replace(node=nodes[step.node]) for step in STORIES[plan]]
     if plan == "one-disk":
-        return _one_disk(random)
+        return _one_disk(random, stores, random.choice(_DESTRUCTIVE))
+    if plan == "damaged-file":
+        return _one_disk(random, stores, "damage")
+    if plan == "rotting-file":
+        return [Step("rot", random.randrange(stores), 5)]
     gaps_s = [0, 0, 0.3, 1, 2, 3, 4, 6]
     return [
-        Step(random.choice(_ACTS[plan]), random.randrange(3), random.uniform(2, 10), random.choice(gaps_s))
+        Step(
+            random.choice(_ACTS[plan]), random.randrange(stores), random.uniform(2, 10), random.choice(gaps_s)
+        )
         for _ in range(random.randint(3, 7))
     ]
 
 
-def _one_disk(random: Random) -> list[Step]:
+def _one_disk(random: Random, stores: int, loss: str) -> list[Step]:
     """One node lags, another loses its disk, and brief faults then strike its admission. Nothing excuses a loss."""
-    lagging, loser, _ = random.sample(range(3), 3)
+    lagging, loser = random.sample(range(stores), 2)
     acts = [*_HARMLESS, "outage"]
     return [
         Step(random.choice(acts), lagging, random.uniform(4, 7), 4),
-        Step(random.choice(_DESTRUCTIVE), loser, random.uniform(1, 3)),
+        Step(loss, loser, random.uniform(1, 3)),
         *(
-            Step(random.choice(acts), random.randrange(3), random.uniform(1, 4), random.uniform(0, 5))
+            Step(random.choice(acts), random.randrange(stores), random.uniform(1, 4), random.uniform(0, 5))
             for _ in range(4)
         ),
     ]
@@ -96,6 +108,16 @@ class Faults:
         self.disks = [cluster.state / "disks" / store.name for store in self._stores]
         self._backups = [cluster.state / f"backup-{store.name}" for store in self._stores]
         self.healed_at_s = 0.0
+        self._may_alarm: set[int] = set()  # The nodes whose files or clocks have been tampered with.
+
+    def false_alarms(self) -> list[str]:
+        """A whole node that takes itself for damaged loses nothing, but two at once would stop the store."""
+        logs = [self._cluster.state / "logs" / f"{store.name}.nats.log" for store in self._stores]
+        return [
+            f"false alarm: node {node} stopped itself"
+            for node, log in enumerate(logs)
+            if node not in self._may_alarm and b"This store node stops" in log.read_bytes()
+        ]
 
     def back_up(self) -> None:
         for node, backup in enumerate(self._backups):
@@ -117,6 +139,10 @@ class Faults:
             self._cluster.apply(Partition(regions=(self._stores[node].region,), for_s=for_s, one_way=one_way))
         elif act in ("pause", "partition"):
             self._pause(node, for_s)
+        elif act in ("damage", "rot"):
+            self._spoil_a_file(node, act, for_s)
+        elif act == "clock":
+            self._step_clock(node, for_s)
         elif act in _DESTRUCTIVE:
             self._replace_disk(node, act, for_s)
         else:
@@ -130,6 +156,28 @@ class Faults:
         give_up_at_s = time.monotonic() + within_s
         while not self._history.held_in(self.disks[node] / "jetstream") and time.monotonic() < give_up_at_s:
             await asyncio.sleep(0.02)
+
+    def _spoil_a_file(self, node: int, act: str, for_s: float) -> None:
+        random, data = Random(f"{for_s} {len(self._history.faults)}"), self.disks[node] / "jetstream"
+        self._may_alarm.add(node)
+        if act == "damage":
+            self._kill(node, for_s)
+        pattern = (
+            "$G/streams/*/msgs/*.blk"
+            if act == "rot"
+            else random.choice(["$G/**/*.blk", "$G/**/*", "$SYS/**/*"])
+        )
+        if files := sorted(path for path in data.glob(pattern) if path.is_file() and path.stat().st_size):
+            path, harm = random.choice(files), random.choice(list(HARMS))
+            HARMS[harm](path, random.randrange(path.stat().st_size))
+            self._history.faults.append((time.time(), f"{harm}: {path.relative_to(data)}", node, 0))
+
+    def _step_clock(self, node: int, for_s: float) -> None:
+        self._may_alarm.add(node)  # Keys that it lets expire early are lost to it.
+        for process in self._processes(node)[:1]:
+            for each in (process, *process.children()):
+                step_clock(each, 3 * _DAY_S * (-1) ** round(for_s * 1000))
+                asyncio.get_running_loop().call_later(for_s, step_clock, each, 0)
 
     def _pause(self, node: int, for_s: float) -> None:
         def resume(process: psutil.Process) -> None:
@@ -168,7 +216,7 @@ class Faults:
         with suppress(psutil.Error):
             if entry.running:
                 process = psutil.Process(entry.pid)
-                # An apprentice is a child, and so is the watchdog, which never touches the disk.
+                # An apprentice is a child, and so are the watchdog and the keeper, which touch no data.
                 return [process, *(child for child in process.children() if child.name() == "nats-server")]
         return []
 

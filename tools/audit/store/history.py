@@ -29,8 +29,20 @@ class Write(Struct):
         return f"a0d17{self.number:08x}"
 
 
+class Read(Struct):
+    """Of a write that had been confirmed when the read was sent."""
+
+    number: int
+    node: int
+    sent_s: float
+    answered_s: float
+    saw: int | None  # That write, or whichever its key had.
+
+
 class History(Struct):
     writes: list[Write] = []
+    reads: list[Read] = []
+    newest: dict[str, int] = {}  # Of each kind, the write that was confirmed last.
     destroyed: set[int] = set()  # Writes whose last copy was on a disk that the audit destroyed.
     faults: list[tuple[float, str, int, float]] = []
 

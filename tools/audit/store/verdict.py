@@ -5,6 +5,7 @@ import time
 from collections import Counter
 from collections.abc import Sequence
 from contextlib import suppress
+from functools import cache
 from pathlib import Path
 
 from nats.errors import Error as NatsError
@@ -14,8 +15,24 @@ from lanternfall.runtime.store import StoreAway, StoreConnection
 from tools.audit.store.clients import TABLE
 from tools.audit.store.history import History, marks_in
 
-_STREAMS = [TABLE, "outcomes-0", "outcomes-1", "outcomes-2"]
 _BATCH, _IN_FLIGHT = 500, 30
+
+
+def _streams(stores: int) -> list[str]:
+    return [TABLE, *(f"outcomes-{shard}" for shard in range(stores))]
+
+
+def stale_reads(history: History) -> list[str]:
+    """Reads that denied a confirmed write. Writes whose last copy the audit destroyed are excused."""
+    ancestors = cache(lambda number: history.implied_by([number]))
+    stale = [
+        read
+        for read in history.reads
+        if read.number not in history.destroyed
+        and (read.saw is None or read.number not in ancestors(read.saw))
+    ]
+    kinds = dict(Counter(history.writes[read.number].kind for read in stale))
+    return [f"stale: {kinds} were denied, first in {stale[0]}"] if stale else []
 
 
 async def until_well(
@@ -38,13 +55,13 @@ async def _stuck(connections: Sequence[StoreConnection], history: History, heale
     kinds = {write.kind for write in history.writes if write.confirmed_s and write.sent_s > healed_s}
     if len(kinds) < 3:
         return [f"stuck: only {sorted(kinds)} are confirmed"]
-    for stream in (*_STREAMS, "control", "members"):
+    for stream in (*_streams(len(connections)), "control", "members"):
         info = {}
         with suppress(StoreAway):
             info = await connections[0].ask(f"$JS.API.STREAM.INFO.{stream}", b"")
         replicas = info.get("cluster", {}).get("replicas", [])
-        if sum(replica.get("lag", 0) < _IN_FLIGHT for replica in replicas) < 2:
-            return [f"stuck: {stream} has no leader with two replicas in step: {info.get('error', replicas)}"]
+        if sum(replica.get("lag", 0) < _IN_FLIGHT for replica in replicas) < len(connections) - 1:
+            return [f"stuck: {stream} has no leader with its replicas in step: {info.get('error', replicas)}"]
     return []
 
 
@@ -53,7 +70,7 @@ async def _lost(connections: Sequence[StoreConnection], disks: Sequence[Path], h
     await rest(1)
     for node, (connection, disk) in enumerate(zip(connections, disks, strict=True)):
         try:
-            served = await asyncio.gather(*(_read(connection, stream) for stream in _STREAMS))
+            served = await asyncio.gather(*(_read(connection, stream) for stream in _streams(len(disks))))
         except (StoreAway, NatsError, OSError):
             return [f"stuck: node {node} cannot be read"]
         # Any replica may answer a read, so its own files are searched too.

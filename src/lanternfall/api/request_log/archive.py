@@ -47,7 +47,7 @@ _UNWATCHED_S = 1.0  # A store that loses disks is away for longer, so a busier w
 
 
 def retained_bytes(fleet: Fleet) -> int:
-    """The most that the store keeps of the request log. With three nodes, each has all of it."""
+    """The most that the store keeps of the request log. Each node has all of it."""
     return RETAINED_BYTES_PER_POD * _pods(fleet) + (reserved_bytes(fleet) if len(fleet.tenants) > 1 else 0)
 
 
@@ -269,7 +269,7 @@ class Archive:
         config: dict[str, Any] = {
             "name": self._stream(shard),
             "subjects": [f"{self._stream(shard)}.*"],
-            "num_replicas": min(3, self._shards),
+            "num_replicas": self._shards,
             "storage": "file",
             "max_bytes": size_bytes,
             "allow_direct": True,
@@ -278,12 +278,18 @@ class Archive:
         reply = await self._api("INFO", shard, {})
         if reply.get("error", {}).get("err_code") == _NO_STREAM:
             reply = await self._api("CREATE", shard, config | {"first_seq": time.time_ns() // 1000})
+            if "error" not in reply:
+                return True
         # Another scheduler may have been quicker, with a first sequence number of its own.
         if reply.get("error", {}).get("err_code") == _STREAM_EXISTS:
             reply = await self._api("INFO", shard, {})
         config = self._config_in(reply)
         if config["max_age"]:  # As 0.2.0 made it.
             config = self._config_in(await self._api("UPDATE", shard, config | {"max_age": 0}))
+        if config["num_replicas"] < self._shards:  # As 0.2.0 made it on five nodes.
+            config = self._config_in(
+                await self._api("UPDATE", shard, config | {"num_replicas": self._shards})
+            )
         if config["max_bytes"] < size_bytes:  # It never shrinks, which would drop records.
             reply = await self._api("UPDATE", shard, config | {"max_bytes": size_bytes})
             if _NO_ROOM in (refusal := reply.get("error", {}).get("description", "")):
@@ -303,7 +309,7 @@ class Archive:
             return
         self._last_refusal = refusal
         if _NO_ROOM in refusal:
-            needed_mib = (self._shard_bytes + self._reserved_shard_bytes) * min(3, self._shards) >> 20
+            needed_mib = (self._shard_bytes + self._reserved_shard_bytes) * self._shards >> 20
             log.error("a store node's disk is too small for this fleet: each needs up to %d MiB", needed_mib)
         else:
             log.info("the request log's stream is not ready: %s", refusal)

@@ -1,4 +1,4 @@
-"""Reads a store node's disk: how far each Raft log goes, which messages each stream has, and whether there is room.
+"""Reads a store node's disk: how far each Raft log goes, which records each file has, and whether there is room.
 
 Nothing on a disk can prove that it is the latest, since a snapshot of it is just as consistent. So this only
 describes the disk, for `rejoin` to compare with the other nodes, and never looks at a date. NATS has no
@@ -12,16 +12,14 @@ A disk that could never hold the request log is refused at the start. One that i
 since a server that was started on it would fail again at its first write.
 """
 
-import hashlib
 import logging
 import os
 import re
 import shutil
 import struct
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import suppress
-from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
 
@@ -33,14 +31,16 @@ log = logging.getLogger(__name__)
 META_GROUP = "_meta_"  # The Raft group that lists the streams. Each stream has another.
 
 _SEAL, _VOUCHER, _DATA = "sealed", "vouched", "jetstream"
-_GROUPS, _STREAMS = f"{_DATA}/$SYS/_js_", f"{_DATA}/$G/streams"
+_GROUPS, _STREAMS = "$SYS/_js_", "$G/streams"
 _LEARNING = b"learning"  # In place of a seal.
 
-_RECORD = struct.Struct("<IQ8xH")  # Its length, its sequence number, and the length of its subject.
+_RECORD = struct.Struct("<IQqH")  # Its length, its sequence number, its date, and the length of its subject.
 # A flag in a record's length, and the flags in its sequence number that mark a deletion.
 _HAS_HEADERS, _NOT_A_MESSAGE = 1 << 31, 3 << 62
-_HEADERS_BYTES = 256  # More than ours take, at the start of a record's body.
-_LOG_ENTRY = struct.Struct("<8xQ")  # Its term.
+_CHECKSUM_BYTES = 8
+_LOG_ENTRY = struct.Struct("<8xQ24xH")  # Its term, and how many operations follow.
+_WRITE = struct.Struct("<2xQq")  # The sequence number before its own, and its date.
+_IS_A_WRITE = b"\0\4"  # How such an operation begins.
 _SNAPSHOT = struct.Struct("<QQI")  # Its term, its index, and the length of the list of peers that follows.
 _STREAM_STATE = b"\x2a\x01"  # Then varints: the count of messages, their bytes, the first and the last.
 
@@ -56,49 +56,31 @@ class LogPosition(NamedTuple):
     term: int = 0
     last_index: int = 0
 
-
-@dataclass
-class Replica:
-    """The messages that one stream has on this disk."""
-
-    is_table: bool = False
-    count: int = 0  # Messages, or keys in a table.
-    last_seq: int = 0
-    gaps: list[range] = field(default_factory=list)  # Sequence numbers that were deleted or lost.
-    # In a table: each key's last sequence number, by `key_digest`.
-    keys: dict[str, int] = field(default_factory=dict)
-    lasting_keys: dict[str, int] = field(default_factory=dict)  # The same, for the keys with no TTL.
-
-    def lacks_any(self, lasting_keys: dict[str, int]) -> bool:
-        """Whether it lacks a key of another replica, ahead or behind. Only a later value can replace those."""
-        return any(self.keys.get(key, 0) < seq <= self.last_seq for key, seq in lasting_keys.items())
+    def is_past(self, other: "LogPosition") -> bool:
+        return self[1:] > other[1:]
 
 
-def key_digest(subject: bytes) -> str:
-    """Anyone may ask a waiting node for its keys, so it does not give their names."""
-    return hashlib.blake2b(subject, digest_size=8).hexdigest()
+class Record(NamedTuple):
+    seq: int
+    at_ns: int
+    subject: bytes
+    headers: bytes
+    body: memoryview
+    is_message: bool = True  # Otherwise it marks that sequence number as deleted.
+    size_bytes: int = 0
 
 
-def read_replicas(disk: Path) -> dict[str, Replica]:
-    return {folder.name: _read_replica(folder) for folder in (disk / _STREAMS).glob("[!.]*")}
+def streams_in(disk: Path, data: str = _DATA) -> list[Path]:
+    return sorted((disk / data / _STREAMS).glob("[!.]*"))
 
 
-def read_positions(disk: Path, replicas: dict[str, Replica]) -> dict[str, LogPosition]:
-    positions = {}
-    for folder in (disk / _GROUPS).glob("*"):
-        term, index, state = _read_snapshot(folder)
-        for seq, _, entry in _records(folder):
-            if seq == index + 1:  # NATS drops whatever follows a hole.
-                index, (term,) = seq, _LOG_ENTRY.unpack_from(entry)
-        looks_whole = folder.name == META_GROUP
-        if stream := _stream_of(folder):
-            looks_whole = _looks_whole(replicas.get(stream, Replica()), state)
-        positions[folder.name] = LogPosition(looks_whole, term, index) if index else LogPosition()
-    return positions
+def groups_in(disk: Path, data: str = _DATA) -> dict[Path, str | None]:
+    """Each Raft group's folder, and the stream that it replicates."""
+    return {folder: _stream_of(folder) for folder in (disk / data / _GROUPS).glob("*")}
 
 
 def groups_of(disk: Path, streams: set[str]) -> set[str]:
-    return {folder.name for folder in (disk / _GROUPS).glob("*") if _stream_of(folder) in streams}
+    return {folder.name for folder, stream in groups_in(disk).items() if stream in streams}
 
 
 def _stream_of(group: Path) -> str | None:
@@ -106,64 +88,99 @@ def _stream_of(group: Path) -> str | None:
     return named[1].decode(errors="replace") if named else None
 
 
-def _looks_whole(replica: Replica, snapshot_state: bytes) -> bool:
-    """A replica that is catching up fails this too, so a failure lowers its rank and condemns nothing."""
-    if not replica.is_table and any(gap.start > 1 for gap in replica.gaps):
-        return False  # Only a table deletes from the middle.
+def read_positions(disk: Path, last_seqs: Mapping[str, int]) -> dict[str, LogPosition]:
+    """`last_seqs` says how far each stream's messages go. One that is behind its own snapshot is not whole."""
+    positions = {}
+    for folder, stream in groups_in(disk).items():
+        term, index, state = _read_snapshot(folder)
+        terms = {seq: _LOG_ENTRY.unpack_from(entry)[0] for seq, entry in _log_entries(folder).items()}
+        while index + 1 in terms:  # NATS drops whatever follows a hole.
+            index, term = index + 1, terms[index + 1]
+        looks_whole = last_seqs.get(stream, 0) >= _last_seq_in(state) if stream else folder.name == META_GROUP
+        positions[folder.name] = LogPosition(looks_whole, term, index) if index else LogPosition()
+    return positions
+
+
+def snapshot_seq(group: Path) -> int:
+    """How far a stream's own files matter. After a crash NATS writes the rest again, from the Raft log."""
+    return _last_seq_in(_read_snapshot(group)[2])
+
+
+def _last_seq_in(snapshot_state: bytes) -> int:
     if not snapshot_state.startswith(_STREAM_STATE):
-        return True
-    count, _, _, last_seq, *_ = *_varints(snapshot_state[2:42]), 0, 0, 0, 0
-    # Where messages expire, a count that has fallen since the snapshot proves nothing.
-    may_have_shrunk = not replica.is_table or len(replica.keys) > len(replica.lasting_keys)
-    return replica.last_seq >= last_seq and (replica.count >= count or may_have_shrunk)
-
-
-def _read_replica(folder: Path) -> Replica:
-    replica = Replica(b'"max_msgs_per_subject":1,' in (read_if_present(folder / "meta.inf") or b""))
-    next_seq = 1
-    for seq, subject, body in _records(folder):
-        replica.last_seq = max(replica.last_seq, seq & ~_NOT_A_MESSAGE)
-        if seq & _NOT_A_MESSAGE or seq < next_seq:
-            continue
-        if seq > next_seq:
-            replica.gaps.append(range(next_seq, seq))
-        next_seq = seq + 1
-        if replica.is_table:
-            key = key_digest(subject)
-            replica.keys[key] = replica.lasting_keys[key] = seq
-            if b"Nats-TTL" in bytes(body[:_HEADERS_BYTES]):
-                del replica.lasting_keys[key]
-        replica.count = len(replica.keys) or replica.count + 1
-    if replica.last_seq >= next_seq:
-        replica.gaps.append(range(next_seq, replica.last_seq + 1))
-    return replica
+        return 0
+    return (*_varints(snapshot_state[2:42]), 0, 0, 0, 0)[3]
 
 
 def _read_snapshot(group: Path) -> tuple[int, int, bytes]:
     snapshots = [(0, 0, b"")]
     for path in group.glob("snapshots/snap.*[0-9]"):
-        with suppress(struct.error):
+        with suppress(struct.error, FileNotFoundError):
             term, index, peers_bytes = _SNAPSHOT.unpack_from(content := path.read_bytes())
             if path.name == f"snap.{term}.{index}":
                 snapshots.append((term, index, content[_SNAPSHOT.size + peers_bytes :]))
     return max(snapshots)
 
 
-def _records(folder: Path) -> Iterator[tuple[int, bytes, memoryview]]:
-    """Each record's sequence number, subject and body, up to the first incomplete one in each file."""
-    for path in _blocks(folder):
-        content, at = memoryview(path.read_bytes()), 0
-        while at + _RECORD.size <= len(content):
-            length, seq, subject_bytes = _RECORD.unpack_from(content, at)
-            body_at, end = at + _RECORD.size + subject_bytes, at + (length & ~_HAS_HEADERS)
-            if not body_at < end <= len(content):
-                break
-            yield seq, bytes(content[at + _RECORD.size : body_at]), content[body_at:end]
-            at = end
+def _log_entries(group: Path) -> dict[int, memoryview]:
+    """An entry that has been compacted away stays in its file for a while, but NATS will not use it."""
+    entries = {}
+    for record in records_of(group):
+        if record.is_message and len(record.body) >= _LOG_ENTRY.size:
+            entries[record.seq] = record.body
+        else:
+            entries.pop(record.seq, None)
+    return entries
 
 
-def _blocks(folder: Path) -> list[Path]:
-    return sorted(folder.glob("msgs/[0-9]*.blk"), key=lambda path: (len(path.name), path.name))
+def logged_writes(group: Path) -> Iterator[Record]:
+    """The messages in a stream's Raft log, applied or not. It leaves out any that NATS found worth compressing."""
+    for entry in _log_entries(group).values():
+        rest = entry[_LOG_ENTRY.size :]
+        with suppress(struct.error):
+            for _ in range(_LOG_ENTRY.unpack_from(entry)[1]):
+                operation, rest = _take(rest, "<I")
+                if bytes(operation[:2]) == _IS_A_WRITE:
+                    before_seq, at_ns = _WRITE.unpack_from(operation)
+                    subject, fields = _take(operation[_WRITE.size :], "<H")
+                    headers, fields = _take(_take(fields, "<H")[1], "<H")  # They follow the reply's subject.
+                    yield Record(
+                        before_seq + 1, at_ns, bytes(subject), bytes(headers), _take(fields, "<I")[0]
+                    )
+
+
+def _take(content: memoryview, length_format: str) -> tuple[memoryview, memoryview]:
+    """A field that begins with its length, and what follows it."""
+    start = struct.calcsize(length_format)
+    end = start + struct.unpack_from(length_format, content)[0]
+    return content[start:end], content[end:]
+
+
+def records_of(folder: Path) -> Iterator[Record]:
+    for path in blocks_in(folder):
+        with suppress(FileNotFoundError):
+            yield from records_in(memoryview(path.read_bytes()))
+
+
+def records_in(content: memoryview) -> Iterator[Record]:
+    """Up to the first that is incomplete."""
+    at = 0
+    while at + _RECORD.size <= len(content):
+        length, seq, at_ns, subject_bytes = _RECORD.unpack_from(content, at)
+        body_at, end = at + _RECORD.size + subject_bytes, at + (length & ~_HAS_HEADERS)
+        if not body_at + _CHECKSUM_BYTES + 4 * bool(length & _HAS_HEADERS) <= end <= len(content):
+            return
+        subject, body = bytes(content[at + _RECORD.size : body_at]), content[body_at : end - _CHECKSUM_BYTES]
+        headers, body = _take(body, "<I") if length & _HAS_HEADERS else (body[:0], body)
+        is_message = not seq & _NOT_A_MESSAGE
+        yield Record(seq & ~_NOT_A_MESSAGE, at_ns, subject, bytes(headers), body, is_message, end - at)
+        at = end
+
+
+def blocks_in(folder: Path) -> list[Path]:
+    with suppress(FileNotFoundError):  # A server may be running.
+        return sorted(folder.glob("msgs/[0-9]*.blk"), key=lambda path: (len(path.name), path.name))
+    return []
 
 
 def _varints(content: bytes) -> Iterator[int]:
@@ -173,26 +190,16 @@ def _varints(content: bytes) -> Iterator[int]:
 
 def drop_indexes(disk: Path) -> None:
     """With an index NATS skips its checksums, and takes the messages that a file has lost for deleted."""
-    for path in (*(disk / _STREAMS).glob("*/msgs/index.db"), *(disk / _GROUPS).glob("*/msgs/index.db")):
-        path.unlink()
+    for folder in (*streams_in(disk), *groups_in(disk)):
+        (folder / "msgs/index.db").unlink(missing_ok=True)
 
 
-def closed_block_sizes(disk: Path) -> dict[Path, int]:
-    """Leaves out each stream's last file, which a power cut may tear without harm."""
-    return {path: path.stat().st_size for each in (disk / _STREAMS).glob("*") for path in _blocks(each)[:-1]}
-
-
-def streams_cut_short(sizes: dict[Path, int]) -> set[str]:
-    """The streams with a file that was empty when `sizes` was taken, or has become shorter since."""
-    return {
-        path.parents[1].name
-        for path, size in sizes.items()
-        if size == 0 or (path.exists() and path.stat().st_size < size)
-    }
+def has_data(disk: Path) -> bool:
+    return (disk / _DATA).exists()
 
 
 def is_sealed(disk: Path) -> bool:
-    return (disk / _DATA).exists() and read_if_present(disk / _SEAL) not in (None, _LEARNING)
+    return has_data(disk) and read_if_present(disk / _SEAL) not in (None, _LEARNING)
 
 
 def seal(disk: Path) -> None:
@@ -202,8 +209,6 @@ def seal(disk: Path) -> None:
     if not is_sealed(disk):
         (disk / _DATA).mkdir(mode=0o700, exist_ok=True)
         write_atomically(disk / _SEAL, str(time.time()).encode(), durably=True)
-    for damaged in disk.glob("damaged-*"):
-        shutil.rmtree(damaged)
 
 
 def damage_note(disk: Path) -> Path:
@@ -217,31 +222,36 @@ def is_vouched_for(disk: Path) -> bool:
 
 def drop_old_voucher(disk: Path) -> None:
     """A `vouched` file that was left beside a server's data says nothing of what has happened to the disk since."""
-    if (disk / _DATA).exists():
+    if has_data(disk):
         (disk / _VOUCHER).unlink(missing_ok=True)
 
 
 def vouch_if_all_new(disks: list[Path]) -> None:
     """Whoever sees every disk of a new store can spare its nodes the seconds that it takes them to agree."""
-    if not any((disk / _DATA).exists() for disk in disks):
+    if not any(has_data(disk) for disk in disks):
         for disk in disks:
             (disk / _VOUCHER).touch()
 
 
 def note_learning(disk: Path) -> None:
     """Marks an empty disk as copying. Data that merely lacks a seal may be whole, and must never be set aside."""
-    if not (disk / _DATA).exists():
+    if not has_data(disk):
         write_atomically(disk / _SEAL, _LEARNING, durably=True)
 
 
 def is_half_learned(disk: Path) -> bool:
-    return read_if_present(disk / _SEAL) == _LEARNING
+    return read_if_present(disk / _SEAL) == _LEARNING and has_data(disk)
 
 
 def set_aside(disk: Path, label: str) -> None:
     with suppress(FileNotFoundError):
-        (disk / _DATA).rename(disk / f"{label}-{time.time():.0f}")
-    (disk / _SEAL).unlink()
+        (disk / _DATA).rename(disk / f"{label}-{time.time_ns()}")
+    (disk / _SEAL).unlink(missing_ok=True)
+
+
+def leftovers(disk: Path) -> list[str]:
+    """The data that has been set aside, and may hold the last copy of something."""
+    return sorted(path.name for label in ("damaged", "half-learned") for path in disk.glob(f"{label}-*"))
 
 
 def require_capacity(disk: Path, retained_bytes: int) -> None:

@@ -8,6 +8,7 @@ import asyncio
 import math
 import os
 import shutil
+import signal
 import subprocess
 import sys
 import sysconfig
@@ -26,6 +27,8 @@ from prometheus_client import CollectorRegistry, Gauge, ProcessCollector
 from lanternfall.cluster.admin import AdminServer
 from lanternfall.cluster.layout import LOOPBACK, FreePorts, Setup, Spec
 from lanternfall.cluster.store.disk import MIN_FREE_BYTES
+from lanternfall.cluster.store.peers import ask_status
+from lanternfall.cluster.store.replicas import MAX_MESSAGE_BYTES
 from lanternfall.cluster.supervisor import die_with
 from lanternfall.config.fleet import Fleet, InputError, LinkQuotas
 from lanternfall.protocol.node import store_regions
@@ -37,9 +40,9 @@ from lanternfall.runtime.tls import Tls, key_for
 # Its heap is mostly a few large buffers, which are quick to collect. By default Go lets a heap double first.
 _GO_SETTINGS = {"GOMAXPROCS": "4", "GOGC": "25"}
 _POLL_S = 0.05
-_CATCH_UP_BYTES = (
-    2**20
-)  # Where the fleet is not known. Over 60 ms, the store's quota on a link of about 10 Gb/s.
+# Where the fleet is not known. Over 60 ms, the store's quota on a link of about 10 Gb/s.
+_CATCH_UP_BYTES = 2**20
+_DIRECT_READS = "$JS.API.DIRECT.>"
 
 
 _PROBE_S, _REUSE_S = 3.0, 1.0
@@ -67,11 +70,36 @@ class StoreSite:
     def peers(self) -> list[str]:
         return [address for n, address in enumerate(self.client_addresses) if n != self.rank]
 
+    @property
+    def own_address(self) -> str:
+        """An address, not a name: looking one up would start a thread, and the supervisor forks."""
+        return f"{LOOPBACK if self.bind_host == '0.0.0.0' else self.bind_host}:{self.port}"
 
-def become_server(site: StoreSite) -> NoReturn:
-    """Replaces this process, so that the pid in `cluster.json` is the server's own."""
-    command = _command(site, _settings(site))
+    def connection_to(self, addresses: Sequence[str]) -> StoreConnection:
+        return StoreConnection(addresses, self.secret, len(self.client_addresses), self.tls)
+
+    def local_connection(self, address: str) -> StoreConnection:
+        if tls := self.tls and Tls(self.tls.directory):
+            tls.dialling.check_hostname = False  # The certificate need not name the loopback address.
+        return StoreConnection([address], self.secret, len(self.client_addresses), tls)
+
+
+def become_server(site: StoreSite, *, may_be_behind: bool) -> NoReturn:
+    """Replaces this process, so that the pid in `cluster.json` is the server's own.
+
+    Only leaders answer most calls, but any replica answers a direct read. So one that may be behind hears none.
+    """
+    settings = _settings(site)
+    if may_be_behind:
+        settings["cluster"]["permissions"] = {"import": {"deny": [_DIRECT_READS]}}
+        settings["authorization"]["users"][0]["permissions"] = {"publish": {"deny": [_DIRECT_READS]}}
+    command = _command(site, settings)
     os.execve(command[0], command, _GO_SETTINGS | os.environ)
+
+
+def allow_direct_reads(site: StoreSite, server_pid: int) -> None:
+    _command(site, _settings(site))
+    os.kill(server_pid, signal.SIGHUP)  # It reads its configuration again.
 
 
 @dataclass(frozen=True)
@@ -84,9 +112,7 @@ class RestrictedServer:
     monitor_address: str
 
     def connection(self) -> StoreConnection:
-        if tls := self.site.tls and Tls(self.site.tls.directory):
-            tls.dialling.check_hostname = False  # The certificate need not name the loopback address.
-        return StoreConnection([self.address], self.site.secret, len(self.site.client_addresses), tls)
+        return self.site.local_connection(self.address)
 
     async def until_caught_up(self) -> None:
         await self.until_healthy({})
@@ -108,16 +134,18 @@ class RestrictedServer:
 
 
 def restricted_server(
-    site: StoreSite, *, can_be_dialled: bool, deaf_to: Collection[str] = ()
+    site: StoreSite, *, can_be_dialled: bool, deaf_to: Collection[str] = (), only: str | None = None
 ) -> AbstractAsyncContextManager[RestrictedServer]:
     """Runs one. If it cannot be dialled it dials every peer, so two such never meet, or elect each other.
 
-    Its routes carry no message of the Raft groups in `deaf_to`, where it is as good as switched off.
+    Its routes carry no message of the Raft groups in `deaf_to`, where it is as good as switched off, and bring it
+    no direct read. `only` is the client address of the one peer to dial.
     """
-    settings = _settings(site, dials_all=not can_be_dialled)
-    if deaf_to:
-        denial = {"deny": [f"$NRG.*.{group}" for group in sorted(deaf_to)]}
-        settings["cluster"]["permissions"] = {"import": denial, "export": denial}
+    dialled = None if can_be_dialled else [only] if only else site.peers
+    settings, groups = _settings(site, dialled), [f"$NRG.*.{group}" for group in sorted(deaf_to)]
+    settings["cluster"]["permissions"] = {"import": {"deny": [*groups, _DIRECT_READS]}}
+    if groups:
+        settings["cluster"]["permissions"]["export"] = {"deny": groups}
     return _child_server(site, settings, can_be_dialled)
 
 
@@ -145,6 +173,8 @@ async def _child_server(
         preexec_fn=partial(die_with, os.getpid()),
     )
     try:
+        while server.poll() is None and not await ask_status(settings["listen"]):
+            await rest(_POLL_S)  # A client that is refused waits two seconds.
         yield RestrictedServer(site, server, settings["listen"], settings["http"])
     finally:
         server.terminate()
@@ -161,20 +191,24 @@ def _command(site: StoreSite, settings: dict[str, Any]) -> list[str]:
     return [program, "--config", str(path)]
 
 
-def _settings(site: StoreSite, dials_all: bool = False) -> dict[str, Any]:
+def _settings(site: StoreSite, dialled: Sequence[str] | None = None) -> dict[str, Any]:
     route_key = key_for("store-route", site.secret)
     # Of each pair only one dials: across a slow link, two that dial at once drop each other as duplicates.
     # The other lists an address that leads nowhere, since NATS sizes its first quorum by counting routes.
+    dialled = dialled or site.client_addresses[site.rank + 1 :]
     routes = [
-        address if n > site.rank or (dials_all and n != site.rank) else f"{LOOPBACK}:{n + 1}"
+        address if site.client_addresses[n] in dialled else f"{LOOPBACK}:{n + 1}"
         for n, address in enumerate(site.route_addresses)
     ]
     settings: dict[str, Any] = {
         "server_name": site.name,
         "server_metadata": {"stores": str(len(site.route_addresses))},  # For `publish`.
         "listen": f"{site.bind_host}:{site.port}",
-        "authorization": {"user": "node", "password": key_for("store-client", site.secret), "timeout": 5},
-        "max_payload": 8 * 2**20,
+        "authorization": {
+            "users": [{"user": "node", "password": key_for("store-client", site.secret)}],
+            "timeout": 5,
+        },
+        "max_payload": MAX_MESSAGE_BYTES,
         "ping_interval": "20s",
         "jetstream": {
             "store_dir": str(site.disk),
@@ -262,13 +296,8 @@ class WriteProbe:
         self._setup, self._spec = setup, spec
         self._answer: dict[str, str] = {}
         self._answered_s, self._probing = -math.inf, asyncio.Lock()
-        if tls := setup.tls and Tls(setup.tls.directory):
-            tls.dialling.check_hostname = False  # The certificate need not name the loopback address.
-        # An address, not a name: looking one up would start a thread, and the supervisor forks.
-        host = LOOPBACK if setup.bind_host == "0.0.0.0" else setup.bind_host
-        self._connection = StoreConnection(
-            [f"{host}:{spec.port}"], setup.secret, len(setup.layout.stores), tls
-        )
+        site = store_site(setup, spec)
+        self._address, self._connection = site.own_address, site.local_connection(site.own_address)
         self._keeping: asyncio.Task[None] | None = None
 
     def free_bytes(self) -> int:
@@ -292,6 +321,10 @@ class WriteProbe:
                     await rest(0.05)
         if self.free_bytes() < MIN_FREE_BYTES:
             why = "its disk is full"
+        elif self._connection.is_up:
+            why = "no majority confirms a write"
+        elif (status := await ask_status(self._address)) and not status.server_name:
+            why = f"it {status.explanation}"
         else:
-            why = "no majority confirms a write" if self._connection.is_up else "its server is not running"
+            why = "its server is not running"
         return {"status": "unwritable", "reason": why}

@@ -3,7 +3,8 @@
 After such an error NATS stays up, answers pings, and never writes to that stream again. Killed, it is restarted by
 whatever started it, waits for room, and recovers as from any crash. It says so only in its log, which a full disk
 cannot hold, so the log comes here through a pipe. NATS also stays up without a stream whose Raft snapshot is
-corrupt. Then it is killed too, and a note on its disk has it copy everything again.
+corrupt. Then it is killed too, and a note on its disk has it copy everything again. And it stays up
+with a file of messages that it cannot parse, denying them. Killed, it is compared with its peers as it starts.
 
 This runs as a script, in an interpreter of its own that imports nothing else of ours, and ends when the pipe does.
 """
@@ -22,6 +23,7 @@ _WRITE_FAILED = re.compile(
     rb"\[\d+\] \S+ \S+ \[(?:WRN|ERR|FTL)\] (?:Filestore|JetStream|RAFT|Error)"
     rb".*(?:[Cc]ritical write error|will be DISABLED|no space left on device|disk quota exceeded)"
 )
+_SPOILED = re.compile(rb"\[\d+\] \S+ \S+ \[WRN\] Filestore \[[^]]*\] indexCacheBuf corrupt")
 _CORRUPT = re.compile(rb"\[\d+\] \S+ \S+ \[WRN\] RAFT \[[^]]*\] Snapshot corrupt")
 
 
@@ -46,7 +48,9 @@ def _watch(pid: int, log_file: str, damage_note: str) -> None:
         if is_corrupt := damage_note and _CORRUPT.match(line):
             with suppress(OSError):
                 Path(damage_note).touch()
-        if (is_corrupt or is_write_failure(line)) and os.getppid() == pid:
+        if (
+            is_corrupt or (damage_note and _SPOILED.match(line)) or is_write_failure(line)
+        ) and os.getppid() == pid:
             with suppress(ProcessLookupError):
                 os.kill(pid, signal.SIGKILL)
                 os.kill(pid, signal.SIGTERM)  # A container's first process is immune to that SIGKILL.

@@ -1,0 +1,172 @@
+"""Watches a running store node's replicas, and ends its server as soon as one has lost something.
+
+NATS takes a message that it cannot read for one that does not exist, often with no word in its log. So a process
+beside it reads the files every second, and compares each replica with what it was a moment ago, and with the
+peers'. It condemns nothing: the node starts again, its checksums are verified, and `rejoin` decides. It also
+describes the replicas to the peers, through the server, which only those who hold the secret can reach.
+"""
+
+import asyncio
+import gc
+import logging
+import os
+import signal
+import time
+from contextlib import suppress
+from pathlib import Path
+from typing import NoReturn
+
+import msgspec
+from msgspec import Struct
+from nats.aio.msg import Msg
+from nats.errors import Error as NatsError
+from nats.errors import NoRespondersError
+
+from lanternfall.cluster.store import disk
+from lanternfall.cluster.store.peers import ask_status
+from lanternfall.cluster.store.queries import until_level
+from lanternfall.cluster.store.replicas import Reader, Replica, Replicas, key_digest, streams_lacking
+from lanternfall.cluster.store.server import StoreSite, allow_direct_reads
+from lanternfall.cluster.supervisor import die_with
+from lanternfall.runtime.process import rest
+from lanternfall.runtime.store import StoreAway
+
+_LOOK_S, _LOOK_AGAIN_S, _POLL_S = 1.0, 0.3, 0.1
+_CPU_SHARE = 0.1
+_EXCHANGE_S, _EXCHANGE_BYTES_PER_S = 2.0, 10_000
+_STARTING_S, _ANSWER_S = 2.0, 15.0
+_EVERY_KEEPER, _WITH_LOGS = "replicas.all", b"logs"
+
+
+class Report(Struct):
+    name: str = ""
+    replicas: Replicas = {}
+    logs: set[str] = set()  # If asked: the Raft groups in which it has any log.
+
+
+async def ask(site: StoreSite, address: str, name: str, *, with_logs: bool = False) -> Report:
+    """An empty report if that node has no keeper, as under 0.2.0."""
+    connection = site.connection_to([address])
+    async with connection.kept():
+        while not connection.is_up:
+            await rest(_POLL_S)
+        for _ in range(round(_STARTING_S / _POLL_S)):
+            with suppress(NoRespondersError):
+                reply = await connection.client.request(_subject(name), _WITH_LOGS * with_logs, _ANSWER_S)
+                return msgspec.msgpack.decode(reply.data, type=Report)
+            await rest(_POLL_S)
+    return Report()
+
+
+def _subject(name: str) -> str:
+    return f"replicas.{key_digest(name.encode())}"
+
+
+def start(site: StoreSite, reader: Reader, *, may_be_behind: bool) -> None:
+    """Call just before this process becomes the server. It forks, so that nothing need be read again."""
+    keeper = Keeper(site, reader, os.getpid())
+    if os.fork() == 0:
+        keeper.become(may_be_behind)
+
+
+class Keeper:
+    def __init__(self, site: StoreSite, reader: Reader, server_pid: int) -> None:
+        self._site, self._reader, self._server_pid = site, reader, server_pid
+        self._connection = site.local_connection(site.own_address)
+        self._at_start = self._good = reader.read()  # The latest in which nothing was wrong.
+        self._spoiled_at_start: set[Path] = set()
+        self._reports: list[Report] = []  # The peers' answers to the last round.
+
+    def become(self, may_be_behind: bool) -> NoReturn:
+        try:
+            gc.freeze()
+            die_with(self._server_pid)
+            logging.disable()  # The threads that write the log were not forked.
+            signal.signal(signal.SIGINT, signal.SIG_IGN)
+            asyncio.run(self._keep(may_be_behind))
+        except Exception as error:
+            self._end_server(f"its keeper failed: {error!r}")
+        finally:
+            os._exit(0)
+
+    def look(self) -> set[str]:
+        """The streams that seem to have lost something. A server that is at work can make one seem so, briefly."""
+        now = self._reader.read()
+        spoiled = self._reader.spoiled_files() - self._spoiled_at_start
+        suspects = {path.parents[1].name for path in spoiled} | streams_lacking(now, self._good)
+        suspects |= {
+            name for name, was in self._good.items() if now.get(name, Replica()).last_seq < was.last_seq
+        }
+        for report in self._reports:
+            suspects |= streams_lacking(now, report.replicas)
+        for name, replica in now.items():
+            others = [report.replicas[name] for report in self._reports if name in report.replicas]
+            if replica.is_outvoted(others, after_seq=self._at_start.get(name, Replica()).last_seq):
+                suspects.add(name)
+        if not suspects:
+            self._good = now
+            self._reader.accept(now)
+        return suspects
+
+    async def _keep(self, may_be_behind: bool) -> None:
+        while os.getppid() == self._server_pid and not await ask_status(self._site.own_address):
+            await rest(_POLL_S)  # A client that is refused waits two seconds.
+        async with self._connection.kept(), asyncio.TaskGroup() as group:
+            exchanging = group.create_task(self._keep_exchanging())
+            # After a crash NATS cuts each stream back to its snapshot, and replays the rest once there is a leader.
+            await until_level(self._connection, self._site.name, self._reader.read, lambda _: None)
+            self._spoiled_at_start = self._reader.spoiled_files()
+            if may_be_behind:
+                allow_direct_reads(self._site, self._server_pid)
+            await self._keep_looking()
+            exchanging.cancel()
+
+    async def _keep_looking(self) -> None:
+        while os.getppid() == self._server_pid:
+            started_s = time.thread_time()
+            if suspects := self.look():
+                await rest(_LOOK_AGAIN_S)
+                if suspects := suspects & self.look():
+                    self._end_server(f"its copy of {', '.join(sorted(suspects))} has lost messages")
+                    return
+            await rest(max(_LOOK_S, (time.thread_time() - started_s) / _CPU_SHARE))
+
+    async def _keep_exchanging(self) -> None:
+        heard: list[Report] = []
+
+        async def answer(request: Msg) -> None:
+            report = Report(
+                self._site.name, self._good if request.subject == _EVERY_KEEPER else self._reader.read()
+            )
+            if request.data == _WITH_LOGS:
+                positions = disk.read_positions(self._site.disk, {})
+                report.logs = {group for group, position in positions.items() if position.last_index}
+            await request.respond(msgspec.msgpack.encode(report))
+
+        async def hear(reply: Msg) -> None:
+            if (report := msgspec.msgpack.decode(reply.data, type=Report)).name != self._site.name:
+                heard.append(report)
+
+        while True:
+            with suppress(StoreAway, NatsError, OSError):
+                client = self._connection.client
+                for subject in (_EVERY_KEEPER, _subject(self._site.name)):
+                    await client.subscribe(subject, cb=answer)
+                inbox = await client.subscribe(client.new_inbox(), cb=hear)
+                while client.is_connected:
+                    await client.publish(_EVERY_KEEPER, b"", inbox.subject)
+                    size_bytes = len(msgspec.msgpack.encode(self._good))
+                    await rest(max(_EXCHANGE_S, size_bytes / _EXCHANGE_BYTES_PER_S))
+                    self._reports, heard[:] = heard[:], []
+            await rest(_POLL_S)
+
+    def _end_server(self, why: str) -> None:
+        with suppress(OSError):
+            os.write(
+                2, f"This store node stops, to start again and be compared with the others: {why}\n".encode()
+            )
+        if os.getppid() == self._server_pid:
+            os.kill(self._server_pid, signal.SIGKILL)
+            os.kill(
+                self._server_pid, signal.SIGTERM
+            )  # A container's first process is immune to that SIGKILL.

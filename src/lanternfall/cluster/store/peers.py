@@ -1,0 +1,148 @@
+"""What store nodes say of themselves, and whose turn that makes it to vote. `rejoin` has the argument.
+
+A waiting node sends its `PeerStatus` on its client port, where a running one sends `INFO`.
+"""
+
+import asyncio
+import logging
+from collections.abc import Sequence
+from contextlib import closing, suppress
+from enum import StrEnum
+
+import msgspec
+from msgspec import Struct
+
+from lanternfall.cluster.store.disk import META_GROUP, LogPosition
+from lanternfall.runtime.store import TIMEOUT_S
+
+log = logging.getLogger(__name__)
+
+
+class DiskStatus(StrEnum):
+    RUNNING = "running"  # It votes in every group, though it may not be open to clients yet.
+    OLD = "old"  # It may be out of date. Every disk with data starts as this.
+    DAMAGED = "damaged"  # It lacks a message that the others have, or NATS cannot read it.
+    BLANK = "blank"  # It is empty, or was and has not finished catching up.
+
+
+class PeerStatus(Struct):
+    """What a node says of itself."""
+
+    disk_status: DiskStatus = msgspec.field(name="standing")
+    rank: int = 0
+    positions: dict[str, LogPosition] = {}  # By Raft group, as they were when it started.
+    # Whether it has compared its tables with its peers'. Until then its positions may fall.
+    has_compared: bool = False
+    joined: set[str] = set()  # The groups in which it may already be voting.
+    is_learning: bool = False  # A blank node, while its restricted server runs and so may vote.
+    has_leftovers: bool = False  # It has set data aside, and has yet to give back what only that had.
+    waits_for: str = ""  # For an operator.
+    absent: list[str] = []  # The same: the peers that do not answer it.
+    server_name: str = ""  # Only from a server that is open to clients.
+
+    def __bytes__(self) -> bytes:
+        return b"%s %s\r\n" % (self.disk_status.encode(), msgspec.json.encode(self))
+
+    @staticmethod
+    def parse(line: bytes) -> "PeerStatus":
+        first, _, details = line.partition(b" ")
+        if first == b"INFO":
+            return PeerStatus(DiskStatus.RUNNING, server_name=msgspec.json.decode(details)["server_name"])
+        return msgspec.json.decode(details, type=PeerStatus)
+
+    def wait_for(self, what: str) -> None:
+        if what != self.waits_for:
+            self.waits_for = what
+            log.info("waiting for %s", what)
+
+    def note_absent(self, addresses: list[str]) -> None:
+        if addresses and addresses != self.absent:
+            log.warning("no answer from the store node at %s", ", ".join(addresses))
+        self.absent = addresses
+
+    @property
+    def explanation(self) -> str:
+        silence = f", and has no answer from {', '.join(self.absent)}" if self.absent else ""
+        return f"waits for {self.waits_for or 'the other store nodes'}{silence}"
+
+    def may_know_more_than(self, other: "PeerStatus") -> bool:
+        return self.has_leftovers or any(
+            position.is_past(other.positions.get(group, LogPosition()))
+            for group, position in self.positions.items()
+        )
+
+    def mark_suspect(self, groups: set[str]) -> None:
+        for group in groups & self.positions.keys():
+            self.positions[group] = self.positions[group]._replace(looks_whole=False)
+
+    def order_in(self, group: str) -> tuple[LogPosition, LogPosition, int]:
+        """Who joins first. Between two that have never seen the stream, it is the one that can learn of it."""
+        return (
+            self.positions.get(group, LogPosition()),
+            self.positions.get(META_GROUP, LogPosition()),
+            self.rank,
+        )
+
+
+def known_groups(*statuses: PeerStatus) -> set[str]:
+    return {group for status in statuses for group in status.positions}
+
+
+def groups_to_join(me: PeerStatus, peers: Sequence[PeerStatus]) -> set[str]:
+    """The groups in which the others cannot commit without this node, and it leaves no later log outside."""
+
+    def is_out_and_behind(peer: PeerStatus, group: str) -> bool:
+        if peer.disk_status == DiskStatus.OLD:
+            return group not in peer.joined and peer.order_in(group) < me.order_in(group)
+        return peer.disk_status != DiskStatus.RUNNING
+
+    if any(peer.is_learning for peer in peers):  # That one votes, and these two could elect each other.
+        return set()
+    if not all(status.has_compared for status in (me, *peers) if status.disk_status == DiskStatus.OLD):
+        return set()
+    return {
+        group
+        for group in known_groups(me, *peers)
+        if 2 * sum(is_out_and_behind(peer, group) for peer in peers) >= len(peers)
+    }
+
+
+def may_learn_first(peers: Sequence[PeerStatus]) -> bool:
+    """Whether the others need this blank node before they can commit. Any disk with data goes before it."""
+    running = sum(peer.disk_status == DiskStatus.RUNNING for peer in peers)
+    return 2 * running <= len(peers) and not any_waits_with_data(peers)
+
+
+def any_waits_with_data(peers: Sequence[PeerStatus]) -> bool:
+    return any(peer.disk_status in (DiskStatus.OLD, DiskStatus.DAMAGED) for peer in peers)
+
+
+def must_start_again(me: PeerStatus, peers: Sequence[PeerStatus]) -> bool:
+    """Whether this half-learned node is past every teacher that is left. It could neither lead nor vote for one."""
+    teachers = [peer for peer in peers if peer.disk_status != DiskStatus.BLANK]
+    return not any(peer.server_name for peer in teachers) and any(
+        all(position.is_past(peer.positions.get(group, LogPosition())) for peer in teachers)
+        for group, position in me.positions.items()
+    )
+
+
+def awaits_leftovers(me: PeerStatus, peers: Sequence[PeerStatus]) -> bool:
+    """Whether the store would deny what only a peer has, if this node let clients in.
+
+    Once most nodes run, that peer needs them open. They had a majority without it, so they lack nothing.
+    """
+    running = sum(status.disk_status == DiskStatus.RUNNING for status in (me, *peers))
+    return 2 * running <= len(peers) and any(
+        peer.disk_status == DiskStatus.BLANK and peer.may_know_more_than(me) for peer in peers
+    )
+
+
+async def ask_status(address: str) -> PeerStatus | None:
+    """`None` if that node is down, frozen or cut off."""
+    host, _, port = address.rpartition(":")
+    with suppress(OSError, ValueError, KeyError, msgspec.DecodeError):
+        async with asyncio.timeout(TIMEOUT_S):
+            reader, writer = await asyncio.open_connection(host, port)
+            with closing(writer):
+                return PeerStatus.parse(await reader.readline())
+    return None

@@ -1,0 +1,111 @@
+"""What a node that is catching up asks of the store.
+
+A server that is deaf to a Raft group answers calls to JetStream with "no leader", sooner than the leader can, and
+NATS delivers only the first answer. So the queries here work around that.
+"""
+
+import asyncio
+from collections.abc import Callable
+from contextlib import suppress
+from typing import Any
+
+import msgspec
+from nats.aio.msg import Msg
+from nats.errors import Error as NatsError
+
+from lanternfall.cluster.store.replicas import Replica, Replicas
+from lanternfall.runtime.process import rest
+from lanternfall.runtime.store import NO_MESSAGE, TIMEOUT_S, StoreAway, StoreConnection
+
+_RETRY_S = 0.2
+# NATS has no empty write. This purge goes through a stream's Raft log, and its filter and its sequence each
+# ensure that it deletes nothing.
+_PURGE_NOTHING = b'{"filter": "nothing", "seq": 2}'
+
+
+async def list_streams(connection: StoreConnection) -> set[str]:
+    return set((await _ask_leader(connection, "$JS.API.STREAM.NAMES", b"")).get("streams") or ())
+
+
+async def commit_to_all(connection: StoreConnection, on_waiting: Callable[[str], None]) -> set[str]:
+    """Returns the names of the streams, once each has confirmed a write that was sent during this call."""
+    committed: set[str] = set()
+
+    async def commit(name: str) -> None:
+        await _ask_leader(connection, f"$JS.API.STREAM.PURGE.{name}", _PURGE_NOTHING)
+        committed.add(name)
+
+    on_waiting("a majority to elect a leader")
+    while True:
+        # It is the list after the commits that counts: an earlier one may be a deposed leader's.
+        if not (left := await list_streams(connection) - committed):
+            return committed
+        on_waiting(f"a majority to commit to {', '.join(sorted(left))}")
+        await asyncio.gather(*map(commit, left))
+
+
+async def others_have_any(connection: StoreConnection, stream: str, gap: range) -> bool:
+    """Deletions are final, so a message that a node ahead of this one still has cannot have been deleted here."""
+    query = msgspec.json.encode({"seq": gap.start, "next_by_subj": ">"})
+    while True:
+        with suppress(StoreAway, NatsError, OSError):
+            reply = await connection.ask(f"$JS.API.STREAM.MSG.GET.{stream}", query)
+            if "message" in reply or reply["error"].get("err_code") == NO_MESSAGE:
+                return "message" in reply and reply["message"]["seq"] in gap
+            # Only a replica that has caught up with a leader answers this, so a deaf one does not.
+            direct = await connection.client.request(f"$JS.API.DIRECT.GET.{stream}", query, TIMEOUT_S)
+            headers = direct.headers or {}
+            if "Nats-Sequence" in headers or headers.get("Status") == "404":
+                return int(headers.get("Nats-Sequence", 0)) in gap
+        await rest(_RETRY_S)
+
+
+async def until_level(
+    connection: StoreConnection,
+    site_name: str,
+    read: Callable[[], Replicas],
+    on_waiting: Callable[[str], None],
+) -> None:
+    """Returns once this node's own files have all that was confirmed before the call."""
+
+    async def last_seq_of(name: str) -> int:
+        subject = f"$JS.API.STREAM.INFO.{name}"
+        while not (info := await _ask_leader(connection, subject, b"")).get("cluster", {}).get("leader"):
+            await rest(_RETRY_S)
+        is_ours = site_name in (each.get("name") for each in info["cluster"].get("replicas", ()))
+        return int(info["state"]["last_seq"]) if is_ours and info["state"]["messages"] else 0
+
+    streams = sorted(await commit_to_all(connection, on_waiting))
+    targets = dict(zip(streams, await asyncio.gather(*map(last_seq_of, streams)), strict=True))
+    while True:
+        replicas = await asyncio.to_thread(read)
+        if not (
+            behind := [name for name in streams if replicas.get(name, Replica()).last_seq < targets[name]]
+        ):
+            return
+        on_waiting(f"its copy of {', '.join(behind)}")
+        await rest(_RETRY_S)
+
+
+async def _ask_leader(connection: StoreConnection, subject: str, body: bytes) -> dict[str, Any]:
+    """Retries until the leader answers. It reads the servers' advisories, since all of those are delivered."""
+    answers = asyncio.Queue[dict[str, Any]]()
+
+    async def hear(message: Msg) -> None:
+        advisory = msgspec.json.decode(message.data)
+        is_ours = (advisory["subject"], advisory["client"].get("name")) == (subject, connection.name)
+        if is_ours and "error" not in (answer := msgspec.json.decode(advisory["response"])):
+            answers.put_nowait(answer)
+
+    while answers.empty():
+        with suppress(StoreAway, NatsError, OSError):
+            client = connection.client
+            advisories = await client.subscribe("$JS.EVENT.ADVISORY.API", cb=hear)
+            try:
+                await client.publish(subject, body, client.new_inbox())
+                async with asyncio.timeout(TIMEOUT_S):
+                    return await answers.get()
+            finally:
+                await advisories.unsubscribe()
+        await rest(_RETRY_S)
+    return answers.get_nowait()

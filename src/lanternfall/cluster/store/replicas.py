@@ -1,0 +1,282 @@
+"""What each stream has on one disk, and the one rule by which a replica is judged to have lost something.
+
+A replica's own files cannot tell a message that was lost from one that was deleted. So it is compared with another
+replica, a peer's or its own of a moment ago: it is damaged if the other has a message that it has passed, does not
+have, and that no rule of the stream can have removed. Every doubt counts for the accused, since a whole disk that
+is taken for damaged is left out of elections, and may be the only one with a write.
+"""
+
+import hashlib
+import os
+import re
+import threading
+import time
+import zlib
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+from msgspec import Struct
+
+from lanternfall.cluster.store import disk
+from lanternfall.runtime.process import read_if_present, write_if_room
+
+MAX_MESSAGE_BYTES = 8 * 2**20
+_RUN_MESSAGES = 1024
+_EXPIRY_SLACK_NS = 60 * 10**9
+_FLOORS = "floors"
+# No key of these is ever replaced by one that expires sooner.
+_STEADY_TABLES = ("control", "coverage")
+
+
+class Run(NamedTuple):
+    """Messages with consecutive numbers. Replicas that have the same messages have the same runs."""
+
+    first_seq: int
+    last_seq: int
+    first_at_ns: int
+    checksum: int
+
+
+class Value(NamedTuple):
+    seq: int = 0
+    expires_ns: int = 0  # Or 0 for never.
+
+
+class Limits(Struct):
+    """The part of a stream's configuration that deletes messages."""
+
+    max_msgs_per_subject: int = -1
+    max_bytes: int = -1
+    max_age: int = 0  # In nanoseconds.
+
+    @property
+    def is_table(self) -> bool:
+        return self.max_msgs_per_subject == 1
+
+
+class Replica(Struct):
+    """The messages in one stream's files, including any that are deleted but not yet compacted away."""
+
+    name: str = ""
+    limits: Limits = msgspec.field(default_factory=Limits)
+    read_at_ns: int = 0
+    floor_seq: int = 0  # All below this was known to have been dropped rightly, under the limits of the time.
+    last_seq: int = 0
+    size_bytes: int = 0
+    largest_bytes: int = 0
+    runs: list[Run] = []
+    keys: dict[str, Value] = {}  # In a table, by `key_digest`.
+    # Of a stopped node: how far its Raft snapshot goes, and the keys that its Raft log has yet to write again.
+    snapshot_seq: int = 0
+    logged_keys: set[str] = set()
+
+    @property
+    def first_seq(self) -> int:
+        return self.runs[0].first_seq if self.runs else self.last_seq + 1
+
+    @property
+    def gaps(self) -> list[range]:
+        """Sequence numbers that were deleted or lost."""
+        return list(_gaps(self.runs, self.last_seq))
+
+    def up_to_snapshot(self) -> "Replica":
+        """The part that NATS cannot mend from its Raft log."""
+        last_seq = min(self.last_seq, self.snapshot_seq)
+        return msgspec.structs.replace(self, last_seq=last_seq)
+
+    def lacks_any(self, other: "Replica") -> bool:
+        """Whether it has lost a message that the other has. That one may be ahead or behind."""
+        expired_ns = max(self.read_at_ns, other.read_at_ns) + _EXPIRY_SLACK_NS
+        if other.limits.is_table:
+            return self._lacks_a_key(other, expired_ns)
+        max_age_ns = max(self.limits.max_age, other.limits.max_age)
+        owed = [run for run in other.runs if not max_age_ns or run.first_at_ns + max_age_ns > expired_ns]
+        floor_seq = self.first_seq if self.may_be_full(other) else min(self.floor_seq, self.first_seq)
+        return any(
+            max(gap.start, floor_seq, run.first_seq) <= min(gap.stop - 1, run.last_seq)
+            for gap in self.gaps
+            for run in owed
+        )
+
+    def may_be_full(self, other: "Replica") -> bool:
+        """Whether there is no room for the last message that has gone from its start."""
+        sizes = [each.limits.max_bytes for each in (self, other) if each.limits.max_bytes > 0]
+        gone_bytes = other.largest_bytes if other.last_seq >= self.first_seq - 1 else MAX_MESSAGE_BYTES
+        return bool(sizes) and self.size_bytes + gone_bytes > min(sizes)
+
+    def _lacks_a_key(self, other: "Replica", expired_ns: int) -> bool:
+        unseen_seq = (
+            0  # The latest message that neither has. It may have replaced any key before it, and expired.
+        )
+        if self.name not in _STEADY_TABLES:
+            gaps = _gaps(sorted(self.runs + other.runs), self.last_seq)
+            unseen_seq = max((gap.stop - 1 for gap in gaps), default=0)
+        return any(
+            max(self.keys.get(key, Value()).seq, unseen_seq) < value.seq <= self.last_seq
+            for key, value in other.keys.items()
+            if key not in self.logged_keys and not 0 < value.expires_ns < expired_ns
+        )
+
+    def is_outvoted(self, others: Iterable["Replica"], after_seq: int) -> bool:
+        """Whether some of its messages read differently at every other replica that has them."""
+        theirs: dict[tuple[int, int], set[int]] = {}
+        for run in (run for other in others for run in other.runs):
+            theirs.setdefault(run[:2], set()).add(run.checksum)
+        return any(
+            run.last_seq > after_seq and run.checksum not in theirs.get(run[:2], {run.checksum})
+            for run in self.runs
+        )
+
+
+Replicas = dict[str, Replica]  # By stream.
+
+
+def streams_lacking(mine: Replicas, theirs: Replicas) -> set[str]:
+    return {name for name in mine.keys() & theirs.keys() if mine[name].lacks_any(theirs[name])}
+
+
+def key_digest(subject: bytes) -> str:
+    """Anyone may ask a waiting node for its keys, so it does not give their names."""
+    return hashlib.blake2b(subject, digest_size=8).hexdigest()
+
+
+def keep_s_of(headers: bytes) -> int:
+    """How long a key lives, or 0 for ever."""
+    ttl = re.search(rb"Nats-TTL: (\d+)([smh]?)", headers)
+    return int(ttl[1]) * {b"m": 60, b"h": 3600}.get(ttl[2], 1) if ttl else 0
+
+
+def read_limits(stream: Path) -> Limits:
+    try:
+        return msgspec.json.decode((stream / "meta.inf").read_bytes(), type=Limits)
+    except (OSError, ValueError, msgspec.DecodeError):
+        return Limits()
+
+
+def _gaps(runs: Iterable[Run], last_seq: int) -> Iterator[range]:
+    next_seq = 1
+    for run in runs:
+        if gap := range(next_seq, min(run.first_seq, last_seq + 1)):
+            yield gap
+        next_seq = max(next_seq, run.last_seq + 1)
+    if next_seq <= last_seq:
+        yield range(next_seq, last_seq + 1)
+
+
+def _extend(runs: list[Run], run: Run) -> None:
+    if runs and runs[-1].last_seq + 1 == run.first_seq and run.first_seq % _RUN_MESSAGES:
+        first_seq, _, first_at_ns, checksum = runs[-1]
+        runs[-1] = Run(first_seq, run.last_seq, first_at_ns, (checksum + run.checksum) % 2**32)
+    else:
+        runs.append(run)
+
+
+@dataclass
+class _Block:
+    """One file of a stream. NATS only appends to a file, cuts it short, or puts another in its place."""
+
+    inode: int = 0
+    version: tuple[int, int] = (0, 0)  # Its size and date when it was last read.
+    size_bytes: int = 0  # Of its whole records.
+    crc: int = 0  # Of those bytes.
+    was_altered: bool = False
+    held: Replica = field(default_factory=Replica)
+
+    @property
+    def is_spoiled(self) -> bool:
+        return self.was_altered or self.size_bytes < self.version[0]
+
+    def read(self, path: Path, is_table: bool) -> None:
+        with path.open("rb") as file:
+            status = os.fstat(file.fileno())
+            content = memoryview(file.read(status.st_size))
+        if zlib.crc32(content[: self.size_bytes]) != self.crc:
+            self.was_altered = status.st_ino == self.inode and len(content) >= self.size_bytes
+            self.size_bytes, self.crc, self.held = 0, 0, Replica()
+        self.inode, self.version = status.st_ino, (len(content), status.st_mtime_ns)
+        start = self.size_bytes
+        for record in disk.records_in(content[start:]):
+            self.size_bytes += record.size_bytes
+            self.held.last_seq = max(self.held.last_seq, record.seq)
+            if record.is_message:
+                self._add(record, is_table)
+        self.crc = zlib.crc32(content[start : self.size_bytes], self.crc)
+
+    def _add(self, record: disk.Record, is_table: bool) -> None:
+        held, checksum = self.held, zlib.crc32(record.body, zlib.crc32(record.subject + record.headers))
+        _extend(held.runs, Run(record.seq, record.seq, record.at_ns, checksum))
+        held.size_bytes += record.size_bytes
+        held.largest_bytes = max(held.largest_bytes, record.size_bytes)
+        if is_table:
+            keep_s = keep_s_of(record.headers)
+            held.keys[key_digest(record.subject)] = Value(
+                record.seq, keep_s and record.at_ns + keep_s * 10**9
+            )
+
+
+class Reader:
+    """Reads a disk's replicas again and again: each time the files that have changed, and one other in turn."""
+
+    def __init__(self, root: Path) -> None:
+        self._root, self._blocks, self._turn = root, dict[Path, _Block](), 0
+        self._reading = threading.Lock()  # A thread that was reading goes on when its caller is cancelled.
+        self._floors: dict[str, int] | None = None  # `None` on a disk that has never had any.
+        with suppress(OSError, ValueError, msgspec.DecodeError):
+            self._floors = msgspec.json.decode(read_if_present(root / _FLOORS) or b"", type=dict[str, int])
+
+    def read(self) -> Replicas:
+        with self._reading:
+            earlier, self._blocks = self._blocks, {}
+            if earlier:  # Rot changes no date.
+                self._turn = (self._turn + 1) % len(earlier)
+                list(earlier.values())[self._turn].version = (0, 0)
+            return {folder.name: self._read_stream(folder, earlier) for folder in disk.streams_in(self._root)}
+
+    def read_with_logs(self) -> Replicas:
+        replicas = self.read()
+        for group, stream in disk.groups_in(self._root).items():
+            if replica := replicas.get(stream or ""):
+                replica.snapshot_seq = disk.snapshot_seq(group)
+                writes = disk.logged_writes(group) if replica.limits.is_table else ()
+                replica.logged_keys = {
+                    key_digest(each.subject) for each in writes if each.seq > replica.last_seq
+                }
+        return replicas
+
+    def spoiled_files(self) -> set[Path]:
+        """Those that have changed where they were already written, or that end in something unreadable."""
+        return {path for path, block in self._blocks.items() if block.is_spoiled}
+
+    def accept(self, replicas: Replicas) -> None:
+        """Notes that whatever has gone from the start of each went rightly, since its limits may change."""
+        floors = {
+            name: replica.first_seq for name, replica in replicas.items() if not replica.limits.is_table
+        }
+        if floors != self._floors:
+            self._floors = floors
+            write_if_room(self._root / _FLOORS, msgspec.json.encode(floors), durably=True)
+
+    def _read_stream(self, folder: Path, earlier: dict[Path, _Block]) -> Replica:
+        replica = Replica(folder.name, read_limits(folder))
+        for path in disk.blocks_in(folder):
+            block = earlier.get(path) or _Block()
+            try:
+                status = path.stat()
+                if (status.st_ino, (status.st_size, status.st_mtime_ns)) != (block.inode, block.version):
+                    block.read(path, replica.limits.is_table)
+            except OSError:  # Compacted away just now, or as good as lost.
+                continue
+            self._blocks[path], held = block, block.held
+            for run in held.runs:
+                _extend(replica.runs, run)
+            replica.keys |= held.keys
+            replica.size_bytes += held.size_bytes
+            replica.last_seq = max(replica.last_seq, held.last_seq)
+            replica.largest_bytes = max(replica.largest_bytes, held.largest_bytes)
+        replica.read_at_ns = time.time_ns()
+        replica.floor_seq = replica.first_seq if self._floors is None else self._floors.get(folder.name, 0)
+        return replica

@@ -1,0 +1,148 @@
+"""Gives the store whatever it lacks of the data that this node has set aside, and only then deletes that.
+
+A copy that is damaged or half-learned cannot take part in Raft, but after several faults it may be the last one of
+something. Records of the request log are appended again, which their readers allow for. A table's key is written
+again unless the store has a later value. A write that was sent but never confirmed may take effect here.
+"""
+
+import asyncio
+import logging
+import shutil
+import time
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
+from datetime import datetime
+from itertools import islice
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from lanternfall.cluster.store import disk
+from lanternfall.cluster.store.disk import Record
+from lanternfall.cluster.store.replicas import MAX_MESSAGE_BYTES, Replica, Replicas, keep_s_of, read_limits
+from lanternfall.runtime.node import MEMBERS_TABLE
+from lanternfall.runtime.process import rest
+from lanternfall.runtime.store import NO_MESSAGE, StoreAway, StoreConnection
+
+log = logging.getLogger(__name__)
+
+_RETRY_S = 0.2
+_AT_ONCE = 16
+
+
+async def give_back(connection: StoreConnection, root: Path, replicas: Replicas) -> None:
+    """`replicas` are this node's, which has caught up."""
+    current = {folder.name: folder for folder in disk.streams_in(root)}
+    for data in disk.leftovers(root):
+        groups = disk.groups_in(root, data)
+        for folder in disk.streams_in(root, data):
+            name = folder.name
+            # Nodes list themselves again, and one that has left must not come back.
+            if name == MEMBERS_TABLE or (name not in current and not await _create(connection, folder)):
+                continue
+            logs = [group for group, stream in groups.items() if stream == name]
+            logged = {write.at_ns: write for group in logs for write in disk.logged_writes(group)}
+            if read_limits(current.get(name, folder)).is_table:
+                count = await _restore_keys(connection, name, [*_messages(folder), *logged.values()])
+            else:
+                missing = _missing(folder, logged, current.get(name), replicas.get(name, Replica()))
+                count = await _append_all(connection, missing)
+            if count:
+                log.warning("gave back what the store had lost", extra={"stream": name, "messages": count})
+        shutil.rmtree(root / data)
+
+
+def _messages(folder: Path | None) -> Iterator[Record]:
+    return (record for record in (disk.records_of(folder) if folder else ()) if record.is_message)
+
+
+def _missing(old: Path, logged: dict[int, Record], new: Path | None, replica: Replica) -> Iterator[Record]:
+    """A store that has gone back uses sequence numbers again, so a message is known by its date too."""
+    limits = replica.limits
+    is_full = 0 < limits.max_bytes < replica.size_bytes + min(MAX_MESSAGE_BYTES, limits.max_bytes // 10)
+
+    def is_owed(record: Record) -> bool:
+        has_expired = 0 < limits.max_age < time.time_ns() - record.at_ns
+        return not has_expired and not (is_full and record.seq < replica.first_seq)
+
+    def passing(records: Iterator[Record]) -> Iterator[Record]:
+        for record in records:
+            logged.pop(record.at_ns, None)
+            yield record
+
+    stored = passing(_messages(new))
+    match = next(stored, None)
+    for record in passing(_messages(old)):
+        while match and match.seq < record.seq:
+            match = next(stored, None)
+        if not (match and match[:2] == record[:2]) and is_owed(record):
+            yield record
+    for _ in stored:
+        pass
+    yield from filter(is_owed, logged.values())
+
+
+async def _append_all(connection: StoreConnection, records: Iterator[Record]) -> int:
+    async def append(record: Record) -> None:
+        while "error" in await _ask(connection, record.subject.decode(), bytes(record.body)):
+            await rest(_RETRY_S)
+
+    count = 0
+    while batch := await asyncio.to_thread(lambda: list(islice(records, _AT_ONCE))):
+        await asyncio.gather(*map(append, batch))
+        count += len(batch)
+    return count
+
+
+async def _restore_keys(connection: StoreConnection, table: str, records: Iterable[Record]) -> int:
+    async def restore(record: Record) -> bool:
+        subject, keep_s = record.subject.decode(), keep_s_of(record.headers)
+        query = msgspec.json.encode({"last_by_subj": subject})
+        while not 0 < keep_s * 10**9 < time.time_ns() - record.at_ns:
+            reply = await _ask(connection, f"$JS.API.STREAM.MSG.GET.{table}", query)
+            if (stored := reply.get("message")) and not _is_later(record, stored):
+                break
+            if stored or reply["error"].get("err_code") == NO_MESSAGE:
+                headers = {"Nats-Expected-Last-Subject-Sequence": str(stored["seq"] if stored else 0)}
+                headers |= {"Nats-TTL": f"{keep_s}s"} if keep_s else {}
+                if "error" not in await _ask(connection, subject, bytes(record.body), headers):
+                    return True
+            await rest(_RETRY_S)
+        return False
+
+    latest = iter({record.subject: record for record in sorted(records, key=lambda each: each.seq)}.values())
+    count = 0
+    while batch := list(islice(latest, _AT_ONCE)):
+        count += sum(await asyncio.gather(*map(restore, batch)))
+    return count
+
+
+def _is_later(record: Record, stored: dict[str, Any]) -> bool:
+    """Numbers are used again after a loss, and clocks can be wrong, so both must say so."""
+    return (
+        bool(stored["seq"] < record.seq)
+        and datetime.fromisoformat(stored["time"]).timestamp() < record.at_ns / 1e9
+    )
+
+
+async def _create(connection: StoreConnection, folder: Path) -> bool:
+    """False if the stream's configuration was never copied, and so none of its messages was."""
+    try:
+        config = msgspec.json.decode((folder / "meta.inf").read_bytes(), type=dict[str, Any])
+    except (OSError, ValueError, msgspec.DecodeError):
+        return False
+    config = {key: value for key, value in config.items() if key not in ("Created", "metadata")}
+    body = msgspec.json.encode(config | {"first_seq": time.time_ns() // 1000})
+    while "error" in await _ask(connection, f"$JS.API.STREAM.INFO.{folder.name}", b""):
+        if "error" in await _ask(connection, f"$JS.API.STREAM.CREATE.{folder.name}", body):
+            await rest(_RETRY_S)
+    return True
+
+
+async def _ask(
+    connection: StoreConnection, subject: str, body: bytes, headers: dict[str, str] | None = None
+) -> dict[str, Any]:
+    with suppress(StoreAway):
+        return await connection.ask(subject, body, headers)
+    return {"error": {}}

@@ -1,0 +1,259 @@
+"""The store keeps what any disk has, and comes back by itself, after faults that once lost writes or stopped it."""
+
+import asyncio
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import urllib.error
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, suppress
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from lanternfall.cluster.manifest import read_manifest
+from lanternfall.cluster.store.disk import blocks_in
+from lanternfall.runtime.store import StoreAway, StoreConnection, Table
+from lanternfall_lab.emulation.live_cluster import Cluster
+from tests.cluster.live import eventually, health, named, small_fleet
+from tests.cluster.store.test_rejoin import greeting, kill, stored_at
+from tests.cluster.store.test_store import patiently, strike, table_at
+from tools.audit.store.__main__ import audit, has_failed
+
+pytestmark = pytest.mark.live
+
+MARKS = [f"<record {n}>".encode() for n in range(8)]
+
+
+class Store:
+    """A cluster's store nodes, and a stream like the request log's."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self.cluster, self.names = cluster, [store.name for store in cluster.nodes("store")]
+        self.disks = [cluster.state / "disks" / name for name in self.names]
+
+    @asynccontextmanager
+    async def at(self, node: int) -> AsyncIterator[StoreConnection]:
+        async with table_at(self.cluster, node) as table:
+            yield table.connection
+
+    async def append(self, numbers: range, size_bytes: int = 0, node: int = 0) -> None:
+        config = {"name": "log", "subjects": ["log.*"], "num_replicas": 3, "allow_direct": True}
+        async with self.at(node) as connection:
+            for n in numbers:
+                while "error" in await patiently(
+                    connection.ask, f"log.{n}", MARKS[n] + os.urandom(size_bytes)
+                ):
+                    await patiently(connection.ask, "$JS.API.STREAM.CREATE.log", json.dumps(config).encode())
+
+    async def denied(self, numbers: range, node: int = 0) -> list[int]:
+        """By the first answer that the store gives about each."""
+
+        async def is_denied(n: int) -> bool:
+            query = json.dumps({"last_by_subj": f"log.{n}"}).encode()
+            reply = await connection.ask("$JS.API.STREAM.MSG.GET.log", query)
+            if "error" in reply and reply["error"].get("code") != 404:
+                raise StoreAway
+            return "error" in reply
+
+        async with self.at(node) as connection:
+            return [n for n in numbers if await patiently(is_denied, n, within_s=120)]
+
+    def until_all_hold(self, numbers: range) -> None:
+        def holds(node: int) -> bool:
+            content = stored_at(self.disks[node], "log")
+            return all(MARKS[n] in content for n in numbers) and greeting(self.cluster, node) == b"INFO"
+
+        eventually(lambda: all(map(holds, range(len(self.disks)))), within_s=120)
+
+    def signal(self, number: int, *nodes: int) -> None:
+        for node in nodes:
+            os.kill(named(self.cluster, self.names[node]).pid, number)
+
+    async def freeze(self, *nodes: int) -> None:
+        self.signal(signal.SIGSTOP, *nodes)
+        await asyncio.sleep(0.2)
+
+    def restart(self, *nodes: int) -> None:
+        before = [named(self.cluster, self.names[node]) for node in nodes]
+        kill(self.cluster, *before)
+        eventually(lambda: all(named(self.cluster, each.name).pid != each.pid for each in before))
+
+    def stop(self, *nodes: int, for_s: float) -> None:
+        """In good order, so that each compacts its Raft logs."""
+        fault = {"act": "drain", "names": [self.names[node] for node in nodes], "for_s": for_s}
+        self.cluster._call(read_manifest(self.cluster.path).supervisors[0], "fault", fault)
+        eventually(lambda: not any(named(self.cluster, name).running for name in fault["names"]))
+
+    def files(self, node: int) -> list[Path]:
+        return blocks_in(self.disks[node] / "jetstream/$G/streams/log")
+
+    def erase(self, node: int) -> None:
+        for path in self.disks[node].iterdir():
+            shutil.rmtree(path) if path.is_dir() else path.unlink()
+
+
+@pytest.fixture
+def store(start_cluster) -> Store:
+    return Store(start_cluster(small_fleet(regions=1)))
+
+
+async def test_a_vanished_file_of_the_oldest_records_is_copied_again_though_all_restart(store):
+    await store.append(range(6), size_bytes=2_000_000)
+    store.until_all_hold(range(6))
+    store.stop(0, 1, 2, for_s=3)
+    store.files(2)[0].unlink()  # Of equal logs, that node's goes first.
+    assert not await store.denied(range(6))
+    store.until_all_hold(range(6))
+
+
+async def test_a_byte_that_flips_under_a_running_leader_is_copied_again(store):
+    await store.append(range(3))
+    store.until_all_hold(range(3))
+    async with store.at(0) as connection:
+        info = await patiently(connection.ask, "$JS.API.STREAM.INFO.log", b"")
+    leader = store.names.index(info["cluster"]["leader"])
+    await asyncio.sleep(2)
+    with store.files(leader)[-1].open("r+b") as file:
+        os.pwrite(file.fileno(), b"!", file.read().index(MARKS[1]))
+    store.until_all_hold(range(3))
+    assert not await store.denied(range(3))
+
+
+@pytest.mark.parametrize("teacher_is_erased", [True, False], ids=["teacher erased", "teacher rolled back"])
+async def test_what_only_a_half_learned_disk_has_is_given_back_before_anyone_is_answered(
+    store, tmp_path, teacher_is_erased
+):
+    await store.append(range(1))
+    store.until_all_hold(range(1))
+    await store.freeze(2)
+    shutil.copytree(store.disks[2], tmp_path / "backup")
+    store.signal(signal.SIGCONT, 2)
+    await store.append(range(1, 6), size_bytes=2_000_000)
+    async with store.at(0) as connection:
+        await patiently(Table(connection, "vault").put, "promise", b"<kept>")
+    store.until_all_hold(range(6))
+    eventually(lambda: b"<kept>" in stored_at(store.disks[0], "vault"))
+
+    store.stop(0, 1, 2, for_s=3)
+    store.files(0)[-1].unlink()  # It has the snapshot, and not yet all of its messages.
+    (store.disks[0] / "sealed").write_bytes(b"learning")
+    store.erase(1)
+    store.erase(2)
+    if not teacher_is_erased:
+        shutil.copytree(tmp_path / "backup", store.disks[2], dirs_exist_ok=True)
+    copied = range(sum(mark in stored_at(store.disks[0], "log") for mark in MARKS))
+    assert len(copied) > 1
+
+    assert not await store.denied(copied, node=2)
+    async with store.at(2) as connection:
+        assert (await patiently(Table(connection, "vault").get, "promise")).value == b"<kept>"
+    store.until_all_hold(copied)
+    assert not list(store.disks[0].glob("half-learned-*"))
+
+
+async def test_a_node_that_was_away_has_caught_up_when_it_opens_its_port(store):
+    await store.append(range(1))
+    store.until_all_hold(range(1))
+    await store.freeze(2)
+    await store.append(range(1, 8), size_bytes=2_000_000)
+    store.restart(2)
+    while True:
+        with suppress(OSError):
+            if greeting(store.cluster, 2) == b"INFO":
+                break
+    await store.freeze(2)
+    assert all(mark in stored_at(store.disks[2], "log") for mark in MARKS)
+
+
+async def test_a_node_that_must_vote_before_it_has_caught_up_answers_no_read_from_its_replica(store):
+    async with store.at(1) as connection:
+        table = Table(connection, "vault")
+        await patiently(table.put, "key", b"<old>")
+        eventually(lambda: b"<old>" in stored_at(store.disks[1], "vault"))
+    await store.freeze(2)
+    store.restart(1)
+    eventually(lambda: greeting(store.cluster, 1) == b"old")
+
+    def why() -> str:
+        try:
+            return str(health(store.cluster, store.names[1]))
+        except urllib.error.HTTPError as refusal:
+            return json.load(refusal)["reason"]
+
+    absent = read_manifest(store.cluster.path).stores[2]
+    eventually(lambda: f"has no answer from {absent}" in why())
+    await store.freeze(0)
+    (store.disks[1] / "vouched").touch()
+    eventually(lambda: greeting(store.cluster, 1) == b"INFO")
+    assert "DIRECT" in (store.disks[1] / "nats.conf").read_text()
+    store.signal(signal.SIGCONT, 0, 2)
+    eventually(lambda: "DIRECT" not in (store.disks[1] / "nats.conf").read_text())
+    async with store.at(1) as connection:
+        assert (await patiently(Table(connection, "vault").get_newer, "key", 0)).value == b"<old>"
+
+
+async def test_a_stream_that_one_node_never_saw_survives_a_wipe_and_its_holders_restart(store):
+    async with store.at(0) as connection:
+        await patiently(Table(connection, "control").put, "first", b"")
+    await store.freeze(2)
+    await store.append(range(3))
+    eventually(lambda: MARKS[2] in stored_at(store.disks[0], "log"))
+    await store.freeze(0, 1)
+    store.erase(1)
+    store.restart(0, 1, 2)
+    assert not await store.denied(range(3))
+    store.until_all_hold(range(3))
+
+
+async def test_five_nodes_each_have_everything_and_any_two_may_restart(start_cluster):
+    store = Store(start_cluster(replace(small_fleet(regions=1), stores=5)))
+    for disk in store.disks:
+        eventually(lambda disk=disk: len(list(disk.glob("jetstream/$G/streams/outcomes-*"))) == 5)
+    store.restart(1, 3)
+    eventually(lambda: all(health(store.cluster, name) is not None for name in store.names), within_s=90)
+
+
+def start_store(disk: Path, secret: Path, nodes: int) -> subprocess.CompletedProcess[str]:
+    addresses = ",".join(f"127.0.0.1:{port}" for port in range(1, nodes + 1))
+    options = ["--name", "other", "--store", addresses, "--state", disk, "--secret-file", secret]
+    command = [Path(sys.executable).with_name("lanternfall"), "store", *options]
+    return subprocess.run(command, capture_output=True, text=True, timeout=30)
+
+
+def test_a_second_process_leaves_a_running_nodes_disk_alone(cluster):
+    disk = Store(cluster).disks[0]
+    before = (disk / "nats.conf").read_bytes()
+    second = start_store(disk, cluster.state / "secret", 3)
+    assert (second.returncode, "already running" in second.stderr) == (2, True)
+    assert (disk / "nats.conf").read_bytes() == before
+
+
+@pytest.mark.parametrize("nodes", [2, 7])
+def test_a_count_of_nodes_that_cannot_work_is_refused_by_name(tmp_path, nodes):
+    (secret := tmp_path / "secret").write_text("0123456789abcdef" * 4)
+    refused = start_store(tmp_path / "disk", secret, nodes)
+    assert (refused.returncode, f"names {nodes} nodes" in refused.stderr) == (2, True)
+
+
+@pytest.mark.xfail(strict=True, reason="a node cannot prove that its disk was not rolled back, so it waits")
+async def test_a_node_with_a_whole_disk_restarts_while_another_is_dead(store):
+    await store.freeze(2)
+    async with store.at(0) as connection:
+        table, is_confirmed = Table(connection, "control"), False
+        await patiently(table.put, "before", b"")
+        strike(store.cluster, "kill", store.names[1])
+        await asyncio.sleep(1)
+        with suppress(TimeoutError):
+            is_confirmed = await patiently(table.put, "afterwards", b"", within_s=15)
+        assert is_confirmed
+
+
+@pytest.mark.parametrize("plan", ["one-disk", "rotting-file"])
+def test_a_round_of_the_audit_finds_nothing(plan, tmp_path):
+    counts = audit(1, 3, tmp_path, plan, 2)
+    assert counts["confirmed"] and counts["reads"] and not has_failed(counts), counts

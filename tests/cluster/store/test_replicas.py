@@ -1,0 +1,155 @@
+"""The rule by which one replica is found to lack what another has, on files that are written here as NATS would."""
+
+import json
+import os
+import struct
+import time
+from pathlib import Path
+from typing import NamedTuple
+
+import pytest
+
+from lanternfall.cluster.store.keeper import Keeper, Report
+from lanternfall.cluster.store.replicas import Reader, streams_lacking
+from lanternfall.cluster.store.server import StoreSite
+
+RECORD_BYTES, HOUR_NS, NOW_NS = 1000, 3600 * 10**9, time.time_ns()
+TABLE = {"max_msgs_per_subject": 1}
+
+
+class Message(NamedTuple):
+    seq: int
+    key: str = "page"
+    age_h: int = 0
+    keep_s: int = 0
+
+    def __bytes__(self) -> bytes:
+        headers = b"NATS/1.0\r\nNats-TTL: %ds\r\n\r\n" % self.keep_s if self.keep_s else b""
+        length, at_ns = RECORD_BYTES | bool(headers) << 31, NOW_NS - self.age_h * HOUR_NS
+        start = struct.pack("<IQqH", length, self.seq, at_ns, len(self.key)) + self.key.encode()
+        return (start + struct.pack("<I", len(headers)) * bool(headers) + headers).ljust(RECORD_BYTES, b".")
+
+
+def span(first: int, last: int, **fields) -> list[Message]:
+    return [Message(seq, **fields) for seq in range(first, last + 1)]
+
+
+def keys(*names: str, start: int = 1, **fields) -> list[Message]:
+    return [Message(seq, name, **fields) for seq, name in enumerate(names, start)]
+
+
+def write(disk: Path, messages: list[Message], limits: dict, stream: str = "log") -> Path:
+    """Ten sequence numbers to a file. Returns the folder of those files."""
+    (files := disk / "jetstream/$G/streams" / stream / "msgs").mkdir(parents=True, exist_ok=True)
+    (files.parent / "meta.inf").write_text(json.dumps(limits))
+    for message in messages:
+        with (files / f"{message.seq // 10}.blk").open("ab") as file:
+            file.write(bytes(message))
+    if not (disk / "floors").exists():
+        (disk / "floors").write_text("{}")
+    return files
+
+
+ROOMY, FULL = {"max_bytes": 100 * RECORD_BYTES}, {"max_bytes": 20 * RECORD_BYTES}
+AGEING = {"max_age": 48 * HOUR_NS}
+
+# Its messages, the other's, the stream's limits, and whether it has lost any.
+CASES = {
+    "its oldest file has gone": (span(10, 29), span(1, 29), ROOMY, True),
+    "the other is behind, and still has that file": (span(10, 29), span(1, 12), ROOMY, True),
+    "the other is far behind, so a large message may have made room": (
+        span(10, 29),
+        span(1, 5),
+        ROOMY,
+        False,
+    ),
+    "a file in the middle has gone": (span(1, 9) + span(20, 30), span(1, 30), FULL, True),
+    "it is only behind": (span(1, 12), span(1, 29), ROOMY, False),
+    "both lack the same": (span(10, 29), span(10, 29), ROOMY, False),
+    "its oldest made room": (span(10, 29), span(5, 24), FULL, False),
+    "the oldest file of a full stream has gone": (span(20, 29), span(10, 29), FULL, True),
+    "its oldest expired": (span(10, 29), span(1, 9, age_h=49), AGEING, False),
+    "its oldest had a day to go": (span(10, 29), span(1, 9, age_h=24), AGEING, True),
+    "a key has gone": (keys("b", start=2), keys("a", "b"), TABLE, True),
+    "a key was replaced": (keys("b", "a", start=2), keys("a", "b"), TABLE, False),
+    "a key has gone back": ([Message(1, "a"), Message(3, "b")], keys("a", "a", "b"), TABLE, True),
+    "a key expired": (keys("b", start=2), keys("a", age_h=2, keep_s=3600), TABLE, False),
+    "a key had yet to expire": (keys("b", start=2), keys("a", keep_s=3600), TABLE, True),
+    "a member left, and its departure expired": (keys("b", start=3), keys("member"), TABLE, False),
+}
+
+
+@pytest.mark.parametrize(("mine", "theirs", "limits", "has_lost"), CASES.values(), ids=CASES)
+def test_what_counts_as_lost(tmp_path, mine, theirs, limits, has_lost):
+    write(tmp_path / "mine", mine, limits)
+    write(tmp_path / "theirs", theirs, limits)
+    lacking = streams_lacking(Reader(tmp_path / "mine").read(), Reader(tmp_path / "theirs").read())
+    assert bool(lacking) == has_lost
+
+
+def test_no_key_of_the_control_table_passes_for_expired(tmp_path):
+    write(tmp_path / "mine", keys("lease", start=3), TABLE, "control")
+    write(tmp_path / "theirs", keys("settings"), TABLE, "control")
+    assert streams_lacking(Reader(tmp_path / "mine").read(), Reader(tmp_path / "theirs").read())
+
+
+def test_what_made_room_is_not_missed_once_the_stream_has_grown(tmp_path):
+    mine, theirs = tmp_path / "mine", tmp_path / "theirs"
+    write(mine, span(10, 29), FULL)
+    (reader := Reader(mine)).accept(reader.read())
+    write(mine, [], ROOMY)
+    write(theirs, span(9, 29), ROOMY)
+    assert not streams_lacking(Reader(mine).read(), Reader(theirs).read())
+
+
+def keeper_of(disk: Path) -> Keeper:
+    site = StoreSite("store", 0, ["a:1", "b:1", "c:1"], [], "127.0.0.1", 1, 1, disk, b"secret")
+    return Keeper(site, Reader(disk), server_pid=0)
+
+
+def overwrite(path: Path, at: int, content: bytes) -> None:
+    """As rot does, with no new date."""
+    before = path.stat()
+    with path.open("r+b") as file:
+        os.pwrite(file.fileno(), content, at)
+    os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
+
+
+HARMS = {
+    "removed": Path.unlink,
+    "cut short": lambda path: os.truncate(path, 2 * RECORD_BYTES),
+    "zeroed": lambda path: overwrite(path, 0, bytes(4096)),
+    "a byte flipped": lambda path: overwrite(path, 1500, b"!"),
+    "a checksum flipped": lambda path: overwrite(path, RECORD_BYTES - 1, b"!"),
+}
+
+
+@pytest.mark.parametrize("harm", HARMS.values(), ids=HARMS)
+@pytest.mark.parametrize("file", ["0.blk", "1.blk", "2.blk"])
+def test_a_keeper_notices_any_harm_to_any_file(tmp_path, harm, file):
+    files = write(tmp_path, span(1, 25), ROOMY)
+    keeper = keeper_of(tmp_path)
+    assert not keeper.look()
+    harm(files / file)
+    assert [keeper.look() for _ in range(4)][-2:] == [{"log"}, {"log"}]
+
+
+def test_a_keeper_lets_a_stream_grow_and_make_room(tmp_path):
+    files = write(tmp_path, span(1, 15), FULL)
+    keeper = keeper_of(tmp_path)
+    write(tmp_path, span(16, 29), FULL)
+    assert not keeper.look()
+    (files / "0.blk").unlink()
+    assert not keeper.look()
+
+
+def test_a_byte_that_flips_before_a_keeper_has_seen_it_is_outvoted(tmp_path):
+    disks = [tmp_path / name for name in "abc"]
+    for disk in disks:
+        write(disk, span(1, 5), ROOMY)
+    keepers = [keeper_of(disk) for disk in disks]
+    files = [write(disk, span(6, 8), ROOMY) for disk in disks]
+    overwrite(files[0] / "0.blk", 6500, b"!")
+    for keeper, own in zip(keepers, disks, strict=True):
+        keeper._reports = [Report(disk.name, Reader(disk).read()) for disk in disks if disk != own]
+    assert [keeper.look() for keeper in keepers] == [{"log"}, set(), set()]
