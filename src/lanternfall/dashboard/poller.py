@@ -25,6 +25,7 @@ from lanternfall.cluster.manifest import (
     read_users_manifest,
     store_greets,
 )
+from lanternfall.cluster.store.peers import ask_status
 from lanternfall.cluster.supervisor import Fault
 from lanternfall.config.fleet import InputError
 from lanternfall.config.loader import SettingsStatus, startup_digest
@@ -136,9 +137,11 @@ class Poller:
         except (aiohttp.ClientError, OSError):
             raise NoAnswer("the emulation does not answer") from None
 
-    async def _is_unwritable(self, store: NodeEntry) -> bool:
+    async def _is_unwritable(self, store: NodeEntry, answers: Answers) -> bool:
         try:
             async with self.session.get(f"{store.url}/health", timeout=_STORE_WRITE) as response:
+                if not response.ok and (health := await response.json()).get("status") == "waiting":
+                    answers.waiting_stores[store.name] = health["reason"]
                 return not response.ok
         except TimeoutError:
             return True
@@ -159,9 +162,13 @@ class Poller:
             await call(url, "settings")  # Nothing else would show that a standby has gone.
         elif node.role == "store" and not self.manifest.is_supervised:
             if not await store_greets(url, _CONNECT_S):
+                if (
+                    status := await ask_status(url.removeprefix("nats://"), _CONNECT_S)
+                ) and not status.server_name:
+                    answers.waiting_stores[node.name] = status.explanation
                 raise Unreachable(may_have_acted=False)
         elif node.role == "store":
-            if await self._is_unwritable(node):
+            if await self._is_unwritable(node, answers):
                 answers.unwritable_stores.add(node.name)
         elif node.is_link_emulator:
             readings = await call(url, "readings", None, list[Reading])

@@ -206,6 +206,7 @@ class Answers:
     controller: Snapshot | None = None
     silent: set[str] = field(default_factory=set)  # Asked, and did not answer.
     unwritable_stores: set[str] = field(default_factory=set)
+    waiting_stores: dict[str, str] = field(default_factory=dict)  # For what.
     settings: dict[str, SettingsStatus] = field(default_factory=dict)  # By scheduler.
     is_emulated: bool = True
 
@@ -355,6 +356,7 @@ def _storage_troubles(answers: Answers) -> list[str]:
         troubles.append(f"The store takes no writes{where}")
     elif answers.unwritable_stores:  # The other nodes may still have a majority.
         troubles.append(f"No writes through {', '.join(sorted(answers.unwritable_stores))}")
+    troubles += [f"{name} {why}" for name, why in sorted(answers.waiting_stores.items())]
     if full := sorted(name for name, stats in snapshots.items() if stats.unspooled_records):
         troubles.append(f"Disk refuses writes at {', '.join(full)}")
     return troubles

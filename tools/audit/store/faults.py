@@ -38,6 +38,7 @@ _ACTS = {
     "random": [*_HARMLESS, "outage", *_DESTRUCTIVE],
 }
 STORIES = {
+    "deposed-in-silence": [Step("partition", 0, 14)],
     "two-wiped": [Step("wipe", 0, 2), Step("wipe", 1, 2)],
     "restored-beside-a-long-outage": [Step("outage", 0, 7, 4), Step("restore", 1, 3), Step("kill", 2, 3)],
     "rolled-back-while-all-were-down": [
@@ -161,7 +162,8 @@ class Faults:
         random, data = Random(f"{for_s} {len(self._history.faults)}"), self.disks[node] / "jetstream"
         self._may_alarm.add(node)
         if act == "damage":
-            self._kill(node, for_s)
+            # After a kill NATS writes the latest messages again, which would mend most files.
+            self._kill(node, for_s + 1, random.choice(["kill", "drain", "drain"]))
         pattern = (
             "$G/streams/*/msgs/*.blk"
             if act == "rot"
@@ -190,9 +192,12 @@ class Faults:
                 apprentice.suspend()
             asyncio.get_running_loop().call_later(for_s, resume, apprentice)
 
-    def _kill(self, node: int, for_s: float) -> None:
+    def _kill(self, node: int, for_s: float, how: str = "kill") -> None:
         processes = self._processes(node)
-        self._order("kill", node, for_s)
+        self._order(how, node, for_s)
+        for process in processes * (how == "drain"):
+            with suppress(psutil.Error):
+                process.resume()
         for process in processes:
             with suppress(psutil.Error):
                 while process.status() != psutil.STATUS_ZOMBIE:

@@ -137,11 +137,11 @@ def awaits_leftovers(me: PeerStatus, peers: Sequence[PeerStatus]) -> bool:
     )
 
 
-async def ask_status(address: str) -> PeerStatus | None:
+async def ask_status(address: str, within_s: float = TIMEOUT_S) -> PeerStatus | None:
     """`None` if that node is down, frozen or cut off."""
     host, _, port = address.rpartition(":")
     with suppress(OSError, ValueError, KeyError, msgspec.DecodeError):
-        async with asyncio.timeout(TIMEOUT_S):
+        async with asyncio.timeout(within_s):
             reader, writer = await asyncio.open_connection(host, port)
             with closing(writer):
                 return PeerStatus.parse(await reader.readline())

@@ -311,6 +311,12 @@ class WriteProbe:
 
     async def _probe(self) -> dict[str, str]:
         self._keeping = self._keeping or asyncio.create_task(self._connection.keep())
+        if (
+            not self._connection.is_up
+            and (status := await ask_status(self._address))
+            and not status.server_name
+        ):
+            return {"status": "waiting", "reason": status.explanation}
         table = Table(self._connection, CONTROL_TABLE)
         with suppress(TimeoutError):
             async with asyncio.timeout(_PROBE_S):
@@ -321,10 +327,6 @@ class WriteProbe:
                     await rest(0.05)
         if self.free_bytes() < MIN_FREE_BYTES:
             why = "its disk is full"
-        elif self._connection.is_up:
-            why = "no majority confirms a write"
-        elif (status := await ask_status(self._address)) and not status.server_name:
-            why = f"it {status.explanation}"
         else:
-            why = "its server is not running"
+            why = "no majority confirms a write" if self._connection.is_up else "its server is not running"
         return {"status": "unwritable", "reason": why}

@@ -1,0 +1,15 @@
+# L18: Two nodes waited for ever on a teacher that was rolled back
+
+**Status:** fixed
+
+**How it showed.** Two nodes were copying from a third, which was restored. The store never took a write again, and no log said why.
+
+**Cause.** They had its later snapshot without its messages, so they could neither lead nor vote for it.
+
+**Fix.** As in L9: they start again, and give back what only they had, while the teacher keeps its port shut. A waiting node now logs what it waits
+for and who does not answer, and `status` shows that.
+
+**Test.** `tests/cluster/store/test_last_copies.py::test_what_only_a_half_learned_disk_has_is_given_back_before_anyone_is_answered[teacher rolled
+back]`, and the audit's plan `teacher-rolled-back`. `teacher_rolled_back_stops_store` exits with 0.
+
+**Cost.** One more election in that case.
