@@ -84,6 +84,9 @@ def test_a_store_that_takes_no_writes_and_a_full_disk_are_named(capsys):
     assert not troubles()
     answers.unwritable_stores.add("store-1")
     assert troubles() == ["No writes through store-1"]
+    answers.waiting_stores["store-1"] = "waits for its own disk to be read"
+    assert troubles()[-1] == "store-1 waits for its own disk to be read"
+    answers.waiting_stores.clear()
     name = "eu-west-scheduler-0"
     answers.snapshots[name] = replace(answers.snapshots[name], store_writable=False, unspooled_records=3)
     assert troubles() == ["The store takes no writes from eu-west", f"Disk refuses writes at {name}"]

@@ -32,7 +32,7 @@ async def test_an_election_does_not_count_against_an_expired_member_though_polls
     monkeypatch.setattr(membership, "monotonic", lambda: now_s)
     monkeypatch.setattr(membership, "rest", rest)
     monkeypatch.setattr(membership.Membership, "_catch_up", AsyncMock())  # A replica answers: no news.
-    table = SimpleNamespace(connection=None, get=ask_the_leader, put=AsyncMock(return_value=1))
+    table = SimpleNamespace(connection=None, get_from_leader=ask_the_leader, put=AsyncMock(return_value=1))
     member_list = MemberList(ME, [POD], lambda member: 0.0)
     member_list.expired(POD.name, now_s)
     with suppress(asyncio.CancelledError):

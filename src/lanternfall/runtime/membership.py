@@ -320,7 +320,7 @@ class Membership:
     async def _has_leader(self) -> bool:
         """Replicas go on answering polls through an election, during which nobody can rejoin."""
         try:
-            await self._table.get(self._me.name)
+            await self._table.get_from_leader(self._me.name)
         except StoreAway:
             return False
         return True

@@ -34,6 +34,10 @@ _PROBED_TABLE = "control"
 _RETRY_S = 0.2
 _RETRY_NEAREST_S = 30.0
 _WRONG_LAST_SEQUENCE, NO_MESSAGE, _NO_STREAM = 10071, 10037, 10059
+# NATS has no empty write. This purge goes through a stream's Raft log, and its filter and its sequence each
+# ensure that it deletes nothing.
+PURGE_NOTHING = b'{"filter": "nothing", "seq": 2}'
+_LEADS_FOR_S = 1.0  # After it has committed. Its followers wait four seconds before they elect another.
 
 
 class StoreAway(Exception):
@@ -67,6 +71,9 @@ class StoreConnection:
         self.name = secrets.token_hex(8)  # By which the servers' advisories refer to it.
         # How many connections have been made. Subscriptions end with the one that they were made on.
         self.count = 0
+        self._committed: dict[
+            str, tuple[int, float]
+        ] = {}  # By stream: on which connection, and asked for when.
 
     @property
     def is_up(self) -> bool:
@@ -109,6 +116,18 @@ class StoreConnection:
         finally:
             stop_if_cancelled()  # Otherwise its caller would go on to the next write.
         return msgspec.json.decode(reply.data, type=dict[str, Any])
+
+    async def confirm_leader(self, stream: str) -> None:
+        """Call before a read. A leader that is cut off answers for some seconds after another has taken over."""
+        count, asked_s = self._committed.get(stream, (0, -math.inf))
+        if self.replicas == 1 or (count == self.count and time.monotonic() < asked_s + _LEADS_FOR_S):
+            return
+        asked = self.count, time.monotonic()
+        reply = await self.ask(f"$JS.API.STREAM.PURGE.{stream}", PURGE_NOTHING)
+        if "error" not in reply:
+            self._committed[stream] = asked
+        elif reply["error"].get("err_code") != _NO_STREAM:
+            raise StoreAway
 
     async def ask_size(self) -> int | None:
         """How many nodes the store has. `None` for several that do not say, such as those of 0.2.0."""
@@ -219,6 +238,11 @@ class Table:
         self.connection, self.name = connection, name
 
     async def get(self, key: str) -> StoreEntry:
+        await self.connection.confirm_leader(self.name)
+        return await self.get_from_leader(key)
+
+    async def get_from_leader(self, key: str) -> StoreEntry:
+        """Costs the store no write, but the leader may have just been deposed."""
         query = msgspec.json.encode({"last_by_subj": self._subject(key)})
         reply = await self.connection.ask(f"$JS.API.STREAM.MSG.GET.{self.name}", query)
         if message := reply.get("message"):
@@ -244,6 +268,7 @@ class Table:
         return None
 
     async def keys(self) -> list[str]:
+        await self.connection.confirm_leader(self.name)
         query = msgspec.json.encode({"subjects_filter": f"{self.name}.*"})
         reply = await self.connection.ask(f"$JS.API.STREAM.INFO.{self.name}", query)
         if reply.get("error", {}).get("err_code") == _NO_STREAM:

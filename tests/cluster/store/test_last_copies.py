@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from lanternfall.cluster.manifest import read_manifest
 from lanternfall.cluster.store.disk import blocks_in
 from lanternfall.runtime.store import StoreAway, StoreConnection, Table
+from lanternfall_lab.emulation.events import Partition
 from lanternfall_lab.emulation.live_cluster import Cluster
 from tests.cluster.live import eventually, health, named, small_fleet
 from tests.cluster.store.test_rejoin import greeting, kill, stored_at
@@ -231,6 +232,26 @@ def test_a_second_process_leaves_a_running_nodes_disk_alone(cluster):
     second = start_store(disk, cluster.state / "secret", 3)
     assert (second.returncode, "already running" in second.stderr) == (2, True)
     assert (disk / "nats.conf").read_bytes() == before
+
+
+def test_a_disk_is_not_opened_for_a_store_of_another_size(cluster):
+    refused = start_store(Store(cluster).disks[0], cluster.state / "secret", 1)
+    assert (refused.returncode, "a store of 3" in refused.stderr) == (2, True)
+
+
+async def test_a_leader_that_is_cut_off_denies_no_write_that_its_successor_has_confirmed(start_cluster):
+    cluster = start_cluster(small_fleet())
+    store = Store(cluster)
+    async with store.at(0) as connection:
+        await patiently(Table(connection, "control").put, "key", b"old")
+        info = await patiently(connection.ask, "$JS.API.STREAM.INFO.control", b"")
+    leader = store.names.index(info["cluster"]["leader"])
+    async with table_at(cluster, leader) as cut_off, table_at(cluster, leader - 1) as other:
+        await patiently(cut_off.get, "key")
+        cluster.apply(Partition(regions=(cluster.nodes("store")[leader].region,), for_s=60))
+        await patiently(other.put, "key", b"new")
+        with pytest.raises(StoreAway):
+            await cut_off.get("key")
 
 
 @pytest.mark.parametrize("nodes", [2, 7])

@@ -315,6 +315,8 @@ class Archive:
             log.info("the request log's stream is not ready: %s", refusal)
 
     async def _api(self, call: str, shard: int, body: dict[str, Any]) -> dict[str, Any]:
+        if call == "MSG.GET":
+            await self.connection.confirm_leader(self._stream(shard))
         subject = f"$JS.API.STREAM.{call}.{self._stream(shard)}"
         return await self.connection.ask(subject, msgspec.json.encode(body))
 

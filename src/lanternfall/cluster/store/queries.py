@@ -15,12 +15,9 @@ from nats.errors import Error as NatsError
 
 from lanternfall.cluster.store.replicas import Replica, Replicas
 from lanternfall.runtime.process import rest
-from lanternfall.runtime.store import NO_MESSAGE, TIMEOUT_S, StoreAway, StoreConnection
+from lanternfall.runtime.store import NO_MESSAGE, PURGE_NOTHING, TIMEOUT_S, StoreAway, StoreConnection
 
 _RETRY_S = 0.2
-# NATS has no empty write. This purge goes through a stream's Raft log, and its filter and its sequence each
-# ensure that it deletes nothing.
-_PURGE_NOTHING = b'{"filter": "nothing", "seq": 2}'
 
 
 async def list_streams(connection: StoreConnection) -> set[str]:
@@ -32,7 +29,7 @@ async def commit_to_all(connection: StoreConnection, on_waiting: Callable[[str],
     committed: set[str] = set()
 
     async def commit(name: str) -> None:
-        await _ask_leader(connection, f"$JS.API.STREAM.PURGE.{name}", _PURGE_NOTHING)
+        await _ask_leader(connection, f"$JS.API.STREAM.PURGE.{name}", PURGE_NOTHING)
         committed.add(name)
 
     on_waiting("a majority to elect a leader")

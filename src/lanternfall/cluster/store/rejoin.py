@@ -49,6 +49,7 @@ from lanternfall.cluster.store.server import (
     StoreSite,
     become_server,
     restricted_server,
+    stores_served_by,
     verify_checksums,
 )
 from lanternfall.cluster.store.watchdog import watch_this_process
@@ -411,6 +412,10 @@ def run_alone(
         tls,
         monitor_port=monitor_port,
     )
+    if (served := stores_served_by(disk)) not in (None, len(places)):
+        raise InputError(
+            f"{disk} belongs to a store of {served}, and a store of {len(places)} would lose its data"
+        )
     lock_disk(disk)
     if not (disk / "nats.conf").exists():  # Once it has run here, a disk that has filled up is waited for.
         require_capacity(disk, MIN_RETAINED_BYTES)
