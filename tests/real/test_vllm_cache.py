@@ -16,9 +16,7 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
-from lanternfall.cluster.layout import own_secret
 from lanternfall.config.cost_model import Profile
-from lanternfall.protocol.request import PrefixHasher
 from lanternfall_lab.emulation.live_cluster import Cluster
 from tests.cluster.live import eventually
 from tests.engine.vllm.rig import Reply, ask, await_engines, counted, plan_of, wrapping
@@ -95,32 +93,34 @@ def test_running_contexts_stay_within_the_memory_declared_or_real(engines, start
     assert running[-1].result().tokens == ask(engine, "", prompts[-1], 1150).tokens
 
 
-def test_a_draining_pod_hands_over_its_stream_with_its_kv_cache(engines, start_cluster):
+def test_a_stream_that_outlasts_its_pods_drain_is_made_again_and_takes_no_kv_cache_along(
+    engines, start_cluster
+):
     cluster = start_cluster(wrapping(list(engines.values()), CPU_ENGINE, hands_off=True))
     await_engines(cluster)
     url, prompt, reply = cluster.nodes("scheduler")[0].url, prompt_of(20, 100), Reply()
     events = reply.follow(url, cluster.api_key, prompt, 2500)
-    next(tokens for tokens in events if tokens >= 1500)  # So that no other engine has had any of it.
+    next(tokens for tokens in events if tokens >= 500)
     leaving = plan_of(cluster, reply)["decode_pod"]
     source, other = list(engines)[:: 1 if leaving.endswith("0") else -1]
     before = counted([other], FETCHED)
-    cluster.drain(leaving, within_s=8)
+    cluster.drain(leaving, within_s=2)
     times_s = [time.monotonic() for _ in events]
-    fetched = counted([other], FETCHED) - before
-    print(
-        f"\n{fetched:.0f} tokens moved; the longest gap was {max(b - a for a, b in pairwise(times_s)):.2f} s"
+    print(f"\nthe longest gap was {max(b - a for a, b in pairwise(times_s)):.2f} s")
+    assert plan_of(cluster, reply)["decode_pod"] != leaving and counted([other], FETCHED) - before <= len(
+        prompt
     )
-    assert plan_of(cluster, reply)["decode_pod"] != leaving and fetched > 1400
     assert reply.tokens == ask(source, "", prompt, 2500).tokens
 
 
 def test_a_prefix_is_fetched_from_a_pod_that_takes_no_work(engines, start_cluster):
     cluster = start_cluster(wrapping(list(engines.values()), CPU_ENGINE, hands_off=True))
     await_engines(cluster)
-    (source, other), prefix = engines, prompt_of(30, 4000)
-    root = PrefixHasher(own_secret(cluster.state)).root("tenant default")
-    ask(source, "", prefix, 1, cache_salt=root.hex())  # Its pod learns of this only from the events.
-    cluster.drain("us-east-pod-0", within_s=20)
+    prefix = prompt_of(30, 4000)
+    holder = plan_of(cluster, through(cluster, prefix, 1))
+    assert holder["prefill_pod"] == holder["decode_pod"]
+    source, other = list(engines)[:: 1 if holder["decode_pod"].endswith("0") else -1]
+    cluster.drain(holder["decode_pod"], within_s=20)
     time.sleep(1)
     prompt, before = prefix + prompt_of(31, 300), counted([other], FETCHED)
     reply = through(cluster, prompt, 30)
