@@ -42,7 +42,8 @@ class FleetModel:
         if since_s < self._since_s - _SAME_AGE_S or (is_tied and _order(model) < _order(self.model)):
             self.model, self._since_s = model, since_s
             return load
-        return replace(load, open=False, fault=f"its engine does not serve the fleet's model: {difference}")
+        fault = f"its engine does not serve the fleet's model: {difference}"
+        return replace(load, open=False, fault=fault, window_tokens=0)
 
 
 def _order(model: EngineModel) -> tuple[str, tuple[float, ...], str]:

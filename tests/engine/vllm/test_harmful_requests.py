@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from lanternfall.engine.vllm import health
 from tests.api.rig import completion, eventually
 from tests.engine.vllm.fake_vllm import FakeVllm, reply_to
 from tests.engine.vllm.test_real_engine_paths import SAMPLED, SERVER
@@ -60,3 +61,15 @@ async def test_a_grammar_that_is_slow_to_compile_holds_up_nobody_and_is_compiled
     assert [stream.has_first_token for stream in site.core.sequencer.by_request.values()] == [False]
     compiled.set()
     assert outcome(await running) == reply_to(slow)
+
+
+async def test_one_death_is_not_counted_twice_by_trying_the_same_engine_again(rig, monkeypatch):
+    del rig.engines[1]
+    site, (engine,), body = await rig.start(), rig.engines, completion(prompt=[6, 6, 6], temperature=0)
+    monkeypatch.setattr(health, "CHECK_INTERVAL_S", 1.0)
+    await asyncio.sleep(0.1)
+    engine.dies_of = [6, 6, 6]
+    running = asyncio.create_task(site.open(body | {"stream": False}))
+    await eventually(lambda: "not serving" in rig.pods[0].engine.fault)
+    engine.dies_of, engine.is_dead = None, False
+    assert outcome(await running) == reply_to(body)

@@ -117,7 +117,8 @@ class VllmEngine(Engine[VllmSequence]):
         def take_note() -> None:
             fitting_tokens = int(_MAX_CONTEXT_SHARE * self._memory.capacity_blocks) * BLOCK_TOKENS
             self.fault = self._health.fault
-            self.window_tokens = min(self._client.window_tokens, fitting_tokens)
+            if not self.fault:  # Another model's window must not become the fleet's.
+                self.window_tokens = min(self._client.window_tokens, fitting_tokens)
             self.capabilities = _capabilities(has_connector=self._health.hands_off)
             on_change()
 
@@ -367,7 +368,8 @@ class VllmEngine(Engine[VllmSequence]):
                 raise
             self._health.note_failure(error)
             if not isinstance(error, EngineUnreached) and await self._client.has_died():
-                raise EngineAway(f"it died: {error}", ENGINE_DIED) from None
+                self._health.note_failure(death := EngineAway(f"it died: {error}", ENGINE_DIED))
+                raise death from None
             raise
 
     def _on_request_ended(self, sequence: VllmSequence, task: asyncio.Task[None]) -> None:

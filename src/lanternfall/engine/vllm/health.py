@@ -139,7 +139,8 @@ class EngineHealth:
                 if self._away_since_s:
                     self._on_return(time.monotonic() - self._away_since_s)
                     self._away_since_s = None
-                self._set_fault(_NO_CONNECTOR if self._only_prefills and not self.hands_off else "")
+                if not self._doubt:
+                    self._set_fault(_NO_CONNECTOR if self._only_prefills and not self.hands_off else "")
             await asyncio.sleep(CHECK_INTERVAL_S)
 
     async def _check(self) -> None:
@@ -152,6 +153,8 @@ class EngineHealth:
         finally:
             suspicion.cancel()
         is_same = self._model is not None and self._model.source == self._client.model_source
+        if not is_same:
+            self._doubt = self._doubt or EngineError("it has not shown its model")
         metrics, is_known = "", self._is_known and is_same
         if not is_known or time.monotonic() - self._scraped_s > SCRAPE_INTERVAL_S:
             self._scraped_s = time.monotonic()
