@@ -37,6 +37,16 @@ async def test_only_a_request_in_http_1_0_is_refused_for_having_waited_long(site
     assert len(site.api_server.streams.open) == 1
 
 
+@pytest.mark.xfail(strict=True, reason="Its status is not known until it is whole")
+async def test_a_long_reply_that_is_not_streamed_gives_such_a_proxy_its_status_line(rig, send, monkeypatch):
+    monkeypatch.setattr(output, "MAX_PROXIED_WAIT_S", 0.1)
+    site = await rig.start(stepping=True)
+    await send(site, post(completion(stream=False), b"1.0"))
+    await eventually(lambda: site.core.jobs)
+    await asyncio.sleep(1)
+    assert any(connection.responses for connection in site.api_server.listener.connections)
+
+
 def test_the_shipped_configuration_never_takes_a_scheduler_for_dead():
     servers = re.findall(r"server (\S+:\d+)(.*);", CONFIGURATION)
     assert servers and all("max_fails=0" in options for _, options in servers)

@@ -1,0 +1,16 @@
+# X17: One tenant's costly text got another refused
+
+**Status:** fixed
+
+**How it showed.** Beside one tenant's `/tokenize` calls, up to 85% of another's requests were refused. Long integers
+stalled every stream for 0.5 s.
+
+**Cause.** No piece of work was charged more than 0.1 s, and a saturated scheduler refused whoever had most streams.
+
+**Fix.** Work is charged its thread's whole time. A saturated scheduler refuses the tenants who have lately used most of
+its time, `/tokenize` included, and goes by streams only if none stands out. A body may have a million digits.
+
+**Test.** `tests/api/test_costly_input.py::test_long_work_is_charged_in_full` and the one after it.
+`costly_text_gets_others_refused` now exits with 0: 160 of 160 are served.
+
+**Cost.** Two readings of the thread's clock for each request.

@@ -1,0 +1,20 @@
+# X3: One long text stalled every engine
+
+**Status:** fixed
+
+**How it showed.** One `/tokenize` of 4 MB, with no key, held up every chat for 30 s. A tenant could do the same.
+
+**Cause.** An engine renders on one thread. The body was sent to another pod after 0.5 s, again and again, and the
+caller was slowed only afterwards.
+
+**Fix.** With no key, a body for an engine may have 64 KiB. A text of over 512,000 tokens is refused by the scheduler's
+own tokenizer. The wait before another pod is asked grows with the body. One tenant's long bodies may occupy half of the
+pods, other bodies avoid those, and a body counts until the engine has answered, even if its deadline has passed.
+
+**Test.**
+`tests/engine/vllm/test_what_engines_are_sent.py::test_a_text_that_would_hold_an_engine_for_seconds_is_refused_here` and
+the two after it. `keyless_tokenize_stops_every_chat` now exits with 0: the slowest chat takes 0.18 s.
+
+**Cost.** A frozen pod delays a text of 100 KB by 1 s, where it was 0.5 s. With several tenants, one's bodies over 16
+KiB are rendered by half of the pods at once. Each scheduler knows only of its own bodies, so a prompt may still meet
+another's long one, and be sent elsewhere after 0.5 s. With one engine it waits for that body.

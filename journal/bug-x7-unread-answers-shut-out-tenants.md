@@ -1,0 +1,18 @@
+# X7: One tenant's unread answers shut the others out
+
+**Status:** fixed
+
+**How it showed.** 80 unread answers got all of another tenant's requests refused. With TLS they added 1.4 GB, and were
+not charged.
+
+**Cause.** An unread answer was added to the pool for bodies with no check. The event loop's TLS never said that a large
+write was stuck.
+
+**Fix.** Unread answers have a pool of their own, and room is reserved before one is written, or recorded as completed.
+Without room, `/tokenize` gets `429` and a reply `reply_not_read`. A finished stream's unread tokens count too. Our TLS
+layer writes straight to the socket, so congestion shows.
+
+**Test.** `tests/api/test_slow_callers.py::test_answers_that_one_tenant_does_not_read_keep_to_its_share` and the one
+after it. `unread_answers_shut_out_tenants` and `unread_answers_over_tls_are_uncharged` now exit with 0.
+
+**Cost.** A tenant with 128 MiB unread at one scheduler has further large replies end with an error.
