@@ -274,12 +274,39 @@ async def test_a_reply_that_is_too_long_for_a_header_is_sent_back_if_there_is_ro
     assert resume.position > 2000 and len(resume.tokens) == has_room * resume.position * TOKEN_BYTES
 
 
-@pytest.mark.xfail(strict=True, reason="a request that was never answered has no id to be resumed by")
-async def test_a_call_whose_whole_answer_is_lost_is_still_one_request(proxy):
-    async def swallow(head, far, near):
-        proxy.answer = proxy.pass_on
-        await far.read()
+async def swallow(head, far, near):
+    await far.read()
 
-    proxy.answer = swallow
-    await call_async([proxy.url], ASK | {"stream": True})
-    assert len(proxy.request_ids) == 1
+
+@both_clients
+@pytest.mark.parametrize("stream", [True, False])
+@pytest.mark.parametrize("again_at", ["the same scheduler", "another"])
+async def test_a_call_whose_whole_answer_is_lost_is_still_one_request(
+    rig, proxy, call, stream, again_at, monkeypatch
+):
+    async def swallow_once(head, far, near):
+        proxy.answer = proxy.pass_on
+        await swallow(head, far, near)
+
+    monkeypatch.setattr("lanternfall.api.calls._ASK_S", 30)  # So that a busy machine has time.
+    proxy.answer = swallow_once
+    urls = [proxy.url] + [(await rig.start("b")).url] * (again_at == "another")
+    chunks = await call(urls, ASK | {"stream": stream})
+    assert (text_of(chunks), {chunks[-1].id.encode()}) == (REPLY, proxy.request_ids)
+
+
+async def test_the_key_of_a_call_finds_nothing_of_another_tenant(site):
+    ours = await site.run(completion(), "ada", x_call_key="same")
+    theirs = await site.run(completion(), "bob", x_call_key="same", x_sent_before="1")
+    assert theirs.id != ours.id and theirs.tokens == ours.tokens
+
+
+@pytest.mark.xfail(strict=True, reason="only the scheduler that accepted a call knows its key")
+async def test_so_is_one_whose_scheduler_is_lost_just_after_its_whole_answer(rig, proxy):
+    async def swallow_and_kill(head, far, near):
+        await swallow(head, far, near)
+        rig.kill(proxy.site)
+
+    proxy.answer = swallow_and_kill
+    chunks = await call_async([proxy.url, (await rig.start("b")).url], ASK | {"stream": True})
+    assert {chunks[-1].id.encode()} == proxy.request_ids

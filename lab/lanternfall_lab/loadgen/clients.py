@@ -8,7 +8,7 @@ import ssl
 from collections.abc import Callable, Coroutine
 from contextlib import nullcontext, suppress
 from dataclasses import dataclass, field
-from random import Random
+from random import Random, getrandbits
 from time import monotonic
 from urllib.parse import urlsplit
 
@@ -54,6 +54,8 @@ class Client:
     due_s: float  # When it was meant to be sent, which is what latency is counted from.
     deadline_s: float
     transcript: ReplyTranscript = field(default_factory=ReplyTranscript)
+    key: int = field(default_factory=lambda: getrandbits(128))
+    may_be_accepted: bool = False  # A try went unanswered.
     timeouts: int = 0  # How often it has waited in vain for a status line.
     redirects: int = 0
     is_weighing_hint: bool = False
@@ -185,6 +187,9 @@ class Clients:
         if self._can_move and not client.redirects:
             head += b"X-Follows-Hints: 1\r\n"
 
+        head += b"X-Call-Key: %x\r\n" % client.key
+        if client.may_be_accepted:
+            head += b"X-Sent-Before: 1\r\n"
         if event_id := client.transcript.last_event_id:
             head += b"Last-Event-ID: %s\r\n" % event_id.strip()
             if delivered := delivered_text_header(text := "".join(client.transcript.texts)):
@@ -204,6 +209,7 @@ class Clients:
         attempt = client.transcript.attempts[-1]
         self._put_back(endpoint, connection)
         moving_to, client.moving_to = client.moving_to, None
+        client.may_be_accepted |= attempt.status is None
         if attempt.tokens:
             client.failures = 0
         if attempt.move_to and self._can_move and not client.accepted and client.redirects < MAX_REDIRECTS:

@@ -15,6 +15,7 @@ from math import inf
 from random import random
 
 from lanternfall.api import errors
+from lanternfall.api.calls import Calls
 from lanternfall.api.http import HttpConnection
 from lanternfall.api.ids import IdSigner, RequestId
 from lanternfall.api.metrics import Metrics
@@ -160,8 +161,9 @@ class OutputProcessor:
         request_log: Writer,
         metrics: Metrics,
         tracer: Tracer,
+        calls: Calls,
     ) -> None:
-        self.name, self.model = name, model
+        self.name, self.model, self.calls = name, model, calls
         self.tokenizer, self.id_signer, self.request_log = tokenizer, id_signer, request_log
         self.records = ResumeLog(request_log)
         self.health_headers = b""  # For every 200, while this scheduler is degraded.

@@ -14,6 +14,7 @@ import msgspec
 from jinja2 import TemplateError
 from msgspec import Meta
 
+from lanternfall.api.calls import call_key
 from lanternfall.api.chat_template import template_for, template_inputs
 from lanternfall.api.errors import ApiError, invalid
 from lanternfall.api.http import HttpRequest
@@ -72,6 +73,7 @@ class ParsedRequest:
     with_running_usage: bool
     traceparent: bytes
     is_resumable: bool  # Whether its events have ids. Common SSE clients cannot parse them.
+    call_key: bytes = b""
 
     @property
     def has_events(self) -> bool:
@@ -265,6 +267,7 @@ class Preprocessor:
             *reply_options,
             traceparent,
             is_resumable,
+            b"" if resume else call_key(account.name, http),
         )
 
     def _delivered(self, header: bytes, options: RequestOptions, account: Account) -> bytes:

@@ -22,6 +22,7 @@ import msgspec
 from prometheus_client import CONTENT_TYPE_PLAIN_0_0_4
 
 from lanternfall.api import errors
+from lanternfall.api.calls import Calls, call_key
 from lanternfall.api.errors import ApiError
 from lanternfall.api.http import HttpConnection, HttpRequest, LastCall, Listener, Routed
 from lanternfall.api.ids import FleetClock, IdSigner, read_unverified
@@ -189,7 +190,7 @@ class ApiServer:
         name, parts = scheduler.io.me.name, (tokenizer, self._id_signer, self._writer, self._metrics)
         self._tracer = Tracer(scheduler.io.me, fleet.model, self._metrics, collector_from())
         self.streams = scheduler.api_server = OutputProcessor(
-            scheduler, name, fleet.model, *parts, self._tracer
+            scheduler, name, fleet.model, *parts, self._tracer, Calls(scheduler)
         )
         self._reader = Reader(
             scheduler, archive, WatermarkReader(scheduler, archive), self.streams, self._clock
@@ -403,6 +404,29 @@ class ApiServer:
         assert account
         if not self._is_wanted(connection, http):
             return
+        may_be_known = b"x-sent-before" in http.headers and not http.headers.get(b"last-event-id")
+        if may_be_known and (key := call_key(account.name, http)):
+            find = partial(self.streams.calls.find, key, self._preprocessor.time_left_s(http, account))
+            self._task_pool.finish(
+                connection, len(http.body), find, partial(self._read_again, account, connection, http, chat)
+            )
+            connection.quota.cpu.charge(time.monotonic(), _LOOKUP_CPU_S)
+        else:
+            self._read(account, connection, http, chat)
+
+    def _read_again(
+        self, account: Account, connection: HttpConnection, http: HttpRequest, chat: bool, event_id: bytes
+    ) -> None:
+        """A call that an earlier try got accepted is a resume of that request."""
+        started_s, cpu_s = time.monotonic(), time.thread_time()
+        if event_id:
+            http.headers[b"last-event-id"] = event_id
+        try:
+            self._read(account, connection, http, chat)
+        finally:
+            account.quota.cpu.charge(started_s, cpu_s=time.thread_time() - cpu_s)
+
+    def _read(self, account: Account, connection: HttpConnection, http: HttpRequest, chat: bool) -> None:
         if not http.headers.get(b"last-event-id"):
             account.admit(time.monotonic())  # Before tokenising, so that a refusal costs little.
             self._check_cpu_time(account)

@@ -17,6 +17,7 @@ from typing import Any, Protocol
 import msgspec
 from msgspec.structs import replace
 
+from lanternfall.api.calls import Calls
 from lanternfall.api.errors import BUG, DEADLINE, HUNG_UP, UNREAD, ApiError
 from lanternfall.api.http import HttpConnection
 from lanternfall.api.ids import IdSigner, event_stem
@@ -171,6 +172,7 @@ class StreamOwner(Protocol):
     id_signer: IdSigner
     request_log: Writer
     records: ResumeLog
+    calls: Calls
     health_headers: bytes
 
     def withdraw(self, stream: "ResponseStream") -> None: ...
@@ -277,8 +279,10 @@ class ResponseStream:
             headers = self._plan_header() + self._owner.health_headers
             headers += b"X-Heartbeat-Ms: %d\r\n" % round(parsed.request.heartbeat_s * 1000)
             if parsed.is_resumable:  # A client that has its `200` can then resume, whatever else is lost.
-                first_id = opening[len(b"id: ") : opening.index(b"\n")]
-                headers += b"X-Resume-From: %b%b\r\n" % (first_id, b"-" * with_role)
+                first_id = opening[len(b"id: ") : opening.index(b"\n")] + b"-" * with_role
+                headers += b"X-Resume-From: %b\r\n" % first_id
+                if parsed.call_key:
+                    self._owner.calls.note(parsed.call_key, first_id)
             else:
                 # Benchmarks time TTFT to the first event, so the role waits for the first token, as in vLLM.
                 self._preamble, opening = opening if parsed.chat else b"", b""

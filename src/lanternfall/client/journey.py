@@ -12,6 +12,7 @@ import json
 import math
 import random
 import re
+import secrets
 import threading
 from collections import deque
 from collections.abc import Callable
@@ -65,7 +66,9 @@ class _Call:
     """What outlasts the SDK's own retries. It builds a new request for each, in the same thread or task."""
 
     began_s: float = field(default_factory=monotonic)
+    key: str = field(default_factory=lambda: secrets.token_hex(16))
     retries: int = 0
+    may_be_accepted: bool = False  # A try went unanswered.
     headers: httpx2.Headers | None = None  # Of its first `200`.
     event_id: bytes = b""
 
@@ -225,6 +228,9 @@ class Journey:
             # A proxy that compresses events holds them back, and the heartbeats with them.
             headers["Accept-Encoding"] = "identity"
             headers["X-Resumable" if self.streamed else "X-Resumable-Whole"] = "1"
+            headers["X-Call-Key"] = self._call.key
+            if self._call.may_be_accepted:
+                headers["X-Sent-Before"] = "1"
         if self.streamed or (self._waits_for_reply and (endpoint.sends_early_heartbeats or self.begun)):
             limits |= {"connect": wait_s, "read": wait_s, "write": wait_s}
             headers["Connection"] = _ASK_FOR_HEARTBEATS
@@ -267,6 +273,7 @@ class Journey:
     def takes(self, response: httpx2.Response) -> bool:
         """Whether this is the answer, or another scheduler should be asked."""
         status, move_to = response.status_code, response.headers.get("x-move-to")
+        self._call.may_be_accepted |= status >= 500 and not _is_from_scheduler(response)
         if move_to and self.endpoint and self._can_move:
             if status == 200:
                 Hint(move_to, self.endpoint, monotonic()).note_followed(monotonic())
@@ -328,6 +335,8 @@ class Journey:
         # A search that found nobody has tried them all.
         self._failures += 1 if self.endpoint else count - self._failures % count
         self._timeouts_seen += isinstance(error, httpx2.TimeoutException)
+        if error and not isinstance(error, httpx2.ConnectError | httpx2.ConnectTimeout):
+            self._call.may_be_accepted = True
         is_timeout, self.fell_silent = self.fell_silent or isinstance(error, httpx2.TimeoutException), False
         if self.endpoint and (self.wait_s if self.begun else self.left_s) > 0:
             if not is_timeout:
@@ -426,10 +435,14 @@ def _asks_for_stream(request: httpx2.Request) -> bool:
         return False
 
 
+def _is_from_scheduler(response: httpx2.Response) -> bool:
+    return "x-request-id" in response.headers and "json" in response.headers.get("content-type", "")
+
+
 def _is_unavailable(response: httpx2.Response) -> bool:
     """A scheduler's own 502 or 504 is about the request. A proxy's is about the schedulers behind it."""
-    is_ours = "x-request-id" in response.headers and "json" in response.headers.get("content-type", "")
-    return response.status_code == 503 or (response.status_code in (502, 504) and not is_ours)
+    status = response.status_code
+    return status == 503 or (status in (502, 504) and not _is_from_scheduler(response))
 
 
 def _fields(event: bytes) -> dict[bytes, bytes]:

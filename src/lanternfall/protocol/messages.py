@@ -391,6 +391,18 @@ class RecordsStored(Message):
     through_s: Quantity
 
 
+class AskCall(Message):
+    """Whether a scheduler has accepted a call whose client heard nothing."""
+
+    question: int
+    key: bytes
+
+
+class TellCall(Message):
+    question: int
+    event_id: bytes  # Empty if it has not.
+
+
 class AskTime(Message):
     asked_s: Quantity  # On the asker's monotonic clock.
 

@@ -120,7 +120,7 @@ class Scheduler(Node):
         # Attempts that run on, although their clients have hung up: each with its pod, and by tenant, oldest first.
         self._awaiting_resume: dict[int, str] = {}
         self._left_running = defaultdict[str, dict[int, None]](dict)
-        # The API server adds its own when it is attached: `AskTime`, `AskOutcome`, their answers, and `Rendered`.
+        # The API server adds its own when it is attached, such as `AskTime`, `AskOutcome` and `Rendered`.
         self.handlers = {
             # From pods, about one attempt.
             Granted: self.dispatcher.on_granted,

@@ -1,0 +1,77 @@
+"""Finds the request that a call already became, if its client never heard the `200`.
+
+Such a client has no id to resume by, and cannot tell a lost answer from a frozen scheduler, so it sends the call
+again. A short reply may by then be complete, and billed. So it gives every try of a call the same key, and says when
+one may have got through. The scheduler then asks the others for the id that went with that `200`, and treats the
+request as a resume from there.
+"""
+
+import asyncio
+import random
+import time
+from collections import OrderedDict
+from contextlib import suppress
+from dataclasses import dataclass, field
+from hashlib import blake2s
+
+from lanternfall.api.http import HttpRequest
+from lanternfall.protocol.messages import AskCall, TellCall
+from lanternfall.protocol.node import Node
+
+_ASK_S = 0.3  # A round trip across the world. A scheduler that takes longer is probably why the client left.
+_ASK_SHARE = 0.1  # Of the time that the request has left.
+_KEPT_S, _MAX_KEPT = 120.0, 50_000
+
+
+def call_key(tenant: str, http: HttpRequest) -> bytes:
+    """Empty if the request has none. One tenant's keys say nothing of another's."""
+    key = http.headers.get(b"x-call-key")
+    return blake2s(b"%b\n%b" % (tenant.encode(), key), digest_size=16).digest() if key else b""
+
+
+@dataclass
+class _Question:
+    silent: set[str]
+    event_id: bytes = b""
+    settled: asyncio.Event = field(default_factory=asyncio.Event)
+
+
+class Calls:
+    def __init__(self, node: Node) -> None:
+        self._node = node
+        self._accepted: OrderedDict[bytes, tuple[float, bytes]] = OrderedDict()  # When, and with which id.
+        self._questions: dict[int, _Question] = {}
+        node.handlers |= {AskCall: self._on_ask, TellCall: self._on_tell}
+
+    def note(self, key: bytes, event_id: bytes) -> None:
+        accepted, now_s = self._accepted, time.monotonic()
+        accepted.setdefault(key, (now_s, event_id))
+        while accepted and (len(accepted) > _MAX_KEPT or next(iter(accepted.values()))[0] < now_s - _KEPT_S):
+            accepted.popitem(last=False)
+
+    async def find(self, key: bytes, left_s: float) -> bytes:
+        """The id to resume from, or nothing if no scheduler that answers has accepted the call."""
+        io, number = self._node.io, random.getrandbits(63)
+        question = _Question(set(self._node.names_of("scheduler")) - {io.me.name}, self._recall(key))
+        if question.silent and not question.event_id:
+            self._questions[number] = question
+            try:
+                io.broadcast(sorted(question.silent), AskCall(number, key))
+                with suppress(TimeoutError):
+                    await asyncio.wait_for(question.settled.wait(), min(_ASK_S, _ASK_SHARE * left_s))
+            finally:
+                del self._questions[number]
+        return question.event_id
+
+    def _recall(self, key: bytes) -> bytes:
+        return self._accepted.get(key, (0.0, b""))[1]
+
+    def _on_ask(self, sender: str, ask: AskCall) -> None:
+        self._node.io.send(sender, TellCall(ask.question, self._recall(ask.key)))
+
+    def _on_tell(self, sender: str, tell: TellCall) -> None:
+        if question := self._questions.get(tell.question):
+            question.silent.discard(sender)
+            question.event_id = question.event_id or tell.event_id
+            if question.event_id or not question.silent:
+                question.settled.set()
