@@ -242,7 +242,8 @@ async def test_a_resume_for_which_there_is_no_room_hears_its_ending_in_the_end(r
     first, full = await rig.start("a"), await rig.start("b")
     event_id = (await first.run(completion(), x_deadline_ms="60000")).marks[1][0]
     getattr(full.api_server.quotas, pool).capacity = 0
-    given_up_s = time.time() + 59
+    given_up_s = time.time() + 59.5
+    monkeypatch.setattr(full.api_server._clock, "now_s", lambda: given_up_s)
     monkeypatch.setattr(full.api_server._preprocessor, "_wall_s", lambda: given_up_s)
     assert (await full.run(completion(), last_event_id=event_id)).ending == "resume_timed_out"
 

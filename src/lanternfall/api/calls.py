@@ -1,9 +1,9 @@
 """Finds the request that a call already became, if its client never heard the `200`.
 
 Such a client has no id to resume by, and cannot tell a lost answer from a frozen scheduler, so it sends the call
-again. A short reply may by then be complete, and billed. So it gives every try of a call the same key, and says when
-one may have got through. The scheduler then asks the others for the id that went with that `200`, and treats the
-request as a resume from there.
+again. A short reply may by then be complete, and billed. So it gives every try of a call the same key, and says
+when one may have got through. The scheduler then asks the others for the id that went with that `200`, and treats
+the request as a resume from there.
 """
 
 import asyncio

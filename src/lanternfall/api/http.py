@@ -26,7 +26,7 @@ from typing import Protocol, cast
 
 import httptools
 
-from lanternfall.api.errors import BUG, OVER_QUOTA, ApiError
+from lanternfall.api.errors import BUG, CROWDED, OVER_QUOTA, ApiError
 from lanternfall.api.tenants import PoolUsage, Quota, Quotas
 from lanternfall.runtime.inlet import read_at_s, unread_s
 
@@ -41,6 +41,7 @@ CONGESTED_BYTES = 16 * 1024  # Beyond what the kernel has taken.
 _TCP_ESTABLISHED = 1
 REQUEST_S, IDLE_S, CLOSING_S = 30.0, 75.0, 30.0
 MAX_WAIT_FOR_CPU_S = 5.0
+_NEXT_TRY_S = 0.5  # The longest that the shipped client pauses between tries.
 _MIN_LAST_CALL_S = 0.1  # A resume that comes late may still be owed the end of a reply that completed.
 # Each chunk of a body is a call from the parser, and one read of one-byte chunks would hold 40,000 of them.
 _FREE_CHUNKS, _MIN_MEAN_CHUNK_BYTES = 2048, 128
@@ -67,7 +68,6 @@ class HttpRequest:
     keep_alive: bool = False
     chunked: bool = True  # Whether the client can read a chunked response.
     head_bytes: int = 0
-    no_room: ApiError | None = None  # For a resume, which is not new work, and so never gets 429.
 
     @property
     def head_held_bytes(self) -> int:
@@ -101,8 +101,11 @@ class Routed:
     last_call: LastCall | None = None
 
 
-def _no_room_for(request: HttpRequest) -> ApiError:
-    return replace(request.no_room or OVER_QUOTA)
+def _no_room_for(routed: Routed) -> ApiError:
+    """A resume is not new work, so it never gets 429. Its client tries other schedulers while it has time."""
+    if not (last_call := routed.last_call):
+        return replace(OVER_QUOTA)
+    return replace(CROWDED if last_call.left_s > _NEXT_TRY_S else last_call.error)
 
 
 def _unsent_bytes(transport: asyncio.Transport) -> int:
@@ -285,7 +288,7 @@ class HttpConnection(asyncio.Protocol):
             self.transport.abort()
         elif self._waiting:  # It has waited too long for CPU time.
             request, routed = self._waiting[0]
-            _refuse_instead(request, routed, _no_room_for(request))
+            _refuse_instead(request, routed, _no_room_for(routed))
             self._serve_next(in_turn=True)
         elif self._receiving:
             self._give_up(TOO_SLOW)
@@ -398,8 +401,8 @@ class HttpConnection(asyncio.Protocol):
         self._leave_quota()
         self._resume_reading()
         is_full = (held := routed.quota.connections) and not held.has_room()
-        if is_full and not (request.no_room and self._listener.close_one_idle(routed.quota)):
-            _refuse_instead(request, routed, _no_room_for(request))
+        if is_full and not (routed.last_call and self._listener.close_one_idle(routed.quota)):
+            _refuse_instead(request, routed, _no_room_for(routed))
             request.keep_alive, routed.quota = False, self._listener.quotas.unauthenticated
         self.quota = routed.quota
         if held := self.quota.connections:
@@ -610,7 +613,7 @@ class HttpConnection(asyncio.Protocol):
             routed.quota.buffered_bytes.add(len(part))
             request.body += part
         else:
-            _refuse_instead(request, routed, _no_room_for(request))
+            _refuse_instead(request, routed, _no_room_for(routed))
 
     def on_message_complete(self) -> None:
         self._waiting.append((self._incoming, cast(Routed, self._routed)))

@@ -362,8 +362,6 @@ class ApiServer:
                 self._id_signer.check_owner(account.name, event_id)
             except ApiError as error:
                 return Routed(quota, replace(error))
-            request_id = event_id.strip().partition(b".")[0].decode()
-            http.no_room = errors.no_room_to_resume(request_id, self._preprocessor.time_left_s(http, account))
         routed = Routed(quota, partial(self._serve, route, account), has_body, path in (b"/health", b"/live"))
         if account and has_body and route.access is Access.TENANT and not http.headers.get(b"last-event-id"):
             routed.on_refused = partial(self._count_refusal, account)
