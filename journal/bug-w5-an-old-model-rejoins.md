@@ -11,8 +11,8 @@ streams were wrong.
 template and special tokens. Nodes that differ fail the handshake and leave each other out of their lists, and `status`
 names them. `publish` refuses a change of content while nodes run. A scheduler checks its own files as it starts, and
 reads each only once. A node that finds another model published stops, since a scheduler would go on serving its own
-clients, and a gate would hold its lease. Under `up`, a machine compares itself with those that answer before it starts
-a node. Event ids are signed with the digest, so a stream is not resumed on another model. Nodes that are cut off from
+clients, and a gate would hold its lease. Under `up`, machines compare digests too, and the one that started later
+stops. Event ids are signed with the digest, so a stream is not resumed on another model. Nodes that are cut off from
 the store and from all newer nodes still serve the old model among themselves, with each reply wholly from it.
 
 **Test.** `tests/cluster/test_publishing.py::test_a_tokenizer_that_is_replaced_in_place_is_a_change_of_model`,

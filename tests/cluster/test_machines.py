@@ -76,16 +76,15 @@ def test_a_machine_with_another_chat_template_does_not_join(start_cluster, tmp_p
     (template := tmp_path / "template.jinja").write_text("{{ messages[-1].content }}")
     fleet = replace(small_fleet(1), stores=1, controllers=0, chat_template=str(template))
     (tmp_path / "fleet.json").write_bytes(msgspec.json.encode(fleet))
-    port = free_base_port()
     options = [
         f"--secret-file={tmp_path / 'secret'}",
         "--machines=127.0.0.1,localhost",
-        f"--base-port={port}",
+        f"--base-port={free_base_port()}",
     ]
     command = [sys.executable, "-m", "lanternfall", "up", f"--fleet={tmp_path / 'fleet.json'}", *options]
     with subprocess.Popen([*command, f"--state={tmp_path / '0'}"]) as first:
         try:
-            eventually(lambda: socket.create_connection(("127.0.0.1", port)).close() is None)
+            eventually((tmp_path / "0/logs/us-east-scheduler-0.log").exists, within_s=90)
             template.write_text("Another. {{ messages[-1].content }}")
             second = [*command, f"--state={tmp_path / '1'}", "--machine=1"]
             done = subprocess.run(second, capture_output=True, text=True, timeout=90)

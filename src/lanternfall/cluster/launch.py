@@ -198,7 +198,10 @@ class Machine:
             else:
                 run_node(setup, spec, pipe)
 
-        self._setup, self._ports = setup, ports
+        self._setup, self._ports, self._started_s = setup, ports, monotonic()
+        self._uncompared = {
+            url for machine, url in enumerate(setup.supervisor_urls) if machine != setup.machine
+        }
         self._manifest = ManifestWriter(setup, lambda: self._supervisor.entries(), on_serving)
         self._supervisor: Supervisor = Supervisor(setup, run, self._manifest.write_soon)
 
@@ -211,13 +214,16 @@ class Machine:
             loop.add_reader(sys.stdin, _read_stdin, stop)
         async with AsyncExitStack() as admin_servers:
             await self._open_admin_servers(admin_servers)
-            working, stopped = asyncio.create_task(self._work()), asyncio.create_task(stop.wait())
+            tasks = [
+                asyncio.create_task(job) for job in (self._work(), self._keep_comparing_models(), stop.wait())
+            ]
             try:
-                await asyncio.wait([working, stopped], return_when=asyncio.FIRST_COMPLETED)
-                if working.done():
-                    working.result()
+                done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+                for task in done:
+                    task.result()
             finally:
-                working.cancel()
+                for task in tasks:
+                    task.cancel()
                 await self._stop()
                 (setup.state / MANIFEST_FILE).unlink(missing_ok=True)
 
@@ -228,7 +234,7 @@ class Machine:
         admin.offer("retire", supervisor.retire, str)
         admin.offer("pods", self._run_only, list[PodOrder])
         admin.offer("nodes", self._manifest.on_report, MachineReport)
-        admin.offer("model", lambda: setup.config.model_digest)
+        admin.offer("model", lambda: (setup.config.model_digest, self._uptime_s()))
         if emulation := find_emulation():
             emulation.meter_machine(setup, supervisor, admin)
         try:
@@ -243,7 +249,7 @@ class Machine:
 
     async def _work(self) -> None:
         setup, supervisor = self._setup, self._supervisor
-        await self._require_same_model()
+        await self._compare_models()
         mine = [spec for spec in setup.layout.nodes if spec.machine == setup.machine]
         for spec in mine:
             if spec.far_region:
@@ -265,18 +271,30 @@ class Machine:
         await asyncio.sleep(_SETTLE_S)
         await self._manifest.run()
 
-    async def _require_same_model(self) -> None:
-        """Each machine reads its own files. Nodes that differ never speak, but each half would serve by itself."""
-        setup = self._setup
+    async def _compare_models(self) -> None:
+        """Each machine reads its own files. Nodes that differ never speak, but each half would serve by itself.
+
+        So the machine that started later stops, and both do if they started together.
+        """
 
         async def compare(url: str) -> None:
             with suppress(Unreachable):
-                if await client.call(url, "model", None, str) != setup.config.model_digest:
+                model, uptime_s = await client.call(url, "model", None, tuple[str, float])
+                if model != self._setup.config.model_digest and uptime_s + _LOST_S > self._uptime_s():
                     raise InputError(f"the machine at {url} runs another model, tokenizer or chat template")
+                self._uncompared.discard(url)
 
-        async with aclosing(AdminClient(setup, may_use_threads=False)) as client:
-            others = [url for machine, url in enumerate(setup.supervisor_urls) if machine != setup.machine]
-            await asyncio.gather(*map(compare, others))
+        async with aclosing(AdminClient(self._setup, may_use_threads=False)) as client:
+            await asyncio.gather(*map(compare, self._uncompared))
+
+    async def _keep_comparing_models(self) -> None:
+        while True:
+            await asyncio.sleep(_REPORT_S)
+            if self._uncompared:
+                await self._compare_models()
+
+    def _uptime_s(self) -> float:
+        return monotonic() - self._started_s
 
     async def _until_ready(self) -> None:
         """Stores do not report: the nodes that join through them are the proof."""
