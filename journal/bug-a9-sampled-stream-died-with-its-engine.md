@@ -8,10 +8,11 @@ killed.
 **Cause.** We invented a seed, and then insisted on it.
 
 **Fix.** The reply is still made again first, so an engine that repeats itself gives the same sample. If that differs,
-and the first attempt is gone, plain sampling goes on from the last delivered token with a new seed. A resume never
-does, since its client may have had later tokens. The model's defaults count, and only vLLM's `/v1/completions/render`
-shows them. Without that route we continue only a request that states every setting. Reading `generation_config.json`
-would miss `--override-generation-config`, and a probe could miss a small penalty, so both could give wrong answers.
+and the first attempt is gone or stays silent, plain sampling goes on from the last delivered token with a new seed. A
+resume never does, since its client may have had later tokens. The model's defaults count, and only vLLM's
+`/v1/completions/render` shows them. Without that route we continue only a request that states every setting. Reading
+`generation_config.json` would miss `--override-generation-config`, and a probe could miss a small penalty, so both
+could give wrong answers.
 
 **Test.** `tests/engine/vllm/test_unseeded_replies.py::test_each_token_follows_from_exactly_those_before_it`;
 `test_a_default_request_outlives_an_engine_that_does_not_show_its_defaults` is expected to fail. The review's

@@ -420,7 +420,7 @@ class Dispatcher:
             return replace(reply, resumed=(resume.position, resume.digest, resume.digest_key))
         return reply
 
-    def _may_continue(self, stream: Stream) -> bool:
+    def may_continue(self, stream: Stream) -> bool:
         """Whether a reply that could not be made again may go on from its last token instead.
 
         Its client must have asked for no particular sample. And no client may have a later token, which only the
@@ -509,7 +509,7 @@ class Dispatcher:
             stream.failed_at_position = stream.engine_failures = 0
             self.fail_over(stream, None)
             return
-        if failure == DIVERGED and stream.continues_at != position and self._may_continue(stream):
+        if failure == DIVERGED and stream.continues_at != position and self.may_continue(stream):
             stream.continues_at = position
             self.fail_over(stream, None)
             return

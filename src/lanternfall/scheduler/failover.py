@@ -160,7 +160,8 @@ class Hedging:
             stream.pending.attempt if stream.pending else stream.live
         ):
             is_stuck = declined.failure == DIVERGED and stream.failovers >= _AFRESH_AFTER_FAILOVERS
-            if is_stuck and not self._sequencer.api_server.has_sent_tokens(stream.request):
+            has_sent_tokens = self._sequencer.api_server.has_sent_tokens(stream.request)
+            if is_stuck and (not has_sent_tokens or self._dispatcher.may_continue(stream)):
                 hedge.placement = None
                 self._give_up_first(stream, hedge)
             else:

@@ -4,7 +4,8 @@ from typing import Any
 
 import pytest
 
-from tests.api.rig import Heard, completion
+from lanternfall.scheduler import dispatcher
+from tests.api.rig import Heard, completion, eventually
 from tests.engine.vllm.fake_vllm import reply_to
 from tests.engine.vllm.test_real_engine_paths import Rig
 from tests.engine.vllm.test_real_engine_paths import rig as rig
@@ -85,3 +86,18 @@ async def test_a_resume_is_never_continued_since_its_client_may_have_had_later_t
 )
 async def test_a_default_request_outlives_an_engine_that_does_not_show_its_defaults(rig):
     assert (await lose_its_engine(rig, BODY, has_render_route=False)).ending == "length"
+
+
+async def test_plain_sampling_leaves_an_engine_that_stays_frozen_and_takes_nothing_more_from_it(
+    rig, monkeypatch
+):
+    monkeypatch.setattr(dispatcher, "_TIMEOUT_S", 0.3)
+    site = await rig.start()
+    rig.set_all(repeats_itself=False, token_s=0.02)
+    heard = await (await site.open(BODY, x_deadline_ms="15000")).until(lambda heard: heard.tokens)
+    first, other = sorted(rig.engines, key=lambda engine: not engine.calls)
+    first.is_paused = True
+    await eventually(lambda: any(len(call["prompt"]) > 3 for call in other.calls))
+    first.is_paused, given = False, len(other.calls[-1]["prompt"]) - 3
+    await heard.until()
+    assert (heard.tokens, heard.ending) == (first.replies[0][:given] + other.replies[-1], "length")
